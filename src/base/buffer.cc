@@ -1,0 +1,93 @@
+#include "base/buffer.h"
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/log.h"
+
+namespace zonestore {
+
+Buffer Buffer::allocate(size_t size) { return {std::shared_ptr<char[]>(new char[size]), size}; }
+
+Buffer Buffer::allocate_aligned(size_t size, size_t alignment) {
+  const Buffer padded = allocate(size + alignment - 1);
+  return padded.slice(-reinterpret_cast<uintptr_t>(padded.data()) % alignment, size);
+}
+
+Buffer Buffer::copy_from(std::string_view bytes) {
+  Buffer buffer = allocate(bytes.size());
+  std::ranges::copy(bytes, buffer.mutable_data());
+  return buffer;
+}
+
+Buffer Buffer::slice(size_t offset, size_t length) const {
+  ZS_CHECK(offset <= size_ && length <= size_ - offset, "offset={} length={} size={}", offset, length, size_);
+  return {std::shared_ptr<char[]>(data_, data_.get() + offset), length};
+}
+
+BufferChain& BufferChain::operator=(BufferChain&& other) noexcept {
+  buffers_ = std::move(other.buffers_);
+  other.buffers_.clear();
+  first_index_ = std::exchange(other.first_index_, 0);
+  size_ = std::exchange(other.size_, 0);
+  return *this;
+}
+
+void BufferChain::append(Buffer buffer) {
+  if (buffer.empty()) return;
+  size_ += buffer.size();
+  buffers_.push_back(std::move(buffer));
+}
+
+void BufferChain::append(BufferChain chain) {
+  for (size_t index = chain.first_index_; index < chain.buffers_.size(); ++index) {
+    append(std::move(chain.buffers_[index]));
+  }
+}
+
+BufferChain BufferChain::take_prefix(size_t length) {
+  ZS_CHECK(length <= size_, "length={} size={}", length, size_);
+  BufferChain prefix;
+  size_ -= length;
+  while (prefix.size() < length) {
+    Buffer& first = buffers_[first_index_];
+    const size_t remaining = length - prefix.size();
+    if (first.size() <= remaining) {
+      prefix.append(std::move(first));
+      ++first_index_;
+    } else {
+      prefix.append(first.slice(0, remaining));
+      first = first.slice(remaining, first.size() - remaining);
+    }
+  }
+  if (first_index_ * 2 >= buffers_.size()) {
+    buffers_.erase(buffers_.begin(), begin());
+    first_index_ = 0;
+  }
+  return prefix;
+}
+
+BufferChain BufferChain::slice(size_t offset, size_t length) const {
+  BufferChain remainder = *this;
+  remainder.take_prefix(offset);
+  return remainder.take_prefix(length);
+}
+
+void BufferChain::copy_to(char* destination) const {
+  for (const Buffer& buffer : *this) destination = std::copy_n(buffer.data(), buffer.size(), destination);
+}
+
+Buffer BufferChain::flatten() const {
+  if (end() - begin() == 1) return *begin();
+  Buffer buffer = Buffer::allocate(size_);
+  copy_to(buffer.mutable_data());
+  return buffer;
+}
+
+std::string BufferChain::to_string() const {
+  std::string bytes(size_, '\0');
+  copy_to(bytes.data());
+  return bytes;
+}
+
+}  // namespace zonestore

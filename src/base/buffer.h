@@ -1,0 +1,73 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+
+namespace zonestore {
+
+// A reference-counted slice of memory. Copies share the bytes, which must not change once they are shared.
+// A buffer may be passed to, and released on, another thread.
+class Buffer {
+ public:
+  Buffer() = default;
+  // Refers to `size` bytes at `data`. Use the aliasing constructor of shared_ptr for memory that another object owns.
+  Buffer(std::shared_ptr<char[]> data, size_t size) : data_(std::move(data)), size_(size) {}
+
+  // The contents are uninitialized.
+  static Buffer allocate(size_t size);
+  static Buffer allocate_aligned(size_t size, size_t alignment);
+  static Buffer copy_from(std::string_view bytes);
+
+  const char* data() const { return data_.get(); }
+  char* mutable_data() { return data_.get(); }
+  size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+  std::string_view view() const { return {data_.get(), size_}; }
+  bool is_shared() const { return data_.use_count() > 1; }
+
+  Buffer slice(size_t offset, size_t length) const;
+
+ private:
+  std::shared_ptr<char[]> data_;
+  size_t size_ = 0;
+};
+
+// A byte sequence made of buffers. Iteration yields the non-empty buffers.
+class BufferChain {
+ public:
+  BufferChain() = default;
+  BufferChain(Buffer buffer) { append(std::move(buffer)); }  // NOLINT(google-explicit-constructor)
+  BufferChain(const BufferChain&) = default;
+  BufferChain& operator=(const BufferChain&) = default;
+  BufferChain(BufferChain&& other) noexcept { *this = std::move(other); }
+  BufferChain& operator=(BufferChain&& other) noexcept;
+  ~BufferChain() = default;
+
+  void append(Buffer buffer);
+  void append(BufferChain chain);
+
+  size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+  auto begin() const { return buffers_.begin() + static_cast<ptrdiff_t>(first_index_); }
+  auto end() const { return buffers_.end(); }
+
+  // Removes and returns the first `length` bytes, in time proportional to the buffers removed.
+  BufferChain take_prefix(size_t length);
+  BufferChain slice(size_t offset, size_t length) const;
+
+  void copy_to(char* destination) const;
+  // Copies only if the chain has more than one buffer.
+  Buffer flatten() const;
+  std::string to_string() const;
+
+ private:
+  boost::container::small_vector<Buffer, 2> buffers_;
+  size_t first_index_ = 0;
+  size_t size_ = 0;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "protocol/segment.pb.h"
+#include "runtime/sync.h"
+
+namespace zonestore {
+
+struct TargetInfo {
+  uint32_t target_id = 0;
+  std::string name;
+  std::string address;
+  std::string failure_domain;
+  uint64_t boot_id = 0;
+  bool is_up = false;
+  bool is_draining = false;
+  // Of the healthy drives that are not draining. The free count may be seconds old.
+  uint32_t total_zone_count = 0;
+  uint32_t free_zone_count = 0;
+  uint64_t zone_capacity_bytes = 0;
+};
+
+enum class ReplicaState : uint8_t {
+  kHealthy,
+  kUnreachable,  // Its target is down, within the grace period for a restart, or is not yet in this view.
+  kDraining,     // Readable, and to be replaced.
+  kLost,         // Its target is down beyond the grace period, or its drive is failed, stale or replaced.
+};
+
+struct RangeRoute {
+  uint64_t range_id = 0;
+  uint64_t epoch = 0;
+  pb::KeyInterval interval;
+  std::string owner_address;  // The RPC address of the owner's thread. Empty if the range has no owner.
+  std::string owner_name;
+  std::string owner_endpoint;  // The HOST:PORT at which the owner serves S3.
+};
+
+// One thread's copy of the cluster map. Everything in it is a hint. References and pointers that it returns are valid
+// until the caller suspends.
+class ClusterView {
+ public:
+  virtual ~ClusterView() = default;
+
+  virtual const std::map<uint32_t, TargetInfo>& get_targets() const = 0;
+  // Changes when a target or drive is added, removed or changes state, and not with free space.
+  virtual uint64_t get_topology_version() const = 0;
+  virtual ReplicaState get_replica_state(const pb::Replica& replica) const = 0;
+  // Returns null before the first map arrives.
+  virtual const RangeRoute* find_route(std::string_view key) const = 0;
+  // Empty unless kHaltKey exists.
+  virtual const std::string& get_halt_reason() const = 0;
+
+  // Notified after each change of the topology, the routes or the halt reason.
+  virtual Condition& get_change_condition() = 0;
+  // Asks for a newer map now. Calls are coalesced and rate-limited.
+  virtual void request_refresh() = 0;
+  // Tells the controller that a request to the gateway thread or target at `address` failed or is overdue.
+  virtual void report_unresponsive_peer(const std::string& address) = 0;
+
+  const TargetInfo* find_target(uint32_t target_id) const {
+    const auto target = get_targets().find(target_id);
+    return target == get_targets().end() ? nullptr : &target->second;
+  }
+};
+
+}  // namespace zonestore

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace zonestore {
+
+inline constexpr const char* kRootKeyPrefix = "/zonestore/roots/";      // pb::RangeRoot
+inline constexpr const char* kBucketKeyPrefix = "/zonestore/buckets/";  // pb::Bucket
+// Written by a node that finds etcd older than the zones; the value is the reason. While it exists, nothing is served
+// and no zone is reset.
+inline constexpr const char* kHaltKey = "/zonestore/halt";
+
+inline std::string make_root_key(uint64_t range_id) { return fmt::format("{}{:016x}", kRootKeyPrefix, range_id); }
+inline std::string make_bucket_key(std::string_view name) { return fmt::format("{}{}", kBucketKeyPrefix, name); }
+
+}  // namespace zonestore

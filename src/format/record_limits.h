@@ -1,0 +1,35 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+
+namespace zonestore {
+
+using SegmentId = uint64_t;
+
+inline constexpr int kReplicaCount = 3;
+
+// A record fits in one zone append of 128 KiB. The envelope is the fixed-size part that targets parse.
+inline constexpr size_t kRecordEnvelopeSize = 64;
+inline constexpr size_t kMaxRecordContentSize = (size_t{128} * 1024) - kRecordEnvelopeSize;  // Metadata plus payload.
+inline constexpr size_t kMaxRecordPayloadSize = size_t{96} * 1024;
+// The upper bound of a record's entry in the zone summary, without its metadata.
+inline constexpr size_t kSummaryEntrySize = 48;
+
+// An upper bound of the zone capacity that a record uses, with its padding and its entry in the footer.
+constexpr uint64_t get_record_footprint(size_t metadata_size, size_t payload_size, uint32_t block_size) {
+  const uint64_t block_count = (kRecordEnvelopeSize + metadata_size + payload_size + block_size - 1) / block_size;
+  return (block_count * block_size) + kSummaryEntrySize + metadata_size;
+}
+
+// A record and the length of its payload. It is the same on every replica.
+struct RecordLocation {
+  SegmentId segment_id = 0;
+  uint32_t record_number = 0;
+  uint32_t length = 0;
+
+  auto operator<=>(const RecordLocation&) const = default;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <limits>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "protocol/range.pb.h"
+#include "runtime/task.h"
+
+namespace zonestore {
+
+struct BodyDigests {
+  std::string md5;  // Required, except for an append.
+  pb::Checksum checksum;
+};
+
+// A request body of known size.
+class BodySource {
+ public:
+  virtual ~BodySource() = default;
+  virtual uint64_t get_size() const = 0;
+  // Returns exactly the next `length` bytes.
+  virtual Task<Result<BufferChain>> read_bytes(size_t length) = 0;
+  // Called once, after the last byte. Verifies the body; nothing becomes visible unless it succeeds.
+  virtual Task<Result<BodyDigests>> finish_body() = 0;
+};
+
+// Streams one byte range of one version at one size, reading ahead within a memory budget.
+class ObjectReader {
+ public:
+  virtual ~ObjectReader() = default;
+  virtual const pb::ObjectInfo& get_object() const = 0;
+  // The requested range, clamped to the object's size.
+  virtual uint64_t get_start_offset() const = 0;
+  virtual uint64_t get_end_offset() const = 0;
+  // Returns verified bytes, or an empty chain at the end. No target is read before the first call.
+  virtual Task<Result<BufferChain>> read_next() = 0;
+};
+
+struct ObjectName {
+  std::string bucket;
+  std::string key;  // Not empty.
+};
+
+struct ByteRange {
+  uint64_t start_offset = 0;
+  uint64_t end_offset = std::numeric_limits<uint64_t>::max();
+  uint64_t suffix_length = 0;  // If not 0, the range is the object's last bytes.
+};
+
+struct ListQuery {
+  std::string bucket;
+  std::string prefix;
+  std::string delimiter;
+  std::string start_after;          // A key, or a common prefix from the previous page.
+  uint64_t start_after_upload = 0;  // If not 0, uploads of the key `start_after` with higher ids are included.
+  uint32_t max_count = 1000;
+};
+
+struct ListPage {
+  google::protobuf::RepeatedPtrField<pb::ListEntry> entries;  // A common prefix has no value.
+  bool is_truncated = false;
+};
+
+struct ObjectPlacement {
+  struct Replica {
+    std::string target;
+    std::string failure_domain;
+  };
+  std::string owner;
+  std::vector<std::vector<Replica>> segments;
+};
+
+// The linearizable operations of the store, for any key, on one gateway thread. The S3 layer and the simulator's
+// clients call it.
+//
+// While a range has no owner a call waits, for up to 4 s, then fails with kUnavailable or kOverloaded. A mutation that
+// fails has no effect unless Error::is_outcome_unknown(). A full cluster refuses writes with kNoSpace.
+class ObjectService {
+ public:
+  virtual ~ObjectService() = default;
+
+  // Errors: kAlreadyExists.
+  virtual Task<Result<void>> create_bucket(std::string name) = 0;
+  // Errors: kNoSuchBucket (from every operation below), kBucketNotEmpty.
+  virtual Task<Result<void>> delete_bucket(std::string name) = 0;
+  virtual Task<Result<std::vector<pb::Bucket>>> list_buckets() = 0;
+  // With `allow_cached`, the definition may be a few seconds old.
+  virtual Task<Result<std::shared_ptr<const pb::Bucket>>> get_bucket(std::string name, bool allow_cached) = 0;
+  virtual Task<Result<void>> update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify) = 0;
+
+  // PUT, APPEND or UploadPart. The caller sets the `target`, `attributes` and `is_final` of `write`. A retried append
+  // returns the object as of the original append. `body` may be left partly read.
+  virtual Task<Result<pb::ObjectInfo>> write_object(ObjectName name, pb::WriteOperation write, BodySource& body) = 0;
+  virtual Task<Result<pb::ObjectInfo>> head_object(ObjectName name) = 0;
+  virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectName name, ByteRange range) = 0;
+  // Succeeds for a missing key.
+  virtual Task<Result<void>> delete_object(ObjectName name, pb::WriteConditions conditions) = 0;
+  virtual Task<Result<void>> set_tags(ObjectName name, pb::ObjectAttributes tags) = 0;
+  virtual Task<Result<ListPage>> list_objects(ListQuery query) = 0;
+
+  // The caller sets the `attributes` and `checksum` of `upload`. Returns the upload's id.
+  virtual Task<Result<uint64_t>> create_multipart(ObjectName name, pb::UploadInfo upload) = 0;
+  // Returns the upload, then all its parts by part number.
+  virtual Task<Result<std::vector<pb::UploadInfo>>> list_parts(ObjectName name, uint64_t multipart_id) = 0;
+  // The object's version is the upload's id, by which the caller recognizes a retry after kNoSuchUpload.
+  virtual Task<Result<pb::ObjectInfo>> complete_multipart(ObjectName name,
+                                                          pb::CompleteMultipartOperation operation) = 0;
+  virtual Task<Result<void>> abort_multipart(ObjectName name, uint64_t multipart_id) = 0;
+  virtual Task<Result<ListPage>> list_multipart_uploads(ListQuery query) = 0;
+
+  virtual Task<Result<ObjectPlacement>> locate_object(ObjectName name) = 0;
+  // Returns the S3 HOST:PORT of the key's owner from cached state, or an empty string.
+  virtual std::string_view find_owner_endpoint(const ObjectName& name) const = 0;
+  // Returns why this thread should not receive requests, or nothing if it should.
+  virtual std::optional<std::string> get_unready_reason() const = 0;
+};
+
+}  // namespace zonestore

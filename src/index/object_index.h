@@ -1,0 +1,147 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "format/record_limits.h"
+#include "protocol/object.pb.h"
+#include "protocol/segment.pb.h"
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+
+namespace zonestore {
+
+// Durable storage for index blocks of at most kMaxRecordPayloadSize bytes. Calls may be concurrent.
+class BlockStore {
+ public:
+  virtual ~BlockStore() = default;
+  virtual Task<Result<std::vector<RecordLocation>>> write_blocks(std::vector<Buffer> blocks) = 0;
+  // The blocks are verified against their checksums. They may be slices of larger receive buffers.
+  virtual Task<Result<std::vector<BufferChain>>> read_blocks(std::vector<RecordLocation> locations,
+                                                             bool is_background) = 0;
+};
+
+// See pb::StreamId.
+struct StreamId {
+  uint64_t version = 0;
+  uint64_t stream = 0;
+
+  auto operator<=>(const StreamId&) const = default;
+};
+
+// A chunk of an object's content, with links resolved.
+struct ObjectChunk {
+  uint64_t object_offset = 0;
+  uint64_t stream = 0;
+  uint64_t stream_offset = 0;
+  RecordLocation location;
+};
+
+// The whole of `stream` is the object's content at `object_offset`.
+struct StreamLink {
+  uint64_t object_offset = 0;
+  uint64_t stream = 0;
+  uint64_t length = 0;
+};
+
+struct IndexCheckpoint {
+  std::string state;                   // Names the runs. Its size is proportional to their number.
+  std::vector<SegmentId> segment_ids;  // The segments that hold their blocks.
+};
+
+struct IndexSource {
+  std::string state;
+  pb::KeyInterval interval;  // Entries outside it are ignored.
+};
+
+struct SegmentUsage {
+  uint64_t record_count = 0;
+  uint64_t payload_bytes = 0;
+};
+
+struct IndexStatistics {
+  uint64_t object_count = 0;  // Without entries with an empty object key. An estimate until has_exact_usage().
+  uint64_t memory_bytes = 0;
+  uint64_t run_count = 0;
+};
+
+// The committed objects, uploads and chunk locations of one range: an in-memory LSM tree whose runs have the same bytes
+// in memory and in the BlockStore. Keys are index keys (protocol/keys.h).
+class ObjectIndex {
+ public:
+  ObjectIndex(Runtime& runtime, BlockStore& store, pb::KeyInterval interval);
+  ~ObjectIndex();
+
+  // Reads only the block directories of the runs. `sources` are disjoint and ordered; a new range has none.
+  Task<Result<void>> open_runs(std::vector<IndexSource> sources);
+  // Loads every block, then counts the usage of each segment, in short steps. After an error, call it again.
+  Task<Result<void>> load_all_blocks();
+
+  // Mutations need no block, so that replay never waits. The caller has validated them.
+
+  // Replaces the object. The chunks of the previous version stay until drop_stream().
+  void put_object(std::string_view key, const pb::ObjectInfo& object);
+  // Replaces every field of an existing object but `attributes`. The version is unchanged.
+  void update_object(std::string_view key, const pb::ObjectInfo& object);
+  void set_attributes(std::string_view key, std::string_view attributes);
+  // With `deleted_ms`, find_deletion_time() reports it for at least 24 hours or until the next put_object().
+  void remove_object(std::string_view key, std::optional<int64_t> deleted_ms);
+  // Adds a chunk, or changes the location of the chunk at `offset`. It may precede the put_object() of its version.
+  void put_chunk(std::string_view key, StreamId id, uint64_t offset, RecordLocation location);
+  void put_link(std::string_view key, uint64_t version, StreamLink link);
+  void put_upload(std::string_view key, const pb::UploadInfo& upload);
+  // Removes the upload entry and keeps its chunks.
+  void remove_upload(std::string_view key, StreamId id);
+  // Removes the stream's chunks, links and upload entry; for stream 0, those of every stream of the version. Nothing is
+  // added to a dropped stream afterwards.
+  void drop_stream(std::string_view key, StreamId id);
+
+  // Lookups are synchronous. One that needs a block that is not in memory fails with kUnavailable: await
+  // load_missing_blocks() with no suspension in between, then repeat the lookup. Blocks are never evicted.
+
+  Task<Result<void>> load_missing_blocks();
+  Result<std::optional<pb::ObjectInfo>> find_object(std::string_view key);
+  Result<std::optional<int64_t>> find_deletion_time(std::string_view key);
+  Result<std::optional<pb::UploadInfo>> find_upload(std::string_view key, StreamId id);
+  Result<std::optional<RecordLocation>> find_chunk(std::string_view key, StreamId id, uint64_t offset);
+  // Returns the first `max_count` chunks that overlap [start_offset, end_offset), in order.
+  Result<std::vector<ObjectChunk>> list_chunks(std::string_view key, uint64_t version, uint64_t start_offset,
+                                               uint64_t end_offset, size_t max_count);
+  Result<std::vector<StreamLink>> list_links(std::string_view key, uint64_t version);
+  // Both visit entries in order (uploads by key, then id) until `visit` returns false. `visit` must not use the index.
+  Result<void> scan_objects(const pb::KeyInterval& interval,
+                            absl::FunctionRef<bool(std::string_view, const pb::ObjectInfo&)> visit);
+  Result<void> scan_uploads(const pb::KeyInterval& interval,
+                            absl::FunctionRef<bool(std::string_view, const pb::UploadInfo&)> visit);
+
+  // Fixes the contents of the next checkpoint: every mutation so far, and no later one.
+  void freeze_mutations();
+  // Writes the frozen mutations as a run. One call at a time. After an error they stay frozen for the next call.
+  Task<Result<IndexCheckpoint>> write_checkpoint();
+  // Performs one merge if any is due, in short steps, and returns whether it did. One call at a time; it may overlap
+  // write_checkpoint(). The next checkpoint names the merged run.
+  Task<Result<bool>> merge_runs();
+  // Makes merge_runs() move the blocks that are stored in the segment.
+  void request_block_relocation(SegmentId segment_id);
+
+  // True once load_all_blocks() has succeeded. From then on get_segment_usage() is exact.
+  bool has_exact_usage() const;
+  // Counts live chunks, and the blocks of current runs and of runs being written.
+  SegmentUsage get_segment_usage(SegmentId segment_id) const;
+  IndexStatistics get_statistics() const;
+  // Returns a key, above the interval's start, that divides the index's memory about evenly.
+  std::optional<std::string> find_median_key() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zonestore

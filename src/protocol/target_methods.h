@@ -1,0 +1,24 @@
+#pragma once
+
+#include "protocol/target.pb.h"
+#include "rpc/rpc.h"
+
+namespace zonestore {
+
+// Method ids: 100 to 199 for targets, 200 to 299 for gateways, 300 to 399 for controllers.
+inline constexpr RpcMethod<pb::AllocateZoneRequest, pb::AllocateZoneResponse> kAllocateZone{100, RpcLane::kAppend};
+inline constexpr RpcMethod<pb::AppendRecordsRequest, pb::AppendRecordsResponse> kAppendRecords{101, RpcLane::kAppend};
+// The same operation at background priority, for checkpoints.
+inline constexpr RpcMethod<pb::AppendRecordsRequest, pb::AppendRecordsResponse> kAppendBulkRecords{102, RpcLane::kBulk};
+inline constexpr RpcMethod<pb::ReadExtentsRequest, pb::ReadExtentsResponse> kReadExtents{103, RpcLane::kBulk};
+inline constexpr RpcMethod<pb::ReadSummaryRequest, pb::ReadSummaryResponse> kReadSummary{104, RpcLane::kBulk};
+inline constexpr RpcMethod<pb::SealSegmentRequest, pb::SealSegmentResponse> kSealSegment{105, RpcLane::kAppend};
+inline constexpr RpcMethod<pb::CopyRecordsRequest, pb::CopyRecordsResponse> kCopyRecords{106, RpcLane::kAppend};
+inline constexpr RpcMethod<pb::CopyReplicaRequest, pb::CopyReplicaResponse> kCopyReplica{107, RpcLane::kAppend};
+inline constexpr RpcMethod<pb::ResetZoneRequest, pb::ResetZoneResponse> kResetZone{108, RpcLane::kAppend};
+inline constexpr RpcMethod<pb::ReportZonesRequest, pb::ReportZonesResponse> kReportZones{109, RpcLane::kBulk};
+inline constexpr RpcMethod<pb::VerifyRecordRequest, pb::VerifyRecordResponse> kVerifyRecord{110, RpcLane::kBulk};
+inline constexpr RpcMethod<pb::GetRootSequenceRequest, pb::GetRootSequenceResponse> kGetRootSequence{111,
+                                                                                                     RpcLane::kAppend};
+
+}  // namespace zonestore

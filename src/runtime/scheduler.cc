@@ -1,0 +1,25 @@
+#include "runtime/scheduler.h"
+
+namespace zonestore {
+namespace {
+
+thread_local IntrusiveList<Waiter> ready_queue;
+
+}  // namespace
+
+void schedule_waiter(Waiter& waiter) {
+  waiter.unlink();
+  ready_queue.push_back(waiter);
+}
+
+void run_ready_tasks() {
+  while (!ready_queue.empty()) {
+    const std::coroutine_handle<> handle = ready_queue.front().handle;
+    ready_queue.pop_front();
+    handle.resume();
+  }
+}
+
+bool has_ready_tasks() { return !ready_queue.empty(); }
+
+}  // namespace zonestore

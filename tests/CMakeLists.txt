@@ -1,0 +1,14 @@
+find_package(GTest CONFIG REQUIRED)
+
+add_library(zonestore_test_support INTERFACE)
+target_include_directories(zonestore_test_support INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(zonestore_test_support INTERFACE GTest::gmock GTest::gtest_main)
+
+# unit/<module>/ builds as <module>_test.
+file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
+foreach(module IN LISTS modules)
+  file(GLOB sources CONFIGURE_DEPENDS unit/${module}/*.cc)
+  add_executable(${module}_test ${sources})
+  target_link_libraries(${module}_test PRIVATE zonestore_${module} zonestore_test_support)
+  add_test(NAME ${module}_test COMMAND ${module}_test)
+endforeach()
