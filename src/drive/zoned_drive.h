@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace zonestore {
+
+using ZoneId = uint32_t;
+
+inline constexpr size_t kMaxAppendSize = size_t{128} * 1024;
+
+struct DriveGeometry {
+  uint32_t zone_count = 256;                         // At least 8.
+  uint64_t zone_capacity_bytes = uint64_t{4} << 20;  // A multiple of 4 KiB, from 256 KiB to 2 GiB.
+  uint32_t block_size = 512;                         // 512 or 4096.
+  uint32_t max_active_zone_count = 14;               // At least 4.
+
+  uint64_t get_capacity_bytes() const { return zone_count * zone_capacity_bytes; }
+  bool operator==(const DriveGeometry&) const = default;
+};
+
+// Returns kInvalidArgument, naming the field, if a field is outside its range.
+Result<void> validate_geometry(const DriveGeometry& geometry);
+
+// kOpen and kClosed zones are active. The numeric values are stored by file drives.
+enum class ZoneState : uint8_t { kEmpty, kOpen, kClosed, kFull, kReadOnly, kOffline };
+
+struct ZoneInfo {
+  ZoneState state = ZoneState::kEmpty;
+  // The zone capacity for a Full, Read Only or Offline zone, however much was written.
+  uint64_t write_pointer = 0;
+
+  bool is_active() const { return state == ZoneState::kOpen || state == ZoneState::kClosed; }
+};
+
+// A drive with the semantics of an NVMe zoned namespace. Not thread-safe. It must outlive the tasks that it returns.
+// A cancelled command may still execute. Any command may fail with kIoError, kZoneReadOnly or kZoneOffline.
+class ZonedDrive {
+ public:
+  virtual ~ZonedDrive() = default;
+
+  // A path or label, for messages.
+  virtual const std::string& get_name() const = 0;
+  virtual const DriveGeometry& get_geometry() const = 0;
+  // Blocks below the write pointer may still be in flight, and after a crash they may be unwritten.
+  virtual ZoneInfo get_zone_info(ZoneId zone_id) const = 0;
+
+  // Returns the byte offset that the drive assigned. Concurrent appends receive offsets, and complete, in any order.
+  // Nothing is written on kInvalidArgument (the size is not a multiple of the block size in (0, kMaxAppendSize]),
+  // kZoneFull or kTooManyActiveZones. An append that fails with kIoError may consume space.
+  virtual Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data) = 0;
+
+  // `offset` and `length` are multiples of the block size, within the zone capacity. Unwritten blocks have arbitrary
+  // content, which may be data from before a reset. The written part of the result never changes, even after a reset.
+  virtual Task<Result<Buffer>> read_from_zone(ZoneId zone_id, uint64_t offset, size_t length) = 0;
+
+  // Makes every append, finish and reset that completed before this call durable across power loss.
+  virtual Task<Result<void>> flush_writes() = 0;
+
+  // Makes the zone Full, which frees its active slot. Requires: no append to it is in flight.
+  virtual Task<Result<void>> finish_zone(ZoneId zone_id) = 0;
+  // Makes the zone Empty. Requires: no append to it is in flight.
+  virtual Task<Result<void>> reset_zone(ZoneId zone_id) = 0;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "cluster/node_environment.h"
+#include "drive/zoned_drive.h"
+#include "target/target_config.h"
+
+namespace zonestore {
+
+// One run of a target process. One thread serves all its drives.
+//
+// Construction starts it: in the background it registers with the cluster, retrying for as long as etcd is unavailable,
+// mounts its drives and then serves protocol/target.proto. Destruction stops it at once, like a crash, which loses
+// nothing that was acknowledged.
+class TargetNode {
+ public:
+  TargetNode(NodeEnvironment environment, TargetConfig config, std::vector<std::unique_ptr<ZonedDrive>> drives);
+  ~TargetNode();
+
+  // Whether it has registered and mounted its drives.
+  bool is_ready() const;
+  // Resumes when is_ready(), or with the error that prevents this target from ever serving.
+  Task<Result<void>> wait_until_ready();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zonestore
