@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "http/message.h"
+#include "runtime/event_loop.h"
+#include "runtime/tls.h"
+
+namespace zonestore {
+
+// One request and its response. The first read_body() sends "100 Continue" if the client expects it. A handler may
+// respond without reading the body: the server discards the rest, or closes once the client has seen the response.
+// The body of a response to HEAD, and of status 204 or 304, is not sent.
+class HttpExchange : public HttpBodyReader {
+ public:
+  virtual const HttpHead& get_request() const = 0;
+  virtual bool is_encrypted() const = 0;
+
+  // Sends a complete response with one write.
+  virtual Task<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) = 0;
+
+  // Starts a streamed response, which is chunked if `content_length` is absent. The head is sent with the first
+  // write_body(), or when the handler returns (which is how to answer HEAD). The response ends when the handler
+  // returns; if it is then shorter than `content_length`, the connection closes and the client sees a failure.
+  virtual void start_response(int status, HttpHeaders headers, std::optional<uint64_t> content_length) = 0;
+  virtual Task<Result<void>> write_body(BufferChain bytes) = 0;
+};
+
+// A handler that returns without a response produces status 500. A client's disconnection does not cancel it.
+using HttpHandler = std::function<Task<>(HttpExchange&)>;
+
+struct HttpServerOptions {
+  // HOST:PORT; port 0 selects a free port.
+  std::string listen_address = "127.0.0.1:0";
+  // Lets one server per thread share `listen_address`. Connections are spread evenly among them.
+  bool reuse_port = false;
+  std::shared_ptr<TlsContext> tls;
+
+  // A larger request line plus headers gets status 431.
+  size_t max_header_bytes = size_t{32} << 10;
+  // Further connections to this server get status 503.
+  size_t max_connections = 16384;
+  // A connection without a request closes after this time.
+  Duration idle_timeout = 120s;
+  // The time allowed for the TLS handshake, and for a request head from its first byte (status 408).
+  Duration header_timeout = 10s;
+  // The longest total wait for each 4 KiB of a request body, and for the client to accept more of a response.
+  Duration stall_timeout = 30s;
+};
+
+// An HTTP/1.1 server on one EventLoop. Destruction cancels the handlers and closes the connections.
+class HttpServer {
+ public:
+  static Result<std::unique_ptr<HttpServer>> create(EventLoop& loop, HttpServerOptions options, HttpHandler handler);
+  virtual ~HttpServer() = default;
+
+  // The numeric HOST:PORT that is bound.
+  virtual const std::string& get_address() const = 0;
+  virtual size_t get_connection_count() const = 0;
+
+  // Stops listening, closes idle connections, and gives requests in progress `timeout` to end.
+  virtual Task<> drain_connections(Duration timeout) = 0;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "rpc/transport.h"
+#include "runtime/event_loop.h"
+#include "runtime/tls.h"
+
+namespace zonestore {
+
+// The limit on the header plus the payload of a request or a reply. A larger message fails with kTooLarge.
+inline constexpr size_t kMaxRpcMessageBytes = size_t{256} << 20;
+
+struct TcpTransportOptions {
+  // HOST:PORT; port 0 selects a free port. If empty, the transport only makes calls.
+  std::string listen_address;
+  // The HOST of get_address(). If empty, the bound address, which then must not be a wildcard.
+  std::string advertised_host;
+  // Both ends of a connection prove that they know it. Required.
+  std::string cluster_secret;
+  // If set, encrypts connections in both directions. Every node must agree.
+  std::shared_ptr<TlsContext> tls;
+
+  // Covers name resolution, TCP, TLS and authentication.
+  Duration connect_timeout = 3s;
+  // After a failed attempt to connect, calls to that peer and lane fail with kUnreachable for this long.
+  Duration reconnect_backoff = 50ms;
+  // A connection is closed when it has been silent for this long after a request or a ping.
+  Duration silence_timeout = 4s;
+  // An idle connection is pinged at this interval.
+  Duration keepalive_interval = 5s;
+  // Per connection. Above it, requests fail with kOverloaded, and a server stops reading requests.
+  size_t max_queued_bytes = size_t{64} << 20;
+  size_t max_concurrent_calls = 16384;
+  // Whether calls to another transport of this process bypass the sockets.
+  bool use_in_process_calls = true;
+};
+
+// The RpcTransport of one EventLoop. It must outlive its dispatcher and its calls.
+class TcpTransport : public RpcTransport {
+ public:
+  static Result<std::unique_ptr<TcpTransport>> create(EventLoop& loop, TcpTransportOptions options);
+};
+
+}  // namespace zonestore

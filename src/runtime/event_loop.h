@@ -1,0 +1,123 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "runtime/runtime.h"
+#include "runtime/task_scope.h"
+
+namespace zonestore {
+
+// The real Runtime, on edge-triggered epoll. Construct, use and destroy it on one thread; only post() and stop() are
+// thread-safe. It must outlive the streams, listeners, transports and servers that use it.
+//
+// One iteration polls, expires timers, runs the ready tasks, then runs the tasks that await wait_for_flush().
+class EventLoop final : public Runtime {
+ public:
+  EventLoop();
+  ~EventLoop() override;
+
+  // Both clocks are read once per iteration.
+  TimePoint get_time() const override { return now_; }
+  int64_t get_unix_time_ms() const override { return unix_time_ms_; }
+  uint64_t generate_random() override { return random_(); }
+  void add_timer(Timer& timer) override { timers_.add_timer(timer); }
+
+  // Runs the thread's tasks until stop() is called. A stop() that precedes run() makes it return at once.
+  void run();
+  void stop();
+
+  // Runs the thread's tasks until `task` ends. stop() has no effect on it.
+  void run_task(Task<> task);
+  template <typename T>
+  T run_task(Task<T> task) {
+    TaskValue<T> result;
+    const auto store_result = [&]() -> Task<> { result.return_value(co_await task); };
+    run_task(store_result());
+    return result.take_value();
+  }
+
+  // Calls `function` on the loop's thread, in FIFO order. It makes a system call only if the loop is asleep.
+  void post(std::move_only_function<void()> function);
+
+  // Resumes in this iteration, after every ready task has run. Writers await it to coalesce their output.
+  Condition::Awaiter wait_for_flush() { return flush_.wait(); }
+
+  // Returns `function()`, which runs on a new thread. Cancellation neither stops nor awaits that thread, so
+  // `function` must own everything that it uses.
+  template <typename Function>
+  Task<std::invoke_result_t<Function>> run_blocking(Function function) {
+    using Value = std::invoke_result_t<Function>;
+    if constexpr (std::is_void_v<Value>) {
+      co_await run_on_worker_thread(std::move(function));
+    } else {
+      const auto result = std::make_shared<TaskValue<Value>>();
+      co_await run_on_worker_thread([result, owned = std::move(function)]() mutable { result->return_value(owned()); });
+      co_return result->take_value();
+    }
+  }
+
+ private:
+  friend class DescriptorWatcher;
+
+  Task<> run_on_worker_thread(std::move_only_function<void()> function);
+  void run_until(const std::function<bool()>& is_done);
+  void poll_events();
+  void run_posted_functions();
+  void read_clocks();
+
+  FileDescriptor epoll_;
+  FileDescriptor wakeup_event_;
+  TimePoint now_;
+  int64_t unix_time_ms_ = 0;
+  std::mt19937_64 random_;
+  TimerQueue timers_;
+  Condition flush_;
+  bool is_stop_requested_ = false;
+  std::vector<std::move_only_function<void()>> running_functions_;
+
+  std::mutex mutex_;  // Guards the members below.
+  std::vector<std::move_only_function<void()>> posted_functions_;
+  bool is_asleep_ = false;
+};
+
+// Reports the readiness of a non-blocking descriptor, such as an eventfd. Destroy it before closing the descriptor.
+class DescriptorWatcher {
+ public:
+  // The loop sets `is_ready` and notifies `changed` at each edge. The owner clears `is_ready` when I/O would block.
+  struct Readiness {
+    bool is_ready = false;
+    Condition changed;
+  };
+  enum class Interest : uint8_t { kRead, kReadWrite };
+
+  DescriptorWatcher(EventLoop& loop, int descriptor, Interest interest = Interest::kRead);
+  DescriptorWatcher(const DescriptorWatcher&) = delete;
+  DescriptorWatcher& operator=(const DescriptorWatcher&) = delete;
+  ~DescriptorWatcher();
+
+  // Resumes once input has arrived since the previous call returned. Consume all input before calling it again. Every
+  // write to an eventfd is an edge, so an eventfd does not have to be read.
+  Task<> wait_until_readable();
+
+  Readiness readable;
+  Readiness writable;
+  bool has_hangup = false;  // The peer closed its side or the descriptor failed. No further edge follows.
+
+ private:
+  EventLoop& loop_;
+  int descriptor_;
+};
+
+// Blocks `signals` in the calling thread and in the threads that it starts later. Call it first in main().
+void block_signals(const std::vector<int>& signals);
+// Returns the next one of `signals` that the process receives. Requires: they are blocked in every thread.
+Task<int> wait_for_signal(EventLoop& loop, std::vector<int> signals);
+
+}  // namespace zonestore

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "runtime/mailbox.h"
+#include "runtime/stream.h"
+
+namespace zonestore {
+
+// Accepts TCP connections until it is destroyed.
+class Listener {
+ public:
+  using ConnectionCallback = std::function<void(std::unique_ptr<Stream>)>;
+
+  // Listens on HOST:PORT; port 0 selects a free port. It blocks while it resolves HOST. With `reuse_port`, several
+  // threads may listen on one address, and the process distributes its connections among them in round-robin order.
+  static Result<std::unique_ptr<Listener>> listen(EventLoop& loop, const std::string& address, bool reuse_port,
+                                                  ConnectionCallback on_connection);
+  ~Listener();
+
+  // The numeric HOST:PORT that is bound.
+  const std::string& get_address() const { return address_; }
+
+ private:
+  Listener(EventLoop& loop, FileDescriptor socket, ConnectionCallback on_connection);
+  Task<> accept_connections();
+  Task<> deliver_connections();
+
+  EventLoop& loop_;
+  FileDescriptor socket_;
+  DescriptorWatcher watcher_;
+  std::string address_;
+  ConnectionCallback on_connection_;
+  std::shared_ptr<Mailbox<FileDescriptor>> mailbox_;
+  TaskScope scope_;
+};
+
+}  // namespace zonestore

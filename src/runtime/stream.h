@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "runtime/event_loop.h"
+
+namespace zonestore {
+
+class TlsContext;
+
+// A byte stream that allows one read and one write at a time. The stream supplies the read buffers and owns the bytes
+// being written, so the interface suits both readiness and completion I/O. Destruction closes it.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Returns the next bytes, or an empty buffer at the end of the stream. A large result is a slice of a pooled block
+  // of 272 KiB: copy bytes that will be kept for long. Cancellation and kTimeout lose no bytes.
+  // Errors: kTimeout, kConnectionLost.
+  virtual Task<Result<Buffer>> read_some(TimePoint deadline) = 0;
+
+  // After an error or a cancellation an unknown prefix has been written.
+  // Errors: kTimeout (the peer accepted nothing for `stall_timeout`), kConnectionLost.
+  virtual Task<Result<void>> write_all(BufferChain bytes, Duration stall_timeout) = 0;
+
+  // Sends the end of the stream. Reading remains possible.
+  virtual Task<> shutdown_write() = 0;
+};
+
+// Connects to HOST:PORT, where HOST is a name, an IPv4 address or a bracketed IPv6 address. With `tls`, it also
+// verifies that the peer's certificate names HOST. Every failure is kUnreachable.
+Task<Result<std::unique_ptr<Stream>>> connect_stream(EventLoop& loop, std::string address, Duration timeout,
+                                                     std::shared_ptr<TlsContext> tls = nullptr);
+
+}  // namespace zonestore

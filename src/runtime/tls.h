@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "runtime/stream.h"
+
+struct ssl_ctx_st;
+
+namespace zonestore {
+
+// All files are in PEM format.
+struct TlsOptions {
+  // The certificate chain presented to peers. A server requires it; a client may have one.
+  std::string certificate_file;
+  std::string private_key_file;
+  // The authorities that sign peers' certificates. If empty, the system's trust store.
+  std::string ca_file;
+  bool require_client_certificate = false;
+};
+
+// The TLS configuration (version 1.2 or later) of a client, a server or both. Thread-safe. Threads that share a
+// context accept each other's session tickets.
+class TlsContext {
+ public:
+  static Result<std::shared_ptr<TlsContext>> create(TlsOptions options);
+
+  // Reads the files again, for new connections. After an error the previous certificates stay in use.
+  Result<void> reload_certificates();
+
+  // Each performs a handshake on `transport` and returns the encrypted stream.
+  Task<Result<std::unique_ptr<Stream>>> accept_session(std::unique_ptr<Stream> transport, TimePoint deadline);
+  Task<Result<std::unique_ptr<Stream>>> connect_session(std::unique_ptr<Stream> transport, std::string host,
+                                                        TimePoint deadline);
+
+ private:
+  explicit TlsContext(TlsOptions options) : options_(std::move(options)) {}
+  std::shared_ptr<ssl_ctx_st> get_context();
+
+  const TlsOptions options_;
+  std::mutex mutex_;
+  std::shared_ptr<ssl_ctx_st> context_;
+};
+
+}  // namespace zonestore

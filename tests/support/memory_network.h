@@ -1,0 +1,95 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "rpc/rpc.h"
+
+namespace zonestore {
+
+// Connects RpcTransports in memory, for unit tests on a ManualRuntime. Declare it before the objects that use it.
+class MemoryNetwork {
+ public:
+  enum class Fault : uint8_t {
+    kNone,
+    kRefuse,       // The call fails at once with kUnreachable.
+    kDropRequest,  // The call times out and the handler does not run.
+    kDropReply,    // The handler runs and the call times out.
+  };
+
+  explicit MemoryNetwork(Runtime& runtime, Duration latency = 100us) : runtime_(runtime), latency_(latency) {}
+
+  // Returns the transport at `address`, which the first call creates.
+  RpcTransport& get_transport(const std::string& address) { return get_node(address); }
+
+  // These apply to later calls to `address`.
+  void set_fault(const std::string& address, Fault fault) { get_node(address).fault = fault; }
+  void set_extra_delay(const std::string& address, Duration delay) { get_node(address).extra_delay = delay; }
+
+  // If set, selects the fault of each call to a destination that has none.
+  std::function<Fault(const std::string& source, const std::string& destination, uint16_t method_id)> select_fault;
+
+ private:
+  struct Node : RpcTransport {
+    Node(MemoryNetwork& owner, std::string own_address) : network(owner), address(std::move(own_address)) {}
+    const std::string& get_address() const override { return address; }
+    void set_dispatcher(RpcDispatcher* new_dispatcher) override { dispatcher = new_dispatcher; }
+    Task<Result<RpcMessage>> send_request(std::string destination, CallOptions options, RpcMessage request) override {
+      return network.perform_call(address, std::move(destination), options, std::move(request));
+    }
+
+    MemoryNetwork& network;
+    std::string address;
+    RpcDispatcher* dispatcher = nullptr;
+    Fault fault = Fault::kNone;
+    Duration extra_delay{};
+  };
+
+  struct Call {
+    Result<RpcMessage> reply;
+    Condition replied;
+  };
+
+  Node& get_node(const std::string& address) { return nodes_.try_emplace(address, *this, address).first->second; }
+
+  Task<Result<RpcMessage>> perform_call(std::string source, std::string destination, RpcTransport::CallOptions options,
+                                        RpcMessage request) {
+    const auto node = nodes_.find(destination);
+    Fault fault = node == nodes_.end() ? Fault::kRefuse : node->second.fault;
+    if (fault == Fault::kNone && select_fault) fault = select_fault(source, destination, options.method_id);
+    if (fault == Fault::kRefuse) {
+      co_await runtime_.sleep_for(latency_);
+      co_return make_error(ErrorCode::kUnreachable, "address={} refused the connection", destination);
+    }
+    const auto call = std::make_shared<Call>();
+    call->reply = make_error(ErrorCode::kTimeout, "no reply from address={}", destination);
+    const auto send_reply = [call, fault](Result<RpcMessage> reply) {
+      if (fault == Fault::kDropReply) return;
+      call->reply = std::move(reply);
+      call->replied.notify_all();
+    };
+    if (fault != Fault::kDropRequest) {
+      scope_.spawn(deliver_request(&node->second, options.method_id, std::move(request), send_reply));
+    }
+    co_await call->replied.wait_for(runtime_, options.timeout);
+    co_return std::move(call->reply);
+  }
+
+  Task<> deliver_request(Node* node, uint16_t method_id, RpcMessage request, RpcDispatcher::ReplyCallback send_reply) {
+    co_await runtime_.sleep_for(latency_ + node->extra_delay);
+    if (node->dispatcher == nullptr) {
+      send_reply(make_error(ErrorCode::kUnavailable, "address={} has no dispatcher", node->address));
+    } else {
+      node->dispatcher->dispatch_request(method_id, std::move(request), std::move(send_reply));
+    }
+  }
+
+  Runtime& runtime_;
+  Duration latency_;
+  std::map<std::string, Node> nodes_;
+  TaskScope scope_;
+};
+
+}  // namespace zonestore
