@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <limits>
 #include <memory>
 #include <optional>
@@ -98,6 +99,8 @@ class ObjectService {
   virtual Task<Result<pb::ObjectInfo>> write_object(ObjectName name, pb::WriteOperation write, BodySource& body) = 0;
   virtual Task<Result<pb::ObjectInfo>> head_object(ObjectName name) = 0;
   virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectName name, ByteRange range) = 0;
+  // Returns the sizes of the `part_count` parts that a multipart upload made the version from. Errors: kObjectChanged.
+  virtual Task<Result<std::vector<uint64_t>>> list_object_parts(ObjectName name, uint64_t version) = 0;
   // Succeeds for a missing key.
   virtual Task<Result<void>> delete_object(ObjectName name, pb::WriteConditions conditions) = 0;
   virtual Task<Result<void>> set_tags(ObjectName name, pb::ObjectAttributes tags) = 0;

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator.h"
+#include "index/object_index.h"
+#include "protocol/range.pb.h"
+#include "protocol/target.pb.h"
+#include "range/range_config.h"
+#include "range/write_admission.h"
+
+namespace zonestore {
+
+class SegmentAllocator;
+struct SegmentServices;
+
+struct LiveChunk {
+  std::string key;
+  StreamId id;
+  uint64_t offset = 0;
+  RecordLocation location;
+
+  auto operator<=>(const LiveChunk&) const = default;
+};
+
+// One range during one epoch, on its owner's thread. It must outlive the tasks that its methods return. Any of those
+// tasks may be cancelled. A commit fails with kNotOwner (no effect) or kUnknownOutcome only if the range is stopping.
+class Range {
+ public:
+  Range(SegmentServices& services, Coordinator& coordinator, WriteAdmission& admission, const RangeConfig& config,
+        pb::RangeRoot root, int64_t revision);
+  ~Range();
+
+  // Recovers the range and runs its background work. Ends when the range has stopped.
+  Task<> run();
+  // Resumes once the state is `state` or a later one.
+  Task<> wait_for_state(pb::RangeState state);
+  // Requires: the range is not recovering. See pb::CloseRangeRequest.
+  Task<Result<pb::CloseRangeResponse>> close();
+  void stop(std::string_view reason);
+
+  Task<Result<pb::RangeResponse>> execute_request(pb::RangeRequest request, BufferChain payload);
+
+  pb::RangeState get_state() const;
+  // The last root known to be stored.
+  const pb::RangeRoot& get_root() const;
+  // Without the fields about segments.
+  pb::RangeReport make_report() const;
+  std::vector<std::string> get_sampled_keys() const;
+
+  // The rest is for maintenance, once the range serves.
+
+  // For lookups and usage only: mutations go through the log.
+  ObjectIndex& get_index();
+  SegmentAllocator& get_allocator();
+  // Entries may be added or removed whenever the caller suspends. A checkpoint removes unreferenced entries for which
+  // this range is not the primary.
+  const std::map<SegmentId, pb::Segment>& get_segments() const;
+  bool is_primary(const pb::Segment& segment) const;
+  // True for log and manifest segments that the root lists, or may soon list. They are neither collected nor repaired.
+  bool is_in_root(SegmentId segment_id) const;
+  // True if the index, the root, the installed checkpoint or a pin refers to the segment, or if usage is not yet exact.
+  // For an entry of the table, or a segment of an earlier epoch, false is permanent unless the caller pins it again.
+  bool is_referenced(SegmentId segment_id) const;
+  // Stops writing to the segment and requests a checkpoint, after which neither the root nor the installed checkpoint
+  // refers to it, except for index blocks that are still current (see ObjectIndex::request_block_relocation).
+  void evict_segment(SegmentId segment_id);
+  // A checkpoint removes the filled log segments from the root.
+  void request_checkpoint();
+
+  // Returns the chunk in `record` if the index locates it there. Requires: get_index().has_exact_usage().
+  Result<std::optional<LiveChunk>> find_live_chunk(SegmentId segment_id, const pb::RecordHeader& record);
+  // Adds or updates `destination`, and moves chunks[i] to its record first_record_number + i unless it has changed.
+  Task<Result<void>> commit_moves(pb::Segment destination, uint32_t first_record_number, std::vector<LiveChunk> chunks);
+  // Replaces the replicas of each entry whose replica_version is lower.
+  Task<Result<void>> commit_segments(std::vector<pb::Segment> segments);
+  // Removes the entries. Fails with kConflict, and no effect, if any is referenced. With no ids it still commits a
+  // record, which proves that no later epoch had served when it was called.
+  Task<Result<void>> commit_release(std::vector<SegmentId> segment_ids);
+
+ private:
+  struct Components;
+
+  Task<> recover_and_serve();
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace zonestore

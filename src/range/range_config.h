@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "runtime/runtime.h"
+
+namespace zonestore {
+
+struct RangeConfig {
+  // A checkpoint starts when the log's tail reaches any of these bounds. They limit the work of a failover.
+  uint64_t max_tail_records = 8192;
+  size_t max_tail_segments = 48;
+  Duration max_tail_age = 30s;
+
+  // The log moves to a standby segment after this long without progress, or longer while rounds are slow.
+  Duration min_hedge_delay = 25ms;
+  // How long recovery waits for all three replicas of a segment before it accepts one that has not restarted, and
+  // before it accepts restarted ones.
+  Duration witness_timeout = 100ms;
+  Duration restarted_witness_timeout = 5s;
+};
+
+}  // namespace zonestore

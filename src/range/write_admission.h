@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace zonestore {
+
+// Paces the writes that add data. An LSN is never abandoned, so a write can be refused only before it has one.
+class WriteAdmission {
+ public:
+  virtual ~WriteAdmission() = default;
+  // Waits for at most about a second. Errors: kNoSpace (the cluster is full), kOverloaded (GC is behind).
+  virtual Task<Result<void>> admit_write(uint64_t payload_bytes) = 0;
+};
+
+}  // namespace zonestore
