@@ -1,0 +1,174 @@
+#include "base/crc.h"
+
+#include <isa-l/crc.h>
+
+#include <array>
+#include <limits>
+
+#if defined(__x86_64__)
+#include <immintrin.h>
+#endif
+
+namespace zonestore {
+namespace {
+
+// Polynomials over GF(2) modulo a CRC's generator, in reflected form: the top bit is the coefficient of x^0.
+template <typename Word, Word Generator>
+struct Polynomials {
+  static constexpr Word kOne = Word{1} << (std::numeric_limits<Word>::digits - 1);
+
+  static constexpr Word multiply(Word left, Word right) {
+    Word product = 0;
+    for (; left != 0; left <<= 1) {
+      product ^= right & -(left / kOne);
+      right = (right >> 1) ^ (Generator & -(right & 1));
+    }
+    return product;
+  }
+
+  static constexpr Word compute_power(Word base, uint64_t exponent) {
+    Word power = kOne;
+    for (; exponent != 0; exponent >>= 1, base = multiply(base, base)) {
+      if ((exponent & 1) != 0) power = multiply(power, base);
+    }
+    return power;
+  }
+
+  // Returns crc * x^(8 * byte_count). The factors of recent lengths are cached.
+  static Word shift_crc(Word crc, uint64_t byte_count) {
+    struct CacheEntry {
+      uint64_t byte_count = 0;
+      Word factor = kOne;
+    };
+    thread_local std::array<CacheEntry, 61> cache;
+    CacheEntry& entry = cache[byte_count % cache.size()];
+    if (entry.byte_count != byte_count) entry = {byte_count, compute_power(kOne >> 8, byte_count)};
+    return multiply(entry.factor, crc);
+  }
+};
+
+using Crc32Polynomials = Polynomials<uint32_t, 0xEDB88320>;
+using Crc32cPolynomials = Polynomials<uint32_t, 0x82F63B78>;
+using Crc64Polynomials = Polynomials<uint64_t, 0x9A6C9329AC4BC9B5>;
+
+// The update_crc64 functions take and return the register, which is the complement of the CRC.
+uint64_t update_crc64_by_table(uint64_t crc, std::string_view bytes) {
+  static constexpr auto kTable = [] {
+    std::array<uint64_t, 256> table{};
+    for (size_t byte = 0; byte < table.size(); ++byte) {
+      table[byte] = Crc64Polynomials::multiply(Crc64Polynomials::kOne >> 8, byte);
+    }
+    return table;
+  }();
+  for (const char byte : bytes) crc = kTable[(crc ^ static_cast<uint8_t>(byte)) & 0xFF] ^ (crc >> 8);
+  return crc;
+}
+
+#if defined(__x86_64__)
+// NOLINTBEGIN(portability-simd-intrinsics)
+
+// The factors that move the two halves of a 16-byte block forward by `DistanceBytes`. A carry-less product of reflected
+// operands has an extra factor x, hence the -1.
+template <uint64_t DistanceBytes>
+__m128i get_fold_factors() {
+  constexpr uint64_t kLow = Crc64Polynomials::compute_power(Crc64Polynomials::kOne >> 1, (DistanceBytes * 8) + 64 - 1);
+  constexpr uint64_t kHigh = Crc64Polynomials::compute_power(Crc64Polynomials::kOne >> 1, (DistanceBytes * 8) - 1);
+  return _mm_set_epi64x(static_cast<int64_t>(kHigh), static_cast<int64_t>(kLow));
+}
+
+__attribute__((target("pclmul"))) __m128i fold_block(__m128i block, __m128i factors) {
+  return _mm_clmulepi64_si128(block, factors, 0x00) ^ _mm_clmulepi64_si128(block, factors, 0x11);
+}
+
+__attribute__((target("pclmul"))) uint64_t update_crc64_by_pclmul(uint64_t crc, std::string_view bytes) {
+  __m128i lanes[4];
+  if (bytes.size() < sizeof(lanes)) return update_crc64_by_table(crc, bytes);
+  const auto take_block = [&] {
+    const __m128i block = _mm_loadu_si128(reinterpret_cast<const __m128i_u*>(bytes.data()));
+    bytes.remove_prefix(sizeof(block));
+    return block;
+  };
+  for (__m128i& lane : lanes) lane = take_block();
+  lanes[0] ^= _mm_cvtsi64_si128(static_cast<int64_t>(crc));
+  while (bytes.size() >= sizeof(lanes)) {
+    for (__m128i& lane : lanes) lane = fold_block(lane, get_fold_factors<sizeof(lanes)>()) ^ take_block();
+  }
+  __m128i remainder = _mm_setzero_si128();
+  for (const __m128i& lane : lanes) remainder = fold_block(remainder, get_fold_factors<sizeof(remainder)>()) ^ lane;
+  crc = update_crc64_by_table(0, {reinterpret_cast<const char*>(&remainder), sizeof(remainder)});
+  return update_crc64_by_table(crc, bytes);
+}
+
+__attribute__((target("avx512f,vpclmulqdq"))) uint64_t update_crc64_by_avx512(uint64_t crc, std::string_view bytes) {
+  __m512i lanes[4];
+  if (bytes.size() < 2 * sizeof(lanes)) return update_crc64_by_pclmul(crc, bytes);
+  bytes.remove_prefix(bytes.copy(reinterpret_cast<char*>(lanes), sizeof(lanes)));
+  lanes[0] ^= _mm512_maskz_set1_epi64(1, static_cast<int64_t>(crc));
+  const __m512i factors = _mm512_broadcast_i32x4(get_fold_factors<sizeof(lanes)>());
+  while (bytes.size() >= sizeof(lanes)) {
+    for (__m512i& lane : lanes) {
+      lane = _mm512_clmulepi64_epi128(lane, factors, 0x00) ^ _mm512_clmulepi64_epi128(lane, factors, 0x11) ^
+             _mm512_loadu_si512(bytes.data());
+      bytes.remove_prefix(sizeof(lane));
+    }
+  }
+  crc = update_crc64_by_pclmul(0, {reinterpret_cast<const char*>(lanes), sizeof(lanes)});
+  return update_crc64_by_pclmul(crc, bytes);
+}
+
+// NOLINTEND(portability-simd-intrinsics)
+#endif
+
+uint64_t update_crc64(uint64_t crc, std::string_view bytes) {
+#if defined(__x86_64__)
+  if (__builtin_cpu_supports("avx512f") && __builtin_cpu_supports("vpclmulqdq")) {
+    return update_crc64_by_avx512(crc, bytes);
+  }
+  if (__builtin_cpu_supports("pclmul")) return update_crc64_by_pclmul(crc, bytes);
+#endif
+  return update_crc64_by_table(crc, bytes);
+}
+
+}  // namespace
+
+uint32_t compute_crc32c(std::string_view bytes, uint32_t previous) {
+  uint32_t crc = ~previous;
+  while (!bytes.empty()) {
+    const std::string_view part = bytes.substr(0, size_t{1} << 30);  // ISA-L takes the length as an int.
+    crc = crc32_iscsi(reinterpret_cast<uint8_t*>(const_cast<char*>(part.data())), static_cast<int>(part.size()), crc);
+    bytes.remove_prefix(part.size());
+  }
+  return ~crc;
+}
+
+uint32_t compute_crc32c(const BufferChain& bytes, uint32_t previous) {
+  for (const Buffer& buffer : bytes) previous = compute_crc32c(buffer.view(), previous);
+  return previous;
+}
+
+uint64_t compute_crc(CrcAlgorithm algorithm, std::string_view bytes, uint64_t previous) {
+  switch (algorithm) {
+    case CrcAlgorithm::kCrc32:
+      return crc32_gzip_refl(static_cast<uint32_t>(previous), reinterpret_cast<const uint8_t*>(bytes.data()),
+                             bytes.size());
+    case CrcAlgorithm::kCrc32c:
+      return compute_crc32c(bytes, static_cast<uint32_t>(previous));
+    case CrcAlgorithm::kCrc64Nvme:
+      return ~update_crc64(~previous, bytes);
+  }
+  std::unreachable();
+}
+
+uint64_t combine_crcs(CrcAlgorithm algorithm, uint64_t first_crc, uint64_t second_crc, uint64_t second_length) {
+  switch (algorithm) {
+    case CrcAlgorithm::kCrc32:
+      return Crc32Polynomials::shift_crc(static_cast<uint32_t>(first_crc), second_length) ^ second_crc;
+    case CrcAlgorithm::kCrc32c:
+      return Crc32cPolynomials::shift_crc(static_cast<uint32_t>(first_crc), second_length) ^ second_crc;
+    case CrcAlgorithm::kCrc64Nvme:
+      return Crc64Polynomials::shift_crc(first_crc, second_length) ^ second_crc;
+  }
+  std::unreachable();
+}
+
+}  // namespace zonestore
