@@ -10,6 +10,11 @@ namespace zonestore {
 
 inline constexpr const char* kRootKeyPrefix = "/zonestore/roots/";      // pb::RangeRoot
 inline constexpr const char* kBucketKeyPrefix = "/zonestore/buckets/";  // pb::Bucket
+inline constexpr const char* kNodeKeyPrefix = "/zonestore/nodes/";      // pb::NodeRecord
+inline constexpr const char* kClusterKey = "/zonestore/cluster";        // pb::ClusterRecord
+inline constexpr const char* kLeaderKey = "/zonestore/leader";          // pb::LeaderRecord
+// Followed by a controller's name; the value is its RPC address.
+inline constexpr const char* kControllerKeyPrefix = "/zonestore/controllers/";
 // Written by a node that finds etcd older than the zones; the value is the reason. While it exists, nothing is served
 // and no zone is reset.
 inline constexpr const char* kHaltKey = "/zonestore/halt";

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cluster/controller_locator.h"
+#include "cluster/node_environment.h"
+#include "protocol/controller_methods.h"
+
+namespace zonestore {
+
+// Administrative requests to the active controller. Each call retries for up to `timeout` while none answers.
+// With `drive_id`, an action applies to that drive of a target instead of the whole node.
+class AdminClient {
+ public:
+  explicit AdminClient(NodeEnvironment environment, Duration timeout = 10s)
+      : environment_(environment), timeout_(timeout), locator_(environment) {}
+
+  Task<Result<pb::ClusterStatus>> get_status();
+
+  // Starts moving ranges or replicas away. The status shows `drained` when that is complete. It survives restarts.
+  Task<Result<void>> drain_node(std::string name, std::optional<uint64_t> drive_id = {});
+  Task<Result<void>> undrain_node(std::string name, std::optional<uint64_t> drive_id = {});
+  // Forgets a node or drive that is drained, or that failed and whose data has been repaired.
+  // Errors: kNotFound, kInvalidArgument (it is still needed; the message says what to do).
+  Task<Result<void>> remove_node(std::string name, std::optional<uint64_t> drive_id = {});
+
+ private:
+  template <typename Request, typename Response>
+  Task<Result<Response>> call_controller(RpcMethod<Request, Response> method, Request request);
+  Task<Result<void>> administer_node(pb::AdminAction action, std::string name, std::optional<uint64_t> drive_id);
+
+  NodeEnvironment environment_;
+  Duration timeout_;
+  ControllerLocator locator_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "cluster/cluster_map.h"
+#include "cluster/cluster_view.h"
+#include "cluster/controller_locator.h"
+#include "cluster/node_environment.h"
+#include "cluster/peer_monitor.h"
+#include "protocol/controller_methods.h"
+
+namespace zonestore {
+
+struct MembershipConfig {
+  std::string name;  // Unique in the cluster, and the same after a restart.
+  pb::NodeRole role = pb::NODE_ROLE_GATEWAY;
+  uint64_t boot_id = 0;  // Random, not 0, new for each run of the process, and shared by its threads.
+  uint32_t thread_index = 0;
+  std::string failure_domain;  // Targets only.
+  std::string endpoint;        // Gateways only: the HOST:PORT that serves S3.
+};
+
+struct NodeIdentity {
+  uint64_t cluster_id = 0;
+  uint32_t node_id = 0;  // compute_node_id(name). For a target, its target_id.
+  uint64_t boot_id = 0;
+  // By drive id, the healthy report with the highest (generation, write_count) that the controller retains from
+  // earlier runs of this target. It is a lower bound: a drive behind it is stale.
+  std::map<uint64_t, pb::DriveReport> reported_drives;
+};
+
+// The agent that connects a target, or one gateway thread, to the active controller. Call register_handlers(), then
+// register_node(), then start_heartbeats() once the node can serve requests.
+class Membership final : public ClusterView {
+ public:
+  using ReportFunction = std::function<pb::NodeReport()>;
+  using DirectivesFunction = std::function<void(const pb::Directives&)>;
+
+  Membership(NodeEnvironment environment, MembershipConfig config);
+
+  // Serves kProbeNode. A node that does not answer it never counts as up.
+  void register_handlers(RpcDispatcher& dispatcher);
+
+  // Retries until a controller answers. Registering a new boot_id ends the membership of the name's previous run.
+  // Errors: kInvalidArgument (the configuration is invalid, or contradicts the registered node of that name).
+  Task<Result<NodeIdentity>> register_node();
+  const NodeIdentity& get_identity() const { return identity_; }
+
+  // Both functions are called a few times per second, until this object is destroyed.
+  void start_heartbeats(ReportFunction make_report, DirectivesFunction apply_directives = {});
+  // Sends a new report within milliseconds. Call it when a range or drive changes state.
+  void request_report();
+  const pb::Directives& get_directives() const { return directives_; }
+
+  // Announces a shutdown. Resumes when the thread's ranges have other owners, or no other gateway can take them; for a
+  // target, when the map shows it as down. Keep serving RPCs meanwhile. Errors: kTimeout, after which exiting is safe.
+  Task<Result<void>> leave_cluster(Duration timeout = 10s);
+
+  const std::map<uint32_t, TargetInfo>& get_targets() const override { return map_.get_targets(); }
+  uint64_t get_topology_version() const override { return map_.get_topology_version(); }
+  ReplicaState get_replica_state(const pb::Replica& replica) const override { return map_.get_replica_state(replica); }
+  // Targets receive neither routes nor free zone counts.
+  const RangeRoute* find_route(std::string_view key) const override { return map_.find_route(key); }
+  const std::string& get_halt_reason() const override { return halt_reason_; }
+  Condition& get_change_condition() override { return changed_; }
+  void request_refresh() override;
+  void report_unresponsive_peer(const std::string& address) override { peer_monitor_.suspect_peer(address); }
+
+ private:
+  Task<> supervise_heartbeats();
+  Task<> send_heartbeats();
+  void request_heartbeat();
+  pb::HeartbeatRequest make_heartbeat();
+  void apply_response(const pb::HeartbeatResponse& response);
+  void log_failure(const Error& error);
+
+  NodeEnvironment environment_;
+  MembershipConfig config_;
+  NodeIdentity identity_;
+  ReportFunction make_report_;
+  DirectivesFunction apply_directives_;
+
+  ClusterMap map_;
+  pb::Directives directives_;
+  std::string halt_reason_;
+  uint64_t controller_term_ = 0;
+  int64_t coordinator_revision_ = 0;
+
+  uint64_t heartbeat_sequence_ = 0;
+  TimePoint last_heartbeat_time_;
+  TimePoint next_report_time_;
+  TimePoint next_warning_time_;
+  bool is_heartbeat_requested_ = false;
+  bool is_departing_ = false;
+  bool may_exit_ = false;
+  Condition heartbeat_requested_;
+  Condition response_received_;
+  Condition changed_;
+
+  ControllerLocator locator_;
+  PeerMonitor peer_monitor_;
+  TaskScope scope_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "runtime/runtime.h"
+
+namespace zonestore {
+
+// Load is measured in requests per second, plus one for each 64 KiB written per second.
+struct BalancerConfig {
+  Duration interval = 250ms;
+  // A range is changed only after its load has been measured for this long.
+  Duration min_measurement_time = 750ms;
+
+  // A thread is overloaded above both min_thread_load and overload_ratio times the mean. Unless it has twice the
+  // mean, it must stay so for overload_duration.
+  double min_thread_load = 100;
+  double overload_ratio = 1.18;
+  Duration overload_duration = 2s;
+  // After an initial burst, load causes at most one round of changes in this time.
+  Duration rebalance_period = 4s;
+
+  uint64_t split_index_bytes = uint64_t{1} << 30;
+  // Neighbours merge when both have been cold for merge_delay and their indexes together are below this size.
+  uint64_t merge_index_bytes = uint64_t{256} << 20;
+  Duration merge_delay = 30s;
+
+  // Limits on the range count. One range per gateway thread is always allowed.
+  uint32_t min_segments_per_range = 300;
+  uint32_t active_segments_per_range = 4;  // 0 ignores the drives' active zone limit.
+  uint32_t max_ranges_per_thread = 4;      // Not counting the ranges that index size requires.
+};
+
+struct ControllerConfig {
+  std::string name = "controller";  // Unique among the controllers, and the same after a restart.
+
+  // The active controller rewrites the leader key at this interval. Another one takes over when the key has not
+  // changed for election_timeout, or sooner if the active one refuses connections.
+  Duration renewal_interval = 300ms;
+  Duration election_timeout = 2s;
+  // How long a controller that hears fewer than half of the nodes distrusts itself, before it resigns.
+  Duration isolation_timeout = 2s;
+
+  Duration gateway_heartbeat_interval = 200ms;
+  Duration gateway_failure_timeout = 1200ms;
+  Duration target_heartbeat_interval = 400ms;
+  Duration target_failure_timeout = 2500ms;
+  // How long a target may be down before its replicas count as lost.
+  Duration restart_grace_period = 20s;
+
+  // A range without progress is assigned again after stall_timeout, which exceeds recovery's longest wait for a
+  // replica, or after partitioned_stall_timeout if its owner cannot reach targets that the controller hears. Both
+  // double with each consecutive attempt.
+  Duration stall_timeout = 7s;
+  Duration partitioned_stall_timeout = 1s;
+
+  // How long every range must report full redundancy before a stale drive may be erased.
+  Duration drive_release_delay = 3s;
+  // Drive write counts are stored in etcd at this interval, and when their target goes down.
+  Duration drive_persist_interval = 30s;
+
+  BalancerConfig balancer;
+};
+
+}  // namespace zonestore

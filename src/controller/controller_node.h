@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/node_environment.h"
+#include "controller/controller_config.h"
+#include "rpc/rpc.h"
+
+namespace zonestore {
+
+class ActiveController;
+class Election;
+
+// One controller process. It runs from construction to destruction: it takes part in the election, creates the
+// cluster if etcd is empty, and manages the cluster while it is the active controller. It installs its own
+// RpcDispatcher on the transport.
+class ControllerNode {
+ public:
+  ControllerNode(NodeEnvironment environment, ControllerConfig config);
+  ~ControllerNode();
+
+  bool is_active() const { return active_ != nullptr; }
+
+ private:
+  template <typename Request, typename Response>
+  void forward_method(RpcMethod<Request, Response> method,
+                      Task<Result<Response>> (ActiveController::*handler)(Request));
+  Task<> run_terms();
+  Task<> activate_controller();
+
+  NodeEnvironment environment_;
+  ControllerConfig config_;
+  std::unique_ptr<Election> election_;
+  std::shared_ptr<ActiveController> active_;  // Shared with running handlers, which may outlast the term.
+  RpcDispatcher dispatcher_;
+  TaskScope scope_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "protocol/controller.pb.h"
+#include "rpc/rpc.h"
+
+namespace zonestore {
+
+// A controller that is not the active one answers these with kNotOwner.
+inline constexpr RpcMethod<pb::RegisterNodeRequest, pb::RegisterNodeResponse> kRegisterNode{300};
+inline constexpr RpcMethod<pb::HeartbeatRequest, pb::HeartbeatResponse> kHeartbeat{301};
+inline constexpr RpcMethod<pb::GetClusterStatusRequest, pb::ClusterStatus> kGetClusterStatus{302, RpcLane::kBulk};
+inline constexpr RpcMethod<pb::AdministerNodeRequest, pb::AdministerNodeResponse> kAdministerNode{
+    303, RpcLane::kControl, false};
+
+// Served by every gateway thread, target and controller.
+inline constexpr RpcMethod<pb::ProbeNodeRequest, pb::ProbeNodeResponse> kProbeNode{304};
+
+}  // namespace zonestore
