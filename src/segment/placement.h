@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "segment/target_monitor.h"
+#include "segment/target_triples.h"
+
+namespace zonestore {
+
+struct PlacementHint {
+  // Best effort; earlier elements matter most. The result may be outside the bounded set of triples.
+  std::vector<uint32_t> avoided_targets;
+  // Each is used if it is usable, not avoided, and in a failure domain that no earlier one is in.
+  std::vector<uint32_t> preferred_targets;
+};
+
+enum class PlacementPolicy : uint8_t {
+  kBoundedTriples,
+  // Gives a lost target the most repair sources. Not the default, because GC copies then cross the network and almost
+  // any three failures lose a segment. Use it if repair time matters most (journal/placement.md).
+  kRandom,
+};
+
+// What Placement remembers about one range.
+struct PlacementState {
+  uint64_t layer_seed = 0;  // Selects the layer of triples that the range uses when it can.
+  // Stride scheduling: a replica advances its target's pass by the inverse of the target's weight, and the target with
+  // the lowest pass is next. `mean_pass` is the pass of a target that has received exactly its share.
+  double mean_pass = 0;
+  std::map<uint32_t, double> passes;
+};
+
+// Chooses targets for one gateway thread. Each range rotates over all targets in proportion to their weights, through
+// as few triples as that allows, so that GC finds many victims on the same three targets. Suspected and draining
+// targets are never chosen.
+class Placement {
+ public:
+  Placement(Runtime& runtime, ClusterView& view, TargetMonitor& targets,
+            PlacementPolicy policy = PlacementPolicy::kBoundedTriples)
+      : runtime_(runtime), view_(view), targets_(targets), policy_(policy) {}
+
+  // Errors: kUnavailable if fewer than three failure domains are usable.
+  Result<TargetTriple> choose_targets(PlacementState& state, const PlacementHint& hint = {});
+
+  // Chooses a target with at least `min_free_zone_count` free zones, outside the failure domains of `kept_targets`.
+  // Errors: kUnavailable.
+  Result<uint32_t> choose_replacement(PlacementState& state, std::span<const uint32_t> kept_targets,
+                                      uint32_t min_free_zone_count);
+
+  // Sets the live data of this thread's ranges by target id, in zones. GC equalizes free zones, so in steady state only
+  // live data shows which targets are overfilled.
+  void set_live_zones(std::map<uint32_t, double> live_zones) { live_zones_ = std::move(live_zones); }
+
+  // Counts the failure domains that the view allows writes to, ignoring suspicions.
+  size_t count_writable_domains() const;
+
+ private:
+  struct Candidate {
+    uint32_t target_id = 0;
+    uint32_t member_index = 0;
+    uint32_t domain_index = 0;
+    uint32_t free_zone_count = 0;
+    uint32_t total_zone_count = 0;
+    double stride = 0;
+    double pass = 0;
+  };
+  using Candidates = std::vector<Candidate>;  // Ordered by target_id.
+
+  void refresh_members();
+  const TargetTriple& get_triple(uint32_t layer_index, uint32_t member_index);
+  Candidates list_candidates(PlacementState& state);
+  void assign_strides(Candidates& candidates) const;
+  Candidates choose_bounded_triple(const Candidates& candidates, uint64_t layer_seed);
+
+  Runtime& runtime_;
+  ClusterView& view_;
+  TargetMonitor& targets_;
+  PlacementPolicy policy_;
+  std::optional<uint64_t> topology_version_;
+  std::vector<TripleMember> members_;              // Every target in the view, up or down.
+  std::vector<std::vector<TargetTriple>> layers_;  // Each is built on first use.
+  std::map<uint32_t, double> live_zones_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "format/record_limits.h"
+#include "segment/segment_services.h"
+
+namespace zonestore {
+
+// Marks a segment as work in progress, which GC, repair and orphan collection skip, until every copy of the pin is
+// destroyed or reset. A default-constructed pin marks nothing. A pin may outlive its allocator.
+using SegmentPin = std::shared_ptr<const SegmentId>;
+
+struct AllocatedSegment {
+  pb::Segment segment;
+  SegmentPin pin;
+};
+
+// Creates the segments and replicas of one range in one epoch.
+class SegmentAllocator {
+ public:
+  SegmentAllocator(SegmentServices& services, uint64_t range_id, uint64_t epoch, pb::KeyInterval interval);
+
+  // The segment is pinned from before its first AllocateZone request. If a target is silent for 30 ms, another triple
+  // is tried concurrently. Errors: kUnavailable, whose message names the cause.
+  Task<Result<AllocatedSegment>> allocate_segment(pb::SegmentKind kind, PlacementHint hint = {});
+  // Allocates an empty replica of `segment`, which the caller has pinned, as the destination of a repair.
+  Task<Result<pb::Replica>> allocate_repair_replica(pb::Segment segment, uint32_t target_id);
+
+  SegmentPin pin_segment(SegmentId segment_id);
+  bool is_pinned(SegmentId segment_id) const { return pinned_ids_->contains(segment_id); }
+
+  // The last RangeRoot.sequence that is known to be committed. It never decreases.
+  void set_root_sequence(uint64_t sequence) { root_sequence_ = std::max(root_sequence_, sequence); }
+  uint64_t get_root_sequence() const { return root_sequence_; }
+
+  // Seals the replicas in the background. Best effort: targets also seal idle replicas by themselves.
+  void seal_segment(const pb::Segment& segment);
+
+  PlacementState& get_placement_state() { return placement_state_; }
+
+ private:
+  struct Attempt;
+  using Allocation = pb::AllocateZoneResponse::Allocation;
+
+  void start_attempt(Attempt& attempt, pb::SegmentKind kind, const TargetTriple& triple, Condition& progress);
+  Task<Result<Allocation>> allocate_replica(const pb::Segment& segment, uint32_t target_id, bool is_repair_copy);
+
+  SegmentServices& services_;
+  uint64_t range_id_;
+  uint64_t epoch_;
+  pb::KeyInterval interval_;
+  SegmentId next_segment_id_;
+  uint64_t root_sequence_ = 0;
+  PlacementState placement_state_;
+  std::shared_ptr<std::multiset<SegmentId>> pinned_ids_ = std::make_shared<std::multiset<SegmentId>>();
+};
+
+}  // namespace zonestore

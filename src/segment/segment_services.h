@@ -1,0 +1,20 @@
+#pragma once
+
+#include "cluster/cluster_view.h"
+#include "runtime/runtime.h"
+#include "segment/placement.h"
+#include "segment/record_reader.h"
+#include "segment/target_monitor.h"
+
+namespace zonestore {
+
+// What the ranges of one gateway thread share. It outlives them.
+struct SegmentServices {
+  Runtime& runtime;
+  ClusterView& view;
+  TargetMonitor& targets;
+  Placement& placement;
+  RecordReader& reader;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "cluster/cluster_view.h"
+#include "protocol/target_methods.h"
+#include "rpc/rpc.h"
+
+namespace zonestore {
+
+// Sends one gateway thread's requests to targets, and keeps what the replies reveal sooner than the cluster map does:
+// which targets respond, and how many zones they have free. It must outlive the tasks that it returns.
+class TargetMonitor {
+ public:
+  TargetMonitor(Runtime& runtime, RpcTransport& transport, ClusterView& view)
+      : runtime_(runtime), transport_(transport), view_(view) {}
+
+  // Like call_rpc(). A target that is not in the view is kUnreachable. A transport error calls suspect_target(), and
+  // a reply with a `space` field calls record_space().
+  template <typename Request, typename Response>
+  Task<Result<WithPayload<Response>>> call_target(uint32_t target_id, RpcMethod<Request, Response> method,
+                                                  const Request& request, Duration timeout, BufferChain payload = {}) {
+    return exchange_messages<Response>(target_id, {method.id, method.lane, method.is_idempotent, timeout},
+                                       {request.SerializeAsString(), std::move(payload)});
+  }
+
+  // Sends `request` once, in the background, and ignores the outcome.
+  template <typename Request, typename Response>
+  void notify_target(uint32_t target_id, RpcMethod<Request, Response> method, const Request& request) {
+    const auto discard_reply = [](Task<Result<WithPayload<Response>>> call) -> Task<> { co_await call; };
+    scope_.spawn(discard_reply(call_target(target_id, method, request, kNotificationTimeout)));
+  }
+
+  // The target stays suspected until it answers a probe.
+  void suspect_target(uint32_t target_id);
+  // Also true if the target is down in the view, or is not in it.
+  bool is_suspected(uint32_t target_id) const;
+  TimePoint get_last_reply_time(uint32_t target_id) const;
+
+  void record_space(uint32_t target_id, const pb::TargetSpace& space);
+  // Returns the count in a recent reply, or else the count in the view.
+  uint32_t get_free_zone_count(const TargetInfo& target) const;
+  // Requests, in the background, the space of a few of the targets whose last report is older than `max_age`.
+  void refresh_space(Duration max_age);
+
+ private:
+  static constexpr Duration kNotificationTimeout = 2s;
+
+  struct TargetState {
+    bool is_suspected = false;
+    TimePoint reply_time;
+    TimePoint space_request_time;
+    std::optional<TimePoint> space_time;
+    uint32_t free_zone_count = 0;
+  };
+
+  template <typename Response>
+  Task<Result<WithPayload<Response>>> exchange_messages(uint32_t target_id, RpcTransport::CallOptions options,
+                                                        RpcMessage request) {
+    ZS_CO_ASSIGN(std::string address, find_address(target_id));
+    Result<RpcMessage> encoded = co_await transport_.send_request(std::move(address), options, std::move(request));
+    record_outcome(target_id, encoded);
+    ZS_CO_ASSIGN(RpcMessage message, std::move(encoded));
+    Result<WithPayload<Response>> reply = parse_rpc_message<Response>(std::move(message));
+    if constexpr (requires { reply->message.space(); }) {
+      if (reply && reply->message.has_space()) record_space(target_id, reply->message.space());
+    }
+    co_return reply;
+  }
+
+  Result<std::string> find_address(uint32_t target_id);
+  void record_outcome(uint32_t target_id, const Result<RpcMessage>& reply);
+  Task<> probe_target(uint32_t target_id);
+
+  Runtime& runtime_;
+  RpcTransport& transport_;
+  ClusterView& view_;
+  std::map<uint32_t, TargetState> states_;
+  TaskScope scope_;
+};
+
+}  // namespace zonestore
