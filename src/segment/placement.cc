@@ -1,0 +1,243 @@
+#include "segment/placement.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <set>
+
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+// Bounds the number of consecutive segments that a target receives after it was unusable.
+constexpr double kMaxPassLag = 6;
+// The imbalance, in passes, that a range accepts before it uses a second layer of triples.
+constexpr double kLayerPenalty = 3;
+// A target that is 1% emptier than the mean receives 4% more segments, within bounds that prevent a hot spot.
+constexpr double kFillGain = 4;
+constexpr double kMinWeightFactor = 0.1;
+constexpr double kMaxWeightFactor = 2;
+// Added to both sides of the live data ratio, so that a thread with few segments does not react to rounding.
+constexpr double kLiveZonePrior = 16;
+// A target with fewer free zones is used only if three failure domains cannot be had otherwise.
+constexpr uint32_t kMinFreeZoneCount = 3;
+
+// Returns a value in (0, 1].
+double draw_uniform(Runtime& runtime) {
+  return std::ldexp(static_cast<double>((runtime.generate_random() >> 11) + 1), -53);
+}
+
+template <typename Candidate>
+const Candidate* find_candidate(const std::vector<Candidate>& candidates, uint32_t target_id) {
+  const auto candidate = std::ranges::lower_bound(candidates, target_id, {}, &Candidate::target_id);
+  return candidate != candidates.end() && candidate->target_id == target_id ? &*candidate : nullptr;
+}
+
+bool contains_domain(const auto& candidates, uint32_t domain_index) {
+  return std::ranges::any_of(candidates, [&](const auto& other) { return other.domain_index == domain_index; });
+}
+
+bool has_enough_domains(const auto& candidates, std::optional<uint32_t> ignored_target_id = std::nullopt) {
+  std::set<uint32_t> domains;
+  for (const auto& candidate : candidates) {
+    if (candidate.target_id != ignored_target_id) domains.insert(candidate.domain_index);
+    if (domains.size() == kReplicaCount) return true;
+  }
+  return false;
+}
+
+// Removes nearly full targets, fullest first, and then `avoided_targets`, as long as three failure domains remain.
+void remove_avoided_targets(auto& candidates, std::span<const uint32_t> avoided_targets) {
+  std::vector<uint32_t> target_ids;
+  for (uint32_t free_zone_count = 0; free_zone_count < kMinFreeZoneCount; ++free_zone_count) {
+    for (const auto& candidate : candidates) {
+      if (candidate.free_zone_count == free_zone_count) target_ids.push_back(candidate.target_id);
+    }
+  }
+  target_ids.insert(target_ids.end(), avoided_targets.begin(), avoided_targets.end());
+  for (const uint32_t target_id : target_ids) {
+    if (!has_enough_domains(candidates, target_id)) continue;
+    std::erase_if(candidates, [&](const auto& candidate) { return candidate.target_id == target_id; });
+  }
+}
+
+// Adds the candidates with the lowest passes to `chosen`, until it spans three failure domains.
+template <typename Candidate>
+void complete_triple(std::vector<Candidate>& chosen, const std::vector<Candidate>& candidates) {
+  while (chosen.size() < kReplicaCount) {
+    chosen.push_back(std::ranges::min(candidates, {}, [&](const Candidate& candidate) {
+      return std::pair(contains_domain(chosen, candidate.domain_index), candidate.pass);
+    }));
+  }
+}
+
+bool is_writable(const TargetInfo& target) {
+  return target.is_up && !target.is_draining && target.total_zone_count > 0;
+}
+
+}  // namespace
+
+Result<TargetTriple> Placement::choose_targets(PlacementState& state, const PlacementHint& hint) {
+  Candidates candidates = list_candidates(state);
+  if (!has_enough_domains(candidates)) {
+    ZS_PROBE("placement.too_few_domains");
+    return make_error(ErrorCode::kUnavailable,
+                      "fewer than {} failure domains are usable: writable_domain_count={}, responsive_target_count={}",
+                      kReplicaCount, count_writable_domains(), candidates.size());
+  }
+  const double mean_stride = 1.0 / static_cast<double>(candidates.size());
+  remove_avoided_targets(candidates, hint.avoided_targets);
+
+  Candidates chosen;
+  for (const uint32_t target_id : hint.preferred_targets) {
+    const Candidate* candidate = find_candidate(candidates, target_id);
+    if (candidate != nullptr && chosen.size() < kReplicaCount && !contains_domain(chosen, candidate->domain_index)) {
+      chosen.push_back(*candidate);
+    }
+  }
+  // A preferred target receives data that it already holds, which does not count toward its share.
+  const size_t preferred_count = chosen.size();
+  if (chosen.empty() && policy_ == PlacementPolicy::kBoundedTriples) {
+    chosen = choose_bounded_triple(candidates, state.layer_seed);
+  }
+  complete_triple(chosen, candidates);
+
+  TargetTriple triple{};
+  std::ranges::transform(chosen, triple.begin(), &Candidate::target_id);
+  for (const Candidate& candidate : std::span(chosen).subspan(preferred_count)) {
+    state.passes[candidate.target_id] += candidate.stride;
+    state.mean_pass += mean_stride;
+  }
+  return triple;
+}
+
+Result<uint32_t> Placement::choose_replacement(PlacementState& state, std::span<const uint32_t> kept_targets,
+                                               uint32_t min_free_zone_count) {
+  Candidates candidates = list_candidates(state);
+  const size_t usable_count = candidates.size();
+  std::vector<TripleMember> kept;
+  for (const uint32_t target_id : kept_targets) {
+    const TripleMember* member = find_candidate(members_, target_id);
+    if (member == nullptr) {
+      return make_error(ErrorCode::kUnavailable, "the failure domain of target_id={} is unknown", target_id);
+    }
+    kept.push_back(*member);
+  }
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    return candidate.free_zone_count < min_free_zone_count || contains_domain(kept, candidate.domain_index);
+  });
+  if (candidates.empty()) {
+    return make_error(ErrorCode::kUnavailable, "no usable target in another failure domain has free_zone_count>={}",
+                      min_free_zone_count);
+  }
+  const Candidate chosen = std::ranges::min(candidates, {}, &Candidate::pass);
+  state.passes[chosen.target_id] += chosen.stride;
+  state.mean_pass += 1.0 / static_cast<double>(usable_count);
+  return chosen.target_id;
+}
+
+size_t Placement::count_writable_domains() const {
+  std::set<std::string_view> domains;
+  for (const auto& [target_id, target] : view_.get_targets()) {
+    if (is_writable(target)) domains.insert(target.failure_domain);
+  }
+  return domains.size();
+}
+
+void Placement::refresh_members() {
+  if (topology_version_ == view_.get_topology_version() && members_.size() == view_.get_targets().size()) return;
+  topology_version_ = view_.get_topology_version();
+  std::map<std::string_view, uint32_t> domain_indexes;
+  std::vector<TripleMember> members;
+  for (const auto& [target_id, target] : view_.get_targets()) {
+    members.push_back({target_id, domain_indexes.emplace(target.failure_domain, domain_indexes.size()).first->second});
+  }
+  if (members == members_) return;
+  members_ = std::move(members);
+  layers_.assign(get_layer_count(members_.size()), {});
+}
+
+const TargetTriple& Placement::get_triple(uint32_t layer_index, uint32_t member_index) {
+  if (layers_[layer_index].empty()) layers_[layer_index] = build_triple_layer(members_, layer_index);
+  return layers_[layer_index][member_index];
+}
+
+Placement::Candidates Placement::list_candidates(PlacementState& state) {
+  refresh_members();
+  Candidates candidates;
+  uint32_t member_index = 0;
+  for (const auto& [target_id, target] : view_.get_targets()) {
+    if (is_writable(target) && !targets_.is_suspected(target_id)) {
+      const auto [pass, is_new] = state.passes.try_emplace(target_id);
+      pass->second = is_new ? state.mean_pass + draw_uniform(runtime_)
+                            : std::max(pass->second, state.mean_pass - kMaxPassLag - draw_uniform(runtime_));
+      candidates.push_back({.target_id = target_id,
+                            .member_index = member_index,
+                            .domain_index = members_[member_index].domain_index,
+                            .free_zone_count = targets_.get_free_zone_count(target),
+                            .total_zone_count = target.total_zone_count,
+                            .pass = pass->second});
+    }
+    ++member_index;
+  }
+  assign_strides(candidates);
+  if (policy_ == PlacementPolicy::kRandom) {
+    for (Candidate& candidate : candidates) candidate.pass = -std::log(draw_uniform(runtime_)) * candidate.stride;
+  }
+  return candidates;
+}
+
+void Placement::assign_strides(Candidates& candidates) const {
+  const auto get_live_zones = [&](const Candidate& candidate) {
+    const auto entry = live_zones_.find(candidate.target_id);
+    return entry == live_zones_.end() ? 0.0 : entry->second;
+  };
+  double total_zones = 0;
+  double free_zones = 0;
+  double live_zones = 0;
+  for (const Candidate& candidate : candidates) {
+    total_zones += candidate.total_zone_count;
+    free_zones += candidate.free_zone_count;
+    live_zones += get_live_zones(candidate);
+  }
+  double total_weight = 0;
+  for (Candidate& candidate : candidates) {
+    const double capacity = candidate.total_zone_count;
+    const double expected_live_zones = live_zones * capacity / total_zones;
+    const double live_deficit =
+        (expected_live_zones - get_live_zones(candidate)) / (expected_live_zones + kLiveZonePrior);
+    const double free_surplus = (candidate.free_zone_count / capacity) - (free_zones / total_zones);
+    const double weight =
+        capacity * std::clamp(1 + (kFillGain * (live_deficit + free_surplus)), kMinWeightFactor, kMaxWeightFactor);
+    candidate.stride = 1 / weight;
+    total_weight += weight;
+  }
+  for (Candidate& candidate : candidates) candidate.stride *= total_weight / static_cast<double>(candidates.size());
+}
+
+// Returns the cheapest usable triple of the target with the lowest pass, or nothing if no layer has one.
+Placement::Candidates Placement::choose_bounded_triple(const Candidates& candidates, uint64_t layer_seed) {
+  const uint32_t member_index = std::ranges::min(candidates, {}, &Candidate::pass).member_index;
+  const double min_pass_sum = kReplicaCount * std::ranges::min(candidates, {}, &Candidate::pass).pass;
+  Candidates best;
+  double best_cost = std::numeric_limits<double>::infinity();
+  for (size_t rank = 0; rank < layers_.size(); ++rank) {
+    double cost = kLayerPenalty * std::sqrt(rank);
+    if (cost + min_pass_sum >= best_cost) break;
+    Candidates triple;
+    for (const uint32_t target_id : get_triple((layer_seed + rank) % layers_.size(), member_index)) {
+      const Candidate* candidate = find_candidate(candidates, target_id);
+      if (candidate == nullptr) break;
+      triple.push_back(*candidate);
+      cost += candidate->pass;
+    }
+    if (triple.size() == kReplicaCount && cost < best_cost) {
+      best = std::move(triple);
+      best_cost = cost;
+    }
+  }
+  return best;
+}
+
+}  // namespace zonestore

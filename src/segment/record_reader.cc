@@ -1,0 +1,309 @@
+#include "segment/record_reader.h"
+
+#include <algorithm>
+#include <list>
+#include <numeric>
+
+#include "base/crc.h"
+#include "base/probe.h"
+#include "format/record_limits.h"
+#include "segment/zone_report.h"
+
+namespace zonestore {
+namespace {
+
+// A request to a target that sends no reply of any kind for this long is hedged. Two such targets cost twice this.
+constexpr Duration kSilenceTimeout = 60ms;
+// A request to a target that does reply is hedged at this multiple of the mean latency, so overload is not amplified.
+constexpr int kHedgeLatencyFactor = 5;
+constexpr Duration kBackgroundHedgeDelay = 500ms;
+constexpr Duration kReadTimeout = 5s;
+constexpr Duration kSearchTimeout = 1s;
+constexpr uint64_t kMaxRequestBytes = uint64_t{1024} * 1024;
+constexpr size_t kMaxRequestRecordCount = 1024;
+// The cost of one more RPC, in bytes of load on a target.
+constexpr uint64_t kRequestCostBytes = uint64_t{1024} * 1024;
+constexpr int kMaxReplicaCount = 32;  // The width of RecordState::tried_replicas.
+
+}  // namespace
+
+// The state of one read_records() call.
+class RecordReader::BatchRead {
+ public:
+  BatchRead(RecordReader& reader, RecordBatch batch)
+      : reader_(reader),
+        batch_(std::move(batch)),
+        states_(batch_.records.size()),
+        payloads_(batch_.records.size()),
+        remaining_count_(batch_.records.size()),
+        unsent_indexes_(batch_.records.size()),
+        replica_rotation_(static_cast<int>(reader.runtime_.generate_random() % kReplicaCount)) {
+    std::iota(unsent_indexes_.begin(), unsent_indexes_.end(), 0);
+  }
+
+  ~BatchRead() {
+    for (Request& request : requests_) finish_request(request);
+  }
+
+  Task<Result<std::vector<BufferChain>>> read_all_records() {
+    while (remaining_count_ > 0) {
+      const TimePoint hedge_time = hedge_overdue_requests();
+      if (unsent_indexes_.empty()) {
+        co_await progress_.wait_until(reader_.runtime_, hedge_time);
+      } else {
+        ZS_CO_TRY(send_requests());
+      }
+    }
+    co_return std::move(payloads_);
+  }
+
+ private:
+  struct RecordState {
+    uint32_t tried_replicas = 0;  // A bit for each replica index.
+    uint8_t pending_count = 0;
+    bool is_complete = false;
+    ErrorCode error_code = ErrorCode::kNotFound;
+  };
+
+  struct Item {
+    uint32_t record_index = 0;
+    int replica_index = 0;
+  };
+
+  struct Request {
+    uint32_t target_id = 0;
+    TimePoint start_time;
+    std::vector<Item> items;
+    uint64_t byte_count = 0;
+    bool is_hedged = false;
+    bool is_finished = false;
+  };
+
+  const pb::Replica& get_replica(Item item) const {
+    return batch_.segments[batch_.records[item.record_index].segment_index].replicas(item.replica_index);
+  }
+
+  // Assigns each unsent record to a replica, and sends the requests. Fails if a record has no replica left.
+  Result<void> send_requests() {
+    std::map<uint32_t, Request*> open_requests;
+    for (const uint32_t record_index : std::exchange(unsent_indexes_, {})) {
+      RecordState& state = states_[record_index];
+      if (state.is_complete) continue;
+      const std::optional<Item> item = choose_replica(record_index, open_requests);
+      if (!item) {
+        if (batch_.search_all_targets && start_search(batch_.records[record_index].segment_index)) continue;
+        if (state.pending_count == 0) return make_read_error(record_index);
+        continue;
+      }
+      state.tried_replicas |= 1U << item->replica_index;
+      ++state.pending_count;
+      const uint32_t target_id = get_replica(*item).target_id();
+      Request*& request = open_requests[target_id];
+      if (request == nullptr) {
+        request = &requests_.emplace_back(Request{.target_id = target_id, .start_time = reader_.runtime_.get_time()});
+        scope_.spawn(run_request(request));  // It starts after this function has added every item.
+      }
+      request->items.push_back(*item);
+      request->byte_count += batch_.records[record_index].length;
+      reader_.bytes_in_flight_[target_id] += batch_.records[record_index].length;
+      if (request->byte_count >= kMaxRequestBytes || request->items.size() == kMaxRequestRecordCount) {
+        open_requests.erase(target_id);
+      }
+    }
+    return {};
+  }
+
+  // Returns the untried replica that is most likely to reply, and among those the least loaded.
+  std::optional<Item> choose_replica(uint32_t record_index, const std::map<uint32_t, Request*>& open_requests) {
+    const int replica_count =
+        std::min(batch_.segments[batch_.records[record_index].segment_index].replicas_size(), kMaxReplicaCount);
+    std::optional<Item> best;
+    std::tuple<bool, bool, uint64_t> best_cost;
+    for (int step = 0; step < replica_count; ++step) {
+      const Item item{record_index, (replica_rotation_ + step) % replica_count};
+      if ((states_[record_index].tried_replicas & (1U << item.replica_index)) != 0) continue;
+      const pb::Replica& replica = get_replica(item);
+      const uint32_t target_id = replica.target_id();
+      const std::tuple cost{
+          reader_.view_.get_replica_state(replica) == ReplicaState::kLost, reader_.targets_.is_suspected(target_id),
+          reader_.bytes_in_flight_[target_id] + (open_requests.contains(target_id) ? 0 : kRequestCostBytes)};
+      if (!best || cost < best_cost) {
+        best = item;
+        best_cost = cost;
+      }
+    }
+    return best;
+  }
+
+  // Marks the records of overdue requests as unsent, and returns the time at which the next request becomes overdue.
+  TimePoint hedge_overdue_requests() {
+    const TimePoint now = reader_.runtime_.get_time();
+    const Duration silence_timeout = batch_.is_background ? kBackgroundHedgeDelay : kSilenceTimeout;
+    const Duration hedge_delay = std::max(silence_timeout, kHedgeLatencyFactor * reader_.mean_latency_);
+    TimePoint next_time = now + kReadTimeout;
+    for (Request& request : requests_) {
+      if (request.is_finished || request.is_hedged) continue;
+      const TimePoint silence_time =
+          std::max(request.start_time, reader_.targets_.get_last_reply_time(request.target_id)) + silence_timeout;
+      const TimePoint hedge_time = std::min(silence_time, request.start_time + hedge_delay);
+      if (hedge_time > now) {
+        next_time = std::min(next_time, hedge_time);
+        continue;
+      }
+      ZS_PROBE("reader.hedged");
+      if (silence_time <= now) reader_.targets_.suspect_target(request.target_id);
+      request.is_hedged = true;
+      for (const Item item : request.items) unsent_indexes_.push_back(item.record_index);
+    }
+    return next_time;
+  }
+
+  pb::ReadExtentsRequest encode_request(const Request& request) const {
+    pb::ReadExtentsRequest message;
+    message.set_is_background(batch_.is_background);
+    pb::ReadExtentsRequest::Extent* extent = nullptr;
+    for (const Item item : request.items) {
+      const pb::Replica& replica = get_replica(item);
+      const uint32_t record_number = batch_.records[item.record_index].record_number;
+      if (extent == nullptr || extent->replica_id() != replica.replica_id() ||
+          extent->first_record_number() + extent->record_count() != record_number) {
+        extent = message.add_extents();
+        extent->set_replica_id(replica.replica_id());
+        extent->set_drive_id(replica.drive_id());
+        extent->set_first_record_number(record_number);
+      }
+      extent->set_record_count(extent->record_count() + 1);
+    }
+    return message;
+  }
+
+  Task<> run_request(Request* request) {
+    auto reply =
+        co_await reader_.targets_.call_target(request->target_id, kReadExtents, encode_request(*request), kReadTimeout);
+    finish_request(*request);
+    if (reply && !batch_.is_background) {
+      reader_.mean_latency_ += (reader_.runtime_.get_time() - request->start_time - reader_.mean_latency_) / 32;
+    }
+    const Result<void> outcome =
+        reply ? accept_reply(*request, reply->message, std::move(reply->payload)) : std::unexpected(reply.error());
+    if (!outcome) last_failure_ = fmt::format("target_id={}: {}", request->target_id, outcome.error().message);
+    for (const Item item : request->items) {
+      RecordState& state = states_[item.record_index];
+      --state.pending_count;
+      if (!outcome) state.error_code = ErrorCode::kUnavailable;
+      if (!state.is_complete) unsent_indexes_.push_back(item.record_index);
+    }
+    if (remaining_count_ == 0 || !unsent_indexes_.empty()) progress_.notify_all();
+  }
+
+  void finish_request(Request& request) {
+    if (!std::exchange(request.is_finished, true)) reader_.bytes_in_flight_[request.target_id] -= request.byte_count;
+  }
+
+  Result<void> accept_reply(const Request& request, const pb::ReadExtentsResponse& reply, BufferChain payloads) {
+    const auto item_count = static_cast<int>(request.items.size());
+    if (reply.presences_size() != item_count || reply.records_size() != item_count) {
+      return make_error(ErrorCode::kCorruption, "ReadExtents returned record_count={}, expected {}",
+                        reply.records_size(), item_count);
+    }
+    for (int index = 0; index < item_count; ++index) {
+      const Item item = request.items[index];
+      const pb::RecordHeader& header = reply.records(index);
+      if (reply.presences(index) == pb::PRESENCE_PRESENT) {
+        accept_record(item, header, payloads.take_prefix(std::min<size_t>(header.payload_length(), payloads.size())));
+      } else if (reply.presences(index) != pb::PRESENCE_ABSENT) {
+        ZS_PROBE("reader.presence_unknown");
+        states_[item.record_index].error_code = ErrorCode::kUnavailable;
+        last_failure_ = fmt::format("target_id={} has a damaged replica or an unhealthy drive", request.target_id);
+      }
+    }
+    return {};
+  }
+
+  void accept_record(Item item, const pb::RecordHeader& header, BufferChain payload) {
+    const RecordRead& record = batch_.records[item.record_index];
+    RecordState& state = states_[item.record_index];
+    if (state.is_complete) return;
+    if (header.record_number() == record.record_number && payload.size() == record.length &&
+        header.content_tag() == record.content_tag.value_or(header.content_tag()) &&
+        compute_crc32c(payload) == header.payload_crc32c()) {
+      state.is_complete = true;
+      payloads_[item.record_index] = std::move(payload);
+      --remaining_count_;
+      return;
+    }
+    ZS_PROBE("reader.record_corrupt");
+    if (state.error_code == ErrorCode::kNotFound) state.error_code = ErrorCode::kCorruption;
+    pb::VerifyRecordRequest request;
+    *request.mutable_replica() = get_replica(item);
+    request.set_record_number(record.record_number);
+    last_failure_ = fmt::format("target_id={} returned a wrong CRC, length or tag", request.replica().target_id());
+    reader_.targets_.notify_target(request.replica().target_id(), kVerifyRecord, request);
+  }
+
+  // Starts the search for the segment's unlisted replicas, once. Returns whether it is still running.
+  bool start_search(uint32_t segment_index) {
+    const auto [search, is_new] = pending_search_counts_.try_emplace(segment_index, 0);
+    if (is_new) {
+      ZS_PROBE("reader.search_started");
+      for (const auto& [target_id, target] : reader_.view_.get_targets()) {
+        ++search->second;
+        scope_.spawn(search_target(segment_index, target_id));
+      }
+    }
+    return search->second > 0;
+  }
+
+  Task<> search_target(uint32_t segment_index, uint32_t target_id) {
+    pb::Segment& segment = batch_.segments[segment_index];
+    pb::ReportZonesRequest request;
+    request.set_segment_id(segment.segment_id());
+    const ZoneReport report =
+        (co_await fetch_zone_report(reader_.targets_, target_id, request, kSearchTimeout)).value_or(ZoneReport());
+    const int listed_count = segment.replicas_size();
+    for (const auto& entry : report.entries) {
+      if (std::ranges::count(segment.replicas(), entry.replica().replica_id(), &pb::Replica::replica_id) == 0) {
+        *segment.add_replicas() = entry.replica();
+      }
+    }
+    if (--pending_search_counts_[segment_index] > 0 && segment.replicas_size() == listed_count) co_return;
+    for (uint32_t index = 0; index < batch_.records.size(); ++index) {
+      if (batch_.records[index].segment_index == segment_index) unsent_indexes_.push_back(index);
+    }
+    progress_.notify_all();
+  }
+
+  std::unexpected<Error> make_read_error(uint32_t record_index) const {
+    const RecordRead& record = batch_.records[record_index];
+    return make_error(states_[record_index].error_code,
+                      "no replica of segment_id={:016x} returned record_number={}: {}",
+                      batch_.segments[record.segment_index].segment_id(), record.record_number,
+                      last_failure_.empty() ? "it is absent" : last_failure_);
+  }
+
+  RecordReader& reader_;
+  RecordBatch batch_;
+  std::vector<RecordState> states_;
+  std::vector<BufferChain> payloads_;
+  size_t remaining_count_;
+  std::vector<uint32_t> unsent_indexes_;
+  int replica_rotation_;
+  std::list<Request> requests_;
+  std::map<uint32_t, size_t> pending_search_counts_;  // By segment index.
+  std::string last_failure_;
+  Condition progress_;
+  TaskScope scope_;
+};
+
+Task<Result<std::vector<BufferChain>>> RecordReader::read_records(RecordBatch batch) {
+  for (const RecordRead& record : batch.records) {
+    if (record.segment_index >= batch.segments.size()) {
+      co_return make_error(ErrorCode::kInvalidArgument, "segment_index={} is not below segment_count={}",
+                           record.segment_index, batch.segments.size());
+    }
+  }
+  BatchRead read(*this, std::move(batch));
+  co_return co_await read.read_all_records();
+}
+
+}  // namespace zonestore

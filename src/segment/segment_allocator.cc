@@ -1,0 +1,151 @@
+#include "segment/segment_allocator.h"
+
+#include <xxhash.h>
+
+#include <list>
+
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kHedgeDelay = 30ms;
+constexpr Duration kAllocationTimeout = 2s;
+constexpr size_t kMaxAttemptCount = 8;
+
+void add_replica(pb::Segment& segment, const pb::AllocateZoneResponse::Allocation& allocation) {
+  segment.set_capacity_bytes(segment.replicas().empty()
+                                 ? allocation.capacity_bytes()
+                                 : std::min(segment.capacity_bytes(), allocation.capacity_bytes()));
+  segment.set_block_size(std::max(segment.block_size(), allocation.block_size()));
+  *segment.add_replicas() = allocation.replica();
+}
+
+}  // namespace
+
+// The allocation of one segment id on one triple. The replicas of an abandoned attempt occupy no zone, and orphan
+// collection removes them.
+struct SegmentAllocator::Attempt {
+  AllocatedSegment allocated;
+  std::set<uint32_t> pending_targets;
+  std::map<uint32_t, Error> errors;
+  TaskScope scope;
+};
+
+SegmentAllocator::SegmentAllocator(SegmentServices& services, uint64_t range_id, uint64_t epoch,
+                                   pb::KeyInterval interval)
+    : services_(services),
+      range_id_(range_id),
+      epoch_(epoch),
+      interval_(std::move(interval)),
+      next_segment_id_((services.runtime.generate_random() >> 1) + 1),
+      placement_state_{.layer_seed = XXH32(interval_.start().data(), interval_.start().size(), 0)} {}
+
+Task<Result<AllocatedSegment>> SegmentAllocator::allocate_segment(pb::SegmentKind kind, PlacementHint hint) {
+  Runtime& runtime = services_.runtime;
+  const TimePoint deadline = runtime.get_time() + kAllocationTimeout;
+  TimePoint hedge_time = runtime.get_time();
+  std::string cause = "no reply from the targets";
+  Condition progress;
+  std::list<Attempt> attempts;
+  while (true) {
+    bool has_viable_attempt = false;
+    for (Attempt& attempt : attempts) {
+      const size_t replica_count = attempt.allocated.segment.replicas_size();
+      if (replica_count == kReplicaCount) co_return std::move(attempt.allocated);
+      has_viable_attempt |= replica_count + attempt.pending_targets.size() == kReplicaCount;
+      for (const auto& [target_id, error] : std::exchange(attempt.errors, {})) {
+        ZS_PROBE("allocator.target_failed");
+        hint.avoided_targets.insert(hint.avoided_targets.begin(), target_id);
+        cause = fmt::format("target_id={}: {}", target_id, error.message);
+        hedge_time = runtime.get_time();
+      }
+    }
+    if (runtime.get_time() >= deadline || (attempts.size() == kMaxAttemptCount && !has_viable_attempt)) break;
+    if (runtime.get_time() >= hedge_time) {
+      if (has_viable_attempt) {
+        ZS_PROBE("allocator.hedged");
+        for (const uint32_t target_id : attempts.back().pending_targets) services_.targets.suspect_target(target_id);
+      }
+      hedge_time = runtime.get_time() + kHedgeDelay;
+      const Result<TargetTriple> triple = services_.placement.choose_targets(placement_state_, hint);
+      if (!triple) {
+        cause = triple.error().message;
+        // If only suspicions are in the way, a probe may clear them before the deadline.
+        if (services_.placement.count_writable_domains() < kReplicaCount) break;
+      } else if (attempts.size() < kMaxAttemptCount) {
+        start_attempt(attempts.emplace_back(), kind, *triple, progress);
+      }
+    }
+    co_await progress.wait_until(runtime, hedge_time);
+  }
+  services_.view.request_refresh();
+  co_return make_error(ErrorCode::kUnavailable, "cannot allocate a segment: {}", cause);
+}
+
+Task<Result<pb::Replica>> SegmentAllocator::allocate_repair_replica(pb::Segment segment, uint32_t target_id) {
+  ZS_CO_ASSIGN(const Allocation allocation, co_await allocate_replica(segment, target_id, /*is_repair_copy=*/true));
+  co_return allocation.replica();
+}
+
+SegmentPin SegmentAllocator::pin_segment(SegmentId segment_id) {
+  const auto entry = pinned_ids_->insert(segment_id);
+  return {&*entry, [pinned_ids = pinned_ids_, entry](const SegmentId*) { pinned_ids->erase(entry); }};
+}
+
+void SegmentAllocator::seal_segment(const pb::Segment& segment) {
+  for (const pb::Replica& replica : segment.replicas()) {
+    pb::SealSegmentRequest request;
+    *request.add_replicas() = replica;
+    services_.targets.notify_target(replica.target_id(), kSealSegment, request);
+  }
+}
+
+void SegmentAllocator::start_attempt(Attempt& attempt, pb::SegmentKind kind, const TargetTriple& triple,
+                                     Condition& progress) {
+  pb::Segment& segment = attempt.allocated.segment;
+  segment.set_segment_id(next_segment_id_++);
+  segment.set_kind(kind);
+  segment.set_epoch(epoch_);
+  *segment.mutable_interval() = interval_;
+  segment.set_data_time_ms(services_.runtime.get_unix_time_ms());
+  attempt.allocated.pin = pin_segment(segment.segment_id());
+  for (const uint32_t target_id : triple) {
+    attempt.pending_targets.insert(target_id);
+    attempt.scope.spawn([this, &attempt, &segment, &progress, target_id]() -> Task<> {
+      const Result<Allocation> allocation = co_await allocate_replica(segment, target_id, /*is_repair_copy=*/false);
+      attempt.pending_targets.erase(target_id);
+      if (allocation) {
+        add_replica(segment, *allocation);
+      } else {
+        attempt.errors[target_id] = allocation.error();
+      }
+      progress.notify_all();
+    });
+  }
+}
+
+Task<Result<SegmentAllocator::Allocation>> SegmentAllocator::allocate_replica(const pb::Segment& segment,
+                                                                              uint32_t target_id, bool is_repair_copy) {
+  pb::AllocateZoneRequest request;
+  request.set_target_id(target_id);
+  pb::ReplicaHeader& header = *request.add_headers();
+  header.set_segment_id(segment.segment_id());
+  header.set_replica_id(services_.runtime.generate_random());
+  header.set_kind(segment.kind());
+  *header.mutable_interval() = segment.interval();
+  header.set_segment_epoch(segment.epoch());
+  header.set_creator_range_id(range_id_);
+  header.set_creator_epoch(epoch_);
+  header.set_root_sequence(root_sequence_);
+  header.set_is_repair_copy(is_repair_copy);
+  ZS_CO_ASSIGN(const auto reply,
+               co_await services_.targets.call_target(target_id, kAllocateZone, request, kAllocationTimeout));
+  if (reply.message.allocations_size() != 1) {
+    co_return make_error(ErrorCode::kCorruption, "AllocateZone returned allocation_count={}, expected 1",
+                         reply.message.allocations_size());
+  }
+  co_return reply.message.allocations(0);
+}
+
+}  // namespace zonestore

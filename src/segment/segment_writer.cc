@@ -1,0 +1,162 @@
+#include "segment/segment_writer.h"
+
+#include "base/crc.h"
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+constexpr uint64_t kMaxBatchBytes = uint64_t{512} * 1024;
+constexpr uint64_t kMaxBytesInFlight = 4 * kMaxBatchBytes;
+// Doubles with each failure of a batch, so that a cluster that is slow everywhere still makes progress.
+constexpr Duration kFirstAppendTimeout = 400ms;
+constexpr int kMaxFailureCount = 5;
+
+uint64_t get_footprint(const RecordData& record, uint32_t block_size) {
+  return get_record_footprint(record.metadata.size(), record.payload.size(), block_size);
+}
+
+}  // namespace
+
+struct SegmentWriter::OpenSegment : AllocatedSegment {
+  bool has_capacity(const RecordData& record) const {
+    return used_bytes + get_footprint(record, segment.block_size()) <= segment.capacity_bytes();
+  }
+
+  RecordLocation add_record(const RecordData& record, pb::RecordHeader& header) {
+    used_bytes += get_footprint(record, segment.block_size());
+    header.set_record_number(next_record_number++);
+    header.set_payload_length(record.payload.size());
+    header.set_payload_crc32c(compute_crc32c(record.payload));
+    header.set_metadata(record.metadata);
+    return {segment.segment_id(), header.record_number(), header.payload_length()};
+  }
+
+  uint64_t used_bytes = 0;
+  uint32_t next_record_number = 0;
+  uint32_t pending_append_count = 0;
+};
+
+struct SegmentWriter::Call {
+  std::vector<RecordData> records;
+  std::vector<RecordLocation> locations;
+  std::vector<SegmentPin> pins;
+  Result<void> outcome;
+};
+
+SegmentWriter::SegmentWriter(SegmentServices& services, SegmentAllocator& allocator,
+                             std::function<void(const pb::Segment&)> on_segment_written)
+    : services_(services),
+      allocator_(allocator),
+      on_segment_written_(std::move(on_segment_written)),
+      bytes_in_flight_(kMaxBytesInFlight) {}
+
+Task<Result<std::vector<RecordLocation>>> SegmentWriter::write_records(std::vector<RecordData> records) {
+  for (const RecordData& record : records) {
+    if (record.metadata.size() + record.payload.size() > kMaxRecordContentSize) {
+      co_return make_error(ErrorCode::kTooLarge, "metadata_size={} plus payload_size={} exceeds {}",
+                           record.metadata.size(), record.payload.size(), kMaxRecordContentSize);
+    }
+  }
+  Call call{.records = std::move(records)};
+  call.locations.resize(call.records.size());
+  TaskScope scope;
+  for (size_t end_index = 0; end_index < call.records.size() && call.outcome;) {
+    const size_t first_index = end_index;
+    uint64_t byte_count = 0;
+    while (end_index < call.records.size() && byte_count < kMaxBatchBytes) {
+      byte_count += get_footprint(call.records[end_index++], /*block_size=*/512);
+    }
+    Semaphore::Permit permit = co_await bytes_in_flight_.acquire(byte_count);
+    scope.spawn([this, &call, first_index, end_index, permit = std::move(permit)]() -> Task<> {
+      Result<void> outcome = co_await write_batch(&call, first_index, end_index);
+      if (!outcome) call.outcome = std::move(outcome);
+    });
+  }
+  co_await scope.join_tasks();
+  ZS_CO_TRY(call.outcome);
+  co_return std::move(call.locations);
+}
+
+void SegmentWriter::retire_segment(SegmentId segment_id) {
+  if (open_ == nullptr || open_->segment.segment_id() != segment_id) return;
+  if (open_->pending_append_count == 0) allocator_.seal_segment(open_->segment);
+  open_.reset();
+}
+
+Task<Result<void>> SegmentWriter::write_batch(Call* call, size_t first_index, size_t end_index) {
+  int failure_count = 0;
+  while (first_index < end_index) {
+    ZS_CO_ASSIGN(const std::shared_ptr<OpenSegment> open, co_await open_segment(&call->records[first_index]));
+    call->pins.push_back(open->pin);
+    pb::AppendRecordsRequest request;
+    BufferChain payload;
+    size_t index = first_index;
+    for (; index < end_index && open->has_capacity(call->records[index]); ++index) {
+      call->locations[index] = open->add_record(call->records[index], *request.add_records());
+      payload.append(call->records[index].payload);
+    }
+    const Result<void> outcome = co_await append_records(open, std::move(request), std::move(payload),
+                                                         kFirstAppendTimeout * (1 << failure_count));
+    if (outcome) {
+      first_index = index;
+    } else if (++failure_count == kMaxFailureCount) {
+      co_return outcome;
+    }
+  }
+  co_return {};
+}
+
+// Returns a segment that has capacity for `first_record`.
+Task<Result<std::shared_ptr<SegmentWriter::OpenSegment>>> SegmentWriter::open_segment(const RecordData* first_record) {
+  const Semaphore::Permit lock = co_await allocation_lock_.acquire();
+  if (open_ != nullptr) {
+    const bool is_healthy = std::ranges::all_of(open_->segment.replicas(), [&](const pb::Replica& replica) {
+      return services_.view.get_replica_state(replica) == ReplicaState::kHealthy;
+    });
+    if (is_healthy && open_->has_capacity(*first_record)) co_return open_;
+    retire_segment(open_->segment.segment_id());
+  }
+  const PlacementHint hint{.avoided_targets = failed_targets_};
+  ZS_CO_ASSIGN(AllocatedSegment allocated, co_await allocator_.allocate_segment(pb::SEGMENT_KIND_CHECKPOINT, hint));
+  open_ = std::make_shared<OpenSegment>(OpenSegment{std::move(allocated)});
+  if (!open_->has_capacity(*first_record)) {
+    co_return make_error(ErrorCode::kTooLarge, "a record with payload_size={} does not fit in capacity_bytes={}",
+                         first_record->payload.size(), open_->segment.capacity_bytes());
+  }
+  co_return open_;
+}
+
+Task<Result<void>> SegmentWriter::append_records(std::shared_ptr<OpenSegment> open, pb::AppendRecordsRequest request,
+                                                 BufferChain payload, Duration timeout) {
+  pb::Segment& segment = open->segment;
+  const uint32_t record_limit = open->next_record_number;
+  request.set_root_sequence(allocator_.get_root_sequence());
+  std::vector<Task<Result<WithPayload<pb::AppendRecordsResponse>>>> calls;
+  for (const pb::Replica& replica : segment.replicas()) {
+    *request.mutable_replica() = replica;
+    calls.push_back(services_.targets.call_target(replica.target_id(), kAppendBulkRecords, request, timeout, payload));
+  }
+  ++open->pending_append_count;
+  const auto replies = co_await when_all(std::move(calls));
+  if (--open->pending_append_count == 0 && open != open_) allocator_.seal_segment(segment);
+
+  Result<void> outcome;
+  for (int index = 0; index < segment.replicas_size(); ++index) {
+    if (replies[index]) continue;
+    outcome = std::unexpected(replies[index].error());
+    std::erase(failed_targets_, segment.replicas(index).target_id());
+    failed_targets_.insert(failed_targets_.begin(), segment.replicas(index).target_id());
+  }
+  if (outcome) {
+    failed_targets_.clear();
+    segment.set_record_limit(std::max(segment.record_limit(), record_limit));
+    on_segment_written_(segment);
+  } else {
+    ZS_PROBE("segment_writer.append_failed");
+    retire_segment(segment.segment_id());
+  }
+  co_return outcome;
+}
+
+}  // namespace zonestore

@@ -1,0 +1,104 @@
+#include "segment/target_monitor.h"
+
+#include <algorithm>
+#include <ranges>
+#include <vector>
+
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kFirstProbeDelay = 20ms;
+constexpr Duration kMaxProbeDelay = 250ms;
+constexpr Duration kProbeTimeout = 1s;
+constexpr size_t kMaxSpaceRequestCount = 16;
+
+// An allocation of no replicas changes nothing and returns the target's space.
+pb::AllocateZoneRequest make_probe_request(uint32_t target_id) {
+  pb::AllocateZoneRequest request;
+  request.set_target_id(target_id);
+  return request;
+}
+
+}  // namespace
+
+void TargetMonitor::suspect_target(uint32_t target_id) {
+  if (std::exchange(states_[target_id].is_suspected, true)) return;
+  ZS_PROBE("target_monitor.target_suspected");
+  scope_.spawn(probe_target(target_id));
+}
+
+bool TargetMonitor::is_suspected(uint32_t target_id) const {
+  const TargetInfo* target = view_.find_target(target_id);
+  if (target == nullptr || !target->is_up) return true;
+  const auto state = states_.find(target_id);
+  return state != states_.end() && state->second.is_suspected;
+}
+
+TimePoint TargetMonitor::get_last_reply_time(uint32_t target_id) const {
+  const auto state = states_.find(target_id);
+  return state == states_.end() ? TimePoint() : state->second.reply_time;
+}
+
+void TargetMonitor::record_space(uint32_t target_id, const pb::TargetSpace& space) {
+  TargetState& state = states_[target_id];
+  state.space_time = runtime_.get_time();
+  state.free_zone_count = space.free_zone_count();
+}
+
+uint32_t TargetMonitor::get_free_zone_count(const TargetInfo& target) const {
+  constexpr Duration kMaxSpaceAge = 3s;
+  const auto entry = states_.find(target.target_id);
+  if (entry == states_.end()) return target.free_zone_count;
+  const TargetState& state = entry->second;
+  const bool is_recent = state.space_time && runtime_.get_time() - *state.space_time < kMaxSpaceAge;
+  return is_recent ? std::min(state.free_zone_count, target.total_zone_count) : target.free_zone_count;
+}
+
+void TargetMonitor::refresh_space(Duration max_age) {
+  const TimePoint now = runtime_.get_time();
+  std::vector<std::pair<TimePoint, uint32_t>> outdated;
+  for (const auto& [target_id, target] : view_.get_targets()) {
+    const TargetState& state = states_[target_id];
+    const TimePoint time = std::max(state.space_request_time, state.space_time.value_or(TimePoint()));
+    if (target.is_up && !state.is_suspected && now - time > max_age) outdated.emplace_back(time, target_id);
+  }
+  std::ranges::sort(outdated);
+  for (const auto& [time, target_id] : outdated | std::views::take(kMaxSpaceRequestCount)) {
+    states_[target_id].space_request_time = now;
+    notify_target(target_id, kAllocateZone, make_probe_request(target_id));
+  }
+}
+
+Result<std::string> TargetMonitor::find_address(uint32_t target_id) {
+  if (const TargetInfo* target = view_.find_target(target_id)) return target->address;
+  view_.request_refresh();
+  return make_error(ErrorCode::kUnreachable, "target_id={} is not in the cluster map", target_id);
+}
+
+void TargetMonitor::record_outcome(uint32_t target_id, const Result<RpcMessage>& reply) {
+  if (has_error(reply, ErrorCode::kUnreachable) || has_error(reply, ErrorCode::kConnectionLost) ||
+      has_error(reply, ErrorCode::kTimeout)) {
+    suspect_target(target_id);
+  } else if (!has_error(reply, ErrorCode::kOverloaded)) {
+    states_[target_id].reply_time = runtime_.get_time();
+  }
+}
+
+Task<> TargetMonitor::probe_target(uint32_t target_id) {
+  for (Duration delay = kFirstProbeDelay;; delay = std::min(2 * delay, kMaxProbeDelay)) {
+    co_await runtime_.sleep_for(delay);
+    // While the view has the target down, is_suspected() is true without probes.
+    const TargetInfo* target = view_.find_target(target_id);
+    if (target == nullptr || !target->is_up) break;
+    const std::string address = target->address;
+    const TimePoint start_time = runtime_.get_time();
+    const auto reply = co_await call_target(target_id, kAllocateZone, make_probe_request(target_id), kProbeTimeout);
+    if (reply || has_error(reply, ErrorCode::kNoSpace)) break;
+    if (get_last_reply_time(target_id) < start_time) view_.report_unresponsive_peer(address);
+  }
+  states_[target_id].is_suspected = false;
+}
+
+}  // namespace zonestore
