@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "cluster/node_environment.h"
-#include "runtime/task_scope.h"
+#include "rpc/rpc.h"
 
 namespace zonestore {
 
@@ -14,12 +14,25 @@ class ControllerLocator {
  public:
   explicit ControllerLocator(NodeEnvironment environment) : environment_(environment) {}
 
-  // Returns the address to try next, after a short delay if every controller has just failed. Errors: kUnavailable.
-  Task<Result<std::string>> find_controller();
-  void record_failure(const std::string& address);
+  // Sends `request` to one controller. After an error, the next call tries another one.
+  template <typename Request, typename Response>
+  Task<Result<Response>> call_controller(RpcMethod<Request, Response> method, Request request, Duration timeout) {
+    ZS_CO_ASSIGN(const std::string address, co_await find_controller());
+    auto reply = co_await call_rpc(environment_.transport, address, method, request, timeout);
+    if (!reply) {
+      record_failure(address);
+      co_return std::unexpected(std::move(reply).error());
+    }
+    set_active_controller(address);
+    co_return std::move(reply->message);
+  }
+
   void set_active_controller(const std::string& address);
 
  private:
+  // Returns the address to try next, after a short delay if every controller has just failed. Errors: kUnavailable.
+  Task<Result<std::string>> find_controller();
+  void record_failure(const std::string& address);
   Task<> load_addresses();
 
   NodeEnvironment environment_;

@@ -65,7 +65,8 @@ class Membership final : public ClusterView {
   const RangeRoute* find_route(std::string_view key) const override { return map_.find_route(key); }
   const std::string& get_halt_reason() const override { return halt_reason_; }
   Condition& get_change_condition() override { return changed_; }
-  void request_refresh() override;
+  // The controller answers the pending heartbeat as soon as the map changes, so there is nothing to request.
+  void request_refresh() override {}
   void report_unresponsive_peer(const std::string& address) override { peer_monitor_.suspect_peer(address); }
 
  private:

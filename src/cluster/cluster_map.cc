@@ -1,0 +1,88 @@
+#include "cluster/cluster_map.h"
+
+#include <algorithm>
+#include <set>
+
+#include "protocol/keys.h"
+
+namespace zonestore {
+
+bool ClusterMap::apply_delta(const pb::MapDelta& delta) {
+  const uint64_t previous_topology_version = topology_version_;
+  bool has_route = false;
+  if (delta.is_complete()) remove_unlisted_targets(delta);
+  for (const pb::MapEntry& entry : delta.entries()) {
+    if (entry.has_target()) apply_target(entry.target());
+    if (entry.has_route()) apply_route(entry.route());
+    has_route |= entry.has_route();
+  }
+  // A target's free space may precede the target itself in the delta.
+  for (const pb::MapEntry& entry : delta.entries()) {
+    if (!entry.has_free_space()) continue;
+    const auto target = targets_.find(entry.free_space().target_id());
+    if (target != targets_.end()) target->second.free_zone_count = entry.free_space().free_zone_count();
+  }
+  version_ = delta.version();
+  return has_route || topology_version_ != previous_topology_version;
+}
+
+ReplicaState ClusterMap::get_replica_state(const pb::Replica& replica) const {
+  const auto found = target_entries_.find(replica.target_id());
+  if (found == target_entries_.end()) return ReplicaState::kUnreachable;
+  const pb::MapEntry::Target& target = found->second;
+  if (target.state() == pb::TARGET_STATE_LOST) return ReplicaState::kLost;
+  if (target.state() != pb::TARGET_STATE_UP) return ReplicaState::kUnreachable;
+  if (std::ranges::count(target.healthy_drive_ids(), replica.drive_id()) > 0) return ReplicaState::kHealthy;
+  if (std::ranges::count(target.draining_drive_ids(), replica.drive_id()) > 0) return ReplicaState::kDraining;
+  return ReplicaState::kLost;
+}
+
+const RangeRoute* ClusterMap::find_route(std::string_view key) const {
+  const auto next = routes_.upper_bound(key);
+  if (next == routes_.begin()) return nullptr;
+  const RangeRoute& route = std::prev(next)->second;
+  return contains_key(route.interval, key) ? &route : nullptr;
+}
+
+void ClusterMap::apply_target(const pb::MapEntry::Target& entry) {
+  const auto [stored, is_new] = target_entries_.try_emplace(entry.target_id());
+  if (!is_new && entry.state() == pb::TARGET_STATE_UNKNOWN) return;
+  // A new controller starts the grace period again, which must not interrupt repair.
+  if (stored->second.state() == pb::TARGET_STATE_LOST && entry.state() == pb::TARGET_STATE_DOWN) return;
+  if (stored->second.SerializeAsString() == entry.SerializeAsString()) return;
+  stored->second = entry;
+  TargetInfo& target = targets_[entry.target_id()];
+  target = {.target_id = entry.target_id(),
+            .name = entry.name(),
+            .address = entry.address(),
+            .failure_domain = entry.failure_domain(),
+            .boot_id = entry.boot_id(),
+            .is_up = entry.state() == pb::TARGET_STATE_UP,
+            .is_draining = entry.is_draining(),
+            .total_zone_count = entry.total_zone_count(),
+            .free_zone_count = target.free_zone_count,
+            .zone_capacity_bytes = entry.zone_capacity_bytes()};
+  ++topology_version_;
+}
+
+void ClusterMap::apply_route(const pb::MapEntry::Route& entry) {
+  const pb::KeyInterval& interval = entry.interval();
+  routes_.erase(routes_.lower_bound(interval.start()),
+                interval.end().empty() ? routes_.end() : routes_.lower_bound(interval.end()));
+  routes_[interval.start()] = {.range_id = entry.range_id(),
+                               .epoch = entry.epoch(),
+                               .interval = interval,
+                               .owner_address = entry.owner_address(),
+                               .owner_name = entry.owner_name(),
+                               .owner_endpoint = entry.owner_endpoint()};
+}
+
+void ClusterMap::remove_unlisted_targets(const pb::MapDelta& delta) {
+  std::set<uint32_t> listed_ids;
+  for (const pb::MapEntry& entry : delta.entries()) listed_ids.insert(entry.target().target_id());
+  const auto is_unlisted = [&](const auto& target) { return !listed_ids.contains(target.first); };
+  std::erase_if(target_entries_, is_unlisted);
+  topology_version_ += std::erase_if(targets_, is_unlisted);
+}
+
+}  // namespace zonestore

@@ -1,0 +1,52 @@
+#include "cluster/controller_locator.h"
+
+#include "cluster/coordinator_keys.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kReloadInterval = 3s;
+
+}  // namespace
+
+Task<Result<std::string>> ControllerLocator::find_controller() {
+  if (current_address_.empty() && failure_count_ >= addresses_.size()) {
+    failure_count_ = 0;
+    if (scope_.empty() && environment_.runtime.get_time() >= next_load_time_) scope_.spawn(load_addresses());
+    co_await changed_.wait_for(environment_.runtime, kRetryDelay);
+  }
+  if (current_address_.empty() && !addresses_.empty()) current_address_ = addresses_[next_index_++ % addresses_.size()];
+  if (current_address_.empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "no controller address is known: {}", load_error_);
+  }
+  co_return current_address_;
+}
+
+void ControllerLocator::record_failure(const std::string& address) {
+  if (address != current_address_) return;
+  current_address_.clear();
+  ++failure_count_;
+}
+
+void ControllerLocator::set_active_controller(const std::string& address) {
+  current_address_ = address;
+  failure_count_ = 0;
+  // An election normally ends, and its winner contacts this node, before the next load.
+  if (!addresses_.empty()) next_load_time_ = environment_.runtime.get_time() + kReloadInterval;
+  changed_.notify_all();
+}
+
+Task<> ControllerLocator::load_addresses() {
+  const auto entries = co_await environment_.coordinator.read_prefix(kControllerKeyPrefix);
+  if (!entries || entries->empty()) {
+    load_error_ = entries ? "no controller has registered in etcd" : entries.error().message;
+    co_return;
+  }
+  addresses_.clear();
+  for (const CoordinatorEntry& entry : *entries) addresses_.push_back(entry.value);
+  next_load_time_ = environment_.runtime.get_time() + kReloadInterval;
+  changed_.notify_all();
+}
+
+}  // namespace zonestore

@@ -1,0 +1,174 @@
+#include "cluster/etcd_coordinator.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "protocol/keys.h"
+
+namespace zonestore {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr Duration kRetryDelay = 50ms;
+constexpr size_t kMaxQuotedBodySize = 200;
+
+// The gateway omits fields with default values, and encodes 64-bit integers as strings and bytes as base64.
+const Json& get_field(const Json& object, const char* name) {
+  static const Json kAbsent;
+  const auto field = object.find(name);
+  return field == object.end() ? kAbsent : *field;
+}
+
+Result<int64_t> parse_revision(const Json& field) {
+  int64_t revision = 0;
+  if (field.is_string() && absl::SimpleAtoi(field.get_ref<const std::string&>(), &revision)) return revision;
+  return make_error(ErrorCode::kUnknownOutcome, "etcd response has no valid revision");
+}
+
+Result<std::string> parse_bytes(const Json& field) {
+  std::string bytes;
+  if (field.is_null() || (field.is_string() && absl::Base64Unescape(field.get_ref<const std::string&>(), &bytes))) {
+    return bytes;
+  }
+  return make_error(ErrorCode::kCorruption, "etcd response has a key or value that is not base64");
+}
+
+Result<int64_t> parse_store_revision(const Json& response) {
+  return parse_revision(get_field(get_field(response, "header"), "revision"));
+}
+
+Result<std::vector<CoordinatorEntry>> parse_entries(const std::string& body) {
+  const Json response = Json::parse(body, nullptr, /*allow_exceptions=*/false);
+  ZS_TRY(parse_store_revision(response));
+  std::vector<CoordinatorEntry> entries;
+  for (const Json& element : get_field(response, "kvs")) {
+    CoordinatorEntry& entry = entries.emplace_back();
+    ZS_ASSIGN(entry.key, parse_bytes(get_field(element, "key")));
+    ZS_ASSIGN(entry.value, parse_bytes(get_field(element, "value")));
+    ZS_ASSIGN(entry.revision, parse_revision(get_field(element, "mod_revision")));
+  }
+  return entries;
+}
+
+std::string encode_transaction(const CoordinatorTransaction& transaction) {
+  Json request = Json::object();
+  for (const auto& [key, revision] : transaction.comparisons) {
+    request["compare"].push_back({{"key", absl::Base64Escape(key)},
+                                  {"target", "MOD"},
+                                  {"result", "EQUAL"},
+                                  {"mod_revision", std::to_string(revision)}});
+  }
+  for (const auto& [key, value] : transaction.writes) {
+    Json operation = {{"key", absl::Base64Escape(key)}};
+    if (value) operation["value"] = absl::Base64Escape(*value);
+    request["success"].push_back({{value ? "request_put" : "request_delete_range", std::move(operation)}});
+  }
+  return request.dump();
+}
+
+// Revisions are never reused, so a transaction that writes a key whose revision it compares applies at most once.
+// Revision 0 is the exception: it returns when the key is deleted.
+bool applies_at_most_once(const CoordinatorTransaction& transaction) {
+  return transaction.writes.empty() || std::ranges::any_of(transaction.comparisons, [&](const auto& comparison) {
+           return comparison.revision != 0 &&
+                  std::ranges::count(transaction.writes, comparison.key, &CoordinatorTransaction::Write::key) > 0;
+         });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<EtcdCoordinator>> EtcdCoordinator::create(EventLoop& loop, EtcdOptions options) {
+  if (options.endpoints.empty()) return make_error(ErrorCode::kInvalidArgument, "the list of etcd endpoints is empty");
+  std::vector<Member> members;
+  for (const std::string& url : options.endpoints) {
+    ZS_ASSIGN(const HttpEndpoint endpoint, parse_http_endpoint(url));
+    if (endpoint.is_https && !options.tls) {
+      return make_error(ErrorCode::kInvalidArgument, "etcd endpoint={} requires a TLS configuration", url);
+    }
+    members.push_back(
+        {.client_options = {.address = endpoint.address, .tls = endpoint.is_https ? options.tls : nullptr}});
+  }
+  std::unique_ptr<EtcdCoordinator> coordinator(new EtcdCoordinator(loop, std::move(options)));
+  coordinator->current_member_index_ = loop.generate_random() % members.size();
+  coordinator->members_ = std::move(members);
+  return coordinator;
+}
+
+Task<Result<CoordinatorEntry>> EtcdCoordinator::read_key(std::string key) {
+  ZS_CO_ASSIGN(auto entries, co_await read_range(key, "", options_.attempt_timeout));
+  if (entries.empty()) co_return CoordinatorEntry{.key = std::move(key)};
+  co_return std::move(entries.front());
+}
+
+Task<Result<std::vector<CoordinatorEntry>>> EtcdCoordinator::read_prefix(std::string prefix) {
+  // The response may have megabytes.
+  return read_range(prefix, get_prefix_end(prefix), 2 * options_.attempt_timeout);
+}
+
+Task<Result<std::vector<CoordinatorEntry>>> EtcdCoordinator::read_range(std::string start, std::string end,
+                                                                        Duration attempt_timeout) {
+  // A range request is linearizable unless it sets `serializable`.
+  const Json request = {{"key", absl::Base64Escape(start)}, {"range_end", absl::Base64Escape(end)}};
+  ZS_CO_ASSIGN(const Reply reply, co_await call_any_member({"/v3/kv/range", request.dump(), attempt_timeout}));
+  co_return parse_entries(reply.body);
+}
+
+Task<Result<int64_t>> EtcdCoordinator::commit_transaction(CoordinatorTransaction transaction) {
+  Call call{"/v3/kv/txn", encode_transaction(transaction), options_.attempt_timeout, applies_at_most_once(transaction)};
+  ZS_CO_ASSIGN(const Reply reply, co_await call_any_member(std::move(call)));
+  const Json response = Json::parse(reply.body, nullptr, /*allow_exceptions=*/false);
+  ZS_CO_ASSIGN(const int64_t revision, parse_store_revision(response));
+  if (get_field(response, "succeeded") == Json(true)) co_return revision;
+  if (reply.follows_unknown_outcome) {
+    co_return make_error(ErrorCode::kUnknownOutcome, "an earlier attempt may have applied the etcd transaction");
+  }
+  co_return make_error(ErrorCode::kConflict, "a comparison of the etcd transaction failed at revision={}", revision);
+}
+
+Task<Result<EtcdCoordinator::Reply>> EtcdCoordinator::call_any_member(Call call) {
+  const TimePoint deadline = loop_.get_time() + options_.call_timeout;
+  const Semaphore::Permit permit = co_await call_slots_.acquire();
+  HttpClientRequest request{.method = "POST", .target = call.path, .body = Buffer::copy_from(call.body)};
+  // With this metadata, a member without a leader refuses the request instead of waiting for an election.
+  request.headers.add_header("Content-Type", "application/json").add_header("Grpc-Metadata-hasleader", "true");
+
+  bool is_outcome_unknown = false;
+  std::string last_failure = "too many concurrent calls";
+  for (size_t attempt = 1; loop_.get_time() < deadline; ++attempt) {
+    const size_t index = current_member_index_;
+    const Duration remaining = deadline - loop_.get_time();
+    const Duration timeout = members_.size() == 1 ? remaining : std::min(remaining, call.attempt_timeout);
+    auto body = co_await run_with_timeout(loop_, timeout, call_member(index, request));
+    if (body) co_return Reply{*std::move(body), is_outcome_unknown};
+
+    last_failure = fmt::format("member={}: {}", members_[index].client_options.address, body.error().message);
+    members_[index].idle_clients.clear();
+    if (current_member_index_ == index) current_member_index_ = (index + 1) % members_.size();
+    is_outcome_unknown |= !has_error(body, ErrorCode::kUnreachable) && !has_error(body, ErrorCode::kUnavailable);
+    if (has_error(body, ErrorCode::kInvalidArgument) || (is_outcome_unknown && !call.is_repeatable)) break;
+    if (attempt % members_.size() == 0) co_await loop_.sleep_for(kRetryDelay * static_cast<int>(attempt));
+  }
+  co_return make_error(is_outcome_unknown ? ErrorCode::kUnknownOutcome : ErrorCode::kUnavailable,
+                       "etcd request path={} failed: {}", call.path, last_failure);
+}
+
+Task<Result<std::string>> EtcdCoordinator::call_member(size_t member_index, HttpClientRequest request) {
+  Member& member = members_[member_index];
+  if (member.idle_clients.empty()) member.idle_clients.push_back(HttpClient::create(loop_, member.client_options));
+  std::unique_ptr<HttpClient> client = std::move(member.idle_clients.back());
+  member.idle_clients.pop_back();
+  ZS_CO_ASSIGN(const HttpClientResponse response, co_await client->send_request(std::move(request)));
+  member.idle_clients.push_back(std::move(client));
+
+  std::string body = response.body.to_string();
+  if (response.head.status == 200) co_return body;
+  ErrorCode code = response.head.status == 400 ? ErrorCode::kInvalidArgument : ErrorCode::kUnknownOutcome;
+  if (body.contains("etcdserver: no leader")) code = ErrorCode::kUnavailable;
+  co_return make_error(code, "status={} body={}", response.head.status, body.substr(0, kMaxQuotedBodySize));
+}
+
+}  // namespace zonestore

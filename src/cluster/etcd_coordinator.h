@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator.h"
+#include "http/client.h"
+
+namespace zonestore {
+
+struct EtcdOptions {
+  std::vector<std::string> endpoints;  // http://HOST:PORT or https://HOST:PORT, one per member.
+  std::shared_ptr<TlsContext> tls;     // Required for https endpoints.
+  Duration attempt_timeout = 1s;       // After it, a call moves to the next member.
+  Duration call_timeout = 5s;
+};
+
+// A Coordinator on the JSON gateway of etcd 3.4 or later. It uses one member until that member fails.
+class EtcdCoordinator final : public Coordinator {
+ public:
+  // Does not connect. Errors: kInvalidArgument.
+  static Result<std::unique_ptr<EtcdCoordinator>> create(EventLoop& loop, EtcdOptions options);
+
+  Task<Result<CoordinatorEntry>> read_key(std::string key) override;
+  Task<Result<std::vector<CoordinatorEntry>>> read_prefix(std::string prefix) override;
+  Task<Result<int64_t>> commit_transaction(CoordinatorTransaction transaction) override;
+
+ private:
+  struct Member {
+    HttpClientOptions client_options;
+    std::vector<std::unique_ptr<HttpClient>> idle_clients;
+  };
+  struct Call {
+    std::string path;
+    std::string body;
+    Duration attempt_timeout{};
+    bool is_repeatable = true;  // It may be sent again after an attempt with an unknown outcome.
+  };
+  struct Reply {
+    std::string body;
+    bool follows_unknown_outcome = false;
+  };
+
+  static constexpr uint64_t kMaxConcurrentCalls = 64;
+
+  EtcdCoordinator(EventLoop& loop, EtcdOptions options) : loop_(loop), options_(std::move(options)) {}
+
+  Task<Result<std::vector<CoordinatorEntry>>> read_range(std::string start, std::string end, Duration attempt_timeout);
+  Task<Result<Reply>> call_any_member(Call call);
+  Task<Result<std::string>> call_member(size_t member_index, HttpClientRequest request);
+
+  EventLoop& loop_;
+  EtcdOptions options_;
+  std::vector<Member> members_;
+  size_t current_member_index_ = 0;
+  Semaphore call_slots_{kMaxConcurrentCalls};
+};
+
+}  // namespace zonestore

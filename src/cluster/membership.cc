@@ -1,0 +1,161 @@
+#include "cluster/membership.h"
+
+#include "base/log.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kRegistrationTimeout = 2s;
+// Exceeds the time for which a controller delays its reply.
+constexpr Duration kHeartbeatTimeout = 1500ms;
+constexpr Duration kMinHeartbeatInterval = 5ms;
+constexpr Duration kMinReportInterval = 150ms;
+constexpr Duration kWarningInterval = 10s;
+
+}  // namespace
+
+Membership::Membership(NodeEnvironment environment, MembershipConfig config)
+    : environment_(environment),
+      config_(std::move(config)),
+      locator_(environment),
+      peer_monitor_(environment, [this] { request_heartbeat(); }) {}
+
+void Membership::register_handlers(RpcDispatcher& dispatcher) {
+  dispatcher.register_handler(kProbeNode, [this](pb::ProbeNodeRequest request) -> Task<Result<pb::ProbeNodeResponse>> {
+    if (!request.controller_address().empty() && request.term() >= controller_term_) {
+      controller_term_ = request.term();
+      locator_.set_active_controller(request.controller_address());
+      request_report();
+    }
+    pb::ProbeNodeResponse response;
+    response.set_boot_id(config_.boot_id);
+    co_return response;
+  });
+}
+
+Task<Result<NodeIdentity>> Membership::register_node() {
+  pb::RegisterNodeRequest request;
+  request.set_name(config_.name);
+  request.set_role(config_.role);
+  request.set_boot_id(config_.boot_id);
+  request.set_thread_index(config_.thread_index);
+  request.set_address(environment_.transport.get_address());
+  request.set_failure_domain(config_.failure_domain);
+  request.set_endpoint(config_.endpoint);
+  next_warning_time_ = environment_.runtime.get_time() + kWarningInterval;
+  while (true) {
+    const auto response = co_await locator_.call_controller(kRegisterNode, request, kRegistrationTimeout);
+    if (has_error(response, ErrorCode::kInvalidArgument)) co_return std::unexpected(response.error());
+    if (response) {
+      identity_ = {.cluster_id = response->cluster_id(), .node_id = response->node_id(), .boot_id = config_.boot_id};
+      for (const pb::DriveReport& drive : response->drives()) identity_.reported_drives[drive.drive_id()] = drive;
+      co_return identity_;
+    }
+    log_failure(response.error());
+  }
+}
+
+void Membership::start_heartbeats(ReportFunction make_report, DirectivesFunction apply_directives) {
+  ZS_CHECK(identity_.node_id != 0 && scope_.empty());
+  make_report_ = std::move(make_report);
+  apply_directives_ = std::move(apply_directives);
+  scope_.spawn(supervise_heartbeats());
+}
+
+void Membership::request_report() {
+  next_report_time_ = {};
+  request_heartbeat();
+}
+
+Task<Result<void>> Membership::leave_cluster(Duration timeout) {
+  const TimePoint deadline = environment_.runtime.get_time() + timeout;
+  is_departing_ = true;
+  request_report();
+  while (!may_exit_ && !scope_.empty()) {
+    if (environment_.runtime.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout, "the controller did not confirm the departure within timeout={}s",
+                           to_seconds(timeout));
+    }
+    co_await response_received_.wait_until(environment_.runtime, deadline);
+  }
+  co_return {};
+}
+
+void Membership::request_heartbeat() {
+  is_heartbeat_requested_ = true;
+  heartbeat_requested_.notify_all();
+}
+
+// A heartbeat is always pending at the controller. To send a new one early, this cancels the pending one.
+Task<> Membership::supervise_heartbeats() {
+  while (true) {
+    const uint64_t first_sequence = heartbeat_sequence_ + 1;
+    TaskScope sender;
+    sender.spawn(send_heartbeats());
+    do {
+      co_await heartbeat_requested_.wait();
+      // Cancelling every heartbeat before its reply arrives would starve the map.
+      const bool follows_cancellation = heartbeat_sequence_ <= first_sequence;
+      co_await environment_.runtime.sleep_until(last_heartbeat_time_ +
+                                                (follows_cancellation ? 10 : 1) * kMinHeartbeatInterval);
+    } while (!is_heartbeat_requested_);
+  }
+}
+
+Task<> Membership::send_heartbeats() {
+  while (true) {
+    const auto response = co_await locator_.call_controller(kHeartbeat, make_heartbeat(), kHeartbeatTimeout);
+    if (response) {
+      apply_response(*response);
+    } else {
+      next_report_time_ = {};
+      log_failure(response.error());
+    }
+    co_await environment_.runtime.sleep_until(last_heartbeat_time_ + kMinHeartbeatInterval);
+  }
+}
+
+pb::HeartbeatRequest Membership::make_heartbeat() {
+  last_heartbeat_time_ = environment_.runtime.get_time();
+  is_heartbeat_requested_ = false;
+  pb::HeartbeatRequest request;
+  request.set_cluster_id(identity_.cluster_id);
+  request.set_node_id(identity_.node_id);
+  request.set_boot_id(identity_.boot_id);
+  request.set_thread_index(config_.thread_index);
+  request.set_sequence(++heartbeat_sequence_);
+  request.set_is_departing(is_departing_);
+  request.set_coordinator_revision(coordinator_revision_);
+  *request.mutable_map_version() = map_.get_version();
+  for (const auto& address : peer_monitor_.get_unresponsive_addresses()) request.add_unresponsive_addresses(address);
+  if (last_heartbeat_time_ >= next_report_time_) {
+    next_report_time_ = last_heartbeat_time_ + kMinReportInterval;
+    *request.mutable_report() = make_report_();
+    request.set_is_report_current(!request.report().has_topology_version() ||
+                                  request.report().topology_version() == map_.get_topology_version());
+  }
+  return request;
+}
+
+void Membership::apply_response(const pb::HeartbeatResponse& response) {
+  next_warning_time_ = environment_.runtime.get_time() + kWarningInterval;
+  controller_term_ = response.term();
+  coordinator_revision_ = std::max(coordinator_revision_, response.coordinator_revision());
+  may_exit_ = response.may_exit();
+  if (map_.apply_delta(response.map()) || halt_reason_ != response.halt_reason()) changed_.notify_all();
+  halt_reason_ = response.halt_reason();
+
+  pb::Directives directives = response.directives();
+  if (!directives.has_space() && directives_.has_space()) *directives.mutable_space() = directives_.space();
+  directives_ = std::move(directives);
+  if (apply_directives_) apply_directives_(directives_);
+  response_received_.notify_all();
+}
+
+void Membership::log_failure(const Error& error) {
+  if (environment_.runtime.get_time() < next_warning_time_) return;
+  next_warning_time_ = environment_.runtime.get_time() + kWarningInterval;
+  log_warning("no controller accepts node={} thread_index={}: {}", config_.name, config_.thread_index, error.message);
+}
+
+}  // namespace zonestore
