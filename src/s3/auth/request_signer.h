@@ -7,11 +7,9 @@
 #include <vector>
 
 #include "s3/auth/credentials.h"
-#include "s3/auth/sha256.h"
+#include "s3/auth/signature_v4.h"
 
 namespace zonestore {
-
-inline constexpr std::string_view kUnsignedPayload = "UNSIGNED-PAYLOAD";
 
 // Signs S3 requests with AWS Signature Version 4. Not thread-safe.
 class RequestSigner {
@@ -21,7 +19,7 @@ class RequestSigner {
   explicit RequestSigner(Credentials credentials, std::string region = "us-east-1");
 
   // Signs all `headers`, and adds x-amz-date, x-amz-content-sha256, x-amz-security-token (if there is a session token)
-  // and authorization to them. Requires: the names are lowercase and include `host`. `target` is the percent-encoded
+  // and authorization to them. Requires: the names are distinct, lowercase and include `host`. `target` is the percent-encoded
   // path and query. `payload_hash` is the body's SHA-256 in lowercase hexadecimal, or kUnsignedPayload.
   void sign_request(std::string_view method, std::string_view target, std::string_view payload_hash,
                     int64_t unix_time_s, Headers& headers);

@@ -21,7 +21,7 @@ class Sha256 {
   Sha256Digest finish_digest();
 
  private:
-  SHA256_CTX context_;
+  SHA256_CTX context_{};
 };
 
 // An HMAC-SHA256 key whose two padded blocks are already hashed.

@@ -1,0 +1,130 @@
+#include "s3/auth/credentials.h"
+
+#include <absl/strings/ascii.h>
+#include <openssl/rand.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/log.h"
+#include "s3/auth/session_token.pb.h"
+#include "s3/auth/sha256.h"
+#include "s3/limits.h"
+#include "s3/text.h"
+
+namespace zonestore {
+namespace {
+
+// The id of scoped credentials is this prefix, the expiration time and a random number, both in hexadecimal.
+constexpr std::string_view kScopedIdPrefix = "ZT";
+constexpr size_t kExpirationDigitCount = 10;
+constexpr size_t kScopedRandomSize = 10;
+constexpr int64_t kMaxExpiration = (int64_t{1} << (4 * kExpirationDigitCount)) - 1;
+constexpr size_t kSecretSize = 20;
+constexpr size_t kMinSecretLength = 16;
+constexpr size_t kMaxKeyIdLength = 128;
+
+std::string generate_random_hex(size_t byte_count) {
+  std::string bytes(byte_count, '\0');
+  ZS_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), static_cast<int>(byte_count)) == 1);
+  return absl::AsciiStrToUpper(encode_hex(bytes));
+}
+
+std::string derive_secret(std::string_view key, std::string_view message) {
+  return encode_hex(HmacKey(key).sign_message(message).view().substr(0, kSecretSize));
+}
+
+}  // namespace
+
+Result<uint32_t> parse_actions(std::string_view names) {
+  constexpr std::array<std::string_view, 5> kNamesByBit = {"read", "list", "append", "write", "delete"};
+  uint32_t actions = 0;
+  while (!names.empty()) {
+    const std::string_view name = trim_whitespace(take_token(names, ','));
+    const auto* found = std::ranges::find(kNamesByBit, name);
+    if (found == kNamesByBit.end()) {
+      return make_error(ErrorCode::kInvalidArgument, "action '{}' is not read, list, append, write or delete", name);
+    }
+    actions |= 1U << (found - kNamesByBit.begin());
+  }
+  return actions;
+}
+
+AccessKey generate_access_key() {
+  return {.access_key_id = "ZK" + generate_random_hex(9), .secret_access_key = generate_random_hex(kSecretSize)};
+}
+
+Result<void> validate_access_key(const AccessKey& key) {
+  const std::string& id = key.access_key_id;
+  const auto is_allowed = [](char byte) { return absl::ascii_isalnum(byte) || byte == '-' || byte == '_'; };
+  if (id.empty() || id.size() > kMaxKeyIdLength || !std::ranges::all_of(id, is_allowed)) {
+    return make_error(ErrorCode::kInvalidArgument, "access_key_id '{}' must have 1 to {} letters, digits, '-' or '_'",
+                      id, kMaxKeyIdLength);
+  }
+  if (parse_credential_expiration(id)) {
+    return make_error(ErrorCode::kInvalidArgument, "access_key_id '{}' is the id of scoped credentials", id);
+  }
+  if (key.secret_access_key.size() < kMinSecretLength) {
+    return make_error(ErrorCode::kInvalidArgument, "the secret of access_key_id '{}' has fewer than {} characters", id,
+                      kMinSecretLength);
+  }
+  return {};
+}
+
+Result<Credentials> issue_credentials(const AccessKey& parent, const CredentialScope& scope) {
+  if (scope.bucket.empty() || scope.actions == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "scoped credentials need a bucket and at least one action");
+  }
+  // Without the slash, the prefix vehicle-1 would include vehicle-12.
+  if (!scope.prefix.empty() && (!scope.prefix.ends_with('/') || scope.prefix.size() > kMaxKeyLength)) {
+    return make_error(ErrorCode::kInvalidArgument, "prefix '{}' must end in '/' and have at most {} bytes",
+                      scope.prefix, kMaxKeyLength);
+  }
+  if (scope.expiration_unix_s <= 0 || scope.expiration_unix_s > kMaxExpiration) {
+    return make_error(ErrorCode::kInvalidArgument, "expiration_unix_s={} is out of range", scope.expiration_unix_s);
+  }
+  pb::SessionToken token;
+  token.set_parent_key_id(parent.access_key_id);
+  token.set_bucket(scope.bucket);
+  token.set_prefix(scope.prefix);
+  token.set_actions(scope.actions);
+  Credentials credentials{.access_key_id = fmt::format("{}{:0{}X}{}", kScopedIdPrefix, scope.expiration_unix_s,
+                                                       kExpirationDigitCount, generate_random_hex(kScopedRandomSize)),
+                          .session_token = encode_base64(token.SerializeAsString())};
+  credentials.secret_access_key =
+      derive_scoped_secret(parent.secret_access_key, credentials.access_key_id, credentials.session_token);
+  return credentials;
+}
+
+std::optional<int64_t> parse_credential_expiration(std::string_view access_key_id) {
+  if (!access_key_id.starts_with(kScopedIdPrefix)) return std::nullopt;
+  const std::string_view digits = access_key_id.substr(kScopedIdPrefix.size());
+  if (digits.size() != kExpirationDigitCount + (2 * kScopedRandomSize) ||
+      digits.find_first_not_of("0123456789ABCDEF") != std::string_view::npos) {
+    return std::nullopt;
+  }
+  return parse_integer<int64_t>(digits.substr(0, kExpirationDigitCount), 16);
+}
+
+std::optional<SessionToken> parse_session_token(std::string_view access_key_id, std::string_view token) {
+  const std::optional<int64_t> expiration_unix_s = parse_credential_expiration(access_key_id);
+  const std::optional<std::string> bytes = decode_base64(token);
+  pb::SessionToken message;
+  if (!expiration_unix_s || !bytes || !message.ParseFromString(*bytes)) return std::nullopt;
+  return SessionToken{.parent_key_id = message.parent_key_id(),
+                      .scope = {.bucket = message.bucket(),
+                                .prefix = message.prefix(),
+                                .actions = message.actions(),
+                                .expiration_unix_s = *expiration_unix_s}};
+}
+
+std::string derive_scoped_secret(std::string_view parent_secret, std::string_view access_key_id,
+                                 std::string_view token) {
+  return derive_secret(parent_secret, fmt::format("zonestore scoped credentials\n{}\n{}", access_key_id, token));
+}
+
+std::string derive_stored_key_secret(std::string_view cluster_secret, std::string_view access_key_id) {
+  return derive_secret(cluster_secret, fmt::format("zonestore access key\n{}", access_key_id));
+}
+
+}  // namespace zonestore

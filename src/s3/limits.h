@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+// The limits of the S3 API, as listed in docs/s3-api.md.
+namespace zonestore {
+
+inline constexpr size_t kMaxKeyLength = 1024;
+inline constexpr uint64_t kMaxBodySize = uint64_t{5} << 30;  // Of one PUT, append, part or copy.
+inline constexpr uint64_t kMinPartSize = uint64_t{5} << 20;  // Of every part but the last.
+inline constexpr uint32_t kMaxPartNumber = 10000;
+inline constexpr uint32_t kMaxPageEntryCount = 1000;  // Also the number of keys in DeleteObjects.
+inline constexpr size_t kMaxUserMetadataSize = 2048;
+inline constexpr size_t kMaxStoredHeadersSize = 8192;
+inline constexpr size_t kMaxObjectTagCount = 10;
+inline constexpr size_t kMaxBucketTagCount = 50;
+inline constexpr size_t kMaxXmlBodySize = size_t{4} << 20;            // DeleteObjects and CompleteMultipartUpload.
+inline constexpr size_t kMaxConfigurationSize = size_t{256} << 10;  // Any other XML body.
+inline constexpr int64_t kMaxClockSkewSeconds = 900;
+inline constexpr int64_t kMaxPresignedLifetimeSeconds = 604800;
+
+}  // namespace zonestore

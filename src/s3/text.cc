@@ -1,0 +1,98 @@
+#include "s3/text.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <google/protobuf/stubs/common.h>
+
+#include <algorithm>
+#include <cstdint>
+
+namespace zonestore {
+
+std::string_view take_token(std::string_view& text, char separator) {
+  const std::string_view token = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), token.size() + 1));
+  return token;
+}
+
+std::string_view trim_whitespace(std::string_view text) {
+  const absl::string_view trimmed = absl::StripAsciiWhitespace({text.data(), text.size()});
+  return {trimmed.data(), trimmed.size()};
+}
+
+bool equals_ignoring_case(std::string_view left, std::string_view right) {
+  return std::ranges::equal(left, right, {}, absl::ascii_tolower, absl::ascii_tolower);
+}
+
+bool is_valid_utf8(std::string_view text) {
+  return google::protobuf::internal::IsStructurallyValidUTF8(text.data(), static_cast<int>(text.size()));
+}
+
+void append_hex(std::string& output, std::string_view bytes) {
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  output.resize(output.size() + (2 * bytes.size()));
+  char* digit = output.data() + output.size() - (2 * bytes.size());
+  for (const unsigned char byte : bytes) {
+    *digit++ = kDigits[byte >> 4];
+    *digit++ = kDigits[byte & 15];
+  }
+}
+
+std::string encode_hex(std::string_view bytes) {
+  std::string text;
+  append_hex(text, bytes);
+  return text;
+}
+
+std::optional<std::string> decode_hex(std::string_view text) {
+  if (text.size() % 2 != 0 || !std::ranges::all_of(text, absl::ascii_isxdigit)) return std::nullopt;
+  return absl::HexStringToBytes({text.data(), text.size()});
+}
+
+std::string encode_base64(std::string_view bytes) { return absl::Base64Escape({bytes.data(), bytes.size()}); }
+
+std::optional<std::string> decode_base64(std::string_view text) {
+  std::string bytes;
+  if (!absl::Base64Unescape({text.data(), text.size()}, &bytes)) return std::nullopt;
+  return bytes;
+}
+
+void append_percent_encoded(std::string& output, std::string_view bytes, bool keep_slashes) {
+  constexpr std::string_view kDigits = "0123456789ABCDEF";
+  for (const unsigned char byte : bytes) {
+    if (absl::ascii_isalnum(byte) || byte == '-' || byte == '.' || byte == '_' || byte == '~' ||
+        (byte == '/' && keep_slashes)) {
+      output += static_cast<char>(byte);
+    } else {
+      output += {'%', kDigits[byte >> 4], kDigits[byte & 15]};
+    }
+  }
+}
+
+std::string decode_percent(std::string_view text, bool plus_is_space) {
+  std::string bytes;
+  bytes.reserve(text.size());
+  for (size_t index = 0; index < text.size(); ++index) {
+    const bool may_be_escape = text[index] == '%' && index + 2 < text.size();
+    if (const auto byte = may_be_escape ? parse_integer<uint8_t>(text.substr(index + 1, 2), 16) : std::nullopt) {
+      bytes += static_cast<char>(*byte);
+      index += 2;
+    } else {
+      bytes += plus_is_space && text[index] == '+' ? ' ' : text[index];
+    }
+  }
+  return bytes;
+}
+
+QueryParameters parse_query(std::string_view query) {
+  QueryParameters parameters;
+  while (!query.empty()) {
+    std::string_view parameter = take_token(query, '&');
+    if (parameter.empty()) continue;
+    const std::string_view name = take_token(parameter, '=');
+    parameters.emplace_back(decode_percent(name, true), decode_percent(parameter, true));
+  }
+  return parameters;
+}
+
+}  // namespace zonestore

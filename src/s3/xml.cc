@@ -1,0 +1,132 @@
+#include "s3/xml.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "s3/s3_error.h"
+#include "s3/text.h"
+#include "s3/timestamp.h"
+
+namespace zonestore {
+namespace {
+
+constexpr int kMaxDepth = 8;
+// A CompleteMultipartUpload with 10,000 parts has 80,000 tags. The limit bounds the memory of the DOM.
+constexpr ptrdiff_t kMaxTagCount = 131072;
+
+bool needs_escape(unsigned char byte) { return byte < 0x20 || byte == '&' || byte == '<' || byte == '>'; }
+
+struct DepthCheck : pugi::xml_tree_walker {
+  bool for_each(pugi::xml_node& /*node*/) override { return depth() < kMaxDepth; }
+};
+
+// NOLINTNEXTLINE(misc-no-recursion): parse_xml() limits the depth.
+void add_children(XmlWriter& xml, pugi::xml_node parent) {
+  for (const pugi::xml_node child : parent.children()) {
+    if (child.type() == pugi::node_element) {
+      xml.open_element(child.name());
+      add_children(xml, child);
+      xml.close_element(child.name());
+    } else {
+      xml.append_text(child.value());
+    }
+  }
+}
+
+}  // namespace
+
+XmlWriter::XmlWriter(std::string_view root_name, size_t expected_size) : root_name_(root_name) {
+  output_.reserve(expected_size);
+  (output_ += "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<") += root_name;
+  output_ += root_name == "Error" ? ">" : R"( xmlns="http://s3.amazonaws.com/doc/2006-03-01/">)";
+}
+
+void XmlWriter::append_text(std::string_view text) {
+  while (true) {
+    const auto length = static_cast<size_t>(std::ranges::find_if(text, needs_escape) - text.begin());
+    output_ += text.substr(0, length);
+    if (length == text.size()) return;
+    switch (text[length]) {
+      case '&':
+        output_ += "&amp;";
+        break;
+      case '<':
+        output_ += "&lt;";
+        break;
+      case '>':
+        output_ += "&gt;";
+        break;
+      default:
+        output_ += fmt::format("&#x{:x};", static_cast<int>(text[length]));
+    }
+    text.remove_prefix(length + 1);
+  }
+}
+
+void XmlWriter::add_text(std::string_view name, std::string_view text) {
+  open_element(name);
+  append_text(text);
+  close_element(name);
+}
+
+void XmlWriter::add_number(std::string_view name, uint64_t number) {
+  const fmt::format_int digits(number);
+  add_text(name, {digits.data(), digits.size()});
+}
+
+void XmlWriter::add_time(std::string_view name, int64_t unix_time_ms) {
+  open_element(name);
+  append_iso_time(output_, unix_time_ms);
+  close_element(name);
+}
+
+void XmlWriter::add_account(std::string_view name) {
+  open_element(name);
+  append_markup("<ID>zonestore</ID><DisplayName>zonestore</DisplayName>");
+  close_element(name);
+}
+
+std::string XmlWriter::finish_document() {
+  close_element(root_name_);
+  return std::move(output_);
+}
+
+Result<pugi::xml_node> parse_xml(pugi::xml_document& document, std::string_view text, std::string_view root_name) {
+  if (!is_valid_utf8(text) || std::ranges::count(text, '<') > kMaxTagCount) {
+    return make_error(S3Error::kMalformedXML, "the body is not UTF-8 or has more than {} tags", kMaxTagCount);
+  }
+  // pugixml would truncate a value at a NUL character, and DeleteObjects would then delete another key.
+  for (size_t index = text.find("&#"); index != std::string_view::npos; index = text.find("&#", index + 1)) {
+    const size_t end = text.find_first_not_of("x0", index + 2);
+    if (end != std::string_view::npos && text[end] == ';') {
+      return make_error(S3Error::kMalformedXML, "NUL character reference at offset={}", index);
+    }
+  }
+  const pugi::xml_parse_result parsed = document.load_buffer(
+      text.data(), text.size(), pugi::parse_default | pugi::parse_ws_pcdata_single, pugi::encoding_utf8);
+  if (!parsed) return make_error(S3Error::kMalformedXML, "{} at offset={}", parsed.description(), parsed.offset);
+  pugi::xml_node root = document.document_element();
+  DepthCheck depth_check;
+  if (root.name() != root_name || !root.traverse(depth_check)) {
+    return make_error(S3Error::kMalformedXML, "expected a {} document of at most {} levels", root_name, kMaxDepth);
+  }
+  return root;
+}
+
+std::string serialize_xml(pugi::xml_node root) {
+  XmlWriter xml(root.name());
+  add_children(xml, root);
+  return xml.finish_document();
+}
+
+Result<void> check_child_names(pugi::xml_node parent, std::initializer_list<std::string_view> names) {
+  for (const pugi::xml_node child : parent.children()) {
+    if (child.type() == pugi::node_element && std::ranges::find(names, std::string_view(child.name())) == names.end()) {
+      return make_error(S3Error::kMalformedXML, "unexpected element {} in {}", child.name(), parent.name());
+    }
+  }
+  return {};
+}
+
+}  // namespace zonestore
