@@ -76,8 +76,8 @@ std::string format_http_time(int64_t unix_time_s) {
 std::optional<int64_t> parse_iso_time(std::string_view text) { return parse_time(absl::RFC3339_full, text); }
 
 std::optional<int64_t> parse_http_time(std::string_view text) {
-  for (const char* format : {"%a, %d %b %Y %H:%M:%S GMT", "%a, %d %b %Y %H:%M:%S %z", "%A, %d-%b-%y %H:%M:%S GMT",
-                             "%a %b %e %H:%M:%S %Y"}) {
+  for (const char* format :
+       {"%a, %d %b %Y %H:%M:%S GMT", "%a, %d %b %Y %H:%M:%S %z", "%A, %d-%b-%y %H:%M:%S GMT", "%a %b %e %H:%M:%S %Y"}) {
     if (const auto time = parse_time(format, text)) return time;
   }
   return std::nullopt;

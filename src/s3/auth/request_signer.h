@@ -19,8 +19,8 @@ class RequestSigner {
   explicit RequestSigner(Credentials credentials, std::string region = "us-east-1");
 
   // Signs all `headers`, and adds x-amz-date, x-amz-content-sha256, x-amz-security-token (if there is a session token)
-  // and authorization to them. Requires: the names are distinct, lowercase and include `host`. `target` is the percent-encoded
-  // path and query. `payload_hash` is the body's SHA-256 in lowercase hexadecimal, or kUnsignedPayload.
+  // and authorization to them. Requires: the names are distinct, lowercase and include `host`. `target` is the
+  // percent-encoded path and query. `payload_hash` is the body's SHA-256 in lowercase hexadecimal, or kUnsignedPayload.
   void sign_request(std::string_view method, std::string_view target, std::string_view payload_hash,
                     int64_t unix_time_s, Headers& headers);
 

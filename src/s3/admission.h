@@ -1,0 +1,114 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/result.h"
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+
+namespace zonestore {
+
+// Each limit applies to one gateway thread.
+struct AdmissionLimits {
+  // Requests that wait for their client do not count.
+  uint64_t max_active_requests = 4096;
+  // Bodies up to `max_small_body_size` have their own budget, so large transfers cannot displace appends.
+  uint64_t max_small_body_size = uint64_t{256} << 10;
+  uint64_t small_body_budget_bytes = uint64_t{256} << 20;
+  uint64_t large_body_budget_bytes = uint64_t{1} << 30;
+  // The memory that one streamed body is charged, whatever its size.
+  uint64_t stream_window_bytes = uint64_t{8} << 20;
+  // When a budget is exhausted, requests whose clients transferred less than `min_progress_bytes` in the last
+  // `progress_interval` are evicted in favor of new ones.
+  uint64_t min_progress_bytes = uint64_t{256} << 10;
+  Duration progress_interval = 1s;
+};
+
+class AdmissionController;
+struct BodyBudget;
+
+// One request's share of the limits, which destruction returns.
+class AdmissionTicket : public ListHook {
+  struct ClientWaitBase {
+    virtual ~ClientWaitBase() = default;
+    virtual void cancel_task() = 0;
+    Waiter waiter;
+  };
+
+  template <typename T>
+  struct [[nodiscard]] ClientWait final : ClientWaitBase, std::suspend_always {
+    ClientWait(AdmissionTicket& owner, Task<Result<T>> client_task) : ticket(owner), task(std::move(client_task)) {}
+    ~ClientWait() override { ticket.set_client_wait(nullptr); }
+    void cancel_task() override { task.reset(); }
+
+    std::coroutine_handle<> await_suspend(std::coroutine_handle<> handle) {
+      waiter.handle = handle;
+      ticket.set_client_wait(this);
+      return task ? task->await_suspend(handle) : handle;
+    }
+    Result<T> await_resume() {
+      if (task) return task->await_resume();
+      return make_error(ErrorCode::kOverloaded, "the gateway is short of buffer memory and the client is too slow");
+    }
+
+    AdmissionTicket& ticket;
+    std::optional<Task<Result<T>>> task;
+  };
+
+ public:
+  explicit AdmissionTicket(AdmissionController& controller);
+  AdmissionTicket(const AdmissionTicket&) = delete;
+  AdmissionTicket& operator=(const AdmissionTicket&) = delete;
+  ~AdmissionTicket();
+
+  // Errors: kOverloaded.
+  Result<void> check_request_limit() const;
+  // Replaces the ticket's reservation by one for a request or response body. Errors: kOverloaded.
+  Result<void> reserve_body(uint64_t body_size);
+
+  // Awaits `task`, which reads from or writes to the client. An eviction cancels it and returns kOverloaded.
+  template <typename T>
+  ClientWait<T> wait_for_client(Task<Result<T>> task) {
+    return {*this, std::move(task)};
+  }
+  void record_progress(uint64_t byte_count);
+
+ private:
+  friend class AdmissionController;
+
+  void set_client_wait(ClientWaitBase* client_wait);
+  void restart_progress_interval();
+  void release_reservation();
+
+  AdmissionController& controller_;
+  BodyBudget* budget_ = nullptr;
+  ClientWaitBase* client_wait_ = nullptr;
+  uint64_t reserved_bytes_ = 0;
+  uint64_t progress_bytes_ = 0;
+  TimePoint progress_time_;
+};
+
+struct BodyBudget {
+  uint64_t available_bytes = 0;
+  IntrusiveList<AdmissionTicket> tickets;  // By the time of their last progress.
+};
+
+// Bounds the requests and the body memory of one thread. It refuses at once instead of queueing.
+class AdmissionController {
+ public:
+  AdmissionController(Runtime& runtime, const AdmissionLimits& limits);
+
+ private:
+  friend class AdmissionTicket;
+
+  void evict_stalled_requests(BodyBudget& budget, uint64_t required_bytes);
+
+  Runtime& runtime_;
+  AdmissionLimits limits_;
+  uint64_t active_request_count_ = 0;
+  BodyBudget small_bodies_;
+  BodyBudget large_bodies_;
+};
+
+}  // namespace zonestore

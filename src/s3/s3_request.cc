@@ -1,0 +1,205 @@
+#include "s3/s3_request.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "s3/limits.h"
+#include "s3/xml.h"
+
+namespace zonestore {
+namespace {
+
+// Returns BUCKET if `host` is BUCKET.`domain`, with an optional port.
+std::string_view find_virtual_host_bucket(std::string_view host, std::string_view domain) {
+  host = take_token(host, ':');
+  if (host.size() <= domain.size() + 1) return {};
+  const size_t bucket_length = host.size() - domain.size() - 1;
+  if (host[bucket_length] != '.' || !equals_ignoring_case(host.substr(bucket_length + 1), domain)) return {};
+  return host.substr(0, bucket_length);
+}
+
+// Messages quote client input, which may not be representable in XML.
+std::string sanitize_message(std::string message) {
+  const bool is_utf8 = is_valid_utf8(message);
+  std::ranges::replace_if(message, [&](unsigned char byte) { return byte < 0x20 || (byte > 0x7e && !is_utf8); }, '?');
+  return message;
+}
+
+Buffer move_to_buffer(std::string text) {
+  if (text.empty()) return {};
+  const auto owner = std::make_shared<std::string>(std::move(text));
+  return {std::shared_ptr<char[]>(owner, owner->data()), owner->size()};
+}
+
+}  // namespace
+
+S3Request::S3Request(S3Context& shared_context, HttpExchange& http_exchange, uint64_t request_number)
+    : context(shared_context),
+      objects(context.objects),
+      exchange(http_exchange),
+      http(exchange.get_request()),
+      // 14 digits need no heap allocation.
+      request_id(encode_hex({reinterpret_cast<const char*>(&request_number), sizeof(request_number) - 1})),
+      ticket(context.admission),
+      headers_(http.headers) {}
+
+Result<void> S3Request::parse_target() {
+  std::string_view target = http.target;
+  if (target.starts_with("http://") || target.starts_with("https://")) {
+    const size_t path_start = target.find('/', target.find("//") + 2);
+    target = path_start == std::string_view::npos ? "/" : target.substr(path_start);
+  }
+  if (!target.starts_with('/')) return make_error(S3Error::kInvalidURI, "the request target must start with '/'");
+  path = decode_percent(take_token(target, '?'));
+  if (!target.empty()) {
+    parameters = parse_query(target);
+    add_query_headers();
+  }
+  std::string_view resource = std::string_view(path).substr(1);
+  if (const std::string& domain = context.config.virtual_host_domain; !domain.empty()) {
+    name.bucket = find_virtual_host_bucket(find_header("host").value_or(""), domain);
+  }
+  if (name.bucket.empty()) name.bucket = take_token(resource, '/');
+  name.key = resource;
+  if (name.key.empty()) return {};
+  if (name.bucket.empty()) return make_error(S3Error::kInvalidURI, "the path has a key but no bucket");
+  return validate_object_key(name.key);
+}
+
+void S3Request::add_query_headers() {
+  for (const auto& [parameter_name, value] : parameters) {
+    std::string header_name = absl::AsciiStrToLower(parameter_name);
+    if (!header_name.starts_with("x-amz-") && !header_name.starts_with("x-zonestore-")) continue;
+    // The JavaScript presigner adds the CRC of an empty body, as it does not know the real one.
+    if (header_name == "x-amz-sdk-checksum-algorithm" ||
+        (header_name.starts_with("x-amz-checksum-crc") && value.find_first_not_of("A=") == std::string::npos)) {
+      continue;
+    }
+    if (merged_headers_.empty()) merged_headers_ = http.headers;
+    merged_headers_.push_back({.name = query_header_names_.emplace_front(std::move(header_name)), .value = value});
+    headers_ = merged_headers_;
+  }
+}
+
+std::optional<std::string_view> S3Request::find_parameter(std::string_view parameter_name) const {
+  const auto found = std::ranges::find(parameters, parameter_name, &QueryParameters::value_type::first);
+  if (found == parameters.end()) return std::nullopt;
+  return found->second;
+}
+
+Result<uint32_t> S3Request::parse_count_parameter(std::string_view parameter_name, uint32_t default_value) const {
+  const auto text = find_parameter(parameter_name);
+  if (!text) return default_value;
+  const auto count = parse_integer<int32_t>(*text);
+  if (count && *count >= 0) return *count;
+  return make_error(S3Error::kInvalidArgument, "{}={} is not an integer from 0 to 2147483647", parameter_name, *text);
+}
+
+bool S3Request::allows_action(uint32_t actions) const {
+  const auto& scope = authentication.identity->scope;
+  return !scope || (scope->actions & actions) != 0;
+}
+
+Result<void> S3Request::authorize_access(uint32_t actions, std::string_view bucket, std::string_view key) const {
+  const auto& scope = authentication.identity->scope;
+  if (!allows_action(actions)) return make_error(S3Error::kAccessDenied, "the credentials do not allow this operation");
+  if (!scope || (bucket == scope->bucket && key.starts_with(scope->prefix))) return {};
+  return make_error(S3Error::kAccessDenied, "the credentials are limited to {}/{}", scope->bucket, scope->prefix);
+}
+
+HttpHeaders S3Request::make_headers() const {
+  HttpHeaders headers = common_headers;
+  headers.add_header("x-amz-request-id", request_id);
+  if (authentication.identity && !name.key.empty()) {
+    const std::string_view owner = objects.find_owner_endpoint(name);
+    if (!owner.empty()) headers.add_header("x-zonestore-owner", owner);
+  }
+  return headers;
+}
+
+Task<Result<void>> S3Request::send_response(int status, HttpHeaders headers, std::string body) {
+  response_status_ = status;
+  sent_bytes_ = body.size();
+  if (!body.empty()) headers.add_header("Content-Type", "application/xml");
+  co_return co_await ticket.wait_for_client(
+      exchange.send_response(status, std::move(headers), move_to_buffer(std::move(body))));
+}
+
+Task<Result<void>> S3Request::send_error(const Error& error) {
+  const S3Error code = to_s3_error(error);
+  HttpHeaders headers = make_headers();
+  if (code == S3Error::kSlowDown) headers.add_header("Retry-After", "1");
+  if (code == S3Error::kInvalidWriteOffset) {
+    constexpr std::array<std::string_view, 3> kOffsetErrors = {"gap", "overlap", "conflict"};
+    const size_t index = static_cast<size_t>(error.code) - static_cast<size_t>(ErrorCode::kOffsetGap);
+    headers.add_header("x-amz-object-size", error.detail)
+        .add_header("x-zonestore-offset-error", kOffsetErrors.at(index));
+  }
+  XmlWriter xml("Error");
+  xml.add_text("Code", get_error_name(code));
+  xml.add_text("Message", sanitize_message(error.message));
+  if (!name.bucket.empty()) xml.add_text("BucketName", sanitize_message(name.bucket));
+  if (!name.key.empty()) xml.add_text("Key", sanitize_message(name.key));
+  xml.add_text("Resource", sanitize_message(path));
+  xml.add_text("RequestId", request_id);
+  return send_response(get_http_status(code), std::move(headers), xml.finish_document());
+}
+
+void S3Request::start_response(int status, HttpHeaders headers, uint64_t content_length) {
+  response_status_ = status;
+  exchange.start_response(status, std::move(headers), content_length);
+}
+
+Task<Result<void>> S3Request::write_body(BufferChain bytes) {
+  const size_t size = bytes.size();
+  ZS_CO_TRY(co_await ticket.wait_for_client(exchange.write_body(std::move(bytes))));
+  ticket.record_progress(size);
+  sent_bytes_ += size;
+  co_return Result<void>();
+}
+
+void S3Request::log_access(std::string_view operation, const ObjectName& object_name, int status) const {
+  if (!context.config.access_log) return;
+  context.config.access_log->write_record({.unix_time_ms = context.runtime.get_unix_time_ms(),
+                                           .request_id = request_id,
+                                           .client_address = "",
+                                           .access_key_id = authentication.access_key_id,
+                                           .operation = operation,
+                                           .bucket = object_name.bucket,
+                                           .key = object_name.key,
+                                           .status = status,
+                                           .sent_bytes = sent_bytes_});
+}
+
+bool is_valid_bucket_name(std::string_view bucket) {
+  const auto is_allowed = [](char byte) {
+    return absl::ascii_islower(byte) || absl::ascii_isdigit(byte) || byte == '.' || byte == '-';
+  };
+  if (bucket.size() < 3 || bucket.size() > 63 || !std::ranges::all_of(bucket, is_allowed) ||
+      !absl::ascii_isalnum(bucket.front()) || !absl::ascii_isalnum(bucket.back())) {
+    return false;
+  }
+  if (!bucket.contains('.')) return true;
+  const bool is_ip_address =
+      std::ranges::count(bucket, '.') == 3 && bucket.find_first_not_of("0123456789.") == std::string_view::npos;
+  return !is_ip_address && !bucket.contains("..") && !bucket.contains(".-") && !bucket.contains("-.");
+}
+
+Result<void> validate_object_key(std::string_view key) {
+  if (key.size() > kMaxKeyLength) {
+    return make_error(S3Error::kKeyTooLongError, "the key has {} bytes; the limit is {}", key.size(), kMaxKeyLength);
+  }
+  if (key.empty()) return make_error(S3Error::kInvalidArgument, "the key is empty");
+  if (!is_valid_utf8(key) || key.contains('\0')) {
+    return make_error(S3Error::kInvalidURI, "the key must be UTF-8 without NUL characters");
+  }
+  return {};
+}
+
+Result<void> validate_version_id(std::optional<std::string_view> version_id) {
+  if (!version_id || *version_id == "null") return {};
+  return make_error(S3Error::kInvalidArgument, "versionId={} is invalid: buckets are unversioned", *version_id);
+}
+
+}  // namespace zonestore

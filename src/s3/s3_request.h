@@ -1,0 +1,107 @@
+#pragma once
+
+#include <forward_list>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "gateway/object_service.h"
+#include "http/server.h"
+#include "s3/admission.h"
+#include "s3/auth/signature_v4.h"
+#include "s3/s3_config.h"
+#include "s3/s3_error.h"
+#include "s3/text.h"
+
+namespace zonestore {
+
+// What the requests of one thread share.
+struct S3Context {
+  Runtime& runtime;
+  ObjectService& objects;
+  S3Config config;
+  AdmissionController admission{runtime, config.limits};
+};
+
+// Who signed a request.
+struct Identity {
+  std::optional<CredentialScope> scope;  // Absent for an access key.
+  HmacKey signing_key;
+};
+
+// The result of signature verification.
+struct Authentication {
+  std::shared_ptr<const Identity> identity;  // Null until the signature is verified.
+  std::string_view access_key_id;            // As claimed, even if the verification fails.
+  std::string_view credential_scope;         // DATE/REGION/s3/aws4_request
+  std::string amz_time;
+  std::string_view signature;
+  std::string_view payload_hash;
+};
+
+// One S3 request and its response.
+class S3Request {
+ public:
+  S3Request(S3Context& shared_context, HttpExchange& http_exchange, uint64_t request_number);
+
+  // Sets `path`, `parameters` and `name`.
+  Result<void> parse_target();
+
+  // The headers, followed by those x-amz-* and x-zonestore-* query parameters that presigners move into the URL.
+  std::span<const HttpHeader> get_headers() const { return headers_; }
+  std::optional<std::string_view> find_header(std::string_view lowercase_name) const {
+    for (const HttpHeader& header : headers_) {
+      if (header.name == lowercase_name) return header.value;
+    }
+    return std::nullopt;
+  }
+  std::optional<std::string_view> find_parameter(std::string_view parameter_name) const;
+  // Errors: InvalidArgument unless the parameter is absent or a 31-bit integer.
+  Result<uint32_t> parse_count_parameter(std::string_view parameter_name, uint32_t default_value) const;
+
+  // Returns whether the credentials allow at least one of `actions`.
+  bool allows_action(uint32_t actions) const;
+  // Errors: AccessDenied unless the credentials allow one of `actions` on `key`, which may be a LIST prefix.
+  Result<void> authorize_access(uint32_t actions, std::string_view bucket, std::string_view key) const;
+
+  // Returns the headers that every response has.
+  HttpHeaders make_headers() const;
+  Task<Result<void>> send_response(int status, HttpHeaders headers, std::string body = {});
+  Task<Result<void>> send_status(int status) { return send_response(status, make_headers()); }
+  Task<Result<void>> send_xml(std::string document) { return send_response(200, make_headers(), std::move(document)); }
+  Task<Result<void>> send_error(const Error& error);
+  void start_response(int status, HttpHeaders headers, uint64_t content_length);
+  Task<Result<void>> write_body(BufferChain bytes);
+  // Returns 0 before the response has started.
+  int get_response_status() const { return response_status_; }
+
+  void log_access(std::string_view operation, const ObjectName& object_name, int status) const;
+
+  S3Context& context;
+  ObjectService& objects;
+  HttpExchange& exchange;
+  const HttpHead& http;
+  const std::string request_id;
+  AdmissionTicket ticket;
+  std::string path;  // Percent-decoded.
+  QueryParameters parameters;
+  ObjectName name;  // The key is empty for a bucket, and the bucket too for the service.
+  Authentication authentication;
+  HttpHeaders common_headers;  // Sent with an error too.
+
+ private:
+  void add_query_headers();
+
+  std::span<const HttpHeader> headers_;
+  std::vector<HttpHeader> merged_headers_;
+  std::forward_list<std::string> query_header_names_;
+  int response_status_ = 0;
+  uint64_t sent_bytes_ = 0;
+};
+
+bool is_valid_bucket_name(std::string_view bucket);
+Result<void> validate_object_key(std::string_view key);
+// Errors: InvalidArgument unless `version_id` is absent or "null", the id of every object in an unversioned bucket.
+Result<void> validate_version_id(std::optional<std::string_view> version_id);
+
+}  // namespace zonestore

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/coordinator.h"
+#include "gateway/object_service.h"
+#include "http/server.h"
+#include "s3/s3_config.h"
+
+namespace zonestore {
+
+// The S3 API of one gateway thread. Destroy the HttpServer that calls it first.
+//
+// For load balancers it also answers GET /_zonestore/health and /_zonestore/ready, without authentication.
+class S3Service {
+ public:
+  static std::unique_ptr<S3Service> create(Runtime& runtime, Coordinator& coordinator, ObjectService& objects,
+                                           S3Config config);
+  virtual ~S3Service() = default;
+
+  // An HttpHandler.
+  virtual Task<> handle_request(HttpExchange& exchange) = 0;
+  // Returns why this thread should not receive requests, including the ObjectService's reason.
+  virtual std::optional<std::string> get_unready_reason() const = 0;
+};
+
+}  // namespace zonestore
