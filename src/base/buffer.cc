@@ -25,6 +25,15 @@ Buffer Buffer::slice(size_t offset, size_t length) const {
   return {std::shared_ptr<char[]>(data_, data_.get() + offset), length};
 }
 
+Buffer Buffer::take_prefix(size_t length) {
+  if (length == size_) return std::exchange(*this, {});
+  Buffer prefix = slice(0, length);
+  char* const remainder = data_.get() + length;
+  data_ = std::shared_ptr<char[]>(std::move(data_), remainder);
+  size_ -= length;
+  return prefix;
+}
+
 BufferChain& BufferChain::operator=(BufferChain&& other) noexcept {
   buffers_ = std::move(other.buffers_);
   other.buffers_.clear();
@@ -45,26 +54,28 @@ void BufferChain::append(BufferChain chain) {
   }
 }
 
-BufferChain BufferChain::take_prefix(size_t length) {
-  ZS_CHECK(length <= size_, "length={} size={}", length, size_);
-  BufferChain prefix;
-  size_ -= length;
-  while (prefix.size() < length) {
-    Buffer& first = buffers_[first_index_];
-    const size_t remaining = length - prefix.size();
-    if (first.size() <= remaining) {
-      prefix.append(std::move(first));
-      ++first_index_;
-    } else {
-      prefix.append(first.slice(0, remaining));
-      first = first.slice(remaining, first.size() - remaining);
-    }
-  }
+Buffer BufferChain::take_first_buffer(size_t max_length) {
+  Buffer& first = buffers_[first_index_];
+  Buffer prefix = first.take_prefix(std::min(max_length, first.size()));
+  size_ -= prefix.size();
+  if (first.empty()) ++first_index_;
   if (first_index_ * 2 >= buffers_.size()) {
     buffers_.erase(buffers_.begin(), begin());
     first_index_ = 0;
   }
   return prefix;
+}
+
+BufferChain BufferChain::take_prefix(size_t length) {
+  ZS_CHECK(length <= size_, "length={} size={}", length, size_);
+  BufferChain prefix;
+  while (prefix.size() < length) prefix.append(take_first_buffer(length - prefix.size()));
+  return prefix;
+}
+
+void BufferChain::remove_prefix(size_t length) {
+  ZS_CHECK(length <= size_, "length={} size={}", length, size_);
+  while (length > 0) length -= take_first_buffer(length).size();
 }
 
 BufferChain BufferChain::slice(size_t offset, size_t length) const {

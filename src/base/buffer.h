@@ -30,6 +30,8 @@ class Buffer {
   bool is_shared() const { return data_.use_count() > 1; }
 
   Buffer slice(size_t offset, size_t length) const;
+  // Removes and returns the first `length` bytes. A buffer that becomes empty releases its memory.
+  Buffer take_prefix(size_t length);
 
  private:
   std::shared_ptr<char[]> data_;
@@ -57,6 +59,7 @@ class BufferChain {
 
   // Removes and returns the first `length` bytes, in time proportional to the buffers removed.
   BufferChain take_prefix(size_t length);
+  void remove_prefix(size_t length);
   BufferChain slice(size_t offset, size_t length) const;
 
   void copy_to(char* destination) const;
@@ -65,6 +68,9 @@ class BufferChain {
   std::string to_string() const;
 
  private:
+  // Removes and returns at most `max_length` bytes of the first buffer.
+  Buffer take_first_buffer(size_t max_length);
+
   boost::container::small_vector<Buffer, 2> buffers_;
   size_t first_index_ = 0;
   size_t size_ = 0;

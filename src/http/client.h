@@ -21,7 +21,7 @@ struct HttpClientOptions {
   std::string address;              // HOST:PORT, and the Host header of requests that have none.
   std::shared_ptr<TlsContext> tls;  // Null for plain HTTP.
   Duration connect_timeout = 5s;
-  // The longest wait for a response head, for 4 KiB of its body, or for the server to accept more of a request.
+  // The longest wait for a response head, for more of its body, or for the server to accept more of a request.
   Duration stall_timeout = 60s;
 };
 

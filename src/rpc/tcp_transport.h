@@ -30,6 +30,8 @@ struct TcpTransportOptions {
   Duration silence_timeout = 4s;
   // An idle connection is pinged at this interval.
   Duration keepalive_interval = 5s;
+  // A connection is closed when its peer accepts no bytes for this long, or its client is this late with a ping.
+  Duration stall_timeout = 20s;
   // Per connection. Above it, requests fail with kOverloaded, and a server stops reading requests.
   size_t max_queued_bytes = size_t{64} << 20;
   size_t max_concurrent_calls = 16384;

@@ -14,6 +14,29 @@
 
 namespace zonestore {
 
+// The functions that other threads post to an EventLoop. It may outlive the loop; its functions then never run.
+class PostQueue {
+ public:
+  using Function = std::move_only_function<void()>;
+
+  PostQueue();
+  // Thread-safe. It makes a system call only if the loop is asleep.
+  void post(Function function);
+
+ private:
+  friend class EventLoop;
+
+  // Returns false if a function is pending.
+  bool try_mark_asleep();
+  void run_functions();
+
+  FileDescriptor wakeup_event_;
+  std::vector<Function> running_functions_;
+  std::mutex mutex_;  // Guards the members below.
+  std::vector<Function> pending_functions_;
+  bool is_asleep_ = false;
+};
+
 // The real Runtime, on edge-triggered epoll. Construct, use and destroy it on one thread; only post() and stop() are
 // thread-safe. It must outlive the streams, listeners, transports and servers that use it.
 //
@@ -21,7 +44,6 @@ namespace zonestore {
 class EventLoop final : public Runtime {
  public:
   EventLoop();
-  ~EventLoop() override;
 
   // Both clocks are read once per iteration.
   TimePoint get_time() const override { return now_; }
@@ -43,8 +65,9 @@ class EventLoop final : public Runtime {
     return result.take_value();
   }
 
-  // Calls `function` on the loop's thread, in FIFO order. It makes a system call only if the loop is asleep.
-  void post(std::move_only_function<void()> function);
+  // Calls `function` on the loop's thread, in FIFO order.
+  void post(PostQueue::Function function) { get_post_queue()->post(std::move(function)); }
+  std::shared_ptr<PostQueue> get_post_queue() const { return post_queue_; }
 
   // Resumes in this iteration, after every ready task has run. Writers await it to coalesce their output.
   Condition::Awaiter wait_for_flush() { return flush_.wait(); }
@@ -69,22 +92,16 @@ class EventLoop final : public Runtime {
   Task<> run_on_worker_thread(std::move_only_function<void()> function);
   void run_until(const std::function<bool()>& is_done);
   void poll_events();
-  void run_posted_functions();
   void read_clocks();
 
   FileDescriptor epoll_;
-  FileDescriptor wakeup_event_;
+  const std::shared_ptr<PostQueue> post_queue_ = std::make_shared<PostQueue>();
   TimePoint now_;
   int64_t unix_time_ms_ = 0;
   std::mt19937_64 random_;
   TimerQueue timers_;
   Condition flush_;
   bool is_stop_requested_ = false;
-  std::vector<std::move_only_function<void()>> running_functions_;
-
-  std::mutex mutex_;  // Guards the members below.
-  std::vector<std::move_only_function<void()>> posted_functions_;
-  bool is_asleep_ = false;
 };
 
 // Reports the readiness of a non-blocking descriptor, such as an eventfd. Destroy it before closing the descriptor.

@@ -13,14 +13,18 @@ namespace zonestore {
 template <typename Message>
 class Mailbox : public std::enable_shared_from_this<Mailbox<Message>> {
  public:
-  explicit Mailbox(EventLoop& loop) : loop_(&loop) {}
+  explicit Mailbox(EventLoop& loop) : post_queue_(loop.get_post_queue()) {}
 
   // Thread-safe. Returns false if the mailbox is closed.
   bool send_message(Message message) {
-    const std::scoped_lock lock(mutex_);
-    if (loop_ == nullptr) return false;
+    std::unique_lock lock(mutex_);
+    if (is_closed_) return false;
     messages_.push_back(std::move(message));
-    if (messages_.size() == 1) loop_->post([self = this->shared_from_this()] { self->not_empty_.notify_all(); });
+    if (messages_.size() > 1) return true;
+    lock.unlock();
+    post_queue_->post([weak_self = this->weak_from_this()] {
+      if (const auto self = weak_self.lock()) self->not_empty_.notify_all();
+    });
     return true;
   }
 
@@ -32,10 +36,10 @@ class Mailbox : public std::enable_shared_from_this<Mailbox<Message>> {
     }
   }
 
-  // Returns the messages that were not received. The receiver calls it before its loop is destroyed.
+  // Refuses further messages, and returns those that were not received.
   std::vector<Message> close() {
     const std::scoped_lock lock(mutex_);
-    loop_ = nullptr;
+    is_closed_ = true;
     return std::exchange(messages_, {});
   }
 
@@ -45,9 +49,10 @@ class Mailbox : public std::enable_shared_from_this<Mailbox<Message>> {
     return std::exchange(messages_, {});
   }
 
+  const std::shared_ptr<PostQueue> post_queue_;
   Condition not_empty_;
   std::mutex mutex_;  // Guards the members below.
-  EventLoop* loop_;
+  bool is_closed_ = false;
   std::vector<Message> messages_;
 };
 

@@ -1,0 +1,146 @@
+#include "http/message_reader.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <charconv>
+#include <limits>
+
+namespace zonestore {
+namespace {
+
+constexpr std::string_view kLineEnd = "\r\n";
+constexpr std::string_view kHeadEnd = "\r\n\r\n";
+
+}  // namespace
+
+Task<Result<void>> MessageReader::wait_for_input(TimePoint deadline) {
+  if (input_.empty()) {
+    ZS_CO_ASSIGN(input_, co_await stream_.read_some(deadline));
+  }
+  if (input_.empty()) co_return make_error(ErrorCode::kConnectionLost, "peer closed the connection");
+  co_return {};
+}
+
+Task<Result<HttpHead>> MessageReader::read_head(HttpMessageType type, TimePoint deadline) {
+  Buffer bytes;
+  while (bytes.empty()) {
+    if (input_.empty()) ZS_CO_TRY(co_await wait_for_input(deadline));
+    // RFC 9112, section 2.2: empty lines may precede a request.
+    if (partial_text_.empty()) input_.take_prefix(std::min(input_.size(), input_.view().find_first_not_of(kLineEnd)));
+    ZS_CO_ASSIGN(bytes, take_through(kHeadEnd, limits_.max_header_bytes));
+    if (!partial_text_.empty() && (!absl::ascii_isalpha(partial_text_.front()) || partial_text_.ends_with("\n\n"))) {
+      co_return make_error(ErrorCode::kInvalidArgument, "input is not plain HTTP with CRLF line endings");
+    }
+  }
+  Result<HttpHead> head = parse_http_head(type, std::move(bytes));
+  if (head) start_body(type, *head);
+  co_return head;
+}
+
+Result<Buffer> MessageReader::take_through(std::string_view delimiter, size_t max_bytes) {
+  const size_t previous_size = partial_text_.size();
+  std::string_view text = input_.view().substr(0, max_bytes - previous_size);
+  if (previous_size > 0) text = partial_text_.append(text);
+  const size_t index = text.find(delimiter, previous_size - std::min(previous_size, delimiter.size()));
+  if (index == std::string_view::npos) {
+    if (text.size() == max_bytes) {
+      return make_error(ErrorCode::kTooLarge, "HTTP headers exceed max_header_bytes={}", limits_.max_header_bytes);
+    }
+    if (previous_size == 0) partial_text_ = text;
+    input_ = {};
+    return Buffer();
+  }
+  Buffer bytes = Buffer::copy_from(text.substr(0, index + delimiter.size()));
+  input_.take_prefix(bytes.size() - previous_size);
+  std::string().swap(partial_text_);
+  return bytes;
+}
+
+void MessageReader::start_body(HttpMessageType type, const HttpHead& head) {
+  stall_time_ = {};
+  state_ = State::kComplete;
+  if (type == HttpMessageType::kResponse && !can_have_body(head.status)) return;
+  if (head.is_chunked) {
+    state_ = State::kChunkSize;
+  } else if (head.content_length) {
+    remaining_bytes_ = *head.content_length;
+    if (remaining_bytes_ > 0) state_ = State::kFixedLength;
+  } else if (type == HttpMessageType::kResponse) {
+    remaining_bytes_ = std::numeric_limits<uint64_t>::max();
+    state_ = State::kUntilClose;
+  }
+}
+
+bool MessageReader::is_remainder_within(uint64_t max_bytes) const {
+  return is_body_complete() || (body_status_ && state_ == State::kFixedLength && remaining_bytes_ <= max_bytes);
+}
+
+Task<Result<BufferChain>> MessageReader::read_body() {
+  BufferChain body;
+  while (body_status_ && body.empty() && !is_body_complete()) {
+    if (input_.empty()) {
+      const TimePoint start_time = loop_.get_time();
+      Result<Buffer> bytes = co_await stream_.read_some(start_time + limits_.stall_timeout - stall_time_);
+      body_status_ = add_body_input(std::move(bytes), loop_.get_time() - start_time);
+    } else {
+      body_status_ = decode_input(body);
+    }
+  }
+  ZS_CO_TRY(body_status_);
+  co_return body;
+}
+
+Result<void> MessageReader::add_body_input(Result<Buffer> bytes, Duration wait_time) {
+  ZS_ASSIGN(input_, std::move(bytes));
+  stall_time_ += wait_time;
+  progress_bytes_ += input_.size();
+  if (progress_bytes_ >= limits_.min_progress_bytes) {
+    stall_time_ = {};
+    progress_bytes_ = 0;
+  }
+  if (!input_.empty()) return {};
+  if (state_ != State::kUntilClose) {
+    return make_error(ErrorCode::kIncompleteBody, "peer closed the connection before the end of the body");
+  }
+  state_ = State::kComplete;
+  return {};
+}
+
+Result<void> MessageReader::decode_input(BufferChain& body) {
+  while (!input_.empty() && !is_body_complete()) {
+    if (state_ == State::kFixedLength || state_ == State::kUntilClose || state_ == State::kChunkData) {
+      const size_t size = std::min<uint64_t>(input_.size(), remaining_bytes_);
+      body.append(input_.take_prefix(size));
+      remaining_bytes_ -= size;
+      if (remaining_bytes_ == 0) state_ = state_ == State::kChunkData ? State::kChunkEnd : State::kComplete;
+    } else {
+      const size_t max_bytes = state_ == State::kTrailer ? remaining_bytes_ : limits_.max_header_bytes;
+      ZS_ASSIGN(const Buffer line, take_through(kLineEnd, max_bytes));
+      if (!line.empty()) ZS_TRY(decode_chunk_line(line.view().substr(0, line.size() - kLineEnd.size())));
+    }
+  }
+  return {};
+}
+
+// Chunk extensions and trailer fields are discarded.
+Result<void> MessageReader::decode_chunk_line(std::string_view line) {
+  bool is_valid = line.find_first_of(kLineEnd) == std::string_view::npos;
+  if (state_ == State::kTrailer) {
+    remaining_bytes_ -= line.size() + kLineEnd.size();
+    if (line.empty()) state_ = State::kComplete;
+  } else if (state_ == State::kChunkEnd) {
+    is_valid = line.empty();
+    state_ = State::kChunkSize;
+  } else {
+    const auto [end, error] = std::from_chars(line.begin(), line.end(), remaining_bytes_, 16);
+    const size_t next_index = line.find_first_not_of(" \t", end - line.begin());
+    is_valid = is_valid && error == std::errc() && (next_index == std::string_view::npos || line[next_index] == ';');
+    state_ = remaining_bytes_ == 0 ? State::kTrailer : State::kChunkData;
+    if (state_ == State::kTrailer) remaining_bytes_ = limits_.max_header_bytes;
+  }
+  if (!is_valid) return make_error(ErrorCode::kInvalidArgument, "malformed chunked transfer coding");
+  return {};
+}
+
+}  // namespace zonestore

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <string>
+
+#include "http/head_parser.h"
+#include "runtime/stream.h"
+
+namespace zonestore {
+
+// Whether a response with `status` can have a body (RFC 9112, section 6.3).
+constexpr bool can_have_body(int status) { return status >= 200 && status != 204 && status != 304; }
+
+// Reads the HTTP messages of one connection. Between messages it holds only the bytes of pipelined ones.
+class MessageReader {
+ public:
+  struct Limits {
+    size_t max_header_bytes = 0;
+    // The waits for each `min_progress_bytes` of a body may total `stall_timeout`.
+    Duration stall_timeout{};
+    size_t min_progress_bytes = 1;
+  };
+
+  MessageReader(EventLoop& loop, Stream& stream, Limits limits) : loop_(loop), stream_(stream), limits_(limits) {}
+
+  // Succeeds once a byte is buffered. The end of the stream is kConnectionLost.
+  Task<Result<void>> wait_for_input(TimePoint deadline);
+  // Errors: kTooLarge, and those of parse_http_head() and wait_for_input().
+  Task<Result<HttpHead>> read_head(HttpMessageType type, TimePoint deadline);
+  // See HttpBodyReader. Every call after an error returns that error.
+  Task<Result<BufferChain>> read_body();
+
+  // Declares that the message has no body, whatever its head says: it is the response to a HEAD request.
+  void omit_body() { state_ = State::kComplete; }
+  bool is_body_complete() const { return state_ == State::kComplete; }
+  // Whether the rest of the body is known to be readable and at most `max_bytes` long.
+  bool is_remainder_within(uint64_t max_bytes) const;
+
+ private:
+  enum class State : uint8_t { kComplete, kFixedLength, kUntilClose, kChunkSize, kChunkData, kChunkEnd, kTrailer };
+
+  // Returns a copy of the input up to and including `delimiter`, or an empty buffer if more input is needed.
+  Result<Buffer> take_through(std::string_view delimiter, size_t max_bytes);
+  void start_body(HttpMessageType type, const HttpHead& head);
+  Result<void> decode_input(BufferChain& body);
+  Result<void> decode_chunk_line(std::string_view line);
+  Result<void> add_body_input(Result<Buffer> bytes, Duration wait_time);
+
+  EventLoop& loop_;
+  Stream& stream_;
+  const Limits limits_;
+  Buffer input_;
+  std::string partial_text_;
+  State state_ = State::kComplete;
+  uint64_t remaining_bytes_ = 0;  // Of the body, the chunk or the trailer's size limit.
+  Result<void> body_status_;
+  Duration stall_time_{};
+  size_t progress_bytes_ = 0;
+};
+
+}  // namespace zonestore

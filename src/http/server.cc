@@ -1,0 +1,148 @@
+#include "http/server.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "http/server_exchange.h"
+#include "runtime/listener.h"
+
+namespace zonestore {
+namespace {
+
+constexpr size_t kMinBodyProgressBytes = 4096;
+// At most this many connections above the limit are being sent status 503. Further ones are closed at once.
+constexpr size_t kMaxRefusedConnections = 256;
+constexpr Duration kLingerSilenceTimeout = 2s;
+
+int get_error_status(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kTimeout:
+      return 408;
+    case ErrorCode::kTooLarge:
+      return 431;
+    case ErrorCode::kNotImplemented:
+      return 501;
+    case ErrorCode::kOverloaded:
+      return 503;
+    default:
+      return 400;
+  }
+}
+
+class HttpServerImpl final : public HttpServer {
+ public:
+  HttpServerImpl(EventLoop& loop, HttpServerOptions options, HttpHandler handler)
+      : context_{.loop = loop, .options = std::move(options)}, handler_(std::move(handler)) {}
+
+  Result<void> start_listener() {
+    const auto accept = [this](std::unique_ptr<Stream> stream) { scope_.spawn(track_connection(std::move(stream))); };
+    const HttpServerOptions& options = context_.options;
+    ZS_ASSIGN(listener_, Listener::listen(context_.loop, options.listen_address, options.reuse_port, accept));
+    address_ = listener_->get_address();
+    return {};
+  }
+
+  const std::string& get_address() const override { return address_; }
+  size_t get_connection_count() const override { return admitted_count_; }
+
+  Task<> drain_connections(Duration timeout) override {
+    listener_.reset();
+    context_.is_draining = true;
+    for (Connection& connection : connections_) {
+      if (connection.is_idle) connection.scope.cancel_tasks();
+    }
+    const TimePoint deadline = get_deadline(timeout);
+    while (!connections_.empty() && context_.loop.get_time() < deadline) {
+      co_await connection_closed_.wait_until(context_.loop, deadline);
+    }
+    scope_.cancel_tasks();
+  }
+
+ private:
+  struct Connection : ListHook {
+    bool is_admitted = false;
+    bool is_idle = false;
+    TaskScope scope;
+  };
+
+  TimePoint get_deadline(Duration timeout) const { return context_.loop.get_time() + timeout; }
+
+  Task<> track_connection(std::unique_ptr<Stream> stream) {
+    Connection connection;
+    connection.is_admitted = admitted_count_ < context_.options.max_connections;
+    if (!connection.is_admitted && refused_count_ == kMaxRefusedConnections) co_return;
+    size_t& count = connection.is_admitted ? admitted_count_ : refused_count_;
+    ++count;
+    const absl::Cleanup decrement_count = [&] { --count; };
+    connections_.push_back(connection);
+    connection.scope.spawn(serve_connection(connection, std::move(stream)));
+    co_await connection.scope.join_tasks();
+    connection_closed_.notify_all();
+  }
+
+  Task<> serve_connection(Connection& connection, std::unique_ptr<Stream> stream) {
+    const HttpServerOptions& options = context_.options;
+    if (options.tls) {
+      auto session = co_await options.tls->accept_session(std::move(stream), get_deadline(options.header_timeout));
+      if (!session) co_return;
+      stream = *std::move(session);
+    }
+    MessageReader reader(context_.loop, *stream,
+                         {.max_header_bytes = options.max_header_bytes,
+                          .stall_timeout = options.stall_timeout,
+                          .min_progress_bytes = kMinBodyProgressBytes});
+    const Duration idle_timeout = connection.is_admitted ? options.idle_timeout : kLingerSilenceTimeout;
+    for (bool keep_alive = true; keep_alive;) {
+      connection.is_idle = true;
+      if (context_.is_draining || !co_await reader.wait_for_input(get_deadline(idle_timeout))) co_return;
+      connection.is_idle = false;
+      keep_alive = co_await serve_request(connection, *stream, reader);
+    }
+    co_await close_gracefully(*stream);
+  }
+
+  // Returns whether another request may follow.
+  Task<bool> serve_request(const Connection& connection, Stream& stream, MessageReader& reader) {
+    auto head = co_await reader.read_head(HttpMessageType::kRequest, get_deadline(context_.options.header_timeout));
+    if (!connection.is_admitted) {
+      head = make_error(ErrorCode::kOverloaded, "server is at max_connections={}", context_.options.max_connections);
+    }
+    ServerExchange exchange(context_, stream, reader, head ? std::move(*head) : HttpHead{.keep_alive = false});
+    if (head) {
+      co_await handler_(exchange);
+    } else if (!co_await exchange.send_error(get_error_status(head.error().code), head.error().message)) {
+      co_return false;
+    }
+    co_return co_await exchange.finish_exchange();
+  }
+
+  // Closing a socket with unread input resets it, which can destroy the response before the client reads it.
+  Task<> close_gracefully(Stream& stream) {
+    co_await stream.shutdown_write();
+    const TimePoint deadline = get_deadline(context_.options.stall_timeout);
+    while (context_.loop.get_time() < deadline) {
+      const Result<Buffer> bytes = co_await stream.read_some(get_deadline(kLingerSilenceTimeout));
+      if (!bytes || bytes->empty()) break;
+    }
+  }
+
+  HttpServerContext context_;
+  HttpHandler handler_;
+  std::string address_;
+  size_t admitted_count_ = 0;
+  size_t refused_count_ = 0;
+  IntrusiveList<Connection> connections_;
+  Condition connection_closed_;
+  std::unique_ptr<Listener> listener_;
+  TaskScope scope_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HttpServer>> HttpServer::create(EventLoop& loop, HttpServerOptions options,
+                                                       HttpHandler handler) {
+  auto server = std::make_unique<HttpServerImpl>(loop, std::move(options), std::move(handler));
+  ZS_TRY(server->start_listener());
+  return server;
+}
+
+}  // namespace zonestore

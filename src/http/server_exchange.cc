@@ -1,0 +1,125 @@
+#include "http/server_exchange.h"
+
+#include <absl/strings/match.h>
+#include <absl/time/time.h>
+#include <fmt/compile.h>
+
+#include <boost/beast/http/status.hpp>
+
+#include "base/log.h"
+
+namespace zonestore {
+namespace {
+
+// Closing the connection is cheaper than receiving a longer unread body.
+constexpr uint64_t kMaxDiscardedBodyBytes = uint64_t{1} << 20;
+constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
+
+std::string_view get_reason_phrase(int status) {
+  return boost::beast::http::obsolete_reason(boost::beast::http::int_to_status(status));
+}
+
+}  // namespace
+
+const std::string& HttpServerContext::get_date() {
+  const int64_t unix_seconds = loop.get_unix_time_ms() / 1000;
+  if (std::exchange(date_unix_seconds, unix_seconds) != unix_seconds) {
+    date = absl::FormatTime("%a, %d %b %Y %H:%M:%S GMT", absl::FromUnixSeconds(unix_seconds), absl::UTCTimeZone());
+  }
+  return date;
+}
+
+ServerExchange::ServerExchange(HttpServerContext& context, Stream& stream, MessageReader& reader, HttpHead request)
+    : context_(context), stream_(stream), reader_(reader), request_(std::move(request)) {
+  const std::string_view expectation = request_.find_header("expect").value_or("");
+  is_continue_expected_ =
+      !request_.is_http_1_0 && absl::EqualsIgnoreCase({expectation.data(), expectation.size()}, "100-continue");
+}
+
+Task<Result<BufferChain>> ServerExchange::read_body() {
+  return is_continue_expected_ && !is_head_sent_ ? send_continue_and_read_body() : reader_.read_body();
+}
+
+Task<Result<BufferChain>> ServerExchange::send_continue_and_read_body() {
+  is_continue_expected_ = false;
+  is_stream_intact_ = false;
+  ZS_CO_TRY(co_await stream_.write_all(Buffer::copy_from(kContinueResponse), context_.options.stall_timeout));
+  is_stream_intact_ = true;
+  co_return co_await reader_.read_body();
+}
+
+Task<Result<void>> ServerExchange::send_response(int status, HttpHeaders headers, BufferChain body) {
+  start_response(status, std::move(headers), body.size());
+  return write_body(std::move(body));
+}
+
+Task<Result<void>> ServerExchange::send_error(int status, std::string_view message) {
+  HttpHeaders headers;
+  headers.add_header("Content-Type", "text/plain");
+  if (status == 503) headers.add_header("Retry-After", 1);
+  return send_response(status, std::move(headers), Buffer::copy_from(fmt::format("{}\n", message)));
+}
+
+void ServerExchange::start_response(int status, HttpHeaders headers, std::optional<uint64_t> content_length) {
+  ZS_CHECK(!is_head_sent_, "a response with status={} was already sent", status_);
+  status_ = status;
+  headers_ = std::move(headers);
+  content_length_ = content_length;
+}
+
+Buffer ServerExchange::format_response_head() {
+  fmt::basic_memory_buffer<char, 1024> head;
+  // After a final response without "100 Continue", botocore misparses the next response on the connection.
+  if (is_continue_expected_ && reader_.is_body_complete()) {
+    is_continue_expected_ = false;
+    head.append(kContinueResponse);
+  }
+  // A client that was denied "100 Continue" may or may not send the body, so the next request cannot be located.
+  keep_alive_ = request_.keep_alive && !context_.is_draining && !is_continue_expected_ &&
+                reader_.is_remainder_within(kMaxDiscardedBodyBytes) && (content_length_ || !request_.is_http_1_0);
+  fmt::format_to(fmt::appender(head), FMT_COMPILE("HTTP/1.1 {} {}\r\nDate: {}\r\n{}"), status_,
+                 get_reason_phrase(status_), context_.get_date(), headers_.get_text());
+  if (is_response_chunked()) {
+    head.append(std::string_view("Transfer-Encoding: chunked\r\n"));
+  } else if (content_length_ && can_have_body(status_)) {
+    fmt::format_to(fmt::appender(head), FMT_COMPILE("Content-Length: {}\r\n"), *content_length_);
+  }
+  if (!keep_alive_) {
+    head.append(std::string_view("Connection: close\r\n"));
+  } else if (request_.is_http_1_0) {
+    head.append(std::string_view("Connection: keep-alive\r\n"));
+  }
+  head.append(std::string_view("\r\n"));
+  return Buffer::copy_from({head.data(), head.size()});
+}
+
+Task<Result<void>> ServerExchange::write_body(BufferChain bytes) {
+  ZS_CHECK(status_ != 0, "write_body() precedes start_response()");
+  if (!is_stream_intact_) co_return make_error(ErrorCode::kConnectionLost, "an earlier write did not complete");
+  body_bytes_ += bytes.size();
+  ZS_CHECK(body_bytes_ <= content_length_.value_or(body_bytes_), "body_bytes={} exceed Content-Length", body_bytes_);
+  BufferChain output;
+  if (!std::exchange(is_head_sent_, true)) output.append(format_response_head());
+  const bool is_chunk = is_response_chunked() && !bytes.empty();
+  if (is_chunk) output.append(Buffer::copy_from(fmt::format("{:x}\r\n", bytes.size())));
+  if (has_response_body()) output.append(std::move(bytes));
+  if (is_chunk) output.append(Buffer::copy_from("\r\n"));
+  is_stream_intact_ = false;
+  ZS_CO_TRY(co_await stream_.write_all(std::move(output), context_.options.stall_timeout));
+  is_stream_intact_ = true;
+  co_return {};
+}
+
+Task<bool> ServerExchange::finish_exchange() {
+  if (status_ == 0 && !co_await send_error(500, "the handler sent no response")) co_return false;
+  if (!is_head_sent_ && !co_await write_body({})) co_return false;
+  if (!is_stream_intact_ || (has_response_body() && body_bytes_ < content_length_.value_or(0))) co_return false;
+  if (is_response_chunked() &&
+      !co_await stream_.write_all(Buffer::copy_from("0\r\n\r\n"), context_.options.stall_timeout)) {
+    co_return false;
+  }
+  while (keep_alive_ && !reader_.is_body_complete()) keep_alive_ = (co_await reader_.read_body()).has_value();
+  co_return keep_alive_;
+}
+
+}  // namespace zonestore

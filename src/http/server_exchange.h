@@ -1,0 +1,56 @@
+#pragma once
+
+#include "http/message_reader.h"
+#include "http/server.h"
+
+namespace zonestore {
+
+// The state that the connections of one HttpServer share.
+struct HttpServerContext {
+  // The value of the Date header, formatted once per second.
+  const std::string& get_date();
+
+  EventLoop& loop;
+  HttpServerOptions options;
+  bool is_draining = false;
+  int64_t date_unix_seconds = -1;
+  std::string date;
+};
+
+class ServerExchange final : public HttpExchange {
+ public:
+  ServerExchange(HttpServerContext& context, Stream& stream, MessageReader& reader, HttpHead request);
+
+  const HttpHead& get_request() const override { return request_; }
+  bool is_encrypted() const override { return context_.options.tls != nullptr; }
+  Task<Result<BufferChain>> read_body() override;
+  Task<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) override;
+  void start_response(int status, HttpHeaders headers, std::optional<uint64_t> content_length) override;
+  Task<Result<void>> write_body(BufferChain bytes) override;
+
+  // Responds with `message` as plain text.
+  Task<Result<void>> send_error(int status, std::string_view message);
+  // Ends the response and discards the unread request body. Returns whether another request may follow.
+  Task<bool> finish_exchange();
+
+ private:
+  Task<Result<BufferChain>> send_continue_and_read_body();
+  Buffer format_response_head();
+  bool has_response_body() const { return can_have_body(status_) && request_.method != "HEAD"; }
+  bool is_response_chunked() const { return has_response_body() && !content_length_ && !request_.is_http_1_0; }
+
+  HttpServerContext& context_;
+  Stream& stream_;
+  MessageReader& reader_;
+  const HttpHead request_;
+  bool is_continue_expected_ = false;
+  bool keep_alive_ = false;
+  bool is_head_sent_ = false;
+  bool is_stream_intact_ = true;  // False during a write, and after one that failed or was cancelled.
+  int status_ = 0;
+  HttpHeaders headers_;
+  std::optional<uint64_t> content_length_;
+  uint64_t body_bytes_ = 0;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,121 @@
+#include "rpc/client_connection.h"
+
+#include "base/log.h"
+#include "rpc/handshake.h"
+#include "runtime/when_any.h"
+
+namespace zonestore {
+namespace {
+
+constexpr int kChecksPerSilenceTimeout = 4;
+
+void fail_calls(IntrusiveList<CallTable::Call>& calls, const Error& error) {
+  while (!calls.empty()) calls.front().set_reply(std::unexpected(error));
+}
+
+}  // namespace
+
+ClientConnection::ClientConnection(EventLoop& loop, const TcpTransportOptions& options, CallTable& calls,
+                                   std::string address)
+    : loop_(loop),
+      options_(options),
+      calls_(calls),
+      address_(std::move(address)),
+      queue_bytes_(options.max_queued_bytes),
+      call_slots_(options.max_concurrent_calls) {}
+
+Result<void> ClientConnection::enqueue_call(CallTable::Call& call) {
+  if (loop_.get_time() < backoff_deadline_) return std::unexpected(connect_error_);
+  call.queue_space = queue_bytes_.try_acquire(std::min(call.request.get_size(), options_.max_queued_bytes));
+  call.call_slot = call_slots_.try_acquire();
+  if (!call.queue_space || !call.call_slot) {
+    call.queue_space.reset();
+    call.call_slot.reset();
+    return make_error(ErrorCode::kOverloaded,
+                      "calls to address={} exceed max_queued_bytes={} or max_concurrent_calls={}", address_,
+                      options_.max_queued_bytes, options_.max_concurrent_calls);
+  }
+  unsent_calls_.push_back(call);
+  call_enqueued_.notify_all();
+  if (scope_.empty()) scope_.spawn(run_sessions());
+  return {};
+}
+
+Task<> ClientConnection::run_sessions() {
+  while (!unsent_calls_.empty()) {
+    FrameDecoder decoder;
+    const auto stream = co_await open_session(decoder);
+    if (!stream) {
+      if (stream.error().message != connect_error_.message) log_warning("RPC: {}", stream.error().message);
+      connect_error_ = stream.error();
+      backoff_deadline_ = loop_.get_time() + options_.reconnect_backoff;
+      fail_calls(unsent_calls_, connect_error_);
+      co_return;
+    }
+    connect_error_ = {};
+    const auto result = co_await when_any(read_replies(**stream, decoder), write_requests(**stream), detect_silence());
+    const std::string message = fmt::format("lost the connection to address={}: {}", address_, result.error().message);
+    log_info("RPC: {}", message);
+    fail_calls(sent_calls_, {.code = ErrorCode::kConnectionLost, .message = message});
+  }
+}
+
+Task<Result<std::unique_ptr<Stream>>> ClientConnection::open_session(FrameDecoder& decoder) {
+  const TimePoint deadline = loop_.get_time() + options_.connect_timeout;
+  ZS_CO_ASSIGN(auto stream, co_await connect_stream(loop_, address_, options_.connect_timeout, options_.tls));
+  const Result<void> result = co_await authenticate_as_client(*stream, decoder, options_.cluster_secret, deadline);
+  if (result) co_return stream;
+  co_return make_error(ErrorCode::kUnreachable, "handshake with address={}: {}", address_, result.error().message);
+}
+
+Task<Result<void>> ClientConnection::read_replies(Stream& stream, FrameDecoder& decoder) {
+  while (true) {
+    has_received_since_check_ = true;
+    has_unanswered_frame_ = false;
+    ZS_CO_ASSIGN(std::optional<Frame> frame, decoder.take_frame(kMaxRpcMessageBytes));
+    if (!frame) {
+      ZS_CO_TRY(decoder.add_input(co_await stream.read_some(TimePoint::max())));
+    } else if (frame->type == FrameType::kReply || frame->type == FrameType::kError) {
+      const uint64_t call_id = frame->call_id;
+      calls_.send_reply(call_id, parse_reply_frame(*std::move(frame)));
+    } else if (frame->type != FrameType::kPong) {
+      co_return make_error(ErrorCode::kCorruption, "server sent frame type={}", std::to_underlying(frame->type));
+    }
+  }
+}
+
+Task<Result<void>> ClientConnection::write_requests(Stream& stream) {
+  FrameBatch batch;
+  TimePoint ping_time = loop_.get_time() + options_.keepalive_interval;
+  while (true) {
+    if (unsent_calls_.empty()) {
+      co_await call_enqueued_.wait_until(loop_, ping_time);
+      co_await loop_.wait_for_flush();
+    }
+    if (unsent_calls_.empty()) {
+      if (loop_.get_time() < ping_time) continue;
+      batch.add_frame({.type = FrameType::kPing});
+    }
+    while (!unsent_calls_.empty() && !batch.is_full()) {
+      CallTable::Call& call = unsent_calls_.front();
+      sent_calls_.splice(sent_calls_.end(), unsent_calls_, unsent_calls_.begin());
+      call.queue_space.reset();
+      batch.add_frame(std::move(call.request));
+    }
+    has_unanswered_frame_ = true;
+    ping_time = loop_.get_time() + options_.keepalive_interval;
+    ZS_CO_TRY(co_await stream.write_all(batch.take_bytes(), options_.stall_timeout));
+  }
+}
+
+// It counts checks instead of reading the clock, so a pause of this process is not taken for the peer's silence.
+Task<Result<void>> ClientConnection::detect_silence() {
+  for (int silent_check_count = 0; silent_check_count <= kChecksPerSilenceTimeout;) {
+    co_await loop_.sleep_for(options_.silence_timeout / kChecksPerSilenceTimeout);
+    const bool is_silent = !std::exchange(has_received_since_check_, false);
+    silent_check_count = is_silent && (has_unanswered_frame_ || !sent_calls_.empty()) ? silent_check_count + 1 : 0;
+  }
+  co_return make_error(ErrorCode::kTimeout, "peer was silent for {}s", to_seconds(options_.silence_timeout));
+}
+
+}  // namespace zonestore

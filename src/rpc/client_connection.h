@@ -1,0 +1,40 @@
+#pragma once
+
+#include "rpc/call_table.h"
+#include "rpc/tcp_transport.h"
+
+namespace zonestore {
+
+// The calling side of one lane to one peer. It connects on demand, and again after a failure.
+class ClientConnection {
+ public:
+  ClientConnection(EventLoop& loop, const TcpTransportOptions& options, CallTable& calls, std::string address);
+
+  // Errors: kUnreachable during the backoff after a failed attempt to connect, kOverloaded.
+  Result<void> enqueue_call(CallTable::Call& call);
+
+ private:
+  Task<> run_sessions();
+  Task<Result<std::unique_ptr<Stream>>> open_session(FrameDecoder& decoder);
+  // These three run for the lifetime of a session, and end only with an error.
+  Task<Result<void>> read_replies(Stream& stream, FrameDecoder& decoder);
+  Task<Result<void>> write_requests(Stream& stream);
+  Task<Result<void>> detect_silence();
+
+  EventLoop& loop_;
+  const TcpTransportOptions& options_;
+  CallTable& calls_;
+  const std::string address_;
+  Semaphore queue_bytes_;
+  Semaphore call_slots_;
+  IntrusiveList<CallTable::Call> unsent_calls_;
+  IntrusiveList<CallTable::Call> sent_calls_;
+  Condition call_enqueued_;
+  TimePoint backoff_deadline_;
+  Error connect_error_;
+  bool has_received_since_check_ = false;
+  bool has_unanswered_frame_ = false;
+  TaskScope scope_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,134 @@
+#include "rpc/frame.h"
+
+#include <boost/endian/arithmetic.hpp>
+
+#include "base/crc.h"
+#include "rpc/tcp_transport.h"
+
+namespace zonestore {
+namespace {
+
+constexpr uint8_t kProtocolVersion = 1;
+
+struct FramePrefix {
+  uint8_t version;
+  FrameType type;
+  boost::endian::little_uint16_t method_id;
+  boost::endian::little_uint64_t call_id;
+  boost::endian::little_uint32_t header_bytes;
+  boost::endian::little_uint32_t payload_bytes;
+  boost::endian::little_uint32_t header_crc;
+  boost::endian::little_uint32_t prefix_crc;
+};
+static_assert(sizeof(FramePrefix) == kFramePrefixBytes);
+
+// The header of a kError frame starts with it. The message follows.
+struct ErrorPrefix {
+  ErrorCode code;
+  boost::endian::little_uint64_t detail;
+};
+
+template <typename Layout>
+std::string_view view_bytes(const Layout& layout) {
+  return {reinterpret_cast<const char*>(&layout), sizeof(layout)};
+}
+
+uint32_t compute_prefix_crc(const FramePrefix& prefix) {
+  return compute_crc32c(view_bytes(prefix).substr(0, offsetof(FramePrefix, prefix_crc)));
+}
+
+Result<void> check_size(size_t size, size_t max_bytes) {
+  if (size <= max_bytes) return {};
+  return make_error(ErrorCode::kTooLarge, "RPC message of size={} exceeds max_bytes={}", size, max_bytes);
+}
+
+}  // namespace
+
+Result<void> check_message_size(const RpcMessage& message) {
+  return check_size(message.header.size() + message.payload.size(), kMaxRpcMessageBytes);
+}
+
+Frame make_reply_frame(uint64_t call_id, Result<RpcMessage> reply) {
+  if (reply) return {.type = FrameType::kReply, .call_id = call_id, .message = *std::move(reply)};
+  const ErrorPrefix prefix{.code = reply.error().code, .detail = reply.error().detail};
+  return {.type = FrameType::kError,
+          .call_id = call_id,
+          .message = {.header = std::string(view_bytes(prefix)) + reply.error().message}};
+}
+
+Result<RpcMessage> parse_reply_frame(Frame frame) {
+  if (frame.type != FrameType::kError) return std::move(frame.message);
+  const std::string& header = frame.message.header;
+  ErrorPrefix prefix{.code = ErrorCode::kInternal};
+  if (header.copy(reinterpret_cast<char*>(&prefix), sizeof(prefix)) < sizeof(prefix)) {
+    return make_error(ErrorCode::kUnknownOutcome, "malformed RPC error of size={}", header.size());
+  }
+  return std::unexpected(Error{.code = prefix.code, .message = header.substr(sizeof(prefix)), .detail = prefix.detail});
+}
+
+void FrameBatch::add_frame(Frame frame) {
+  FramePrefix prefix{.version = kProtocolVersion,
+                     .type = frame.type,
+                     .method_id = frame.method_id,
+                     .call_id = frame.call_id,
+                     .header_bytes = static_cast<uint32_t>(frame.message.header.size()),
+                     .payload_bytes = static_cast<uint32_t>(frame.message.payload.size()),
+                     .header_crc = compute_crc32c(frame.message.header)};
+  prefix.prefix_crc = compute_prefix_crc(prefix);
+  trailing_bytes_.append(view_bytes(prefix)).append(frame.message.header);
+  if (frame.message.payload.empty()) return;
+  flush_trailing_bytes();
+  bytes_.append(std::move(frame.message.payload));
+}
+
+BufferChain FrameBatch::take_bytes() {
+  if (!trailing_bytes_.empty()) flush_trailing_bytes();
+  return std::exchange(bytes_, {});
+}
+
+void FrameBatch::flush_trailing_bytes() {
+  bytes_.append(Buffer::copy_from(trailing_bytes_));
+  trailing_bytes_.clear();
+}
+
+Result<void> FrameDecoder::add_input(Result<Buffer> bytes) {
+  ZS_ASSIGN(Buffer buffer, std::move(bytes));
+  if (buffer.empty()) return make_error(ErrorCode::kConnectionLost, "peer closed the connection");
+  input_.append(std::move(buffer));
+  return {};
+}
+
+Result<FrameDecoder::PartialFrame> FrameDecoder::take_frame_prefix(size_t max_message_bytes) {
+  FramePrefix prefix{.type = FrameType::kPing};
+  input_.take_prefix(sizeof(prefix)).copy_to(reinterpret_cast<char*>(&prefix));
+  if (prefix.prefix_crc != compute_prefix_crc(prefix)) {
+    return make_error(ErrorCode::kCorruption, "RPC frame prefix has a wrong checksum; check the port and TLS settings");
+  }
+  if (prefix.version != kProtocolVersion) {
+    return make_error(ErrorCode::kNotImplemented, "peer uses RPC protocol version={}, expected {}", prefix.version,
+                      kProtocolVersion);
+  }
+  ZS_TRY(check_size(size_t{prefix.header_bytes} + prefix.payload_bytes, max_message_bytes));
+  return PartialFrame{.frame = {.type = prefix.type, .method_id = prefix.method_id, .call_id = prefix.call_id},
+                      .header_bytes = prefix.header_bytes,
+                      .payload_bytes = prefix.payload_bytes,
+                      .header_crc = prefix.header_crc};
+}
+
+Result<std::optional<Frame>> FrameDecoder::take_frame(size_t max_message_bytes) {
+  if (!partial_frame_) {
+    if (input_.size() < kFramePrefixBytes) return std::nullopt;
+    ZS_ASSIGN(partial_frame_, take_frame_prefix(max_message_bytes));
+  }
+  if (input_.size() < partial_frame_->header_bytes + partial_frame_->payload_bytes) return std::nullopt;
+  Frame frame = std::move(partial_frame_->frame);
+  frame.message.header = input_.take_prefix(partial_frame_->header_bytes).to_string();
+  frame.message.payload = input_.take_prefix(partial_frame_->payload_bytes);
+  if (compute_crc32c(frame.message.header) != partial_frame_->header_crc) {
+    return make_error(ErrorCode::kCorruption, "RPC header of call_id={} has a wrong checksum", frame.call_id);
+  }
+  partial_frame_.reset();
+  return frame;
+}
+
+}  // namespace zonestore

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "rpc/transport.h"
+#include "runtime/stream.h"
+
+namespace zonestore {
+
+// docs/rpc-protocol.md describes the encoding.
+enum class FrameType : uint8_t { kHandshake = 1, kRequest, kReply, kError, kPing, kPong };
+
+inline constexpr size_t kFramePrefixBytes = 28;
+
+struct Frame {
+  size_t get_size() const { return kFramePrefixBytes + message.header.size() + message.payload.size(); }
+
+  FrameType type = FrameType::kPing;
+  uint16_t method_id = 0;
+  uint64_t call_id = 0;
+  RpcMessage message;
+};
+
+// Returns kTooLarge above kMaxRpcMessageBytes.
+Result<void> check_message_size(const RpcMessage& message);
+
+Frame make_reply_frame(uint64_t call_id, Result<RpcMessage> reply);
+// Returns the error of a kError frame, and the message of any other.
+Result<RpcMessage> parse_reply_frame(Frame frame);
+
+// Encodes frames for one vectored write. Payloads are not copied, and the bytes between two payloads share a buffer.
+class FrameBatch {
+ public:
+  void add_frame(Frame frame);
+  bool is_full() const { return bytes_.size() + trailing_bytes_.size() >= kTargetBytes; }
+  BufferChain take_bytes();
+
+ private:
+  // A frame in a batch can no longer be withdrawn when its call times out.
+  static constexpr size_t kTargetBytes = size_t{1} << 20;
+
+  void flush_trailing_bytes();
+
+  BufferChain bytes_;
+  std::string trailing_bytes_;
+};
+
+// Splits a byte stream into frames, whose payloads are slices of the input.
+class FrameDecoder {
+ public:
+  // `bytes` is a result of Stream::read_some(). The end of the stream is kConnectionLost.
+  Result<void> add_input(Result<Buffer> bytes);
+  // Returns nothing until a whole frame has arrived. After an error the stream is unusable.
+  Result<std::optional<Frame>> take_frame(size_t max_message_bytes);
+  bool has_input() const { return !input_.empty() || partial_frame_.has_value(); }
+
+ private:
+  struct PartialFrame {
+    Frame frame;
+    size_t header_bytes = 0;
+    size_t payload_bytes = 0;
+    uint32_t header_crc = 0;
+  };
+
+  Result<PartialFrame> take_frame_prefix(size_t max_message_bytes);
+
+  BufferChain input_;
+  std::optional<PartialFrame> partial_frame_;
+};
+
+}  // namespace zonestore

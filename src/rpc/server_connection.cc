@@ -1,0 +1,113 @@
+#include "rpc/server_connection.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <deque>
+
+#include "rpc/handshake.h"
+#include "runtime/when_any.h"
+
+namespace zonestore {
+namespace {
+
+constexpr int kPongsPerSilenceTimeout = 4;
+// Handlers that were running when the queue filled still reply. Above this multiple of the limit, replies are dropped.
+constexpr size_t kReplyDropFactor = 4;
+
+// Running handlers share ownership of it, so it may outlive its stream.
+class ServerConnection final : public ReplySink, public std::enable_shared_from_this<ServerConnection> {
+ public:
+  ServerConnection(EventLoop& loop, const TcpTransportOptions& options) : loop_(loop), options_(options) {}
+
+  void send_reply(uint64_t call_id, Result<RpcMessage> reply) override {
+    if (is_closed_) return;
+    --running_call_count_;
+    if (queued_bytes_ > kReplyDropFactor * options_.max_queued_bytes) {
+      reply = make_error(ErrorCode::kUnknownOutcome, "reply dropped: queued_bytes={} are unread", queued_bytes_);
+    }
+    enqueue_frame(make_reply_frame(call_id, std::move(reply)));
+  }
+
+  Task<Result<void>> read_requests(Stream& stream, FrameDecoder& decoder, RequestCallback on_request) {
+    while (true) {
+      while (queued_bytes_ > options_.max_queued_bytes || running_call_count_ > options_.max_concurrent_calls) {
+        co_await batch_written_.wait();
+      }
+      ZS_CO_ASSIGN(std::optional<Frame> frame, decoder.take_frame(kMaxRpcMessageBytes));
+      if (!frame) {
+        const TimePoint deadline = loop_.get_time() + options_.keepalive_interval + options_.stall_timeout;
+        ZS_CO_TRY(decoder.add_input(co_await stream.read_some(deadline)));
+      } else if (frame->type == FrameType::kRequest) {
+        ++running_call_count_;
+        on_request(*std::move(frame), shared_from_this());
+      } else if (frame->type == FrameType::kPing) {
+        enqueue_frame({.type = FrameType::kPong});
+      } else {
+        co_return make_error(ErrorCode::kCorruption, "client sent frame type={}", std::to_underlying(frame->type));
+      }
+    }
+  }
+
+  Task<Result<void>> write_replies(Stream& stream) {
+    FrameBatch batch;
+    while (true) {
+      if (queue_.empty()) {
+        co_await frame_enqueued_.wait();
+        co_await loop_.wait_for_flush();
+      }
+      for (; !queue_.empty() && !batch.is_full(); queue_.pop_front()) {
+        queued_bytes_ -= queue_.front().get_size();
+        batch.add_frame(std::move(queue_.front()));
+      }
+      ZS_CO_TRY(co_await stream.write_all(batch.take_bytes(), options_.stall_timeout));
+      batch_written_.notify_all();
+    }
+  }
+
+  // Shows the client that the connection is alive during a slow handler or the transfer of a large request.
+  Task<Result<void>> send_unsolicited_pongs(const FrameDecoder& decoder) {
+    while (true) {
+      co_await loop_.sleep_for(options_.silence_timeout / kPongsPerSilenceTimeout);
+      if (queue_.empty() && (running_call_count_ > 0 || decoder.has_input())) enqueue_frame({.type = FrameType::kPong});
+    }
+  }
+
+  void close() {
+    is_closed_ = true;
+    queue_.clear();
+  }
+
+ private:
+  void enqueue_frame(Frame frame) {
+    queued_bytes_ += frame.get_size();
+    queue_.push_back(std::move(frame));
+    frame_enqueued_.notify_all();
+  }
+
+  EventLoop& loop_;
+  const TcpTransportOptions& options_;
+  std::deque<Frame> queue_;
+  size_t queued_bytes_ = 0;
+  size_t running_call_count_ = 0;
+  bool is_closed_ = false;
+  Condition frame_enqueued_;
+  Condition batch_written_;
+};
+
+}  // namespace
+
+Task<Result<void>> serve_rpc_connection(EventLoop& loop, const TcpTransportOptions& options,
+                                        std::unique_ptr<Stream> stream, RequestCallback on_request) {
+  const TimePoint deadline = loop.get_time() + options.connect_timeout;
+  if (options.tls) {
+    ZS_CO_ASSIGN(stream, co_await options.tls->accept_session(std::move(stream), deadline));
+  }
+  FrameDecoder decoder;
+  ZS_CO_TRY(co_await authenticate_as_server(*stream, decoder, options.cluster_secret, deadline));
+  const auto connection = std::make_shared<ServerConnection>(loop, options);
+  const absl::Cleanup close_connection = [&] { connection->close(); };
+  co_return co_await when_any(connection->read_requests(*stream, decoder, std::move(on_request)),
+                              connection->write_replies(*stream), connection->send_unsolicited_pongs(decoder));
+}
+
+}  // namespace zonestore

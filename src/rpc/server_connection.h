@@ -1,0 +1,12 @@
+#pragma once
+
+#include "rpc/call_table.h"
+#include "rpc/tcp_transport.h"
+
+namespace zonestore {
+
+// Authenticates an accepted connection and serves its requests. Returns the error that ended it.
+Task<Result<void>> serve_rpc_connection(EventLoop& loop, const TcpTransportOptions& options,
+                                        std::unique_ptr<Stream> stream, RequestCallback on_request);
+
+}  // namespace zonestore

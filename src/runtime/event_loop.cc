@@ -1,0 +1,178 @@
+#include "runtime/event_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/signalfd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <span>
+#include <thread>
+#include <variant>
+
+#include "base/log.h"
+#include "runtime/mailbox.h"
+
+namespace zonestore {
+namespace {
+
+constexpr int kMaxEventsPerPoll = 256;
+
+std::mt19937_64 create_random_engine() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device(), device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+void add_to_epoll(int epoll, int descriptor, uint32_t events, DescriptorWatcher* watcher) {
+  epoll_event event{.events = events | EPOLLET, .data = {.ptr = watcher}};
+  ZS_CHECK(epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &event) == 0, "descriptor={}: {}", descriptor, describe_errno());
+}
+
+void mark_ready(DescriptorWatcher::Readiness& readiness) {
+  readiness.is_ready = true;
+  readiness.changed.notify_all();
+}
+
+void dispatch_event(const epoll_event& event) {
+  auto* watcher = static_cast<DescriptorWatcher*>(event.data.ptr);
+  if (watcher == nullptr) return;  // The wakeup event.
+  if ((event.events & (EPOLLERR | EPOLLHUP | EPOLLRDHUP)) != 0) watcher->has_hangup = true;
+  if ((event.events & EPOLLIN) != 0 || watcher->has_hangup) mark_ready(watcher->readable);
+  if ((event.events & (EPOLLOUT | EPOLLERR | EPOLLHUP)) != 0) mark_ready(watcher->writable);
+}
+
+sigset_t make_signal_set(const std::vector<int>& signals) {
+  sigset_t set;
+  sigemptyset(&set);
+  for (const int signal : signals) sigaddset(&set, signal);
+  return set;
+}
+
+}  // namespace
+
+PostQueue::PostQueue() : wakeup_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  ZS_CHECK(wakeup_event_.is_open(), "eventfd: {}", describe_errno());
+}
+
+void PostQueue::post(Function function) {
+  {
+    const std::scoped_lock lock(mutex_);
+    pending_functions_.push_back(std::move(function));
+    if (!std::exchange(is_asleep_, false)) return;
+  }
+  eventfd_write(wakeup_event_.get(), 1);
+}
+
+bool PostQueue::try_mark_asleep() {
+  const std::scoped_lock lock(mutex_);
+  is_asleep_ = pending_functions_.empty();
+  return is_asleep_;
+}
+
+void PostQueue::run_functions() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_asleep_ = false;
+    running_functions_.swap(pending_functions_);
+  }
+  for (Function& function : running_functions_) function();
+  running_functions_.clear();
+}
+
+EventLoop::EventLoop() : epoll_(epoll_create1(EPOLL_CLOEXEC)), random_(create_random_engine()) {
+  ZS_CHECK(epoll_.is_open(), "epoll_create1: {}", describe_errno());
+  add_to_epoll(epoll_.get(), post_queue_->wakeup_event_.get(), EPOLLIN, nullptr);
+  read_clocks();
+}
+
+void EventLoop::run() {
+  run_until([this] { return std::exchange(is_stop_requested_, false); });
+}
+
+void EventLoop::stop() {
+  post([this] { is_stop_requested_ = true; });
+}
+
+void EventLoop::run_task(Task<> task) {
+  TaskScope scope;
+  scope.spawn(std::move(task));
+  run_until([&] { return scope.empty(); });
+}
+
+void EventLoop::run_until(const std::function<bool()>& is_done) {
+  read_clocks();
+  while (true) {
+    run_ready_tasks();
+    while (flush_.has_waiters()) {
+      flush_.notify_all();
+      run_ready_tasks();
+    }
+    if (is_done()) return;
+    poll_events();
+    read_clocks();
+    post_queue_->run_functions();
+    timers_.expire_timers(now_);
+  }
+}
+
+void EventLoop::poll_events() {
+  const TimePoint deadline = timers_.get_next_deadline().value_or(TimePoint::max());
+  Duration timeout{};
+  if (deadline > now_) timeout = std::clamp<Duration>(deadline - std::chrono::steady_clock::now(), 0s, 1h);
+  if (timeout > 0s && !post_queue_->try_mark_asleep()) timeout = 0s;
+
+  timespec wait_time{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  std::array<epoll_event, kMaxEventsPerPoll> events;
+  int event_count = 0;
+  while ((event_count = epoll_pwait2(epoll_.get(), events.data(), kMaxEventsPerPoll, &wait_time, nullptr)) < 0) {
+    // SIGCONT interrupts the wait. Poll again, so that input that arrived during the pause precedes the timeouts.
+    ZS_CHECK(errno == EINTR, "epoll_pwait2 (requires Linux 5.11): {}", describe_errno());
+    wait_time = {};
+  }
+  std::ranges::for_each(std::span(events).first(event_count), dispatch_event);
+}
+
+void EventLoop::read_clocks() {
+  now_ = std::chrono::steady_clock::now();
+  unix_time_ms_ = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+}
+
+Task<> EventLoop::run_on_worker_thread(std::move_only_function<void()> function) {
+  const auto completion = std::make_shared<Mailbox<std::monostate>>(*this);
+  std::thread([completion, owned = std::move(function)]() mutable {
+    std::exchange(owned, nullptr)();
+    completion->send_message({});
+  }).detach();
+  co_await completion->receive_messages();
+}
+
+DescriptorWatcher::DescriptorWatcher(EventLoop& loop, int descriptor, Interest interest)
+    : loop_(loop), descriptor_(descriptor) {
+  const uint32_t read_events = EPOLLIN | EPOLLRDHUP;
+  add_to_epoll(loop_.epoll_.get(), descriptor, interest == Interest::kRead ? read_events : read_events | EPOLLOUT,
+               this);
+}
+
+DescriptorWatcher::~DescriptorWatcher() { epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr); }
+
+Task<> DescriptorWatcher::wait_until_readable() {
+  while (!std::exchange(readable.is_ready, false)) co_await readable.changed.wait();
+}
+
+void block_signals(const std::vector<int>& signals) {
+  const sigset_t set = make_signal_set(signals);
+  pthread_sigmask(SIG_BLOCK, &set, nullptr);
+}
+
+Task<int> wait_for_signal(EventLoop& loop, std::vector<int> signals) {
+  const sigset_t set = make_signal_set(signals);
+  const FileDescriptor descriptor(signalfd(-1, &set, SFD_CLOEXEC | SFD_NONBLOCK));
+  DescriptorWatcher watcher(loop, descriptor.get());
+  signalfd_siginfo info{};
+  while (read(descriptor.get(), &info, sizeof(info)) < 0) co_await watcher.wait_until_readable();
+  co_return static_cast<int>(info.ssi_signo);
+}
+
+}  // namespace zonestore

@@ -1,0 +1,102 @@
+#include "runtime/listener.h"
+
+#include <deque>
+#include <map>
+
+#include "base/log.h"
+#include "runtime/tcp_stream.h"
+
+namespace zonestore {
+namespace {
+
+constexpr int kBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
+constexpr int kMaxAcceptsPerIteration = 128;
+
+// The listeners of this process, by address. SO_REUSEPORT alone hashes connections, which is uneven when they are few.
+class ListenerRegistry {
+ public:
+  using Member = std::shared_ptr<Mailbox<FileDescriptor>>;
+
+  static ListenerRegistry& get_instance() {
+    static ListenerRegistry registry;
+    return registry;
+  }
+
+  void add_member(const std::string& address, const Member& member) {
+    const std::scoped_lock lock(mutex_);
+    members_[address].push_back(member);
+  }
+
+  void remove_member(const std::string& address, const Member& member) {
+    const std::scoped_lock lock(mutex_);
+    std::erase(members_[address], member);
+    if (members_[address].empty()) members_.erase(address);
+  }
+
+  Member select_next_member(const std::string& address) {
+    const std::scoped_lock lock(mutex_);
+    std::deque<Member>& members = members_[address];
+    members.push_back(std::move(members.front()));
+    members.pop_front();
+    return members.back();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, std::deque<Member>> members_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> Listener::listen(EventLoop& loop, const std::string& address, bool reuse_port,
+                                                   ConnectionCallback on_connection) {
+  ZS_ASSIGN(const HostPort host_port, parse_host_port(address));
+  ZS_ASSIGN(const auto candidates, resolve_address(host_port));
+  const SocketAddress& resolved = candidates.front();
+  ZS_ASSIGN(FileDescriptor socket, open_tcp_socket(resolved));
+  const int option = reuse_port ? 1 : 0;
+  if (setsockopt(socket.get(), SOL_SOCKET, SO_REUSEPORT, &option, sizeof(option)) != 0 ||
+      bind(socket.get(), resolved.get_pointer(), resolved.size) != 0 || ::listen(socket.get(), kBacklog) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot listen on address={}: {}", address, describe_errno());
+  }
+  return std::unique_ptr<Listener>(new Listener(loop, std::move(socket), std::move(on_connection)));
+}
+
+Listener::Listener(EventLoop& loop, FileDescriptor socket, ConnectionCallback on_connection)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      watcher_(loop, socket_.get()),
+      address_(get_local_address(socket_.get()).to_string()),
+      on_connection_(std::move(on_connection)),
+      mailbox_(std::make_shared<Mailbox<FileDescriptor>>(loop)) {
+  ListenerRegistry::get_instance().add_member(address_, mailbox_);
+  scope_.spawn(accept_connections());
+  scope_.spawn(deliver_connections());
+}
+
+Listener::~Listener() { ListenerRegistry::get_instance().remove_member(address_, mailbox_); }
+
+Task<> Listener::accept_connections() {
+  for (uint64_t attempt_count = 1;; ++attempt_count) {
+    FileDescriptor socket(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (socket.is_open()) {
+      ListenerRegistry::get_instance().select_next_member(address_)->send_message(std::move(socket));
+    } else if (errno == EAGAIN) {
+      co_await watcher_.wait_until_readable();
+    } else if (errno != ECONNABORTED) {
+      log_warning("cannot accept a connection on address={}: {}", address_, describe_errno());
+      co_await loop_.sleep_for(250ms);
+    }
+    if (attempt_count % kMaxAcceptsPerIteration == 0) co_await loop_.yield();
+  }
+}
+
+Task<> Listener::deliver_connections() {
+  while (true) {
+    for (FileDescriptor& socket : co_await mailbox_->receive_messages()) {
+      on_connection_(std::make_unique<TcpStream>(loop_, std::move(socket)));
+    }
+  }
+}
+
+}  // namespace zonestore

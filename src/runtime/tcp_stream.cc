@@ -1,0 +1,141 @@
+#include "runtime/tcp_stream.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <array>
+#include <climits>
+
+#include "runtime/receive_buffer.h"
+#include "runtime/tls.h"
+
+namespace zonestore {
+namespace {
+
+// A stream yields after it has moved this much in one iteration, so that a fast peer cannot starve the others.
+constexpr size_t kMaxBurstBytes = size_t{2} << 20;
+
+Task<Result<std::unique_ptr<Stream>>> resolve_and_connect(EventLoop& loop, std::string address, TimePoint deadline,
+                                                          std::shared_ptr<TlsContext> tls) {
+  ZS_CO_ASSIGN(const HostPort host_port, parse_host_port(address));
+  const auto resolve = [host_port] { return resolve_address(host_port); };
+  ZS_CO_ASSIGN(const auto candidates, is_ip_address(host_port.host) ? resolve() : co_await loop.run_blocking(resolve));
+  Result<std::unique_ptr<Stream>> stream;
+  for (auto candidate = candidates.begin(); candidate != candidates.end(); ++candidate) {
+    const Duration timeout = (deadline - loop.get_time()) / (candidates.end() - candidate);
+    stream = co_await TcpStream::connect(loop, *candidate, loop.get_time() + timeout);
+    if (stream) break;
+  }
+  if (!stream || !tls) co_return stream;
+  co_return co_await tls->connect_session(*std::move(stream), host_port.host, deadline);
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Stream>>> connect_stream(EventLoop& loop, std::string address, Duration timeout,
+                                                     std::shared_ptr<TlsContext> tls) {
+  auto stream = co_await run_with_timeout(
+      loop, timeout, resolve_and_connect(loop, address, loop.get_time() + timeout, std::move(tls)));
+  if (stream) co_return stream;
+  co_return make_error(ErrorCode::kUnreachable, "cannot connect to address={}: {}", address, stream.error().message);
+}
+
+Result<FileDescriptor> open_tcp_socket(const SocketAddress& address) {
+  FileDescriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket.is_open()) return make_error(ErrorCode::kIoError, "socket: {}", describe_errno());
+  // On a client socket SO_REUSEADDR lets a restarting server bind a port that was drawn as an ephemeral port.
+  // Accepted sockets inherit both options.
+  const int enabled = 1;
+  setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
+  return socket;
+}
+
+TcpStream::TcpStream(EventLoop& loop, FileDescriptor socket)
+    : loop_(loop), socket_(std::move(socket)), watcher_(loop, socket_.get(), DescriptorWatcher::Interest::kReadWrite) {}
+
+Task<Result<std::unique_ptr<Stream>>> TcpStream::connect(EventLoop& loop, SocketAddress address, TimePoint deadline) {
+  ZS_CO_ASSIGN(FileDescriptor socket, open_tcp_socket(address));
+  if (::connect(socket.get(), address.get_pointer(), address.size) != 0 && errno != EINPROGRESS) {
+    co_return make_error(ErrorCode::kUnreachable, "{}", describe_errno());
+  }
+  auto stream = std::make_unique<TcpStream>(loop, std::move(socket));
+  co_await stream->watcher_.writable.changed.wait_until(loop, deadline);
+  int error_number = ETIMEDOUT;
+  if (stream->watcher_.writable.is_ready) {
+    socklen_t size = sizeof(error_number);
+    getsockopt(stream->socket_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+  }
+  // A socket connects to itself if nothing listens on a local port and the kernel draws that port as the source.
+  if (get_local_address(stream->socket_.get()).to_string() == address.to_string()) error_number = ECONNREFUSED;
+  if (error_number != 0) co_return make_error(ErrorCode::kUnreachable, "{}", describe_errno(error_number));
+  co_return stream;
+}
+
+Task<Result<Buffer>> TcpStream::read_some(TimePoint deadline) {
+  if (read_burst_bytes_ >= kMaxBurstBytes) {
+    read_burst_bytes_ = 0;
+    co_await loop_.yield();
+  }
+  while (true) {
+    while (!watcher_.readable.is_ready) {
+      read_burst_bytes_ = 0;
+      if (loop_.get_time() >= deadline) co_return make_error(ErrorCode::kTimeout, "read timed out");
+      co_await watcher_.readable.changed.wait_until(loop_, deadline);
+    }
+    const std::span<char> space = get_receive_space();
+    const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
+    if (size >= 0) {
+      watcher_.readable.is_ready = size == 0 || size == std::ssize(space) || watcher_.has_hangup;
+      read_burst_bytes_ += size;
+      co_return take_received_bytes(size);
+    }
+    if (errno != EAGAIN) co_return make_error(ErrorCode::kConnectionLost, "recv: {}", describe_errno());
+    watcher_.readable.is_ready = false;
+  }
+}
+
+Task<Result<void>> TcpStream::write_all(BufferChain bytes, Duration stall_timeout) {
+  while (!bytes.empty()) {
+    if (std::exchange(write_burst_time_, loop_.get_time()) != loop_.get_time()) write_burst_bytes_ = 0;
+    if (!watcher_.writable.is_ready) {
+      co_await watcher_.writable.changed.wait_for(loop_, stall_timeout);
+    } else if (write_burst_bytes_ >= kMaxBurstBytes) {
+      co_await loop_.yield();
+    }
+    // An edge requires a third of the socket buffer to be free, so only a write tells a slow peer from a stalled one.
+    const bool has_timed_out = !watcher_.writable.is_ready;
+    const size_t previous_size = bytes.size();
+    ZS_CO_TRY(write_some(bytes));
+    if (has_timed_out && bytes.size() == previous_size) {
+      co_return make_error(ErrorCode::kTimeout, "peer accepted no bytes for {}s", to_seconds(stall_timeout));
+    }
+  }
+  co_return {};
+}
+
+Result<void> TcpStream::write_some(BufferChain& bytes) {
+  std::array<iovec, IOV_MAX> vectors;
+  msghdr message{.msg_iov = vectors.data()};
+  size_t offered_bytes = 0;
+  for (const Buffer& buffer : bytes) {
+    if (message.msg_iovlen == vectors.size()) break;
+    vectors[message.msg_iovlen++] = {.iov_base = const_cast<char*>(buffer.data()), .iov_len = buffer.size()};
+    offered_bytes += buffer.size();
+  }
+  const ssize_t size = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  if (size < 0 && errno != EAGAIN) return make_error(ErrorCode::kConnectionLost, "sendmsg: {}", describe_errno());
+  watcher_.writable.is_ready = std::cmp_equal(size, offered_bytes);
+  if (size > 0) {
+    bytes.remove_prefix(size);
+    write_burst_bytes_ += size;
+  }
+  return {};
+}
+
+Task<> TcpStream::shutdown_write() {
+  shutdown(socket_.get(), SHUT_WR);
+  co_return;
+}
+
+}  // namespace zonestore

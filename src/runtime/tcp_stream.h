@@ -1,0 +1,35 @@
+#pragma once
+
+#include "runtime/socket_address.h"
+#include "runtime/stream.h"
+
+namespace zonestore {
+
+// Returns a non-blocking TCP socket of the family of `address`.
+Result<FileDescriptor> open_tcp_socket(const SocketAddress& address);
+
+// A Stream on a non-blocking socket. A short read or write shows that the next one would block, so it waits for the
+// next edge without a system call that returns EAGAIN.
+class TcpStream final : public Stream {
+ public:
+  TcpStream(EventLoop& loop, FileDescriptor socket);
+
+  static Task<Result<std::unique_ptr<Stream>>> connect(EventLoop& loop, SocketAddress address, TimePoint deadline);
+
+  Task<Result<Buffer>> read_some(TimePoint deadline) override;
+  Task<Result<void>> write_all(BufferChain bytes, Duration stall_timeout) override;
+  Task<> shutdown_write() override;
+
+ private:
+  // Makes one system call and removes what it wrote from `bytes`.
+  Result<void> write_some(BufferChain& bytes);
+
+  EventLoop& loop_;
+  FileDescriptor socket_;
+  DescriptorWatcher watcher_;
+  size_t read_burst_bytes_ = 0;
+  size_t write_burst_bytes_ = 0;
+  TimePoint write_burst_time_;
+};
+
+}  // namespace zonestore

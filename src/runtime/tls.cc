@@ -1,0 +1,224 @@
+#include "runtime/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/log.h"
+#include "runtime/receive_buffer.h"
+#include "runtime/socket_address.h"
+
+namespace zonestore {
+namespace {
+
+constexpr size_t kMaxRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr size_t kMaxCiphertextBatchBytes = size_t{256} << 10;
+// Handshake messages and alerts fit in the socket buffer unless the peer has stopped reading.
+constexpr Duration kControlWriteTimeout = 2s;
+
+std::string take_openssl_error() {
+  const auto code = ERR_get_error();
+  std::array<char, 256> text{};
+  ERR_error_string_n(code, text.data(), text.size());
+  ERR_clear_error();
+  return ERR_SYSTEM_ERROR(code) ? describe_errno(ERR_GET_REASON(code)) : text.data();
+}
+
+// OpenSSL reads and writes ciphertext in two BufferChains, so any Stream can carry it, many records at a time.
+class TlsStream final : public Stream {
+ public:
+  TlsStream(SSL_CTX* context, std::unique_ptr<Stream> transport)
+      : transport_(std::move(transport)), ssl_(SSL_new(context), SSL_free) {
+    BIO* bio = BIO_new(get_bio_method());
+    ZS_CHECK(ssl_ != nullptr && bio != nullptr, "{}", take_openssl_error());
+    BIO_set_data(bio, this);
+    SSL_set_bio(ssl_.get(), bio, bio);
+  }
+
+  SSL* get_ssl() { return ssl_.get(); }
+
+  Task<Result<void>> perform_handshake(TimePoint deadline) {
+    while (true) {
+      ERR_clear_error();
+      const int status = SSL_do_handshake(ssl_.get());
+      const Result<void> result = check_status(status);
+      const Result<void> flushed = co_await flush_output(kControlWriteTimeout);
+      ZS_CO_TRY(result);
+      if (status == 1 || !flushed) co_return flushed;
+      ZS_CO_ASSIGN(Buffer ciphertext, co_await transport_->read_some(deadline));
+      if (ciphertext.empty()) co_return make_error(ErrorCode::kConnectionLost, "peer closed during the TLS handshake");
+      input_.append(std::move(ciphertext));
+    }
+  }
+
+  Task<Result<Buffer>> read_some(TimePoint deadline) override {
+    while (true) {
+      ZS_CO_ASSIGN(Buffer plaintext, decrypt_input());
+      if (!plaintext.empty() || (SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0) co_return plaintext;
+      ZS_CO_ASSIGN(Buffer ciphertext, co_await transport_->read_some(deadline));
+      // Many clients omit close_notify. HTTP and RPC framing detect truncation.
+      if (ciphertext.empty()) co_return ciphertext;
+      input_.append(std::move(ciphertext));
+    }
+  }
+
+  Task<Result<void>> write_all(BufferChain bytes, Duration stall_timeout) override {
+    while (!bytes.empty()) {
+      const Buffer record = bytes.take_prefix(std::min(bytes.size(), kMaxRecordBytes)).flatten();
+      ERR_clear_error();
+      if (SSL_write(ssl_.get(), record.data(), static_cast<int>(record.size())) <= 0) {
+        co_return make_error(ErrorCode::kConnectionLost, "TLS write failed: {}", take_openssl_error());
+      }
+      if (bytes.empty() || output_.size() >= kMaxCiphertextBatchBytes) ZS_CO_TRY(co_await flush_output(stall_timeout));
+    }
+    co_return {};
+  }
+
+  Task<> shutdown_write() override {
+    SSL_shutdown(ssl_.get());
+    if (co_await flush_output(kControlWriteTimeout)) co_await transport_->shutdown_write();
+  }
+
+ private:
+  static const BIO_METHOD* get_bio_method() {
+    static const BIO_METHOD* const instance = [] {
+      BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "BufferChain");
+      BIO_meth_set_read_ex(method, read_ciphertext);
+      BIO_meth_set_write_ex(method, write_ciphertext);
+      BIO_meth_set_ctrl(method, [](BIO*, int command, int64_t, void*) { return int64_t{command == BIO_CTRL_FLUSH}; });
+      return method;
+    }();
+    return instance;
+  }
+
+  static int read_ciphertext(BIO* bio, char* destination, size_t capacity, size_t* size) {
+    BufferChain& input = static_cast<TlsStream*>(BIO_get_data(bio))->input_;
+    *size = std::min(capacity, input.size());
+    input.take_prefix(*size).copy_to(destination);
+    BIO_clear_retry_flags(bio);
+    if (*size == 0) BIO_set_retry_read(bio);
+    return *size == 0 ? 0 : 1;
+  }
+
+  static int write_ciphertext(BIO* bio, const char* source, size_t size, size_t* written_size) {
+    static_cast<TlsStream*>(BIO_get_data(bio))->output_.append(Buffer::copy_from({source, size}));
+    *written_size = size;
+    return 1;
+  }
+
+  // Succeeds if the operation succeeded or needs more input.
+  Result<void> check_status(int status) {
+    if (status > 0 || SSL_get_error(ssl_.get(), status) == SSL_ERROR_WANT_READ) return {};
+    std::string reason = take_openssl_error();
+    if (const auto verification = SSL_get_verify_result(ssl_.get()); verification != X509_V_OK) {
+      reason += fmt::format(" ({})", X509_verify_cert_error_string(verification));
+    }
+    return make_error(ErrorCode::kConnectionLost, "TLS failed: {}", reason);
+  }
+
+  // Returns an empty buffer if no complete record is buffered. An error is returned after the bytes that precede it.
+  Result<Buffer> decrypt_input() {
+    const std::span<char> space = get_receive_space();
+    size_t size = 0;
+    ERR_clear_error();
+    while (read_status_ && size < space.size() && (!input_.empty() || SSL_has_pending(ssl_.get()) == 1)) {
+      const int status = SSL_read(ssl_.get(), &space[size], static_cast<int>(space.size() - size));
+      if (status <= 0) {
+        if (SSL_get_error(ssl_.get(), status) != SSL_ERROR_ZERO_RETURN) read_status_ = check_status(status);
+        break;
+      }
+      size += status;
+    }
+    if (size > 0) return take_received_bytes(size);
+    ZS_TRY(read_status_);
+    return Buffer();
+  }
+
+  Task<Result<void>> flush_output(Duration stall_timeout) {
+    return transport_->write_all(std::exchange(output_, {}), stall_timeout);
+  }
+
+  std::unique_ptr<Stream> transport_;
+  BufferChain input_;
+  BufferChain output_;
+  Result<void> read_status_;
+  std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
+};
+
+Result<void> load_certificates(SSL_CTX* context, const TlsOptions& options) {
+  const auto check_loaded = [](int status, std::string_view name, const std::string& path) -> Result<void> {
+    if (status == 1) return {};
+    return make_error(ErrorCode::kInvalidArgument, "cannot load TLS {}='{}': {}", name, path, take_openssl_error());
+  };
+  ERR_clear_error();
+  if (!options.certificate_file.empty() || !options.private_key_file.empty()) {
+    ZS_TRY(check_loaded(SSL_CTX_use_certificate_chain_file(context, options.certificate_file.c_str()),
+                        "certificate_file", options.certificate_file));
+    ZS_TRY(check_loaded(SSL_CTX_use_PrivateKey_file(context, options.private_key_file.c_str(), SSL_FILETYPE_PEM),
+                        "private_key_file", options.private_key_file));
+    ZS_TRY(check_loaded(SSL_CTX_check_private_key(context), "private_key_file", options.private_key_file));
+  }
+  return check_loaded(options.ca_file.empty() ? SSL_CTX_set_default_verify_paths(context)
+                                              : SSL_CTX_load_verify_file(context, options.ca_file.c_str()),
+                      "ca_file", options.ca_file);
+}
+
+}  // namespace
+
+Result<std::shared_ptr<TlsContext>> TlsContext::create(TlsOptions options) {
+  std::shared_ptr<TlsContext> context(new TlsContext(std::move(options)));
+  ZS_TRY(context->reload_certificates());
+  return context;
+}
+
+Result<void> TlsContext::reload_certificates() {
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  ZS_CHECK(context != nullptr, "{}", take_openssl_error());
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_CIPHER_SERVER_PREFERENCE);
+  SSL_CTX_set_cipher_list(context.get(), "ECDHE+AES128+AESGCM:ECDHE+AESGCM:ECDHE+CHACHA20");
+  SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
+  // Sessions resume from tickets, which need no memory on the server.
+  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
+  const uint8_t session_id_context = 1;
+  SSL_CTX_set_session_id_context(context.get(), &session_id_context, sizeof(session_id_context));
+  ZS_TRY(load_certificates(context.get(), options_));
+  const std::scoped_lock lock(mutex_);
+  context_ = context;
+  return {};
+}
+
+std::shared_ptr<SSL_CTX> TlsContext::get_context() {
+  const std::scoped_lock lock(mutex_);
+  return context_;
+}
+
+Task<Result<std::unique_ptr<Stream>>> TlsContext::accept_session(std::unique_ptr<Stream> transport,
+                                                                 TimePoint deadline) {
+  auto stream = std::make_unique<TlsStream>(get_context().get(), std::move(transport));
+  SSL_set_accept_state(stream->get_ssl());
+  if (options_.require_client_certificate) {
+    SSL_set_verify(stream->get_ssl(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  }
+  ZS_CO_TRY(co_await stream->perform_handshake(deadline));
+  co_return stream;
+}
+
+Task<Result<std::unique_ptr<Stream>>> TlsContext::connect_session(std::unique_ptr<Stream> transport, std::string host,
+                                                                  TimePoint deadline) {
+  auto stream = std::make_unique<TlsStream>(get_context().get(), std::move(transport));
+  SSL* ssl = stream->get_ssl();
+  SSL_set_connect_state(ssl);
+  SSL_set_verify(ssl, SSL_VERIFY_PEER, nullptr);
+  if (SSL_set1_host(ssl, host.c_str()) != 1) {
+    co_return make_error(ErrorCode::kInvalidArgument, "invalid TLS host='{}'", host);
+  }
+  if (!is_ip_address(host)) SSL_set_tlsext_host_name(ssl, host.c_str());
+  ZS_CO_TRY(co_await stream->perform_handshake(deadline));
+  co_return stream;
+}
+
+}  // namespace zonestore
