@@ -73,7 +73,8 @@ void MessageReader::start_body(HttpMessageType type, const HttpHead& head) {
 }
 
 bool MessageReader::is_remainder_within(uint64_t max_bytes) const {
-  return is_body_complete() || (body_status_ && state_ == State::kFixedLength && remaining_bytes_ <= max_bytes);
+  return is_body_complete() ||
+         (body_status_ && !is_read_unfinished_ && state_ == State::kFixedLength && remaining_bytes_ <= max_bytes);
 }
 
 Task<Result<BufferChain>> MessageReader::read_body() {
@@ -81,7 +82,9 @@ Task<Result<BufferChain>> MessageReader::read_body() {
   while (body_status_ && body.empty() && !is_body_complete()) {
     if (input_.empty()) {
       const TimePoint start_time = loop_.get_time();
+      is_read_unfinished_ = true;
       Result<Buffer> bytes = co_await stream_.read_some(start_time + limits_.stall_timeout - stall_time_);
+      is_read_unfinished_ = false;
       body_status_ = add_body_input(std::move(bytes), loop_.get_time() - start_time);
     } else {
       body_status_ = decode_input(body);

@@ -53,6 +53,7 @@ class MessageReader {
   State state_ = State::kComplete;
   uint64_t remaining_bytes_ = 0;  // Of the body, the chunk or the trailer's size limit.
   Result<void> body_status_;
+  bool is_read_unfinished_ = false;  // Stays set if the caller cancels a read, as it does to evict a slow sender.
   Duration stall_time_{};
   size_t progress_bytes_ = 0;
 };

@@ -17,6 +17,8 @@ class HttpExchange : public HttpBodyReader {
  public:
   virtual const HttpHead& get_request() const = 0;
   virtual bool is_encrypted() const = 0;
+  // The client's HOST:PORT. It makes a system call.
+  virtual std::string get_peer_address() const = 0;
 
   // Sends a complete response with one write.
   virtual Task<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) = 0;

@@ -23,6 +23,7 @@ class ServerExchange final : public HttpExchange {
 
   const HttpHead& get_request() const override { return request_; }
   bool is_encrypted() const override { return context_.options.tls != nullptr; }
+  std::string get_peer_address() const override { return stream_.get_peer_address(); }
   Task<Result<BufferChain>> read_body() override;
   Task<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) override;
   void start_response(int status, HttpHeaders headers, std::optional<uint64_t> content_length) override;

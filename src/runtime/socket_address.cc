@@ -63,7 +63,7 @@ Result<std::vector<SocketAddress>> resolve_address(const HostPort& address) {
     std::memcpy(&addresses.back().storage, entry->ai_addr, entry->ai_addrlen);
   }
   freeaddrinfo(entries);
-  std::ranges::stable_partition(addresses, [](const auto& entry) { return entry.storage.ss_family == AF_INET; });
+  std::ranges::partition(addresses, [](const auto& entry) { return entry.storage.ss_family == AF_INET; });
   return addresses;
 }
 

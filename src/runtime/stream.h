@@ -28,6 +28,9 @@ class Stream {
 
   // Sends the end of the stream. Reading remains possible.
   virtual Task<> shutdown_write() = 0;
+
+  // The numeric HOST:PORT of the other end, or an empty string after a reset.
+  virtual std::string get_peer_address() const = 0;
 };
 
 // Connects to HOST:PORT, where HOST is a name, an IPv4 address or a bracketed IPv6 address. With `tls`, it also

@@ -133,6 +133,12 @@ Result<void> TcpStream::write_some(BufferChain& bytes) {
   return {};
 }
 
+std::string TcpStream::get_peer_address() const {
+  SocketAddress address;
+  if (getpeername(socket_.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.size) != 0) return {};
+  return address.to_string();
+}
+
 Task<> TcpStream::shutdown_write() {
   shutdown(socket_.get(), SHUT_WR);
   co_return;
