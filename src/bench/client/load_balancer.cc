@@ -1,0 +1,69 @@
+#include "bench/client/load_balancer.h"
+
+#include <algorithm>
+
+namespace zonestore::bench {
+namespace {
+
+constexpr Duration kHealthCheckInterval = 100ms;
+constexpr Duration kHealthCheckTimeout = 2s;
+
+}  // namespace
+
+Connection LoadBalancer::acquire_connection(std::optional<size_t> preferred_index) {
+  const size_t index = select_endpoint(preferred_index);
+  auto& idle_connections = endpoints_[index].idle_connections;
+  if (idle_connections.empty()) return create_connection(index);
+  Connection connection{.endpoint_index = index, .http = std::move(idle_connections.back())};
+  idle_connections.pop_back();
+  return connection;
+}
+
+Connection LoadBalancer::create_connection(std::optional<size_t> preferred_index) {
+  const size_t index = select_endpoint(preferred_index);
+  return {.endpoint_index = index, .http = create_client(index)};
+}
+
+void LoadBalancer::release_connection(Connection connection) {
+  endpoints_[connection.endpoint_index].idle_connections.push_back(std::move(connection.http));
+}
+
+void LoadBalancer::report_failure(size_t endpoint_index) {
+  if (!std::exchange(endpoints_[endpoint_index].is_healthy, false)) return;
+  ++unhealthy_count_;
+  health_checks_.spawn(wait_until_healthy(endpoint_index));
+}
+
+std::optional<size_t> LoadBalancer::find_endpoint(std::string_view address) const {
+  const auto endpoint = std::ranges::find(options_.endpoints, address, &HttpEndpoint::address);
+  if (endpoint == options_.endpoints.end()) return std::nullopt;
+  return endpoint - options_.endpoints.begin();
+}
+
+size_t LoadBalancer::select_endpoint(std::optional<size_t> preferred_index) {
+  for (size_t step = 0;; ++step) {
+    const size_t index = (preferred_index ? *preferred_index + step : loop_.generate_random()) % endpoints_.size();
+    if (endpoints_[index].is_healthy || unhealthy_count_ == endpoints_.size()) return index;
+  }
+}
+
+std::unique_ptr<HttpClient> LoadBalancer::create_client(size_t endpoint_index) {
+  const HttpEndpoint& endpoint = options_.endpoints[endpoint_index];
+  return HttpClient::create(loop_, {.address = endpoint.address, .tls = endpoint.is_https ? options_.tls : nullptr});
+}
+
+Task<> LoadBalancer::wait_until_healthy(size_t endpoint_index) {
+  const std::unique_ptr<HttpClient> http = create_client(endpoint_index);
+  while (true) {
+    const auto response =
+        co_await run_with_timeout(loop_, kHealthCheckTimeout, http->send_request({.target = options_.health_path}));
+    if (response && response->head.status < 500) break;
+    // The pooled connections are probably broken, and each would fail one request.
+    endpoints_[endpoint_index].idle_connections.clear();
+    co_await loop_.sleep_for(kHealthCheckInterval);
+  }
+  endpoints_[endpoint_index].is_healthy = true;
+  --unhealthy_count_;
+}
+
+}  // namespace zonestore::bench

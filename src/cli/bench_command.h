@@ -1,0 +1,12 @@
+#pragma once
+
+namespace CLI {
+class App;
+}
+
+namespace zonestore {
+
+// Adds `zonestore bench` and its subcommands. They report failure by throwing CLI::RuntimeError.
+void add_bench_command(CLI::App& app);
+
+}  // namespace zonestore
