@@ -72,11 +72,18 @@ struct IndexStatistics {
   uint64_t run_count = 0;
 };
 
+// Tests reduce these values so that a small index has many blocks, tables and steps.
+struct IndexOptions {
+  size_t block_bytes = 65'280;           // A block ends at this size, so it usually fits a 64 KiB allocation.
+  size_t table_bytes = size_t{8} << 20;  // A merge replaces its inputs in units of this size.
+  size_t entries_per_step = 1024;        // Background work yields after this many entries.
+};
+
 // The committed objects, uploads and chunk locations of one range: an in-memory LSM tree whose runs have the same bytes
 // in memory and in the BlockStore. Keys are index keys (protocol/keys.h).
 class ObjectIndex {
  public:
-  ObjectIndex(Runtime& runtime, BlockStore& store, pb::KeyInterval interval);
+  ObjectIndex(Runtime& runtime, BlockStore& store, pb::KeyInterval interval, IndexOptions options = {});
   ~ObjectIndex();
 
   // Reads only the block directories of the runs. `sources` are disjoint and ordered; a new range has none.
@@ -116,6 +123,7 @@ class ObjectIndex {
                                                uint64_t end_offset, size_t max_count);
   Result<std::vector<StreamLink>> list_links(std::string_view key, uint64_t version);
   // Both visit entries in order (uploads by key, then id) until `visit` returns false. `visit` must not use the index.
+  // kUnavailable may follow some visits; the repeated scan visits those entries again.
   Result<void> scan_objects(const pb::KeyInterval& interval,
                             absl::FunctionRef<bool(std::string_view, const pb::ObjectInfo&)> visit);
   Result<void> scan_uploads(const pb::KeyInterval& interval,
@@ -126,7 +134,8 @@ class ObjectIndex {
   // Writes the frozen mutations as a run. One call at a time. After an error they stay frozen for the next call.
   Task<Result<IndexCheckpoint>> write_checkpoint();
   // Performs one merge if any is due, in short steps, and returns whether it did. One call at a time; it may overlap
-  // write_checkpoint(). The next checkpoint names the merged run.
+  // write_checkpoint(). The next checkpoint names the merged run. A large merge takes several calls, and none is due
+  // before has_exact_usage().
   Task<Result<bool>> merge_runs();
   // Makes merge_runs() move the blocks that are stored in the segment.
   void request_block_relocation(SegmentId segment_id);
@@ -140,7 +149,7 @@ class ObjectIndex {
   std::optional<std::string> find_median_key() const;
 
  private:
-  class Implementation;
+  struct Implementation;
   std::unique_ptr<Implementation> implementation_;
 };
 

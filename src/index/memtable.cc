@@ -1,0 +1,165 @@
+#include "index/memtable.h"
+
+namespace zonestore::lsm {
+namespace {
+
+// Typical encoded sizes, which make the samples of a memtable comparable with those of a run.
+constexpr uint64_t kEncodedKeyBytes = 64;
+constexpr uint64_t kEncodedEntryBytes = 4;
+
+// Copies the bytes of `view` to `storage`, and makes `view` refer to the copy.
+void copy_string(std::string_view& view, std::string& storage) {
+  if (view != storage) storage = view;
+  view = storage;
+}
+
+}  // namespace
+
+class Memtable::MemtableCursor final : public Cursor {
+ public:
+  explicit MemtableCursor(const KeyMap& keys) : keys_(keys) {}
+
+  void seek_entry(const EntryKey& target) override {
+    key_ = keys_.lower_bound(target.name);
+    load_first_slot();
+    if (key_ == keys_.end() || !current_.is_before(target)) return;
+    // The predecessor may be a chunk or a link that contains the offset.
+    slot_ = std::prev(key_->second->slots.upper_bound(target.position));
+    load_slot();
+    if (current_.is_before(target)) move_next();
+  }
+
+  void move_next() override {
+    if (++slot_ != key_->second->slots.end()) {
+      load_slot();
+    } else {
+      ++key_;
+      load_first_slot();
+    }
+  }
+
+ private:
+  void load_first_slot() {
+    set_entry(key_ == keys_.end() ? nullptr : &current_);
+    if (key_ == keys_.end()) return;
+    slot_ = key_->second->slots.begin();
+    load_slot();
+  }
+
+  void load_slot() {
+    current_.key = {.name = key_->first, .position = slot_->first};
+    if (slot_->second.owned) {
+      current_.value = slot_->second.owned->value;
+    } else {
+      current_.value.type = ValueType::kChunk;
+      current_.value.location = slot_->second.location;
+    }
+  }
+
+  const KeyMap& keys_;
+  KeyMap::const_iterator key_;
+  SlotMap::iterator slot_;
+  Entry current_;
+};
+
+void Memtable::put_value(const EntryKey& key, EntryValue value) {
+  std::unique_ptr<OwnedValue>& owned = get_or_create_slot(get_or_create_entries(key), key.position).owned;
+  if (!owned) {
+    owned = std::make_unique<OwnedValue>();
+    memory_bytes_ += sizeof(OwnedValue);
+  } else if (value.is_partial()) {
+    fold_object_values(value, owned->value);
+  }
+  memory_bytes_ += value.data.size() - owned->data.size();
+  copy_string(value.md5, owned->md5);
+  copy_string(value.checksum, owned->checksum);
+  copy_string(value.data, owned->data);
+  owned->value = value;
+}
+
+void Memtable::put_chunk(const EntryKey& key, RecordLocation location, bool is_last) {
+  KeyEntries& entries = get_or_create_entries(key);
+  if (is_last || is_after_last_chunk(key)) entries.last_chunk = key.position;
+  get_or_create_slot(entries, key.position).location = location;
+}
+
+bool Memtable::is_after_last_chunk(const EntryKey& key) {
+  const KeyEntries* entries = find_content_entries(key.name);
+  if (entries == nullptr) return false;
+  const std::optional<Position>& last = entries->last_chunk;
+  return last && last->id == key.position.id && last->offset < key.position.offset;
+}
+
+const EntryValue* Memtable::find_object_value(std::string_view name) {
+  const KeyEntries* entries = find_content_entries(name);
+  if (entries == nullptr) return nullptr;
+  const auto& [position, slot] = *entries->slots.begin();
+  return position.kind == EntryKind::kObject ? &slot.owned->value : nullptr;
+}
+
+void Memtable::discard_entries(size_t entry_count) {
+  recent_entries_ = nullptr;
+  size_t discarded_count = 0;
+  for (KeyMap& keys : sections_) {
+    while (!keys.empty() && discarded_count < entry_count) {
+      const auto last = std::prev(keys.end());
+      discarded_count += last->second->slots.size();
+      keys.erase(last);
+    }
+  }
+}
+
+std::unique_ptr<Cursor> Memtable::create_cursor(Section section, MissingBlocks& /*missing*/) const {
+  return std::make_unique<MemtableCursor>(sections_[section]);
+}
+
+void Memtable::sample_keys(size_t sample_count, std::vector<KeySample>& samples) const {
+  const size_t stride = (get_key_count() / sample_count) + 1;
+  size_t skipped_count = 0;
+  for (const auto& [name, entries] : sections_[kContentSection]) {
+    if (++skipped_count < stride) continue;
+    skipped_count = 0;
+    samples.push_back({.name = std::string(name),
+                       .byte_count = stride * (kEncodedKeyBytes + (kEncodedEntryBytes * entries->slots.size()))});
+  }
+}
+
+Memtable::KeyEntries* Memtable::find_content_entries(std::string_view name) {
+  if (recent_entries_ == nullptr || recent_entries_->name != name) {
+    const auto found = sections_[kContentSection].find(name);
+    if (found == sections_[kContentSection].end()) return nullptr;
+    recent_entries_ = found->second.get();
+  }
+  return recent_entries_;
+}
+
+Memtable::KeyEntries& Memtable::get_or_create_entries(const EntryKey& key) {
+  const Section section = get_section(key.position.kind);
+  if (section == kContentSection && recent_entries_ != nullptr && recent_entries_->name == key.name) {
+    return *recent_entries_;
+  }
+  KeyMap& keys = sections_[section];
+  auto found = keys.lower_bound(key.name);
+  if (found == keys.end() || found->first != key.name) {
+    auto entries = std::make_unique<KeyEntries>();
+    entries->name = key.name;
+    const std::string_view name = entries->name;
+    found = keys.try_emplace(found, name, std::move(entries));
+    memory_bytes_ += sizeof(KeyMap::value_type) + sizeof(KeyEntries) + name.size();
+  }
+  if (section == kContentSection) recent_entries_ = found->second.get();
+  return *found->second;
+}
+
+Memtable::Slot& Memtable::get_or_create_slot(KeyEntries& entries, const Position& position) {
+  max_version_ = std::max(max_version_, position.id.version);
+  const size_t previous_size = entries.slots.size();
+  Slot& slot =
+      entries.slots
+          .try_emplace(position.kind == EntryKind::kObject ? entries.slots.begin() : entries.slots.end(), position)
+          ->second;
+  memory_bytes_ += (entries.slots.size() - previous_size) * sizeof(SlotMap::value_type);
+  return slot;
+}
+
+}  // namespace zonestore::lsm

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "index/layer.h"
+
+namespace zonestore::lsm {
+
+// The layer that holds the mutations since a checkpoint.
+class Memtable final : public Layer {
+ public:
+  // Stores a copy of any value but a chunk. A partial object value is folded into the one that it replaces.
+  void put_value(const EntryKey& key, EntryValue value);
+  // `is_last` states that no layer has a chunk of the stream at a higher offset.
+  void put_chunk(const EntryKey& key, RecordLocation location, bool is_last);
+  // True if earlier put_chunk() calls prove that no layer has a chunk of the stream at or above `key`.
+  bool is_after_last_chunk(const EntryKey& key);
+  const EntryValue* find_object_value(std::string_view name);
+
+  bool empty() const { return sections_[kContentSection].empty() && sections_[kUploadSection].empty(); }
+  uint64_t get_key_count() const { return sections_[kContentSection].size(); }
+  uint64_t get_memory_bytes() const { return memory_bytes_; }
+  // Frees about `entry_count` entries, so that a large memtable can be destroyed in short steps.
+  void discard_entries(size_t entry_count);
+
+  std::unique_ptr<Cursor> create_cursor(Section section, MissingBlocks& missing) const override;
+  uint64_t get_max_version() const override { return max_version_; }
+  void sample_keys(size_t sample_count, std::vector<KeySample>& samples) const override;
+
+ private:
+  class MemtableCursor;
+
+  struct OwnedValue {
+    EntryValue value;  // Refers to the strings below.
+    std::string md5;
+    std::string checksum;
+    std::string data;
+  };
+
+  struct Slot {
+    RecordLocation location;
+    std::unique_ptr<OwnedValue> owned;  // Null for a chunk.
+  };
+
+  using SlotMap = absl::btree_map<Position, Slot>;
+
+  struct KeyEntries {
+    std::string name;
+    SlotMap slots;  // Never empty.
+    std::optional<Position> last_chunk;
+  };
+
+  using KeyMap = absl::btree_map<std::string_view, std::unique_ptr<KeyEntries>>;
+
+  KeyEntries* find_content_entries(std::string_view name);
+  KeyEntries& get_or_create_entries(const EntryKey& key);
+  Slot& get_or_create_slot(KeyEntries& entries, const Position& position);
+
+  std::array<KeyMap, kSectionCount> sections_;
+  KeyEntries* recent_entries_ = nullptr;  // In the content section. Consecutive calls usually name one key.
+  uint64_t max_version_ = 0;
+  uint64_t memory_bytes_ = 0;
+};
+
+}  // namespace zonestore::lsm

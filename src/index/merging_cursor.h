@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "index/layer.h"
+
+namespace zonestore::lsm {
+
+// Iterates over the union of layers. For each key it yields the newest entry, with partial objects folded. It yields
+// deletions and stream tombstones, but not the content entries that a stream tombstone covers.
+//
+// Its entries are unreliable once `missing` has a block.
+class MergingCursor final : public Cursor {
+ public:
+  // Ignores the layers that have no stream of `min_version` or higher.
+  MergingCursor(const LayerList& layers, Section section, MissingBlocks& missing, uint64_t min_version = 0);
+
+  void seek_entry(const EntryKey& target) override;
+  void move_next() override;
+  // Moves to the first entry of the next index key.
+  void skip_name();
+
+ private:
+  struct Input {
+    Cursor* cursor;
+    size_t age;  // The index in `cursors_`.
+
+    const Entry& get_entry() const { return *cursor->get_entry(); }
+  };
+
+  // Like seek_entry(), but only forward, and without a search for stream tombstones.
+  void advance_inputs(const EntryKey& target);
+  void skip_stream(StreamId id);
+  void sort_inputs();
+  void select_entry();
+
+  Section section_;
+  std::vector<std::unique_ptr<Cursor>> cursors_;
+  std::vector<Input> inputs_;  // The cursors that have an entry, by key and then by age.
+  size_t tied_count_ = 0;      // The number of inputs at the current key.
+  Entry folded_;
+  std::string name_buffer_;
+};
+
+}  // namespace zonestore::lsm

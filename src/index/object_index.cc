@@ -1,0 +1,268 @@
+#include "index/object_index.h"
+
+#include "base/probe.h"
+#include "index/live_counter.h"
+#include "index/lookup.h"
+#include "index/memtable.h"
+#include "index/run_set.h"
+
+namespace zonestore {
+
+using lsm::EntryKey;
+using lsm::EntryKind;
+using lsm::EntryValue;
+using lsm::make_entry_key;
+using lsm::ValueType;
+
+struct ObjectIndex::Implementation {
+  Implementation(Runtime& index_runtime, BlockStore& block_store, pb::KeyInterval interval, IndexOptions index_options)
+      : runtime(index_runtime),
+        options(index_options),
+        store(runtime, block_store),
+        runs(runtime, store, std::move(interval), options, [this] { rebuild_layers(); }) {}
+
+  void rebuild_layers() {
+    layers.assign(1, memtable);
+    layers.insert(layers.end(), frozen_memtables.rbegin(), frozen_memtables.rend());
+    layers.insert(layers.end(), runs.get_runs().rbegin(), runs.get_runs().rend());
+  }
+
+  lsm::Lookup begin_lookup() {
+    missing = {};
+    return {layers, missing};
+  }
+
+  template <typename T>
+  Result<T> finish_lookup(Result<T> result) const {
+    if (missing.blocks.empty()) return result;
+    return make_error(ErrorCode::kUnavailable, "the lookup needs block_count={} index blocks that are not loaded",
+                      missing.blocks.size());
+  }
+
+  std::optional<EntryValue> find_object_value(std::string_view key) {
+    lsm::Lookup lookup = begin_lookup();
+    const EntryValue* newest = memtable->find_object_value(key);
+    if (newest != nullptr && !newest->is_partial()) return *newest;
+    if (newest == nullptr && key == absent_key) return std::nullopt;
+    const std::optional<EntryValue> value = lookup.find_value({.name = key});
+    if (!missing.blocks.empty()) return std::nullopt;
+    if (!value) absent_key = key;
+    // Storing the folded value keeps the following appends out of the runs.
+    if (value && newest != nullptr && !value->is_partial()) memtable->put_value({.name = key}, *value);
+    return value;
+  }
+
+  // `value` is an object or a deletion.
+  void replace_object(std::string_view key, const EntryValue& value) {
+    if (live.is_counted({.name = key})) {
+      const std::optional<EntryValue> previous = find_object_value(key);
+      if (previous && previous->type == ValueType::kObject) live.remove_object(key);
+      if (value.type == ValueType::kObject) live.add_object(key);
+    }
+    memtable->put_value({.name = key}, value);
+  }
+
+  Runtime& runtime;
+  IndexOptions options;
+  lsm::TableStore store;
+  lsm::RunSet runs;
+  std::shared_ptr<lsm::Memtable> memtable = std::make_shared<lsm::Memtable>();
+  std::vector<std::shared_ptr<lsm::Memtable>> frozen_memtables;  // Oldest first.
+  lsm::LayerList layers{memtable};
+  lsm::MissingBlocks missing;  // Of the latest lookup.
+  // A key with no object entry below `memtable`. It saves put_object() the search that find_object() just made.
+  std::optional<std::string> absent_key;
+  lsm::LiveCounter live;
+  // LiveCounter::get_entry_count() at the latest freeze, and at the freeze of the newest run.
+  std::optional<uint64_t> frozen_live_count;
+  std::optional<uint64_t> stored_live_count;
+};
+
+ObjectIndex::ObjectIndex(Runtime& runtime, BlockStore& store, pb::KeyInterval interval, IndexOptions options)
+    : implementation_(std::make_unique<Implementation>(runtime, store, std::move(interval), options)) {}
+
+ObjectIndex::~ObjectIndex() = default;
+
+Task<Result<void>> ObjectIndex::open_runs(std::vector<IndexSource> sources) {
+  return implementation_->runs.open_runs(std::move(sources));
+}
+
+Task<Result<void>> ObjectIndex::load_all_blocks() {
+  Implementation& state = *implementation_;
+  if (has_exact_usage()) co_return {};
+  ZS_CO_TRY(co_await state.runs.load_all_blocks());
+  state.missing = {};
+  while (!has_exact_usage()) {
+    state.live.advance_scan(state.layers, state.options.entries_per_step);
+    if (!has_exact_usage()) co_await state.runtime.yield();
+  }
+  co_return {};
+}
+
+void ObjectIndex::put_object(std::string_view key, const pb::ObjectInfo& object) {
+  implementation_->replace_object(key, lsm::make_object_value(ValueType::kObject, object));
+}
+
+void ObjectIndex::update_object(std::string_view key, const pb::ObjectInfo& object) {
+  implementation_->memtable->put_value({.name = key}, lsm::make_object_value(ValueType::kObjectFields, object));
+}
+
+void ObjectIndex::set_attributes(std::string_view key, std::string_view attributes) {
+  implementation_->memtable->put_value({.name = key}, {.type = ValueType::kObjectAttributes, .data = attributes});
+}
+
+void ObjectIndex::remove_object(std::string_view key, std::optional<int64_t> deleted_ms) {
+  implementation_->replace_object(
+      key, {.type = ValueType::kDeletion, .time_ms = deleted_ms.value_or(0), .flags = deleted_ms ? 1U : 0U});
+}
+
+void ObjectIndex::put_chunk(std::string_view key, StreamId id, uint64_t offset, RecordLocation location) {
+  Implementation& state = *implementation_;
+  const EntryKey chunk_key = make_entry_key(key, id, EntryKind::kChunk, offset);
+  lsm::ChunkSearchResult previous;
+  if (state.live.is_counted(chunk_key)) {
+    previous.is_after_last_chunk = state.memtable->is_after_last_chunk(chunk_key);
+    if (!previous.is_after_last_chunk) previous = state.begin_lookup().find_chunk(chunk_key);
+    if (previous.location) state.live.remove_chunk(*previous.location);
+    state.live.add_chunk(location);
+  }
+  state.memtable->put_chunk(chunk_key, location, previous.is_after_last_chunk);
+}
+
+void ObjectIndex::put_link(std::string_view key, uint64_t version, StreamLink link) {
+  implementation_->memtable->put_value(make_entry_key(key, {.version = version}, EntryKind::kLink, link.object_offset),
+                                       {.type = ValueType::kLink, .linked_stream = link.stream, .size = link.length});
+}
+
+void ObjectIndex::put_upload(std::string_view key, const pb::UploadInfo& upload) {
+  const StreamId id{.version = upload.id().version(), .stream = upload.id().stream()};
+  const std::string data = upload.SerializeAsString();
+  implementation_->memtable->put_value(make_entry_key(key, id, EntryKind::kUpload),
+                                       {.type = ValueType::kUpload, .flags = 1, .data = data});
+}
+
+void ObjectIndex::remove_upload(std::string_view key, StreamId id) {
+  implementation_->memtable->put_value(make_entry_key(key, id, EntryKind::kUpload), {.type = ValueType::kUpload});
+}
+
+void ObjectIndex::drop_stream(std::string_view key, StreamId id) {
+  const EntryKey tombstone = make_entry_key(key, id, EntryKind::kStreamTombstone);
+  implementation_->live.remove_stream(implementation_->layers, tombstone);
+  implementation_->memtable->put_value(tombstone, {.type = ValueType::kStreamTombstone});
+}
+
+Task<Result<void>> ObjectIndex::load_missing_blocks() {
+  ZS_PROBE("index.blocks_loaded_on_demand");
+  return implementation_->store.load_blocks(std::exchange(implementation_->missing.blocks, {}),
+                                            /*is_background=*/false);
+}
+
+Result<std::optional<pb::ObjectInfo>> ObjectIndex::find_object(std::string_view key) {
+  const std::optional<EntryValue> value = implementation_->find_object_value(key);
+  auto result = implementation_->finish_lookup<std::optional<pb::ObjectInfo>>(std::nullopt);
+  if (value && value->type == ValueType::kObject) lsm::fill_object_info(*value, result->emplace());
+  return result;
+}
+
+Result<std::optional<int64_t>> ObjectIndex::find_deletion_time(std::string_view key) {
+  const std::optional<EntryValue> value = implementation_->find_object_value(key);
+  if (value && value->type == ValueType::kDeletion && value->flags != 0) return value->time_ms;
+  return implementation_->finish_lookup<std::optional<int64_t>>(std::nullopt);
+}
+
+Result<std::optional<pb::UploadInfo>> ObjectIndex::find_upload(std::string_view key, StreamId id) {
+  return implementation_->finish_lookup(implementation_->begin_lookup().find_upload(key, id));
+}
+
+Result<std::optional<RecordLocation>> ObjectIndex::find_chunk(std::string_view key, StreamId id, uint64_t offset) {
+  return implementation_->finish_lookup<std::optional<RecordLocation>>(
+      implementation_->begin_lookup().find_chunk(make_entry_key(key, id, EntryKind::kChunk, offset)).location);
+}
+
+Result<std::vector<ObjectChunk>> ObjectIndex::list_chunks(std::string_view key, uint64_t version, uint64_t start_offset,
+                                                          uint64_t end_offset, size_t max_count) {
+  return implementation_->finish_lookup<std::vector<ObjectChunk>>(
+      implementation_->begin_lookup().list_chunks(key, version, start_offset, end_offset, max_count));
+}
+
+Result<std::vector<StreamLink>> ObjectIndex::list_links(std::string_view key, uint64_t version) {
+  return implementation_->finish_lookup<std::vector<StreamLink>>(
+      implementation_->begin_lookup().list_links(key, version));
+}
+
+Result<void> ObjectIndex::scan_objects(const pb::KeyInterval& interval,
+                                       absl::FunctionRef<bool(std::string_view, const pb::ObjectInfo&)> visit) {
+  implementation_->begin_lookup().scan_objects(interval, visit);
+  return implementation_->finish_lookup<void>({});
+}
+
+Result<void> ObjectIndex::scan_uploads(const pb::KeyInterval& interval,
+                                       absl::FunctionRef<bool(std::string_view, const pb::UploadInfo&)> visit) {
+  return implementation_->finish_lookup(implementation_->begin_lookup().scan_uploads(interval, visit));
+}
+
+void ObjectIndex::freeze_mutations() {
+  Implementation& state = *implementation_;
+  if (has_exact_usage()) state.frozen_live_count = state.live.get_entry_count();
+  if (state.memtable->empty()) return;
+  state.frozen_memtables.push_back(std::exchange(state.memtable, std::make_shared<lsm::Memtable>()));
+  state.absent_key.reset();
+  state.rebuild_layers();
+}
+
+Task<Result<IndexCheckpoint>> ObjectIndex::write_checkpoint() {
+  Implementation& state = *implementation_;
+  const auto memtables = state.frozen_memtables;
+  const std::optional<uint64_t> live_count = state.frozen_live_count;
+  if (!memtables.empty()) ZS_CO_TRY(co_await state.runs.add_run({memtables.rbegin(), memtables.rend()}));
+  state.frozen_memtables.erase(state.frozen_memtables.begin(), state.frozen_memtables.begin() + std::ssize(memtables));
+  state.rebuild_layers();
+  state.stored_live_count = live_count;
+  for (const auto& memtable : memtables) {
+    while (!memtable->empty()) {
+      memtable->discard_entries(state.options.entries_per_step);
+      if (!memtable->empty()) co_await state.runtime.yield();
+    }
+  }
+  co_return state.runs.create_checkpoint();
+}
+
+Task<Result<bool>> ObjectIndex::merge_runs() {
+  Implementation& state = *implementation_;
+  if (!has_exact_usage()) co_return false;
+  if (state.memtable->empty() && state.frozen_memtables.empty()) state.stored_live_count = state.live.get_entry_count();
+  co_return co_await state.runs.rewrite_next_table(state.stored_live_count);
+}
+
+void ObjectIndex::request_block_relocation(SegmentId segment_id) {
+  implementation_->runs.request_relocation(segment_id);
+}
+
+bool ObjectIndex::has_exact_usage() const { return implementation_->live.is_complete(); }
+
+SegmentUsage ObjectIndex::get_segment_usage(SegmentId segment_id) const {
+  const SegmentUsage chunks = implementation_->live.get_usage(segment_id);
+  const SegmentUsage blocks = implementation_->store.get_usage(segment_id);
+  return {.record_count = chunks.record_count + blocks.record_count,
+          .payload_bytes = chunks.payload_bytes + blocks.payload_bytes};
+}
+
+IndexStatistics ObjectIndex::get_statistics() const {
+  const Implementation& state = *implementation_;
+  const lsm::EntrySummary summary = state.runs.get_summary();
+  IndexStatistics statistics{.object_count = summary.object_count + state.memtable->get_key_count(),
+                             .memory_bytes = summary.byte_count + state.memtable->get_memory_bytes(),
+                             .run_count = state.runs.get_runs().size()};
+  for (const auto& memtable : state.frozen_memtables) {
+    statistics.object_count += memtable->get_key_count();
+    statistics.memory_bytes += memtable->get_memory_bytes();
+  }
+  if (has_exact_usage()) statistics.object_count = state.live.get_object_count();
+  return statistics;
+}
+
+std::optional<std::string> ObjectIndex::find_median_key() const {
+  return lsm::find_median_key(implementation_->layers);
+}
+
+}  // namespace zonestore

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "index/layer.h"
+#include "index/table.h"
+
+namespace zonestore::lsm {
+
+// An immutable layer of tables with disjoint, ascending intervals.
+class Run final : public Layer {
+ public:
+  explicit Run(TableList tables);
+
+  const TableList& get_tables() const { return tables_; }
+  const EntrySummary& get_summary() const { return summary_; }
+  // Returns a run in which `replacement`, which may be null, replaces the entries in `interval`.
+  std::shared_ptr<const Run> replace_interval(const pb::KeyInterval& interval, TablePointer replacement) const;
+
+  std::unique_ptr<Cursor> create_cursor(Section section, MissingBlocks& missing) const override;
+  uint64_t get_max_version() const override { return summary_.max_version; }
+  void sample_keys(size_t sample_count, std::vector<KeySample>& samples) const override;
+
+ private:
+  void sample_all_keys(std::vector<KeySample>& samples) const;
+
+  TableList tables_;
+  EntrySummary summary_;
+};
+
+// Oldest first.
+using RunList = std::vector<std::shared_ptr<const Run>>;
+
+}  // namespace zonestore::lsm

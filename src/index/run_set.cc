@@ -1,0 +1,171 @@
+#include "index/run_set.h"
+
+#include "base/probe.h"
+#include "index/metadata_format.h"
+#include "index/table_builder.h"
+#include "protocol/keys.h"
+#include "runtime/task_scope.h"
+
+namespace zonestore::lsm {
+namespace {
+
+// A run is merged with all newer runs unless it exceeds this multiple of their total size.
+constexpr uint64_t kSizeRatio = 2;
+// All runs are merged when there is more than one dead entry for this many live entries.
+constexpr uint64_t kLiveEntriesPerDeadEntry = 4;
+constexpr size_t kBlocksPerRead = 16;
+constexpr size_t kConcurrentReads = 2;
+
+// Loads batches from the end of `pending`, which concurrent calls share.
+Task<Result<void>> load_pending_blocks(TableStore& store, BlockList& pending) {
+  while (!pending.empty()) {
+    BlockList batch(pending.end() - static_cast<ptrdiff_t>(std::min(kBlocksPerRead, pending.size())), pending.end());
+    pending.resize(pending.size() - batch.size());
+    ZS_CO_TRY(co_await store.load_blocks(std::move(batch), /*is_background=*/true));
+  }
+  co_return {};
+}
+
+}  // namespace
+
+RunSet::RunSet(Runtime& runtime, TableStore& store, pb::KeyInterval interval, IndexOptions options,
+               std::function<void()> on_change)
+    : runtime_(runtime),
+      store_(store),
+      interval_(std::move(interval)),
+      options_(options),
+      on_change_(std::move(on_change)) {}
+
+EntrySummary RunSet::get_summary() const {
+  EntrySummary summary;
+  for (const auto& run : runs_) summary.add_summary(run->get_summary());
+  return summary;
+}
+
+IndexCheckpoint RunSet::create_checkpoint() const {
+  std::set<SegmentId> segment_ids;
+  for (const auto& run : runs_) {
+    for (const TablePointer& table : run->get_tables())
+      segment_ids.insert(table->segment_ids.begin(), table->segment_ids.end());
+  }
+  return {.state = encode_state(runs_), .segment_ids = {segment_ids.begin(), segment_ids.end()}};
+}
+
+Task<Result<void>> RunSet::open_runs(std::vector<IndexSource> sources) {
+  ZS_CO_ASSIGN(runs_, co_await store_.open_runs(std::move(sources), interval_));
+  on_change_();
+  co_return {};
+}
+
+Task<Result<void>> RunSet::load_all_blocks() {
+  BlockList pending;
+  for (const auto& run : runs_) {
+    for (const TablePointer& table : run->get_tables()) {
+      for (const BlockList& blocks : table->sections) pending.insert(pending.end(), blocks.begin(), blocks.end());
+    }
+  }
+  if (pending.empty()) co_return {};
+  std::vector<Task<Result<void>>> loaders;
+  loaders.reserve(kConcurrentReads);
+  for (size_t index = 0; index < kConcurrentReads; ++index) loaders.push_back(load_pending_blocks(store_, pending));
+  const std::vector<Result<void>> results = co_await when_all(std::move(loaders));
+  for (const Result<void>& result : results) ZS_CO_TRY(result);
+  co_return {};
+}
+
+Task<Result<void>> RunSet::add_run(LayerList memtables) {
+  MergeInput input{.layers = std::move(memtables), .interval = interval_, .includes_oldest_layer = runs_.empty()};
+  TableList tables;
+  while (tables.empty() || tables.back()->interval.end() != interval_.end()) {
+    ZS_CO_ASSIGN(TablePointer table, co_await store_.write_table(co_await build_table(runtime_, input, options_)));
+    input.interval.set_start(table->interval.end());
+    tables.push_back(std::move(table));
+  }
+  auto run = std::make_shared<Run>(std::move(tables));
+  if (!run->get_tables().empty()) runs_.push_back(std::move(run));
+  on_change_();
+  co_return {};
+}
+
+Task<Result<bool>> RunSet::rewrite_next_table(std::optional<uint64_t> live_count) {
+  ZS_CO_ASSIGN(const bool has_relocated, co_await relocate_next_table());
+  if (has_relocated) co_return true;
+  if (jobs_.empty() && live_count && has_excess_garbage(*live_count)) {
+    jobs_.push_back({.end_index = runs_.size(), .next_name = interval_.start()});
+  }
+  if (jobs_.empty()) schedule_size_merge(0);
+  if (jobs_.empty()) co_return false;
+  ZS_CO_TRY(co_await merge_next_table());
+  co_return true;
+}
+
+Task<Result<bool>> RunSet::relocate_next_table() {
+  // A request stays while the segment holds blocks of a run that is still being written.
+  std::erase_if(relocated_segments_, [&](SegmentId id) { return store_.get_usage(id).record_count == 0; });
+  for (size_t index = 0; index < runs_.size() && !relocated_segments_.empty(); ++index) {
+    for (const TablePointer& table : runs_[index]->get_tables()) {
+      const auto segment_id =
+          std::ranges::find_if(table->segment_ids, [&](SegmentId id) { return relocated_segments_.contains(id); });
+      if (segment_id == table->segment_ids.end()) continue;
+      ZS_CO_ASSIGN(const TablePointer copy, co_await store_.relocate_table(*table, *segment_id));
+      runs_[index] = runs_[index]->replace_interval(copy->interval, copy);
+      on_change_();
+      ZS_PROBE("index.table_relocated");
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+Task<Result<void>> RunSet::merge_next_table() {
+  const MergeJob job = jobs_.back();
+  MergeInput input{.interval = make_interval(job.next_name, interval_.end()),
+                   .includes_oldest_layer = job.first_index == 0};
+  for (size_t index = job.end_index; index > job.first_index; --index) input.layers.push_back(runs_[index - 1]);
+  ZS_CO_ASSIGN(const TablePointer table,
+               co_await store_.write_table(co_await build_table(runtime_, std::move(input), options_)));
+
+  for (size_t index = job.first_index; index < job.end_index; ++index) {
+    runs_[index] = runs_[index]->replace_interval(table->interval, index == job.first_index ? table : nullptr);
+  }
+  if (table->interval.end() == interval_.end()) {
+    const size_t first_empty_index = job.first_index + (runs_[job.first_index]->get_tables().empty() ? 0 : 1);
+    runs_.erase(runs_.begin() + static_cast<ptrdiff_t>(first_empty_index),
+                runs_.begin() + static_cast<ptrdiff_t>(job.end_index));
+    jobs_.pop_back();
+  } else {
+    jobs_.back().next_name = table->interval.end();
+    schedule_size_merge(job.end_index);
+  }
+  on_change_();
+  ZS_PROBE("index.table_merged");
+  co_return {};
+}
+
+void RunSet::schedule_size_merge(size_t min_index) {
+  uint64_t newer_bytes = get_summary().byte_count;
+  for (size_t index = 0; index + 1 < runs_.size(); ++index) {
+    const uint64_t run_bytes = runs_[index]->get_summary().byte_count;
+    newer_bytes -= run_bytes;
+    if (index < min_index || run_bytes > kSizeRatio * newer_bytes) continue;
+    jobs_.push_back({.first_index = index, .end_index = runs_.size(), .next_name = interval_.start()});
+    return;
+  }
+}
+
+bool RunSet::has_excess_garbage(uint64_t live_count) const {
+  const EntrySummary total = get_summary();
+  const int64_t expiry_cutoff_ms = runtime_.get_unix_time_ms() - kDeletionRetentionMs;
+  uint64_t expired_count = 0;
+  for (const auto& run : runs_) {
+    for (const TablePointer& table : run->get_tables()) {
+      if (table->summary.latest_deletion_ms < expiry_cutoff_ms) expired_count += table->summary.timed_deletion_count;
+    }
+  }
+  const uint64_t stored_count = total.object_count + total.chunk_count;
+  const uint64_t hidden_count = runs_.size() > 1 ? stored_count - std::min(stored_count, live_count) : 0;
+  const uint64_t dead_count = hidden_count + total.tombstone_count + expired_count;
+  return dead_count * kLiveEntriesPerDeadEntry > live_count + total.timed_deletion_count - expired_count;
+}
+
+}  // namespace zonestore::lsm

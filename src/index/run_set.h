@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "index/run.h"
+#include "index/table_store.h"
+
+namespace zonestore::lsm {
+
+// The runs of an index, and the policy that merges them. Every change is one synchronous replacement that preserves the
+// visible entries, so a checkpoint, an error or a cancellation may occur at any suspension point.
+class RunSet {
+ public:
+  // `on_change` is called after each change of get_runs().
+  RunSet(Runtime& runtime, TableStore& store, pb::KeyInterval interval, IndexOptions options,
+         std::function<void()> on_change);
+
+  const RunList& get_runs() const { return runs_; }
+  EntrySummary get_summary() const;
+  IndexCheckpoint create_checkpoint() const;
+
+  Task<Result<void>> open_runs(std::vector<IndexSource> sources);
+  Task<Result<void>> load_all_blocks();
+  // Stores `memtables` as the newest run.
+  Task<Result<void>> add_run(LayerList memtables);
+
+  // Relocates or merges one table, and returns false if nothing is due. `live_count` is the number of live objects and
+  // chunks in the runs, if it is known. Requires: every block is resident.
+  Task<Result<bool>> rewrite_next_table(std::optional<uint64_t> live_count);
+  void request_relocation(SegmentId segment_id) { relocated_segments_.insert(segment_id); }
+
+ private:
+  // Moves the entries of the runs in [first_index, end_index) into the first of them, one table at a time.
+  struct MergeJob {
+    size_t first_index = 0;
+    size_t end_index = 0;
+    std::string next_name;
+  };
+
+  Task<Result<bool>> relocate_next_table();
+  Task<Result<void>> merge_next_table();
+  void schedule_size_merge(size_t min_index);
+  bool has_excess_garbage(uint64_t live_count) const;
+
+  Runtime& runtime_;
+  TableStore& store_;
+  pb::KeyInterval interval_;
+  IndexOptions options_;
+  std::function<void()> on_change_;
+  RunList runs_;
+  // A stack: a merge of newer runs preempts a long merge, so that checkpoints do not accumulate behind it.
+  std::vector<MergeJob> jobs_;
+  std::set<SegmentId> relocated_segments_;
+};
+
+}  // namespace zonestore::lsm

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "index/layer.h"
+#include "index/table.h"
+
+namespace zonestore::lsm {
+
+// A deletion time is kept for 24 hours, plus a margin for clock differences between gateways.
+inline constexpr int64_t kDeletionRetentionMs = std::chrono::milliseconds(25h).count();
+
+struct MergeInput {
+  LayerList layers;  // Consecutive in age, immutable and resident.
+  pb::KeyInterval interval;
+  bool includes_oldest_layer = false;  // If so, tombstones have nothing left to hide and are omitted.
+};
+
+// Merges the entries from the start of the interval into one table of about `options.table_bytes`, in short steps. The
+// table's interval is the part that was merged. Its blocks are not yet stored.
+Task<Table> build_table(Runtime& runtime, MergeInput input, IndexOptions options);
+
+}  // namespace zonestore::lsm

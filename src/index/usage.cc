@@ -1,0 +1,53 @@
+#include "index/usage.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace zonestore::lsm {
+
+void UsageTable::add_record(RecordLocation location) {
+  SegmentUsage& usage = segments_[location.segment_id];
+  ++usage.record_count;
+  usage.payload_bytes += location.length;
+}
+
+void UsageTable::remove_record(RecordLocation location) {
+  const auto found = segments_.find(location.segment_id);
+  ZS_CHECK(found != segments_.end(), "usage underflow: segment_id={:x} record_number={}", location.segment_id,
+           location.record_number);
+  found->second.payload_bytes -= location.length;
+  if (--found->second.record_count == 0) segments_.erase(found);
+}
+
+SegmentUsage UsageTable::get_usage(SegmentId segment_id) const {
+  const auto found = segments_.find(segment_id);
+  return found == segments_.end() ? SegmentUsage() : found->second;
+}
+
+StoredRecords::StoredRecords(std::shared_ptr<BlockUsage> usage, std::vector<RecordLocation> locations)
+    : usage_(std::move(usage)), locations_(std::move(locations)) {
+  for (const RecordLocation& location : locations_) {
+    if (usage_->reference_counts[location]++ == 0) usage_->table.add_record(location);
+  }
+}
+
+StoredRecords::~StoredRecords() {
+  for (const RecordLocation& location : locations_) {
+    if (--usage_->reference_counts[location] > 0) continue;
+    usage_->reference_counts.erase(location);
+    usage_->table.remove_record(location);
+  }
+}
+
+uint64_t StoredRecords::get_byte_count() const {
+  uint64_t byte_count = 0;
+  for (const RecordLocation& location : locations_) byte_count += location.length;
+  return byte_count;
+}
+
+bool StoredRecords::uses_segment(SegmentId segment_id) const {
+  return std::ranges::count(locations_, segment_id, &RecordLocation::segment_id) > 0;
+}
+
+}  // namespace zonestore::lsm
