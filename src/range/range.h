@@ -16,6 +16,7 @@
 namespace zonestore {
 
 class SegmentAllocator;
+class TaskScope;
 struct SegmentServices;
 
 struct LiveChunk {
@@ -43,7 +44,7 @@ class Range {
   Task<Result<pb::CloseRangeResponse>> close();
   void stop(std::string_view reason);
 
-  Task<Result<pb::RangeResponse>> execute_request(pb::RangeRequest request, BufferChain payload);
+  Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload);
 
   pb::RangeState get_state() const;
   // The last root known to be stored.
@@ -85,9 +86,10 @@ class Range {
  private:
   struct Components;
 
-  Task<> recover_and_serve();
+  Task<> recover_and_serve(TaskScope* scope);
+  Task<Result<void>> write_closed_root();
 
-  std::unique_ptr<Components> components_;
+  std::unique_ptr<Components> parts_;
 };
 
 }  // namespace zonestore

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "index/object_index.h"
+#include "protocol/log.pb.h"
+#include "segment/segment_services.h"
+#include "segment/segment_writer.h"
+
+namespace zonestore {
+
+class RangeState;
+
+inline constexpr uint32_t kManifestFormatVersion = 1;
+
+// Stores a range's index blocks and manifests in checkpoint segments, which it adds to the segment table.
+class CheckpointStore : public BlockStore {
+ public:
+  // `get_state` is first called after construction, because the state's index is built on this store.
+  CheckpointStore(SegmentServices& services, SegmentAllocator& allocator, std::function<RangeState&()> get_state);
+
+  Task<Result<std::vector<RecordLocation>>> write_blocks(std::vector<Buffer> blocks) override;
+  Task<Result<std::vector<BufferChain>>> read_blocks(std::vector<RecordLocation> locations,
+                                                     bool is_background) override;
+
+  // The caller sets the `checkpoint_lsn` and `root_sequence` of `part`, and the interval of the result.
+  Task<Result<pb::ManifestReference>> write_manifest(pb::Manifest manifest, pb::ManifestPart part);
+  Task<Result<pb::Manifest>> read_manifest(pb::ManifestReference reference);
+
+  void retire_segment(SegmentId segment_id) { writer_.retire_segment(segment_id); }
+
+ private:
+  SegmentServices& services_;
+  std::function<RangeState&()> get_state_;
+  SegmentWriter writer_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,156 @@
+#include "range/checkpointer.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "protocol/keys.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kRetryInterval = 200ms;
+
+void remove_log_segments(pb::RangeRoot& root, const std::vector<SegmentId>& sorted_ids) {
+  auto& listings = *root.mutable_log_segments();
+  const auto is_removed = [&](const pb::LogSegment& listing) {
+    return std::ranges::binary_search(sorted_ids, listing.segment().segment_id());
+  };
+  listings.erase(std::remove_if(listings.begin(), listings.end(), is_removed), listings.end());
+}
+
+}  // namespace
+
+Checkpointer::Checkpointer(Runtime& runtime, const RangeConfig& config, RootStore& root_store, CheckpointStore& store,
+                           RangeState& state, LogSegmentPool& pool, RangeLog& log)
+    : runtime_(runtime),
+      config_(config),
+      root_store_(root_store),
+      store_(store),
+      state_(state),
+      pool_(pool),
+      log_(log) {}
+
+Task<Result<void>> Checkpointer::load_checkpoint() {
+  const auto references = root_store_.get_root().manifests();
+  std::vector<IndexSource> sources;
+  for (const pb::ManifestReference& reference : references) {
+    ZS_CO_ASSIGN(const pb::Manifest manifest, co_await store_.read_manifest(reference));
+    state_.load_tables(manifest, reference.interval());
+    for (const pb::Segment& segment : reference.segments()) manifest_segment_ids_.insert(segment.segment_id());
+    index_segment_ids_.insert(manifest.index_segment_ids().begin(), manifest.index_segment_ids().end());
+    sources.push_back({.state = manifest.index_state(), .interval = reference.interval()});
+  }
+  co_return co_await state_.get_index().open_runs(std::move(sources));
+}
+
+Task<> Checkpointer::write_due_checkpoints() {
+  while (true) {
+    const TimePoint deadline = runtime_.get_time() + config_.max_tail_age;
+    while (!is_requested_ && !has_reached_tail_bound() && runtime_.get_time() < deadline) {
+      co_await checkpoint_due_.wait_until(runtime_, std::min(deadline, runtime_.get_time() + 1s));
+    }
+    const bool has_changes = get_tail_record_count() > 0 || pool_.get_retired_count() > 0 || has_merged_runs_;
+    if (!std::exchange(is_requested_, false) && !has_changes) continue;
+    const Result<void> result = co_await write_checkpoint(/*is_final=*/false);
+    if (!result) {
+      log_debug("checkpoint of range={:016x} failed: {}", root_store_.get_root().range_id(), result.error().message);
+      is_requested_ = true;
+    }
+    // While the log is stalled, a checkpoint cannot remove the segments that hold its uncommitted records.
+    if (!result || log_.get_stall_duration() > kRetryInterval) co_await runtime_.sleep_for(kRetryInterval);
+  }
+}
+
+Task<> Checkpointer::maintain_index() {
+  ObjectIndex& index = state_.get_index();
+  while (!co_await index.load_all_blocks()) co_await runtime_.sleep_for(kRetryInterval);
+  while (true) {
+    if ((co_await index.merge_runs()).value_or(false)) {
+      has_merged_runs_ = true;
+    } else {
+      co_await checkpoint_installed_.wait_for(runtime_, 1s);
+    }
+  }
+}
+
+Task<Result<void>> Checkpointer::write_checkpoint(bool is_final) {
+  const Semaphore::Permit permit = co_await checkpoint_lock_.acquire();
+  if (!root_store_.get_root().has_owner()) co_return make_error(ErrorCode::kNotOwner, "the range is closed");
+  const uint64_t lsn = log_.get_committed_lsn();
+  state_.get_index().freeze_mutations();
+  ZS_CO_ASSIGN(IndexCheckpoint checkpoint, co_await state_.get_index().write_checkpoint());
+  ZS_PROBE("checkpoint.run_written");
+  has_merged_runs_ = false;
+  index_segment_ids_.insert(checkpoint.segment_ids.begin(), checkpoint.segment_ids.end());
+
+  // A segment may leave the root only if this manifest's table has it.
+  const std::vector<SegmentId> removed_ids = pool_.list_removable_segments(lsn);
+  remove_unreferenced_shared_segments();
+  pb::Manifest manifest;
+  manifest.set_index_state(std::move(checkpoint.state));
+  manifest.mutable_index_segment_ids()->Add(checkpoint.segment_ids.begin(), checkpoint.segment_ids.end());
+  state_.save_tables(manifest);
+  pb::ManifestPart part;
+  part.set_checkpoint_lsn(lsn);
+  part.set_root_sequence(root_store_.get_root().sequence());
+  ZS_CO_ASSIGN(pb::ManifestReference reference, co_await store_.write_manifest(std::move(manifest), part));
+  ZS_PROBE("checkpoint.manifest_written");
+  *reference.mutable_interval() = root_store_.get_root().interval();
+  std::set<SegmentId> manifest_ids;
+  for (const pb::Segment& segment : reference.segments()) manifest_ids.insert(segment.segment_id());
+  manifest_segment_ids_.insert(manifest_ids.begin(), manifest_ids.end());
+
+  ZS_CO_TRY(co_await root_store_.update_root([&](pb::RangeRoot& root) {
+    root.clear_manifests();
+    *root.add_manifests() = reference;
+    root.set_checkpoint_lsn(lsn);
+    root.set_committed_lsn(log_.get_committed_lsn());
+    remove_log_segments(root, removed_ids);
+    if (is_final) {
+      ZS_CHECK(log_.get_next_lsn() == lsn + 1);
+      root.clear_log_segments();
+      root.clear_owner();
+    }
+  }));
+  ZS_PROBE("checkpoint.installed");
+  manifest_segment_ids_ = std::move(manifest_ids);
+  index_segment_ids_ = {checkpoint.segment_ids.begin(), checkpoint.segment_ids.end()};
+  for (const SegmentId segment_id : removed_ids) pool_.remove_unlisted_segment(segment_id);
+  checkpoint_installed_.notify_all();
+  co_return {};
+}
+
+void Checkpointer::request_checkpoint() {
+  is_requested_ = true;
+  checkpoint_due_.notify_all();
+}
+
+void Checkpointer::check_tail_bounds() {
+  if (has_reached_tail_bound()) checkpoint_due_.notify_all();
+}
+
+bool Checkpointer::is_referenced(SegmentId segment_id) const {
+  const ObjectIndex& index = state_.get_index();
+  return !index.has_exact_usage() || index.get_segment_usage(segment_id).record_count > 0 ||
+         holds_manifest(segment_id) || holds_index_blocks(segment_id) || pool_.is_listed(segment_id);
+}
+
+uint64_t Checkpointer::get_tail_record_count() const {
+  return log_.get_committed_lsn() - root_store_.get_root().checkpoint_lsn();
+}
+
+bool Checkpointer::has_reached_tail_bound() const {
+  return get_tail_record_count() >= config_.max_tail_records || pool_.get_retired_count() >= config_.max_tail_segments;
+}
+
+void Checkpointer::remove_unreferenced_shared_segments() {
+  std::vector<SegmentId> segment_ids;
+  for (const auto& [segment_id, segment] : state_.get_segments()) {
+    if (!is_primary_range(root_store_.get_root(), segment) && !is_referenced(segment_id))
+      segment_ids.push_back(segment_id);
+  }
+  for (const SegmentId segment_id : segment_ids) state_.remove_segment(segment_id);
+}
+
+}  // namespace zonestore

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <set>
+
+#include "range/checkpoint_store.h"
+#include "range/range_log.h"
+
+namespace zonestore {
+
+// Loads a range's checkpoint, and writes new ones that bound the log's tail.
+class Checkpointer {
+ public:
+  Checkpointer(Runtime& runtime, const RangeConfig& config, RootStore& root_store, CheckpointStore& store,
+               RangeState& state, LogSegmentPool& pool, RangeLog& log);
+
+  // Reads the root's manifests and the block directories of their runs. After an error, call it again.
+  Task<Result<void>> load_checkpoint();
+  // Both run until they are cancelled.
+  Task<> write_due_checkpoints();
+  Task<> maintain_index();
+
+  // With `is_final`, the root also loses its owner and log segments. Requires then: the log is empty and stays so.
+  Task<Result<void>> write_checkpoint(bool is_final);
+  void request_checkpoint();
+  // Starts a checkpoint if the tail has reached a bound.
+  void check_tail_bounds();
+
+  // Both cover the installed checkpoint and one that is being installed.
+  bool holds_manifest(SegmentId segment_id) const { return manifest_segment_ids_.contains(segment_id); }
+  bool holds_index_blocks(SegmentId segment_id) const { return index_segment_ids_.contains(segment_id); }
+  // True if the index, the root or the checkpoint refers to the segment, or if that is not yet known.
+  bool is_referenced(SegmentId segment_id) const;
+
+ private:
+  uint64_t get_tail_record_count() const;
+  bool has_reached_tail_bound() const;
+  void remove_unreferenced_shared_segments();
+
+  Runtime& runtime_;
+  const RangeConfig& config_;
+  RootStore& root_store_;
+  CheckpointStore& store_;
+  RangeState& state_;
+  LogSegmentPool& pool_;
+  RangeLog& log_;
+
+  std::set<SegmentId> manifest_segment_ids_;
+  std::set<SegmentId> index_segment_ids_;
+  bool is_requested_ = false;
+  bool has_merged_runs_ = false;  // Since the last checkpoint.
+  Semaphore checkpoint_lock_{1};
+  Condition checkpoint_due_;
+  Condition checkpoint_installed_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "runtime/runtime.h"
+
+namespace zonestore {
+
+// A uniform sample of the keys of recent requests.
+class KeySampler {
+ public:
+  void observe_key(Runtime& runtime, const std::string& key) {
+    if (skip_count_-- > 0) return;
+    keys_.push_back(key);
+    const bool is_full = keys_.size() > kSampleSize;
+    if (is_full) keys_.pop_front();
+    skip_count_ = is_full ? runtime.generate_random() % kMaxSkipCount : 0;
+  }
+
+  std::vector<std::string> get_keys() const { return {keys_.begin(), keys_.end()}; }
+
+ private:
+  static constexpr size_t kSampleSize = 1024;
+  static constexpr uint64_t kMaxSkipCount = 8;
+
+  std::deque<std::string> keys_;
+  uint64_t skip_count_ = 0;
+};
+
+}  // namespace zonestore

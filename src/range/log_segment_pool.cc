@@ -1,0 +1,205 @@
+#include "range/log_segment_pool.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "runtime/task_scope.h"
+#include "segment/target_monitor.h"
+
+namespace zonestore {
+namespace {
+
+// The pool is refilled to twice its minimum, which lasts for kStandbyHorizon at the recent write rate.
+constexpr Duration kStandbyHorizon = 400ms;
+constexpr size_t kLowestMinimumCount = 3;
+constexpr size_t kHighestMinimumCount = 48;
+// Five targets need all ten of their triples to survive every pair of failures.
+constexpr size_t kMaxCoverageCount = 10;
+constexpr Duration kCoverageRetryInterval = 30s;
+
+bool has_target(const pb::Segment& segment, uint32_t target_id) {
+  return std::ranges::any_of(segment.replicas(), [&](const auto& replica) { return replica.target_id() == target_id; });
+}
+
+}  // namespace
+
+std::vector<uint32_t> find_covering_targets(std::span<const pb::Segment* const> segments) {
+  if (segments.empty()) return {};
+  for (const pb::Replica& first : segments.front()->replicas()) {
+    const auto uncovered =
+        std::ranges::find_if(segments, [&](const auto* segment) { return !has_target(*segment, first.target_id()); });
+    for (const pb::Replica& second : (uncovered == segments.end() ? segments.front() : *uncovered)->replicas()) {
+      const auto is_covered = [&](const pb::Segment* segment) {
+        return has_target(*segment, first.target_id()) || has_target(*segment, second.target_id());
+      };
+      if (first.target_id() != second.target_id() && std::ranges::all_of(segments, is_covered)) {
+        return {first.target_id(), second.target_id()};
+      }
+    }
+  }
+  return {};
+}
+
+LogSegmentPool::LogSegmentPool(SegmentServices& services, SegmentAllocator& allocator, RootStore& root_store,
+                               RangeState& state)
+    : services_(services),
+      allocator_(allocator),
+      root_store_(root_store),
+      state_(state),
+      minimum_count_(kLowestMinimumCount),
+      rate_start_time_(services.runtime.get_time()) {}
+
+Task<std::vector<AllocatedSegment>> LogSegmentPool::allocate_standbys() {
+  std::vector<Task<Result<AllocatedSegment>>> tasks;
+  if (const size_t healthy_count = list_healthy_segments().size(); healthy_count <= minimum_count_) {
+    while (healthy_count + tasks.size() < 2 * minimum_count_)
+      tasks.push_back(allocator_.allocate_segment(pb::SEGMENT_KIND_LOG));
+  }
+  std::vector<AllocatedSegment> allocated;
+  for (Result<AllocatedSegment>& result : co_await when_all(std::move(tasks))) {
+    if (result) {
+      allocated.push_back(*std::move(result));
+    } else {
+      shortage_reason_ = result.error().message;
+    }
+  }
+
+  if (allocated.empty() && services_.runtime.get_time() < next_coverage_time_) co_return allocated;
+  for (size_t count = 0; count < kMaxCoverageCount; ++count) {
+    std::vector<const pb::Segment*> segments = list_healthy_segments();
+    for (const AllocatedSegment& standby : allocated) segments.push_back(&standby.segment);
+    const std::vector<uint32_t> targets = find_covering_targets(segments);
+    if (targets.empty()) co_return allocated;
+    auto extra = co_await allocator_.allocate_segment(pb::SEGMENT_KIND_LOG, {.avoided_targets = targets});
+    if (!extra || has_target(extra->segment, targets[0]) || has_target(extra->segment, targets[1])) break;
+    allocated.push_back(*std::move(extra));
+  }
+  // The cluster is too small for it.
+  next_coverage_time_ = services_.runtime.get_time() + kCoverageRetryInterval;
+  co_return allocated;
+}
+
+void LogSegmentPool::add_listed_segments(const std::vector<AllocatedSegment>& segments) {
+  for (const AllocatedSegment& standby : segments) {
+    state_.put_segment(standby.segment);
+    writable_.push_back(std::make_shared<WritableSegment>(WritableSegment{.segment = standby.segment}));
+  }
+}
+
+void LogSegmentPool::add_closed_segment(const pb::LogSegment& segment) {
+  state_.put_segment(segment.segment());
+  retired_highest_lsns_[segment.segment().segment_id()] = segment.last_lsn();
+}
+
+Task<> LogSegmentPool::maintain_standbys(std::function<void()> on_segments_added) {
+  while (true) {
+    update_minimum_count();
+    retire_unusable_segments();
+    const std::vector<AllocatedSegment> standbys = co_await allocate_standbys();
+    if (standbys.empty()) {
+      const bool is_short = list_healthy_segments().size() <= minimum_count_;
+      co_await pool_shrank_.wait_for(services_.runtime, is_short ? 50ms : 1000ms);
+      continue;
+    }
+    ZS_PROBE("log.standbys_allocated");
+    shortage_reason_ = "etcd has not confirmed new log segments";
+    const Result<void> listed = co_await root_store_.update_root([&](pb::RangeRoot& root) {
+      for (const AllocatedSegment& standby : standbys) *root.add_log_segments()->mutable_segment() = standby.segment;
+    });
+    if (!listed) co_return;
+    shortage_reason_.clear();
+    add_listed_segments(standbys);
+    on_segments_added();
+  }
+}
+
+void LogSegmentPool::update_minimum_count() {
+  const TimePoint now = services_.runtime.get_time();
+  const Duration elapsed = now - rate_start_time_;
+  if (elapsed < kStandbyHorizon && filled_count_ < minimum_count_) return;
+  const size_t needed_count = filled_count_ * kStandbyHorizon / std::max<Duration>(elapsed, 1ms);
+  minimum_count_ = std::clamp(std::max(needed_count, minimum_count_ / 2), kLowestMinimumCount,
+                              std::min(4 * minimum_count_, kHighestMinimumCount));
+  filled_count_ = 0;
+  rate_start_time_ = now;
+}
+
+void LogSegmentPool::retire_unusable_segments() {
+  const auto is_leaving = [&](const pb::Replica& replica) {
+    const ReplicaState state = services_.view.get_replica_state(replica);
+    return state == ReplicaState::kLost || state == ReplicaState::kDraining;
+  };
+  size_t unhealthy_count = 0;
+  for (const auto& writable : std::vector(writable_)) {
+    // Segments on a suspected target are kept for its return, up to a bound on the size of the root.
+    const bool is_excess = !is_healthy(*writable) && ++unhealthy_count > (2 * minimum_count_) + kMaxCoverageCount;
+    if (is_excess || std::ranges::any_of(writable->segment.replicas(), is_leaving)) {
+      retire_segment(writable->segment.segment_id());
+    }
+  }
+}
+
+bool LogSegmentPool::is_healthy(const WritableSegment& segment) const {
+  const auto is_suspected = [&](const pb::Replica& replica) {
+    return services_.targets.is_suspected(replica.target_id());
+  };
+  return !segment.is_slow && std::ranges::none_of(segment.segment.replicas(), is_suspected);
+}
+
+std::vector<const pb::Segment*> LogSegmentPool::list_healthy_segments() const {
+  std::vector<const pb::Segment*> segments;
+  for (const auto& writable : writable_) {
+    if (is_healthy(*writable)) segments.push_back(&writable->segment);
+  }
+  return segments;
+}
+
+std::shared_ptr<WritableSegment> LogSegmentPool::select_segment() {
+  auto selected = std::ranges::find_if(writable_, [&](const auto& segment) { return is_healthy(*segment); });
+  if (selected == writable_.end()) {
+    pool_shrank_.notify_all();
+    selected = std::ranges::find_if(writable_, [](const auto& segment) { return !segment->is_slow; });
+  }
+  return selected == writable_.end() ? nullptr : *selected;
+}
+
+void LogSegmentPool::mark_slow(WritableSegment& segment) {
+  segment.is_slow = true;
+  pool_shrank_.notify_all();
+}
+
+void LogSegmentPool::retire_segment(SegmentId segment_id) {
+  const auto entry =
+      std::ranges::find(writable_, segment_id, [](const auto& writable) { return writable->segment.segment_id(); });
+  if (entry == writable_.end()) return;
+  WritableSegment& segment = **entry;
+  segment.is_retired = true;
+  retired_highest_lsns_[segment_id] = segment.highest_lsn;
+  if (segment.used_bytes * 2 > segment.segment.capacity_bytes()) ++filled_count_;
+  if (segment.pending_round_count == 0) allocator_.seal_segment(segment.segment);
+  writable_.erase(entry);
+  pool_shrank_.notify_all();
+}
+
+void LogSegmentPool::end_round(WritableSegment& segment) {
+  segment.last_progress_time = services_.runtime.get_time();
+  if (--segment.pending_round_count > 0) return;
+  segment.is_slow = false;
+  if (segment.is_retired) allocator_.seal_segment(segment.segment);
+}
+
+bool LogSegmentPool::is_listed(SegmentId segment_id) const {
+  return retired_highest_lsns_.contains(segment_id) || std::ranges::any_of(writable_, [&](const auto& writable) {
+           return writable->segment.segment_id() == segment_id;
+         });
+}
+
+std::vector<SegmentId> LogSegmentPool::list_removable_segments(uint64_t checkpoint_lsn) const {
+  std::vector<SegmentId> segment_ids;
+  for (const auto& [segment_id, highest_lsn] : retired_highest_lsns_) {
+    if (highest_lsn <= checkpoint_lsn) segment_ids.push_back(segment_id);
+  }
+  return segment_ids;
+}
+
+}  // namespace zonestore

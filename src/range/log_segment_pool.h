@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "range/range_state.h"
+#include "range/root_store.h"
+#include "segment/segment_allocator.h"
+#include "segment/segment_services.h"
+
+namespace zonestore {
+
+// A log segment of the current epoch that the root lists.
+struct WritableSegment {
+  pb::Segment segment;
+  uint64_t used_bytes = 0;
+  uint32_t next_record_number = 0;
+  uint64_t highest_lsn = 0;  // Among the records sent to it.
+  size_t pending_round_count = 0;
+  TimePoint last_progress_time;
+  bool is_slow = false;  // It passed the hedge delay, and is not used until its rounds have ended.
+  bool is_retired = false;
+};
+
+// Returns two targets that together hold a replica of each of `segments`, or nothing if no two do.
+std::vector<uint32_t> find_covering_targets(std::span<const pb::Segment* const> segments);
+
+// Keeps standby segments listed in the root ahead of the log's need.
+class LogSegmentPool {
+ public:
+  LogSegmentPool(SegmentServices& services, SegmentAllocator& allocator, RootStore& root_store, RangeState& state);
+
+  // Allocates the standbys that are missing. They are usable only after a root lists them and add_listed_segments().
+  Task<std::vector<AllocatedSegment>> allocate_standbys();
+  void add_listed_segments(const std::vector<AllocatedSegment>& segments);
+  // Adds a listed segment that recovery has closed.
+  void add_closed_segment(const pb::LogSegment& segment);
+  // Replaces used and failed segments forever. Calls `on_segments_added` after each batch.
+  Task<> maintain_standbys(std::function<void()> on_segments_added);
+
+  // Returns the segment for the next round, or null.
+  std::shared_ptr<WritableSegment> select_segment();
+  void mark_slow(WritableSegment& segment);
+  // The segment is never selected again.
+  void retire_segment(SegmentId segment_id);
+  void end_round(WritableSegment& segment);
+
+  bool is_listed(SegmentId segment_id) const;
+  size_t get_retired_count() const { return retired_highest_lsns_.size(); }
+  // Returns the retired segments that hold no record above `checkpoint_lsn`.
+  std::vector<SegmentId> list_removable_segments(uint64_t checkpoint_lsn) const;
+  void remove_unlisted_segment(SegmentId segment_id) { retired_highest_lsns_.erase(segment_id); }
+  // Why the pool may be empty.
+  const std::string& get_shortage_reason() const { return shortage_reason_; }
+
+ private:
+  bool is_healthy(const WritableSegment& segment) const;
+  std::vector<const pb::Segment*> list_healthy_segments() const;
+  void update_minimum_count();
+  void retire_unusable_segments();
+
+  SegmentServices& services_;
+  SegmentAllocator& allocator_;
+  RootStore& root_store_;
+  RangeState& state_;
+
+  std::vector<std::shared_ptr<WritableSegment>> writable_;  // Oldest first.
+  std::map<SegmentId, uint64_t> retired_highest_lsns_;
+  size_t minimum_count_;
+  size_t filled_count_ = 0;  // Since rate_start_time_.
+  TimePoint rate_start_time_;
+  TimePoint next_coverage_time_;
+  std::string shortage_reason_;
+  Condition pool_shrank_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "index/object_index.h"
+#include "protocol/range.pb.h"
+#include "range/range_log.h"
+
+namespace zonestore {
+
+// The records that carry out a request, and its answer once they have committed. A request that changes nothing has
+// no records.
+struct MutationPlan {
+  boost::container::small_vector<LogWrite, 1> writes;
+  pb::RangeResponse response;
+};
+
+struct MutationContext {
+  ObjectIndex& index;
+  uint64_t first_lsn = 0;  // The LSN that the first record will get.
+  int64_t now_ms = 0;
+};
+
+// Validates a mutation of one key against the committed state. It is a lookup in the sense of
+// RangeState::read_index(). Requires: the caller holds the key's lock.
+Result<MutationPlan> plan_mutation(MutationContext context, const pb::RangeRequest& request,
+                                   const BufferChain& payload);
+
+}  // namespace zonestore

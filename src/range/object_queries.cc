@@ -1,0 +1,177 @@
+#include "range/object_queries.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "range/content_tag.h"
+#include "range/write_rules.h"
+
+namespace zonestore {
+namespace {
+
+// A short first page keeps the time to the first byte independent of the object's size.
+constexpr size_t kFirstPageChunkCount = 128;
+constexpr size_t kPageChunkCount = 512;
+
+Result<pb::ObjectInfo> find_version(ObjectIndex& index, const std::string& key, uint64_t version) {
+  ZS_ASSIGN(std::optional<pb::ObjectInfo> object, index.find_object(key));
+  if (version != 0 && (!object || object->version() != version)) {
+    return make_error(ErrorCode::kObjectChanged, "the object was overwritten or deleted while it was being read");
+  }
+  if (!object) return make_error(ErrorCode::kNoSuchKey, "the key does not exist");
+  return *std::move(object);
+}
+
+Result<pb::RangeResponse> read_object(RangeState& state, const std::string& key, const pb::ReadOperation& read) {
+  pb::RangeResponse response;
+  ZS_ASSIGN(*response.mutable_object(), find_version(state.get_index(), key, read.version()));
+
+  const uint64_t version = response.object().version();
+  const auto [start, end] = clamp_read_range(read, response.object().size());
+  if (start >= end) return response;
+
+  const size_t max_count = read.version() == 0 ? kFirstPageChunkCount : kPageChunkCount;
+  ZS_ASSIGN(const std::vector<ObjectChunk> chunks, state.get_index().list_chunks(key, version, start, end, max_count));
+  if (chunks.empty() || chunks.front().object_offset > start)
+    return make_error(ErrorCode::kCorruption, "the index has no chunk at offset={}", start);
+  pb::ChunkPage& page = *response.mutable_chunks();
+  page.set_first_offset(chunks.front().object_offset);
+  uint64_t offset = page.first_offset();
+  boost::unordered_flat_map<SegmentId, uint32_t> segment_indexes;
+  for (const ObjectChunk& chunk : chunks) {
+    if (chunk.object_offset != offset)
+      return make_error(ErrorCode::kCorruption, "the index has no chunk at offset={}", offset);
+    offset += chunk.location.length;
+    const auto [entry, is_new] = segment_indexes.try_emplace(chunk.location.segment_id, page.segments_size());
+    if (is_new) {
+      ZS_ASSIGN(const pb::Segment* segment, state.find_segment(chunk.location.segment_id));
+      pb::Segment& copy = *page.add_segments();
+      copy.set_segment_id(segment->segment_id());
+      *copy.mutable_replicas() = segment->replicas();
+    }
+    page.add_lengths(chunk.location.length);
+    page.add_segment_indexes(entry->second);
+    page.add_record_numbers(chunk.location.record_number);
+    page.add_content_tags(compute_content_tag(key, version, chunk.stream, chunk.stream_offset));
+  }
+  return response;
+}
+
+Result<pb::RangeResponse> list_entries(ObjectIndex& index, const pb::KeyInterval& range, const std::string& start,
+                                       const pb::ListOperation& list) {
+  pb::RangeResponse response;
+  const std::string end_key = get_prefix_end(std::string_view(start).substr(0, list.prefix_length()));
+  pb::KeyInterval interval = narrow_to_range(range, start, end_key, response);
+  std::string next_start;  // Set after a common prefix, to skip its keys.
+  const auto has_room = [&] { return static_cast<uint32_t>(response.entries_size()) < list.max_count(); };
+  // Returns null if it added a common prefix instead of the key.
+  const auto add_entry = [&](std::string_view key) -> pb::ListEntry* {
+    const size_t position =
+        list.delimiter().empty() ? std::string::npos : key.find(list.delimiter(), list.prefix_length());
+    if (position != std::string::npos) {
+      key = key.substr(0, position + list.delimiter().size());
+      next_start = get_prefix_end(key);
+    }
+    pb::ListEntry* entry = response.add_entries();
+    entry->mutable_key()->assign(get_object_key(key));
+    return next_start.empty() ? entry : nullptr;
+  };
+  const auto visit_object = [&](std::string_view key, const pb::ObjectInfo& object) {
+    if (get_object_key(key).empty()) return true;
+    pb::ListEntry* entry = add_entry(key);
+    if (entry == nullptr) return false;
+    *entry->mutable_object() = object;
+    entry->mutable_object()->clear_attributes();
+    return has_room();
+  };
+  const auto visit_upload = [&](std::string_view key, const pb::UploadInfo& upload) {
+    if (upload.kind() != pb::UPLOAD_KIND_MULTIPART || (key == start && upload.id().version() < list.first_upload_id()))
+      return true;
+    pb::ListEntry* entry = add_entry(key);
+    if (entry == nullptr) return false;
+    *entry->mutable_upload() = upload;
+    entry->mutable_upload()->clear_attributes();
+    return has_room();
+  };
+
+  while (true) {
+    ZS_TRY(list.lists_uploads() ? index.scan_uploads(interval, visit_upload)
+                                : index.scan_objects(interval, visit_object));
+    if (next_start.empty() || !has_room()) return response;
+    if (!contains_key(interval, next_start)) {
+      // The common prefix extends beyond this range.
+      response.clear_next_key();
+      if (is_before_end(next_start, end_key)) response.set_next_key(next_start);
+      return response;
+    }
+    interval.set_start(std::exchange(next_start, {}));
+  }
+}
+
+Result<pb::RangeResponse> list_uploaded_parts(ObjectIndex& index, const std::string& key, uint64_t multipart_id) {
+  ZS_ASSIGN(const auto uploads, list_multipart_entries(index, key, multipart_id));
+  pb::RangeResponse response;
+  *response.add_entries()->mutable_upload() = uploads.front();
+  for (pb::UploadInfo& part : select_current_parts(uploads))
+    *response.add_entries()->mutable_upload() = std::move(part);
+  return response;
+}
+
+Result<pb::RangeResponse> list_part_sizes(ObjectIndex& index, const std::string& key, uint64_t version) {
+  ZS_ASSIGN(const pb::ObjectInfo object, find_version(index, key, version));
+  ZS_ASSIGN(std::vector<StreamLink> links, index.list_links(key, object.version()));
+  links.resize(std::min<size_t>(links.size(), object.part_count()));
+  pb::RangeResponse response;
+  for (const StreamLink& link : links) response.add_part_sizes(link.length);
+  return response;
+}
+
+}  // namespace
+
+pb::KeyInterval narrow_to_range(const pb::KeyInterval& range, const std::string& start, const std::string& end_key,
+                                pb::RangeResponse& response) {
+  pb::KeyInterval interval = intersect_intervals(range, make_interval(start, end_key));
+  if (interval.end() != end_key) response.set_next_key(interval.end());
+  return interval;
+}
+
+std::pair<uint64_t, uint64_t> clamp_read_range(const pb::ReadOperation& read, uint64_t object_size) {
+  if (read.suffix_length() > 0) return {object_size - std::min(object_size, read.suffix_length()), object_size};
+  const uint64_t end = std::min(object_size, read.end_offset());
+  return {std::min(read.start_offset(), end), end};
+}
+
+bool is_query(const pb::RangeRequest& request) {
+  return request.has_read() || request.has_list() || request.has_list_parts_of_upload() ||
+         request.has_list_parts_of_version();
+}
+
+Result<pb::RangeResponse> answer_query(RangeState& state, const pb::KeyInterval& interval,
+                                       const pb::RangeRequest& request) {
+  if (request.has_read()) return read_object(state, request.key(), request.read());
+  if (request.has_list()) return list_entries(state.get_index(), interval, request.key(), request.list());
+  if (request.has_list_parts_of_upload())
+    return list_uploaded_parts(state.get_index(), request.key(), request.list_parts_of_upload());
+  return list_part_sizes(state.get_index(), request.key(), request.list_parts_of_version());
+}
+
+Result<pb::UploadInfo> find_multipart_upload(ObjectIndex& index, const std::string& key, uint64_t multipart_id) {
+  ZS_ASSIGN(std::optional<pb::UploadInfo> upload, index.find_upload(key, {.version = multipart_id}));
+  if (!upload || upload->kind() != pb::UPLOAD_KIND_MULTIPART) {
+    return make_error(ErrorCode::kNoSuchUpload, "the multipart upload does not exist, or was completed or aborted");
+  }
+  return *std::move(upload);
+}
+
+Result<std::vector<pb::UploadInfo>> list_multipart_entries(ObjectIndex& index, const std::string& key,
+                                                           uint64_t multipart_id) {
+  ZS_TRY(find_multipart_upload(index, key, multipart_id));
+  std::vector<pb::UploadInfo> uploads;
+  ZS_TRY(index.scan_uploads(make_interval(key, get_key_successor(key)),
+                            [&](std::string_view, const pb::UploadInfo& upload) {
+                              if (upload.id().version() == multipart_id) uploads.push_back(upload);
+                              return upload.id().version() <= multipart_id;
+                            }));
+  return uploads;
+}
+
+}  // namespace zonestore

@@ -1,0 +1,250 @@
+#include "range/range.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "range/chunk_moves.h"
+#include "range/key_sampler.h"
+#include "range/recovery.h"
+#include "range/request_executor.h"
+
+namespace zonestore {
+namespace {
+
+constexpr uint64_t kMaxActiveRequestCount = 8192;
+constexpr uint64_t kMaxActivePayloadBytes = uint64_t{128} << 20;
+
+}  // namespace
+
+struct Range::Components {
+  Range& range;
+  SegmentServices& services;
+  Coordinator& coordinator;
+  WriteAdmission& admission;
+  const RangeConfig config;
+  const pb::RangeRoot assigned_root;
+  const int64_t assigned_revision;
+
+  Runtime& runtime = services.runtime;
+  SegmentAllocator allocator{services, assigned_root.range_id(), assigned_root.epoch(), assigned_root.interval()};
+  RootStore root_store{runtime,
+                       coordinator,
+                       assigned_root,
+                       assigned_revision,
+                       {.on_updated = [this] { allocator.set_root_sequence(root_store.get_root().sequence()); },
+                        .on_ownership_lost = [this](std::string_view reason) { range.stop(reason); }}};
+  CheckpointStore checkpoint_store{services, allocator, [this]() -> RangeState& { return state; }};
+  RangeState state{runtime, checkpoint_store, assigned_root.interval()};
+  KeyLocks locks{};
+  LogSegmentPool pool{services, allocator, root_store, state};
+  RangeLog log{services, config, root_store, pool, state};
+  Checkpointer checkpointer{runtime, config, root_store, checkpoint_store, state, pool, log};
+  Recovery recovery{services, config, allocator, root_store, state, pool, checkpointer};
+  RequestExecutor executor{runtime, assigned_root.interval(), admission, state, locks, log};
+
+  const TimePoint start_time = runtime.get_time();
+  pb::RangeState phase = pb::RANGE_STATE_RECOVERING;
+  bool is_close_requested = false;
+  Condition phase_changed{};
+  uint64_t active_request_count = 0;
+  uint64_t active_payload_bytes = 0;
+  uint64_t request_count = 0;
+  uint64_t written_bytes = 0;
+  KeySampler key_sampler{};
+
+  void advance_phase(pb::RangeState next) {
+    phase = std::max(phase, next);
+    phase_changed.notify_all();
+  }
+};
+
+Range::Range(SegmentServices& services, Coordinator& coordinator, WriteAdmission& admission, const RangeConfig& config,
+             pb::RangeRoot root, int64_t revision)
+    : parts_(new Components{*this, services, coordinator, admission, config, std::move(root), revision}) {
+  parts_->allocator.set_root_sequence(get_root().sequence());
+}
+
+Range::~Range() = default;
+
+Task<> Range::run() {
+  TaskScope scope;
+  scope.spawn(recover_and_serve(&scope));
+  co_await wait_for_state(pb::RANGE_STATE_STOPPED);
+}
+
+Task<> Range::recover_and_serve(TaskScope* scope) {
+  const Result<uint64_t> last_lsn = co_await parts_->recovery.recover_range();
+  if (!last_lsn) co_return;
+  parts_->log.start(*last_lsn);
+  scope->spawn(parts_->log.send_rounds());
+  scope->spawn(parts_->pool.maintain_standbys([this] { parts_->log.notify_segments_added(); }));
+  scope->spawn(parts_->checkpointer.maintain_index());
+  scope->spawn(parts_->checkpointer.write_due_checkpoints());
+  LogWrite epoch_start{.record = make_epoch_start_record(get_root())};
+  if (const auto submitted = parts_->log.submit_records({&epoch_start, 1}); !submitted) {
+    stop(submitted.error().message);
+    co_return;
+  }
+  parts_->checkpointer.request_checkpoint();
+  parts_->advance_phase(pb::RANGE_STATE_SERVING);
+  log_info("range={:016x} serves epoch={} after {:.3f} s; replayed record_count={}", get_root().range_id(),
+           get_root().epoch(), to_seconds(parts_->runtime.get_time() - parts_->start_time),
+           *last_lsn - get_root().checkpoint_lsn());
+
+  while (true) {
+    while (!parts_->is_close_requested) co_await parts_->phase_changed.wait();
+    // The first checkpoint shortens the pause, and proves that the targets and etcd can take the last one.
+    if (co_await parts_->checkpointer.write_checkpoint(/*is_final=*/false)) break;
+    parts_->is_close_requested = false;
+    parts_->phase_changed.notify_all();
+  }
+  const Result<void> result = co_await write_closed_root();
+  stop(result ? "it was closed" : result.error().message);
+}
+
+Task<Result<void>> Range::write_closed_root() {
+  parts_->advance_phase(pb::RANGE_STATE_CLOSING);
+  parts_->log.reject_new_records();
+  ZS_CO_TRY(co_await parts_->log.wait_for_commit(parts_->log.get_next_lsn() - 1));
+  ZS_PROBE("close.log_drained");
+  const auto log_segments = get_root().log_segments();
+  ZS_CO_TRY(co_await parts_->checkpointer.write_checkpoint(/*is_final=*/true));
+  ZS_PROBE("close.root_written");
+  for (const pb::LogSegment& listing : log_segments) parts_->pool.retire_segment(listing.segment().segment_id());
+  for (const pb::Segment& segment : get_root().manifests(0).segments())
+    parts_->checkpoint_store.retire_segment(segment.segment_id());
+  co_return {};
+}
+
+Task<> Range::wait_for_state(pb::RangeState state) {
+  while (parts_->phase < state) co_await parts_->phase_changed.wait();
+}
+
+Task<Result<pb::CloseRangeResponse>> Range::close() {
+  parts_->is_close_requested = true;
+  parts_->phase_changed.notify_all();
+  while (parts_->is_close_requested && parts_->phase != pb::RANGE_STATE_STOPPED) co_await parts_->phase_changed.wait();
+  if (get_root().has_owner())
+    co_return make_error(ErrorCode::kUnavailable, "range={:016x} could not write its checkpoint",
+                         get_root().range_id());
+  pb::CloseRangeResponse response;
+  *response.mutable_root() = get_root();
+  response.set_revision(parts_->root_store.get_revision());
+  co_return response;
+}
+
+void Range::stop(std::string_view reason) {
+  if (parts_->phase == pb::RANGE_STATE_STOPPED) return;
+  log_info("range={:016x} stops epoch={}: {}", get_root().range_id(), get_root().epoch(), reason);
+  parts_->advance_phase(pb::RANGE_STATE_STOPPED);
+  parts_->log.stop();
+}
+
+Task<Result<pb::RangeResponse>> Range::execute_request(const pb::RangeRequest& request, const BufferChain& payload) {
+  if (parts_->phase != pb::RANGE_STATE_SERVING || !contains_key(get_root().interval(), request.key())) {
+    co_return make_error(ErrorCode::kNotOwner, "the key's range is moving to another owner");
+  }
+  if (request.key().size() < kBucketIdSize)
+    co_return make_error(ErrorCode::kInvalidArgument, "the index key has no bucket id");
+  if (parts_->active_request_count >= kMaxActiveRequestCount ||
+      (!payload.empty() && parts_->active_payload_bytes >= kMaxActivePayloadBytes)) {
+    co_return make_error(ErrorCode::kOverloaded, "the key's range has {} requests in progress",
+                         parts_->active_request_count);
+  }
+  ++parts_->request_count;
+  parts_->written_bytes += payload.size();
+  parts_->key_sampler.observe_key(parts_->runtime, request.key());
+  ++parts_->active_request_count;
+  parts_->active_payload_bytes += payload.size();
+  const absl::Cleanup end_request = [&] {
+    --parts_->active_request_count;
+    parts_->active_payload_bytes -= payload.size();
+  };
+  parts_->checkpointer.check_tail_bounds();
+  co_return co_await parts_->executor.execute_request(request, payload);
+}
+
+pb::RangeState Range::get_state() const { return parts_->phase; }
+const pb::RangeRoot& Range::get_root() const { return parts_->root_store.get_root(); }
+std::vector<std::string> Range::get_sampled_keys() const { return parts_->key_sampler.get_keys(); }
+
+pb::RangeReport Range::make_report() const {
+  pb::RangeReport report;
+  report.set_range_id(get_root().range_id());
+  report.set_epoch(get_root().epoch());
+  report.set_state(parts_->phase);
+  if (parts_->phase == pb::RANGE_STATE_RECOVERING) {
+    report.set_stalled_ms((parts_->runtime.get_time() - parts_->start_time) / 1ms);
+    report.set_stall_reason(parts_->recovery.get_stall_reason());
+    return report;
+  }
+  report.set_stalled_ms(parts_->log.get_stall_duration() / 1ms);
+  if (parts_->log.get_stall_duration() > 250ms) report.set_stall_reason(parts_->log.get_stall_reason());
+  report.set_request_count(parts_->request_count);
+  report.set_written_bytes(parts_->written_bytes);
+  const ObjectIndex& index = parts_->state.get_index();
+  const IndexStatistics statistics = index.get_statistics();
+  report.set_object_count(statistics.object_count);
+  report.set_index_bytes(statistics.memory_bytes);
+  report.set_is_index_loaded(index.has_exact_usage());
+  report.set_median_key(index.find_median_key().value_or(""));
+  return report;
+}
+
+ObjectIndex& Range::get_index() { return parts_->state.get_index(); }
+SegmentAllocator& Range::get_allocator() { return parts_->allocator; }
+const std::map<SegmentId, pb::Segment>& Range::get_segments() const { return parts_->state.get_segments(); }
+bool Range::is_primary(const pb::Segment& segment) const { return is_primary_range(get_root(), segment); }
+void Range::request_checkpoint() { parts_->checkpointer.request_checkpoint(); }
+
+bool Range::is_in_root(SegmentId segment_id) const {
+  return parts_->pool.is_listed(segment_id) || parts_->checkpointer.holds_manifest(segment_id);
+}
+
+bool Range::is_referenced(SegmentId segment_id) const {
+  return parts_->checkpointer.is_referenced(segment_id) || parts_->allocator.is_pinned(segment_id);
+}
+
+void Range::evict_segment(SegmentId segment_id) {
+  parts_->pool.retire_segment(segment_id);
+  parts_->checkpoint_store.retire_segment(segment_id);
+  request_checkpoint();
+}
+
+Result<std::optional<LiveChunk>> Range::find_live_chunk(SegmentId segment_id, const pb::RecordHeader& record) {
+  return identify_live_chunk(get_index(), segment_id, record);
+}
+
+Task<Result<void>> Range::commit_moves(pb::Segment destination, uint32_t first_record_number,
+                                       std::vector<LiveChunk> chunks) {
+  ZS_CO_ASSIGN(std::vector<LogWrite> writes, plan_chunk_moves(get_index(), parts_->log.list_pending_drops(),
+                                                              destination, first_record_number, chunks));
+  writes.back().pin = parts_->allocator.pin_segment(destination.segment_id());
+  co_return co_await parts_->log.commit_records(std::move(writes));
+}
+
+Task<Result<void>> Range::commit_segments(std::vector<pb::Segment> segments) {
+  std::vector<LogWrite> writes(std::max<size_t>(segments.size(), 1));
+  for (size_t index = 0; index < segments.size(); ++index) {
+    writes[index].pin = parts_->allocator.pin_segment(segments[index].segment_id());
+    *writes[index].record.add_put_segments() = std::move(segments[index]);
+  }
+  co_return co_await parts_->log.commit_records(std::move(writes));
+}
+
+Task<Result<void>> Range::commit_release(std::vector<SegmentId> segment_ids) {
+  constexpr int kMaxIdsPerRecord = 4096;
+  std::vector<LogWrite> writes(1);
+  for (const SegmentId segment_id : segment_ids) {
+    if (is_referenced(segment_id))
+      co_return make_error(ErrorCode::kConflict, "segment={:016x} is still referenced", segment_id);
+    if (writes.back().record.released_segments_size() == kMaxIdsPerRecord) writes.emplace_back();
+    writes.back().record.add_released_segments(segment_id);
+  }
+  co_return co_await parts_->log.commit_records(std::move(writes));
+}
+
+}  // namespace zonestore

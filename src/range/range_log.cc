@@ -1,0 +1,323 @@
+#include "range/range_log.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "protocol/target_methods.h"
+#include "range/content_tag.h"
+#include "segment/target_monitor.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kAppendTimeout = 3s;
+constexpr Duration kBarrierTimeout = 3s;
+constexpr Duration kMaxHedgeDelay = 1s;
+constexpr uint64_t kMaxRoundBytes = uint64_t{1} << 20;
+// Records that arrive while this many rounds are pending share the next one.
+constexpr size_t kMaxTimelyRounds = 4;
+
+}  // namespace
+
+RangeLog::RangeLog(SegmentServices& services, const RangeConfig& config, RootStore& root_store, LogSegmentPool& pool,
+                   RangeState& state)
+    : services_(services), config_(config), root_store_(root_store), pool_(pool), state_(state) {}
+
+void RangeLog::start(uint64_t last_lsn) {
+  committed_lsn_ = last_lsn;
+  next_send_lsn_ = last_lsn + 1;
+  is_accepting_ = !is_stopped_;
+}
+
+void RangeLog::stop() {
+  is_accepting_ = false;
+  is_stopped_ = true;
+  for (Entry& entry : entries_) entry.committed.notify_all();
+  entries_.clear();
+  round_confirmed_.notify_all();
+  work_arrived_.notify_all();
+}
+
+Result<uint64_t> RangeLog::submit_records(std::span<LogWrite> writes, KeyLocks::Lock lock) {
+  if (!is_accepting_) return make_error(ErrorCode::kNotOwner, "the range is moving to another owner");
+  const size_t previous_count = entries_.size();
+  if (previous_count == 0) last_commit_time_ = services_.runtime.get_time();
+  for (LogWrite& write : writes) {
+    const uint64_t lsn = get_next_lsn();
+    Entry& entry = entries_.emplace_back();
+    entry.record = std::move(write.record);
+    entry.record.set_committed_lsn(committed_lsn_);
+    entry.record.set_continues(&write != &writes.back());
+    entry.payload = std::move(write.payload);
+    entry.pin = std::move(write.pin);
+    entry.header.set_lsn(lsn);
+    entry.header.set_payload_length(entry.payload.size());
+    entry.header.set_payload_crc32c(write.payload_crc32c);
+    entry.record.SerializeToString(entry.header.mutable_metadata());
+    if (entry.record.has_chunk()) {
+      const pb::ChunkId& chunk = entry.record.chunk();
+      entry.header.set_content_tag(
+          compute_content_tag(entry.record.key(), chunk.id().version(), chunk.id().stream(), chunk.offset()));
+    }
+    if (const size_t size = entry.header.metadata().size() + entry.payload.size(); size > kMaxRecordContentSize) {
+      while (entries_.size() > previous_count) entries_.pop_back();
+      return make_error(ErrorCode::kTooLarge, "a log record of size={} exceeds the limit of {} bytes", size,
+                        kMaxRecordContentSize);
+    }
+  }
+  entries_.back().lock.emplace(std::move(lock));
+  work_arrived_.notify_all();
+  return get_next_lsn() - 1;
+}
+
+Task<Result<void>> RangeLog::wait_for_commit(uint64_t lsn) {
+  while (lsn > committed_lsn_) {
+    if (is_stopped_)
+      co_return make_error(ErrorCode::kUnknownOutcome, "the range lost its owner before lsn={} committed", lsn);
+    co_await find_entry(lsn)->committed.wait();
+  }
+  co_return {};
+}
+
+Task<Result<void>> RangeLog::commit_records(std::vector<LogWrite> writes) {
+  ZS_CO_ASSIGN(const uint64_t lsn, submit_records(writes));
+  co_return co_await wait_for_commit(lsn);
+}
+
+Task<Result<void>> RangeLog::confirm_ownership() {
+  const uint64_t round_id = last_round_id_ + 1;
+  const TimePoint deadline = services_.runtime.get_time() + kBarrierTimeout;
+  required_round_id_ = round_id;
+  work_arrived_.notify_all();
+  while (confirmed_round_id_ < round_id) {
+    if (is_stopped_) co_return make_error(ErrorCode::kNotOwner, "the range has moved to another owner");
+    if (services_.runtime.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "the range's owner reaches neither its targets nor etcd");
+    }
+    co_await round_confirmed_.wait_until(services_.runtime, deadline);
+  }
+  co_return {};
+}
+
+Task<> RangeLog::send_rounds() {
+  TaskScope scope;
+  while (!is_stopped_) {
+    while (is_round_due() && start_round(scope)) {
+    }
+    const std::optional<TimePoint> deadline = get_hedge_deadline();
+    if (!deadline) {
+      co_await work_arrived_.wait();
+    } else if (services_.runtime.get_time() < *deadline) {
+      co_await work_arrived_.wait_until(services_.runtime, *deadline);
+    } else {
+      // If this thread was the slow one, the replies are already in its sockets.
+      co_await services_.runtime.yield();
+      hedge_overdue_segments();
+    }
+  }
+}
+
+bool RangeLog::has_unsent_records() {
+  for (next_send_lsn_ = std::max(next_send_lsn_, committed_lsn_ + 1); next_send_lsn_ < get_next_lsn();
+       ++next_send_lsn_) {
+    const Entry& entry = *find_entry(next_send_lsn_);
+    if (!entry.sent_segment_id && !entry.durable_location) return true;
+  }
+  return false;
+}
+
+bool RangeLog::is_round_due() {
+  const size_t timely_count =
+      std::ranges::count_if(rounds_, [](const Round& round) { return !round.segment->is_slow; });
+  if (has_unsent_records()) return timely_count < kMaxTimelyRounds;
+  if (confirmed_round_id_ >= required_round_id_) return false;
+  return timely_count == 0 || (timely_count < kMaxTimelyRounds && last_round_id_ < required_round_id_);
+}
+
+bool RangeLog::start_round(TaskScope& scope) {
+  Round round{.segment = pool_.select_segment(), .start_time = services_.runtime.get_time()};
+  if (!round.segment) {
+    ZS_PROBE("log.no_segment");
+    if (confirmed_round_id_ < required_round_id_ && !std::exchange(is_confirming_through_root_, true)) {
+      scope.spawn(confirm_through_root());
+    }
+    return false;
+  }
+  WritableSegment& segment = *round.segment;
+  pb::AppendRecordsRequest request;
+  BufferChain payload;
+  const bool is_full = add_unsent_records(round, request, payload);
+  if (!is_full || !round.lsns.empty()) {
+    round.round_id = ++last_round_id_;
+    if (segment.pending_round_count++ == 0) segment.last_progress_time = round.start_time;
+    const auto position = rounds_.insert(rounds_.end(), std::move(round));
+    request.set_root_sequence(root_store_.get_root().sequence());
+    for (int index = 0; index < kReplicaCount; ++index) {
+      *request.mutable_replica() = segment.segment.replicas(index);
+      scope.spawn(await_replica(position, index,
+                                services_.targets.call_target(request.replica().target_id(), kAppendRecords, request,
+                                                              kAppendTimeout, payload)));
+    }
+  }
+  if (is_full) pool_.retire_segment(segment.segment.segment_id());
+  return true;
+}
+
+// Returns whether it stopped at a record that does not fit in the segment.
+bool RangeLog::add_unsent_records(Round& round, pb::AppendRecordsRequest& request, BufferChain& payload) {
+  WritableSegment& segment = *round.segment;
+  round.first_record_number = segment.next_record_number;
+  while (round.byte_count < kMaxRoundBytes && has_unsent_records()) {
+    Entry& entry = *find_entry(next_send_lsn_);
+    const uint64_t footprint =
+        get_record_footprint(entry.header.metadata().size(), entry.payload.size(), segment.segment.block_size());
+    if (segment.used_bytes + footprint > segment.segment.capacity_bytes()) return true;
+    segment.used_bytes += footprint;
+    segment.highest_lsn = std::max(segment.highest_lsn, next_send_lsn_);
+    entry.sent_segment_id = segment.segment.segment_id();
+    entry.header.set_record_number(segment.next_record_number++);
+    *request.add_records() = entry.header;
+    payload.append(entry.payload);
+    round.lsns.push_back(next_send_lsn_);
+    round.byte_count += footprint;
+  }
+  return false;
+}
+
+Task<> RangeLog::await_replica(std::list<Round>::iterator round, int replica_index,
+                               Task<Result<WithPayload<pb::AppendRecordsResponse>>> call) {
+  const auto reply = co_await call;
+  if (is_stopped_) co_return;
+  WritableSegment& segment = *round->segment;
+  const uint32_t target_id = segment.segment.replicas(replica_index).target_id();
+  if (!reply) {
+    if (reply.error().code == ErrorCode::kFenced) {
+      ZS_PROBE("log.round_fenced");
+    } else {
+      ZS_PROBE("log.round_failed");
+      services_.targets.suspect_target(target_id);
+    }
+    log_debug("append to segment={:016x} on target_id={} failed: {}", segment.segment.segment_id(), target_id,
+              reply.error().message);
+    round->has_failed = true;
+    pool_.mark_slow(segment);
+    pool_.retire_segment(segment.segment.segment_id());
+    resend_records(segment);
+  }
+  round->has_reply[replica_index] = true;
+  if (!std::ranges::all_of(round->has_reply, std::identity())) co_return;
+  if (!round->has_failed) complete_round(*round);
+  pool_.end_round(segment);
+  rounds_.erase(round);
+  work_arrived_.notify_all();
+}
+
+void RangeLog::complete_round(const Round& round) {
+  if (!round.lsns.empty()) {
+    // One long pause must not raise the hedge delay for the next one.
+    const Duration latency = std::min(services_.runtime.get_time() - round.start_time, get_hedge_delay());
+    latency_deviation_ += (std::chrono::abs(latency - mean_latency_) - latency_deviation_) / 16;
+    mean_latency_ += (latency - mean_latency_) / 16;
+  }
+  consecutive_hedge_count_ = 0;
+  uint32_t record_number = round.first_record_number;
+  for (const uint64_t lsn : round.lsns) {
+    Entry* entry = find_entry(lsn);
+    if (entry != nullptr && !entry->durable_location) {
+      entry->durable_location = {round.segment->segment.segment_id(), record_number, entry->header.payload_length()};
+    }
+    ++record_number;
+  }
+  commit_durable_prefix();
+  confirm_round(round.round_id);
+}
+
+void RangeLog::commit_durable_prefix() {
+  size_t commit_count = 0;
+  for (size_t index = 0; index < entries_.size() && entries_[index].durable_location; ++index) {
+    if (!entries_[index].record.continues()) commit_count = index + 1;
+  }
+  for (; commit_count > 0; --commit_count) {
+    Entry& entry = entries_.front();
+    ZS_CHECK(entry.durable_location.has_value());
+    state_.apply_record(entry.record, *entry.durable_location);
+    entry.committed.notify_all();
+    entries_.pop_front();
+    ++committed_lsn_;
+    last_commit_time_ = services_.runtime.get_time();
+  }
+}
+
+void RangeLog::resend_records(const WritableSegment& segment) {
+  for (Entry& entry : entries_) {
+    if (entry.sent_segment_id == segment.segment.segment_id()) entry.sent_segment_id.reset();
+  }
+  next_send_lsn_ = committed_lsn_ + 1;
+  work_arrived_.notify_all();
+}
+
+Duration RangeLog::get_hedge_delay() const {
+  // Two failed targets cost two hedges. More suggest that everything is slow, and that resending adds to the load.
+  const int backoff_exponent = std::clamp(consecutive_hedge_count_ - 1, 0, 8);
+  const Duration delay = std::max(config_.min_hedge_delay, (2 * mean_latency_) + (4 * latency_deviation_));
+  return std::min(delay * (1 << backoff_exponent), kMaxHedgeDelay);
+}
+
+std::optional<TimePoint> RangeLog::get_hedge_deadline() const {
+  std::optional<TimePoint> deadline;
+  for (const Round& round : rounds_) {
+    if (round.segment->is_slow) continue;
+    deadline = std::min(deadline.value_or(TimePoint::max()), round.segment->last_progress_time + get_hedge_delay());
+  }
+  return deadline;
+}
+
+void RangeLog::hedge_overdue_segments() {
+  const TimePoint overdue_time = services_.runtime.get_time() - get_hedge_delay();
+  for (const Round& round : rounds_) {
+    WritableSegment& segment = *round.segment;
+    if (segment.is_slow || segment.last_progress_time > overdue_time) continue;
+    ZS_PROBE("log.hedged");
+    for (int index = 0; index < kReplicaCount; ++index) {
+      if (!round.has_reply[index]) services_.targets.suspect_target(segment.segment.replicas(index).target_id());
+    }
+    ++consecutive_hedge_count_;
+    pool_.mark_slow(segment);
+    resend_records(segment);
+  }
+}
+
+void RangeLog::confirm_round(uint64_t round_id) {
+  confirmed_round_id_ = std::max(confirmed_round_id_, round_id);
+  round_confirmed_.notify_all();
+}
+
+Task<> RangeLog::confirm_through_root() {
+  const uint64_t round_id = ++last_round_id_;
+  if (co_await root_store_.update_root([](pb::RangeRoot&) {})) {
+    ZS_PROBE("log.confirmed_through_root");
+    confirm_round(round_id);
+  }
+  is_confirming_through_root_ = false;
+  work_arrived_.notify_all();
+}
+
+std::vector<const pb::LogRecord*> RangeLog::list_pending_drops() const {
+  std::vector<const pb::LogRecord*> records;
+  for (const Entry& entry : entries_) {
+    if (!entry.record.drop_streams().empty()) records.push_back(&entry.record);
+  }
+  return records;
+}
+
+Duration RangeLog::get_stall_duration() const {
+  return entries_.empty() ? Duration() : services_.runtime.get_time() - last_commit_time_;
+}
+
+std::string RangeLog::get_stall_reason() const {
+  return pool_.get_shortage_reason().empty() ? "no three targets have stored the log's records"
+                                             : pool_.get_shortage_reason();
+}
+
+}  // namespace zonestore

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <list>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "protocol/target.pb.h"
+#include "range/key_locks.h"
+#include "range/log_segment_pool.h"
+#include "range/range_config.h"
+#include "runtime/task_scope.h"
+
+namespace zonestore {
+
+struct LogWrite {
+  pb::LogRecord record;
+  BufferChain payload;
+  uint32_t payload_crc32c = 0;
+  SegmentPin pin;  // Of a segment that the record refers to. It is held until the commit.
+};
+
+// The totally ordered, replicated log of a range.
+//
+// A round sends records to the three replicas of one segment. A record commits, and is applied to the state, when some
+// round that carried it has succeeded and every lower LSN has committed. The records of a failed or slow round are
+// sent again, with the same LSNs, to another segment.
+class RangeLog {
+ public:
+  RangeLog(SegmentServices& services, const RangeConfig& config, RootStore& root_store, LogSegmentPool& pool,
+           RangeState& state);
+
+  // Starts the log after `last_lsn`.
+  void start(uint64_t last_lsn);
+  // Fails every waiter and all later calls.
+  void stop();
+  // Sends rounds until the log stops.
+  Task<> send_rounds();
+  void notify_segments_added() { work_arrived_.notify_all(); }
+
+  uint64_t get_next_lsn() const { return committed_lsn_ + entries_.size() + 1; }
+  uint64_t get_committed_lsn() const { return committed_lsn_; }
+
+  // Assigns consecutive LSNs to `writes`, which commit together or not at all, and returns the last. `lock` is held
+  // until then. Errors: kTooLarge; kNotOwner, after reject_new_records().
+  Result<uint64_t> submit_records(std::span<LogWrite> writes, KeyLocks::Lock lock = {});
+  // Errors: kUnknownOutcome.
+  Task<Result<void>> wait_for_commit(uint64_t lsn);
+  Task<Result<void>> commit_records(std::vector<LogWrite> writes);
+  void reject_new_records() { is_accepting_ = false; }
+
+  // The read barrier: succeeds only if no later epoch had served when it was called. Errors: kNotOwner, kUnavailable.
+  Task<Result<void>> confirm_ownership();
+
+  // Returns the uncommitted records that drop streams. They are valid until the caller suspends.
+  std::vector<const pb::LogRecord*> list_pending_drops() const;
+  // How long the log has had uncommitted records without committing any.
+  Duration get_stall_duration() const;
+  std::string get_stall_reason() const;
+
+ private:
+  struct Entry {
+    pb::LogRecord record;
+    pb::RecordHeader header;
+    BufferChain payload;
+    std::optional<KeyLocks::Lock> lock;
+    SegmentPin pin;
+    std::optional<SegmentId> sent_segment_id;  // Of its latest round, unless that round failed or is slow.
+    std::optional<RecordLocation> durable_location;
+    Condition committed;
+  };
+
+  struct Round {
+    uint64_t round_id = 0;
+    std::shared_ptr<WritableSegment> segment;
+    uint32_t first_record_number = 0;
+    std::vector<uint64_t> lsns;
+    uint64_t byte_count = 0;
+    TimePoint start_time;
+    std::array<bool, kReplicaCount> has_reply{};
+    bool has_failed = false;
+  };
+
+  Entry* find_entry(uint64_t lsn) { return lsn <= committed_lsn_ ? nullptr : &entries_[lsn - committed_lsn_ - 1]; }
+  bool has_unsent_records();
+  bool is_round_due();
+  bool start_round(TaskScope& scope);
+  bool add_unsent_records(Round& round, pb::AppendRecordsRequest& request, BufferChain& payload);
+  Task<> await_replica(std::list<Round>::iterator round, int replica_index,
+                       Task<Result<WithPayload<pb::AppendRecordsResponse>>> call);
+  void complete_round(const Round& round);
+  void commit_durable_prefix();
+  void resend_records(const WritableSegment& segment);
+  std::optional<TimePoint> get_hedge_deadline() const;
+  Duration get_hedge_delay() const;
+  void hedge_overdue_segments();
+  void confirm_round(uint64_t round_id);
+  Task<> confirm_through_root();
+
+  SegmentServices& services_;
+  const RangeConfig& config_;
+  RootStore& root_store_;
+  LogSegmentPool& pool_;
+  RangeState& state_;
+
+  bool is_accepting_ = false;
+  bool is_stopped_ = false;
+  uint64_t committed_lsn_ = 0;
+  uint64_t next_send_lsn_ = 1;  // Every lower LSN is durable or in a timely round.
+  std::deque<Entry> entries_;   // From committed_lsn_ + 1.
+  std::list<Round> rounds_;
+  TimePoint last_commit_time_;
+  Condition work_arrived_;
+
+  uint64_t last_round_id_ = 0;
+  uint64_t required_round_id_ = 0;  // The barrier waits for a round with at least this id.
+  uint64_t confirmed_round_id_ = 0;
+  bool is_confirming_through_root_ = false;
+  Condition round_confirmed_;
+
+  Duration mean_latency_{};
+  Duration latency_deviation_{};
+  int consecutive_hedge_count_ = 0;
+};
+
+}  // namespace zonestore

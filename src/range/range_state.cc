@@ -1,0 +1,102 @@
+#include "range/range_state.h"
+
+#include <algorithm>
+
+#include "protocol/keys.h"
+
+namespace zonestore {
+
+void RangeState::apply_record(const pb::LogRecord& record, RecordLocation location) {
+  if (const auto entry = segments_.find(location.segment_id); entry != segments_.end()) {
+    entry->second.set_record_limit(std::max(entry->second.record_limit(), location.record_number + 1));
+  }
+  if (!record.key().empty()) apply_object_effects(record, location);
+  for (const pb::Segment& segment : record.put_segments()) put_segment(segment);
+  for (const pb::ChunkMoves& moves : record.moves()) {
+    for (int index = 0; index < moves.offsets_size(); ++index) {
+      index_.put_chunk(moves.key(), to_stream_id(moves.id()), moves.offsets(index),
+                       {record.put_segments(0).segment_id(), moves.record_numbers(index), moves.lengths(index)});
+    }
+  }
+  for (const SegmentId segment_id : record.released_segments()) remove_segment(segment_id);
+  if (record.has_closed_bucket()) close_bucket(record.closed_bucket());
+}
+
+void RangeState::apply_object_effects(const pb::LogRecord& record, RecordLocation location) {
+  const std::string& key = record.key();
+  if (record.has_chunk()) index_.put_chunk(key, to_stream_id(record.chunk().id()), record.chunk().offset(), location);
+  if (record.has_put_upload()) index_.put_upload(key, record.put_upload());
+  if (record.has_remove_upload()) index_.remove_upload(key, to_stream_id(record.remove_upload()));
+
+  const pb::StreamLinks& links = record.links();
+  uint64_t offset = links.first_offset();
+  for (int index = 0; index < links.streams_size(); ++index) {
+    index_.put_link(key, links.version(), {offset, links.streams(index), links.lengths(index)});
+    index_.remove_upload(key, {links.version(), links.streams(index)});
+    offset += links.lengths(index);
+  }
+
+  for (const pb::StreamId& id : record.drop_streams()) index_.drop_stream(key, to_stream_id(id));
+  if (record.has_put_object()) index_.put_object(key, record.put_object());
+  if (record.has_update_object()) index_.update_object(key, record.update_object());
+  if (record.has_set_attributes()) index_.set_attributes(key, record.set_attributes());
+  if (record.has_remove_object()) {
+    index_.remove_object(key, record.remove_object() == 0 ? std::nullopt : std::optional(record.remove_object()));
+  }
+}
+
+Task<Result<void>> RangeState::load_missing_blocks() {
+  const Result<void> result = co_await index_.load_missing_blocks();
+  if (!result) co_return make_error(ErrorCode::kUnavailable, "cannot load index blocks: {}", result.error().message);
+  co_return {};
+}
+
+Result<const pb::Segment*> RangeState::find_segment(SegmentId segment_id) const {
+  const auto entry = segments_.find(segment_id);
+  if (entry == segments_.end())
+    return make_error(ErrorCode::kInternal, "segment={:016x} is not in the segment table", segment_id);
+  return &entry->second;
+}
+
+void RangeState::put_segment(const pb::Segment& segment) {
+  pb::Segment& entry = segments_.try_emplace(segment.segment_id(), segment).first->second;
+  if (segment.replica_version() > entry.replica_version()) {
+    *entry.mutable_replicas() = segment.replicas();
+    entry.set_replica_version(segment.replica_version());
+  }
+  if (segment.record_limit() > entry.record_limit()) {
+    entry.set_record_limit(segment.record_limit());
+    entry.set_data_time_ms(segment.data_time_ms());
+  }
+}
+
+bool RangeState::is_bucket_closed(uint64_t bucket_id, uint64_t generation) const {
+  const auto entry = closed_generations_.find(bucket_id);
+  return entry != closed_generations_.end() && generation <= entry->second;
+}
+
+void RangeState::close_bucket(const pb::ClosedBucket& bucket) {
+  uint64_t& generation = closed_generations_[bucket.bucket_id()];
+  generation = std::max(generation, bucket.generation());
+}
+
+void RangeState::load_tables(const pb::Manifest& manifest, const pb::KeyInterval& interval) {
+  for (const pb::Segment& segment : manifest.segments()) {
+    if (has_overlap(segment.interval(), interval)) put_segment(segment);
+  }
+  for (const pb::ClosedBucket& bucket : manifest.closed_buckets()) {
+    const std::string prefix = make_index_key(bucket.bucket_id(), "");
+    if (has_overlap(make_interval(prefix, get_prefix_end(prefix)), interval)) close_bucket(bucket);
+  }
+}
+
+void RangeState::save_tables(pb::Manifest& manifest) const {
+  for (const auto& [segment_id, segment] : segments_) *manifest.add_segments() = segment;
+  for (const auto& [bucket_id, generation] : closed_generations_) {
+    pb::ClosedBucket& bucket = *manifest.add_closed_buckets();
+    bucket.set_bucket_id(bucket_id);
+    bucket.set_generation(generation);
+  }
+}
+
+}  // namespace zonestore

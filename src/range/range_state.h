@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <type_traits>
+
+#include "index/object_index.h"
+#include "protocol/keys.h"
+#include "protocol/log.pb.h"
+
+namespace zonestore {
+
+inline StreamId to_stream_id(const pb::StreamId& id) { return {.version = id.version(), .stream = id.stream()}; }
+
+inline pb::StreamId make_stream_id(uint64_t version, uint64_t stream = 0) {
+  pb::StreamId id;
+  id.set_version(version);
+  id.set_stream(stream);
+  return id;
+}
+
+// Among the ranges that share a segment, only the primary repairs, collects or resets it.
+inline bool is_primary_range(const pb::RangeRoot& root, const pb::Segment& segment) {
+  return contains_key(root.interval(), segment.interval().start());
+}
+
+// The state machine of a range: the result of its committed records.
+class RangeState {
+ public:
+  RangeState(Runtime& runtime, BlockStore& store, const pb::KeyInterval& interval) : index_(runtime, store, interval) {}
+
+  // Changes to the segment table and the closed buckets are idempotent, so a manifest may be ahead of its LSN in them.
+  void apply_record(const pb::LogRecord& record, RecordLocation location);
+
+  ObjectIndex& get_index() { return index_; }
+  // Returns the result of `lookup()`, loading the index blocks that it needs first.
+  template <typename Lookup>
+  Task<std::invoke_result_t<Lookup>> read_index(Lookup lookup) {
+    while (true) {
+      auto result = lookup();
+      if (!has_error(result, ErrorCode::kUnavailable)) co_return result;
+      ZS_CO_TRY(co_await load_missing_blocks());
+    }
+  }
+
+  const std::map<SegmentId, pb::Segment>& get_segments() const { return segments_; }
+  Result<const pb::Segment*> find_segment(SegmentId segment_id) const;
+  void put_segment(const pb::Segment& segment);
+  void remove_segment(SegmentId segment_id) { segments_.erase(segment_id); }
+
+  bool is_bucket_closed(uint64_t bucket_id, uint64_t generation) const;
+  void close_bucket(const pb::ClosedBucket& bucket);
+
+  void load_tables(const pb::Manifest& manifest, const pb::KeyInterval& interval);
+  void save_tables(pb::Manifest& manifest) const;
+
+ private:
+  void apply_object_effects(const pb::LogRecord& record, RecordLocation location);
+  Task<Result<void>> load_missing_blocks();
+
+  ObjectIndex index_;
+  std::map<SegmentId, pb::Segment> segments_;
+  std::map<uint64_t, uint64_t> closed_generations_;  // By bucket id.
+};
+
+}  // namespace zonestore

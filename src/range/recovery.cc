@@ -1,0 +1,114 @@
+#include "range/recovery.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "range/log_sealer.h"
+#include "range/record_rewriter.h"
+#include "range/restore_check.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kRetryInterval = 200ms;
+constexpr size_t kReplayStepRecordCount = 512;
+
+}  // namespace
+
+Recovery::Recovery(SegmentServices& services, const RangeConfig& config, SegmentAllocator& allocator,
+                   RootStore& root_store, RangeState& state, LogSegmentPool& pool, Checkpointer& checkpointer)
+    : services_(services),
+      config_(config),
+      allocator_(allocator),
+      root_store_(root_store),
+      state_(state),
+      pool_(pool),
+      checkpointer_(checkpointer) {}
+
+Task<Result<uint64_t>> Recovery::recover_range() {
+  const TimePoint start_time = services_.runtime.get_time();
+  TaskScope checkpoint_scope;
+  checkpoint_scope.spawn(load_checkpoint());
+
+  const uint64_t zone_sequence = co_await find_highest_root_sequence(services_, root_store_.get_root().interval());
+  if (zone_sequence > root_store_.get_root().sequence()) {
+    co_await root_store_.report_newer_zone(zone_sequence);
+    co_return make_error(ErrorCode::kNotOwner, "a zone names root sequence={}", zone_sequence);
+  }
+
+  Result<Tail> tail = co_await recover_tail(start_time);
+  while (!tail) {
+    co_await wait_to_retry(tail.error());
+    co_await reset_abandoned_rewrites(services_, root_store_.get_root());
+    tail = co_await recover_tail(start_time);
+  }
+  co_await checkpoint_scope.join_tasks();
+
+  const uint64_t last_lsn = root_store_.get_root().checkpoint_lsn() + tail->records.size();
+  ZS_CO_TRY(co_await install_root(*tail, last_lsn));
+  for (size_t index = 0; index < tail->records.size(); ++index) {
+    state_.apply_record(tail->records[index].record, tail->records[index].location);
+    if ((index + 1) % kReplayStepRecordCount == 0) co_await services_.runtime.yield();
+  }
+  co_return last_lsn;
+}
+
+Task<> Recovery::load_checkpoint() {
+  while (true) {
+    const Result<void> result = co_await checkpointer_.load_checkpoint();
+    if (result) co_return;
+    co_await wait_to_retry(result.error());
+  }
+}
+
+Task<Result<Recovery::Tail>> Recovery::recover_tail(TimePoint start_time) {
+  ZS_CO_ASSIGN(const auto segments, co_await seal_log_segments(services_, config_, root_store_.get_root(), start_time));
+  ZS_PROBE("recovery.sealed");
+  Tail tail;
+  ZS_CO_ASSIGN(tail.records, plan_recovery(root_store_.get_root(), segments));
+  ZS_CO_ASSIGN(tail.rewrite_segments, co_await rewrite_records(services_, allocator_, tail.records));
+  co_return tail;
+}
+
+Task<Result<void>> Recovery::install_root(const Tail& tail, uint64_t last_lsn) {
+  const std::vector<AllocatedSegment> standbys = co_await pool_.allocate_standbys();
+  stall_reason_ = "etcd has not confirmed the new root";
+  ZS_CO_TRY(co_await root_store_.update_root([&](pb::RangeRoot& root) {
+    for (const AllocatedSegment& rewrite : tail.rewrite_segments)
+      *root.add_log_segments()->mutable_segment() = rewrite.segment;
+    for (pb::LogSegment& listing : *root.mutable_log_segments()) {
+      if (!listing.has_last_lsn()) listing.set_last_lsn(last_lsn);
+    }
+    for (const AllocatedSegment& standby : standbys) *root.add_log_segments()->mutable_segment() = standby.segment;
+    root.set_committed_lsn(last_lsn);
+    root.set_recovered_epoch(root.epoch());
+  }));
+  ZS_PROBE("recovery.root_installed");
+  for (const pb::LogSegment& listing : root_store_.get_root().log_segments()) {
+    if (listing.has_last_lsn()) pool_.add_closed_segment(listing);
+  }
+  pool_.add_listed_segments(standbys);
+  co_return {};
+}
+
+Task<> Recovery::wait_to_retry(Error error) {
+  ZS_PROBE("recovery.retried");
+  if (error.message != stall_reason_)
+    log_warning("recovery of range={:016x} is waiting: {}", root_store_.get_root().range_id(), error.message);
+  stall_reason_ = std::move(error.message);
+  co_await services_.runtime.sleep_for(kRetryInterval);
+}
+
+pb::LogRecord make_epoch_start_record(const pb::RangeRoot& root) {
+  pb::LogRecord record;
+  pb::RangeRoot& copy = *record.mutable_epoch_start();
+  copy = root;
+  // The zones describe their own segments, and the record must fit in one zone append.
+  for (pb::ManifestReference& reference : *copy.mutable_manifests()) reference.clear_segments();
+  for (pb::LogSegment& listing : *copy.mutable_log_segments()) {
+    listing.mutable_segment()->clear_interval();
+    listing.mutable_segment()->clear_replicas();
+  }
+  return record;
+}
+
+}  // namespace zonestore

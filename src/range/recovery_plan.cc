@@ -1,0 +1,130 @@
+#include "range/recovery_plan.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+// One replica's report of one record.
+struct RecordCopy {
+  uint64_t lsn;
+  size_t segment_index;
+  uint32_t record_number;
+  int replica_index;
+  const pb::RecordHeader* header;
+
+  auto get_sort_key() const { return std::tuple(lsn, segment_index, record_number, replica_index); }
+};
+
+std::vector<RecordCopy> list_copies(uint64_t checkpoint_lsn, std::span<const SealedSegment> segments) {
+  std::vector<RecordCopy> copies;
+  for (size_t segment_index = 0; segment_index < segments.size(); ++segment_index) {
+    const pb::LogSegment& listing = segments[segment_index].listing;
+    for (int replica_index = 0; replica_index < kReplicaCount; ++replica_index) {
+      const auto& summary = segments[segment_index].summaries[replica_index];
+      if (!summary) continue;
+      for (const pb::RecordHeader& header : summary->records()) {
+        if (listing.has_last_lsn() && header.lsn() > listing.last_lsn()) {
+          ZS_PROBE("recovery.record_above_last_lsn");
+        } else if (header.lsn() > checkpoint_lsn) {
+          copies.push_back({header.lsn(), segment_index, header.record_number(), replica_index, &header});
+        }
+      }
+    }
+  }
+  std::ranges::sort(copies, {}, &RecordCopy::get_sort_key);
+  return copies;
+}
+
+// Removes and returns the leading copies for which `get_key` has the same value.
+template <typename GetKey>
+std::span<const RecordCopy> take_group(std::span<const RecordCopy>& copies, GetKey get_key) {
+  size_t count = 1;
+  while (count < copies.size() && get_key(copies[count]) == get_key(copies.front())) ++count;
+  return std::exchange(copies, copies.subspan(count)).first(count);
+}
+
+// `copies` are those of one LSN.
+void choose_location(RecoveredRecord& recovered, std::span<const RecordCopy> copies, bool is_reported_committed,
+                     std::span<const SealedSegment> segments) {
+  std::span<const RecordCopy> best;
+  for (std::span<const RecordCopy> remaining = copies; !remaining.empty();) {
+    const auto group =
+        take_group(remaining, [](const RecordCopy& copy) { return std::pair(copy.segment_index, copy.record_number); });
+    if (group.size() > best.size()) best = group;
+  }
+  const SealedSegment& sealed = segments[best.front().segment_index];
+  const pb::Segment& segment = sealed.listing.segment();
+  recovered.location = {segment.segment_id(), best.front().record_number, best.front().header->payload_length()};
+  if (best.size() == kReplicaCount) return;
+
+  // A committed record has three copies at some location. If no other location appears, the silent replicas hold it.
+  const size_t reply_count =
+      std::ranges::count_if(sealed.summaries, [](const auto& summary) { return summary.has_value(); });
+  if (is_reported_committed && best.size() == copies.size() && best.size() == reply_count) {
+    ZS_PROBE("recovery.record_kept_with_silent_replica");
+    return;
+  }
+  for (const RecordCopy& copy : best) recovered.rewrite_sources.push_back(segment.replicas(copy.replica_index));
+}
+
+}  // namespace
+
+WitnessStrength get_witness_strength(const SealedSegment& segment) {
+  int reply_count = 0;
+  int undamaged_count = 0;
+  bool has_intact = false;
+  bool has_running = false;
+  for (const auto& summary : segment.summaries) {
+    if (!summary) continue;
+    ++reply_count;
+    if (summary->damaged()) continue;
+    ++undamaged_count;
+    has_intact |= !summary->torn_tail();
+    has_running |= !summary->torn_tail() && !summary->restarted();
+  }
+  if (reply_count == kReplicaCount) return WitnessStrength::kComplete;
+  // The root bounds a closed segment's records, so plan_recovery() notices if one is missing.
+  if (has_running || segment.listing.has_last_lsn()) return WitnessStrength::kRunning;
+  return has_intact || undamaged_count == 2 ? WitnessStrength::kRestarted : WitnessStrength::kInsufficient;
+}
+
+Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, std::span<const SealedSegment> segments) {
+  const std::vector<RecordCopy> copies = list_copies(root.checkpoint_lsn(), segments);
+  std::vector<RecoveredRecord> records;
+  std::vector<std::span<const RecordCopy>> record_copies;
+  uint64_t committed_lsn = root.committed_lsn();
+  for (std::span<const RecordCopy> remaining = copies; !remaining.empty();) {
+    const auto group = take_group(remaining, [](const RecordCopy& copy) { return copy.lsn; });
+    const pb::RecordHeader& header = *group.front().header;
+    RecoveredRecord recovered{.metadata_size = header.metadata().size()};
+    if (!recovered.record.ParseFromString(header.metadata())) {
+      return make_error(ErrorCode::kCorruption, "the metadata of lsn={} is malformed", header.lsn());
+    }
+    committed_lsn = std::max(committed_lsn, recovered.record.committed_lsn());
+    if (header.lsn() == root.checkpoint_lsn() + records.size() + 1) {
+      records.push_back(std::move(recovered));
+      record_copies.push_back(group);
+    } else {
+      ZS_PROBE("recovery.record_after_gap");
+    }
+  }
+  while (!records.empty() && records.back().record.continues()) {
+    ZS_PROBE("recovery.incomplete_group");
+    records.pop_back();
+  }
+  const uint64_t last_lsn = root.checkpoint_lsn() + records.size();
+  if (last_lsn < committed_lsn) {
+    return make_error(ErrorCode::kCorruption, "the reachable replicas end at lsn={}, but lsn={} was committed",
+                      last_lsn, committed_lsn);
+  }
+  for (size_t index = 0; index < records.size(); ++index) {
+    choose_location(records[index], record_copies[index], record_copies[index].front().lsn <= committed_lsn, segments);
+  }
+  return records;
+}
+
+}  // namespace zonestore

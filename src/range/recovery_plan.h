@@ -1,0 +1,43 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "format/record_limits.h"
+#include "protocol/log.pb.h"
+#include "protocol/target.pb.h"
+
+namespace zonestore {
+
+// A log segment and the summaries of those replicas that have been sealed.
+struct SealedSegment {
+  pb::LogSegment listing;
+  std::array<std::optional<pb::ReadSummaryResponse>, kReplicaCount> summaries;
+};
+
+// How well a segment's summaries prove that they list every record that committed in it.
+enum class WitnessStrength : uint8_t {
+  kInsufficient,
+  kRestarted,  // Sufficient unless a drive was rolled back undetected.
+  kRunning,    // An undamaged replica whose target has not restarted.
+  kComplete,   // All three replicas.
+};
+
+WitnessStrength get_witness_strength(const SealedSegment& segment);
+
+struct RecoveredRecord {
+  pb::LogRecord record;
+  RecordLocation location;
+  size_t metadata_size = 0;
+  // If not empty, the record may have fewer than three copies at `location`, and must be rewritten from these replicas.
+  std::vector<pb::Replica> rewrite_sources;
+};
+
+// Returns the log after root.checkpoint_lsn: the gap-free prefix of the union of the summaries, in whole groups.
+// Errors: kCorruption if it ends below an LSN that the root or any record reports as committed.
+Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, std::span<const SealedSegment> segments);
+
+}  // namespace zonestore

@@ -1,0 +1,143 @@
+#include "range/request_executor.h"
+
+#include "base/probe.h"
+#include "range/object_queries.h"
+
+namespace zonestore {
+namespace {
+
+// After this long without a commit, new mutations are refused, so that their outcome is known.
+constexpr Duration kMaxLogStall = 2s;
+
+// These errors say nothing about the range's objects.
+bool is_retryable(ErrorCode code) {
+  return code == ErrorCode::kNotOwner || code == ErrorCode::kUnavailable || code == ErrorCode::kOverloaded ||
+         code == ErrorCode::kUnknownOutcome || code == ErrorCode::kBucketClosed;
+}
+
+bool adds_data(const pb::RangeRequest& request) {
+  return request.has_write() || request.has_begin_body() || request.has_stage_body() || request.has_create_multipart();
+}
+
+}  // namespace
+
+RequestExecutor::RequestExecutor(Runtime& runtime, pb::KeyInterval interval, WriteAdmission& admission,
+                                 RangeState& state, KeyLocks& locks, RangeLog& log)
+    : runtime_(runtime),
+      interval_(std::move(interval)),
+      admission_(admission),
+      state_(state),
+      locks_(locks),
+      log_(log) {}
+
+Task<Result<pb::RangeResponse>> RequestExecutor::execute_request(const pb::RangeRequest& request,
+                                                                 const BufferChain& payload) {
+  const auto start_execution = [&] {
+    if (is_query(request)) return execute_query(request);
+    if (request.has_close_bucket()) return close_bucket(request);
+    if (request.has_forget_bucket()) return forget_bucket(request);
+    return execute_mutation(request, payload);
+  };
+  Result<Answer> answer = co_await start_execution();
+  if (answer ? !answer->has_committed : !is_retryable(answer.error().code))
+    ZS_CO_TRY(co_await log_.confirm_ownership());
+  if (!answer) co_return std::unexpected(std::move(answer).error());
+  co_return std::move(answer->response);
+}
+
+Result<void> RequestExecutor::check_bucket_is_open(const pb::RangeRequest& request) const {
+  if (!state_.is_bucket_closed(get_bucket_id(request.key()), request.bucket_generation())) return {};
+  return make_error(ErrorCode::kBucketClosed, "generation={} of the bucket is closed", request.bucket_generation());
+}
+
+Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_query(const pb::RangeRequest& request) {
+  return state_.read_index([this, &request]() -> Result<Answer> {
+    ZS_TRY(check_bucket_is_open(request));
+    ZS_ASSIGN(pb::RangeResponse response, answer_query(state_, interval_, request));
+    return Answer{.response = std::move(response)};
+  });
+}
+
+Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_mutation(const pb::RangeRequest& request,
+                                                                        const BufferChain& payload) {
+  // A refusal matters only if the request turns out to write: a retried append succeeds on a full cluster.
+  Result<void> admission;
+  if (adds_data(request)) admission = co_await admission_.admit_write(payload.size());
+
+  std::optional lock = co_await locks_.lock_key(request.key());
+  ZS_CO_ASSIGN(MutationPlan plan, co_await state_.read_index([&]() -> Result<MutationPlan> {
+    ZS_TRY(check_bucket_is_open(request));
+    return plan_mutation({state_.get_index(), log_.get_next_lsn(), runtime_.get_unix_time_ms()}, request, payload);
+  }));
+  if (plan.writes.empty()) co_return Answer{.response = std::move(plan.response)};
+  ZS_CO_TRY(std::move(admission));
+  if (log_.get_stall_duration() > kMaxLogStall) {
+    ZS_PROBE("write.refused_by_stalled_log");
+    co_return make_error(ErrorCode::kUnavailable, "writes are refused: {}", log_.get_stall_reason());
+  }
+
+  // No validation reads staged chunks, so the requests of one body need not wait for each other.
+  if (request.has_stage_body()) lock.emplace();
+  ZS_CO_ASSIGN(const uint64_t lsn, log_.submit_records({plan.writes.data(), plan.writes.size()}, *std::move(lock)));
+  ZS_CO_TRY(co_await log_.wait_for_commit(lsn));
+  co_return Answer{.response = std::move(plan.response), .has_committed = true};
+}
+
+Task<Result<RequestExecutor::Answer>> RequestExecutor::close_bucket(const pb::RangeRequest& request) {
+  Answer answer{.has_committed = true};
+  const pb::KeyInterval keys = get_bucket_keys(request, answer);
+  ZS_CO_TRY(co_await check_bucket_is_empty(keys));
+
+  // Closing takes effect before it commits, so that no write follows the second check. If that check fails, the next
+  // request reopens the bucket by incrementing its generation.
+  pb::LogRecord record;
+  record.mutable_closed_bucket()->set_bucket_id(get_bucket_id(request.key()));
+  record.mutable_closed_bucket()->set_generation(request.bucket_generation());
+  state_.close_bucket(record.closed_bucket());
+  ZS_CO_TRY(co_await log_.commit_records({{.record = std::move(record)}}));
+  ZS_PROBE("bucket.closed");
+  ZS_CO_TRY(co_await check_bucket_is_empty(keys));
+  co_return answer;
+}
+
+Task<Result<RequestExecutor::Answer>> RequestExecutor::forget_bucket(const pb::RangeRequest& request) {
+  Answer answer{.has_committed = true};
+  const pb::KeyInterval keys = get_bucket_keys(request, answer);
+  std::vector<LogWrite> writes;
+  ZS_CO_TRY(co_await state_.read_index([&] {
+    writes.assign(1, {});
+    return state_.get_index().scan_uploads(keys, [&](std::string_view key, const pb::UploadInfo& upload) {
+      if (upload.id().stream() != 0) return true;
+      pb::LogRecord& record = writes.emplace_back().record;
+      record.mutable_key()->assign(key);
+      *record.add_drop_streams() = upload.id();
+      return true;
+    });
+  }));
+  if (get_object_key(request.key()).empty()) {
+    writes.front().record.set_key(request.key());
+    writes.front().record.set_remove_object(0);
+  }
+  ZS_CO_TRY(co_await log_.commit_records(std::move(writes)));
+  co_return answer;
+}
+
+Task<Result<void>> RequestExecutor::check_bucket_is_empty(const pb::KeyInterval& keys) {
+  return state_.read_index([this, &keys]() -> Result<void> {
+    bool is_empty = true;
+    ZS_TRY(state_.get_index().scan_objects(keys, [&](std::string_view key, const pb::ObjectInfo&) {
+      is_empty = get_object_key(key).empty();
+      return is_empty;
+    }));
+    if (!is_empty) return make_error(ErrorCode::kBucketNotEmpty, "the bucket is not empty");
+    return {};
+  });
+}
+
+// Returns this range's keys of the request's bucket, from the request's key. Sets next_key if the bucket has more.
+pb::KeyInterval RequestExecutor::get_bucket_keys(const pb::RangeRequest& request, Answer& answer) const {
+  return narrow_to_range(interval_, request.key(), get_prefix_end(request.key().substr(0, kBucketIdSize)),
+                         answer.response);
+}
+
+}  // namespace zonestore

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "range/key_locks.h"
+#include "range/mutation_plan.h"
+#include "range/write_admission.h"
+
+namespace zonestore {
+
+// Executes the requests of a serving range. Every answer either follows the commit of the request's own record or has
+// passed the read barrier, so an owner that has been replaced gives none.
+class RequestExecutor {
+ public:
+  RequestExecutor(Runtime& runtime, pb::KeyInterval interval, WriteAdmission& admission, RangeState& state,
+                  KeyLocks& locks, RangeLog& log);
+
+  Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload);
+
+ private:
+  struct Answer {
+    pb::RangeResponse response;
+    bool has_committed = false;
+  };
+
+  Result<void> check_bucket_is_open(const pb::RangeRequest& request) const;
+  Task<Result<Answer>> execute_query(const pb::RangeRequest& request);
+  Task<Result<Answer>> execute_mutation(const pb::RangeRequest& request, const BufferChain& payload);
+  Task<Result<Answer>> close_bucket(const pb::RangeRequest& request);
+  Task<Result<Answer>> forget_bucket(const pb::RangeRequest& request);
+  Task<Result<void>> check_bucket_is_empty(const pb::KeyInterval& keys);
+  pb::KeyInterval get_bucket_keys(const pb::RangeRequest& request, Answer& answer) const;
+
+  Runtime& runtime_;
+  const pb::KeyInterval interval_;
+  WriteAdmission& admission_;
+  RangeState& state_;
+  KeyLocks& locks_;
+  RangeLog& log_;
+};
+
+}  // namespace zonestore

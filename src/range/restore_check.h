@@ -1,0 +1,11 @@
+#pragma once
+
+#include "segment/segment_services.h"
+
+namespace zonestore {
+
+// Returns the highest root sequence that the zones of `interval` name. A root below it comes from an etcd snapshot, or
+// has been replaced. Waits until the targets that have not answered are too few to hide a segment, or are down.
+Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInterval interval);
+
+}  // namespace zonestore

@@ -1,0 +1,81 @@
+#include "range/root_store.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "cluster/coordinator_keys.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kRetryInterval = 50ms;
+
+}  // namespace
+
+RootStore::RootStore(Runtime& runtime, Coordinator& coordinator, pb::RangeRoot root, int64_t revision,
+                     Callbacks callbacks)
+    : runtime_(runtime),
+      coordinator_(coordinator),
+      root_(std::move(root)),
+      revision_(revision),
+      key_(make_root_key(root_.range_id())),
+      callbacks_(std::move(callbacks)) {}
+
+Task<Result<void>> RootStore::update_root(std::function<void(pb::RangeRoot&)> modify) {
+  const Semaphore::Permit permit = co_await update_lock_.acquire();
+  pb::RangeRoot updated = root_;
+  modify(updated);
+  updated.set_sequence(root_.sequence() + 1);
+  const std::string value = updated.SerializeAsString();
+
+  Result<int64_t> revision = co_await coordinator_.compare_and_swap(key_, revision_, value);
+  while (!revision && revision.error().code != ErrorCode::kConflict) {
+    ZS_PROBE("root.unknown_outcome");
+    co_await runtime_.sleep_for(kRetryInterval);
+    revision = co_await coordinator_.compare_and_swap(key_, revision_, value);
+  }
+  // After a conflict no earlier attempt can still apply, so the stored value tells whether one did.
+  while (!revision) {
+    const Result<CoordinatorEntry> entry = co_await coordinator_.read_key(key_);
+    if (!entry) {
+      co_await runtime_.sleep_for(kRetryInterval);
+    } else if (entry->value == value) {
+      ZS_PROBE("root.earlier_attempt_applied");
+      revision = entry->revision;
+    } else {
+      pb::RangeRoot stored;
+      if (entry->revision != 0 && stored.ParseFromString(entry->value) && stored.sequence() < root_.sequence()) {
+        co_await halt_cluster(entry->revision, stored.sequence(), root_.sequence());
+      }
+      ZS_PROBE("root.ownership_lost");
+      callbacks_.on_ownership_lost("its root was changed by another node");
+      co_return make_error(ErrorCode::kNotOwner, "epoch={} of range={:016x} has ended", root_.epoch(),
+                           root_.range_id());
+    }
+  }
+  root_ = std::move(updated);
+  revision_ = *revision;
+  callbacks_.on_updated();
+  co_return {};
+}
+
+Task<> RootStore::report_newer_zone(uint64_t zone_sequence) {
+  co_await halt_cluster(revision_, root_.sequence(), zone_sequence);
+  callbacks_.on_ownership_lost("a zone is newer than its root");
+}
+
+Task<> RootStore::halt_cluster(int64_t root_revision, uint64_t root_sequence, uint64_t known_sequence) {
+  const std::string reason = fmt::format(
+      "etcd is older than the drives: the root of range {:016x} has sequence={}, but sequence={} was committed",
+      root_.range_id(), root_sequence, known_sequence);
+  const CoordinatorTransaction transaction{.comparisons = {{key_, root_revision}}, .writes = {{kHaltKey, reason}}};
+  while (true) {
+    const Result<int64_t> result = co_await coordinator_.commit_transaction(transaction);
+    if (has_error(result, ErrorCode::kConflict)) co_return;
+    if (result) break;
+    co_await runtime_.sleep_for(kRetryInterval);
+  }
+  ZS_PROBE("root.restore_detected");
+  log_error("{}", reason);
+}
+
+}  // namespace zonestore

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "cluster/coordinator.h"
+#include "protocol/segment.pb.h"
+#include "runtime/sync.h"
+
+namespace zonestore {
+
+// An owner's access to its range's root. Updates run one at a time, and each one is settled before the next starts.
+class RootStore {
+ public:
+  struct Callbacks {
+    std::function<void()> on_updated;
+    std::function<void(std::string_view)> on_ownership_lost;
+  };
+
+  RootStore(Runtime& runtime, Coordinator& coordinator, pb::RangeRoot root, int64_t revision, Callbacks callbacks);
+
+  const pb::RangeRoot& get_root() const { return root_; }
+  int64_t get_revision() const { return revision_; }
+
+  // Applies `modify` to the current root and stores it, retrying for as long as etcd is unavailable. The only error is
+  // kNotOwner. Cancel it only when the range stops.
+  Task<Result<void>> update_root(std::function<void(pb::RangeRoot&)> modify);
+
+  // Called when a zone names `zone_sequence`, which is above the root's. Either another owner has taken over, or etcd
+  // was restored: if the root is unchanged, halts the cluster. Ownership is lost in both cases.
+  Task<> report_newer_zone(uint64_t zone_sequence);
+
+ private:
+  Task<> halt_cluster(int64_t root_revision, uint64_t root_sequence, uint64_t known_sequence);
+
+  Runtime& runtime_;
+  Coordinator& coordinator_;
+  pb::RangeRoot root_;
+  int64_t revision_;
+  const std::string key_;
+  Callbacks callbacks_;
+  Semaphore update_lock_{1};
+};
+
+}  // namespace zonestore

@@ -1,0 +1,19 @@
+#include "segment/summary_reader.h"
+
+namespace zonestore {
+
+Task<Result<pb::ReadSummaryResponse>> fetch_summary(TargetMonitor& targets, pb::ReadSummaryRequest request,
+                                                    Duration timeout) {
+  const uint32_t target_id = request.replica().target_id();
+  ZS_CO_ASSIGN(auto summary, co_await targets.call_target(target_id, kReadSummary, request, timeout));
+  while (summary.message.has_next_record_number()) {
+    request.set_first_record_number(summary.message.next_record_number());
+    summary.message.clear_next_record_number();
+    ZS_CO_ASSIGN(const auto page, co_await targets.call_target(target_id, kReadSummary, request, timeout));
+    // Appends the records, and keeps each flag that any page sets.
+    summary.message.MergeFrom(page.message);
+  }
+  co_return std::move(summary.message);
+}
+
+}  // namespace zonestore

@@ -1,0 +1,102 @@
+#include "range/recovery_plan.h"
+
+#include <gmock/gmock.h>
+
+namespace zonestore {
+namespace {
+
+using testing::ElementsAre;
+
+struct StoredRecord {
+  uint64_t lsn = 0;
+  uint64_t committed_lsn = 0;
+  bool continues = false;
+};
+using Reply = std::optional<std::vector<StoredRecord>>;
+const Reply kSilent;
+const Reply kEmpty = std::vector<StoredRecord>();
+
+Reply make_reply(std::initializer_list<StoredRecord> records) { return records; }
+
+SealedSegment make_segment(SegmentId segment_id, const std::array<Reply, kReplicaCount>& replies) {
+  SealedSegment sealed;
+  sealed.listing.mutable_segment()->set_segment_id(segment_id);
+  for (int index = 0; index < kReplicaCount; ++index) {
+    sealed.listing.mutable_segment()->add_replicas()->set_target_id(index);
+    const Reply& reply = replies[index];
+    if (!reply) continue;
+    pb::ReadSummaryResponse& summary = sealed.summaries[index].emplace();
+    for (const StoredRecord& stored : *reply) {
+      pb::LogRecord record;
+      record.set_committed_lsn(stored.committed_lsn);
+      record.set_continues(stored.continues);
+      pb::RecordHeader& header = *summary.add_records();
+      header.set_lsn(stored.lsn);
+      header.set_record_number(stored.lsn);
+      header.set_metadata(record.SerializeAsString());
+    }
+  }
+  return sealed;
+}
+
+constexpr SegmentId kRewritten = 0;
+
+// Returns the segment in which each recovered record stays.
+std::vector<SegmentId> plan_locations(const std::vector<SealedSegment>& segments) {
+  std::vector<SegmentId> locations;
+  const std::vector<RecoveredRecord> records = plan_recovery({}, segments).value();
+  locations.reserve(records.size());
+  for (const RecoveredRecord& record : records)
+    locations.push_back(record.rewrite_sources.empty() ? record.location.segment_id : kRewritten);
+  return locations;
+}
+
+TEST(RecoveryPlanTest, KeepsTheGapFreePrefixAndRewritesPartialRecords) {
+  const auto segment = make_segment(7, {make_reply({{1}, {2}, {4}}), make_reply({{1}, {4}}), make_reply({{1}, {4}})});
+  EXPECT_THAT(plan_locations({segment}), ElementsAre(7, kRewritten));
+}
+
+TEST(RecoveryPlanTest, TrustsSilentReplicasOnlyForCommittedRecords) {
+  EXPECT_THAT(plan_locations({make_segment(7, {make_reply({{1}, {2, 1}}), kSilent, kSilent})}),
+              ElementsAre(7, kRewritten));
+}
+
+TEST(RecoveryPlanTest, RewritesAHedgedRecordWhoseCompleteSegmentIsUnknown) {
+  const auto first = make_segment(7, {make_reply({{1}}), kSilent, kSilent});
+  const auto second = make_segment(8, {make_reply({{1}, {2, 1}}), kSilent, kSilent});
+  EXPECT_THAT(plan_locations({first, second}), ElementsAre(kRewritten, kRewritten));
+}
+
+TEST(RecoveryPlanTest, IgnoresRecordsAboveTheLastLsnOfTheirSegment) {
+  const Reply reply = make_reply({{1}, {2}});
+  auto segment = make_segment(7, {reply, reply, reply});
+  segment.listing.set_last_lsn(1);
+  EXPECT_THAT(plan_locations({segment}), ElementsAre(7));
+}
+
+TEST(RecoveryPlanTest, DropsAnIncompleteGroup) {
+  const Reply reply = make_reply({{1, 0, true}, {2}, {3, 0, true}});
+  EXPECT_THAT(plan_locations({make_segment(7, {reply, reply, reply})}), ElementsAre(7, 7));
+}
+
+TEST(RecoveryPlanTest, RefusesAGapBelowACommittedLsn) {
+  const std::vector segments = {make_segment(7, {make_reply({{1}, {3, 2}}), kEmpty, kEmpty})};
+  EXPECT_TRUE(has_error(plan_recovery({}, segments), ErrorCode::kCorruption));
+}
+
+TEST(WitnessStrengthTest, DependsOnRestartsAndDamage) {
+  SealedSegment segment;
+  pb::ReadSummaryResponse& first = segment.summaries[0].emplace();
+  EXPECT_EQ(get_witness_strength(segment), WitnessStrength::kRunning);
+  first.set_restarted(true);
+  EXPECT_EQ(get_witness_strength(segment), WitnessStrength::kRestarted);
+  first.set_torn_tail(true);
+  EXPECT_EQ(get_witness_strength(segment), WitnessStrength::kInsufficient);
+  segment.summaries[1] = first;
+  EXPECT_EQ(get_witness_strength(segment), WitnessStrength::kRestarted);
+  first.set_damaged(true);
+  EXPECT_EQ(get_witness_strength(segment), WitnessStrength::kInsufficient);
+}
+
+}  // namespace
+}  // namespace zonestore
