@@ -1,0 +1,2 @@
+add_executable(relay_benchmark relay_benchmark.cc)
+target_link_libraries(relay_benchmark PRIVATE zonestore_http zonestore_protocol)

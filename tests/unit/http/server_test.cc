@@ -1,0 +1,175 @@
+#include <gmock/gmock.h>
+
+#include "unit/http/http_test_fixture.h"
+
+namespace zonestore {
+namespace {
+
+using testing::AllOf;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class HttpServerTest : public HttpTestFixture {
+ protected:
+  std::unique_ptr<Stream> send_text(std::string_view text) {
+    auto stream = open_stream(server ? server->get_address() : start_server());
+    write_text(*stream, text);
+    return stream;
+  }
+
+  // Sends `text` and the end of the stream, and returns everything that the server sends.
+  std::string exchange_text(std::string_view text) {
+    const auto stream = send_text(text);
+    loop.run_task(stream->shutdown_write());
+    return read_text(*stream);
+  }
+};
+
+TEST_F(HttpServerTest, AnswersPipelinedRequestsSplitAtEveryOffset) {
+  const std::string_view text =
+      "PUT /reject HTTP/1.1\r\nContent-Length: 6\r\n\r\nunread"
+      "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2;a=b\r\nch\r\nA\r\nunked body\r\n0\r\nT: v\r\n\r\n"
+      "\r\nPUT / HTTP/1.1\r\nX-ECHO:\r\nContent-Length: 4\r\n\r\nlast";
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    const auto stream = send_text(text.substr(0, offset));
+    run_for(1ms);
+    write_text(*stream, text.substr(offset));
+    ASSERT_THAT(read_text(*stream, "last"),
+                AllOf(StartsWith("HTTP/1.1 403"), HasSubstr("\r\n\r\nchunked bodyHTTP/1.1 200"),
+                      EndsWith("X-Echo: \r\nContent-Length: 4\r\n\r\nlast")))
+        << "offset=" << offset;
+  }
+}
+
+TEST_F(HttpServerTest, RejectsInvalidRequests) {
+  const std::string line = "PUT / HTTP/1.1\r\n";
+  const std::string chunked = line + "Transfer-Encoding: chunked\r\n";
+  const std::vector<std::pair<std::string, int>> cases = {
+      {"\x16\x03\x01", 400},
+      {"GET / HTTP/1.1\n\n", 400},
+      {"GET /a b HTTP/1.1\r\n\r\n", 400},
+      {line + "Name : value\r\n\r\n", 400},
+      {line + "Name: folded\r\n value\r\n\r\n", 400},
+      {line + "Content-Length: -1\r\n\r\n", 400},
+      {line + "Content-Length:\r\n\r\n", 400},
+      {line + "Content-Length: 18446744073709551617\r\n\r\nx", 400},
+      {line + "Content-Length: 1\r\nContent-Length: 2\r\n\r\nxy", 400},
+      {line + "Content-Length: 9\r\n\r\nshort", 400},
+      {chunked + "Content-Length: 5\r\n\r\n0\r\n\r\n", 400},
+      {chunked + "\r\n1x\r\na\r\n0\r\n\r\n", 400},
+      {chunked + "\r\n1\r\nab\r\n0\r\n\r\n", 400},
+      {chunked + "\r\n10000000000000000\r\n\r\n", 400},
+      {chunked + "\r\n0\r\n" + std::string(options.max_header_bytes, 'x') + "\r\n\r\n", 400},
+      {line + "Name: " + std::string(options.max_header_bytes, 'x') + "\r\n\r\n", 431},
+      {line + "Transfer-Encoding: gzip\r\n\r\n", 501},
+  };
+  for (const auto& [request, expected_status] : cases) {
+    EXPECT_THAT(exchange_text(request),
+                AllOf(StartsWith(fmt::format("HTTP/1.1 {} ", expected_status)), HasSubstr("Connection: close")))
+        << request.substr(0, 100);
+  }
+}
+
+TEST_F(HttpServerTest, ServesRequestAfterMutatedRequests) {
+  const std::string original =
+      "PUT / HTTP/1.1\r\nA: b\r\nTransfer-Encoding: chunked\r\n\r\n2;e\r\nab\r\n0\r\nT: v\r\n\r\n";
+  const std::string alphabet("\r\n \t:;,0fF\xff\0", 12);
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
+    std::mt19937_64 random(seed);
+    std::string request = original;
+    request.replace(random() % request.size(), random() % 3, random() % 3, alphabet[random() % alphabet.size()]);
+    ASSERT_THAT(exchange_text(request), StartsWith("HTTP/1.1 ")) << request;
+  }
+  EXPECT_THAT(exchange_text(original), EndsWith("\r\n\r\nab"));
+}
+
+TEST_F(HttpServerTest, SendsContinueOnlyIfHandlerReads) {
+  const std::string suffix = " HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 4\r\n\r\n";
+  const auto stream = send_text("PUT /" + suffix);
+  EXPECT_EQ(read_text(*stream, "\r\n\r\n"), "HTTP/1.1 100 Continue\r\n\r\n");
+  write_text(*stream, "body");
+  EXPECT_THAT(read_text(*stream, "body"), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(read_text(*send_text("PUT /reject" + suffix)),
+              AllOf(StartsWith("HTTP/1.1 403"), HasSubstr("Connection: close")));
+}
+
+TEST_F(HttpServerTest, DeliversEarlyResponseToClientThatSendsWholeBody) {
+  const auto stream = send_text("PUT /reject HTTP/1.1\r\nContent-Length: 32000000\r\n\r\n");
+  for (int index = 0; index < 32; ++index) write_text(*stream, std::string(1'000'000, 'x'));
+  EXPECT_THAT(read_text(*stream), EndsWith("Connection: close\r\n\r\nrejected"));
+}
+
+TEST_F(HttpServerTest, FramesResponses) {
+  EXPECT_THAT(exchange_text("HEAD /reject HTTP/1.1\r\n\r\n"), EndsWith("Content-Length: 8\r\n\r\n"));
+  EXPECT_THAT(exchange_text("GET /chunked HTTP/1.1\r\n\r\n"), EndsWith("\r\n5\r\nfirst\r\n6\r\nsecond\r\n0\r\n\r\n"));
+  EXPECT_THAT(exchange_text("GET /chunked HTTP/1.0\r\n\r\n"), EndsWith("Connection: close\r\n\r\nfirstsecond"));
+  EXPECT_THAT(exchange_text("GET /no-response HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 500"));
+}
+
+TEST_F(HttpServerTest, TimesOutPartialHead) {
+  options.header_timeout = 20ms;
+  EXPECT_THAT(read_text(*send_text("GET / HT")), StartsWith("HTTP/1.1 408"));
+}
+
+TEST_F(HttpServerTest, ClosesIdleConnection) {
+  options.idle_timeout = 20ms;
+  EXPECT_EQ(read_text(*send_text("")), "");
+}
+
+TEST_F(HttpServerTest, TimesOutSenderBelowMinimumRate) {
+  options.stall_timeout = 50ms;
+  const auto stream = send_text("PUT / HTTP/1.1\r\nContent-Length: 500\r\n\r\n");
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    while (co_await stream->write_all(Buffer::copy_from("x"), kTestTimeout)) co_await loop.sleep_for(5ms);
+  });
+  EXPECT_THAT(read_text(*stream, "read timed out"), StartsWith("HTTP/1.1 400"));
+}
+
+TEST_F(HttpServerTest, ClosesConnectionOfStalledReader) {
+  options.stall_timeout = 200ms;
+  const auto stream = send_text("PUT / HTTP/1.1\r\nContent-Length: 16000000\r\n\r\n" + std::string(16'000'000, 'x'));
+  wait_until([&] { return server->get_connection_count() == 0; });
+  EXPECT_LT(read_text(*stream).size(), 16'000'000);
+}
+
+TEST_F(HttpServerTest, RefusesConnectionsAboveLimit) {
+  options.max_connections = 1;
+  auto first = send_text("");
+  EXPECT_THAT(exchange_text("GET / HTTP/1.1\r\n\r\n"),
+              AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("max_connections=1")));
+  first.reset();
+  wait_until([&] { return server->get_connection_count() == 0; });
+  EXPECT_THAT(exchange_text("GET / HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpServerTest, DrainClosesIdleConnectionsAndFinishesRequests) {
+  const auto idle = send_text("");
+  auto active = send_text("GET /block HTTP/1.1\r\n\r\n");
+  wait_until([&] { return unblocked.has_waiters(); });
+  TaskScope scope;
+  scope.spawn(server->drain_connections(1h));
+  EXPECT_EQ(read_text(*idle), "");
+  unblocked.notify_all();
+  EXPECT_THAT(read_text(*active), AllOf(StartsWith("HTTP/1.1 200"), HasSubstr("Connection: close")));
+  active.reset();
+  wait_until([&] { return scope.empty(); });
+}
+
+TEST_F(HttpServerTest, DrainCancelsHandlersAtTimeout) {
+  const auto active = send_text("GET /block HTTP/1.1\r\n\r\n");
+  wait_until([&] { return unblocked.has_waiters(); });
+  loop.run_task(server->drain_connections(1ms));
+  EXPECT_FALSE(unblocked.has_waiters());
+  EXPECT_EQ(read_text(*active), "");
+}
+
+TEST(HttpHeadersTest, PreventsInjectionAndFramingHeaders) {
+  HttpHeaders headers;
+  headers.add_header("a\r\nb:", "c\r\nd: é").add_header("Content-Length", 5).add_header("size", 42);
+  EXPECT_EQ(headers.get_text(), "a--b-: c  d: é\r\nsize: 42\r\n");
+}
+
+}  // namespace
+}  // namespace zonestore

@@ -1,0 +1,257 @@
+#include "rpc/tcp_transport.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "rpc/handshake.h"
+#include "rpc/rpc.h"
+#include "support/loopback_test.h"
+#include "support/random_bytes.h"
+#include "support/test_certificate.h"
+
+namespace zonestore {
+namespace {
+
+// Has the part of the protobuf interface that RpcDispatcher uses.
+// NOLINTBEGIN(readability-identifier-naming)
+struct TextMessage {
+  bool ParseFromString(const std::string& bytes) {
+    text = bytes;
+    return true;
+  }
+  std::string SerializeAsString() const { return text; }
+  static std::string GetTypeName() { return "TextMessage"; }
+  std::string text;
+};
+// NOLINTEND(readability-identifier-naming)
+
+class TransportTest : public LoopbackTest {
+ protected:
+  // The handler echoes its request. The header "fail" makes it fail, and "block" makes it wait for `unblocked`.
+  void start_server() {
+    TcpTransportOptions server_options = options;
+    server_options.listen_address = address;
+    server = require_value(TcpTransport::create(loop, server_options));
+    dispatcher = std::make_unique<RpcDispatcher>(*server);
+    const auto echo = [this](TextMessage request, BufferChain payload) -> Task<Result<WithPayload<TextMessage>>> {
+      ++request_count;
+      if (request.text == "fail") {
+        co_return std::unexpected(Error{.code = ErrorCode::kOffsetGap, .message = "gap", .detail = 1ULL << 40});
+      }
+      if (request.text == "block") co_await unblocked.wait();
+      co_return WithPayload<TextMessage>{.message = request, .payload = std::move(payload)};
+    };
+    dispatcher->register_handler(RpcMethod<TextMessage, TextMessage>(), echo);
+  }
+
+  void stop_server() {
+    dispatcher.reset();
+    server.reset();
+  }
+
+  Task<Result<RpcMessage>> send_request(std::string header, BufferChain payload = {}, Duration timeout = kTestTimeout) {
+    if (!client) client = require_value(TcpTransport::create(loop, options));
+    return client->send_request(address, {.timeout = timeout},
+                                {.header = std::move(header), .payload = std::move(payload)});
+  }
+
+  // Starts a call that is expected to fail with `expected_code`.
+  void spawn_failing_call(ErrorCode expected_code, Task<Result<RpcMessage>> call) {
+    scope.spawn([expected_code, owned = std::move(call)]() mutable -> Task<> {
+      const Result<RpcMessage> reply = co_await owned;
+      EXPECT_TRUE(has_error(reply, expected_code)) << (reply ? "succeeded" : reply.error().message);
+    });
+  }
+
+  // Completes the handshake as a server that then neither reads nor writes.
+  std::unique_ptr<Stream> accept_as_paused_server() {
+    auto stream = accept_stream();
+    await_value(authenticate_as_server(*stream, decoder, options.cluster_secret, get_deadline()));
+    return stream;
+  }
+
+  static Task<> verify_echo(RpcTransport& transport, std::string destination, size_t size) {
+    const std::string bytes = make_random_bytes(size, size);
+    const RpcMessage reply = require_value(
+        co_await transport.send_request(destination, {.lane = static_cast<RpcLane>(size % 3), .timeout = kTestTimeout},
+                                        {.header = std::to_string(size), .payload = Buffer::copy_from(bytes)}));
+    EXPECT_EQ(reply.header, std::to_string(size));
+    EXPECT_TRUE(reply.payload.to_string() == bytes);
+  }
+
+  TcpTransportOptions options{.cluster_secret = "secret",
+                              .connect_timeout = kTestTimeout,
+                              .silence_timeout = kTestTimeout,
+                              .use_in_process_calls = false};
+  std::string address = reserve_address();
+  const Buffer mebibyte = Buffer::copy_from(std::string(size_t{1} << 20, 'x'));
+  int request_count = 0;
+  Condition unblocked;
+  FrameDecoder decoder;
+  std::shared_ptr<TcpTransport> server;
+  std::shared_ptr<TcpTransport> client;
+  std::unique_ptr<RpcDispatcher> dispatcher;
+  TaskScope scope;
+};
+
+class TransportRouteTest : public TransportTest, public testing::WithParamInterface<std::string> {
+ protected:
+  TransportRouteTest() {
+    options.use_in_process_calls = GetParam() == "InProcess";
+    if (GetParam() == "Tls") options.tls = TestCertificate().create_context();
+    start_server();
+    if (GetParam() == "OwnAddress") client = server;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Routes, TransportRouteTest, testing::Values("Tcp", "Tls", "InProcess", "OwnAddress"),
+                         [](const auto& route) { return route.param; });
+
+TEST_P(TransportRouteTest, EchoesConcurrentCalls) {
+  await_value(send_request("first"));
+  for (size_t size = 0; size < 3'000'000; size += (size / 8) + 1) scope.spawn(verify_echo(*client, address, size));
+  loop.run_task(scope.join_tasks());
+}
+
+TEST_P(TransportRouteTest, ReturnsErrorCodeMessageAndDetail) {
+  EXPECT_THAT(await_error(send_request("fail")), testing::FieldsAre(ErrorCode::kOffsetGap, "gap", 1ULL << 40));
+}
+
+TEST_P(TransportRouteTest, IgnoresReplyAfterTimeout) {
+  await_value(send_request("first"));
+  EXPECT_EQ(await_error(send_request("block", {}, 10ms)).code, ErrorCode::kTimeout);
+  wait_until([&] { return unblocked.has_waiters(); });
+  unblocked.notify_all();
+  EXPECT_EQ(await_value(send_request("next")).header, "next");
+}
+
+TEST_P(TransportRouteTest, ReportsCancelledHandlerAndMissingDispatcher) {
+  spawn_failing_call(ErrorCode::kConnectionLost, send_request("block"));
+  wait_until([&] { return unblocked.has_waiters(); });
+  dispatcher.reset();
+  loop.run_task(scope.join_tasks());
+  EXPECT_EQ(await_error(send_request("next")).code, ErrorCode::kUnavailable);
+}
+
+TEST_P(TransportRouteTest, RejectsOversizedRequest) {
+  BufferChain payload;
+  while (payload.size() <= kMaxRpcMessageBytes) payload.append(mebibyte);
+  EXPECT_EQ(await_error(send_request("", payload)).code, ErrorCode::kTooLarge);
+}
+
+TEST_F(TransportTest, PassesBuffersBetweenThreadsWithoutCopying) {
+  options.use_in_process_calls = true;
+  start_server();
+  EXPECT_EQ(await_value(send_request("", mebibyte)).payload.begin()->data(), mebibyte.data());
+  std::array<std::jthread, 3> threads;
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      EventLoop thread_loop;
+      const auto transport = require_value(TcpTransport::create(thread_loop, options));
+      for (size_t size = 0; size < 500; ++size) thread_loop.run_task(verify_echo(*transport, address, size));
+    });
+  }
+  wait_until([&] { return request_count == 1501; });
+  stop_server();
+  EXPECT_EQ(await_error(send_request("")).code, ErrorCode::kUnreachable);
+}
+
+TEST_F(TransportTest, RejectsEmptyAndWrongSecret) {
+  EXPECT_TRUE(has_error(TcpTransport::create(loop, {}), ErrorCode::kInvalidArgument));
+  start_server();
+  options.cluster_secret = "another secret";
+  const Error error = await_error(send_request(""));
+  EXPECT_EQ(error.code, ErrorCode::kUnreachable);
+  EXPECT_THAT(error.message, testing::HasSubstr("cluster secrets differ"));
+  EXPECT_EQ(request_count, 0);
+}
+
+TEST_F(TransportTest, RejectsServerWithWrongProof) {
+  address = start_listener();
+  spawn_failing_call(ErrorCode::kUnreachable, send_request("confidential"));
+  const auto stream = accept_stream();
+  FrameBatch batch;
+  for (const char byte : {'n', 'p'}) {
+    batch.add_frame({.type = FrameType::kHandshake, .message = {.header = std::string(32, byte)}});
+  }
+  await_value(stream->write_all(batch.take_bytes(), kTestTimeout));
+  EXPECT_FALSE(read_text(*stream).contains("confidential"));
+  loop.run_task(scope.join_tasks());
+}
+
+TEST_F(TransportTest, DoesNotReconnectDuringBackoff) {
+  options.reconnect_backoff = 1h;
+  EXPECT_EQ(await_error(send_request("")).code, ErrorCode::kUnreachable);
+  start_server();
+  EXPECT_EQ(await_error(send_request("")).code, ErrorCode::kUnreachable);
+}
+
+TEST_F(TransportTest, ReconnectsAfterServerRestartWithoutResending) {
+  options.reconnect_backoff = 0s;
+  start_server();
+  spawn_failing_call(ErrorCode::kConnectionLost, send_request("block"));
+  wait_until([&] { return unblocked.has_waiters(); });
+  stop_server();
+  loop.run_task(scope.join_tasks());
+  EXPECT_EQ(await_error(send_request("")).code, ErrorCode::kUnreachable);
+  start_server();
+  await_value(send_request(""));
+  EXPECT_EQ(request_count, 2);
+}
+
+TEST_F(TransportTest, ReplacesSilentConnection) {
+  options.silence_timeout = 40ms;
+  address = start_listener();
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    spawn_failing_call(ErrorCode::kConnectionLost, send_request(""));
+    const auto stream = accept_as_paused_server();
+    loop.run_task(scope.join_tasks());
+  }
+}
+
+TEST_F(TransportTest, PingsIdleConnectionAndClosesItWithoutPong) {
+  options.silence_timeout = options.keepalive_interval = 40ms;
+  address = start_listener();
+  EXPECT_EQ(await_error(send_request("", {}, 1ms)).code, ErrorCode::kTimeout);
+  ASSERT_TRUE(decoder.add_input(Buffer::copy_from(read_text(*accept_as_paused_server()))));
+  EXPECT_THAT(decoder.take_frame(0).value(), testing::Optional(testing::Field(&Frame::type, FrameType::kPing)));
+}
+
+TEST_F(TransportTest, KeepsConnectionDuringSlowHandler) {
+  options.silence_timeout = 40ms;
+  start_server();
+  scope.spawn([&]() -> Task<> {
+    while (!unblocked.has_waiters()) co_await loop.sleep_for(10 * options.silence_timeout);
+    unblocked.notify_all();
+  });
+  EXPECT_EQ(await_value(send_request("block")).header, "block");
+}
+
+TEST_F(TransportTest, BoundsQueueToPausedServerAndDropsTimedOutRequests) {
+  options.max_queued_bytes = 2 * mebibyte.size();
+  address = start_listener();
+  spawn_failing_call(ErrorCode::kTimeout, send_request("", mebibyte, 10ms));
+  spawn_failing_call(ErrorCode::kOverloaded, send_request("", mebibyte));
+  loop.run_task(scope.join_tasks());
+  EXPECT_FALSE(mebibyte.is_shared());
+
+  spawn_failing_call(ErrorCode::kConnectionLost, send_request("last"));
+  EXPECT_EQ(read_text(*accept_as_paused_server(), "last").size(), kFramePrefixBytes + 4);
+  loop.run_task(scope.join_tasks());
+}
+
+TEST_F(TransportTest, StopsReadingFromClientThatReadsNoReplies) {
+  options.max_queued_bytes = 2 * mebibyte.size();
+  start_server();
+  const auto stream = open_stream(address);
+  await_value(authenticate_as_client(*stream, decoder, options.cluster_secret, get_deadline()));
+  FrameBatch batch;
+  for (int index = 0; index < 500; ++index)
+    batch.add_frame({.type = FrameType::kRequest, .message = {.payload = mebibyte}});
+  EXPECT_EQ(await_error(stream->write_all(batch.take_bytes(), 200ms)).code, ErrorCode::kTimeout);
+  EXPECT_LT(request_count, 100);
+}
+
+}  // namespace
+}  // namespace zonestore

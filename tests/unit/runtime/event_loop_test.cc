@@ -1,0 +1,109 @@
+#include "runtime/event_loop.h"
+
+#include <gmock/gmock.h>
+#include <sys/eventfd.h>
+
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "runtime/when_any.h"
+#include "support/loopback_test.h"
+
+namespace zonestore {
+namespace {
+
+using EventLoopTest = LoopbackTest;
+
+TEST_F(EventLoopTest, RunsReadyTasksThenFlushWaitersThenTimers) {
+  std::vector<int> order;
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    co_await loop.yield();
+    order.push_back(3);
+  });
+  scope.spawn([&]() -> Task<> {
+    co_await loop.wait_for_flush();
+    order.push_back(2);
+  });
+  scope.spawn([&]() -> Task<> {
+    order.push_back(1);
+    co_return;
+  });
+  loop.run_task(scope.join_tasks());
+  EXPECT_THAT(order, testing::ElementsAre(1, 2, 3));
+}
+
+TEST_F(EventLoopTest, RunsFunctionsPostedBeforeStop) {
+  int call_count = 0;
+  const std::jthread thread([&] {
+    for (int index = 0; index < 10'000; ++index) loop.post([&] { ++call_count; });
+    loop.stop();
+  });
+  loop.run();
+  EXPECT_EQ(call_count, 10'000);
+}
+
+TEST_F(EventLoopTest, MailboxKeepsOrderAndRefusesMessagesAfterClose) {
+  constexpr int kMessageCount = 100'000;
+  const auto mailbox = std::make_shared<Mailbox<int>>(loop);
+  const std::jthread sender([&] {
+    for (int index = 0; index < kMessageCount; ++index) mailbox->send_message(index);
+  });
+  for (int expected = 0; expected < kMessageCount;) {
+    for (const int message : loop.run_task(mailbox->receive_messages())) ASSERT_EQ(message, expected++);
+  }
+  EXPECT_TRUE(mailbox->close().empty());
+  EXPECT_FALSE(mailbox->send_message(0));
+}
+
+TEST_F(EventLoopTest, RunsBlockingFunctionOnAnotherThread) {
+  EXPECT_NE(loop.run_task(loop.run_blocking([] { return std::this_thread::get_id(); })), std::this_thread::get_id());
+}
+
+TEST_F(EventLoopTest, BlockingFunctionMayOutliveItsLoop) {
+  std::promise<void> may_return;
+  std::promise<void> exited;
+  const std::future<void> exit_future = exited.get_future();
+  auto block = [start = may_return.get_future(), owned = std::move(exited)]() mutable -> Result<void> {
+    start.wait();
+    owned.set_value_at_thread_exit();
+    return {};
+  };
+  {
+    EventLoop other;
+    const auto result = other.run_task(run_with_timeout(other, 1ms, other.run_blocking(std::move(block))));
+    EXPECT_TRUE(has_error(result, ErrorCode::kTimeout));
+  }
+  may_return.set_value();
+  EXPECT_EQ(exit_future.wait_for(kTestTimeout), std::future_status::ready);
+}
+
+TEST_F(EventLoopTest, ReportsEveryWriteToUnreadEventfd) {
+  const FileDescriptor event(eventfd(0, EFD_NONBLOCK));
+  DescriptorWatcher watcher(loop, event.get());
+  for (int index = 0; index < 3; ++index) {
+    eventfd_write(event.get(), 1);
+    wait_until([&] { return watcher.readable.is_ready; });
+    loop.run_task(watcher.wait_until_readable());
+    run_for(1ms);
+    EXPECT_FALSE(watcher.readable.is_ready);
+  }
+}
+
+TEST_F(EventLoopTest, ReceivesBlockedSignal) {
+  block_signals({SIGUSR1});
+  ASSERT_EQ(std::raise(SIGUSR1), 0);
+  EXPECT_EQ(loop.run_task(wait_for_signal(loop, {SIGUSR1})), SIGUSR1);
+}
+
+TEST_F(EventLoopTest, WhenAnyReturnsFirstValue) {
+  const auto return_after = [&](Duration delay, int value) -> Task<int> {
+    co_await loop.sleep_for(delay);
+    co_return value;
+  };
+  EXPECT_EQ(loop.run_task(when_any(return_after(1h, 1), return_after(1ms, 2), return_after(1ms, 3))), 2);
+}
+
+}  // namespace
+}  // namespace zonestore
