@@ -72,10 +72,6 @@ void complete_triple(std::vector<Candidate>& chosen, const std::vector<Candidate
   }
 }
 
-bool is_writable(const TargetInfo& target) {
-  return target.is_up && !target.is_draining && target.total_zone_count > 0;
-}
-
 }  // namespace
 
 Result<TargetTriple> Placement::choose_targets(PlacementState& state, const PlacementHint& hint) {
@@ -113,7 +109,7 @@ Result<TargetTriple> Placement::choose_targets(PlacementState& state, const Plac
 }
 
 Result<uint32_t> Placement::choose_replacement(PlacementState& state, std::span<const uint32_t> kept_targets,
-                                               uint32_t min_free_zone_count) {
+                                               absl::FunctionRef<bool(const TargetInfo&)> has_space) {
   Candidates candidates = list_candidates(state);
   const size_t usable_count = candidates.size();
   std::vector<TripleMember> kept;
@@ -125,11 +121,10 @@ Result<uint32_t> Placement::choose_replacement(PlacementState& state, std::span<
     kept.push_back(*member);
   }
   std::erase_if(candidates, [&](const Candidate& candidate) {
-    return candidate.free_zone_count < min_free_zone_count || contains_domain(kept, candidate.domain_index);
+    return !has_space(*view_.find_target(candidate.target_id)) || contains_domain(kept, candidate.domain_index);
   });
   if (candidates.empty()) {
-    return make_error(ErrorCode::kUnavailable, "no usable target in another failure domain has free_zone_count>={}",
-                      min_free_zone_count);
+    return make_error(ErrorCode::kUnavailable, "no usable target in another failure domain has enough free zones");
   }
   const Candidate chosen = std::ranges::min(candidates, {}, &Candidate::pass);
   state.passes[chosen.target_id] += chosen.stride;

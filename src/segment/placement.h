@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <span>
@@ -10,6 +13,16 @@
 #include "segment/target_triples.h"
 
 namespace zonestore {
+
+inline bool is_writable(const TargetInfo& target) {
+  return target.is_up && !target.is_draining && target.total_zone_count > 0;
+}
+
+inline bool has_healthy_replicas(const ClusterView& view, const pb::Segment& segment) {
+  return std::ranges::all_of(segment.replicas(), [&](const pb::Replica& replica) {
+    return view.get_replica_state(replica) == ReplicaState::kHealthy;
+  });
+}
 
 struct PlacementHint {
   // Best effort; earlier elements matter most. The result may be outside the bounded set of triples.
@@ -46,10 +59,10 @@ class Placement {
   // Errors: kUnavailable if fewer than three failure domains are usable.
   Result<TargetTriple> choose_targets(PlacementState& state, const PlacementHint& hint = {});
 
-  // Chooses a target with at least `min_free_zone_count` free zones, outside the failure domains of `kept_targets`.
+  // Chooses a target that satisfies `has_space`, outside the failure domains of `kept_targets`.
   // Errors: kUnavailable.
   Result<uint32_t> choose_replacement(PlacementState& state, std::span<const uint32_t> kept_targets,
-                                      uint32_t min_free_zone_count);
+                                      absl::FunctionRef<bool(const TargetInfo&)> has_space);
 
   // Sets the live data of this thread's ranges by target id, in zones. GC equalizes free zones, so in steady state only
   // live data shows which targets are overfilled.

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kFirstProbeDelay = 20ms;
 constexpr Duration kMaxProbeDelay = 250ms;
 constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kMaxSilence = 150ms;
 constexpr size_t kMaxSpaceRequestCount = 16;
 
 // An allocation of no replicas changes nothing and returns the target's space.
@@ -69,6 +70,19 @@ void TargetMonitor::refresh_space(Duration max_age) {
     states_[target_id].space_request_time = now;
     notify_target(target_id, kAllocateZone, make_probe_request(target_id));
   }
+}
+
+Result<void> TargetMonitor::check_responsiveness(uint32_t target_id, TimePoint start_time) {
+  const Duration silence = runtime_.get_time() - std::max(start_time, get_last_reply_time(target_id));
+  if (silence >= kMaxSilence && is_suspected(target_id)) {
+    return make_error(ErrorCode::kTimeout, "target_id={} has sent no reply for {}s", target_id, to_seconds(silence));
+  }
+  if (silence >= 2 * kSupervisionInterval) {
+    suspect_target(target_id);
+  } else if (silence >= kSupervisionInterval) {
+    notify_target(target_id, kAllocateZone, make_probe_request(target_id));
+  }
+  return {};
 }
 
 Result<std::string> TargetMonitor::find_address(uint32_t target_id) {

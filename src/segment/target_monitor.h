@@ -25,6 +25,14 @@ class TargetMonitor {
                                        {request.SerializeAsString(), std::move(payload)});
   }
 
+  // Like call_target(), for a request that may take long on a healthy target: fails with kTimeout before `timeout` if
+  // the target stops answering probes.
+  template <typename Request, typename Response>
+  Task<Result<WithPayload<Response>>> call_responsive_target(uint32_t target_id, RpcMethod<Request, Response> method,
+                                                             const Request& request, Duration timeout) {
+    return supervise_call(target_id, call_target(target_id, method, request, timeout));
+  }
+
   // Sends `request` once, in the background, and ignores the outcome.
   template <typename Request, typename Response>
   void notify_target(uint32_t target_id, RpcMethod<Request, Response> method, const Request& request) {
@@ -46,6 +54,7 @@ class TargetMonitor {
 
  private:
   static constexpr Duration kNotificationTimeout = 2s;
+  static constexpr Duration kSupervisionInterval = 50ms;
 
   struct TargetState {
     bool is_suspected = false;
@@ -69,6 +78,25 @@ class TargetMonitor {
     co_return reply;
   }
 
+  template <typename T>
+  Task<Result<T>> supervise_call(uint32_t target_id, Task<Result<T>> call) {
+    std::optional<Result<T>> result;
+    Condition ended;
+    TaskScope scope;
+    scope.spawn([&]() -> Task<> {
+      Task<Result<T>> owned = std::move(call);
+      result.emplace(co_await owned);
+      ended.notify_all();
+    });
+    const TimePoint start_time = runtime_.get_time();
+    while (!result) {
+      ZS_CO_TRY(check_responsiveness(target_id, start_time));
+      co_await ended.wait_for(runtime_, kSupervisionInterval);
+    }
+    co_return *std::move(result);
+  }
+
+  Result<void> check_responsiveness(uint32_t target_id, TimePoint start_time);
   Result<std::string> find_address(uint32_t target_id);
   void record_outcome(uint32_t target_id, const Result<RpcMessage>& reply);
   Task<> probe_target(uint32_t target_id);

@@ -1,0 +1,282 @@
+#include "maintenance/garbage_collector.h"
+
+#include "base/log.h"
+#include "base/metrics.h"
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kIdlePollInterval = 100ms;
+constexpr Duration kBusyPollInterval = 10ms;
+constexpr Duration kBusyDuration = 200ms;  // After the start of an evacuation.
+constexpr Duration kMinSurveyInterval = 20ms;
+constexpr Duration kSurveyIntervalPerSegment = 200us;
+constexpr Duration kRetryDelay = 500ms;
+constexpr Duration kMaxSpaceAge = 1s;
+constexpr size_t kMaxCandidateCount = 48;
+constexpr size_t kMaxRequestCount = 1024;
+
+constexpr double kMaxUtilization = 0.95;
+// Index blocks are copied through the gateway, and merges free most of them anyway.
+constexpr double kMaxCheckpointUtilization = 0.5;
+// A victim that would exceed the network budget is ranked as if this many times as much space were in better victims.
+constexpr double kNetworkPenalty = 8;
+
+}  // namespace
+
+struct GarbageCollector::Survey {
+  pb::GcSummary summary;
+  std::vector<Candidate> candidates;
+  uint64_t tail_garbage = 0;          // The dead records of the log segments in the root.
+  double tail_reclaimable_count = 0;  // In segments.
+  double reclaimable_count = 0;
+};
+
+GarbageCollector::GarbageCollector(const MaintenanceContext& context, SharedSegments& shared, SegmentReleaser& releaser,
+                                   Condition& evacuation_ended)
+    : context_(context),
+      shared_(shared),
+      releaser_(releaser),
+      evacuation_ended_(evacuation_ended),
+      writer_(context, [this](SegmentId segment_id, const SegmentLayout& layout) { layouts_[segment_id] = layout; }) {}
+
+Task<> GarbageCollector::run() {
+  Runtime& runtime = context_.runtime;
+  while (!context_.range.get_index().has_exact_usage()) co_await runtime.sleep_for(kIdlePollInterval);
+  TimePoint survey_time;
+  TimePoint busy_time;
+  while (true) {
+    const bool needs_collection = context_.space.get_headroom().needs_collection;
+    const Duration interval = needs_collection ? kMinSurveyInterval : context_.config.scan_interval;
+    const bool is_busy = runtime.get_time() < busy_time + kBusyDuration;
+    // A range with a large table surveys sooner if it has used up its candidates.
+    const Duration per_segment =
+        is_busy && candidates_.empty() ? kSurveyIntervalPerSegment / 20 : kSurveyIntervalPerSegment;
+    if (runtime.get_time() >= survey_time + context_.scale_interval(interval, per_segment)) {
+      if (needs_collection) context_.targets.refresh_space(kMaxSpaceAge);
+      co_await survey_segments();
+      survey_time = runtime.get_time();
+    }
+    start_evacuations();
+    if (!active_ids_.empty()) busy_time = runtime.get_time();
+    co_await work_available_.wait_for(runtime, is_busy ? kBusyPollInterval : kIdlePollInterval);
+  }
+}
+
+void GarbageCollector::request_evacuation(SegmentId segment_id) {
+  if (context_.find_segment(segment_id) == nullptr || !context_.range.is_referenced(segment_id)) return;
+  if (active_ids_.contains(segment_id) || requested_ids_.size() == kMaxRequestCount) return;
+  ZS_PROBE("gc.evacuation_requested");
+  requested_ids_.insert(segment_id);
+  work_available_.notify_all();
+}
+
+bool GarbageCollector::is_dead(const pb::Segment& segment) const {
+  const std::optional<PeerUsage> peers = shared_.get_peer_usage(segment);
+  return peers && !peers->is_referenced && !context_.range.is_referenced(segment.segment_id());
+}
+
+Task<> GarbageCollector::survey_segments() {
+  const TimePoint now = context_.runtime.get_time();
+  writer_.close_unusable_streams();
+  std::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= now; });
+  std::erase_if(layouts_, [&](const auto& entry) {
+    return context_.find_segment(entry.first) == nullptr && !context_.is_in_use(entry.first);
+  });
+  Survey survey;
+  co_await context_.scan_segments([&](const pb::Segment& segment) { survey_segment(segment, survey); });
+
+  summary_ = std::move(survey.summary);
+  candidates_.resize(std::min(survey.candidates.size(), kMaxCandidateCount));
+  std::ranges::partial_sort_copy(survey.candidates, candidates_, std::greater(), &Candidate::score, &Candidate::score);
+  const pb::ClusterSpace& cluster = context_.space.get_cluster_space();
+  for (Candidate& candidate : candidates_) {
+    candidate.better_fraction = count_better_bytes(cluster.gc(), candidate.score) /
+                                std::max(1.0, static_cast<double>(cluster.capacity_bytes()));
+  }
+
+  // In a small cluster most garbage may be in the log's tail, which only a checkpoint makes collectable.
+  const Headroom& headroom = context_.space.get_headroom();
+  const bool is_exhausted = headroom.bytes == 0 && candidates_.empty() && survey.tail_garbage > 0;
+  const bool is_tail_sparse = headroom.needs_collection && survey.tail_reclaimable_count > 1 + survey.reclaimable_count;
+  if ((is_exhausted || is_tail_sparse) && survey.tail_garbage != evicted_tail_garbage_ && now >= next_eviction_time_) {
+    ZS_PROBE("gc.checkpoint_requested");
+    context_.range.request_checkpoint();
+    evicted_tail_garbage_ = survey.tail_garbage;
+    next_eviction_time_ = now + kIdlePollInterval;
+  }
+}
+
+void GarbageCollector::survey_segment(const pb::Segment& segment, Survey& survey) {
+  const SegmentId segment_id = segment.segment_id();
+  if (!context_.range.is_primary(segment)) return;
+  const std::optional<PeerUsage> peers = shared_.get_peer_usage(segment);
+  if (!peers) return;
+  const double utilization = get_utilization(segment, *peers);
+  if (utilization > (segment.kind() == pb::SEGMENT_KIND_CHECKPOINT ? kMaxCheckpointUtilization : kMaxUtilization))
+    return;
+  if (context_.is_in_use(segment_id)) {
+    if (segment.kind() != pb::SEGMENT_KIND_LOG || segment.record_limit() == 0) return;
+    survey.tail_garbage +=
+        segment.record_limit() - context_.range.get_index().get_segment_usage(segment_id).record_count;
+    survey.tail_reclaimable_count += 1 - utilization;
+    return;
+  }
+  if (utilization == 0 && is_dead(segment)) {
+    releaser_.request_release(segment_id);
+    return;
+  }
+  if (active_ids_.contains(segment_id)) return;
+  const bool is_delayed = retry_times_.contains(segment_id);
+  const double score = is_delayed ? 0
+                                  : compute_victim_score(context_.config.victim_policy, utilization,
+                                                         context_.runtime.get_unix_time_ms() - segment.data_time_ms());
+  const double reclaimable_bytes = (1 - utilization) * static_cast<double>(segment.capacity_bytes() * kReplicaCount);
+  add_reclaimable_bytes(survey.summary, score, static_cast<uint64_t>(reclaimable_bytes));
+  survey.reclaimable_count += 1 - utilization;
+  if (!is_delayed && context_.space.get_headroom().needs_collection &&
+      context_.space.get_segment_pressure(segment) > 0) {
+    survey.candidates.push_back({.segment_id = segment_id, .score = score});
+  }
+}
+
+double GarbageCollector::get_utilization(const pb::Segment& segment, const PeerUsage& peers) const {
+  SegmentUsage usage = context_.range.get_index().get_segment_usage(segment.segment_id());
+  usage.record_count += peers.usage.record_count;
+  usage.payload_bytes += peers.usage.payload_bytes;
+  const auto layout = layouts_.find(segment.segment_id());
+  const double utilization =
+      estimate_utilization(segment, usage, layout == layouts_.end() ? std::nullopt : std::optional(layout->second));
+  if (utilization == 0 || utilization > kMaxUtilization) return utilization;
+  // The survivors need three zones, however many the victim still has.
+  const auto zone_count = std::ranges::count_if(segment.replicas(), [&](const pb::Replica& replica) {
+    return context_.view.get_replica_state(replica) == ReplicaState::kHealthy;
+  });
+  return zone_count == 0 ? 1 : utilization * kReplicaCount / static_cast<double>(zone_count);
+}
+
+void GarbageCollector::start_evacuations() {
+  // Each evacuation may take a segment from the reserve before it frees one.
+  const size_t limit = context_.space.get_headroom().bytes > 0 ? context_.config.max_concurrent_victims : 1;
+  const auto start_evacuation = [&](SegmentId segment_id) {
+    if (active_ids_.insert(segment_id).second) scope_.spawn(collect_segment(segment_id));
+  };
+  // Requests get one more slot, because this range's own victims may be waiting for other ranges.
+  while (!requested_ids_.empty() && active_ids_.size() <= limit) {
+    start_evacuation(requested_ids_.extract(requested_ids_.begin()).value());
+  }
+  while (active_ids_.size() < limit && context_.view.get_halt_reason().empty()) {
+    const std::optional<SegmentId> victim_id = choose_victim();
+    if (!victim_id) break;
+    start_evacuation(*victim_id);
+  }
+}
+
+// Removes and returns the candidate that is furthest below the threshold of its targets, if any is below it.
+std::optional<SegmentId> GarbageCollector::choose_victim() {
+  // Victims in progress count as better ones. Every range has them, hence the division by this range's size.
+  const double pending_fraction = (0.1 + (0.3 * static_cast<double>(active_ids_.size()))) /
+                                  static_cast<double>(context_.range.get_segments().size() + 1);
+  auto best = candidates_.end();
+  double best_ratio = 1;
+  for (auto candidate = candidates_.begin(); candidate != candidates_.end(); ++candidate) {
+    const pb::Segment* segment = context_.find_segment(candidate->segment_id);
+    const double pressure = segment == nullptr ? 0 : context_.space.get_segment_pressure(*segment);
+    if (pressure == 0) continue;
+    double ratio = (candidate->better_fraction + pending_fraction) / get_threshold_fraction(pressure);
+    if (ratio < best_ratio && segment->kind() != pb::SEGMENT_KIND_CHECKPOINT &&
+        !writer_.is_within_network_budget(*segment)) {
+      ratio *= kNetworkPenalty;
+    }
+    if (ratio < best_ratio) {
+      best = candidate;
+      best_ratio = ratio;
+    }
+  }
+  if (best == candidates_.end()) return std::nullopt;
+  const SegmentId segment_id = best->segment_id;
+  candidates_.erase(best);
+  return segment_id;
+}
+
+Task<> GarbageCollector::collect_segment(SegmentId segment_id) {
+  if (const pb::Segment* entry = context_.find_segment(segment_id)) {
+    const pb::Segment victim = *entry;
+    TaskScope peer_scope;
+    if (context_.range.is_primary(victim) && context_.is_shared(victim)) {
+      peer_scope.spawn(shared_.poll_peers({victim}, /*evacuate=*/true));
+    }
+    if (victim.kind() == pb::SEGMENT_KIND_CHECKPOINT) {
+      ZS_PROBE("gc.checkpoint_segment_evicted");
+      context_.range.get_index().request_block_relocation(segment_id);
+      context_.range.evict_segment(segment_id);
+    } else if (const Result<void> outcome = co_await evacuate_chunks(victim); !outcome) {
+      ZS_PROBE("gc.evacuation_failed");
+      get_counter("zonestore_gc_failures_total", "Evacuations that failed and will be repeated.").Increment();
+      log_debug("GC of segment_id={:016x} failed: {}", segment_id, outcome.error().message);
+    }
+    co_await peer_scope.join_tasks();
+    if (context_.range.is_primary(victim) && is_dead(victim)) releaser_.request_release(segment_id);
+    retry_times_[segment_id] = context_.runtime.get_time() + kRetryDelay;
+  }
+  active_ids_.erase(segment_id);
+  work_available_.notify_all();
+  evacuation_ended_.notify_all();
+}
+
+Task<Result<void>> GarbageCollector::evacuate_chunks(pb::Segment victim) {
+  // Replicas are tried in order, here and by the targets.
+  std::partition(victim.mutable_replicas()->pointer_begin(), victim.mutable_replicas()->pointer_end(),
+                 [&](const pb::Replica* replica) { return !context_.targets.is_suspected(replica->target_id()); });
+  ZS_CO_ASSIGN(std::vector<Survivor> survivors, co_await find_survivors(&victim));
+  if (survivors.empty()) co_return {};
+
+  uint64_t overhead_bytes = 0;
+  for (const Survivor& survivor : survivors) {
+    overhead_bytes += survivor.get_footprint(victim.block_size()) - survivor.chunk.location.length;
+  }
+  layouts_[victim.segment_id()].record_overhead_bytes =
+      static_cast<double>(overhead_bytes) / static_cast<double>(survivors.size());
+  if (!context_.is_shared(victim) && get_utilization(victim, {}) > kMaxUtilization) co_return {};
+
+  thread_local auto& victim_counter =
+      get_counter("zonestore_gc_victims_total", "Segments whose survivors GC has copied.");
+  victim_counter.Increment();
+  std::ranges::sort(survivors, {}, &Survivor::chunk);
+  co_return co_await writer_.copy_survivors(std::move(victim), std::move(survivors));
+}
+
+// Reads summaries until they account for every chunk that the index locates in `victim`, or no replica is left.
+Task<Result<std::vector<Survivor>>> GarbageCollector::find_survivors(const pb::Segment* victim) {
+  constexpr Duration kSummaryTimeout = 5s;
+  constexpr size_t kLookupsPerStep = 256;
+  const SegmentId segment_id = victim->segment_id();
+  std::vector<Survivor> survivors;
+  std::set<uint32_t> record_numbers;
+  const auto is_complete = [&] {
+    return survivors.size() >= context_.range.get_index().get_segment_usage(segment_id).record_count;
+  };
+  for (const pb::Replica& replica : victim->replicas()) {
+    pb::ReadSummaryRequest request;
+    *request.mutable_replica() = replica;
+    for (bool has_page = !is_complete(); has_page;) {
+      const auto reply =
+          co_await context_.targets.call_responsive_target(replica.target_id(), kReadSummary, request, kSummaryTimeout);
+      if (!reply) break;
+      for (const pb::RecordHeader& record : reply->message.records()) {
+        if (record.payload_length() == 0 || !record_numbers.insert(record.record_number()).second) continue;
+        ZS_CO_ASSIGN(std::optional<LiveChunk> chunk, context_.range.find_live_chunk(segment_id, record));
+        if (chunk) survivors.push_back({*std::move(chunk), record.metadata().size()});
+        if (record_numbers.size() % kLookupsPerStep == 0) co_await context_.runtime.yield();
+      }
+      has_page = reply->message.has_next_record_number();
+      request.set_first_record_number(reply->message.next_record_number());
+    }
+  }
+  if (survivors.empty() && !is_complete())
+    co_return make_error(ErrorCode::kUnavailable, "no summary lists a live chunk");
+  co_return survivors;
+}
+
+}  // namespace zonestore

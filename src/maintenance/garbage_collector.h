@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "maintenance/maintenance_context.h"
+#include "maintenance/segment_releaser.h"
+#include "maintenance/shared_segments.h"
+#include "maintenance/survivor_writer.h"
+#include "maintenance/victim_score.h"
+
+namespace zonestore {
+
+// Frees the zones of one range. Dead segments are released as they are found. Other segments are evacuated only while
+// their targets are short of zones, and only if few victims anywhere in the cluster are better.
+class GarbageCollector {
+ public:
+  // `evacuation_ended` is notified after each evacuation, successful or not.
+  GarbageCollector(const MaintenanceContext& context, SharedSegments& shared, SegmentReleaser& releaser,
+                   Condition& evacuation_ended);
+
+  // Never ends.
+  Task<> run();
+
+  // Moves this range's records out of a segment that its primary range has chosen as a victim.
+  void request_evacuation(SegmentId segment_id);
+  bool is_evacuating(SegmentId segment_id) const {
+    return requested_ids_.contains(segment_id) || active_ids_.contains(segment_id);
+  }
+  // Stops writing to the segment if it is an open survivor segment.
+  void close_segment(SegmentId segment_id) { writer_.close_stream(segment_id); }
+
+  // True if no range refers to the segment. Requires: this range is its primary.
+  bool is_dead(const pb::Segment& segment) const;
+  const pb::GcSummary& get_summary() const { return summary_; }
+
+ private:
+  struct Candidate {
+    SegmentId segment_id = 0;
+    double score = 0;
+    double better_fraction = 0;  // The fraction of the cluster's capacity that better victims would free.
+  };
+  struct Survey;
+
+  Task<> survey_segments();
+  void survey_segment(const pb::Segment& segment, Survey& survey);
+  double get_utilization(const pb::Segment& segment, const PeerUsage& peers) const;
+  void start_evacuations();
+  std::optional<SegmentId> choose_victim();
+  Task<> collect_segment(SegmentId segment_id);
+  Task<Result<void>> evacuate_chunks(pb::Segment victim);
+  Task<Result<std::vector<Survivor>>> find_survivors(const pb::Segment* victim);
+
+  const MaintenanceContext& context_;
+  SharedSegments& shared_;
+  SegmentReleaser& releaser_;
+  Condition& evacuation_ended_;
+  std::map<SegmentId, SegmentLayout> layouts_;
+  SurvivorWriter writer_;
+
+  pb::GcSummary summary_;
+  std::vector<Candidate> candidates_;
+  std::set<SegmentId> requested_ids_;
+  std::set<SegmentId> active_ids_;
+  std::map<SegmentId, TimePoint> retry_times_;  // Victims that are not chosen again before a time.
+  uint64_t evicted_tail_garbage_ = 0;           // The dead records in the log's tail when it was last evicted.
+  TimePoint next_eviction_time_;
+  Condition work_available_;
+  TaskScope scope_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,88 @@
+#include "maintenance/lifecycle_rules.h"
+
+#include <algorithm>
+#include <set>
+
+#include "cluster/coordinator_keys.h"
+
+namespace zonestore {
+namespace {
+
+bool is_older_than(int64_t time_ms, uint32_t day_count, LifecycleTime time) {
+  return time.now_ms - time_ms >= int64_t{day_count} * (time.day_length / 1ms);
+}
+
+bool matches_key(const pb::LifecycleRule& rule, std::string_view object_key) {
+  return rule.is_enabled() && object_key.starts_with(rule.prefix());
+}
+
+bool matches_size(const pb::LifecycleRule& rule, uint64_t size) {
+  return (!rule.has_size_greater_than() || size > rule.size_greater_than()) &&
+         (!rule.has_size_less_than() || size < rule.size_less_than());
+}
+
+bool matches_tags(const pb::LifecycleRule& rule, const pb::ObjectInfo& object) {
+  pb::ObjectAttributes attributes;
+  if (!attributes.ParseFromString(object.attributes())) return false;
+  if (std::ranges::count(attributes.tags(), kHoldTagName, &pb::NameValue::name) > 0) return false;
+  return std::ranges::all_of(rule.tags(), [&](const pb::NameValue& required) {
+    return std::ranges::any_of(attributes.tags(), [&](const pb::NameValue& tag) {
+      return tag.name() == required.name() && tag.value() == required.value();
+    });
+  });
+}
+
+}  // namespace
+
+bool is_object_expired(const pb::BucketSettings& settings, std::string_view object_key, const pb::ObjectInfo& object,
+                       LifecycleTime time) {
+  // The entry with an empty key is the copy of the bucket's definition.
+  if (object_key.empty()) return false;
+  return std::ranges::any_of(settings.lifecycle_rules(), [&](const pb::LifecycleRule& rule) {
+    const bool is_due =
+        (rule.has_expiration_days() && is_older_than(object.modified_ms(), rule.expiration_days(), time)) ||
+        (rule.has_expiration_date_ms() && time.now_ms >= rule.expiration_date_ms());
+    return is_due && matches_key(rule, object_key) && matches_size(rule, object.size()) && matches_tags(rule, object);
+  });
+}
+
+bool is_multipart_upload_expired(const pb::BucketSettings& settings, std::string_view object_key,
+                                 const pb::UploadInfo& upload, LifecycleTime time) {
+  return std::ranges::any_of(settings.lifecycle_rules(), [&](const pb::LifecycleRule& rule) {
+    return matches_key(rule, object_key) && rule.has_abort_upload_days() &&
+           is_older_than(upload.created_ms(), rule.abort_upload_days(), time);
+  });
+}
+
+std::vector<std::string> list_expiration_prefixes(const pb::BucketSettings& settings) {
+  std::set<std::string> sorted_prefixes;
+  for (const pb::LifecycleRule& rule : settings.lifecycle_rules()) {
+    if (rule.is_enabled() && (rule.has_expiration_days() || rule.has_expiration_date_ms())) {
+      sorted_prefixes.insert(rule.prefix());
+    }
+  }
+  std::vector<std::string> prefixes;
+  for (const std::string& prefix : sorted_prefixes) {
+    if (prefixes.empty() || !prefix.starts_with(prefixes.back())) prefixes.push_back(prefix);
+  }
+  return prefixes;
+}
+
+Task<Result<std::shared_ptr<const LifecycleBuckets>>> LifecycleRuleCache::get_buckets() {
+  const Semaphore::Permit lock = co_await refresh_lock_.acquire();
+  const TimePoint start_time = runtime_.get_time();
+  if (buckets_ != nullptr && start_time < expiry_time_) co_return buckets_;
+  ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(kBucketKeyPrefix));
+  LifecycleBuckets buckets;
+  for (const CoordinatorEntry& entry : entries) {
+    pb::Bucket bucket;
+    if (bucket.ParseFromString(entry.value) && !bucket.settings().lifecycle_rules().empty()) {
+      buckets.emplace(bucket.bucket_id(), bucket);
+    }
+  }
+  buckets_ = std::make_shared<const LifecycleBuckets>(std::move(buckets));
+  expiry_time_ = start_time + max_age_;
+  co_return buckets_;
+}
+
+}  // namespace zonestore

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "cluster/coordinator.h"
+#include "protocol/object.pb.h"
+#include "runtime/sync.h"
+
+namespace zonestore {
+
+// An object with this tag never expires, whatever the tag's value.
+inline constexpr std::string_view kHoldTagName = "zonestore-hold";
+
+struct LifecycleTime {
+  int64_t now_ms = 0;
+  Duration day_length{};
+};
+
+// Age counts from the last modification, and is not rounded to midnight.
+bool is_object_expired(const pb::BucketSettings& settings, std::string_view object_key, const pb::ObjectInfo& object,
+                       LifecycleTime time);
+bool is_multipart_upload_expired(const pb::BucketSettings& settings, std::string_view object_key,
+                                 const pb::UploadInfo& upload, LifecycleTime time);
+// Returns the prefixes of the enabled expiration rules, without those that another one covers.
+std::vector<std::string> list_expiration_prefixes(const pb::BucketSettings& settings);
+
+// The buckets that have lifecycle rules, by bucket id.
+using LifecycleBuckets = std::map<uint64_t, pb::Bucket>;
+
+// Reads the lifecycle rules from the coordinator for all the ranges of one gateway thread.
+class LifecycleRuleCache {
+ public:
+  LifecycleRuleCache(Runtime& runtime, Coordinator& coordinator, Duration max_age)
+      : runtime_(runtime), coordinator_(coordinator), max_age_(max_age) {}
+
+  // Fails rather than return rules that are older than `max_age`, so a removed rule soon stops deleting.
+  Task<Result<std::shared_ptr<const LifecycleBuckets>>> get_buckets();
+
+ private:
+  Runtime& runtime_;
+  Coordinator& coordinator_;
+  Duration max_age_;
+  Semaphore refresh_lock_{1};
+  std::shared_ptr<const LifecycleBuckets> buckets_;
+  TimePoint expiry_time_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,153 @@
+#include "maintenance/lifecycle_worker.h"
+
+#include "base/log.h"
+#include "base/metrics.h"
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+// About 12,000 entries per second, or ten million in a quarter of an hour.
+constexpr size_t kEntriesPerStep = 128;
+constexpr Duration kStepInterval = 10ms;
+
+}  // namespace
+
+Task<> LifecycleWorker::run() {
+  TaskScope scope;
+  scope.spawn(repeat_pass(&LifecycleWorker::expire_objects));
+  co_await repeat_pass(&LifecycleWorker::abort_uploads);
+}
+
+Task<> LifecycleWorker::repeat_pass(Task<Result<void>> (LifecycleWorker::*run_pass)()) {
+  while (true) {
+    co_await context_.runtime.sleep_for(context_.config.lifecycle_interval);
+    if (!context_.range.get_index().has_exact_usage()) continue;
+    if (const Result<void> outcome = co_await (this->*run_pass)(); !outcome) {
+      log_debug("lifecycle pass of range={:016x} failed: {}", context_.range.get_root().range_id(),
+                outcome.error().message);
+    }
+  }
+}
+
+Task<Result<void>> LifecycleWorker::expire_objects() {
+  ZS_CO_ASSIGN(const auto buckets, co_await rules_.get_buckets());
+  const pb::KeyInterval range_interval = context_.range.get_root().interval();
+  for (const auto& [bucket_id, bucket] : *buckets) {
+    for (const std::string& prefix : list_expiration_prefixes(bucket.settings())) {
+      const std::string start_key = make_index_key(bucket_id, prefix);
+      const pb::KeyInterval interval = make_interval(start_key, get_prefix_end(start_key));
+      if (!has_overlap(interval, range_interval)) continue;
+      ZS_CO_TRY(co_await expire_interval(bucket_id, intersect_intervals(interval, range_interval)));
+    }
+  }
+  co_return {};
+}
+
+Task<Result<void>> LifecycleWorker::expire_interval(uint64_t bucket_id, pb::KeyInterval interval) {
+  while (true) {
+    ZS_CO_ASSIGN(const auto buckets, co_await rules_.get_buckets());
+    const auto bucket = buckets->find(bucket_id);
+    if (bucket == buckets->end()) co_return {};
+    std::vector<pb::RangeRequest> requests;
+    std::optional<std::string> next_key;
+    size_t entry_count = 0;
+    const LifecycleTime time = get_time();
+    ZS_CO_TRY(
+        context_.range.get_index().scan_objects(interval, [&](std::string_view key, const pb::ObjectInfo& object) {
+          if (++entry_count > kEntriesPerStep) {
+            next_key = key;
+          } else if (is_object_expired(bucket->second.settings(), get_object_key(key), object, time)) {
+            pb::RangeRequest& request = requests.emplace_back();
+            request.set_key(std::string(key));
+            request.set_bucket_generation(bucket->second.generation());
+            // An append or a tag that commits first cancels the deletion.
+            *request.mutable_delete_object()->mutable_if_unchanged() = object;
+          }
+          return !next_key;
+        }));
+    co_await execute_requests(std::move(requests));
+    if (!next_key) co_return {};
+    interval.set_start(*next_key);
+    co_await context_.runtime.sleep_for(kStepInterval);
+  }
+}
+
+Task<Result<void>> LifecycleWorker::abort_uploads() {
+  BodyProgressMap body_progress;
+  pb::KeyInterval interval = context_.range.get_root().interval();
+  while (true) {
+    std::vector<std::pair<std::string, pb::UploadInfo>> uploads;
+    std::optional<std::string> next_key;
+    ZS_CO_TRY(
+        context_.range.get_index().scan_uploads(interval, [&](std::string_view key, const pb::UploadInfo& upload) {
+          if (uploads.size() >= kEntriesPerStep && key != uploads.back().first) {
+            next_key = key;
+          } else if (upload.kind() != pb::UPLOAD_KIND_PART) {
+            uploads.emplace_back(key, upload);
+          }
+          return !next_key;
+        }));
+    if (uploads.empty()) break;
+
+    ZS_CO_ASSIGN(const auto buckets, co_await rules_.get_buckets());
+    std::vector<pb::RangeRequest> requests;
+    for (const auto& [key, upload] : uploads) {
+      const auto bucket = buckets->find(get_bucket_id(key));
+      const bool is_expired =
+          upload.kind() == pb::UPLOAD_KIND_BODY
+              ? is_body_idle(key, upload, body_progress)
+              : bucket != buckets->end() &&
+                    is_multipart_upload_expired(bucket->second.settings(), get_object_key(key), upload, get_time());
+      if (!is_expired) continue;
+      pb::RangeRequest& request = requests.emplace_back();
+      request.set_key(key);
+      request.set_bucket_generation(UINT64_MAX);  // A body may outlive its bucket.
+      *request.mutable_abort_upload() = upload;
+    }
+    co_await execute_requests(std::move(requests));
+    if (!next_key) break;
+    interval.set_start(*next_key);
+    co_await context_.runtime.sleep_for(kStepInterval);
+  }
+  body_progress_ = std::move(body_progress);
+  co_return {};
+}
+
+// Also adds the body's progress to `current`.
+bool LifecycleWorker::is_body_idle(const std::string& key, const pb::UploadInfo& upload,
+                                   BodyProgressMap& current) const {
+  const TimePoint now = context_.runtime.get_time();
+  const std::pair body{key, StreamId{upload.id().version(), upload.id().stream()}};
+  const auto previous = body_progress_.find(body);
+  BodyProgress progress = previous == body_progress_.end() ? BodyProgress{.change_time = now} : previous->second;
+  // The upload entry has no size, so this follows the chunks from the last known end.
+  for (size_t count = 0; count < kEntriesPerStep; ++count) {
+    const auto chunk =
+        context_.range.get_index().find_chunk(key, body.second, progress.staged_bytes).value_or(std::nullopt);
+    if (!chunk) break;
+    progress = {progress.staged_bytes + chunk->length, now};
+  }
+  current[body] = progress;
+  return now - progress.change_time >= context_.config.staged_body_timeout;
+}
+
+Task<> LifecycleWorker::execute_requests(std::vector<pb::RangeRequest> requests) {
+  TaskScope scope;
+  for (const pb::RangeRequest& request : requests) {
+    scope.spawn([this, &request]() -> Task<> {
+      if (!co_await context_.range.execute_request(request, {})) co_return;
+      if (request.has_delete_object()) {
+        ZS_PROBE("lifecycle.object_expired");
+        get_counter("zonestore_expired_objects_total", "Objects deleted by lifecycle rules.").Increment();
+      } else {
+        ZS_PROBE("lifecycle.upload_aborted");
+        get_counter("zonestore_expired_uploads_total", "Multipart uploads and request bodies that expired.")
+            .Increment();
+      }
+    });
+  }
+  co_await scope.join_tasks();
+}
+
+}  // namespace zonestore

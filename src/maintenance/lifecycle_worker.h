@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "maintenance/lifecycle_rules.h"
+#include "maintenance/maintenance_context.h"
+
+namespace zonestore {
+
+// Deletes one range's expired objects, and aborts its expired multipart uploads and abandoned request bodies.
+class LifecycleWorker {
+ public:
+  LifecycleWorker(const MaintenanceContext& context, LifecycleRuleCache& rules) : context_(context), rules_(rules) {}
+
+  // Never ends.
+  Task<> run();
+
+ private:
+  struct BodyProgress {
+    uint64_t staged_bytes = 0;
+    TimePoint change_time;
+  };
+  using BodyProgressMap = std::map<std::pair<std::string, StreamId>, BodyProgress>;
+
+  LifecycleTime get_time() const { return {context_.runtime.get_unix_time_ms(), context_.config.lifecycle_day_length}; }
+  Task<> repeat_pass(Task<Result<void>> (LifecycleWorker::*run_pass)());
+  Task<Result<void>> expire_objects();
+  Task<Result<void>> expire_interval(uint64_t bucket_id, pb::KeyInterval interval);
+  Task<Result<void>> abort_uploads();
+  bool is_body_idle(const std::string& key, const pb::UploadInfo& upload, BodyProgressMap& current) const;
+  Task<> execute_requests(std::vector<pb::RangeRequest> requests);
+
+  const MaintenanceContext& context_;
+  LifecycleRuleCache& rules_;
+  BodyProgressMap body_progress_;  // As of the previous pass.
+};
+
+}  // namespace zonestore

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "runtime/runtime.h"
+
+namespace zonestore {
+
+enum class VictimPolicy : uint8_t {
+  kCostBenefit,
+  // Ignores the age of the data. It writes slightly less if deletion is independent of age, and more if some objects
+  // outlive the rest, which is why it is not the default (journal/garbage-collection.md).
+  kGreedy,
+};
+
+struct MaintenanceConfig {
+  VictimPolicy victim_policy = VictimPolicy::kCostBenefit;
+  // GC copies while a target has less than this fraction of its zones free above the level at which writes slow down.
+  double gc_free_fraction = 0.015;
+  size_t max_concurrent_victims = 4;  // Per range.
+  // The period of the scans of a range's segment table while nothing is urgent.
+  Duration scan_interval = 1s;
+
+  // Per gateway thread. Segments with one copy left are not limited.
+  uint64_t repair_bytes_per_second = uint64_t{64} << 20;
+  // Above this ratio of live bytes to capacity, drains and the repair of segments with two copies wait.
+  double repair_fill_ceiling = 0.90;
+  // Each range compares its segment table with the zone report of one target per interval.
+  Duration zone_report_interval = 1s;
+
+  // The pause between passes over a range's objects and uploads, and the maximum age of the rules that they apply.
+  Duration lifecycle_interval = 5s;
+  Duration lifecycle_day_length = 24h;
+  // A request body that has staged no chunk for this long is aborted.
+  Duration staged_body_timeout = 5min;
+};
+
+}  // namespace zonestore

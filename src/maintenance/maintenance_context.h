@@ -1,0 +1,56 @@
+#pragma once
+
+#include <algorithm>
+
+#include "maintenance/maintenance_config.h"
+#include "maintenance/space_monitor.h"
+#include "protocol/keys.h"
+#include "range/range.h"
+#include "segment/segment_allocator.h"
+
+namespace zonestore {
+
+// What the maintenance components of one range share.
+struct MaintenanceContext : SegmentServices {
+  const MaintenanceConfig& config;
+  SpaceMonitor& space;
+  Range& range;
+
+  // True if another range may refer to the segment.
+  bool is_shared(const pb::Segment& segment) const {
+    return !contains_interval(range.get_root().interval(), segment.interval());
+  }
+
+  // True while the segment is in the root or is being written or repaired.
+  bool is_in_use(SegmentId segment_id) const {
+    return range.get_allocator().is_pinned(segment_id) || range.is_in_root(segment_id);
+  }
+
+  // The pointer is valid until the caller suspends.
+  const pb::Segment* find_segment(SegmentId segment_id) const {
+    const auto entry = range.get_segments().find(segment_id);
+    return entry == range.get_segments().end() ? nullptr : &entry->second;
+  }
+
+  // Calls `visit` for each entry of the segment table, in short steps. `visit` must not remove entries.
+  template <std::invocable<const pb::Segment&> Visitor>
+  Task<> scan_segments(Visitor visit) const {
+    constexpr size_t kEntriesPerStep = 512;
+    const auto& segments = range.get_segments();
+    size_t visited_count = 0;
+    for (auto entry = segments.begin(); entry != segments.end();) {
+      const SegmentId segment_id = entry->first;
+      visit((entry++)->second);
+      if (++visited_count % kEntriesPerStep != 0) continue;
+      co_await runtime.yield();
+      entry = segments.upper_bound(segment_id);
+    }
+  }
+
+  // Returns `interval`, lengthened for a large segment table so that periodic scans use a bounded share of the thread.
+  Duration scale_interval(Duration interval, Duration minimum_per_segment) const {
+    return std::max(interval, minimum_per_segment * std::ssize(range.get_segments()));
+  }
+};
+
+}  // namespace zonestore

@@ -1,0 +1,74 @@
+#include "maintenance/maintenance_services.h"
+
+#include "maintenance/range_maintenance.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kMaxEvacuationWait = 1s;
+
+}  // namespace
+
+MaintenanceServices::MaintenanceServices(NodeEnvironment environment, SegmentServices& segments,
+                                         const MaintenanceConfig& config)
+    : environment_(environment),
+      segments_(segments),
+      config_(config),
+      space_(segments, config_),
+      throttle_(segments, space_),
+      lifecycle_rules_(environment.runtime, environment.coordinator, config.lifecycle_interval) {}
+
+void MaintenanceServices::register_handlers(RpcDispatcher& dispatcher) {
+  dispatcher.register_handler(kPollSegments,
+                              [this](pb::PollSegmentsRequest request) { return answer_poll(std::move(request)); });
+}
+
+void MaintenanceServices::fill_report(pb::NodeReport& report) const {
+  report.set_topology_version(segments_.view.get_topology_version());
+  for (const RangeMaintenance* range : ranges_) {
+    report.set_topology_version(std::min(report.topology_version(), range->repairer_.get_census().topology_version));
+    const pb::GcSummary& summary = range->collector_.get_summary();
+    for (int score = summary.reclaimable_bytes_size() - 1; score >= 0; --score) {
+      add_reclaimable_bytes(*report.mutable_gc(), score, summary.reclaimable_bytes(score));
+    }
+  }
+}
+
+void MaintenanceServices::apply_directives(const pb::Directives& directives) {
+  if (directives.has_space()) space_.set_cluster_space(directives.space());
+  std::map<uint32_t, double> live_zones;
+  for (const RangeMaintenance* range : ranges_) {
+    for (const auto& [target_id, zone_count] : range->repairer_.get_census().live_zones)
+      live_zones[target_id] += zone_count;
+  }
+  segments_.placement.set_live_zones(std::move(live_zones));
+}
+
+Result<RangeMaintenance*> MaintenanceServices::find_range(std::string_view key) const {
+  for (RangeMaintenance* maintenance : ranges_) {
+    const Range& range = maintenance->context_.range;
+    if (range.get_state() == pb::RANGE_STATE_SERVING && contains_key(range.get_root().interval(), key))
+      return maintenance;
+  }
+  return make_error(ErrorCode::kNotOwner, "this thread serves no range that contains the key");
+}
+
+Task<Result<pb::PollSegmentsResponse>> MaintenanceServices::answer_poll(pb::PollSegmentsRequest request) {
+  Runtime& runtime = environment_.runtime;
+  const TimePoint deadline = runtime.get_time() + (request.evacuate() ? kMaxEvacuationWait : Duration());
+  ZS_CO_ASSIGN(RangeMaintenance * range, find_range(request.key()));
+  for (const pb::Segment& segment : request.segments()) {
+    if (request.evacuate()) range->collector_.request_evacuation(segment.segment_id());
+  }
+  const auto is_evacuating = [&](const pb::Segment& segment) {
+    return range->collector_.is_evacuating(segment.segment_id());
+  };
+  while (runtime.get_time() < deadline && std::ranges::any_of(request.segments(), is_evacuating)) {
+    co_await evacuation_ended_.wait_until(runtime, deadline);
+    // The range may have been destroyed meanwhile.
+    ZS_CO_ASSIGN(range, find_range(request.key()));
+  }
+  co_return range->shared_.answer_poll(request);
+}
+
+}  // namespace zonestore

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/node_environment.h"
+#include "maintenance/lifecycle_rules.h"
+#include "maintenance/maintenance_config.h"
+#include "maintenance/segment_repairer.h"
+#include "maintenance/space_monitor.h"
+#include "maintenance/write_throttle.h"
+#include "protocol/maintenance.pb.h"
+#include "range/write_admission.h"
+
+namespace zonestore {
+
+class RangeMaintenance;
+
+// What the RangeMaintenance objects of one gateway thread share. It outlives them, their ranges and the dispatcher.
+class MaintenanceServices final : public WriteAdmission {
+ public:
+  MaintenanceServices(NodeEnvironment environment, SegmentServices& segments, const MaintenanceConfig& config);
+
+  // Serves kPollSegments.
+  void register_handlers(RpcDispatcher& dispatcher);
+
+  // Both are for Membership::start_heartbeats(). fill_report() sets `gc` and `topology_version`.
+  void fill_report(pb::NodeReport& report) const;
+  void apply_directives(const pb::Directives& directives);
+
+  Task<Result<void>> admit_write(uint64_t payload_bytes) override {
+    return throttle_.admit_write(payload_bytes, ranges_.size());
+  }
+
+ private:
+  friend class RangeMaintenance;
+
+  Result<RangeMaintenance*> find_range(std::string_view key) const;
+  Task<Result<pb::PollSegmentsResponse>> answer_poll(pb::PollSegmentsRequest request);
+
+  NodeEnvironment environment_;
+  SegmentServices& segments_;
+  MaintenanceConfig config_;
+  SpaceMonitor space_;
+  WriteThrottle throttle_;
+  RepairBudget repair_budget_;
+  LifecycleRuleCache lifecycle_rules_;
+  Condition evacuation_ended_;
+  std::vector<RangeMaintenance*> ranges_;  // In construction order.
+};
+
+}  // namespace zonestore

@@ -1,0 +1,25 @@
+#include "maintenance/range_maintenance.h"
+
+namespace zonestore {
+
+RangeMaintenance::RangeMaintenance(Range& range, MaintenanceServices& services)
+    : services_(services),
+      context_{services.segments_, services.config_, services.space_, range},
+      releaser_(context_),
+      shared_(context_, services.environment_.transport),
+      collector_(context_, shared_, releaser_, services.evacuation_ended_),
+      reconciler_(context_, shared_, releaser_),
+      repairer_(context_, services.repair_budget_, reconciler_, collector_, releaser_),
+      lifecycle_(context_, services.lifecycle_rules_) {
+  services_.ranges_.push_back(this);
+  scope_.spawn(releaser_.run());
+  scope_.spawn(shared_.run());
+  scope_.spawn(collector_.run());
+  scope_.spawn(reconciler_.run());
+  scope_.spawn(repairer_.run());
+  scope_.spawn(lifecycle_.run());
+}
+
+RangeMaintenance::~RangeMaintenance() { std::erase(services_.ranges_, this); }
+
+}  // namespace zonestore

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "maintenance/garbage_collector.h"
+#include "maintenance/lifecycle_worker.h"
+#include "maintenance/maintenance_services.h"
+#include "maintenance/segment_releaser.h"
+#include "maintenance/segment_repairer.h"
+#include "maintenance/shared_segments.h"
+#include "maintenance/zone_reconciler.h"
+
+namespace zonestore {
+
+// Runs GC, repair, orphan collection and lifecycle expiry for one range, from construction to destruction. Construct
+// it once the range serves, and destroy it before the range.
+class RangeMaintenance {
+ public:
+  RangeMaintenance(Range& range, MaintenanceServices& services);
+  RangeMaintenance(const RangeMaintenance&) = delete;
+  RangeMaintenance& operator=(const RangeMaintenance&) = delete;
+  ~RangeMaintenance();
+
+  // Sets the fields about segments, as of the last scan of the segment table.
+  void fill_report(pb::RangeReport& report) const { report.MergeFrom(repairer_.get_census().report); }
+
+ private:
+  friend class MaintenanceServices;
+
+  MaintenanceServices& services_;
+  MaintenanceContext context_;
+  SegmentReleaser releaser_;
+  SharedSegments shared_;
+  GarbageCollector collector_;
+  ZoneReconciler reconciler_;
+  SegmentRepairer repairer_;
+  LifecycleWorker lifecycle_;
+  TaskScope scope_;
+};
+
+}  // namespace zonestore

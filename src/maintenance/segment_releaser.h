@@ -1,0 +1,35 @@
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "maintenance/maintenance_context.h"
+
+namespace zonestore {
+
+// Removes dead segments from a range's table. Every zone reset goes through it.
+class SegmentReleaser {
+ public:
+  explicit SegmentReleaser(const MaintenanceContext& context) : context_(context) {}
+
+  // Commits the requested releases in batches, and resets their zones. Never ends.
+  Task<> run();
+  // Requires: this range is the segment's primary, and no other range refers to it.
+  void request_release(SegmentId segment_id);
+
+  // Resets zones in the background, unless resets are blocked. Orphan collection repeats a reset that is lost.
+  // Requires: the range has committed a log record since it found that nothing lists the replicas.
+  void reset_replicas(std::span<const pb::Replica> replicas) const;
+  // Resets are blocked while any target has a zone whose root_sequence is ahead of the root, or the cluster is halted.
+  void set_target_ahead(uint32_t target_id, bool is_ahead);
+
+ private:
+  bool is_blocked() const { return !ahead_target_ids_.empty() || !context_.view.get_halt_reason().empty(); }
+
+  const MaintenanceContext& context_;
+  std::set<SegmentId> requested_ids_;
+  std::set<uint32_t> ahead_target_ids_;
+  Condition release_requested_;
+};
+
+}  // namespace zonestore

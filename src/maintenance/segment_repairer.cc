@@ -1,0 +1,192 @@
+#include "maintenance/segment_repairer.h"
+
+#include <cmath>
+
+#include "base/log.h"
+#include "base/metrics.h"
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kMinCensusInterval = 100ms;
+constexpr Duration kCensusIntervalPerSegment = 100us;
+constexpr Duration kMinCopyTimeout = 10s;
+constexpr double kSlowestCopyBytesPerSecond = 4e6;
+
+Duration get_transfer_time(const pb::Segment& segment, double bytes_per_second) {
+  return std::chrono::ceil<Duration>(static_cast<double>(segment.capacity_bytes()) / bytes_per_second * 1s);
+}
+
+}  // namespace
+
+Task<> SegmentRepairer::run() {
+  Runtime& runtime = context_.runtime;
+  TaskScope workers;
+  workers.spawn(process_queue(/*is_urgent=*/false));
+  for (uint64_t count = 0; count < RepairBudget::kUrgentSlotCount; ++count)
+    workers.spawn(process_queue(/*is_urgent=*/true));
+  while (true) {
+    const bool is_exact = context_.range.get_index().has_exact_usage();
+    co_await take_census();
+    const TimePoint deadline = runtime.get_time() + (is_exact ? context_.config.scan_interval : Duration());
+    co_await runtime.sleep_for(context_.scale_interval(kMinCensusInterval, kCensusIntervalPerSegment));
+    while (runtime.get_time() < deadline && census_.topology_version == context_.view.get_topology_version()) {
+      co_await context_.view.get_change_condition().wait_until(runtime, deadline);
+    }
+  }
+}
+
+RepairPlan SegmentRepairer::plan_segment_repair(const pb::Segment& segment) const {
+  boost::container::small_vector<ReplicaCondition, kReplicaCount> conditions;
+  for (const pb::Replica& replica : segment.replicas()) {
+    conditions.push_back({context_.view.get_replica_state(replica), reconciler_.is_defective(replica)});
+  }
+  return plan_repair({conditions.data(), conditions.size()});
+}
+
+Task<> SegmentRepairer::take_census() {
+  SegmentCensus census{.topology_version = context_.view.get_topology_version()};
+  pb::RangeReport& report = census.report;
+  RepairQueue urgent_queue;
+  RepairQueue paced_queue;
+  std::vector<SegmentId> evicted_ids;
+  co_await context_.scan_segments([&](const pb::Segment& segment) {
+    const SegmentId segment_id = segment.segment_id();
+    const bool is_primary = context_.range.is_primary(segment);
+    count_live_data(segment, census);
+    if (is_primary) report.set_segment_count(report.segment_count() + 1);
+    const RepairPlan plan = plan_segment_repair(segment);
+    // A drain is complete only when no range reads from the drive.
+    if (plan.is_draining && (is_primary || context_.range.is_referenced(segment_id))) {
+      report.set_draining_segments(report.draining_segments() + 1);
+    }
+    if (is_primary && segment.record_limit() > 0 && plan.intact_count < kReplicaCount) {
+      report.set_under_replicated_segments(report.under_replicated_segments() + 1);
+      if (plan.source_indexes.empty()) report.set_unreadable_segments(report.unreadable_segments() + 1);
+    }
+    if (plan.replaced_indexes.empty() || !is_primary) return;
+    if (context_.is_in_use(segment_id)) {
+      // The log replaces its unused standby segments by itself.
+      if (segment.record_limit() > 0) evicted_ids.push_back(segment_id);
+    } else {
+      (plan.is_urgent() ? urgent_queue : paced_queue).emplace(plan.intact_count, segment_id);
+    }
+  });
+  for (const SegmentId segment_id : evicted_ids) {
+    if (active_ids_.contains(segment_id)) continue;
+    ZS_PROBE("repair.segment_evicted");
+    collector_.close_segment(segment_id);
+    if (context_.is_in_use(segment_id)) context_.range.evict_segment(segment_id);
+  }
+  census_ = std::move(census);
+  urgent_queue_ = std::move(urgent_queue);
+  paced_queue_ = std::move(paced_queue);
+  if (!urgent_queue_.empty() || !paced_queue_.empty()) queues_filled_.notify_all();
+}
+
+void SegmentRepairer::count_live_data(const pb::Segment& segment, SegmentCensus& census) const {
+  const SegmentUsage usage = context_.range.get_index().get_segment_usage(segment.segment_id());
+  if (usage.record_count == 0) return;
+  const uint64_t live_bytes = usage.record_count * estimate_record_footprint(segment, usage);
+  for (const pb::Replica& replica : segment.replicas()) {
+    if (context_.view.get_replica_state(replica) == ReplicaState::kLost) continue;
+    census.report.set_live_bytes(census.report.live_bytes() + live_bytes);
+    census.live_zones[replica.target_id()] +=
+        static_cast<double>(live_bytes) / static_cast<double>(segment.capacity_bytes());
+  }
+}
+
+Task<> SegmentRepairer::process_queue(bool is_urgent) {
+  Runtime& runtime = context_.runtime;
+  RepairQueue& queue = is_urgent ? urgent_queue_ : paced_queue_;
+  while (true) {
+    while (queue.empty()) co_await queues_filled_.wait();
+    co_await runtime.yield();
+    const Semaphore::Permit slot = co_await (is_urgent ? budget_.urgent_slots : budget_.paced_slot).acquire();
+    // Waits for the urgent repairs of every range on this thread.
+    if (!is_urgent) co_await budget_.urgent_slots.acquire(RepairBudget::kUrgentSlotCount);
+    if (queue.empty()) continue;
+    const SegmentId segment_id = queue.extract(queue.begin()).value().second;
+    const pb::Segment* segment = context_.find_segment(segment_id);
+    if (segment == nullptr || context_.is_in_use(segment_id)) continue;
+    // A dead segment may have a release in flight, which the commit of a repair would undo.
+    if (collector_.is_dead(*segment)) continue;
+    const RepairPlan plan = plan_segment_repair(*segment);
+    if (plan.replaced_indexes.empty() || (is_urgent && !plan.is_urgent())) continue;
+    const std::optional<Replacement> replacement = choose_replacement(*segment, plan);
+    if (!replacement) continue;
+
+    const TimePoint resume_time =
+        runtime.get_time() + get_transfer_time(*segment, static_cast<double>(context_.config.repair_bytes_per_second));
+    active_ids_.insert(segment_id);
+    const Result<void> outcome = co_await replace_replica(*segment, plan, *replacement);
+    active_ids_.erase(segment_id);
+    get_counter("zonestore_repairs_total", "Attempts to replace a replica.",
+                {{"outcome", outcome ? "success" : "failure"}})
+        .Increment();
+    if (!outcome) {
+      ZS_PROBE("repair.failed");
+      log_debug("repair of segment_id={:016x} failed: {}", segment_id, outcome.error().message);
+    }
+    if (!is_urgent || !outcome) co_await runtime.sleep_until(resume_time);
+  }
+}
+
+std::optional<SegmentRepairer::Replacement> SegmentRepairer::choose_replacement(const pb::Segment& segment,
+                                                                                const RepairPlan& plan) {
+  const auto has_space = [&](const TargetInfo& target) {
+    const Watermarks watermarks = context_.space.get_watermarks(target);
+    return context_.targets.get_free_zone_count(target) > (plan.is_urgent() ? watermarks.reserve : watermarks.throttle);
+  };
+  for (const int replica_index : plan.replaced_indexes) {
+    // Replacing a defective replica frees its zone, so the fill ceiling does not apply.
+    if (!plan.is_urgent() && !reconciler_.is_defective(segment.replicas(replica_index)) &&
+        context_.space.get_live_fraction() >= context_.config.repair_fill_ceiling) {
+      continue;
+    }
+    std::vector<uint32_t> kept_targets;
+    for (int index = 0; index < segment.replicas_size(); ++index) {
+      const pb::Replica& replica = segment.replicas(index);
+      // A target that was removed from the cluster has no failure domain.
+      const bool is_removed = context_.view.find_target(replica.target_id()) == nullptr &&
+                              context_.view.get_replica_state(replica) == ReplicaState::kLost;
+      if (index != replica_index && !is_removed) kept_targets.push_back(replica.target_id());
+    }
+    PlacementState& state = context_.range.get_allocator().get_placement_state();
+    if (const auto target_id = context_.placement.choose_replacement(state, kept_targets, has_space)) {
+      return Replacement{replica_index, *target_id};
+    }
+  }
+  return std::nullopt;
+}
+
+Task<Result<void>> SegmentRepairer::replace_replica(pb::Segment segment, RepairPlan plan, Replacement replacement) {
+  SegmentAllocator& allocator = context_.range.get_allocator();
+  const SegmentPin pin = allocator.pin_segment(segment.segment_id());
+  pb::CopyReplicaRequest request;
+  ZS_CO_ASSIGN(*request.mutable_destination(),
+               co_await allocator.allocate_repair_replica(segment, replacement.target_id));
+  for (const int index : plan.source_indexes) *request.add_sources() = segment.replicas(index);
+  request.set_record_limit(segment.record_limit());
+  const Duration timeout = kMinCopyTimeout + get_transfer_time(segment, kSlowestCopyBytesPerSecond);
+  const auto reply =
+      co_await context_.targets.call_responsive_target(replacement.target_id, kCopyReplica, request, timeout);
+  if (!reply) {
+    // The destination is an orphan, and a source may be defective.
+    reconciler_.request_report(replacement.target_id);
+    for (const pb::Replica& source : request.sources()) reconciler_.request_report(source.target_id());
+    co_return std::unexpected(reply.error());
+  }
+  ZS_PROBE("repair.replica_copied");
+
+  const std::array replaced{std::exchange(*segment.mutable_replicas(replacement.replica_index), request.destination())};
+  segment.set_replica_version(segment.replica_version() + 1);
+  ZS_CO_TRY(co_await context_.range.commit_segments(std::vector{segment}));
+  ZS_PROBE("repair.committed");
+  // The replica of a shared segment becomes an orphan once the other ranges have adopted its replacement.
+  if (!context_.is_shared(segment)) releaser_.reset_replicas(replaced);
+  co_return {};
+}
+
+}  // namespace zonestore

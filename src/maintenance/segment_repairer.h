@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "maintenance/garbage_collector.h"
+#include "maintenance/maintenance_context.h"
+#include "maintenance/repair_plan.h"
+#include "maintenance/segment_releaser.h"
+#include "maintenance/zone_reconciler.h"
+
+namespace zonestore {
+
+// The repair capacity that the ranges of one gateway thread share.
+struct RepairBudget {
+  static constexpr uint64_t kUrgentSlotCount = 4;
+
+  Semaphore urgent_slots{kUrgentSlotCount};  // For segments with at most one intact copy.
+  Semaphore paced_slot{1};
+};
+
+// The result of a scan of a range's segment table.
+struct SegmentCensus {
+  uint64_t topology_version = 0;
+  pb::RangeReport report;                 // Only the fields about segments.
+  std::map<uint32_t, double> live_zones;  // By target id.
+};
+
+// Replaces the lost, defective and draining replicas of the segments whose primary a range is, fewest copies first.
+class SegmentRepairer {
+ public:
+  SegmentRepairer(const MaintenanceContext& context, RepairBudget& budget, ZoneReconciler& reconciler,
+                  GarbageCollector& collector, SegmentReleaser& releaser)
+      : context_(context), budget_(budget), reconciler_(reconciler), collector_(collector), releaser_(releaser) {}
+
+  // Never ends.
+  Task<> run();
+
+  const SegmentCensus& get_census() const { return census_; }
+
+ private:
+  // Ordered by the number of intact copies.
+  using RepairQueue = std::set<std::pair<int, SegmentId>>;
+
+  struct Replacement {
+    int replica_index = 0;
+    uint32_t target_id = 0;
+  };
+
+  RepairPlan plan_segment_repair(const pb::Segment& segment) const;
+  Task<> take_census();
+  void count_live_data(const pb::Segment& segment, SegmentCensus& census) const;
+  Task<> process_queue(bool is_urgent);
+  std::optional<Replacement> choose_replacement(const pb::Segment& segment, const RepairPlan& plan);
+  Task<Result<void>> replace_replica(pb::Segment segment, RepairPlan plan, Replacement replacement);
+
+  const MaintenanceContext& context_;
+  RepairBudget& budget_;
+  ZoneReconciler& reconciler_;
+  GarbageCollector& collector_;
+  SegmentReleaser& releaser_;
+  SegmentCensus census_;
+  RepairQueue urgent_queue_;
+  RepairQueue paced_queue_;
+  std::set<SegmentId> active_ids_;
+  Condition queues_filled_;
+};
+
+}  // namespace zonestore

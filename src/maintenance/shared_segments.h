@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "maintenance/maintenance_context.h"
+#include "protocol/maintenance.pb.h"
+
+namespace zonestore {
+
+inline constexpr RpcMethod<pb::PollSegmentsRequest, pb::PollSegmentsResponse> kPollSegments{250, RpcLane::kBulk};
+
+// What the other ranges in a shared segment's key interval have answered.
+struct PeerUsage {
+  SegmentUsage usage;
+  bool is_referenced = false;
+  // Set if no range that refers to the segment lists replicas of a lower version.
+  std::optional<uint32_t> adopted_version;
+};
+
+// Both sides of the protocol between a segment's primary range and the other ranges in its key interval. A range of a
+// later epoch never adds a reference to the segment, so "no key in my interval refers to it" stays true through any
+// failover, split or merge, and neither side logs it.
+class SharedSegments {
+ public:
+  SharedSegments(const MaintenanceContext& context, RpcTransport& transport)
+      : context_(context), transport_(transport) {}
+
+  // Polls periodically for every shared segment whose primary this range is. Never ends.
+  Task<> run();
+  // Asks each range in the segments' key intervals, and records the answers that cover a whole interval.
+  Task<> poll_peers(std::vector<pb::Segment> segments, bool evacuate);
+  // For a segment whose primary this range is. Returns nothing until answers have covered its interval.
+  std::optional<PeerUsage> get_peer_usage(const pb::Segment& segment) const;
+
+  // Also commits, in the background, the replicas that are newer than those in the table.
+  pb::PollSegmentsResponse answer_poll(const pb::PollSegmentsRequest& request);
+
+ private:
+  struct Poll {
+    pb::Segment segment;
+    PeerUsage total;
+  };
+
+  Task<Result<std::string>> poll_range(std::string key, std::vector<Poll>* polls, bool evacuate);
+  Task<> adopt_replicas(std::vector<pb::Segment> segments);
+
+  const MaintenanceContext& context_;
+  RpcTransport& transport_;
+  std::map<SegmentId, PeerUsage> peer_usages_;
+  TaskScope adoption_scope_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,91 @@
+#include "maintenance/space_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <ranges>
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kHeadroomLifetime = 2ms;
+constexpr double kReserveFraction = 0.003;
+constexpr double kThrottleFraction = 0.005;
+// A range may need a new log, checkpoint and survivor segment, but not every range needs all of them at once.
+constexpr double kReservedSegmentsPerRange = 1.5;
+constexpr double kMinReserveZoneCount = 3;
+constexpr double kMaxReserveFraction = 0.3;
+
+// Returns how much data fits with one replica in each of three domains.
+double compute_placeable_bytes(const std::map<std::string_view, double>& bytes_by_domain) {
+  if (bytes_by_domain.size() < kReplicaCount) return 0;
+  std::vector<double> sizes;
+  for (const auto& [domain, bytes] : bytes_by_domain) sizes.push_back(bytes);
+  std::ranges::sort(sizes, std::greater());
+  const double rest = std::accumulate(sizes.begin() + 2, sizes.end(), 0.0);
+  return std::min({rest, (rest + sizes[1]) / 2, (rest + sizes[1] + sizes[0]) / 3});
+}
+
+}  // namespace
+
+double SpaceMonitor::get_live_fraction() const {
+  if (cluster_space_.capacity_bytes() == 0) return 0;
+  return static_cast<double>(cluster_space_.live_bytes()) / static_cast<double>(cluster_space_.capacity_bytes());
+}
+
+Watermarks SpaceMonitor::get_watermarks(const TargetInfo& target) const {
+  const double zone_count = target.total_zone_count;
+  const double share = zone_count / std::max(zone_count, static_cast<double>(cluster_space_.total_zone_count()));
+  const double range_reserve = kReservedSegmentsPerRange * kReplicaCount * cluster_space_.range_count() * share;
+  Watermarks watermarks;
+  watermarks.reserve = std::round(std::min(
+      std::max(kMinReserveZoneCount + range_reserve, kReserveFraction * zone_count), kMaxReserveFraction * zone_count));
+  watermarks.throttle = watermarks.reserve + std::max(1.0, kThrottleFraction * zone_count);
+  watermarks.collect = watermarks.throttle + std::max(3.0, config_.gc_free_fraction * zone_count);
+  return watermarks;
+}
+
+double SpaceMonitor::get_target_pressure(uint32_t target_id) const {
+  const TargetInfo* target = services_.view.find_target(target_id);
+  if (target == nullptr || !is_writable(*target)) return 0;
+  const Watermarks watermarks = get_watermarks(*target);
+  const double shortage = watermarks.collect - services_.targets.get_free_zone_count(*target);
+  return std::clamp(shortage / (watermarks.collect - watermarks.throttle), 0.0, 1.0);
+}
+
+double SpaceMonitor::get_segment_pressure(const pb::Segment& segment) {
+  double maximum = 0;
+  double mean = 0;
+  for (const pb::Replica& replica : segment.replicas()) {
+    const double pressure = get_target_pressure(replica.target_id());
+    maximum = std::max(maximum, pressure);
+    mean += pressure / kReplicaCount;
+  }
+  // Placement can avoid a full target, so one alone justifies expensive victims only if it limits the cluster.
+  const Headroom& headroom = get_headroom();
+  return headroom.bytes <= headroom.throttle_bytes ? maximum : (maximum + mean) / 2;
+}
+
+const Headroom& SpaceMonitor::get_headroom() {
+  if (services_.runtime.get_time() < headroom_expiry_time_) return headroom_;
+  headroom_expiry_time_ = services_.runtime.get_time() + kHeadroomLifetime;
+  std::map<std::string_view, double> free_bytes;
+  std::map<std::string_view, double> throttle_bytes;
+  bool needs_collection = false;
+  for (const auto& [target_id, target] : services_.view.get_targets()) {
+    if (!is_writable(target)) continue;
+    const Watermarks watermarks = get_watermarks(target);
+    const double free_zone_count = services_.targets.get_free_zone_count(target);
+    const auto zone_bytes = static_cast<double>(target.zone_capacity_bytes);
+    free_bytes[target.failure_domain] += std::max(0.0, free_zone_count - watermarks.reserve) * zone_bytes;
+    throttle_bytes[target.failure_domain] += (watermarks.throttle - watermarks.reserve) * zone_bytes;
+    needs_collection |= free_zone_count < watermarks.collect;
+  }
+  headroom_ = {.domain_count = free_bytes.size(),
+               .bytes = compute_placeable_bytes(free_bytes),
+               .throttle_bytes = compute_placeable_bytes(throttle_bytes),
+               .needs_collection = needs_collection};
+  return headroom_;
+}
+
+}  // namespace zonestore

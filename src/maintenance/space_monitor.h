@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+
+#include "maintenance/maintenance_config.h"
+#include "protocol/controller.pb.h"
+#include "segment/segment_services.h"
+
+namespace zonestore {
+
+// Free zone counts of one target, in ascending order.
+struct Watermarks {
+  double reserve = 0;   // Kept for the log, deletes, checkpoints, failover and GC. Writes that add data stop here.
+  double throttle = 0;  // GC accepts any victim, and writes slow down.
+  double collect = 0;   // GC starts to copy.
+};
+
+// The space for new segments, each of which needs three failure domains.
+struct Headroom {
+  size_t domain_count = 0;
+  double bytes = 0;           // Above the reserves, counting one replica.
+  double throttle_bytes = 0;  // The value of `bytes` when every target is at its throttle watermark.
+  bool needs_collection = false;
+};
+
+// One gateway thread's estimate of the cluster's free space.
+class SpaceMonitor {
+ public:
+  SpaceMonitor(SegmentServices& services, const MaintenanceConfig& config) : services_(services), config_(config) {}
+
+  void set_cluster_space(pb::ClusterSpace space) { cluster_space_ = std::move(space); }
+  const pb::ClusterSpace& get_cluster_space() const { return cluster_space_; }
+  double get_live_fraction() const;
+
+  Watermarks get_watermarks(const TargetInfo& target) const;
+  // Rises from 0 at the target's collect watermark to 1 at its throttle watermark. 0 if it accepts no writes.
+  double get_target_pressure(uint32_t target_id) const;
+  // In [0, 1]: how much the segment's targets need its zones.
+  double get_segment_pressure(const pb::Segment& segment);
+  // At most a few milliseconds old.
+  const Headroom& get_headroom();
+
+ private:
+  SegmentServices& services_;
+  const MaintenanceConfig& config_;
+  pb::ClusterSpace cluster_space_;
+  Headroom headroom_;
+  TimePoint headroom_expiry_time_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,203 @@
+#include "maintenance/survivor_writer.h"
+
+#include "base/metrics.h"
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+// An open segment is half empty on average, so streams cost at most 1/128 of a range's capacity.
+constexpr size_t kSegmentsPerStream = 64;
+constexpr size_t kMaxStreamCount = 6;  // Each holds three active zone slots.
+constexpr uint32_t kMaxGeneration = 2;
+constexpr double kNetworkShare = 0.08;
+
+// A batch is one CopyRecords request to each target, and one log record.
+constexpr uint64_t kMaxBatchBytes = uint64_t{4} << 20;
+constexpr size_t kMaxBatchMetadataBytes = size_t{32} << 10;
+constexpr size_t kMoveMetadataBytes = 48;  // Without the key.
+constexpr Duration kCopyTimeout = 5s;
+
+bool has_target(const pb::Segment& segment, uint32_t target_id) {
+  return std::ranges::count(segment.replicas(), target_id, &pb::Replica::target_id) > 0;
+}
+
+// Returns the longest prefix of `survivors` that is a valid batch and fits in `free_bytes`.
+std::span<Survivor> select_batch(std::span<Survivor> survivors, uint64_t free_bytes, uint32_t block_size) {
+  uint64_t footprint = 0;
+  size_t metadata_bytes = 0;
+  size_t count = 0;
+  for (; count < survivors.size() && metadata_bytes < kMaxBatchMetadataBytes; ++count) {
+    footprint += survivors[count].get_footprint(block_size);
+    if (footprint > std::min(free_bytes, kMaxBatchBytes)) break;
+    metadata_bytes += survivors[count].chunk.key.size() + kMoveMetadataBytes;
+  }
+  return survivors.first(count);
+}
+
+prometheus::Counter& get_copy_counter(const char* source) {
+  return get_counter("zonestore_gc_copied_bytes_total", "Bytes that GC has asked targets to write.",
+                     {{"source", source}});
+}
+
+}  // namespace
+
+struct SurvivorWriter::Stream : AllocatedSegment {
+  uint64_t get_free_bytes() const { return segment.capacity_bytes() - used_bytes; }
+
+  uint64_t used_bytes = 0;
+  uint64_t payload_bytes = 0;
+  uint32_t record_count = 0;
+  uint32_t pending_batch_count = 0;
+  bool is_full = false;
+  bool is_closed = false;
+};
+
+Task<Result<void>> SurvivorWriter::copy_survivors(pb::Segment victim, std::vector<Survivor> survivors) {
+  for (std::span remaining(survivors); !remaining.empty();) {
+    ZS_CO_ASSIGN(const auto stream, co_await acquire_stream(make_stream_key(victim), remaining.data()));
+    const std::span batch = select_batch(remaining, stream->get_free_bytes(), stream->segment.block_size());
+    remaining = remaining.subspan(batch.size());
+    ++stream->pending_batch_count;
+    const Result<void> outcome = co_await copy_batch(stream.get(), &victim, batch);
+    if (!outcome) close_stream(stream->segment.segment_id());
+    if (--stream->pending_batch_count == 0 && stream->is_closed) {
+      context_.range.get_allocator().seal_segment(stream->segment);
+    }
+    ZS_CO_TRY(outcome);
+  }
+  co_return {};
+}
+
+bool SurvivorWriter::is_within_network_budget(const pb::Segment& victim) const {
+  const std::shared_ptr<Stream> stream = find_stream(make_stream_key(victim));
+  if (stream == nullptr) return true;
+  const auto remote_count = std::ranges::count_if(
+      stream->segment.replicas(), [&](const pb::Replica& replica) { return !has_target(victim, replica.target_id()); });
+  return static_cast<double>(stream->get_free_bytes() * remote_count) <=
+         network_budget_ * static_cast<double>(stream->segment.capacity_bytes() * kReplicaCount);
+}
+
+void SurvivorWriter::close_unusable_streams() {
+  for (const auto& [key, stream] : std::map(streams_)) {
+    const SegmentId segment_id = stream->segment.segment_id();
+    const bool is_sparse =
+        stream->pending_batch_count == 0 &&
+        2 * context_.range.get_index().get_segment_usage(segment_id).record_count <= stream->record_count;
+    if (is_sparse || !has_healthy_replicas(context_.view, stream->segment)) close_stream(segment_id);
+  }
+}
+
+void SurvivorWriter::close_stream(SegmentId segment_id) {
+  const auto entry =
+      std::ranges::find(streams_, segment_id, [](const auto& other) { return other.second->segment.segment_id(); });
+  if (entry == streams_.end()) return;
+  Stream& stream = *entry->second;
+  stream.is_closed = true;
+  if (stream.pending_batch_count == 0) context_.range.get_allocator().seal_segment(stream.segment);
+  on_segment_closed_(segment_id,
+                     {.record_overhead_bytes = static_cast<double>(stream.used_bytes - stream.payload_bytes) /
+                                               std::max(stream.record_count, 1U),
+                      .full_bytes = stream.is_full ? std::optional(stream.used_bytes) : std::nullopt});
+  streams_.erase(entry);
+}
+
+size_t SurvivorWriter::get_stream_limit() const {
+  if (context_.space.get_headroom().bytes == 0) return 1;
+  return std::clamp<size_t>(context_.range.get_segments().size() / kSegmentsPerStream, 1, kMaxStreamCount);
+}
+
+SurvivorWriter::StreamKey SurvivorWriter::make_stream_key(const pb::Segment& victim) const {
+  // Chunks that survive twice get their own streams only if every triple can have one of each generation.
+  const bool has_generations =
+      get_stream_limit() * kReplicaCount >= kMaxGeneration * context_.view.get_targets().size();
+  StreamKey key{.generation = has_generations ? std::min(victim.generation() + 1, kMaxGeneration) : 1};
+  for (const pb::Replica& replica : victim.replicas()) key.target_ids.push_back(replica.target_id());
+  std::ranges::sort(key.target_ids);
+  return key;
+}
+
+std::shared_ptr<SurvivorWriter::Stream> SurvivorWriter::find_stream(const StreamKey& key) const {
+  if (const auto entry = streams_.find(key); entry != streams_.end()) return entry->second;
+  if (streams_.size() < get_stream_limit()) return nullptr;
+  return std::ranges::min_element(streams_, {}, [](const auto& entry) { return entry.second->get_free_bytes(); })
+      ->second;
+}
+
+// Returns a stream that has capacity for `first_survivor`.
+Task<Result<std::shared_ptr<SurvivorWriter::Stream>>> SurvivorWriter::acquire_stream(StreamKey key,
+                                                                                     const Survivor* first_survivor) {
+  const Semaphore::Permit lock = co_await allocation_lock_.acquire();
+  const auto has_capacity = [&](const Stream& stream) {
+    return first_survivor->get_footprint(stream.segment.block_size()) <= stream.get_free_bytes();
+  };
+  while (const std::shared_ptr<Stream> stream = find_stream(key)) {
+    if (has_capacity(*stream)) co_return stream;
+    stream->is_full = true;
+    close_stream(stream->segment.segment_id());
+  }
+  const PlacementHint hint{.preferred_targets = key.target_ids};
+  ZS_CO_ASSIGN(AllocatedSegment allocated,
+               co_await context_.range.get_allocator().allocate_segment(pb::SEGMENT_KIND_SURVIVOR, hint));
+  allocated.segment.set_generation(key.generation);
+  const auto stream = std::make_shared<Stream>(Stream{std::move(allocated)});
+  if (!has_capacity(*stream)) {
+    co_return make_error(ErrorCode::kTooLarge, "a chunk of length={} does not fit in capacity_bytes={}",
+                         first_survivor->chunk.location.length, stream->segment.capacity_bytes());
+  }
+  streams_.emplace(std::move(key), stream);
+  co_return stream;
+}
+
+Task<Result<void>> SurvivorWriter::copy_batch(Stream* stream, const pb::Segment* victim, std::span<Survivor> batch) {
+  pb::CopyRecordsRequest request;
+  *request.add_sources()->mutable_replicas() = victim->replicas();
+  request.set_first_record_number(stream->record_count);
+  request.set_root_sequence(context_.range.get_allocator().get_root_sequence());
+  account_batch(*stream, *victim, batch);
+  pb::Segment destination = stream->segment;
+  destination.set_record_limit(stream->record_count);
+  std::vector<LiveChunk> chunks;
+  for (Survivor& survivor : batch) {
+    request.add_source_indexes(0);
+    request.add_source_record_numbers(survivor.chunk.location.record_number);
+    chunks.push_back(std::move(survivor.chunk));
+  }
+
+  std::vector<Task<Result<WithPayload<pb::CopyRecordsResponse>>>> calls;
+  for (const pb::Replica& replica : destination.replicas()) {
+    *request.mutable_destination() = replica;
+    calls.push_back(context_.targets.call_responsive_target(replica.target_id(), kCopyRecords, request, kCopyTimeout));
+  }
+  for (auto& reply : co_await when_all(std::move(calls))) ZS_CO_TRY(std::move(reply));
+  ZS_PROBE("gc.survivors_copied");
+  ZS_CO_TRY(
+      co_await context_.range.commit_moves(std::move(destination), request.first_record_number(), std::move(chunks)));
+  ZS_PROBE("gc.moves_committed");
+  co_return {};
+}
+
+void SurvivorWriter::account_batch(Stream& stream, const pb::Segment& victim, std::span<const Survivor> batch) {
+  pb::Segment& segment = stream.segment;
+  const uint64_t previous_bytes = stream.used_bytes;
+  for (const Survivor& survivor : batch) {
+    stream.used_bytes += survivor.get_footprint(segment.block_size());
+    stream.payload_bytes += survivor.chunk.location.length;
+    ++stream.record_count;
+  }
+  const auto batch_bytes = static_cast<double>(stream.used_bytes - previous_bytes);
+  const auto time_difference_ms = static_cast<double>(victim.data_time_ms() - segment.data_time_ms());
+  segment.set_data_time_ms(segment.data_time_ms() + static_cast<int64_t>(time_difference_ms * batch_bytes /
+                                                                         static_cast<double>(stream.used_bytes)));
+
+  thread_local auto& local_counter = get_copy_counter("local");
+  thread_local auto& remote_counter = get_copy_counter("remote");
+  const double replica_share = batch_bytes / static_cast<double>(segment.capacity_bytes() * kReplicaCount);
+  for (const pb::Replica& replica : segment.replicas()) {
+    const bool is_local = has_target(victim, replica.target_id());
+    (is_local ? local_counter : remote_counter).Increment(batch_bytes);
+    network_budget_ = std::clamp(network_budget_ + (replica_share * (is_local ? kNetworkShare : -1)), 0.0, 2.0);
+  }
+}
+
+}  // namespace zonestore

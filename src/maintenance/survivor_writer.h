@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "maintenance/maintenance_context.h"
+#include "maintenance/victim_score.h"
+
+namespace zonestore {
+
+struct Survivor {
+  LiveChunk chunk;
+  size_t metadata_size = 0;
+
+  uint64_t get_footprint(uint32_t block_size) const {
+    return get_record_footprint(metadata_size, chunk.location.length, block_size);
+  }
+};
+
+// Copies the live chunks of GC victims into survivor segments. A stream is an open survivor segment on the targets of
+// its victims, so that each target copies from its own replica. Open segments are partly empty, so a range has few
+// streams; without a free one, a victim first fills up the fullest stream over the network.
+class SurvivorWriter {
+ public:
+  using ClosedCallback = std::function<void(SegmentId, const SegmentLayout&)>;
+
+  SurvivorWriter(const MaintenanceContext& context, ClosedCallback on_segment_closed)
+      : context_(context), on_segment_closed_(std::move(on_segment_closed)) {}
+
+  // Copies `survivors` in order, in small batches, and commits the moves of each batch. Calls may be concurrent.
+  Task<Result<void>> copy_survivors(pb::Segment victim, std::vector<Survivor> survivors);
+
+  // False if collecting `victim` now would exceed the share of GC bytes that may cross the network.
+  bool is_within_network_budget(const pb::Segment& victim) const;
+
+  // Closes the streams that are mostly dead or have an unhealthy replica.
+  void close_unusable_streams();
+  void close_stream(SegmentId segment_id);
+
+ private:
+  struct StreamKey {
+    uint32_t generation = 0;
+    std::vector<uint32_t> target_ids;
+
+    auto operator<=>(const StreamKey&) const = default;
+  };
+  struct Stream;
+
+  size_t get_stream_limit() const;
+  StreamKey make_stream_key(const pb::Segment& victim) const;
+  // Returns null if a new stream may be opened.
+  std::shared_ptr<Stream> find_stream(const StreamKey& key) const;
+  Task<Result<std::shared_ptr<Stream>>> acquire_stream(StreamKey key, const Survivor* first_survivor);
+  Task<Result<void>> copy_batch(Stream* stream, const pb::Segment* victim, std::span<Survivor> batch);
+  void account_batch(Stream& stream, const pb::Segment& victim, std::span<const Survivor> batch);
+
+  const MaintenanceContext& context_;
+  ClosedCallback on_segment_closed_;
+  std::map<StreamKey, std::shared_ptr<Stream>> streams_;
+  Semaphore allocation_lock_{1};
+  double network_budget_ = 0;  // In segments.
+};
+
+}  // namespace zonestore

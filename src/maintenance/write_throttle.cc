@@ -1,0 +1,95 @@
+#include "maintenance/write_throttle.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/metrics.h"
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+// All threads together take at least this long to use the headroom. It exceeds the delay of free zone counts.
+constexpr Duration kHeadroomHorizon = 60ms;
+constexpr Duration kBurstDuration = 20ms;
+constexpr Duration kMaxWait = 1s;
+constexpr Duration kMaxSleep = 10ms;
+constexpr Duration kMaxSpaceAge = 100ms;
+constexpr double kRecordOverheadBytes = 512;
+// Above this live fraction, or below this garbage fraction, a refused write means that the cluster is full.
+constexpr double kFullLiveFraction = 0.92;
+constexpr double kFullGarbageFraction = 0.01;
+
+}  // namespace
+
+Task<Result<void>> WriteThrottle::admit_write(uint64_t payload_bytes, size_t range_count) {
+  Runtime& runtime = services_.runtime;
+  const TimePoint deadline = runtime.get_time() + kMaxWait;
+  Semaphore::Permit lock = queue_lock_.try_acquire();
+  if (!lock) lock = co_await queue_lock_.acquire();
+  while (true) {
+    const double rate = refill_tokens(range_count);
+    if (token_bytes_ > 0) break;
+    services_.targets.refresh_space(kMaxSpaceAge);
+    const bool is_exhausted = exhaustion_time_ && runtime.get_time() - *exhaustion_time_ >= kMaxWait;
+    if (runtime.get_time() >= deadline || (is_exhausted && is_cluster_full()))
+      co_return std::unexpected(make_refusal());
+    ZS_PROBE("admission.write_delayed");
+    const double delay_s = std::clamp(rate > 0 ? -token_bytes_ / rate : 1, to_seconds(500us), to_seconds(kMaxSleep));
+    thread_local auto& delay_counter =
+        get_counter("zonestore_write_throttle_seconds_total", "Time during which writes waited for free zones.");
+    delay_counter.Increment(delay_s);
+    co_await runtime.sleep_for(std::chrono::ceil<Duration>(delay_s * 1s));
+  }
+  token_bytes_ -= static_cast<double>(payload_bytes) + kRecordOverheadBytes;
+  co_return {};
+}
+
+double WriteThrottle::refill_tokens(size_t range_count) {
+  const TimePoint now = services_.runtime.get_time();
+  const Headroom& headroom = space_.get_headroom();
+  double rate = 0;
+  if (headroom.bytes > 0) {
+    const double local_count = std::max(1.0, static_cast<double>(range_count));
+    const double share = local_count / std::max<double>(local_count, space_.get_cluster_space().range_count());
+    rate =
+        share * headroom.bytes / to_seconds(kHeadroomHorizon) * std::min(1.0, headroom.bytes / headroom.throttle_bytes);
+    exhaustion_time_.reset();
+  } else if (!exhaustion_time_ || now - refill_time_ > kMaxWait) {
+    exhaustion_time_ = now;
+  }
+  token_bytes_ = std::min(token_bytes_ + (rate * to_seconds(now - refill_time_)), rate * to_seconds(kBurstDuration));
+  refill_time_ = now;
+  return rate;
+}
+
+bool WriteThrottle::is_cluster_full() {
+  const pb::ClusterSpace& space = space_.get_cluster_space();
+  const auto& garbage = space.gc().reclaimable_bytes();
+  return space_.get_live_fraction() > kFullLiveFraction ||
+         std::accumulate(garbage.begin(), garbage.end(), 0.0) <
+             kFullGarbageFraction * static_cast<double>(space.capacity_bytes());
+}
+
+Error WriteThrottle::make_refusal() {
+  const auto count_refusal = [](const char* reason) {
+    get_counter("zonestore_writes_refused_total", "Writes refused before they were logged.", {{"reason", reason}})
+        .Increment();
+  };
+  if (const size_t domain_count = space_.get_headroom().domain_count; domain_count < kReplicaCount) {
+    count_refusal("failure_domains");
+    return {ErrorCode::kUnavailable,
+            fmt::format("a write needs {} failure domains, and writable_domain_count={}", kReplicaCount, domain_count)};
+  }
+  if (is_cluster_full()) {
+    ZS_PROBE("admission.cluster_full");
+    count_refusal("full");
+    return {ErrorCode::kNoSpace,
+            fmt::format("the cluster is full at live_fraction={:.3f}: delete objects or add targets",
+                        space_.get_live_fraction())};
+  }
+  count_refusal("gc_behind");
+  return {ErrorCode::kOverloaded, "garbage collection has not yet freed enough zones"};
+}
+
+}  // namespace zonestore

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "maintenance/space_monitor.h"
+#include "runtime/task.h"
+
+namespace zonestore {
+
+// Limits one gateway thread's write rate to its share of the cluster's headroom, so that the rate falls to zero as the
+// targets approach their reserves.
+class WriteThrottle {
+ public:
+  WriteThrottle(SegmentServices& services, SpaceMonitor& space) : services_(services), space_(space) {}
+
+  // See WriteAdmission::admit_write(). Also fails with kUnavailable if fewer than three failure domains are up.
+  // `range_count` is the number of ranges on this thread.
+  Task<Result<void>> admit_write(uint64_t payload_bytes, size_t range_count);
+
+ private:
+  // Returns the current rate limit in bytes per second.
+  double refill_tokens(size_t range_count);
+  bool is_cluster_full();
+  Error make_refusal();
+
+  SegmentServices& services_;
+  SpaceMonitor& space_;
+  double token_bytes_ = 0;  // Negative after a write that was larger than the balance.
+  TimePoint refill_time_;
+  std::optional<TimePoint> exhaustion_time_;  // Since when the headroom has been zero.
+  Semaphore queue_lock_{1};
+};
+
+}  // namespace zonestore
