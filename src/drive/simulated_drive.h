@@ -63,6 +63,7 @@ class SimulatedMedia {
   void restore_snapshot(Snapshot snapshot) { state_ = std::move(snapshot); }
   void wipe_content();
 
+  const Snapshot& get_state() const { return state_; }
   Snapshot take_snapshot() const { return state_; }
   // Flips one random written bit of the zone. Returns false if it has none.
   bool inject_bit_rot(ZoneId zone_id);
