@@ -1,0 +1,92 @@
+#include "unit/bench/mock_store.h"
+
+#include <absl/strings/str_replace.h>
+
+namespace zonestore::bench {
+
+MockStore::MockStore(Defect defect) : defect_(defect) {
+  std::future<std::string> address = bound_address_.get_future();
+  thread_ = std::jthread([this] {
+    EventLoop loop;
+    loop_ = &loop;
+    const auto server = HttpServer::create(loop, {}, [this](auto& exchange) { return handle_request(&exchange); });
+    bound_address_.set_value(server.value()->get_address());
+    loop.run();
+  });
+  address_ = address.get();
+}
+
+uint64_t MockStore::get_stored_bytes() {
+  std::packaged_task task([this] {
+    uint64_t bytes = 0;
+    for (const auto& [key, object] : objects_) bytes += object.size();
+    return bytes;
+  });
+  std::future<uint64_t> bytes = task.get_future();
+  loop_->post(std::move(task));
+  return bytes.get();
+}
+
+Task<> MockStore::handle_request(HttpExchange* exchange) {
+  const auto body = co_await exchange->read_full_body(SIZE_MAX);
+  if (!body) co_return;
+  Reply reply = execute_request(exchange->get_request(), body->to_string());
+  const uint64_t fault = defect_ == Defect::kTransientErrors ? ++request_count_ % 50 : 0;
+  if (fault == 10) reply = {.status = 503};
+  if (fault == 20) co_await loop_->sleep_for(1h);
+  exchange->start_response(reply.status, reply.headers, reply.body.size());
+  if (fault >= 30) reply.body.resize(reply.body.size() / 2);
+  std::ignore = co_await exchange->write_body(Buffer::copy_from(reply.body));
+}
+
+MockStore::Reply MockStore::execute_request(const HttpHead& head, const std::string& body) {
+  const std::string target(head.target);
+  if (target.contains('?'))
+    return list_objects(absl::StrReplaceAll(target.substr(target.rfind('=') + 1), {{"%2F", "/"}}));
+  const size_t bucket_end = target.find('/', 1);
+  if (bucket_end == std::string::npos) return {};
+  const std::string key = target.substr(bucket_end + 1);
+  if (const auto offset = head.find_header("x-amz-write-offset-bytes")) {
+    return append_object(key, std::stoull(std::string(*offset)), body);
+  }
+  if (head.method == "PUT") {
+    if (defect_ != Defect::kLosesPut) objects_[key] = body;
+    return {};
+  }
+  if (head.method == "DELETE") {
+    if (defect_ != Defect::kIgnoresDelete) objects_.erase(key);
+    return {.status = 204};
+  }
+  return objects_.contains(key) ? read_object(objects_[key], head.find_header("range")) : Reply{.status = 404};
+}
+
+MockStore::Reply MockStore::append_object(const std::string& key, uint64_t offset, const std::string& body) {
+  std::string& object = objects_[key];
+  if (offset == object.size()) object += body;
+  if (offset > object.size() || object.compare(offset, body.size(), body) != 0) return {.status = 400};
+  return {.headers = HttpHeaders().add_header("x-amz-object-size", offset + body.size())};
+}
+
+MockStore::Reply MockStore::read_object(std::string object, std::optional<std::string_view> range) const {
+  if (defect_ == Defect::kCorruptsBytes) object[object.size() / 2] ^= 1;
+  if (defect_ == Defect::kOmitsLastByte && !range) object.pop_back();
+  if (!range) return {.body = object};
+  const uint64_t first = std::stoull(std::string(range->substr(range->find('=') + 1)));
+  const uint64_t last =
+      range->ends_with('-') ? object.size() - 1 : std::stoull(std::string(range->substr(range->find('-') + 1)));
+  return {
+      .status = 206,
+      .headers = HttpHeaders().add_header("content-range", fmt::format("bytes {}-{}/{}", first, last, object.size())),
+      .body = object.substr(first, last - first + 1)};
+}
+
+MockStore::Reply MockStore::list_objects(const std::string& prefix) const {
+  std::string xml;
+  for (auto entry = objects_.lower_bound(prefix); entry != objects_.end() && entry->first.starts_with(prefix);
+       ++entry) {
+    xml += fmt::format("<Contents><Key>{}</Key><Size>{}</Size></Contents>", entry->first, entry->second.size());
+  }
+  return {.body = "<ListBucketResult>" + xml + "</ListBucketResult>"};
+}
+
+}  // namespace zonestore::bench

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <future>
+#include <map>
+#include <string>
+#include <thread>
+
+#include "http/server.h"
+
+namespace zonestore::bench {
+
+enum class Defect : uint8_t { kNone, kTransientErrors, kCorruptsBytes, kIgnoresDelete, kLosesPut, kOmitsLastByte };
+
+// An in-memory S3 endpoint on its own thread, which implements the requests of the load generator.
+class MockStore {
+ public:
+  explicit MockStore(Defect defect);
+  ~MockStore() { loop_->stop(); }
+
+  const std::string& get_address() const { return address_; }
+  uint64_t get_stored_bytes();
+
+ private:
+  struct Reply {
+    int status = 200;
+    HttpHeaders headers;
+    std::string body;
+  };
+
+  Task<> handle_request(HttpExchange* exchange);
+  Reply execute_request(const HttpHead& head, const std::string& body);
+  Reply append_object(const std::string& key, uint64_t offset, const std::string& body);
+  Reply read_object(std::string object, std::optional<std::string_view> range) const;
+  Reply list_objects(const std::string& prefix) const;
+
+  const Defect defect_;
+  std::map<std::string, std::string> objects_;
+  uint64_t request_count_ = 0;
+  EventLoop* loop_ = nullptr;
+  std::promise<std::string> bound_address_;
+  std::string address_;
+  std::jthread thread_;
+};
+
+}  // namespace zonestore::bench

@@ -1,0 +1,135 @@
+#include "bench/runner.h"
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+
+#include "bench/workloads/fixed_trips.h"
+#include "bench/workloads/fleet.h"
+#include "bench/workloads/small_objects.h"
+#include "unit/bench/mock_store.h"
+
+namespace zonestore::bench {
+namespace {
+
+constexpr uint64_t kLiveBytes = 400'000;
+
+std::string get_messages(const Report& report) {
+  std::string messages;
+  for (const PhaseStatistics& phase : report.phases) {
+    for (const std::string& message : phase.messages) messages += message + "\n";
+  }
+  return messages;
+}
+
+class RunnerTest : public testing::Test {
+ protected:
+  ~RunnerTest() override { std::filesystem::remove(options_.history_path); }
+
+  Report run_workload(const WorkloadDefinition& workload, Defect defect = Defect::kNone) {
+    store_ = std::make_unique<MockStore>(defect);
+    options_.client.endpoints = {{.address = store_->get_address()}};
+    options_.client.attempt_timeout_s = defect == Defect::kTransientErrors ? 0.02 : 60;
+    return run_benchmark(workload, options_).value();
+  }
+
+  Report run_fleet(Defect defect = Defect::kNone) {
+    return run_workload(define_fleet_workload(fleet_).value(), defect);
+  }
+
+  std::string get_history_violations() const {
+    std::string text;
+    for (const Violation& violation : check_history(read_history(options_.history_path).value(), 0).violations) {
+      text += violation.check + ": " + violation.message + "\n";
+    }
+    return text;
+  }
+
+  std::unique_ptr<MockStore> store_;
+  FleetOptions fleet_{.live_bytes = kLiveBytes,
+                      .chunk_bytes = 200,
+                      .list_ratio = 0.05,
+                      .overwrite_share = 0.2,
+                      .min_object_bytes = 16,
+                      .max_object_bytes = 300};
+  RunOptions options_{.seed = 1,
+                      .thread_count = 2,
+                      .closed_loop_concurrency = 16,
+                      .duration_s = 0.1,
+                      .history_path = fmt::format("{}runner-history-{}.jsonl", testing::TempDir(), getpid()),
+                      .progress_interval_s = 0};
+};
+
+TEST_F(RunnerTest, FleetKeepsLiveBytesAndRatios) {
+  for (const uint8_t pattern : {0, 1, 2}) {
+    fleet_.deletion_pattern = static_cast<DeletionPattern>(pattern);
+    fleet_.key_pattern = static_cast<KeyPattern>(pattern);
+    const Report report = run_fleet();
+    ASSERT_EQ(get_messages(report) + get_history_violations(), "");
+    EXPECT_NEAR(store_->get_stored_bytes(), kLiveBytes, 0.05 * kLiveBytes);
+    const PhaseStatistics& warmup = report.phases.at(1);
+    const TimelineInterval totals = warmup.get_totals();
+    EXPECT_NEAR(totals.written_bytes, 2 * kLiveBytes, 0.1 * kLiveBytes);
+    EXPECT_NEAR(100 * totals.read_bytes / warmup.operations.at("append").bytes, 115, 5);
+    EXPECT_NEAR(100 * warmup.operations.at("put").latency_histogram.get_count() / totals.count, 10, 3);
+  }
+}
+
+TEST_F(RunnerTest, RetriesErrorsTimeoutsAndTruncatedResponses) {
+  const Report report = run_fleet(Defect::kTransientErrors);
+  EXPECT_EQ(get_messages(report) + get_history_violations(), "");
+  EXPECT_THAT(report.phases.at(1).retry_causes,
+              testing::ElementsAre(testing::Key("connection_lost"), testing::Key("http_503"), testing::Key("timeout")));
+}
+
+TEST_F(RunnerTest, GeneratorAndCheckerDetectDefects) {
+  for (const auto& [defect, check] : {std::pair{Defect::kCorruptsBytes, "corrupt_response"},
+                                      {Defect::kIgnoresDelete, "read_after_delete"},
+                                      {Defect::kLosesPut, "lost_object"},
+                                      {Defect::kOmitsLastByte, "stale_read"}}) {
+    const Report report = run_fleet(defect);
+    EXPECT_FALSE(report.is_passed());
+    EXPECT_THAT(get_messages(report), testing::HasSubstr(check));
+    EXPECT_THAT(get_history_violations(), testing::HasSubstr(check));
+  }
+}
+
+TEST_F(RunnerTest, OpenLoopCountsOperationsThatItCouldNotSend) {
+  options_.rates = {1e8};
+  const Report report = run_fleet();
+  EXPECT_NEAR(report.phases.at(2).unsent_count, 1e7, 1e6);
+  EXPECT_FALSE(report.meets_latency_limit(report.phases.at(2)));
+}
+
+TEST_F(RunnerTest, BurstDeletesShareOfLiveBytes) {
+  options_.rates = {1};
+  options_.burst_delete_share = 0.5;
+  EXPECT_EQ(get_messages(run_fleet()), "");
+  EXPECT_NEAR(store_->get_stored_bytes(), 0.5 * kLiveBytes, 0.05 * kLiveBytes);
+}
+
+TEST_F(RunnerTest, EveryWorkloadPassesAndDeletesItsObjects) {
+  options_.delete_objects = true;
+  options_.duration_s = 0.3;
+  const SmallObjectOptions small{.object_count = 2100, .object_bytes = 100};
+  for (const WorkloadDefinition& workload : {
+           define_fleet_workload(fleet_).value(),
+           define_small_object_workload("put", Method::kPut, small),
+           define_small_object_workload("get", Method::kGet, small),
+           define_small_object_workload("head", Method::kHead, small),
+           define_small_object_workload("delete", Method::kDelete, small),
+           define_small_object_workload("list", Method::kList, small),
+           define_trip_read_workload({.trip_bytes = 200'000}),
+           define_trip_read_workload({.trip_bytes = 200'000, .upload_with_put = true}),
+           define_vehicle_workload({.vehicle_count = 50, .chunk_bytes = 100, .stalled_read_bytes = 1000}),
+       }) {
+    SCOPED_TRACE(workload.name);
+    const Report report = run_workload(workload);
+    EXPECT_EQ(get_messages(report) + get_history_violations(), "");
+    EXPECT_GT(report.get_rate(*std::ranges::find(report.phases, "measure", &PhaseStatistics::name)), 0);
+    EXPECT_EQ(store_->get_stored_bytes(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace zonestore::bench
