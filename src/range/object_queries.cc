@@ -119,7 +119,7 @@ Result<pb::RangeResponse> list_uploaded_parts(ObjectIndex& index, const std::str
 Result<pb::RangeResponse> list_part_sizes(ObjectIndex& index, const std::string& key, uint64_t version) {
   ZS_ASSIGN(const pb::ObjectInfo object, find_version(index, key, version));
   ZS_ASSIGN(std::vector<StreamLink> links, index.list_links(key, object.version()));
-  links.resize(std::min<size_t>(links.size(), object.part_count()));
+  links.resize(object.part_count());
   pb::RangeResponse response;
   for (const StreamLink& link : links) response.add_part_sizes(link.length);
   return response;

@@ -37,7 +37,7 @@ struct Range::Components {
                        {.on_updated = [this] { allocator.set_root_sequence(root_store.get_root().sequence()); },
                         .on_ownership_lost = [this](std::string_view reason) { range.stop(reason); }}};
   CheckpointStore checkpoint_store{services, allocator, [this]() -> RangeState& { return state; }};
-  RangeState state{runtime, checkpoint_store, assigned_root.interval()};
+  RangeState state{runtime, checkpoint_store, assigned_root.interval(), config.index};
   KeyLocks locks{};
   LogSegmentPool pool{services, allocator, root_store, state};
   RangeLog log{services, config, root_store, pool, state};

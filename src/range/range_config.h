@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "index/object_index.h"
 #include "runtime/runtime.h"
 
 namespace zonestore {
@@ -19,6 +20,8 @@ struct RangeConfig {
   // before it accepts restarted ones.
   Duration witness_timeout = 100ms;
   Duration restarted_witness_timeout = 5s;
+
+  IndexOptions index;
 };
 
 }  // namespace zonestore

@@ -1,0 +1,156 @@
+#include "gateway/bucket_catalog.h"
+
+#include "base/probe.h"
+#include "cluster/coordinator_keys.h"
+#include "gateway/range_client.h"
+#include "runtime/task_scope.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kDeletionGracePeriod = 100ms;
+
+std::unexpected<Error> make_read_error(const Error& error) {
+  return make_error(ErrorCode::kUnavailable, "cannot read buckets from etcd: {}", error.message);
+}
+
+std::unexpected<Error> make_write_error(const Error& error) {
+  if (error.code == ErrorCode::kConflict) return std::unexpected(error);
+  return make_error(ErrorCode::kUnknownOutcome, "etcd did not confirm the change of the bucket: {}", error.message);
+}
+
+}  // namespace
+
+BucketCatalog::BucketPointer BucketCatalog::find_cached_bucket(std::string_view name) const {
+  const auto entry = entries_.find(name);
+  return entry == entries_.end() ? nullptr : entry->second.bucket;
+}
+
+std::vector<BucketCatalog::BucketPointer> BucketCatalog::list_cached_buckets() const {
+  std::vector<BucketPointer> buckets;
+  buckets.reserve(entries_.size());
+  for (const auto& [name, entry] : entries_) buckets.push_back(entry.bucket);
+  return buckets;
+}
+
+Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::load_bucket(std::string name) {
+  ZS_CO_ASSIGN(const Entry entry, co_await read_entry(std::move(name)));
+  co_return entry.bucket;
+}
+
+Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets() {
+  const uint64_t read_number = ++read_count_;
+  const auto stored = co_await coordinator_.read_prefix(kBucketKeyPrefix);
+  if (!stored) co_return make_read_error(stored.error());
+  std::vector<pb::Bucket> buckets;
+  for (const CoordinatorEntry& stored_entry : *stored) {
+    ZS_CO_ASSIGN(const Entry entry, cache_entry(stored_entry, read_number));
+    buckets.push_back(*entry.bucket);
+  }
+  std::erase_if(entries_, [&](const auto& entry) { return entry.second.read_number < read_number; });
+  co_return buckets;
+}
+
+Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::create_bucket(std::string name) {
+  pb::Bucket bucket;
+  bucket.set_name(name);
+  bucket.set_bucket_id(runtime_.generate_random());
+  bucket.set_generation(1);
+  bucket.set_created_ms(runtime_.get_unix_time_ms());
+  Result<BucketPointer> created = co_await store_bucket(std::move(bucket), /*revision=*/0);
+  if (has_error(created, ErrorCode::kConflict))
+    co_return make_error(ErrorCode::kAlreadyExists, "bucket {} already exists", name);
+  co_return created;
+}
+
+Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::update_settings(
+    std::string name, std::function<void(pb::BucketSettings&)> modify) {
+  return modify_bucket(std::move(name), [modify = std::move(modify)](pb::Bucket& bucket) {
+    modify(*bucket.mutable_settings());
+    bucket.set_settings_version(bucket.settings_version() + 1);
+    return true;
+  });
+}
+
+Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed) {
+  ZS_CO_ASSIGN(const Entry entry, co_await read_entry(closed->name()));
+  if (entry.bucket->bucket_id() != closed->bucket_id() || entry.bucket->generation() != closed->generation()) {
+    co_return make_error(ErrorCode::kConflict, "bucket {} was used while it was being deleted", closed->name());
+  }
+  const auto revision =
+      co_await coordinator_.compare_and_swap(make_bucket_key(closed->name()), entry.revision, std::nullopt);
+  if (!revision) co_return make_write_error(revision.error());
+  entries_.erase(closed->name());
+  co_return {};
+}
+
+Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::reopen_bucket(BucketPointer closed) {
+  const auto is_closed = [&](const pb::Bucket& bucket) {
+    return bucket.bucket_id() == closed->bucket_id() && bucket.generation() == closed->generation();
+  };
+  ZS_CO_ASSIGN(const BucketPointer current, co_await load_bucket(closed->name()));
+  if (!is_closed(*current)) co_return current;
+  co_await runtime_.sleep_for(kDeletionGracePeriod);
+  Result<BucketPointer> reopened = co_await modify_bucket(closed->name(), [&](pb::Bucket& bucket) {
+    if (!is_closed(bucket)) return false;
+    ZS_PROBE("bucket.reopened");
+    bucket.set_generation(bucket.generation() + 1);
+    return true;
+  });
+  // Whether or not the generation changed, the caller's request has not executed.
+  if (has_error(reopened, ErrorCode::kUnknownOutcome)) co_return make_read_error(reopened.error());
+  co_return reopened;
+}
+
+Task<Result<BucketCatalog::Entry>> BucketCatalog::read_entry(std::string name) {
+  Result<Entry> entry = co_await run_with_timeout(runtime_, kRequestHoldTimeout, read_entry_in_turn(std::move(name)));
+  if (!entry && entry.error().code != ErrorCode::kNoSuchBucket) co_return make_read_error(entry.error());
+  co_return entry;
+}
+
+// Concurrent callers share any read that started after they arrived.
+Task<Result<BucketCatalog::Entry>> BucketCatalog::read_entry_in_turn(std::string name) {
+  const uint64_t earlier_read_count = read_count_;
+  const KeyLocks::Lock lock = co_await read_locks_.lock_key(name);
+  if (const auto entry = entries_.find(name);
+      entry != entries_.end() && entry->second.read_number > earlier_read_count) {
+    co_return entry->second;
+  }
+  const uint64_t read_number = ++read_count_;
+  ZS_CO_ASSIGN(const CoordinatorEntry stored, co_await coordinator_.read_key(make_bucket_key(name)));
+  if (stored.revision != 0) co_return cache_entry(stored, read_number);
+  entries_.erase(name);
+  co_return make_error(ErrorCode::kNoSuchBucket, "bucket {} does not exist", name);
+}
+
+Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::modify_bucket(std::string name,
+                                                                        std::function<bool(pb::Bucket&)> modify) {
+  while (true) {
+    ZS_CO_ASSIGN(const Entry entry, co_await read_entry(name));
+    pb::Bucket bucket = *entry.bucket;
+    if (!modify(bucket)) co_return entry.bucket;
+    Result<BucketPointer> stored = co_await store_bucket(std::move(bucket), entry.revision);
+    if (!has_error(stored, ErrorCode::kConflict)) co_return stored;
+  }
+}
+
+Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::store_bucket(pb::Bucket bucket, int64_t revision) {
+  const uint64_t read_number = ++read_count_;
+  CoordinatorEntry stored{.key = make_bucket_key(bucket.name()), .value = bucket.SerializeAsString()};
+  const Result<int64_t> new_revision = co_await coordinator_.compare_and_swap(stored.key, revision, stored.value);
+  if (!new_revision) co_return make_write_error(new_revision.error());
+  stored.revision = *new_revision;
+  ZS_CO_ASSIGN(const Entry entry, cache_entry(stored, read_number));
+  co_return entry.bucket;
+}
+
+Result<BucketCatalog::Entry> BucketCatalog::cache_entry(const CoordinatorEntry& stored, uint64_t read_number) {
+  auto bucket = std::make_shared<pb::Bucket>();
+  if (!bucket->ParseFromString(stored.value))
+    return make_error(ErrorCode::kCorruption, "the value of etcd key {} is malformed", stored.key);
+  Entry entry{.bucket = bucket, .revision = stored.revision, .read_number = read_number};
+  if (Entry& cached = entries_[bucket->name()]; cached.read_number < read_number) cached = entry;
+  return entry;
+}
+
+}  // namespace zonestore

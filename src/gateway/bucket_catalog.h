@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator.h"
+#include "protocol/object.pb.h"
+#include "range/key_locks.h"
+
+namespace zonestore {
+
+// The bucket definitions in etcd, and one thread's cache of them. A stale entry is harmless: the ranges of a deleted
+// bucket answer kBucketClosed.
+class BucketCatalog {
+ public:
+  using BucketPointer = std::shared_ptr<const pb::Bucket>;
+
+  BucketCatalog(Runtime& runtime, Coordinator& coordinator) : runtime_(runtime), coordinator_(coordinator) {}
+
+  // Returns null if the cache has no such bucket.
+  BucketPointer find_cached_bucket(std::string_view name) const;
+  std::vector<BucketPointer> list_cached_buckets() const;
+
+  // Both read etcd, and update the cache. Errors: kNoSuchBucket, kUnavailable.
+  Task<Result<BucketPointer>> load_bucket(std::string name);
+  Task<Result<std::vector<pb::Bucket>>> load_all_buckets();
+
+  Task<Result<BucketPointer>> create_bucket(std::string name);
+  Task<Result<BucketPointer>> update_settings(std::string name, std::function<void(pb::BucketSettings&)> modify);
+  // Requires: every range has closed `closed`. Errors: kConflict if a request has reopened it.
+  Task<Result<void>> remove_bucket(BucketPointer closed);
+  // Called after kBucketClosed. Returns the current definition, first cancelling a deletion that has not finished.
+  Task<Result<BucketPointer>> reopen_bucket(BucketPointer closed);
+
+ private:
+  struct Entry {
+    BucketPointer bucket;
+    int64_t revision = 0;
+    uint64_t read_number = 0;  // Of the read that produced it.
+  };
+
+  Task<Result<Entry>> read_entry(std::string name);
+  Task<Result<Entry>> read_entry_in_turn(std::string name);
+  // Stores the result of `modify`, unless it returns false.
+  Task<Result<BucketPointer>> modify_bucket(std::string name, std::function<bool(pb::Bucket&)> modify);
+  Task<Result<BucketPointer>> store_bucket(pb::Bucket bucket, int64_t revision);
+  Result<Entry> cache_entry(const CoordinatorEntry& stored, uint64_t read_number);
+
+  Runtime& runtime_;
+  Coordinator& coordinator_;
+  std::map<std::string, Entry, std::less<>> entries_;
+  uint64_t read_count_ = 0;
+  KeyLocks read_locks_;
+};
+
+}  // namespace zonestore

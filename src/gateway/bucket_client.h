@@ -1,0 +1,27 @@
+#pragma once
+
+#include "gateway/bucket_catalog.h"
+#include "gateway/range_client.h"
+
+namespace zonestore {
+
+// Sends the requests of one operation to one bucket. Once a request has succeeded, later ones never reach another
+// bucket of the same name.
+class BucketClient {
+ public:
+  BucketClient(BucketCatalog& catalog, RangeClient& ranges, std::string name)
+      : catalog_(&catalog), ranges_(&ranges), name_(std::move(name)), bucket_(catalog.find_cached_bucket(name_)) {}
+
+  // Sets the key and the bucket generation of `request`.
+  Task<Result<pb::RangeResponse>> send_request(std::string_view object_key, pb::RangeRequest& request,
+                                               const BufferChain& payload = {});
+
+ private:
+  BucketCatalog* catalog_;
+  RangeClient* ranges_;
+  std::string name_;
+  BucketCatalog::BucketPointer bucket_;
+  bool is_bound_ = false;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "gateway/bucket_catalog.h"
+#include "gateway/range_client.h"
+
+namespace zonestore {
+
+// Creates, changes and deletes buckets, in etcd and in the ranges that hold their keys.
+class BucketManager {
+ public:
+  BucketManager(NodeEnvironment environment, ClusterView& view, BucketCatalog& catalog, RangeClient& ranges)
+      : environment_(environment), view_(view), catalog_(catalog), ranges_(ranges) {}
+
+  Task<Result<void>> create_bucket(std::string name);
+  Task<Result<void>> update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify);
+  Task<Result<void>> delete_bucket(std::string name);
+
+  // Refreshes the catalog's cache, and logs the definitions that an interrupted request did not. Runs until cancelled.
+  Task<> refresh_buckets(Duration interval);
+
+ private:
+  Task<Result<void>> record_bucket(BucketCatalog::BucketPointer bucket);
+  // Sends `request` to every range that overlaps the bucket.
+  Task<Result<void>> send_to_all_ranges(BucketCatalog::BucketPointer bucket, pb::RangeRequest request);
+
+  NodeEnvironment environment_;
+  ClusterView& view_;
+  BucketCatalog& catalog_;
+  RangeClient& ranges_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,133 @@
+#include "gateway/chunk_reader.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "range/object_queries.h"
+
+namespace zonestore {
+namespace {
+
+// Batches and the read-ahead grow with the bytes that the client has accepted, so a stalled client holds little. A
+// reader that gets nothing from the thread's budget still proceeds, one smallest batch at a time.
+constexpr uint64_t kMinBatchBytes = uint64_t{256} << 10;
+constexpr uint64_t kMaxBatchBytes = uint64_t{1} << 20;
+constexpr uint64_t kMaxBatchCount = 6;
+
+}  // namespace
+
+Task<Result<std::unique_ptr<ObjectReader>>> ChunkReader::open_object(ReadServices services, BucketClient client,
+                                                                     std::string key, pb::ReadOperation read) {
+  pb::RangeRequest request;
+  *request.mutable_read() = read;
+  ZS_CO_ASSIGN(pb::RangeResponse response, co_await client.send_request(key, request));
+  auto reader = std::make_unique<ChunkReader>(services, std::move(client), std::move(key));
+  reader->object_ = std::move(*response.mutable_object());
+  reader->page_ = std::move(*response.mutable_chunks());
+  std::tie(reader->start_offset_, reader->end_offset_) = clamp_read_range(read, reader->object_.size());
+  reader->position_ = reader->start_offset_;
+  co_return reader;
+}
+
+Task<Result<BufferChain>> ChunkReader::read_next() {
+  const TimePoint deadline = services_.runtime.get_time() + kRequestHoldTimeout;
+  returned_memory_.reset();
+  batch_returned_.notify_all();
+  for (Duration retry_delay = 0ms; position_ < end_offset_; retry_delay = 100ms) {
+    if (!std::exchange(is_scheduling_, true)) scope_.spawn(schedule_batches());
+    while (batches_.empty() || !batches_.front().chunks) co_await batch_ended_.wait();
+    Batch batch = std::move(batches_.front());
+    batches_.pop_front();
+    Result<std::vector<BufferChain>>& chunks = *batch.chunks;  // NOLINT(bugprone-unchecked-optional-access)
+    if (chunks) {
+      BufferChain bytes;
+      for (BufferChain& chunk : *chunks) bytes.append(std::move(chunk));
+      bytes.take_prefix(position_ - batch.start_offset);
+      if (bytes.size() > end_offset_ - position_) bytes = bytes.take_prefix(end_offset_ - position_);
+      position_ += bytes.size();
+      returned_memory_ = std::move(batch.memory);
+      batch_returned_.notify_all();
+      co_return bytes;
+    }
+
+    // GC or repair may have moved the chunks: ask the owner again.
+    scope_.cancel_tasks();
+    batches_.clear();
+    page_.Clear();
+    next_chunk_index_ = 0;
+    is_scheduling_ = false;
+    const Error& error = chunks.error();
+    if (error.code == ErrorCode::kObjectChanged || error.code == ErrorCode::kNoSuchBucket)
+      co_return std::unexpected(error);
+    if (services_.runtime.get_time() >= deadline) {
+      co_return make_error(error.code == ErrorCode::kCorruption ? error.code : ErrorCode::kUnavailable,
+                           "cannot read the object at offset={}: {}", position_, error.message);
+    }
+    ZS_PROBE("read.locations_refetched");
+    co_await services_.runtime.sleep_for(retry_delay);
+  }
+  co_return BufferChain();
+}
+
+Task<> ChunkReader::schedule_batches() {
+  uint64_t offset = page_.lengths().empty() ? position_ : page_.first_offset();
+  while (offset < end_offset_) {
+    if (next_chunk_index_ == page_.lengths_size()) {
+      if (Result<void> fetched = co_await fetch_page(offset); !fetched) {
+        batches_.push_back({.chunks = std::unexpected(std::move(fetched).error())});
+        batch_ended_.notify_all();
+        co_return;
+      }
+      offset = page_.first_offset();
+    }
+    const uint64_t returned_bytes = position_ - start_offset_;
+    const uint64_t batch_bytes = std::clamp(returned_bytes, kMinBatchBytes, kMaxBatchBytes);
+    const bool has_room = batches_.size() < std::min(3 + (returned_bytes / (4 * kMaxBatchBytes)), kMaxBatchCount);
+    Semaphore::Permit memory;
+    if (has_room) memory = services_.read_ahead_bytes.try_acquire(std::min(batch_bytes, end_offset_ - offset));
+    if (!memory && !batches_.empty()) {
+      co_await batch_returned_.wait();
+      continue;
+    }
+    const uint64_t max_bytes = memory ? batch_bytes : kMinBatchBytes;
+    Batch& batch = batches_.emplace_back(offset, std::move(memory));
+    scope_.spawn(read_batch(&batch, take_records(max_bytes, offset)));
+  }
+}
+
+Task<Result<void>> ChunkReader::fetch_page(uint64_t offset) {
+  pb::RangeRequest request;
+  request.mutable_read()->set_version(object_.version());
+  request.mutable_read()->set_start_offset(offset);
+  request.mutable_read()->set_end_offset(end_offset_);
+  ZS_CO_ASSIGN(pb::RangeResponse response, co_await client_.send_request(key_, request));
+  page_ = std::move(*response.mutable_chunks());
+  next_chunk_index_ = 0;
+  if (page_.lengths().empty())
+    co_return make_error(ErrorCode::kCorruption, "the owner lists no chunk at offset={}", offset);
+  co_return {};
+}
+
+// Takes the page's next chunks, and advances `offset` past them.
+RecordBatch ChunkReader::take_records(uint64_t max_bytes, uint64_t& offset) {
+  RecordBatch batch;
+  for (const uint64_t end = offset + max_bytes; offset < end && next_chunk_index_ < page_.lengths_size();
+       ++next_chunk_index_) {
+    const pb::Segment& segment = page_.segments(static_cast<int>(page_.segment_indexes(next_chunk_index_)));
+    if (batch.segments.empty() || batch.segments.back().segment_id() != segment.segment_id())
+      batch.segments.push_back(segment);
+    batch.records.push_back({.segment_index = static_cast<uint32_t>(batch.segments.size() - 1),
+                             .record_number = page_.record_numbers(next_chunk_index_),
+                             .length = page_.lengths(next_chunk_index_),
+                             .content_tag = page_.content_tags(next_chunk_index_)});
+    offset += page_.lengths(next_chunk_index_);
+  }
+  return batch;
+}
+
+Task<> ChunkReader::read_batch(Batch* batch, RecordBatch records) {
+  batch->chunks = co_await services_.records.read_records(std::move(records));
+  batch_ended_.notify_all();
+}
+
+}  // namespace zonestore

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+
+#include "gateway/bucket_client.h"
+#include "gateway/object_service.h"
+#include "segment/record_reader.h"
+
+namespace zonestore {
+
+// What the readers of one thread share.
+struct ReadServices {
+  Runtime& runtime;
+  RecordReader& records;
+  Semaphore& read_ahead_bytes;
+};
+
+// Reads an object's chunks straight from the targets, and asks the owner only for their locations.
+class ChunkReader final : public ObjectReader {
+ public:
+  // If `read` names a version and the key has another, fails with kObjectChanged.
+  static Task<Result<std::unique_ptr<ObjectReader>>> open_object(ReadServices services, BucketClient client,
+                                                                 std::string key, pb::ReadOperation read);
+
+  ChunkReader(ReadServices services, BucketClient client, std::string key)
+      : services_(services), client_(std::move(client)), key_(std::move(key)) {}
+
+  const pb::ObjectInfo& get_object() const override { return object_; }
+  uint64_t get_start_offset() const override { return start_offset_; }
+  uint64_t get_end_offset() const override { return end_offset_; }
+  Task<Result<BufferChain>> read_next() override;
+
+ private:
+  struct Batch {
+    uint64_t start_offset = 0;
+    Semaphore::Permit memory;
+    std::optional<Result<std::vector<BufferChain>>> chunks;
+  };
+
+  Task<> schedule_batches();
+  Task<Result<void>> fetch_page(uint64_t offset);
+  RecordBatch take_records(uint64_t max_bytes, uint64_t& offset);
+  Task<> read_batch(Batch* batch, RecordBatch records);
+
+  ReadServices services_;
+  BucketClient client_;
+  std::string key_;
+  pb::ObjectInfo object_;
+  uint64_t start_offset_ = 0;
+  uint64_t end_offset_ = 0;
+  uint64_t position_ = 0;  // Of the next byte to return.
+
+  pb::ChunkPage page_;
+  int next_chunk_index_ = 0;
+  std::deque<Batch> batches_;
+  Semaphore::Permit returned_memory_;  // The caller holds the previous batch until its next call.
+  bool is_scheduling_ = false;
+  Condition batch_ended_;
+  Condition batch_returned_;
+  TaskScope scope_;
+};
+
+}  // namespace zonestore

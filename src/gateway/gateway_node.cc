@@ -1,0 +1,79 @@
+#include "gateway/gateway_node.h"
+
+#include "gateway/gateway_service.h"
+#include "gateway/range_host.h"
+#include "maintenance/maintenance_services.h"
+
+namespace zonestore {
+
+struct GatewayNode::Components {
+  NodeEnvironment environment;
+  const GatewayConfig config;
+
+  Runtime& runtime = environment.runtime;
+  Membership membership{environment,
+                        {.name = config.name,
+                         .role = pb::NODE_ROLE_GATEWAY,
+                         .boot_id = config.boot_id,
+                         .thread_index = config.thread_index,
+                         .endpoint = config.endpoint}};
+  TargetMonitor targets{runtime, environment.transport, membership};
+  Placement placement{runtime, membership, targets};
+  RecordReader reader{runtime, membership, targets};
+  SegmentServices segments{runtime, membership, targets, placement, reader};
+  MaintenanceServices maintenance{environment, segments, config.maintenance};
+  RangeHost host{segments, environment.coordinator, membership, maintenance, config.range};
+
+  RangeClient ranges{environment, membership, host};
+  BucketCatalog catalog{runtime, environment.coordinator};
+  BucketManager buckets{environment, membership, catalog, ranges};
+  Semaphore read_ahead_bytes{config.read_ahead_bytes};
+  GatewayService service{{runtime, reader, read_ahead_bytes}, membership, catalog, buckets, ranges};
+
+  std::optional<Result<void>> join_result{};
+  Condition joined{};
+  RpcDispatcher dispatcher{environment.transport};
+  TaskScope scope{};
+
+  pb::NodeReport make_report() const {
+    pb::NodeReport report;
+    host.fill_report(report);
+    maintenance.fill_report(report);
+    return report;
+  }
+
+  Task<> run_node() {
+    membership.register_handlers(dispatcher);
+    maintenance.register_handlers(dispatcher);
+    host.register_handlers(dispatcher);
+    const Result<NodeIdentity> identity = co_await membership.register_node();
+    join_result = identity ? Result<void>() : std::unexpected(identity.error());
+    joined.notify_all();
+    if (!identity) co_return;
+    membership.start_heartbeats([this] { return make_report(); },
+                                [this](const pb::Directives& directives) { maintenance.apply_directives(directives); });
+    co_await buckets.refresh_buckets(config.bucket_refresh_interval);
+  }
+};
+
+GatewayNode::GatewayNode(NodeEnvironment environment, GatewayConfig config)
+    : parts_(new Components{environment, std::move(config)}) {
+  parts_->scope.spawn(parts_->run_node());
+}
+
+GatewayNode::~GatewayNode() = default;
+
+ObjectService& GatewayNode::get_object_service() { return parts_->service; }
+
+Task<Result<void>> GatewayNode::wait_until_ready() {
+  const std::optional<Result<void>>& result = parts_->join_result;
+  while (!result) co_await parts_->joined.wait();
+  co_return *result;
+}
+
+Task<Result<void>> GatewayNode::leave_cluster() {
+  parts_->service.mark_departing();
+  return parts_->membership.leave_cluster();
+}
+
+}  // namespace zonestore

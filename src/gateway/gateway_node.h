@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cluster/node_environment.h"
+#include "gateway/object_service.h"
+#include "maintenance/maintenance_config.h"
+#include "range/range_config.h"
+
+namespace zonestore {
+
+struct GatewayConfig {
+  std::string name;
+  std::string endpoint;  // The HOST:PORT at which clients reach this gateway.
+  uint64_t boot_id = 0;  // Random, not 0, new for each run of the process, and shared by its threads.
+  uint32_t thread_index = 0;
+
+  uint64_t read_ahead_bytes = uint64_t{256} << 20;  // For all of the thread's readers.
+  Duration bucket_refresh_interval = 2s;
+  RangeConfig range;
+  MaintenanceConfig maintenance;
+};
+
+// One thread of a gateway process. Construction starts it, and destruction stops it at once, like a crash.
+class GatewayNode {
+ public:
+  GatewayNode(NodeEnvironment environment, GatewayConfig config);
+  ~GatewayNode();
+
+  // The tasks and readers that it returns must be destroyed before this node.
+  ObjectService& get_object_service();
+  // Resumes once it has joined the cluster, or with the error that prevents it from ever doing so.
+  Task<Result<void>> wait_until_ready();
+  // Hands the thread's ranges to other gateways. It keeps serving requests meanwhile and afterwards.
+  Task<Result<void>> leave_cluster();
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> parts_;
+};
+
+}  // namespace zonestore

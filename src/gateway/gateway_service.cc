@@ -1,0 +1,181 @@
+#include "gateway/gateway_service.h"
+
+#include <set>
+
+#include "gateway/object_writer.h"
+#include "protocol/keys.h"
+
+namespace zonestore {
+namespace {
+
+// Returns the first object key that the listing may contain, or nothing if every key with the prefix precedes it.
+std::optional<std::string> get_list_start(const ListQuery& query) {
+  if (query.start_after.empty() || query.start_after < query.prefix) return query.prefix;
+  if (!query.start_after.starts_with(query.prefix)) return std::nullopt;
+  const size_t position =
+      query.delimiter.empty() ? std::string::npos : query.start_after.find(query.delimiter, query.prefix.size());
+  if (position == std::string::npos)
+    return query.start_after_upload != 0 ? query.start_after : get_key_successor(query.start_after);
+  // The common prefix of `start_after` does not sort after it.
+  std::string start = get_prefix_end(query.start_after.substr(0, position + query.delimiter.size()));
+  if (start.empty() || !start.starts_with(query.prefix)) return std::nullopt;
+  return start;
+}
+
+}  // namespace
+
+Task<Result<std::shared_ptr<const pb::Bucket>>> GatewayService::get_bucket(std::string name, bool allow_cached) {
+  if (auto cached = catalog_.find_cached_bucket(name); cached && allow_cached) co_return cached;
+  co_return co_await catalog_.load_bucket(std::move(name));
+}
+
+Task<Result<pb::ObjectInfo>> GatewayService::write_object(ObjectName name, pb::WriteOperation write, BodySource& body) {
+  ObjectWriter writer(reads_, make_client(std::move(name.bucket)), std::move(name.key), std::move(write), body);
+  Result<pb::ObjectInfo> object = co_await writer.write_object();
+  if (has_error(object, ErrorCode::kObjectChanged)) object.error().code = ErrorCode::kUnavailable;
+  co_return object;
+}
+
+Task<Result<pb::ObjectInfo>> GatewayService::head_object(ObjectName name) {
+  pb::RangeRequest request;
+  request.mutable_read();
+  ZS_CO_ASSIGN(pb::RangeResponse response, co_await send_request(std::move(name), std::move(request)));
+  co_return std::move(*response.mutable_object());
+}
+
+Task<Result<std::unique_ptr<ObjectReader>>> GatewayService::open_object(ObjectName name, ByteRange range) {
+  pb::ReadOperation read;
+  read.set_start_offset(range.start_offset);
+  read.set_end_offset(range.end_offset);
+  read.set_suffix_length(range.suffix_length);
+  return ChunkReader::open_object(reads_, make_client(std::move(name.bucket)), std::move(name.key), std::move(read));
+}
+
+Task<Result<std::vector<uint64_t>>> GatewayService::list_object_parts(ObjectName name, uint64_t version) {
+  pb::RangeRequest request;
+  request.set_list_parts_of_version(version);
+  ZS_CO_ASSIGN(const pb::RangeResponse response, co_await send_request(std::move(name), std::move(request)));
+  co_return std::vector(response.part_sizes().begin(), response.part_sizes().end());
+}
+
+Task<Result<void>> GatewayService::delete_object(ObjectName name, pb::WriteConditions conditions) {
+  pb::RangeRequest request;
+  *request.mutable_delete_object() = std::move(conditions);
+  return send_mutation(std::move(name), std::move(request));
+}
+
+Task<Result<void>> GatewayService::set_tags(ObjectName name, pb::ObjectAttributes tags) {
+  pb::RangeRequest request;
+  *request.mutable_set_tags() = std::move(tags);
+  return send_mutation(std::move(name), std::move(request));
+}
+
+Task<Result<uint64_t>> GatewayService::create_multipart(ObjectName name, pb::UploadInfo upload) {
+  pb::RangeRequest request;
+  *request.mutable_create_multipart() = std::move(upload);
+  ZS_CO_ASSIGN(const pb::RangeResponse response, co_await send_request(std::move(name), std::move(request)));
+  co_return response.upload().id().version();
+}
+
+Task<Result<std::vector<pb::UploadInfo>>> GatewayService::list_parts(ObjectName name, uint64_t multipart_id) {
+  pb::RangeRequest request;
+  request.set_list_parts_of_upload(multipart_id);
+  ZS_CO_ASSIGN(pb::RangeResponse response, co_await send_request(std::move(name), std::move(request)));
+  std::vector<pb::UploadInfo> uploads;
+  for (pb::ListEntry& entry : *response.mutable_entries()) uploads.push_back(std::move(*entry.mutable_upload()));
+  co_return uploads;
+}
+
+Task<Result<pb::ObjectInfo>> GatewayService::complete_multipart(ObjectName name,
+                                                                pb::CompleteMultipartOperation operation) {
+  pb::RangeRequest request;
+  *request.mutable_complete_multipart() = std::move(operation);
+  ZS_CO_ASSIGN(const pb::RangeResponse response, co_await send_request(std::move(name), std::move(request)));
+  co_return response.object();
+}
+
+Task<Result<void>> GatewayService::abort_multipart(ObjectName name, uint64_t multipart_id) {
+  pb::RangeRequest request;
+  request.mutable_abort_upload()->mutable_id()->set_version(multipart_id);
+  request.mutable_abort_upload()->set_kind(pb::UPLOAD_KIND_MULTIPART);
+  return send_mutation(std::move(name), std::move(request));
+}
+
+Task<Result<ObjectPlacement>> GatewayService::locate_object(ObjectName name) {
+  BucketClient client = make_client(std::move(name.bucket));
+  pb::RangeRequest request;
+  pb::ReadOperation& read = *request.mutable_read();
+  read.set_end_offset(ByteRange().end_offset);
+  ObjectPlacement placement;
+  std::set<uint64_t> segment_ids;
+  while (read.start_offset() < read.end_offset()) {
+    ZS_CO_ASSIGN(const pb::RangeResponse response, co_await client.send_request(name.key, request));
+    read.set_version(response.object().version());
+    read.set_end_offset(std::min(read.end_offset(), response.object().size()));
+    for (const uint32_t length : response.chunks().lengths()) read.set_start_offset(read.start_offset() + length);
+    for (const pb::Segment& segment : response.chunks().segments()) {
+      if (!segment_ids.insert(segment.segment_id()).second) continue;
+      auto& replicas = placement.segments.emplace_back();
+      for (const pb::Replica& replica : segment.replicas()) {
+        const TargetInfo* target = view_.find_target(replica.target_id());
+        if (target != nullptr && view_.get_replica_state(replica) != ReplicaState::kLost)
+          replicas.push_back({target->name, target->failure_domain});
+      }
+    }
+  }
+  if (const RangeRoute* route = view_.find_route(request.key())) placement.owner = route->owner_name;
+  co_return placement;
+}
+
+std::string_view GatewayService::find_owner_endpoint(const ObjectName& name) const {
+  const auto bucket = catalog_.find_cached_bucket(name.bucket);
+  const RangeRoute* route = bucket ? view_.find_route(make_index_key(bucket->bucket_id(), name.key)) : nullptr;
+  return route == nullptr ? std::string_view() : route->owner_endpoint;
+}
+
+std::optional<std::string> GatewayService::get_unready_reason() const {
+  if (is_departing_) return "the gateway is shutting down";
+  if (!view_.get_halt_reason().empty()) return view_.get_halt_reason();
+  if (view_.find_route("") == nullptr) return "the gateway has not received the cluster map";
+  return std::nullopt;
+}
+
+Task<Result<pb::RangeResponse>> GatewayService::send_request(ObjectName name, pb::RangeRequest request) {
+  BucketClient client = make_client(std::move(name.bucket));
+  co_return co_await client.send_request(name.key, request);
+}
+
+Task<Result<void>> GatewayService::send_mutation(ObjectName name, pb::RangeRequest request) {
+  ZS_CO_TRY(co_await send_request(std::move(name), std::move(request)));
+  co_return {};
+}
+
+Task<Result<ListPage>> GatewayService::list_entries(ListQuery query, bool lists_uploads) {
+  ListPage page;
+  std::optional<std::string> start = get_list_start(query);
+  if (!start || query.max_count == 0) {
+    ZS_CO_TRY(co_await catalog_.load_bucket(query.bucket));
+    co_return page;
+  }
+  BucketClient client = make_client(query.bucket);
+  pb::RangeRequest request;
+  pb::ListOperation& list = *request.mutable_list();
+  list.set_prefix_length(kBucketIdSize + query.prefix.size());
+  list.set_delimiter(query.delimiter);
+  list.set_lists_uploads(lists_uploads);
+  if (*start == query.start_after) list.set_first_upload_id(query.start_after_upload + 1);
+  while (true) {
+    // One more entry than the page holds tells whether it is truncated.
+    list.set_max_count(query.max_count + 1 - page.entries.size());
+    ZS_CO_ASSIGN(pb::RangeResponse response, co_await client.send_request(*start, request));
+    if (page.entries.empty()) page.entries.Swap(response.mutable_entries());
+    for (pb::ListEntry& entry : *response.mutable_entries()) page.entries.Add(std::move(entry));
+    page.is_truncated = static_cast<uint32_t>(page.entries.size()) > query.max_count;
+    if (page.is_truncated) page.entries.RemoveLast();
+    if (page.is_truncated || !response.has_next_key()) co_return page;
+    start = get_object_key(response.next_key());
+    list.clear_first_upload_id();
+  }
+}
+
+}  // namespace zonestore

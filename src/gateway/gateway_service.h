@@ -1,0 +1,61 @@
+#pragma once
+
+#include "gateway/bucket_manager.h"
+#include "gateway/chunk_reader.h"
+
+namespace zonestore {
+
+// Implements ObjectService with requests to range owners and reads from targets.
+class GatewayService final : public ObjectService {
+ public:
+  GatewayService(ReadServices reads, ClusterView& view, BucketCatalog& catalog, BucketManager& buckets,
+                 RangeClient& ranges)
+      : reads_(reads), view_(view), catalog_(catalog), buckets_(buckets), ranges_(ranges) {}
+
+  void mark_departing() { is_departing_ = true; }
+
+  Task<Result<void>> create_bucket(std::string name) override { return buckets_.create_bucket(std::move(name)); }
+  Task<Result<void>> delete_bucket(std::string name) override { return buckets_.delete_bucket(std::move(name)); }
+  Task<Result<std::vector<pb::Bucket>>> list_buckets() override { return catalog_.load_all_buckets(); }
+  Task<Result<std::shared_ptr<const pb::Bucket>>> get_bucket(std::string name, bool allow_cached) override;
+  Task<Result<void>> update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify) override {
+    return buckets_.update_bucket(std::move(name), std::move(modify));
+  }
+
+  Task<Result<pb::ObjectInfo>> write_object(ObjectName name, pb::WriteOperation write, BodySource& body) override;
+  Task<Result<pb::ObjectInfo>> head_object(ObjectName name) override;
+  Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectName name, ByteRange range) override;
+  Task<Result<std::vector<uint64_t>>> list_object_parts(ObjectName name, uint64_t version) override;
+  Task<Result<void>> delete_object(ObjectName name, pb::WriteConditions conditions) override;
+  Task<Result<void>> set_tags(ObjectName name, pb::ObjectAttributes tags) override;
+  Task<Result<ListPage>> list_objects(ListQuery query) override {
+    return list_entries(std::move(query), /*lists_uploads=*/false);
+  }
+
+  Task<Result<uint64_t>> create_multipart(ObjectName name, pb::UploadInfo upload) override;
+  Task<Result<std::vector<pb::UploadInfo>>> list_parts(ObjectName name, uint64_t multipart_id) override;
+  Task<Result<pb::ObjectInfo>> complete_multipart(ObjectName name, pb::CompleteMultipartOperation operation) override;
+  Task<Result<void>> abort_multipart(ObjectName name, uint64_t multipart_id) override;
+  Task<Result<ListPage>> list_multipart_uploads(ListQuery query) override {
+    return list_entries(std::move(query), /*lists_uploads=*/true);
+  }
+
+  Task<Result<ObjectPlacement>> locate_object(ObjectName name) override;
+  std::string_view find_owner_endpoint(const ObjectName& name) const override;
+  std::optional<std::string> get_unready_reason() const override;
+
+ private:
+  BucketClient make_client(std::string bucket) { return {catalog_, ranges_, std::move(bucket)}; }
+  Task<Result<pb::RangeResponse>> send_request(ObjectName name, pb::RangeRequest request);
+  Task<Result<void>> send_mutation(ObjectName name, pb::RangeRequest request);
+  Task<Result<ListPage>> list_entries(ListQuery query, bool lists_uploads);
+
+  ReadServices reads_;
+  ClusterView& view_;
+  BucketCatalog& catalog_;
+  BucketManager& buckets_;
+  RangeClient& ranges_;
+  bool is_departing_ = false;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,160 @@
+#include "gateway/object_writer.h"
+
+#include "base/crc.h"
+#include "base/probe.h"
+#include "format/record_limits.h"
+#include "protocol/range_methods.h"
+
+namespace zonestore {
+namespace {
+
+constexpr uint64_t kMaxStagingRequestCount = 4;
+
+void add_chunk_checksums(const BufferChain& payload, pb::BodyChunks& body) {
+  size_t chunk_remaining = 0;
+  for (const Buffer& buffer : payload) {
+    for (std::string_view bytes = buffer.view(); !bytes.empty();) {
+      if (chunk_remaining == 0) {
+        body.add_crc32cs(0);
+        chunk_remaining = kMaxRecordPayloadSize;
+      }
+      const std::string_view piece = bytes.substr(0, chunk_remaining);
+      uint32_t& crc = *body.mutable_crc32cs()->rbegin();
+      crc = compute_crc32c(piece, crc);
+      bytes.remove_prefix(piece.size());
+      chunk_remaining -= piece.size();
+    }
+  }
+}
+
+// Staging changes nothing that a client can see, so its failures have a known outcome.
+std::unexpected<Error> make_staging_error(const Error& error) {
+  if (!error.is_outcome_unknown()) return std::unexpected(error);
+  return make_error(ErrorCode::kUnavailable, "cannot stage the request body: {}", error.message);
+}
+
+}  // namespace
+
+ObjectWriter::ObjectWriter(ReadServices services, BucketClient client, std::string key, pb::WriteOperation write,
+                           BodySource& body)
+    : services_(services), client_(std::move(client)), key_(std::move(key)), body_(body) {
+  *commit_request_.mutable_write() = std::move(write);
+}
+
+Task<Result<pb::ObjectInfo>> ObjectWriter::write_object() {
+  if (body_.get_size() <= kMaxRequestPayloadSize) {
+    ZS_CO_ASSIGN(pb::RangeResponse response, co_await commit_body(body_.get_size()));
+    if (response.is_possible_retry()) co_return co_await resolve_possible_retry(response.object());
+    co_return std::move(*response.mutable_object());
+  }
+
+  pb::RangeRequest request;
+  *request.mutable_begin_body() = commit_request_.write().target();
+  const Result<pb::RangeResponse> begun = co_await client_.send_request(key_, request);
+  if (!begun) co_return make_staging_error(begun.error());
+  if (begun->is_possible_retry()) co_return co_await resolve_possible_retry(begun->object());
+  Result<pb::ObjectInfo> object = co_await write_staged_body(begun->upload().id());
+  // If the range is unavailable, the staged body expires instead.
+  if (!object && !object.error().is_outcome_unknown() && object.error().code != ErrorCode::kUnavailable) {
+    *request.mutable_abort_upload() = begun->upload();
+    co_await client_.send_request(key_, request);
+  }
+  co_return object;
+}
+
+Task<Result<pb::ObjectInfo>> ObjectWriter::write_staged_body(pb::StreamId upload) {
+  Result<void> staging_result;
+  Semaphore request_slots(kMaxStagingRequestCount);
+  const auto stage_piece = [&](uint64_t offset, BufferChain payload, Semaphore::Permit) -> Task<> {
+    pb::RangeRequest request;
+    *request.mutable_stage_body()->mutable_upload() = upload;
+    request.mutable_stage_body()->set_offset(offset);
+    add_chunk_checksums(payload, *request.mutable_stage_body());
+    Result<pb::RangeResponse> response = co_await client_.send_request(key_, request, payload);
+    // Staging a piece twice stores the same bytes at the same offsets, so the upload can survive a failover.
+    if (!response && response.error().is_outcome_unknown())
+      response = co_await client_.send_request(key_, request, payload);
+    if (!response && staging_result) staging_result = make_staging_error(response.error());
+  };
+
+  TaskScope scope;
+  uint64_t offset = 0;
+  for (; body_.get_size() - offset > kMaxRequestPayloadSize; offset += kMaxRequestPayloadSize) {
+    Semaphore::Permit slot = co_await request_slots.acquire();
+    ZS_CO_TRY(staging_result);
+    ZS_CO_ASSIGN(BufferChain payload, co_await body_.read_bytes(kMaxRequestPayloadSize));
+    scope.spawn(stage_piece(offset, std::move(payload), std::move(slot)));
+  }
+  co_await scope.join_tasks();
+  ZS_CO_TRY(staging_result);
+
+  pb::BodyChunks& last_piece = *commit_request_.mutable_write()->mutable_body();
+  *last_piece.mutable_upload() = upload;
+  last_piece.set_offset(offset);
+  ZS_CO_ASSIGN(const pb::RangeResponse response, co_await commit_body(body_.get_size() - offset));
+  if (response.is_possible_retry()) {
+    // The body is no longer available for comparison. The client's retry gets the definite answer.
+    co_return make_error(ErrorCode::kObjectChanged,
+                         "another append committed while the request body was being received");
+  }
+  co_return response.object();
+}
+
+Task<Result<pb::RangeResponse>> ObjectWriter::commit_body(size_t last_size) {
+  if (last_size > 0) {
+    ZS_CO_ASSIGN(last_payload_, co_await body_.read_bytes(last_size));
+  }
+  ZS_CO_ASSIGN(BodyDigests digests, co_await body_.finish_body());
+  is_body_finished_ = true;
+  pb::WriteOperation& write = *commit_request_.mutable_write();
+  if (!digests.md5.empty()) write.set_md5(std::move(digests.md5));
+  *write.mutable_checksum() = std::move(digests.checksum);
+  add_chunk_checksums(last_payload_, *write.mutable_body());
+  co_return co_await client_.send_request(key_, commit_request_, last_payload_);
+}
+
+// Compares the body with the bytes that `object` has at the append's offset.
+Task<Result<pb::ObjectInfo>> ObjectWriter::resolve_possible_retry(pb::ObjectInfo object) {
+  pb::ReadOperation read;
+  read.set_version(object.version());
+  read.set_start_offset(commit_request_.write().target().append_offset());
+  const uint64_t end_offset = read.start_offset() + body_.get_size();
+  read.set_end_offset(std::min(end_offset, object.size()));
+  ZS_CO_ASSIGN(const auto reader, co_await ChunkReader::open_object(services_, client_, key_, read));
+
+  bool is_equal = true;
+  for (uint64_t offset = read.start_offset(); offset < end_offset;) {
+    BufferChain stored;
+    if (is_equal) {
+      ZS_CO_ASSIGN(stored, co_await reader->read_next());
+    }
+    const size_t length = stored.empty() ? std::min(end_offset - offset, kMaxRequestPayloadSize) : stored.size();
+    ZS_CO_ASSIGN(const BufferChain received, co_await read_body(length));
+    if (!stored.empty()) is_equal = stored.flatten().view() == received.flatten().view();
+    offset += length;
+  }
+  if (!is_body_finished_) ZS_CO_TRY(co_await body_.finish_body());
+
+  if (!is_equal || end_offset > object.size()) {
+    auto error = make_error(is_equal ? ErrorCode::kOffsetOverlap : ErrorCode::kOffsetConflict,
+                            "offset={} is below the object's size={}, and the stored bytes {}", read.start_offset(),
+                            object.size(), is_equal ? "are a prefix of the body" : "differ from the body");
+    error.error().detail = object.size();
+    co_return error;
+  }
+  ZS_PROBE("write.retry_recognized");
+  if (end_offset < object.size()) {
+    object.set_size(end_offset);
+    object.set_is_appended(true);
+    object.set_is_final(false);
+    object.clear_checksum();
+  }
+  co_return object;
+}
+
+Task<Result<BufferChain>> ObjectWriter::read_body(size_t length) {
+  if (is_body_finished_) co_return last_payload_.take_prefix(length);
+  co_return co_await body_.read_bytes(length);
+}
+
+}  // namespace zonestore

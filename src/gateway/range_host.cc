@@ -1,0 +1,143 @@
+#include "gateway/range_host.h"
+
+#include "maintenance/maintenance_services.h"
+#include "maintenance/range_maintenance.h"
+#include "protocol/keys.h"
+#include "protocol/range_methods.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kRecoveryWaitTimeout = 80ms;
+
+Task<Result<void>> wait_until_recovered(std::shared_ptr<Range> range) {
+  co_await range->wait_for_state(pb::RANGE_STATE_SERVING);
+  co_return {};
+}
+
+}  // namespace
+
+RangeHost::RangeHost(SegmentServices& segments, Coordinator& coordinator, Membership& membership,
+                     MaintenanceServices& maintenance, const RangeConfig& config)
+    : segments_(segments),
+      coordinator_(coordinator),
+      membership_(membership),
+      maintenance_(maintenance),
+      config_(config) {
+  scope_.spawn(stop_superseded_ranges());
+}
+
+void RangeHost::register_handlers(RpcDispatcher& dispatcher) {
+  dispatcher.register_handler(
+      kExecuteRequest,
+      [this](pb::RangeRequest request, BufferChain payload) -> Task<Result<WithPayload<pb::RangeResponse>>> {
+        ZS_CO_ASSIGN(pb::RangeResponse response, co_await execute_request(request, payload));
+        co_return WithPayload{std::move(response)};
+      });
+  dispatcher.register_handler(kOpenRange, [this](pb::OpenRangeRequest request) -> Task<Result<pb::OpenRangeResponse>> {
+    ZS_CO_TRY(open_range(request));
+    co_return {};
+  });
+  dispatcher.register_handler(
+      kCloseRange, [this](pb::CloseRangeRequest request) -> Task<Result<pb::CloseRangeResponse>> {
+        ZS_CO_ASSIGN(const std::shared_ptr<Range> range, find_range(request.range_id()));
+        if (range->get_root().epoch() != request.epoch() || range->get_state() == pb::RANGE_STATE_RECOVERING) {
+          co_return make_error(ErrorCode::kNotOwner, "epoch={} of range={:016x} is not serving here", request.epoch(),
+                               request.range_id());
+        }
+        co_return co_await range->close();
+      });
+  dispatcher.register_handler(kSampleKeys,
+                              [this](pb::SampleKeysRequest request) -> Task<Result<pb::SampleKeysResponse>> {
+                                ZS_CO_ASSIGN(const std::shared_ptr<Range> range, find_range(request.range_id()));
+                                pb::SampleKeysResponse response;
+                                for (std::string& key : range->get_sampled_keys()) response.add_keys(std::move(key));
+                                co_return response;
+                              });
+}
+
+Task<Result<pb::RangeResponse>> RangeHost::execute_request(const pb::RangeRequest& request,
+                                                           const BufferChain& payload) {
+  const std::shared_ptr<Range> range = find_range_of_key(request.key());
+  if (!range) co_return make_error(ErrorCode::kNotOwner, "it is being assigned to a gateway");
+  if (range->get_state() == pb::RANGE_STATE_RECOVERING &&
+      !co_await run_with_timeout(segments_.runtime, kRecoveryWaitTimeout, wait_until_recovered(range))) {
+    co_return make_error(ErrorCode::kNotOwner, "it is failing over: {}", range->make_report().stall_reason());
+  }
+  co_return co_await range->execute_request(request, payload);
+}
+
+void RangeHost::fill_report(pb::NodeReport& report) const {
+  for (const HostedRange& hosted : ranges_) {
+    pb::RangeReport& range_report = *report.add_ranges() = hosted.range->make_report();
+    if (hosted.maintenance != nullptr) hosted.maintenance->fill_report(range_report);
+  }
+}
+
+Result<void> RangeHost::open_range(const pb::OpenRangeRequest& request) {
+  const pb::RangeRoot& root = request.root();
+  const NodeIdentity& identity = membership_.get_identity();
+  if (root.owner().node_id() != identity.node_id || root.owner().boot_id() != identity.boot_id) {
+    return make_error(ErrorCode::kNotOwner, "range={:016x} is assigned to another gateway process", root.range_id());
+  }
+  if (!membership_.get_halt_reason().empty()) return make_error(ErrorCode::kUnavailable, "the cluster is halted");
+  const auto [opened, is_first] = highest_opened_epochs_.try_emplace(root.range_id());
+  if (!is_first && root.epoch() <= opened->second) return {};
+  opened->second = root.epoch();
+
+  for (const HostedRange& hosted : ranges_) {
+    if (!has_overlap(hosted.range->get_root().interval(), root.interval())) continue;
+    if (hosted.range->get_root().epoch() > root.epoch()) return {};
+    hosted.range->stop("a later epoch was opened");
+  }
+  auto range = std::make_shared<Range>(segments_, coordinator_, maintenance_, config_, root, request.revision());
+  scope_.spawn(run_range(ranges_.insert(ranges_.begin(), {.range = std::move(range)})));
+  return {};
+}
+
+Task<> RangeHost::run_range(std::list<HostedRange>::iterator hosted) {
+  const std::shared_ptr<Range> range = hosted->range;
+  TaskScope scope;
+  scope.spawn(range->run());
+  co_await range->wait_for_state(pb::RANGE_STATE_SERVING);
+  if (range->get_state() == pb::RANGE_STATE_SERVING) {
+    RangeMaintenance maintenance(*range, maintenance_);
+    hosted->maintenance = &maintenance;
+    membership_.request_report();
+    co_await range->wait_for_state(pb::RANGE_STATE_CLOSING);
+    hosted->maintenance = nullptr;
+  }
+  co_await scope.join_tasks();
+  ranges_.erase(hosted);
+  membership_.request_report();
+}
+
+// Safety does not depend on this: it only frees a replaced owner's requests sooner.
+Task<> RangeHost::stop_superseded_ranges() {
+  while (true) {
+    co_await membership_.get_change_condition().wait();
+    for (const HostedRange& hosted : ranges_) {
+      const pb::RangeRoot& root = hosted.range->get_root();
+      const RangeRoute* route = membership_.find_route(root.interval().start());
+      if (route != nullptr && route->epoch > root.epoch()) hosted.range->stop("the cluster map shows a later epoch");
+      if (!membership_.get_halt_reason().empty()) hosted.range->stop("the cluster is halted");
+    }
+  }
+}
+
+// The list has the latest epochs first.
+std::shared_ptr<Range> RangeHost::find_range_of_key(std::string_view key) const {
+  for (const HostedRange& hosted : ranges_) {
+    if (contains_key(hosted.range->get_root().interval(), key)) return hosted.range;
+  }
+  return nullptr;
+}
+
+Result<std::shared_ptr<Range>> RangeHost::find_range(uint64_t range_id) const {
+  for (const HostedRange& hosted : ranges_) {
+    if (hosted.range->get_root().range_id() == range_id) return hosted.range;
+  }
+  return make_error(ErrorCode::kNotOwner, "range={:016x} is not on this gateway thread", range_id);
+}
+
+}  // namespace zonestore
