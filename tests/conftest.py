@@ -1,0 +1,42 @@
+"""Fixtures for the tests that run real processes."""
+
+import contextlib
+import os
+import uuid
+
+import pytest
+from support.cluster import run_cluster
+from support.s3 import ISOLATION_VARIABLES, create_client
+
+
+def pytest_configure():
+    for name in [name for name in os.environ if name.startswith("AWS_")]:
+        del os.environ[name]
+    os.environ.update(ISOLATION_VARIABLES)
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    """Returns a function that starts a cluster for this test alone. It takes the options of Cluster.start."""
+    with contextlib.ExitStack() as stack:
+        yield lambda **options: stack.enter_context(run_cluster(tmp_path_factory.mktemp("cluster"), **options))
+
+
+@pytest.fixture(scope="session")
+def shared_cluster(tmp_path_factory):
+    """One cluster per pytest worker, for tests that inject no fault."""
+    options = {"gateways": 2, "targets": 3, "backend": "memory", "access_log": True}
+    with run_cluster(tmp_path_factory.mktemp("shared_cluster"), **options) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="session")
+def s3(shared_cluster):
+    return create_client(shared_cluster.endpoints[0], shared_cluster.credentials)
+
+
+@pytest.fixture
+def bucket(s3):
+    name = f"test-{uuid.uuid4().hex}"
+    s3.create_bucket(Bucket=name)
+    return name
