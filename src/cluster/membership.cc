@@ -144,6 +144,7 @@ void Membership::apply_response(const pb::HeartbeatResponse& response) {
   may_exit_ = response.may_exit();
   if (map_.apply_delta(response.map()) || halt_reason_ != response.halt_reason()) changed_.notify_all();
   halt_reason_ = response.halt_reason();
+  for (const std::string& address : response.suspect_addresses()) peer_monitor_.suspect_peer(address);
 
   pb::Directives directives = response.directives();
   if (!directives.has_space() && directives_.has_space()) *directives.mutable_space() = directives_.space();

@@ -26,6 +26,7 @@ class ControllerNode {
   void forward_method(RpcMethod<Request, Response> method,
                       Task<Result<Response>> (ActiveController::*handler)(Request));
   Task<> run_terms();
+  Task<> run_term();
   Task<> activate_controller();
 
   NodeEnvironment environment_;

@@ -1,0 +1,227 @@
+#include "controller/active_controller.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "cluster/coordinator_keys.h"
+#include "controller/cluster_status.h"
+#include "controller/target_map.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kPollInterval = 500ms;
+constexpr uint32_t kMaxResignationDoublings = 10;
+// The watermarks of drives that a target no longer reports are kept up to this count, in case the drives return.
+constexpr size_t kMaxAbsentWatermarkCount = 32;
+
+}  // namespace
+
+ActiveController::ActiveController(NodeEnvironment environment, const ControllerConfig& config, Election& election)
+    : election_(election), state_(environment, config), resignation_count_(election.get_record().resignation_count()) {
+  state_.term = election.get_record().term();
+}
+
+Task<Result<void>> ActiveController::load_cluster() {
+  Coordinator& coordinator = state_.environment.coordinator;
+  ZS_CO_ASSIGN(const CoordinatorEntry halt, co_await coordinator.read_key(kHaltKey));
+  state_.halt_reason = halt.value;
+  ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator.read_key(kClusterKey));
+  ZS_CO_ASSIGN(const auto cluster, parse_entry<pb::ClusterRecord>(entry));
+  state_.cluster_id = cluster.cluster_id();
+  ZS_CO_TRY(co_await state_.load_roots());
+  if (entry.revision == 0 && state_.halt_reason.empty()) ZS_CO_TRY(co_await create_cluster());
+  ZS_CO_TRY(co_await registry_.load_nodes());
+  publish_targets(state_);
+  update_summary();
+  co_return {};
+}
+
+Task<Result<void>> ActiveController::create_cluster() {
+  if (!state_.ranges.empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "etcd has roots but no key={}; complete the rebuild", kClusterKey);
+  }
+  pb::ClusterRecord cluster;
+  cluster.set_cluster_id(state_.environment.runtime.generate_random() | 1);
+  pb::RangeRoot root;
+  root.set_range_id(state_.environment.runtime.generate_random());
+  ZS_CO_ASSIGN(const int64_t revision, co_await state_.environment.coordinator.commit_transaction(
+                                           {.comparisons = {{kClusterKey, 0}},
+                                            .writes = {{kClusterKey, cluster.SerializeAsString()},
+                                                       {make_root_key(root.range_id()), root.SerializeAsString()}}}));
+  ZS_PROBE("controller.cluster_created");
+  state_.cluster_id = cluster.cluster_id();
+  state_.install_root(std::move(root), revision);
+  co_return {};
+}
+
+Task<uint32_t> ActiveController::manage_cluster() {
+  scope_.spawn(poll_coordinator());
+  scope_.spawn(registry_.persist_watermarks());
+  scope_.spawn(balancer_.balance_ranges());
+  Runtime& runtime = state_.environment.runtime;
+  TimePoint tick_time = runtime.get_time();
+  detector_.check_members({});
+  while (!should_resign()) {
+    publish_targets(state_);
+    assigner_.assign_ranges();
+    co_await state_.assignment_needed.wait_until(runtime, tick_time + kTickInterval);
+    if (runtime.get_time() < tick_time + kTickInterval) continue;
+    const Duration elapsed = std::min(runtime.get_time() - tick_time, 2 * kTickInterval);
+    tick_time = runtime.get_time();
+    state_.uptime += elapsed;
+    detector_.check_members(elapsed);
+    update_summary();
+  }
+  ZS_PROBE("controller.resigned");
+  co_return resignation_count_ + 1;
+}
+
+// If the nodes really are down, no controller hears them. The doubling then lets terms become long.
+bool ActiveController::should_resign() {
+  if (state_.uptime > Duration() && detector_.get_isolation_time() == Duration()) resignation_count_ = 0;
+  const Duration timeout =
+      state_.config.isolation_timeout * (1 << std::min(resignation_count_, kMaxResignationDoublings));
+  return was_halt_cleared_ || (controller_count_ > 1 && detector_.get_isolation_time() >= timeout);
+}
+
+void ActiveController::end_term() {
+  has_ended_ = true;
+  scope_.cancel_tasks();
+}
+
+Task<> ActiveController::poll_coordinator() {
+  Coordinator& coordinator = state_.environment.coordinator;
+  while (true) {
+    if (const auto halt = co_await coordinator.read_key(kHaltKey)) {
+      // The keys may have been rewritten during the halt, so only a new term lifts it.
+      was_halt_cleared_ = halt->value.empty() && !state_.halt_reason.empty();
+      if (!was_halt_cleared_) state_.halt_reason = halt->value;
+    }
+    if (const auto controllers = co_await coordinator.read_prefix(kControllerKeyPrefix)) {
+      controller_count_ = controllers->size();
+    }
+    co_await state_.environment.runtime.sleep_for(kPollInterval);
+  }
+}
+
+void ActiveController::update_summary() {
+  const bool has_same_topology = state_.map.has_current_topology(summary_.map_version);
+  summary_ = summarize_cluster(state_);
+  space_ = make_cluster_space(state_, summary_);
+  // Without a third failure domain, repair cannot start until the stale drives are erased.
+  const bool is_repair_blocked = summary_.is_complete && summary_.unreadable_segments == 0 &&
+                                 summary_.domain_capacity_bytes.size() < kRequiredFailureDomainCount;
+  if (!has_same_topology || (!summary_.is_fully_replicated() && !is_repair_blocked)) {
+    stale_drives_needed_time_ = state_.uptime;
+  }
+}
+
+Task<Result<pb::RegisterNodeResponse>> ActiveController::register_node(pb::RegisterNodeRequest request) {
+  return registry_.register_node(std::move(request));
+}
+
+Task<Result<pb::AdministerNodeResponse>> ActiveController::administer_node(pb::AdministerNodeRequest request) {
+  return registry_.administer_node(std::move(request));
+}
+
+Task<Result<pb::ClusterStatus>> ActiveController::get_status(pb::GetClusterStatusRequest /*request*/) {
+  co_return make_cluster_status(state_, election_.get_renewal_error());
+}
+
+Task<Result<pb::HeartbeatResponse>> ActiveController::handle_heartbeat(pb::HeartbeatRequest request) {
+  Runtime& runtime = state_.environment.runtime;
+  if (request.cluster_id() == state_.cluster_id) election_.observe_revision(request.coordinator_revision());
+  if (Member* member = find_sender(request)) {
+    if (request.sequence() > member->heartbeat_sequence) {
+      member->heartbeat_sequence = request.sequence();
+      detector_.record_heartbeat(*member, request);
+      if (request.has_report()) record_report(*member, request);
+    }
+    if (!state_.map.has_urgent_change(request.map_version(), member->role)) {
+      Condition& map_changed = state_.map.get_change_condition(member->role);
+      co_await map_changed.wait_for(runtime, state_.get_heartbeat_interval(member->role));
+    }
+  } else {
+    ZS_CO_TRY(co_await registry_.reload_node(request.node_id()));
+    if (find_sender(request) == nullptr) co_await runtime.sleep_for(kPollInterval);  // Limits the reads of etcd.
+  }
+
+  if (has_ended_) co_return make_error(ErrorCode::kNotOwner, "controller term={} has ended", state_.term);
+  if (const Member* member = find_sender(request)) co_return make_response(*member, request);
+  if (state_.halt_reason.empty()) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "node_id={} with boot_id={:016x} was removed or replaced, or is not in cluster_id={:016x}",
+                         request.node_id(), request.boot_id(), state_.cluster_id);
+  }
+  pb::HeartbeatResponse response;
+  response.set_halt_reason(state_.halt_reason);
+  co_return response;
+}
+
+Member* ActiveController::find_sender(const pb::HeartbeatRequest& request) {
+  Member* member = find_value(state_.members, {request.node_id(), request.thread_index()});
+  return member != nullptr && member->boot_id == request.boot_id() ? member : nullptr;
+}
+
+void ActiveController::record_report(Member& member, const pb::HeartbeatRequest& request) {
+  const bool is_first_report = ++member.report_count == 1;
+  member.reported_version = request.is_report_current() ? request.map_version() : pb::MapVersion();
+  for (const pb::RangeReport& range : request.report().ranges()) assigner_.record_report(member, range);
+  if (member.role != pb::NODE_ROLE_TARGET) {
+    member.gc = request.report().gc();
+    if (is_first_report) state_.assignment_needed.notify_all();
+    return;
+  }
+  NodeEntry& node = state_.nodes.at(member.id.node_id);
+  node.drives.assign(request.report().drives().begin(), request.report().drives().end());
+  for (const pb::DriveReport& drive : node.drives) node.advance_watermark(drive);
+  if (node.drive_watermarks.size() > node.drives.size() + kMaxAbsentWatermarkCount) {
+    std::erase_if(node.drive_watermarks, [&](const auto& watermark) {
+      return std::ranges::count(node.drives, watermark.first, &pb::DriveReport::drive_id) == 0;
+    });
+  }
+  publish_target(state_, member.id.node_id);
+}
+
+pb::HeartbeatResponse ActiveController::make_response(const Member& member, const pb::HeartbeatRequest& request) const {
+  pb::HeartbeatResponse response;
+  response.set_term(state_.term);
+  *response.mutable_map() = state_.map.make_delta(request.map_version(), member.role);
+  *response.mutable_directives() = make_directives(member);
+  if (member.role == pb::NODE_ROLE_GATEWAY && request.has_report() && !summary_.has_unknown_target) {
+    *response.mutable_directives()->mutable_space() = space_;
+  }
+  response.set_halt_reason(state_.halt_reason);
+  response.set_may_exit(member.is_departing && may_exit(member));
+  response.set_coordinator_revision(election_.get_highest_revision());
+  if (member.role == pb::NODE_ROLE_GATEWAY && member.id.thread_index == 0) {
+    for (const std::string& address : detector_.get_suspect_addresses()) response.add_suspect_addresses(address);
+  }
+  return response;
+}
+
+pb::Directives ActiveController::make_directives(const Member& member) const {
+  pb::Directives directives;
+  const bool may_release = state_.halt_reason.empty() && state_.map.has_current_topology(summary_.map_version) &&
+                           state_.uptime - stale_drives_needed_time_ > state_.config.drive_release_delay;
+  const NodeEntry& node = state_.nodes.at(member.id.node_id);
+  for (const pb::DriveReport& drive : node.drives) {
+    if (node.is_drive_draining(drive.drive_id())) directives.add_draining_drive_ids(drive.drive_id());
+    if (may_release && drive.state() == pb::DRIVE_STATE_STALE &&
+        get_target_state(state_, member.id.node_id) == pb::TARGET_STATE_UP) {
+      directives.add_released_drive_ids(drive.drive_id());
+    }
+  }
+  return directives;
+}
+
+bool ActiveController::may_exit(const Member& member) const {
+  const bool owns_range =
+      std::ranges::any_of(state_.ranges, [&](const auto& range) { return state_.find_owner(range.second) == &member; });
+  return !owns_range ||
+         std::ranges::none_of(state_.members, [&](const auto& other) { return can_own_ranges(state_, other.second); });
+}
+
+}  // namespace zonestore

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "controller/balancer.h"
+#include "controller/cluster_summary.h"
+#include "controller/election.h"
+#include "controller/failure_detector.h"
+#include "controller/node_registry.h"
+#include "controller/range_assigner.h"
+
+namespace zonestore {
+
+// One term of the active controller.
+class ActiveController {
+ public:
+  ActiveController(NodeEnvironment environment, const ControllerConfig& config, Election& election);
+
+  // Reads the cluster from etcd, and creates it first if etcd has none.
+  Task<Result<void>> load_cluster();
+  // Resumes if this controller should resign, with the next value of LeaderRecord.resignation_count.
+  Task<uint32_t> manage_cluster();
+  // Cancels background work. Handlers that are still running then return kNotOwner.
+  void end_term();
+
+  Task<Result<pb::RegisterNodeResponse>> register_node(pb::RegisterNodeRequest request);
+  Task<Result<pb::HeartbeatResponse>> handle_heartbeat(pb::HeartbeatRequest request);
+  Task<Result<pb::ClusterStatus>> get_status(pb::GetClusterStatusRequest request);
+  Task<Result<pb::AdministerNodeResponse>> administer_node(pb::AdministerNodeRequest request);
+
+ private:
+  Task<Result<void>> create_cluster();
+  Task<> poll_coordinator();
+  bool should_resign();
+  void update_summary();
+  Member* find_sender(const pb::HeartbeatRequest& request);
+  void record_report(Member& member, const pb::HeartbeatRequest& request);
+  pb::HeartbeatResponse make_response(const Member& member, const pb::HeartbeatRequest& request) const;
+  pb::Directives make_directives(const Member& member) const;
+  bool may_exit(const Member& member) const;
+
+  Election& election_;
+  ClusterState state_;
+  ClusterSummary summary_;
+  pb::ClusterSpace space_;
+  // The last uptime at which a stale drive may have held a needed copy.
+  Duration stale_drives_needed_time_{};
+  uint32_t resignation_count_;
+  size_t controller_count_ = 0;
+  bool was_halt_cleared_ = false;
+  bool has_ended_ = false;
+
+  NodeRegistry registry_{state_};
+  FailureDetector detector_{state_, scope_};
+  RangeAssigner assigner_{state_, scope_};
+  Balancer balancer_{state_, assigner_};
+  TaskScope scope_;
+};
+
+}  // namespace zonestore

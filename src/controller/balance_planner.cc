@@ -1,0 +1,226 @@
+#include "controller/balance_planner.h"
+
+#include <algorithm>
+
+#include "controller/cluster_summary.h"
+#include "protocol/keys.h"
+
+namespace zonestore {
+namespace {
+
+// The parents and children of a change share one etcd transaction of at most 128 writes.
+constexpr size_t kMaxWindowSize = 48;
+constexpr size_t kMaxChildCount = 48;
+constexpr size_t kMaxChangesPerRound = 32;
+constexpr size_t kMinSamplesPerChild = 8;
+constexpr double kTargetLoadRatio = 1.04;
+// A change must bring every thread that it affects below this share of the source's load.
+constexpr double kRequiredLoadRatio = 0.93;
+constexpr double kMaxMemoryRatio = 1.25;
+
+}  // namespace
+
+BalancePlanner::BalancePlanner(const ClusterState& state)
+    : state_(state), config_(state.config.balancer), model_(state), range_count_(state.ranges.size()) {
+  const ClusterSummary summary = summarize_cluster(state);
+  const size_t thread_count = model_.get_threads().size();
+  size_t limit = summary.zone_count / kRequiredFailureDomainCount / std::max(config_.min_segments_per_range, 1U);
+  if (config_.active_segments_per_range > 0) {
+    limit =
+        std::min(limit, summary.active_zone_limit / kRequiredFailureDomainCount / config_.active_segments_per_range);
+  }
+  capacity_range_limit_ = std::max(limit, thread_count);
+  const size_t size_range_count = 2 * summary.index_bytes / std::max<uint64_t>(config_.split_index_bytes, 1);
+  load_range_limit_ =
+      std::min(capacity_range_limit_, (config_.max_ranges_per_thread * thread_count) + size_range_count);
+}
+
+void BalancePlanner::plan_evacuations() {
+  for (const auto& [range_id, range] : state_.ranges) {
+    if (!is_changeable(range_id) || can_own_ranges(state_, *state_.find_owner(range))) continue;
+    add_move(range, model_.choose_owner(range));
+  }
+}
+
+void BalancePlanner::plan_size_splits() {
+  for (const auto& [range_id, range] : state_.ranges) {
+    if (range.report.index_bytes() <= config_.split_index_bytes || !is_measured(range_id)) continue;
+    const pb::KeyInterval& interval = range.root.interval();
+    const std::string& split_key = range.report.median_key();
+    if (range_count_ >= capacity_range_limit_ || split_key == interval.start() || !contains_key(interval, split_key)) {
+      continue;
+    }
+    const double load = range.meter.get_load() / 2;
+    add_change(
+        {{range_id}, {{interval.start(), range.get_owner_id(), load}, {split_key, model_.choose_owner(range), load}}});
+  }
+}
+
+void BalancePlanner::plan_merges(size_t min_range_count) {
+  const RangeEntry* left = nullptr;
+  for (const auto& [start_key, range_id] : state_.range_ids) {
+    const RangeEntry& right = state_.ranges.at(range_id);
+    if (!is_measured(range_id) || state_.uptime - right.last_warm_time < config_.merge_delay) {
+      left = nullptr;
+    } else if (left == nullptr || range_count_ <= min_range_count ||
+               left->report.index_bytes() + right.report.index_bytes() >= config_.merge_index_bytes) {
+      left = &right;
+    } else {
+      const auto get_range_count = [&](MemberId owner) { return model_.get_threads().at(owner).range_count; };
+      const MemberId owner = std::ranges::min(left->get_owner_id(), right.get_owner_id(), {}, get_range_count);
+      add_change({{left->root.range_id(), range_id},
+                  {{left->root.interval().start(), owner, left->meter.get_load() + right.meter.get_load()}}});
+      left = nullptr;
+    }
+  }
+}
+
+void BalancePlanner::plan_memory_move() {
+  const ResourceUsage& mean = model_.get_mean();
+  const auto get_memory = [&](MemberId thread) { return model_.get_gateway_mean(thread.node_id).index_bytes; };
+  const auto& [destination, usage] = *std::ranges::min_element(model_.get_threads(), {}, [&](const auto& thread) {
+    return std::tuple(thread.second.range_count > 0, get_memory(thread.first), thread.second.index_bytes);
+  });
+  const double max_load = std::max(config_.min_thread_load, kTargetLoadRatio * mean.load);
+  const double max_memory =
+      std::max(kMaxMemoryRatio * mean.index_bytes, static_cast<double>(config_.merge_index_bytes));
+  const RangeEntry* best = nullptr;
+  for (const auto& [range_id, range] : state_.ranges) {
+    if (!is_measured(range_id) || usage.load + range.meter.get_load() > max_load) continue;
+    const MemberId source = range.get_owner_id();
+    const double memory = get_memory(source);
+    const bool reduces_memory_peak =
+        memory > max_memory && get_memory(destination) + get_range_usage(range).index_bytes < memory;
+    if (model_.get_threads().at(source).range_count < 2 || (usage.range_count > 0 && !reduces_memory_peak)) continue;
+    if (best == nullptr || memory > get_memory(best->get_owner_id())) best = &range;
+  }
+  if (best != nullptr) add_move(*best, destination);
+}
+
+bool BalancePlanner::plan_load_move(MemberId source) {
+  const auto& threads = model_.get_threads();
+  const auto& [destination, usage] =
+      *std::ranges::min_element(threads, {}, [](const auto& thread) { return thread.second.load; });
+  const double source_load = threads.at(source).load;
+  double best_peak = kRequiredLoadRatio * source_load;
+  const RangeEntry* best = nullptr;
+  for (const RangeEntry* range : get_measured_ranges(source)) {
+    const double destination_load = usage.load + range->meter.get_load();
+    const double peak = std::max(source_load - range->meter.get_load(), destination_load);
+    if (peak < best_peak && destination_load <= config_.overload_ratio * model_.get_mean().load) {
+      best_peak = peak;
+      best = range;
+    }
+  }
+  if (best != nullptr) add_move(*best, destination);
+  return best != nullptr;
+}
+
+std::vector<uint64_t> BalancePlanner::choose_window(MemberId source) const {
+  const std::vector<const RangeEntry*> ranges = get_measured_ranges(source);
+  if (ranges.empty()) return {};
+  const RangeEntry* busiest = std::ranges::max(ranges, {}, [](const auto* range) { return range->meter.get_load(); });
+  std::vector<uint64_t> window = {busiest->root.range_id()};
+  auto first = state_.range_ids.find(busiest->root.interval().start());
+  auto end = std::next(first);
+  const auto get_load = [&](auto position) { return state_.ranges.at(position->second).meter.get_load(); };
+  while (window.size() < kMaxWindowSize &&
+         choose_destinations(window, kMaxChildCount).level > kTargetLoadRatio * model_.get_mean().load) {
+    const bool has_left = first != state_.range_ids.begin() && is_measured(std::prev(first)->second);
+    const bool has_right = end != state_.range_ids.end() && is_measured(end->second);
+    if ((!has_left && !has_right) || range_count_ + kMaxChildCount <= load_range_limit_) break;
+    if (has_left && (!has_right || get_load(std::prev(first)) < get_load(end))) {
+      window.insert(window.begin(), (--first)->second);
+    } else {
+      window.push_back((end++)->second);
+    }
+  }
+  return window;
+}
+
+BalancePlanner::Destinations BalancePlanner::choose_destinations(const std::vector<uint64_t>& window,
+                                                                 size_t max_count) const {
+  LoadModel remainder = model_;
+  double total_load = 0;
+  for (const uint64_t range_id : window) {
+    const RangeEntry& range = state_.ranges.at(range_id);
+    remainder.add_usage(range.get_owner_id(), get_range_usage(range), -1);
+    total_load += range.meter.get_load();
+  }
+  // Among idle threads, the thread index comes first, so that a few partitions reach different gateways.
+  std::set<std::tuple<double, uint32_t, MemberId>> candidates;
+  for (const auto& [id, usage] : remainder.get_threads()) candidates.emplace(usage.load, id.thread_index, id);
+
+  max_count = std::min(max_count, window.size() + load_range_limit_ - std::min(load_range_limit_, range_count_));
+  Destinations destinations;
+  for (const auto& [base_load, thread_index, id] : candidates) {
+    if (!destinations.threads.empty() && base_load >= destinations.level) break;
+    destinations.threads.push_back(id);
+    destinations.base_loads.push_back(base_load);
+    total_load += base_load;
+    destinations.level = total_load / static_cast<double>(destinations.threads.size());
+    if (destinations.threads.size() == max_count || destinations.level <= kTargetLoadRatio * model_.get_mean().load)
+      break;
+  }
+  return destinations;
+}
+
+void BalancePlanner::plan_repartition(MemberId source, const std::vector<uint64_t>& window, const KeyLoads& key_loads,
+                                      size_t sample_count) {
+  if (key_loads.empty() || !std::ranges::all_of(window, [&](uint64_t id) { return is_measured(id); })) return;
+  const Destinations destinations =
+      choose_destinations(window, std::clamp<size_t>(sample_count / kMinSamplesPerChild, 2, kMaxChildCount));
+  RangeChange change{.range_ids = window};
+  std::multimap<double, size_t, std::greater<>> child_indexes;  // By descending load.
+  for (KeyPartition& partition : partition_keys(key_loads, destinations.base_loads)) {
+    child_indexes.emplace(partition.load, change.children.size());
+    change.children.push_back({.start_key = std::move(partition.first_key), .load = partition.load});
+  }
+  change.children.front().start_key = state_.ranges.at(window.front()).root.interval().start();
+  for (size_t rank = 0; const auto& [load, child_index] : child_indexes) {
+    if (load + destinations.base_loads[rank] > kRequiredLoadRatio * model_.get_threads().at(source).load) return;
+    change.children[child_index].owner = destinations.threads[rank++];
+  }
+  add_change(std::move(change));
+}
+
+bool BalancePlanner::is_changeable(uint64_t range_id) const {
+  const RangeEntry* range = find_value(state_.ranges, range_id);
+  return range != nullptr && state_.is_serving(*range) && !range->next_owner && !range->is_changing &&
+         !planned_range_ids_.contains(range_id) && changes_.size() < kMaxChangesPerRound;
+}
+
+bool BalancePlanner::is_measured(uint64_t range_id) const {
+  if (!is_changeable(range_id)) return false;
+  const RangeEntry& range = state_.ranges.at(range_id);
+  return range.meter.get_measured_time() >= config_.min_measurement_time && range.report.is_index_loaded() &&
+         range.report.stalled_ms() * 1ms < state_.config.partitioned_stall_timeout &&
+         model_.get_threads().contains(range.get_owner_id());
+}
+
+std::vector<const RangeEntry*> BalancePlanner::get_measured_ranges(MemberId owner) const {
+  std::vector<const RangeEntry*> ranges;
+  for (const auto& [range_id, range] : state_.ranges) {
+    if (range.get_owner_id() == owner && is_measured(range_id)) ranges.push_back(&range);
+  }
+  return ranges;
+}
+
+void BalancePlanner::add_move(const RangeEntry& range, MemberId destination) {
+  add_change({{range.root.range_id()}, {{range.root.interval().start(), destination, range.meter.get_load()}}});
+}
+
+void BalancePlanner::add_change(RangeChange change) {
+  double child_index_bytes = 0;
+  for (const uint64_t range_id : change.range_ids) {
+    const RangeEntry& range = state_.ranges.at(range_id);
+    model_.add_usage(range.get_owner_id(), get_range_usage(range), -1);
+    child_index_bytes += get_range_usage(range).index_bytes / static_cast<double>(change.children.size());
+    planned_range_ids_.insert(range_id);
+  }
+  for (const auto& child : change.children) model_.add_usage(child.owner, {child.load, child_index_bytes, 1});
+  range_count_ = range_count_ + change.children.size() - change.range_ids.size();
+  changes_.push_back(std::move(change));
+}
+
+}  // namespace zonestore

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "controller/cluster_state.h"
+#include "controller/key_partition.h"
+#include "controller/load_model.h"
+#include "controller/range_assigner.h"
+
+namespace zonestore {
+
+// Plans one round of changes on a LoadModel. No range is part of two changes.
+class BalancePlanner {
+ public:
+  explicit BalancePlanner(const ClusterState& state);
+
+  const LoadModel& get_model() const { return model_; }
+  const std::vector<RangeChange>& get_changes() const { return changes_; }
+
+  // Moves the ranges of draining and departing gateways.
+  void plan_evacuations();
+  void plan_size_splits();
+  // Merges small cold neighbours while more than `min_range_count` ranges exist.
+  void plan_merges(size_t min_range_count);
+  // Moves one range to a thread that has none, or away from the gateway whose indexes use the most memory.
+  void plan_memory_move();
+
+  // Moves one whole range away from `source`. Returns false if no move lowers the peak load enough.
+  bool plan_load_move(MemberId source);
+  // Returns the fewest adjacent ranges, around the busiest one of `source`, that a repartition can bring close to the
+  // mean load. It is more than one only if the range count is near its limit.
+  std::vector<uint64_t> choose_window(MemberId source) const;
+  // Redraws the boundaries within `window` from its sampled keys, if that lowers the load of `source` enough.
+  void plan_repartition(MemberId source, const std::vector<uint64_t>& window, const KeyLoads& key_loads,
+                        size_t sample_count);
+
+ private:
+  struct Destinations {
+    std::vector<MemberId> threads;   // By ascending base load.
+    std::vector<double> base_loads;  // Without the ranges of the window.
+    double level = 0;                // The load of each thread after a perfect division.
+  };
+
+  bool is_changeable(uint64_t range_id) const;
+  bool is_measured(uint64_t range_id) const;
+  std::vector<const RangeEntry*> get_measured_ranges(MemberId owner) const;
+  Destinations choose_destinations(const std::vector<uint64_t>& window, size_t max_count) const;
+  void add_move(const RangeEntry& range, MemberId destination);
+  void add_change(RangeChange change);
+
+  const ClusterState& state_;
+  const BalancerConfig& config_;
+  LoadModel model_;
+  size_t range_count_;
+  size_t capacity_range_limit_ = 0;
+  size_t load_range_limit_ = 0;
+  std::set<uint64_t> planned_range_ids_;
+  std::vector<RangeChange> changes_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "controller/balance_planner.h"
+
+namespace zonestore {
+
+// Decides when ranges move, split and merge. Each change pauses its ranges, so an imbalance must be both significant
+// and persistent, and rounds of changes are rate-limited.
+class Balancer {
+ public:
+  Balancer(ClusterState& state, RangeAssigner& assigner)
+      : state_(state), config_(state.config.balancer), assigner_(assigner) {}
+
+  // Runs until it is cancelled.
+  Task<> balance_ranges();
+
+ private:
+  bool can_change_ranges(const LoadModel& model) const;
+  Task<> plan_round(BalancePlanner* planner);
+  bool is_overloaded(const LoadModel& model, MemberId thread) const;
+  std::vector<MemberId> find_overloaded_threads(const LoadModel& model);
+  Task<> plan_repartition(BalancePlanner* planner, MemberId source);
+  Task<std::vector<std::string>> sample_keys(uint64_t range_id);
+  Task<> execute_change(RangeChange change);
+
+  ClusterState& state_;
+  const BalancerConfig& config_;
+  RangeAssigner& assigner_;
+  std::map<MemberId, Duration> overload_start_times_;
+  Duration rate_limit_time_{};  // Each round advances it by rebalance_period.
+};
+
+}  // namespace zonestore

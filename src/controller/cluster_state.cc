@@ -1,0 +1,177 @@
+#include "controller/cluster_state.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "cluster/coordinator_keys.h"
+#include "protocol/keys.h"
+
+namespace zonestore {
+namespace {
+
+constexpr double kBytesPerLoadUnit = 64 * 1024;
+constexpr double kLoadTimeConstantSeconds = 2;
+constexpr Duration kMinMeasuredTime = 300ms;
+
+void remove_members(ClusterState& state, uint32_t node_id) {
+  std::erase_if(state.members, [&](const auto& member) { return member.first.node_id == node_id; });
+  std::erase_if(state.member_ids, [&](const auto& entry) { return entry.second.node_id == node_id; });
+  state.assignment_needed.notify_all();
+}
+
+std::vector<uint64_t> find_overlapping_ranges(const ClusterState& state, const pb::KeyInterval& interval) {
+  std::vector<uint64_t> range_ids;
+  auto entry = state.range_ids.upper_bound(interval.start());
+  if (entry != state.range_ids.begin()) --entry;
+  for (; entry != state.range_ids.end() && is_before_end(entry->first, interval.end()); ++entry) {
+    if (has_overlap(state.ranges.at(entry->second).root.interval(), interval)) range_ids.push_back(entry->second);
+  }
+  return range_ids;
+}
+
+pb::MapEntry make_route(const ClusterState& state, const pb::RangeRoot& root) {
+  pb::MapEntry entry;
+  pb::MapEntry::Route& route = *entry.mutable_route();
+  route.set_range_id(root.range_id());
+  route.set_epoch(root.epoch());
+  *route.mutable_interval() = root.interval();
+  route.set_owner_address(root.owner().address());
+  if (const NodeEntry* node = find_value(state.nodes, root.owner().node_id())) {
+    route.set_owner_name(node->record.name());
+    route.set_owner_endpoint(node->record.endpoint());
+  }
+  return entry;
+}
+
+}  // namespace
+
+bool NodeEntry::is_drive_draining(uint64_t drive_id) const {
+  return record.is_draining() || std::ranges::count(record.draining_drive_ids(), drive_id) > 0 ||
+         is_drive_removed(drive_id);
+}
+
+bool NodeEntry::is_drive_removed(uint64_t drive_id) const {
+  return std::ranges::count(record.removed_drive_ids(), drive_id) > 0;
+}
+
+bool NodeEntry::is_drive_writable(const pb::DriveReport& drive) const {
+  return drive.state() == pb::DRIVE_STATE_HEALTHY && !is_drive_draining(drive.drive_id());
+}
+
+void NodeEntry::advance_watermark(const pb::DriveReport& drive) {
+  if (drive.state() != pb::DRIVE_STATE_HEALTHY) return;
+  pb::DriveReport& watermark = drive_watermarks[drive.drive_id()];
+  watermark.set_drive_id(drive.drive_id());
+  if (std::pair(drive.generation(), drive.write_count()) > std::pair(watermark.generation(), watermark.write_count())) {
+    watermark = drive;
+    has_unsaved_watermarks = true;
+  }
+}
+
+void LoadMeter::add_report(const pb::RangeReport& report, TimePoint now) {
+  const double work =
+      static_cast<double>(report.request_count()) + (static_cast<double>(report.written_bytes()) / kBytesPerLoadUnit);
+  if (report_time_) {
+    const Duration elapsed = now - *report_time_;
+    const double decay = std::exp(-to_seconds(elapsed) / kLoadTimeConstantSeconds);
+    weighted_work_ = (weighted_work_ * decay) + std::max(0.0, work - total_work_);
+    weighted_seconds_ = (weighted_seconds_ * decay) + to_seconds(elapsed);
+    measured_time_ += elapsed;
+  }
+  total_work_ = work;
+  report_time_ = now;
+}
+
+double LoadMeter::get_load() const {
+  return measured_time_ < kMinMeasuredTime ? estimate_ : weighted_work_ / weighted_seconds_;
+}
+
+void ClusterState::install_node(uint32_t node_id, pb::NodeRecord record, int64_t revision) {
+  NodeEntry& node = nodes[node_id];
+  if (revision <= node.revision) return;
+  if (record.boot_id() != node.record.boot_id()) remove_members(*this, node_id);
+  for (const pb::DriveReport& drive : record.drives()) node.advance_watermark(drive);
+  for (MemberId id{.node_id = node_id}; const std::string& address : record.addresses()) {
+    if (!address.empty()) {
+      members.try_emplace(id, Member{.id = id, .role = record.role(), .boot_id = record.boot_id(), .address = address});
+    }
+    ++id.thread_index;
+  }
+  node.record = std::move(record);
+  node.revision = revision;
+}
+
+void ClusterState::remove_node(uint32_t node_id) {
+  const auto node = nodes.extract(node_id);
+  if (node && node.mapped().is_target()) map.remove_target(node_id);
+  remove_members(*this, node_id);
+}
+
+// The roots of one transaction or snapshot cover the ranges that they replace, so installing all of them leaves no gap.
+void ClusterState::install_root(pb::RangeRoot root, int64_t revision) {
+  const std::vector<uint64_t> overlapping_ids = find_overlapping_ranges(*this, root.interval());
+  if (std::ranges::any_of(overlapping_ids, [&](uint64_t id) { return ranges.at(id).revision >= revision; })) return;
+  for (const uint64_t range_id : overlapping_ids) {
+    if (range_id == root.range_id()) continue;
+    range_ids.erase(ranges.at(range_id).root.interval().start());
+    ranges.erase(range_id);
+    map.remove_route(range_id);
+  }
+  range_ids[root.interval().start()] = root.range_id();
+  // A closed range gets its next owner within milliseconds. Until then the previous one answers kNotOwner.
+  if (root.has_owner() || !ranges.contains(root.range_id())) map.publish_entry(make_route(*this, root));
+
+  RangeEntry& range = ranges[root.range_id()];
+  const bool has_same_owner = range.root.epoch() == root.epoch() && range.root.has_owner() == root.has_owner();
+  range.root = std::move(root);
+  range.revision = revision;
+  if (has_same_owner) return;
+  const Member* owner = find_owner(range);
+  range.confirmation_time = uptime;
+  range.confirmation_report_count = owner == nullptr ? 0 : owner->report_count;
+  range.last_warm_time = uptime;
+  range.meter = LoadMeter(range.meter.get_load());
+}
+
+Task<Result<void>> ClusterState::load_roots() {
+  ZS_CO_ASSIGN(const auto entries, co_await environment.coordinator.read_prefix(kRootKeyPrefix));
+  for (const CoordinatorEntry& entry : entries) {
+    ZS_CO_ASSIGN(pb::RangeRoot root, parse_entry<pb::RangeRoot>(entry));
+    install_root(std::move(root), entry.revision);
+  }
+  co_return {};
+}
+
+const Member* ClusterState::find_owner(const RangeEntry& range) const {
+  const Member* member = find_value(members, range.get_owner_id());
+  return member != nullptr && member->boot_id == range.root.owner().boot_id() ? member : nullptr;
+}
+
+const Member* ClusterState::find_member(const std::string& address) const {
+  const MemberId* id = find_value(member_ids, address);
+  return id == nullptr ? nullptr : find_value(members, *id);
+}
+
+bool ClusterState::is_serving(const RangeEntry& range) const {
+  const Member* owner = find_owner(range);
+  return owner != nullptr && owner->liveness == Liveness::kUp && range.has_report() &&
+         range.report.state() == pb::RANGE_STATE_SERVING && range.confirmation_report_count == owner->report_count;
+}
+
+Duration ClusterState::get_heartbeat_interval(pb::NodeRole role) const {
+  return role == pb::NODE_ROLE_TARGET ? config.target_heartbeat_interval : config.gateway_heartbeat_interval;
+}
+
+bool ClusterState::is_overdue(const Member& member) const {
+  return !member.heartbeat_time ||
+         uptime - *member.heartbeat_time > get_heartbeat_interval(member.role) + kTickInterval * 3 / 2;
+}
+
+bool ClusterState::has_unreachable_target(const Member& member) const {
+  return std::ranges::any_of(member.unresponsive_addresses, [&](const std::string& address) {
+    const Member* peer = find_member(address);
+    return peer != nullptr && peer->role == pb::NODE_ROLE_TARGET && !peer->is_partitioned && !is_overdue(*peer);
+  });
+}
+
+}  // namespace zonestore

@@ -1,0 +1,156 @@
+#pragma once
+
+#include <compare>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/node_environment.h"
+#include "controller/controller_config.h"
+#include "controller/map_log.h"
+
+namespace zonestore {
+
+inline constexpr Duration kTickInterval = 100ms;
+
+struct MemberId {
+  auto operator<=>(const MemberId&) const = default;
+
+  uint32_t node_id = 0;
+  uint32_t thread_index = 0;
+};
+
+enum class Liveness : uint8_t { kUnknown, kUp, kDown };  // kUnknown: neither heard nor timed out in this term.
+
+// A sender of heartbeats: a target, or one thread of a gateway. Its times are values of ClusterState::uptime.
+struct Member {
+  MemberId id;
+  pb::NodeRole role = pb::NODE_ROLE_GATEWAY;
+  uint64_t boot_id = 0;
+  std::string address;
+
+  Liveness liveness = Liveness::kDown;
+  std::optional<Duration> heartbeat_time;
+  Duration down_duration{};
+  Duration next_probe_time{};
+  bool is_probing = false;
+  bool is_partitioned = false;  // It sends heartbeats, but most gateways cannot reach it.
+
+  uint64_t heartbeat_sequence = 0;
+  uint64_t report_count = 0;
+  bool is_departing = false;
+  std::vector<std::string> unresponsive_addresses;
+  pb::GcSummary gc;
+  pb::MapVersion reported_version;  // The map whose topology its last report reflects.
+};
+
+struct NodeEntry {
+  bool is_target() const { return record.role() == pb::NODE_ROLE_TARGET; }
+  bool is_drive_draining(uint64_t drive_id) const;
+  bool is_drive_removed(uint64_t drive_id) const;
+  bool is_drive_writable(const pb::DriveReport& drive) const;
+  void advance_watermark(const pb::DriveReport& drive);
+
+  pb::NodeRecord record;
+  int64_t revision = 0;
+  std::vector<pb::DriveReport> drives;                   // From the last report.
+  std::map<uint64_t, pb::DriveReport> drive_watermarks;  // See NodeRecord.drives.
+  bool has_unsaved_watermarks = false;
+  uint32_t published_free_zone_count = 0;
+};
+
+// An exponentially weighted average of a range's load. See BalancerConfig for the unit.
+class LoadMeter {
+ public:
+  explicit LoadMeter(double estimate = 0) : estimate_(estimate) {}
+
+  void add_report(const pb::RangeReport& report, TimePoint now);
+  // Returns the initial estimate until reports replace it.
+  double get_load() const;
+  Duration get_measured_time() const { return measured_time_; }
+
+ private:
+  double estimate_;
+  double weighted_work_ = 0;
+  double weighted_seconds_ = 0;
+  double total_work_ = 0;
+  std::optional<TimePoint> report_time_;
+  Duration measured_time_{};
+};
+
+struct RangeEntry {
+  MemberId get_owner_id() const { return {root.owner().node_id(), root.owner().thread_index()}; }
+  bool has_report() const { return root.has_owner() && report.epoch() == root.epoch(); }
+
+  pb::RangeRoot root;  // Its owner may have updated it since `revision`.
+  int64_t revision = 0;
+  pb::RangeReport report;  // Possibly of an earlier epoch.
+  // The uptime, and the owner's report_count, when the root last changed or the owner last listed the range.
+  Duration confirmation_time{};
+  uint64_t confirmation_report_count = 0;
+  LoadMeter meter;
+  Duration last_warm_time{};
+  uint32_t stall_count = 0;            // Consecutive epochs that ended in a stall.
+  uint32_t abort_count = 0;            // Consecutive epochs that their owner ended.
+  uint64_t failed_epoch = 0;           // The last one that was counted.
+  std::optional<MemberId> next_owner;  // Set while a failover is in progress.
+  bool is_changing = false;            // A move, split or merge is in progress.
+};
+
+// What the active controller knows. Each term builds it again from etcd and heartbeats. Entries may be erased at any
+// suspension point, so tasks keep ids rather than references.
+struct ClusterState {
+  ClusterState(NodeEnvironment node_environment, const ControllerConfig& controller_config)
+      : environment(node_environment), config(controller_config), map(environment.runtime.generate_random() | 1) {}
+
+  // Both ignore a value that is older than what they have.
+  void install_node(uint32_t node_id, pb::NodeRecord record, int64_t revision);
+  void install_root(pb::RangeRoot root, int64_t revision);
+  void remove_node(uint32_t node_id);
+  Task<Result<void>> load_roots();
+
+  // Returns null if the range has no owner, or if its owner's process has been replaced or removed.
+  const Member* find_owner(const RangeEntry& range) const;
+  const Member* find_member(const std::string& address) const;
+  bool is_serving(const RangeEntry& range) const;
+  Duration get_heartbeat_interval(pb::NodeRole role) const;
+  bool is_overdue(const Member& member) const;
+  // Returns whether `member` cannot reach a target that sends heartbeats and that most gateways reach.
+  bool has_unreachable_target(const Member& member) const;
+
+  NodeEnvironment environment;
+  const ControllerConfig& config;
+  // The age of the term, without the time for which this process did not run. All timeouts use it, so a pause or a
+  // clock jump expires none.
+  Duration uptime{};
+
+  uint64_t term = 0;
+  uint64_t cluster_id = 0;
+  std::string halt_reason;
+  std::map<uint32_t, NodeEntry> nodes;
+  std::map<MemberId, Member> members;
+  std::map<std::string, MemberId> member_ids;  // By address. Heartbeats add the entries.
+  std::map<uint64_t, RangeEntry> ranges;
+  std::map<std::string, uint64_t> range_ids;  // By start key.
+  MapLog map;
+  Condition assignment_needed;
+  uint64_t failover_count = 0;
+  uint64_t planned_change_count = 0;
+};
+
+template <typename Map>
+auto* find_value(Map& map, const typename Map::key_type& key) {
+  const auto entry = map.find(key);
+  return entry == map.end() ? nullptr : &entry->second;
+}
+
+template <typename Message>
+Result<Message> parse_entry(const CoordinatorEntry& entry) {
+  Message message;
+  if (message.ParseFromString(entry.value)) return message;
+  return make_error(ErrorCode::kCorruption, "etcd key={} is not a valid {}", entry.key, message.GetTypeName());
+}
+
+}  // namespace zonestore

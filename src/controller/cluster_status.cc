@@ -1,0 +1,230 @@
+#include "controller/cluster_status.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+
+#include "controller/cluster_summary.h"
+#include "controller/target_map.h"
+
+namespace zonestore {
+namespace {
+
+constexpr int kMaxProblemsPerCode = 20;
+// Fill includes record headers and padding, so a cluster with 85% of user data stays below the warning level.
+constexpr double kRecommendedFill = 0.85;
+constexpr double kWarningFill = 0.9;
+constexpr double kBytesPerMebibyte = 1 << 20;
+
+enum class Health : uint8_t { kOk, kDegraded, kUnavailable };
+
+// Each replica of a segment is in another failure domain, so the largest domains may be unable to fill.
+uint64_t compute_usable_capacity(const ClusterSummary& summary) {
+  std::vector<uint64_t> capacities(kRequiredFailureDomainCount);
+  for (const auto& [domain, capacity_bytes] : summary.domain_capacity_bytes) capacities.push_back(capacity_bytes);
+  std::ranges::sort(capacities, std::greater());
+  const uint64_t total = summary.capacity_bytes;
+  return std::min({total, (total - capacities[0]) * 3 / 2, (total - capacities[0] - capacities[1]) * 3});
+}
+
+class StatusBuilder {
+ public:
+  explicit StatusBuilder(const ClusterState& state) : state_(state), summary_(summarize_cluster(state)) {}
+
+  pb::ClusterStatus build_status(std::string_view coordinator_error) {
+    add_totals();
+    if (!state_.halt_reason.empty()) {
+      add_problem(Health::kUnavailable, "halted", "the cluster is halted: " + state_.halt_reason,
+                  "Stop the gateways and controllers, and run `zonestore rebuild` into an empty etcd.");
+    }
+    if (!coordinator_error.empty()) {
+      add_problem(Health::kDegraded, "etcd_unavailable", std::string(coordinator_error),
+                  "Restore a majority of the etcd members. Failover needs it, and writes stop soon without it.");
+    }
+    check_capacity();
+    check_redundancy();
+    for (const auto& [start_key, range_id] : state_.range_ids) add_range(state_.ranges.at(range_id));
+    std::map<std::string, uint32_t> node_ids;
+    for (const auto& [node_id, node] : state_.nodes) node_ids[node.record.name()] = node_id;
+    for (const auto& [name, node_id] : node_ids) add_node(node_id, state_.nodes.at(node_id));
+    if (health_ == Health::kOk && !summary_.is_complete) {
+      add_problem(Health::kDegraded, "reports_pending", "some ranges have not reported since the last topology change",
+                  "Wait a few seconds.");
+    }
+    status_.set_health(std::array{"ok", "degraded", "unavailable"}.at(static_cast<size_t>(health_)));
+    return std::move(status_);
+  }
+
+ private:
+  void add_problem(Health health, const std::string& code, std::string description, std::string remedy) {
+    health_ = std::max(health_, health);
+    if (++problem_counts_[code] > kMaxProblemsPerCode) return;
+    pb::ClusterStatus::Problem& problem = *status_.add_problems();
+    problem.set_code(code);
+    problem.set_description(std::move(description));
+    problem.set_remedy(std::move(remedy));
+  }
+
+  void add_totals() {
+    status_.set_cluster_id(state_.cluster_id);
+    status_.set_controller_name(state_.config.name);
+    status_.set_controller_term(state_.term);
+    status_.set_failover_count(state_.failover_count);
+    status_.set_planned_change_count(state_.planned_change_count);
+    status_.set_capacity_bytes(summary_.capacity_bytes);
+    status_.set_free_bytes(summary_.free_bytes);
+    status_.set_live_bytes(summary_.live_bytes);
+    if (summary_.capacity_bytes > 0) {
+      status_.set_fill(static_cast<double>(summary_.live_bytes) / static_cast<double>(summary_.capacity_bytes));
+    }
+    status_.set_under_replicated_segments(summary_.under_replicated_segments);
+    status_.set_unreadable_segments(summary_.unreadable_segments);
+    status_.set_draining_segments(summary_.draining_segments);
+  }
+
+  void check_capacity() {
+    if (summary_.has_unknown_target) return;
+    const auto usable_bytes = static_cast<double>(compute_usable_capacity(summary_));
+    const auto live_bytes = static_cast<double>(summary_.live_bytes);
+    if (summary_.domain_capacity_bytes.size() < kRequiredFailureDomainCount) {
+      add_problem(Health::kUnavailable, "too_few_failure_domains",
+                  fmt::format("writes need {} failure domains with a writable drive, and {} are up",
+                              kRequiredFailureDomainCount, summary_.domain_capacity_bytes.size()),
+                  "Start, undrain or add targets in other failure domains.");
+    } else if (live_bytes > kWarningFill * usable_bytes) {
+      add_problem(
+          Health::kDegraded, "capacity_missing",
+          fmt::format("live data fills {:.1f}% of the usable capacity", 100 * live_bytes / usable_bytes),
+          fmt::format("Delete objects, or add {:.0f} MiB of drives to the smallest failure domains to return "
+                      "to {:.0f}%.",
+                      (live_bytes / kRecommendedFill - usable_bytes) / kBytesPerMebibyte, 100 * kRecommendedFill));
+    }
+  }
+
+  void check_redundancy() {
+    if (summary_.unreadable_segments > 0) {
+      add_problem(Health::kUnavailable, "segments_unreadable",
+                  fmt::format("{} segments have no readable replica", summary_.unreadable_segments),
+                  "Start the targets that are down, with their original drives.");
+    }
+    if (summary_.under_replicated_segments > 0) {
+      add_problem(Health::kDegraded, "segments_under_replicated",
+                  fmt::format("{} segments have fewer than three healthy replicas", summary_.under_replicated_segments),
+                  "Repair is automatic. If the count does not fall, add capacity.");
+    }
+  }
+
+  std::string get_range_state(const RangeEntry& range) const {
+    if (range.is_changing) return "moving";
+    if (state_.is_serving(range)) {
+      return range.report.stalled_ms() * 1ms < state_.config.partitioned_stall_timeout ? "serving" : "stalled";
+    }
+    const Member* owner = state_.find_owner(range);
+    return owner == nullptr || owner->liveness == Liveness::kDown ? "unassigned" : "recovering";
+  }
+
+  void add_range(const RangeEntry& range) {
+    pb::ClusterStatus::Range& status = *status_.add_ranges();
+    status.set_range_id(range.root.range_id());
+    *status.mutable_interval() = range.root.interval();
+    const MemberId owner = range.get_owner_id();
+    if (const NodeEntry* node = find_value(state_.nodes, owner.node_id)) status.set_owner(node->record.name());
+    ++range_counts_[owner.node_id];
+    status.set_thread_index(owner.thread_index);
+    status.set_owner_address(range.root.owner().address());
+    status.set_epoch(range.root.epoch());
+    status.set_state(get_range_state(range));
+    status.set_object_count(range.report.object_count());
+    status.set_index_bytes(range.report.index_bytes());
+    status.set_live_bytes(range.report.live_bytes());
+    status.set_load(range.meter.get_load());
+    status.set_is_index_loaded(state_.is_serving(range) && range.report.is_index_loaded());
+    if (status.state() != "serving") add_range_problem(range, status.state());
+  }
+
+  void add_range_problem(const RangeEntry& range, const std::string& range_state) {
+    std::string description = fmt::format("range_id={:016x} is {}", range.root.range_id(), range_state);
+    if (!range.report.stall_reason().empty()) description += ": " + range.report.stall_reason();
+    if (range_state == "unassigned") {
+      add_problem(Health::kUnavailable, "range_unassigned", std::move(description),
+                  "Check that a gateway and a majority of the etcd members are running.");
+    } else if (range.report.stalled_ms() * 1ms >= state_.config.partitioned_stall_timeout || range.abort_count > 1) {
+      add_problem(Health::kUnavailable, "range_stalled", std::move(description),
+                  "Start the targets that are down, and read the log of the range's owner.");
+    } else {
+      add_problem(Health::kDegraded, "range_in_transition", std::move(description), "Wait a few seconds.");
+    }
+  }
+
+  // Returns an empty string if every thread of the node is up.
+  std::string get_failure_state(uint32_t node_id, const NodeEntry& node) const {
+    if (node.is_target() && get_target_state(state_, node_id) == pb::TARGET_STATE_LOST) return "lost";
+    for (MemberId id{.node_id = node_id}; std::cmp_less(id.thread_index, node.record.addresses_size());
+         ++id.thread_index) {
+      const Member* member = find_value(state_.members, id);
+      if (member == nullptr || member->liveness != Liveness::kUp || member->is_departing) return "down";
+      if (member->is_partitioned) return "unreachable";
+    }
+    return "";
+  }
+
+  void add_node(uint32_t node_id, const NodeEntry& node) {
+    pb::ClusterStatus::Node& status = *status_.add_nodes();
+    status.set_name(node.record.name());
+    status.set_role(node.is_target() ? "target" : "gateway");
+    status.set_address(node.record.addresses(0));
+    status.set_failure_domain(node.record.failure_domain());
+    status.set_endpoint(node.record.endpoint());
+    status.set_node_id(node_id);
+    status.set_range_count(range_counts_[node_id]);
+    for (const pb::DriveReport& drive : node.drives) add_drive(node, drive, *status.add_drives());
+
+    status.set_state(get_failure_state(node_id, node));
+    if (!status.state().empty()) {
+      add_problem(Health::kDegraded, status.role() + "_" + status.state(),
+                  fmt::format("{} {} at {} is {}", status.role(), status.name(), status.address(), status.state()),
+                  "Start it, or repair its network. If it will not return, remove it.");
+    } else if (node.record.is_draining()) {
+      const bool is_drained = node.is_target() ? summary_.is_evacuated() : status.range_count() == 0;
+      status.set_state(is_drained ? "drained" : "draining");
+    } else {
+      status.set_state("up");
+    }
+  }
+
+  void add_drive(const NodeEntry& node, const pb::DriveReport& drive, pb::ClusterStatus::Drive& status) {
+    status.set_drive_id(drive.drive_id());
+    status.set_capacity_bytes(drive.total_zone_count() * drive.zone_capacity_bytes());
+    status.set_free_bytes(drive.free_zone_count() * drive.zone_capacity_bytes());
+    const std::string& state_name = pb::DriveState_Name(drive.state());
+    status.set_state(absl::AsciiStrToLower(state_name.substr(state_name.rfind('_') + 1)));
+    if (node.is_drive_removed(drive.drive_id())) {
+      status.set_state("removed");
+    } else if (drive.state() != pb::DRIVE_STATE_HEALTHY) {
+      add_problem(
+          Health::kDegraded, "drive_" + status.state(),
+          fmt::format("drive_id={:016x} of target {} is {}", drive.drive_id(), node.record.name(), status.state()),
+          drive.state() == pb::DRIVE_STATE_STALE
+              ? "Wait: it is erased and used again once no segment needs it."
+              : "Replace it with an empty drive and restart the target, or remove the drive.");
+    } else if (node.is_drive_draining(drive.drive_id())) {
+      status.set_state(summary_.is_evacuated() ? "drained" : "draining");
+    }
+  }
+
+  const ClusterState& state_;
+  const ClusterSummary summary_;
+  pb::ClusterStatus status_;
+  Health health_ = Health::kOk;
+  std::map<std::string, int> problem_counts_;
+  std::map<uint32_t, uint32_t> range_counts_;  // By node id.
+};
+
+}  // namespace
+
+pb::ClusterStatus make_cluster_status(const ClusterState& state, std::string_view coordinator_error) {
+  return StatusBuilder(state).build_status(coordinator_error);
+}
+
+}  // namespace zonestore

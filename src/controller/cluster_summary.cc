@@ -1,0 +1,64 @@
+#include "controller/cluster_summary.h"
+
+#include "controller/target_map.h"
+
+namespace zonestore {
+namespace {
+
+void add_target(ClusterSummary& summary, const NodeEntry& node) {
+  for (const pb::DriveReport& drive : node.drives) {
+    if (!node.is_drive_writable(drive)) continue;
+    const uint64_t capacity_bytes = drive.total_zone_count() * drive.zone_capacity_bytes();
+    summary.capacity_bytes += capacity_bytes;
+    summary.domain_capacity_bytes[node.record.failure_domain()] += capacity_bytes;
+    summary.free_bytes += drive.free_zone_count() * drive.zone_capacity_bytes();
+    summary.zone_count += drive.total_zone_count();
+    summary.free_zone_count += drive.free_zone_count();
+    summary.active_zone_limit += drive.max_active_zones() == 0 ? drive.total_zone_count() : drive.max_active_zones();
+  }
+}
+
+void add_gc_summary(pb::GcSummary& total, const pb::GcSummary& gc) {
+  auto& total_bytes = *total.mutable_reclaimable_bytes();
+  total_bytes.Resize(std::max(total_bytes.size(), gc.reclaimable_bytes_size()), 0);
+  for (int index = 0; index < gc.reclaimable_bytes_size(); ++index) total_bytes[index] += gc.reclaimable_bytes(index);
+}
+
+}  // namespace
+
+ClusterSummary summarize_cluster(const ClusterState& state) {
+  ClusterSummary summary{.map_version = state.map.get_version()};
+  for (const auto& [node_id, node] : state.nodes) {
+    if (!node.is_target()) continue;
+    const pb::TargetState target_state = get_target_state(state, node_id);
+    summary.has_unknown_target |= target_state == pb::TARGET_STATE_UNKNOWN;
+    if (target_state == pb::TARGET_STATE_UP) add_target(summary, node);
+  }
+  summary.is_complete = !summary.has_unknown_target && !state.ranges.empty() && state.halt_reason.empty();
+  for (const auto& [range_id, range] : state.ranges) {
+    summary.live_bytes += range.report.live_bytes();
+    summary.index_bytes += range.report.index_bytes();
+    summary.under_replicated_segments += range.report.under_replicated_segments();
+    summary.unreadable_segments += range.report.unreadable_segments();
+    summary.draining_segments += range.report.draining_segments();
+    summary.is_complete &=
+        state.is_serving(range) && state.map.has_current_topology(state.find_owner(range)->reported_version);
+  }
+  return summary;
+}
+
+pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSummary& summary) {
+  pb::ClusterSpace space;
+  space.set_total_zone_count(summary.zone_count);
+  space.set_free_zone_count(summary.free_zone_count);
+  space.set_capacity_bytes(summary.capacity_bytes);
+  space.set_free_bytes(summary.free_bytes);
+  space.set_live_bytes(summary.live_bytes);
+  space.set_range_count(state.ranges.size());
+  for (const auto& [id, member] : state.members) {
+    if (member.liveness == Liveness::kUp) add_gc_summary(*space.mutable_gc(), member.gc);
+  }
+  return space;
+}
+
+}  // namespace zonestore

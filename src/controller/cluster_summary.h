@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "controller/cluster_state.h"
+
+namespace zonestore {
+
+inline constexpr size_t kRequiredFailureDomainCount = 3;
+
+// Totals over the latest reports.
+struct ClusterSummary {
+  bool is_fully_replicated() const { return is_complete && under_replicated_segments + unreadable_segments == 0; }
+  // No segment refers to a draining, failed or lost drive.
+  bool is_evacuated() const { return is_fully_replicated() && draining_segments == 0; }
+
+  // Of the writable drives of the targets that are up.
+  uint64_t capacity_bytes = 0;
+  uint64_t free_bytes = 0;
+  uint64_t zone_count = 0;
+  uint64_t free_zone_count = 0;
+  uint64_t active_zone_limit = 0;
+  std::map<std::string, uint64_t> domain_capacity_bytes;
+  bool has_unknown_target = false;
+
+  uint64_t live_bytes = 0;
+  uint64_t index_bytes = 0;
+  uint64_t under_replicated_segments = 0;
+  uint64_t unreadable_segments = 0;
+  uint64_t draining_segments = 0;
+  bool is_complete = false;  // Every range serves, and has reported since the last topology change in `map_version`.
+  pb::MapVersion map_version;
+};
+
+ClusterSummary summarize_cluster(const ClusterState& state);
+pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSummary& summary);
+
+}  // namespace zonestore

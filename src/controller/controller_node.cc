@@ -1,0 +1,77 @@
+#include "controller/controller_node.h"
+
+#include "base/log.h"
+#include "controller/active_controller.h"
+#include "protocol/controller_methods.h"
+
+namespace zonestore {
+
+ControllerNode::ControllerNode(NodeEnvironment environment, ControllerConfig config)
+    : environment_(environment),
+      config_(std::move(config)),
+      election_(std::make_unique<Election>(environment, config_)),
+      dispatcher_(environment.transport) {
+  forward_method(kRegisterNode, &ActiveController::register_node);
+  forward_method(kHeartbeat, &ActiveController::handle_heartbeat);
+  forward_method(kGetClusterStatus, &ActiveController::get_status);
+  forward_method(kAdministerNode, &ActiveController::administer_node);
+  dispatcher_.register_handler(kProbeNode, [](pb::ProbeNodeRequest) -> Task<Result<pb::ProbeNodeResponse>> {
+    co_return pb::ProbeNodeResponse();
+  });
+  scope_.spawn(run_terms());
+}
+
+ControllerNode::~ControllerNode() = default;
+
+template <typename Request, typename Response>
+void ControllerNode::forward_method(RpcMethod<Request, Response> method,
+                                    Task<Result<Response>> (ActiveController::*handler)(Request)) {
+  dispatcher_.register_handler(method, [this, handler](Request request) -> Task<Result<Response>> {
+    const std::shared_ptr<ActiveController> active = active_;
+    if (!active) co_return make_error(ErrorCode::kNotOwner, "controller={} is not active", config_.name);
+    co_return co_await ((*active).*handler)(std::move(request));
+  });
+}
+
+Task<> ControllerNode::run_terms() {
+  while (true) {
+    co_await election_->win_election();
+    log_info("controller={} starts term={}", config_.name, election_->get_record().term());
+    co_await run_term();
+  }
+}
+
+Task<> ControllerNode::run_term() {
+  std::optional<uint32_t> resignation_count;
+  Condition ended;
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    co_await election_->renew_term();
+    ended.notify_all();
+  });
+  scope.spawn([&]() -> Task<> {
+    co_await activate_controller();
+    resignation_count = co_await active_->manage_cluster();
+    ended.notify_all();
+  });
+  co_await ended.wait();
+  scope.cancel_tasks();
+  if (active_) std::exchange(active_, nullptr)->end_term();
+  log_warning("controller={} {}", config_.name, resignation_count ? "resigns" : "was replaced");
+  if (resignation_count) co_await election_->resign_term(*resignation_count);
+}
+
+Task<> ControllerNode::activate_controller() {
+  while (true) {
+    auto controller = std::make_shared<ActiveController>(environment_, config_, *election_);
+    const Result<void> loaded = co_await controller->load_cluster();
+    if (loaded) {
+      active_ = std::move(controller);
+      co_return;
+    }
+    log_warning("cannot load the cluster from etcd: {}", loaded.error().message);
+    co_await environment_.runtime.sleep_for(config_.renewal_interval);
+  }
+}
+
+}  // namespace zonestore

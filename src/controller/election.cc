@@ -1,0 +1,88 @@
+#include "controller/election.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "cluster/coordinator_keys.h"
+#include "protocol/controller_methods.h"
+
+namespace zonestore {
+
+Task<> Election::win_election() {
+  co_await write_key(kControllerKeyPrefix + config_.name, environment_.transport.get_address());
+  // Counts polls rather than elapsed time, so that neither a pause nor an etcd outage expires the term.
+  Duration unchanged_time{};
+  for (;; co_await environment_.runtime.sleep_for(config_.renewal_interval)) {
+    const auto entry = co_await environment_.coordinator.read_key(kLeaderKey);
+    if (!entry) continue;
+    observe_revision(entry->revision);
+    const bool is_unchanged = std::exchange(record_revision_, entry->revision) == entry->revision;
+    unchanged_time = is_unchanged ? unchanged_time + config_.renewal_interval : Duration();
+    if (!record_.ParseFromString(entry->value)) record_.Clear();
+    if (!co_await has_term_ended(record_, unchanged_time)) continue;
+    record_.set_address(environment_.transport.get_address());
+    record_.set_term(record_.term() + 1);
+    if (co_await write_record()) break;
+  }
+  has_resigned_ = false;
+  renewal_error_.clear();
+  ZS_PROBE("controller.elected");
+}
+
+Task<bool> Election::has_term_ended(pb::LeaderRecord leader, Duration unchanged_time) {
+  if (unchanged_time >= config_.election_timeout) co_return true;
+  if (leader.address().empty() || leader.address() == environment_.transport.get_address()) co_return !has_resigned_;
+  has_resigned_ = false;
+  if (unchanged_time < 2 * config_.renewal_interval) co_return false;
+  co_return has_error(
+      co_await call_rpc(environment_.transport, leader.address(), kProbeNode, {}, config_.renewal_interval / 4),
+      ErrorCode::kUnreachable);
+}
+
+Task<> Election::renew_term() {
+  while (true) {
+    co_await environment_.runtime.sleep_for(config_.renewal_interval);
+    const Result<void> renewal = co_await write_record();
+    if (!has_error(renewal, ErrorCode::kConflict)) {
+      renewal_error_ = renewal ? "" : renewal.error().message;
+      continue;
+    }
+    // The conflicting write may be an earlier renewal whose outcome was unknown.
+    const auto entry = co_await environment_.coordinator.read_key(kLeaderKey);
+    if (!entry) continue;
+    if (entry->value != record_.SerializeAsString()) co_return;
+    record_revision_ = entry->revision;
+  }
+}
+
+Task<> Election::resign_term(uint32_t resignation_count) {
+  has_resigned_ = true;
+  record_.clear_address();
+  record_.set_resignation_count(resignation_count);
+  std::ignore = co_await write_record();  // After an error, the term ends by election_timeout.
+}
+
+Task<Result<void>> Election::write_record() {
+  const int64_t earlier_revision = highest_revision_;
+  ZS_CO_ASSIGN(record_revision_, co_await environment_.coordinator.compare_and_swap(kLeaderKey, record_revision_,
+                                                                                    record_.SerializeAsString()));
+  observe_revision(record_revision_);
+  if (record_revision_ <= earlier_revision) {
+    ZS_PROBE("controller.revision_regressed");
+    std::string reason = fmt::format("etcd went back from revision={} to revision={}: it was restored or replaced",
+                                     earlier_revision, record_revision_);
+    log_error("halting the cluster: {}", reason);
+    co_await write_key(kHaltKey, std::move(reason));
+  }
+  co_return {};
+}
+
+Task<> Election::write_key(std::string key, std::string value) {
+  while (true) {
+    const auto revision = co_await environment_.coordinator.commit_transaction({.writes = {{key, value}}});
+    if (revision) co_return;
+    log_warning("cannot write key={}: {}", key, revision.error().message);
+    co_await environment_.runtime.sleep_for(config_.renewal_interval);
+  }
+}
+
+}  // namespace zonestore

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "cluster/node_environment.h"
+#include "controller/controller_config.h"
+#include "protocol/controller.pb.h"
+
+namespace zonestore {
+
+// Elects the active controller by CAS on kLeaderKey. Standbys compare revisions, never timestamps. The election only
+// avoids duplicate work: every change that a controller makes is a CAS of its own.
+class Election {
+ public:
+  Election(NodeEnvironment environment, const ControllerConfig& config) : environment_(environment), config_(config) {}
+
+  // Resumes when this controller has started a term.
+  Task<> win_election();
+  // Renews the term, and resumes when another controller has started one.
+  Task<> renew_term();
+  // Lets the other controllers start a term before this one may.
+  Task<> resign_term(uint32_t resignation_count);
+
+  const pb::LeaderRecord& get_record() const { return record_; }
+  // Empty if the last renewal succeeded.
+  const std::string& get_renewal_error() const { return renewal_error_; }
+
+  // A later write with a revision that is not above `revision` proves that etcd lost writes, and halts the cluster.
+  void observe_revision(int64_t revision) { highest_revision_ = std::max(highest_revision_, revision); }
+  int64_t get_highest_revision() const { return highest_revision_; }
+
+ private:
+  Task<bool> has_term_ended(pb::LeaderRecord leader, Duration unchanged_time);
+  Task<Result<void>> write_record();
+  Task<> write_key(std::string key, std::string value);
+
+  NodeEnvironment environment_;
+  const ControllerConfig& config_;
+  pb::LeaderRecord record_;
+  int64_t record_revision_ = 0;
+  int64_t highest_revision_ = 0;
+  bool has_resigned_ = false;
+  std::string renewal_error_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,58 @@
+#include "controller/map_log.h"
+
+namespace zonestore {
+namespace {
+
+uint64_t get_subject_id(const pb::MapEntry& entry) {
+  if (entry.has_route()) return entry.route().range_id();
+  return entry.has_target() ? entry.target().target_id() : entry.free_space().target_id();
+}
+
+}  // namespace
+
+void MapLog::publish_entry(pb::MapEntry entry) {
+  uint64_t& version = entry_versions_[{entry.value_case(), get_subject_id(entry)}];
+  if (version != 0 && entries_.at(version).SerializeAsString() == entry.SerializeAsString()) return;
+  entries_.erase(version);
+  version = advance_version(entry.value_case());
+  entries_[version] = std::move(entry);
+}
+
+void MapLog::remove_target(uint32_t target_id) {
+  remove_entry({pb::MapEntry::kTarget, target_id});
+  remove_entry({pb::MapEntry::kFreeSpace, target_id});
+  removal_version_ = advance_version(pb::MapEntry::kTarget);
+}
+
+pb::MapDelta MapLog::make_delta(const pb::MapVersion& known, pb::NodeRole role) const {
+  pb::MapDelta delta;
+  *delta.mutable_version() = version_;
+  delta.set_is_complete(!is_at_least(known, removal_version_));
+  for (auto entry = entries_.upper_bound(delta.is_complete() ? 0 : known.version()); entry != entries_.end(); ++entry) {
+    if (role == pb::NODE_ROLE_GATEWAY || entry->second.has_target()) *delta.add_entries() = entry->second;
+  }
+  return delta;
+}
+
+bool MapLog::has_urgent_change(const pb::MapVersion& known, pb::NodeRole role) const {
+  return !is_at_least(known, role == pb::NODE_ROLE_TARGET ? topology_version_ : urgent_version_);
+}
+
+void MapLog::remove_entry(EntryId id) {
+  if (const auto removed = entry_versions_.extract(id)) entries_.erase(removed.mapped());
+}
+
+uint64_t MapLog::advance_version(pb::MapEntry::ValueCase kind) {
+  version_.set_version(version_.version() + 1);
+  if (kind == pb::MapEntry::kTarget) {
+    topology_version_ = version_.version();
+    topology_changed_.notify_all();
+  }
+  if (kind != pb::MapEntry::kFreeSpace) {
+    urgent_version_ = version_.version();
+    topology_or_route_changed_.notify_all();
+  }
+  return version_.version();
+}
+
+}  // namespace zonestore

@@ -1,0 +1,225 @@
+#include "controller/node_registry.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "cluster/coordinator_keys.h"
+#include "cluster/node_id.h"
+#include "controller/cluster_summary.h"
+#include "controller/target_map.h"
+#include "protocol/controller_methods.h"
+
+namespace zonestore {
+namespace {
+
+constexpr size_t kMaxNameLength = 255;
+constexpr uint32_t kMaxThreadCount = 1024;
+constexpr Duration kProbeTimeout = 500ms;
+constexpr Duration kWatermarkCheckInterval = 500ms;
+
+std::string make_node_key(uint32_t node_id) { return fmt::format("{}{:08x}", kNodeKeyPrefix, node_id); }
+
+Result<void> validate_registration(const pb::RegisterNodeRequest& request) {
+  const auto is_valid_name = [](const std::string& name) { return !name.empty() && name.size() <= kMaxNameLength; };
+  const bool is_target = request.role() == pb::NODE_ROLE_TARGET;
+  if (!is_valid_name(request.name()) || (is_target && !is_valid_name(request.failure_domain()))) {
+    return make_error(ErrorCode::kInvalidArgument, "a node's name and a target's failure_domain need 1 to {} bytes",
+                      kMaxNameLength);
+  }
+  if (request.boot_id() == 0 || request.address().empty() ||
+      request.thread_index() >= (is_target ? 1 : kMaxThreadCount)) {
+    return make_error(ErrorCode::kInvalidArgument, "node={} has an invalid boot_id={}, address={} or thread_index={}",
+                      request.name(), request.boot_id(), request.address(), request.thread_index());
+  }
+  return {};
+}
+
+Result<void> check_same_node(const pb::NodeRecord& record, const pb::RegisterNodeRequest& request) {
+  if (record.name() != request.name() || record.role() != request.role()) {
+    return make_error(ErrorCode::kInvalidArgument, "name={} has the id of node={} with role={}; choose another name",
+                      request.name(), record.name(), pb::NodeRole_Name(record.role()));
+  }
+  // Existing segments were placed with the registered value.
+  if (record.failure_domain() != request.failure_domain()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "node={} is registered with failure_domain={}; drain and remove it before changing that to {}",
+                      record.name(), record.failure_domain(), request.failure_domain());
+  }
+  return {};
+}
+
+void set_listed(google::protobuf::RepeatedField<uint64_t>& ids, uint64_t id, bool is_listed) {
+  const auto found = std::find(ids.begin(), ids.end(), id);  // NOLINT(modernize-use-ranges): not a C++20 range.
+  if (found != ids.end()) ids.erase(found);
+  if (is_listed) ids.Add(id);
+}
+
+const pb::DriveReport* find_drive(const NodeEntry& node, uint64_t drive_id) {
+  const auto drive = std::ranges::find(node.drives, drive_id, &pb::DriveReport::drive_id);
+  return drive == node.drives.end() ? nullptr : &*drive;
+}
+
+}  // namespace
+
+Task<Result<void>> NodeRegistry::load_nodes() {
+  ZS_CO_ASSIGN(const auto entries, co_await state_.environment.coordinator.read_prefix(kNodeKeyPrefix));
+  for (const CoordinatorEntry& entry : entries) {
+    ZS_CO_ASSIGN(const pb::NodeRecord record, parse_entry<pb::NodeRecord>(entry));
+    state_.install_node(compute_node_id(record.name()), record, entry.revision);
+  }
+  for (auto& [id, member] : state_.members) member.liveness = Liveness::kUnknown;
+  co_return {};
+}
+
+Task<Result<void>> NodeRegistry::reload_node(uint32_t node_id) {
+  const auto get_known_revision = [&] { return state_.nodes.contains(node_id) ? state_.nodes[node_id].revision : 0; };
+  const int64_t known_revision = get_known_revision();
+  ZS_CO_ASSIGN(const auto entry, co_await state_.environment.coordinator.read_key(make_node_key(node_id)));
+  if (entry.revision != 0) {
+    ZS_CO_ASSIGN(pb::NodeRecord record, parse_entry<pb::NodeRecord>(entry));
+    state_.install_node(node_id, std::move(record), entry.revision);
+  } else if (known_revision != 0 && get_known_revision() == known_revision) {
+    state_.remove_node(node_id);
+  }
+  co_return {};
+}
+
+Task<Result<pb::RegisterNodeResponse>> NodeRegistry::register_node(pb::RegisterNodeRequest request) {
+  ZS_CO_TRY(validate_registration(request));
+  if (state_.cluster_id == 0) co_return make_error(ErrorCode::kUnavailable, "halted: {}", state_.halt_reason);
+  const uint32_t node_id = compute_node_id(request.name());
+  Result<void> stored;
+  do {  // The threads of one gateway register concurrently.
+    stored = co_await store_registration(node_id, request);
+  } while (has_error(stored, ErrorCode::kConflict));
+  ZS_CO_TRY(stored);
+
+  pb::RegisterNodeResponse response;
+  response.set_cluster_id(state_.cluster_id);
+  response.set_node_id(node_id);
+  for (const auto& [drive_id, drive] : state_.nodes.at(node_id).drive_watermarks) *response.add_drives() = drive;
+  co_return response;
+}
+
+Task<Result<void>> NodeRegistry::store_registration(uint32_t node_id, pb::RegisterNodeRequest request) {
+  ZS_CO_TRY(co_await reload_node(node_id));
+  NodeEntry node = state_.nodes.contains(node_id) ? state_.nodes[node_id] : NodeEntry();
+  pb::NodeRecord& record = node.record;
+  if (node.revision != 0) ZS_CO_TRY(check_same_node(record, request));
+
+  // A delayed request of a process that has exited must not replace its successor.
+  if (!co_await is_process_running(request.address(), request.boot_id())) {
+    co_return make_error(ErrorCode::kUnavailable, "the controller cannot reach node={} at address={}", request.name(),
+                         request.address());
+  }
+  if (record.boot_id() != request.boot_id()) {
+    const std::string previous_address = record.addresses().empty() ? "" : *record.addresses().rbegin();
+    if (!previous_address.empty() && co_await is_process_running(previous_address, record.boot_id())) {
+      co_return make_error(ErrorCode::kAlreadyExists, "another process with name={} is running at address={}",
+                           request.name(), previous_address);
+    }
+    record.clear_addresses();
+  }
+  record.set_name(request.name());
+  record.set_role(request.role());
+  record.set_boot_id(request.boot_id());
+  record.set_failure_domain(request.failure_domain());
+  record.set_endpoint(request.endpoint());
+  const int thread_index = static_cast<int>(request.thread_index());
+  while (record.addresses_size() <= thread_index) record.add_addresses();
+  record.set_addresses(thread_index, request.address());
+  co_return co_await store_node(node_id, std::move(node));
+}
+
+Task<bool> NodeRegistry::is_process_running(std::string address, uint64_t boot_id) {
+  const auto reply = co_await call_rpc(state_.environment.transport, std::move(address), kProbeNode, {}, kProbeTimeout);
+  co_return reply.has_value() && reply->message.boot_id() == boot_id;
+}
+
+Task<Result<pb::AdministerNodeResponse>> NodeRegistry::administer_node(pb::AdministerNodeRequest request) {
+  const uint32_t node_id = compute_node_id(request.node_name());
+  ZS_CO_TRY(co_await reload_node(node_id));
+  if (!state_.nodes.contains(node_id) || state_.nodes[node_id].record.name() != request.node_name()) {
+    co_return make_error(ErrorCode::kNotFound, "no node has name={}", request.node_name());
+  }
+  NodeEntry node = state_.nodes[node_id];
+  if (request.has_drive_id() && find_drive(node, request.drive_id()) == nullptr) {
+    co_return make_error(ErrorCode::kNotFound, "node={} reports no drive_id={:016x}", request.node_name(),
+                         request.drive_id());
+  }
+  const bool is_drain = request.action() == pb::ADMIN_ACTION_DRAIN;
+  const bool is_removal = request.action() == pb::ADMIN_ACTION_REMOVE;
+  if (is_removal) ZS_CO_TRY(check_removal(node_id, request));
+  log_info("action={} node={} drive_id={:016x}", pb::AdminAction_Name(request.action()), request.node_name(),
+           request.drive_id());
+
+  if (request.has_drive_id()) {
+    set_listed(*node.record.mutable_draining_drive_ids(), request.drive_id(), is_drain);
+    set_listed(*node.record.mutable_removed_drive_ids(), request.drive_id(), is_removal);
+    ZS_CO_TRY(co_await store_node(node_id, std::move(node)));
+  } else if (is_removal) {
+    ZS_CO_TRY(co_await state_.environment.coordinator.compare_and_swap(make_node_key(node_id), node.revision, {}));
+    state_.remove_node(node_id);
+  } else {
+    node.record.set_is_draining(is_drain);
+    ZS_CO_TRY(co_await store_node(node_id, std::move(node)));
+  }
+  co_return pb::AdministerNodeResponse();
+}
+
+Result<void> NodeRegistry::check_removal(uint32_t node_id, const pb::AdministerNodeRequest& request) const {
+  const NodeEntry& node = state_.nodes.at(node_id);
+  const bool is_running = std::ranges::any_of(state_.members, [&](const auto& member) {
+    return member.first.node_id == node_id && member.second.liveness != Liveness::kDown;
+  });
+  bool is_out_of_service = node.record.is_draining();
+  if (request.has_drive_id()) {
+    is_out_of_service = !node.is_drive_writable(*find_drive(node, request.drive_id()));
+  } else {
+    is_out_of_service |= node.is_target() ? get_target_state(state_, node_id) == pb::TARGET_STATE_LOST : !is_running;
+  }
+  if (!is_out_of_service) {
+    return make_error(ErrorCode::kInvalidArgument, "{}node={} is in service; drain it first",
+                      request.has_drive_id() ? "the drive of " : "", request.node_name());
+  }
+  const bool owns_range = std::ranges::any_of(
+      state_.ranges, [&](const auto& range) { return range.second.get_owner_id().node_id == node_id; });
+  if (node.is_target() ? !summarize_cluster(state_).is_evacuated() : owns_range && is_running) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "node={} may still be needed; wait until the status shows that draining and repair have finished",
+                      request.node_name());
+  }
+  return {};
+}
+
+Task<> NodeRegistry::persist_watermarks() {
+  Duration next_round_time{};
+  while (true) {
+    co_await state_.environment.runtime.sleep_for(kWatermarkCheckInterval);
+    const bool is_round_due = state_.uptime >= next_round_time;
+    if (is_round_due) next_round_time = state_.uptime + state_.config.drive_persist_interval;
+    // Node ids are not 0. The lookup is repeated because nodes may be removed during a write.
+    uint32_t node_id = 0;
+    for (auto node = state_.nodes.begin(); node != state_.nodes.end(); node = state_.nodes.upper_bound(node_id)) {
+      node_id = node->first;
+      if (!node->second.has_unsaved_watermarks) continue;
+      if (!is_round_due && get_target_state(state_, node_id) == pb::TARGET_STATE_UP) continue;
+      node->second.has_unsaved_watermarks = false;
+      if (co_await store_node(node_id, node->second)) continue;
+      std::ignore = co_await reload_node(node_id);
+      if (NodeEntry* unsaved = find_value(state_.nodes, node_id)) unsaved->has_unsaved_watermarks = true;
+    }
+  }
+}
+
+Task<Result<void>> NodeRegistry::store_node(uint32_t node_id, NodeEntry node) {
+  node.record.clear_drives();
+  for (const auto& [drive_id, drive] : node.drive_watermarks) *node.record.add_drives() = drive;
+  ZS_CO_ASSIGN(const int64_t revision, co_await state_.environment.coordinator.compare_and_swap(
+                                           make_node_key(node_id), node.revision, node.record.SerializeAsString()));
+  state_.install_node(node_id, std::move(node.record), revision);
+  publish_target(state_, node_id);
+  co_return {};
+}
+
+}  // namespace zonestore

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+
+#include "controller/cluster_state.h"
+
+namespace zonestore {
+
+// Reads and writes the node records in etcd: registration, administration and drive watermarks.
+class NodeRegistry {
+ public:
+  explicit NodeRegistry(ClusterState& state) : state_(state) {}
+
+  Task<Result<void>> load_nodes();
+  // Reads the record again, because another controller may have changed it.
+  Task<Result<void>> reload_node(uint32_t node_id);
+
+  Task<Result<pb::RegisterNodeResponse>> register_node(pb::RegisterNodeRequest request);
+  Task<Result<pb::AdministerNodeResponse>> administer_node(pb::AdministerNodeRequest request);
+  // Runs until it is cancelled.
+  Task<> persist_watermarks();
+
+ private:
+  Task<Result<void>> store_registration(uint32_t node_id, pb::RegisterNodeRequest request);
+  Task<bool> is_process_running(std::string address, uint64_t boot_id);
+  Task<Result<void>> store_node(uint32_t node_id, NodeEntry node);
+  Result<void> check_removal(uint32_t node_id, const pb::AdministerNodeRequest& request) const;
+
+  ClusterState& state_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,271 @@
+#include "controller/range_assigner.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "cluster/coordinator_keys.h"
+#include "controller/root_partition.h"
+#include "protocol/keys.h"
+#include "protocol/range_methods.h"
+
+namespace zonestore {
+namespace {
+
+constexpr size_t kMaxBatchSize = 16;
+constexpr Duration kOpenTimeout = 400ms;
+constexpr int kMaxOpenAttempts = 3;
+constexpr Duration kCloseTimeout = 10s;
+// How long a range may be absent from its owner's reports, or closed for a change that waits for other ranges.
+constexpr Duration kConfirmationTimeout = 800ms;
+constexpr uint64_t kMaxMissedReports = 3;
+// An epoch that serves for this long ends a series of failed attempts.
+constexpr Duration kStableServingTime = 2s;
+constexpr uint32_t kMaxStallDoublings = 6;
+constexpr uint32_t kMaxAbortDoublings = 5;
+constexpr Duration kAbortBackoff = 50ms;
+
+pb::RangeOwner make_owner(const Member& member) {
+  pb::RangeOwner owner;
+  owner.set_node_id(member.id.node_id);
+  owner.set_boot_id(member.boot_id);
+  owner.set_thread_index(member.id.thread_index);
+  owner.set_address(member.address);
+  return owner;
+}
+
+void start_epoch(pb::RangeRoot& root, pb::RangeOwner owner) {
+  *root.mutable_owner() = std::move(owner);
+  root.set_epoch(root.epoch() + 1);
+}
+
+}  // namespace
+
+void RangeAssigner::record_report(const Member& owner, const pb::RangeReport& report) {
+  RangeEntry* range = find_value(state_.ranges, report.range_id());
+  if (range == nullptr || range->root.epoch() != report.epoch() || state_.find_owner(*range) != &owner) return;
+  if (report.state() == pb::RANGE_STATE_SERVING) {
+    range->report = report;
+    range->meter.add_report(report, state_.environment.runtime.get_time());
+    if (range->meter.get_measured_time() - report.stalled_ms() * 1ms >= kStableServingTime) {
+      range->stall_count = range->abort_count = 0;
+    }
+  } else {
+    // Only a serving range knows its sizes, so the last ones remain.
+    range->report.set_epoch(report.epoch());
+    range->report.set_state(report.state());
+    range->report.set_stalled_ms(report.stalled_ms());
+    range->report.set_stall_reason(report.stall_reason());
+  }
+  if (report.state() == pb::RANGE_STATE_STOPPED) {
+    state_.assignment_needed.notify_all();
+    return;
+  }
+  range->confirmation_time = state_.uptime;
+  range->confirmation_report_count = owner.report_count;
+}
+
+RangeAssigner::Failure RangeAssigner::detect_failure(const RangeEntry& range) const {
+  const Duration unconfirmed_time = state_.uptime - range.confirmation_time;
+  const bool awaits_change = range.is_changing && unconfirmed_time < kConfirmationTimeout;
+  if (!range.root.has_owner()) return awaits_change ? Failure::kNone : Failure::kNoOwner;
+  const Member* owner = state_.find_owner(range);
+  if (owner == nullptr || owner->liveness == Liveness::kDown || owner->is_partitioned) return Failure::kOwnerFailed;
+
+  const bool is_stopped = range.has_report() && range.report.state() == pb::RANGE_STATE_STOPPED;
+  const bool is_missing = unconfirmed_time >= kConfirmationTimeout &&
+                          owner->report_count - range.confirmation_report_count >= kMaxMissedReports;
+  if (is_stopped || is_missing) {
+    const Duration backoff = kAbortBackoff * ((1 << std::min(range.abort_count, kMaxAbortDoublings)) - 1);
+    return awaits_change || unconfirmed_time < backoff ? Failure::kNone : Failure::kAborted;
+  }
+  const Duration timeout =
+      state_.has_unreachable_target(*owner) ? state_.config.partitioned_stall_timeout : state_.config.stall_timeout;
+  const bool is_stalled = range.has_report() && range.report.stalled_ms() * 1ms >=
+                                                    timeout * (1 << std::min(range.stall_count, kMaxStallDoublings));
+  return is_stalled ? Failure::kStalled : Failure::kNone;
+}
+
+void RangeAssigner::record_failure(RangeEntry& range, Failure failure) {
+  if (failure == Failure::kNoOwner || std::exchange(range.failed_epoch, range.root.epoch()) == range.root.epoch()) {
+    return;
+  }
+  ++state_.failover_count;
+  std::string reason = "its owner failed";
+  if (failure == Failure::kStalled) {
+    ZS_PROBE("controller.range_stalled");
+    ++range.stall_count;
+    reason = "it stalled: " + range.report.stall_reason();
+  } else if (failure == Failure::kAborted) {
+    ZS_PROBE("controller.range_aborted");
+    ++range.abort_count;
+    reason = "its owner does not run it: " + range.report.stall_reason();
+  }
+  log_warning("reassigning range_id={:016x} epoch={} from address={}, because {}", range.root.range_id(),
+              range.root.epoch(), range.root.owner().address(), reason);
+}
+
+void RangeAssigner::assign_ranges() {
+  std::vector<RangeEntry*> failed_ranges;
+  for (auto& [range_id, range] : state_.ranges) {
+    if (!range.next_owner && detect_failure(range) != Failure::kNone) failed_ranges.push_back(&range);
+  }
+  if (failed_ranges.empty() || !state_.halt_reason.empty()) return;
+  LoadModel model(state_);
+  if (model.get_threads().empty()) return;
+
+  std::ranges::sort(failed_ranges, std::greater(), [](const auto* range) { return range->meter.get_load(); });
+  std::vector<Assignment> batch;
+  for (RangeEntry* range : failed_ranges) {
+    record_failure(*range, detect_failure(*range));
+    const MemberId owner = model.choose_owner(*range);
+    range->next_owner = owner;
+    model.add_usage(owner, get_range_usage(*range));
+    batch.push_back({range->root.range_id(), range->root.epoch(), make_owner(state_.members.at(owner))});
+    if (batch.size() == kMaxBatchSize || range == failed_ranges.back()) {
+      scope_.spawn(assign_batch(std::exchange(batch, {})));
+    }
+  }
+}
+
+Task<> RangeAssigner::assign_batch(std::vector<Assignment> batch) {
+  const Result<void> committed = co_await commit_assignments(batch);
+  // A running owner that updates any one root fails the whole batch, but rarely wins the race for a single root.
+  if (has_error(committed, ErrorCode::kConflict) || (!committed && batch.size() > 1)) {
+    ZS_PROBE("controller.assignment_retried");
+    for (const Assignment& assignment : batch) scope_.spawn(assign_batch({assignment}));
+    co_return;
+  }
+  if (!committed) co_await state_.environment.runtime.sleep_for(kTickInterval);
+  for (const Assignment& assignment : batch) {
+    if (RangeEntry* range = find_value(state_.ranges, assignment.range_id)) range->next_owner.reset();
+  }
+}
+
+Task<Result<void>> RangeAssigner::commit_assignments(std::vector<Assignment> batch) {
+  std::vector<Task<Result<CoordinatorEntry>>> reads;
+  reads.reserve(batch.size());
+  for (const Assignment& assignment : batch) {
+    reads.push_back(state_.environment.coordinator.read_key(make_root_key(assignment.range_id)));
+  }
+  const auto entries = co_await when_all(std::move(reads));
+
+  CoordinatorTransaction transaction;
+  std::vector<pb::RangeRoot> roots;
+  bool has_deleted_root = false;
+  for (size_t index = 0; index < batch.size(); ++index) {
+    ZS_CO_ASSIGN(const CoordinatorEntry entry, entries[index]);
+    has_deleted_root |= entry.revision == 0;
+    if (entry.revision == 0) continue;
+    ZS_CO_ASSIGN(pb::RangeRoot root, parse_entry<pb::RangeRoot>(entry));
+    state_.install_root(root, entry.revision);
+    // Another controller, or a transaction with an unknown outcome, has already assigned the range.
+    if (root.epoch() != batch[index].failed_epoch) continue;
+    transaction.comparisons.push_back({entry.key, entry.revision});
+    start_epoch(root, batch[index].owner);
+    roots.push_back(std::move(root));
+  }
+  if (!roots.empty()) ZS_CO_TRY(co_await commit_roots(std::move(transaction), std::move(roots)));
+  if (has_deleted_root) ZS_CO_TRY(co_await state_.load_roots());
+  co_return {};
+}
+
+Task<Result<void>> RangeAssigner::change_ranges(RangeChange change) {
+  const auto set_changing = [&](bool is_changing) {
+    for (const uint64_t range_id : change.range_ids) {
+      if (RangeEntry* range = find_value(state_.ranges, range_id)) range->is_changing = is_changing;
+    }
+  };
+  set_changing(true);
+  const Result<void> result = co_await close_and_replace(change);
+  set_changing(false);
+  state_.assignment_needed.notify_all();
+  co_return result;
+}
+
+Task<Result<void>> RangeAssigner::close_and_replace(RangeChange change) {
+  std::vector<Task<Result<pb::CloseRangeResponse>>> closes;
+  closes.reserve(change.range_ids.size());
+  for (const uint64_t range_id : change.range_ids) closes.push_back(close_range(range_id));
+  const auto replies = co_await when_all(std::move(closes));
+
+  const bool is_move = change.range_ids.size() == 1 && change.children.size() == 1;
+  CoordinatorTransaction transaction;
+  std::vector<pb::RangeRoot> parents;
+  for (const auto& reply : replies) {
+    ZS_CO_ASSIGN(const pb::CloseRangeResponse closed, reply);
+    const std::string key = make_root_key(closed.root().range_id());
+    transaction.comparisons.push_back({key, closed.revision()});
+    if (!is_move) transaction.writes.push_back({key, std::nullopt});
+    parents.push_back(closed.root());
+  }
+  ZS_PROBE("controller.ranges_closed");
+
+  std::vector<pb::RangeRoot> roots;
+  for (auto child = change.children.begin(); child != change.children.end(); ++child) {
+    const Member* owner = find_value(state_.members, child->owner);
+    if (owner == nullptr || !can_own_ranges(state_, *owner)) {
+      co_return make_error(ErrorCode::kUnavailable, "node_id={} no longer accepts ranges", child->owner.node_id);
+    }
+    const auto next = std::next(child);
+    const std::string& end_key = next == change.children.end() ? parents.back().interval().end() : next->start_key;
+    const uint64_t range_id = is_move ? change.range_ids[0] : state_.environment.runtime.generate_random();
+    roots.push_back(derive_root(parents, make_interval(child->start_key, end_key), range_id));
+    start_epoch(roots.back(), make_owner(*owner));
+  }
+  ZS_CO_TRY(co_await commit_roots(std::move(transaction), roots));
+
+  if (is_move) ZS_PROBE("controller.range_moved");
+  if (roots.size() > 1) ZS_PROBE("controller.range_split");
+  if (parents.size() > 1) ZS_PROBE("controller.ranges_merged");
+  state_.planned_change_count += parents.size();
+  for (size_t index = 0; index < roots.size(); ++index) {
+    RangeEntry* range = find_value(state_.ranges, roots[index].range_id());
+    if (range != nullptr) range->meter = LoadMeter(change.children[index].load);
+  }
+  co_return {};
+}
+
+Task<Result<pb::CloseRangeResponse>> RangeAssigner::close_range(uint64_t range_id) {
+  const RangeEntry* range = find_value(state_.ranges, range_id);
+  if (range == nullptr || !range->root.has_owner()) {
+    co_return make_error(ErrorCode::kUnavailable, "range_id={:016x} has no owner", range_id);
+  }
+  pb::CloseRangeRequest request;
+  request.set_range_id(range_id);
+  request.set_epoch(range->root.epoch());
+  ZS_CO_ASSIGN(auto reply, co_await call_rpc(state_.environment.transport, range->root.owner().address(), kCloseRange,
+                                             request, kCloseTimeout));
+  state_.install_root(reply.message.root(), reply.message.revision());
+  co_return std::move(reply.message);
+}
+
+Task<Result<void>> RangeAssigner::commit_roots(CoordinatorTransaction transaction, std::vector<pb::RangeRoot> roots) {
+  for (const auto& root : roots)
+    transaction.writes.push_back({make_root_key(root.range_id()), root.SerializeAsString()});
+  ZS_CO_ASSIGN(const int64_t revision,
+               co_await state_.environment.coordinator.commit_transaction(std::move(transaction)));
+  ZS_PROBE("controller.roots_committed");
+  for (const pb::RangeRoot& root : roots) {
+    pb::OpenRangeRequest request;
+    *request.mutable_root() = root;
+    request.set_revision(revision);
+    scope_.spawn(open_range(std::move(request)));
+  }
+  // This publishes the routes, after the requests above.
+  for (pb::RangeRoot& root : roots) state_.install_root(std::move(root), revision);
+  co_return {};
+}
+
+// If every attempt fails, the range is missing from its owner's reports and is assigned again.
+Task<> RangeAssigner::open_range(pb::OpenRangeRequest request) {
+  const std::string& address = request.root().owner().address();
+  for (int attempt = 0; attempt < kMaxOpenAttempts; ++attempt) {
+    if (co_await call_rpc(state_.environment.transport, address, kOpenRange, request, kOpenTimeout)) co_return;
+    co_await state_.environment.runtime.sleep_for(kAbortBackoff);
+    const RangeEntry* range = find_value(state_.ranges, request.root().range_id());
+    if (range == nullptr || range->revision != request.revision() || range->has_report()) co_return;
+  }
+}
+
+}  // namespace zonestore

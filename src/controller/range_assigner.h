@@ -1,0 +1,58 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "controller/cluster_state.h"
+#include "controller/load_model.h"
+#include "runtime/task_scope.h"
+
+namespace zonestore {
+
+// Replaces adjacent ranges with `children`. One range and one child is a move.
+struct RangeChange {
+  struct Child {
+    std::string start_key;
+    MemberId owner;
+    double load = 0;  // An estimate.
+  };
+
+  std::vector<uint64_t> range_ids;  // In key order.
+  std::vector<Child> children;      // In key order. The first has the start key of the first range.
+};
+
+// Writes roots: it replaces failed owners, and executes planned changes. If a change fails at any step, the ranges
+// that it closed have no owner, and failover assigns them.
+class RangeAssigner {
+ public:
+  // Transactions and RPCs run in `scope`.
+  RangeAssigner(ClusterState& state, TaskScope& scope) : state_(state), scope_(scope) {}
+
+  void record_report(const Member& owner, const pb::RangeReport& report);
+  // Starts a failover for each range that needs an owner.
+  void assign_ranges();
+  Task<Result<void>> change_ranges(RangeChange change);
+
+ private:
+  enum class Failure : uint8_t { kNone, kNoOwner, kOwnerFailed, kAborted, kStalled };
+
+  struct Assignment {
+    uint64_t range_id = 0;
+    uint64_t failed_epoch = 0;
+    pb::RangeOwner owner;
+  };
+
+  Failure detect_failure(const RangeEntry& range) const;
+  void record_failure(RangeEntry& range, Failure failure);
+  Task<> assign_batch(std::vector<Assignment> batch);
+  Task<Result<void>> commit_assignments(std::vector<Assignment> batch);
+  Task<Result<void>> close_and_replace(RangeChange change);
+  Task<Result<pb::CloseRangeResponse>> close_range(uint64_t range_id);
+  Task<Result<void>> commit_roots(CoordinatorTransaction transaction, std::vector<pb::RangeRoot> roots);
+  Task<> open_range(pb::OpenRangeRequest request);
+
+  ClusterState& state_;
+  TaskScope& scope_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,70 @@
+#include "controller/target_map.h"
+
+#include <algorithm>
+
+namespace zonestore {
+namespace {
+
+// Every gateway thread receives each update, so smaller relative changes of free space are not published.
+constexpr uint32_t kFreeSpaceResolution = 16;
+
+void publish_free_space(MapLog& map, uint32_t target_id, NodeEntry& node) {
+  uint32_t free_zone_count = 0;
+  for (const pb::DriveReport& drive : node.drives) {
+    if (node.is_drive_writable(drive)) free_zone_count += drive.free_zone_count();
+  }
+  const auto [lower, higher] = std::minmax(free_zone_count, node.published_free_zone_count);
+  if (higher - lower <= lower / kFreeSpaceResolution && higher != 0) return;
+  node.published_free_zone_count = free_zone_count;
+  pb::MapEntry entry;
+  entry.mutable_free_space()->set_target_id(target_id);
+  entry.mutable_free_space()->set_free_zone_count(free_zone_count);
+  map.publish_entry(std::move(entry));
+}
+
+pb::MapEntry make_target_entry(uint32_t target_id, const NodeEntry& node, pb::TargetState target_state) {
+  pb::MapEntry entry;
+  pb::MapEntry::Target& target = *entry.mutable_target();
+  target.set_target_id(target_id);
+  target.set_name(node.record.name());
+  target.set_address(node.record.addresses(0));
+  target.set_failure_domain(node.record.failure_domain());
+  target.set_boot_id(node.record.boot_id());
+  target.set_state(target_state);
+  target.set_is_draining(node.record.is_draining());
+  for (const pb::DriveReport& drive : node.drives) {
+    if (node.is_drive_writable(drive)) {
+      target.add_healthy_drive_ids(drive.drive_id());
+      target.set_total_zone_count(target.total_zone_count() + drive.total_zone_count());
+      target.set_zone_capacity_bytes(std::max(target.zone_capacity_bytes(), drive.zone_capacity_bytes()));
+    } else if (drive.state() == pb::DRIVE_STATE_HEALTHY) {
+      target.add_draining_drive_ids(drive.drive_id());
+    }
+  }
+  return entry;
+}
+
+}  // namespace
+
+pb::TargetState get_target_state(const ClusterState& state, uint32_t target_id) {
+  const Member& member = state.members.at({.node_id = target_id});
+  if (member.liveness == Liveness::kDown) {
+    return member.down_duration >= state.config.restart_grace_period ? pb::TARGET_STATE_LOST : pb::TARGET_STATE_DOWN;
+  }
+  if (member.report_count == 0) return pb::TARGET_STATE_UNKNOWN;
+  return member.is_departing || member.is_partitioned ? pb::TARGET_STATE_DOWN : pb::TARGET_STATE_UP;
+}
+
+void publish_target(ClusterState& state, uint32_t node_id) {
+  NodeEntry& node = state.nodes.at(node_id);
+  if (!node.is_target()) return;
+  const pb::TargetState target_state = get_target_state(state, node_id);
+  state.map.publish_entry(make_target_entry(node_id, node, target_state));
+  if (target_state == pb::TARGET_STATE_UP) publish_free_space(state.map, node_id, node);
+}
+
+void publish_targets(ClusterState& state) {
+  for (const auto& [node_id, node] : state.nodes) publish_target(state, node_id);
+}
+
+}  // namespace zonestore

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "controller/cluster_state.h"
+
+namespace zonestore {
+
+pb::TargetState get_target_state(const ClusterState& state, uint32_t target_id);
+
+// Brings the map's entries for a node up to date. A gateway has none.
+void publish_target(ClusterState& state, uint32_t node_id);
+void publish_targets(ClusterState& state);
+
+}  // namespace zonestore
