@@ -22,6 +22,7 @@ struct DriveFaults {
   double append_failure_probability = 0;  // A failed append consumes its space, and writes none, part or all of it.
   double read_failure_probability = 0;
   double flush_failure_probability = 0;
+  double finish_on_power_loss_probability = 0.1;  // Per active zone. It hides the write pointer.
 };
 
 // The media of a simulated drive. It outlives the simulated process, and stores only what was written.
@@ -37,6 +38,7 @@ class SimulatedMedia {
     uint64_t finish_sequence = 0;
     // The zone before its last reset. Unwritten blocks expose it, and power loss may restore it.
     std::vector<Write> stale_writes;
+    ZoneInfo stale_info;
     uint64_t reset_sequence = 0;
   };
   // Copies share the written bytes.
@@ -76,13 +78,15 @@ class SimulatedMedia {
   Buffer read_durable_bytes(ZoneId zone_id) const;
   // For checkers: `observer` is called just before a reset takes effect.
   void set_reset_observer(std::function<void(ZoneId)> observer) { reset_observer_ = std::move(observer); }
+  // For checkers: `observer` is called just after a flush takes effect.
+  void set_flush_observer(std::function<void()> observer) { flush_observer_ = std::move(observer); }
 
  private:
   class Drive;
+  static constexpr uint64_t kInFlightSequence = UINT64_MAX;
 
   uint64_t draw_below(uint64_t limit) { return random_() % limit; }
   bool draw_event(double probability);
-  void store_write(ZoneId zone_id, uint64_t offset, Buffer data);
   void tear_write(Write& write);
   void drop_unflushed_state(ZoneId zone_id);
 
@@ -91,6 +95,7 @@ class SimulatedMedia {
   DriveFaults faults_;
   std::mt19937_64 random_;
   std::function<void(ZoneId)> reset_observer_;
+  std::function<void()> flush_observer_;
 };
 
 }  // namespace zonestore

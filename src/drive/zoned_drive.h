@@ -56,7 +56,8 @@ class ZonedDrive {
   virtual Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data) = 0;
 
   // `offset` and `length` are multiples of the block size, within the zone capacity. Unwritten blocks have arbitrary
-  // content, which may be data from before a reset. The written part of the result never changes, even after a reset.
+  // content: any but the first may hold data from before a reset. The written part of the result never changes, even
+  // after a reset.
   virtual Task<Result<Buffer>> read_from_zone(ZoneId zone_id, uint64_t offset, size_t length) = 0;
 
   // Makes every append, finish and reset that completed before this call durable across power loss.

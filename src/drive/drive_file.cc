@@ -1,0 +1,211 @@
+#include "drive/drive_file.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <array>
+#include <bit>
+#include <chrono>
+#include <cstring>
+#include <thread>
+
+#include "base/crc.h"
+
+namespace zonestore {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+constexpr std::array<char, 8> kFileMagic{'Z', 'S', 'D', 'R', 'I', 'V', 'E', '\n'};
+constexpr uint32_t kFileVersion = 1;
+
+struct FileHeader {
+  std::array<char, 8> magic = kFileMagic;
+  uint64_t zone_capacity_bytes = 0;
+  uint32_t version = kFileVersion;
+  uint32_t zone_count = 0;
+  uint32_t block_size = 0;
+  uint32_t max_active_zone_count = 0;
+  uint32_t is_complete = 0;  // 0 until the file is allocated and its zone table is durable.
+  uint32_t crc32c = 0;
+};
+
+struct TableEntry {
+  uint64_t write_pointer = 0;
+  uint32_t state = 0;
+  uint32_t crc32c = 0;
+};
+static_assert(sizeof(FileHeader) == 40 && sizeof(TableEntry) * kZonesPerTablePage == kDriveFilePageSize);
+
+template <typename Stored>
+uint32_t compute_checksum(const Stored& stored) {
+  return compute_crc32c(std::string_view(reinterpret_cast<const char*>(&stored), offsetof(Stored, crc32c)));
+}
+
+std::string format_geometry(const DriveGeometry& geometry) {
+  return fmt::format("zone_count={} zone_capacity_bytes={} block_size={} max_active_zone_count={}", geometry.zone_count,
+                     geometry.zone_capacity_bytes, geometry.block_size, geometry.max_active_zone_count);
+}
+
+Result<void> check_system_call(bool succeeded, std::string_view operation) {
+  if (succeeded) return {};
+  return make_error(errno == ENOSPC ? ErrorCode::kNoSpace : ErrorCode::kIoError, "{} failed: {}", operation,
+                    describe_errno());
+}
+
+// Bytes past the end of the file read as zeroes.
+Result<Buffer> read_page(int descriptor, uint64_t offset) {
+  Buffer page = allocate_zeroed_page();
+  ZS_TRY(
+      check_system_call(pread(descriptor, page.mutable_data(), page.size(), static_cast<off_t>(offset)) >= 0, "read"));
+  return page;
+}
+
+Result<void> write_page(int descriptor, uint64_t offset, const Buffer& page) {
+  const ssize_t written = pwrite(descriptor, page.data(), page.size(), static_cast<off_t>(offset));
+  return check_system_call(std::cmp_equal(written, page.size()), "write");
+}
+
+// The kernel holds a killed process's lock until that process's I/O has completed, hence the retries.
+Result<void> lock_file(int descriptor) {
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return {};
+    ZS_TRY(check_system_call(errno == EWOULDBLOCK, "flock"));
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  return make_error(ErrorCode::kAlreadyExists, "it is in use by another target, or is listed twice");
+}
+
+Result<void> write_header(int descriptor, const DriveGeometry& geometry, bool is_complete) {
+  FileHeader header{.zone_capacity_bytes = geometry.zone_capacity_bytes,
+                    .zone_count = geometry.zone_count,
+                    .block_size = geometry.block_size,
+                    .max_active_zone_count = geometry.max_active_zone_count,
+                    .is_complete = is_complete ? 1U : 0U};
+  header.crc32c = compute_checksum(header);
+  Buffer page = allocate_zeroed_page();
+  std::memcpy(page.mutable_data(), &header, sizeof(header));
+  ZS_TRY(write_page(descriptor, 0, page));
+  return check_system_call(fdatasync(descriptor) == 0, "fdatasync");
+}
+
+// Returns false if the file is empty or its creation was interrupted.
+Result<bool> validate_header(int descriptor, const DriveGeometry& expected) {
+  if (lseek(descriptor, 0, SEEK_END) == 0) return false;
+  ZS_ASSIGN(const Buffer page, read_page(descriptor, 0));
+  FileHeader header;
+  std::memcpy(&header, page.data(), sizeof(header));
+  if (header.magic != kFileMagic || header.crc32c != compute_checksum(header)) {
+    return make_error(ErrorCode::kCorruption,
+                      "it is not a drive file, or its header is damaged; move it away to start with an empty drive");
+  }
+  if (header.version != kFileVersion) {
+    return make_error(ErrorCode::kNotImplemented, "it has version={}, expected {}; upgrade zonestore", header.version,
+                      kFileVersion);
+  }
+  if (header.is_complete == 0) return false;
+  const DriveGeometry stored{header.zone_count, header.zone_capacity_bytes, header.block_size,
+                             header.max_active_zone_count};
+  if (stored != expected) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "it has {}, but the configuration has {}; configure the stored values", format_geometry(stored),
+                      format_geometry(expected));
+  }
+  return true;
+}
+
+// Reserves every block, also of a sparse copy, so that a full host file system cannot fail a write.
+Result<void> allocate_file(int descriptor, const DriveGeometry& geometry) {
+  const auto size = static_cast<off_t>(get_zone_file_offset(geometry, geometry.zone_count));
+  const std::string operation = fmt::format("fallocate of size={}", size);
+  return check_system_call(fallocate(descriptor, 0, 0, size) == 0, operation);
+}
+
+Result<void> initialize_file(int descriptor, const std::filesystem::path& path, const ZoneTable& table) {
+  const DriveGeometry& geometry = table.get_geometry();
+  ZS_TRY(write_header(descriptor, geometry, /*is_complete=*/false));
+  if (const Result<void> allocated = allocate_file(descriptor, geometry); !allocated) {
+    ZS_TRY(check_system_call(ftruncate(descriptor, 0) == 0, "ftruncate"));  // Releases a partial allocation.
+    return allocated;
+  }
+  for (size_t index = 0; index < get_table_page_count(geometry); ++index) {
+    ZS_TRY(write_page(descriptor, get_table_page_offset(index), encode_table_page(table, index)));
+  }
+  ZS_TRY(check_system_call(fdatasync(descriptor) == 0, "fdatasync"));
+  const FileDescriptor directory(open((path.parent_path() / ".").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  ZS_TRY(check_system_call(fsync(directory.get()) == 0, "fsync of the directory"));
+  return write_header(descriptor, geometry, /*is_complete=*/true);
+}
+
+// A zone with a damaged entry is Full, which hides its write pointer and keeps its content readable.
+ZoneInfo decode_table_entry(const char* bytes, const DriveGeometry& geometry) {
+  TableEntry entry;
+  std::memcpy(&entry, bytes, sizeof(entry));
+  if (entry.crc32c != compute_checksum(entry) || entry.state > std::to_underlying(ZoneState::kOffline) ||
+      entry.write_pointer > geometry.zone_capacity_bytes) {
+    return {ZoneState::kFull, geometry.zone_capacity_bytes};
+  }
+  return {static_cast<ZoneState>(entry.state), entry.write_pointer};
+}
+
+Result<void> load_table(int descriptor, ZoneTable& table) {
+  Buffer page;
+  for (ZoneId zone_id = 0; zone_id < table.get_geometry().zone_count; ++zone_id) {
+    const size_t entry_index = zone_id % kZonesPerTablePage;
+    if (entry_index == 0) {
+      ZS_ASSIGN(page, read_page(descriptor, get_table_page_offset(zone_id / kZonesPerTablePage)));
+    }
+    table.set_zone(zone_id, decode_table_entry(page.data() + (entry_index * sizeof(TableEntry)), table.get_geometry()));
+  }
+  return {};
+}
+
+Result<DriveFile> open_and_load(const std::filesystem::path& path, const DriveGeometry& geometry) {
+  ZS_TRY(validate_geometry(geometry));
+  ZoneTable table(geometry);
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_CLOEXEC, 0600));
+  ZS_TRY(check_system_call(file.get() >= 0, "open with O_DIRECT"));
+  ZS_TRY(lock_file(file.get()));
+  ZS_ASSIGN(const bool is_initialized, validate_header(file.get(), geometry));
+  if (is_initialized) {
+    ZS_TRY(allocate_file(file.get(), geometry));
+    ZS_TRY(load_table(file.get(), table));
+  } else {
+    ZS_TRY(initialize_file(file.get(), path, table));
+  }
+  if (pread(file.get(), allocate_zeroed_page().mutable_data(), geometry.block_size, 0) < 0) {
+    return make_error(ErrorCode::kInvalidArgument, "the host disk rejects direct I/O with block_size={}; use 4096",
+                      geometry.block_size);
+  }
+  return DriveFile{std::move(file), std::move(table)};
+}
+
+}  // namespace
+
+Buffer allocate_zeroed_page() {
+  Buffer page = Buffer::allocate_aligned(kDriveFilePageSize, kDriveFilePageSize);
+  std::memset(page.mutable_data(), 0, page.size());
+  return page;
+}
+
+Buffer encode_table_page(const ZoneTable& table, size_t page_index) {
+  Buffer page = allocate_zeroed_page();
+  for (size_t index = 0; index < kZonesPerTablePage; ++index) {
+    const auto zone_id = static_cast<ZoneId>((page_index * kZonesPerTablePage) + index);
+    if (zone_id >= table.get_geometry().zone_count) break;
+    TableEntry entry{.write_pointer = table.get_written_bytes(zone_id),
+                     .state = std::to_underlying(table.get_zone_info(zone_id).state)};
+    entry.crc32c = compute_checksum(entry);
+    std::memcpy(page.mutable_data() + (index * sizeof(entry)), &entry, sizeof(entry));
+  }
+  return page;
+}
+
+Result<DriveFile> open_drive_file(const std::filesystem::path& path, const DriveGeometry& geometry) {
+  Result<DriveFile> file = open_and_load(path, geometry);
+  if (file) return file;
+  return make_error(file.error().code, "cannot open drive path={}: {}", path.string(), file.error().message);
+}
+
+}  // namespace zonestore

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/file_descriptor.h"
+#include "drive/zone_table.h"
+
+// The file behind a file drive: a header page, the zone table, then the zones. See docs/on-disk-format.md.
+namespace zonestore {
+
+inline constexpr size_t kDriveFilePageSize = 4096;
+inline constexpr size_t kZonesPerTablePage = 256;
+
+inline uint64_t get_table_page_offset(size_t page_index) { return (1 + page_index) * kDriveFilePageSize; }
+
+inline size_t get_table_page_count(const DriveGeometry& geometry) {
+  return (geometry.zone_count + kZonesPerTablePage - 1) / kZonesPerTablePage;
+}
+
+inline uint64_t get_zone_file_offset(const DriveGeometry& geometry, ZoneId zone_id) {
+  return get_table_page_offset(get_table_page_count(geometry)) + (zone_id * geometry.zone_capacity_bytes);
+}
+
+// Both pages are aligned for direct I/O.
+Buffer allocate_zeroed_page();
+Buffer encode_table_page(const ZoneTable& table, size_t page_index);
+
+struct DriveFile {
+  FileDescriptor descriptor;  // Locked, and open for direct I/O.
+  ZoneTable table;
+};
+
+// See open_file_drive().
+Result<DriveFile> open_drive_file(const std::filesystem::path& path, const DriveGeometry& geometry);
+
+}  // namespace zonestore

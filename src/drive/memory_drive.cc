@@ -1,0 +1,97 @@
+#include "drive/memory_drive.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cstring>
+
+#include "base/file_descriptor.h"
+#include "drive/emulated_drive.h"
+
+namespace zonestore {
+namespace {
+
+// Appended bytes are not read soon, so the stores bypass the cache and do not fetch the destination first.
+void copy_non_temporal(char* destination, std::string_view source) {
+  constexpr size_t kLineSize = 64;
+  using CacheLine = char __attribute__((vector_size(kLineSize), may_alias));
+  size_t offset = std::min(source.size(), -reinterpret_cast<uintptr_t>(destination) % kLineSize);
+  std::memcpy(destination, source.data(), offset);
+  for (; offset + kLineSize <= source.size(); offset += kLineSize) {
+    CacheLine line;
+    std::memcpy(&line, source.data() + offset, kLineSize);
+    __builtin_nontemporal_store(line, reinterpret_cast<CacheLine*>(destination + offset));
+  }
+  std::memcpy(destination + offset, source.data() + offset, source.size() - offset);
+}
+
+Result<std::shared_ptr<char>> map_populated_memory(size_t size) {
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  std::shared_ptr<char> mapping;
+  if (address != MAP_FAILED) {
+    mapping.reset(static_cast<char*>(address), [size](char* start) { munmap(start, size); });
+    madvise(address, size, MADV_HUGEPAGE);
+    if (madvise(address, size, MADV_POPULATE_WRITE) == 0) return mapping;
+  }
+  return make_error(ErrorCode::kNoSpace, "cannot allocate a memory drive of size={}: {}", size, describe_errno());
+}
+
+class MemoryDrive final : public EmulatedDrive {
+ public:
+  MemoryDrive(std::string name, const DriveGeometry& geometry, const std::shared_ptr<char>& mapping)
+      : EmulatedDrive(std::move(name)), table_(geometry) {
+    for (ZoneId zone_id = 0; zone_id < geometry.zone_count; ++zone_id) {
+      // Each zone has its own reference count, and its deleter keeps the mapping alive.
+      char* start = mapping.get() + (zone_id * geometry.zone_capacity_bytes);
+      zones_.emplace_back(std::shared_ptr<char[]>(start, [mapping](char*) {}), geometry.zone_capacity_bytes);
+    }
+  }
+
+  Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data) override {
+    ZS_CO_ASSIGN(const uint64_t offset, table_.reserve_append(zone_id, data.size()));
+    if (offset == 0) detach_from_readers(zones_[zone_id]);
+    char* destination = zones_[zone_id].mutable_data() + offset;
+    for (const Buffer& buffer : data) {
+      copy_non_temporal(destination, buffer.view());
+      destination += buffer.size();
+    }
+    std::atomic_thread_fence(std::memory_order_seq_cst);  // Non-temporal stores are weakly ordered.
+    co_return offset;
+  }
+
+  Task<Result<Buffer>> read_from_zone(ZoneId zone_id, uint64_t offset, size_t length) override {
+    ZS_CO_TRY(table_.check_read(zone_id, offset, length));
+    if (table_.get_written_bytes(zone_id) == 0) co_return Buffer::copy_from(std::string(length, '\0'));
+    co_return zones_[zone_id].slice(offset, length);
+  }
+
+  Task<Result<void>> flush_writes() override { co_return {}; }
+  Task<Result<void>> finish_zone(ZoneId zone_id) override { co_return table_.finish_zone(zone_id); }
+  Task<Result<void>> reset_zone(ZoneId zone_id) override { co_return table_.reset_zone(zone_id); }
+
+ private:
+  const ZoneTable& get_zone_table() const override { return table_; }
+
+  // Exchanges `zone` for unreferenced memory if the result of a read from before the reset still refers to it.
+  void detach_from_readers(Buffer& zone) {
+    if (!zone.is_shared()) return;
+    auto spare = std::ranges::find(spare_zones_, false, &Buffer::is_shared);
+    if (spare == spare_zones_.end()) spare = spare_zones_.insert(spare, Buffer::allocate(zone.size()));
+    std::swap(zone, *spare);
+  }
+
+  ZoneTable table_;
+  std::vector<Buffer> zones_;
+  std::vector<Buffer> spare_zones_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ZonedDrive>> create_memory_drive(std::string name, const DriveGeometry& geometry) {
+  ZS_TRY(validate_geometry(geometry));
+  ZS_ASSIGN(const auto mapping, map_populated_memory(geometry.get_capacity_bytes()));
+  return std::make_unique<MemoryDrive>(std::move(name), geometry, mapping);
+}
+
+}  // namespace zonestore

@@ -1,0 +1,61 @@
+#include "format/zone_header.h"
+
+#include <array>
+
+#include "base/crc.h"
+#include "format/binary_layout.h"
+
+namespace zonestore {
+namespace {
+
+constexpr std::array<char, 8> kZoneMagic{'Z', 'S', 'Z', 'O', 'N', 'E', '\r', '\n'};
+
+struct HeaderPrefix {
+  std::array<char, 8> magic = kZoneMagic;
+  uint32_t version = kZoneFormatVersion;
+  uint32_t message_length = 0;
+  uint32_t crc32c = 0;
+};
+
+uint32_t compute_checksum(const HeaderPrefix& prefix, std::string_view message) {
+  return compute_crc32c(message, compute_crc32c(view_bytes(prefix).substr(0, offsetof(HeaderPrefix, crc32c))));
+}
+
+}  // namespace
+
+Result<Buffer> encode_zone_header(const pb::ZoneHeader& header, uint32_t block_size) {
+  const std::string message = header.SerializeAsString();
+  HeaderPrefix prefix{.message_length = static_cast<uint32_t>(message.size())};
+  prefix.crc32c = compute_checksum(prefix, message);
+  std::string bytes = std::string(view_bytes(prefix)) + message;
+  if (bytes.size() > kMaxZoneHeaderSize) {
+    return make_error(ErrorCode::kTooLarge, "zone header size={} exceeds {}", bytes.size(), kMaxZoneHeaderSize);
+  }
+  bytes.resize(align_up(bytes.size(), block_size));
+  return Buffer::copy_from(bytes);
+}
+
+Result<pb::ZoneHeader> decode_zone_header(std::string_view bytes) {
+  const std::optional<HeaderPrefix> prefix = load_struct<HeaderPrefix>(bytes);
+  if (!prefix || prefix->magic != kZoneMagic) return make_error(ErrorCode::kCorruption, "zone header magic is missing");
+  const std::string_view message = bytes.substr(sizeof(HeaderPrefix), prefix->message_length);
+  if (prefix->crc32c != compute_checksum(*prefix, message)) {
+    return make_error(ErrorCode::kCorruption, "zone header does not match crc32c={:08x}", prefix->crc32c);
+  }
+  if (prefix->version != kZoneFormatVersion) {
+    return make_error(ErrorCode::kNotImplemented, "zone has format version={}, expected {}; upgrade zonestore",
+                      prefix->version, kZoneFormatVersion);
+  }
+  pb::ZoneHeader header;
+  if (!header.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+    return make_error(ErrorCode::kCorruption, "zone header message of length={} is malformed", message.size());
+  }
+  return header;
+}
+
+size_t get_zone_header_size(std::string_view bytes) {
+  const std::optional<HeaderPrefix> prefix = load_struct<HeaderPrefix>(bytes);
+  return prefix && decode_zone_header(bytes) ? sizeof(HeaderPrefix) + prefix->message_length : 0;
+}
+
+}  // namespace zonestore
