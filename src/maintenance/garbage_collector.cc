@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/probe.h"
+#include "segment/summary_reader.h"
 
 namespace zonestore {
 namespace {
@@ -258,20 +259,17 @@ Task<Result<std::vector<Survivor>>> GarbageCollector::find_survivors(const pb::S
     return survivors.size() >= context_.range.get_index().get_segment_usage(segment_id).record_count;
   };
   for (const pb::Replica& replica : victim->replicas()) {
+    if (is_complete()) break;
     pb::ReadSummaryRequest request;
     *request.mutable_replica() = replica;
-    for (bool has_page = !is_complete(); has_page;) {
-      const auto reply =
-          co_await context_.targets.call_responsive_target(replica.target_id(), kReadSummary, request, kSummaryTimeout);
-      if (!reply) break;
-      for (const pb::RecordHeader& record : reply->message.records()) {
-        if (record.payload_length() == 0 || !record_numbers.insert(record.record_number()).second) continue;
-        ZS_CO_ASSIGN(std::optional<LiveChunk> chunk, context_.range.find_live_chunk(segment_id, record));
-        if (chunk) survivors.push_back({*std::move(chunk), record.metadata().size()});
-        if (record_numbers.size() % kLookupsPerStep == 0) co_await context_.runtime.yield();
-      }
-      has_page = reply->message.has_next_record_number();
-      request.set_first_record_number(reply->message.next_record_number());
+    const auto summary = co_await context_.targets.supervise_call(
+        replica.target_id(), fetch_summary(context_.targets, request, kSummaryTimeout));
+    if (!summary) continue;
+    for (const pb::RecordHeader& record : summary->records()) {
+      if (record.payload_length() == 0 || !record_numbers.insert(record.record_number()).second) continue;
+      ZS_CO_ASSIGN(std::optional<LiveChunk> chunk, context_.range.find_live_chunk(segment_id, record));
+      if (chunk) survivors.push_back({*std::move(chunk), record.metadata().size()});
+      if (record_numbers.size() % kLookupsPerStep == 0) co_await context_.runtime.yield();
     }
   }
   if (survivors.empty() && !is_complete())

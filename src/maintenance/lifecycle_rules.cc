@@ -34,6 +34,10 @@ bool matches_tags(const pb::LifecycleRule& rule, const pb::ObjectInfo& object) {
 
 }  // namespace
 
+bool matches_lifecycle_rule(const pb::LifecycleRule& rule, std::string_view object_key, const pb::ObjectInfo& object) {
+  return matches_key(rule, object_key) && matches_size(rule, object.size()) && matches_tags(rule, object);
+}
+
 bool is_object_expired(const pb::BucketSettings& settings, std::string_view object_key, const pb::ObjectInfo& object,
                        LifecycleTime time) {
   // The entry with an empty key is the copy of the bucket's definition.
@@ -42,7 +46,7 @@ bool is_object_expired(const pb::BucketSettings& settings, std::string_view obje
     const bool is_due =
         (rule.has_expiration_days() && is_older_than(object.modified_ms(), rule.expiration_days(), time)) ||
         (rule.has_expiration_date_ms() && time.now_ms >= rule.expiration_date_ms());
-    return is_due && matches_key(rule, object_key) && matches_size(rule, object.size()) && matches_tags(rule, object);
+    return is_due && matches_lifecycle_rule(rule, object_key, object);
   });
 }
 

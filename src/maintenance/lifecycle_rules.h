@@ -20,6 +20,8 @@ struct LifecycleTime {
   Duration day_length{};
 };
 
+// Whether the rule is enabled and its filter selects the object, which has no hold tag. Age is not considered.
+bool matches_lifecycle_rule(const pb::LifecycleRule& rule, std::string_view object_key, const pb::ObjectInfo& object);
 // Age counts from the last modification, and is not rounded to midnight.
 bool is_object_expired(const pb::BucketSettings& settings, std::string_view object_key, const pb::ObjectInfo& object,
                        LifecycleTime time);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <set>
 
 #include "base/probe.h"
@@ -14,6 +13,8 @@ namespace {
 constexpr double kMaxPassLag = 6;
 // The imbalance, in passes, that a range accepts before it uses a second layer of triples.
 constexpr double kLayerPenalty = 3;
+// The imbalance at which it leaves the bounded set, which may be unable to balance targets of unequal sizes.
+constexpr double kUnboundedPenalty = 20;
 // A target that is 1% emptier than the mean receives 4% more segments, within bounds that prevent a hot spot.
 constexpr double kFillGain = 4;
 constexpr double kMinWeightFactor = 0.1;
@@ -211,12 +212,14 @@ void Placement::assign_strides(Candidates& candidates) const {
   for (Candidate& candidate : candidates) candidate.stride *= total_weight / static_cast<double>(candidates.size());
 }
 
-// Returns the cheapest usable triple of the target with the lowest pass, or nothing if no layer has one.
+// Returns the cheapest triple of the target with the lowest pass.
 Placement::Candidates Placement::choose_bounded_triple(const Candidates& candidates, uint64_t layer_seed) {
-  const uint32_t member_index = std::ranges::min(candidates, {}, &Candidate::pass).member_index;
-  const double min_pass_sum = kReplicaCount * std::ranges::min(candidates, {}, &Candidate::pass).pass;
   Candidates best;
-  double best_cost = std::numeric_limits<double>::infinity();
+  complete_triple(best, candidates);
+  const uint32_t member_index = best.front().member_index;
+  double min_pass_sum = 0;
+  for (const Candidate& candidate : best) min_pass_sum += candidate.pass;
+  double best_cost = min_pass_sum + kUnboundedPenalty;
   for (size_t rank = 0; rank < layers_.size(); ++rank) {
     double cost = kLayerPenalty * std::sqrt(rank);
     if (cost + min_pass_sum >= best_cost) break;

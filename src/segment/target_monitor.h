@@ -25,8 +25,27 @@ class TargetMonitor {
                                        {request.SerializeAsString(), std::move(payload)});
   }
 
-  // Like call_target(), for a request that may take long on a healthy target: fails with kTimeout before `timeout` if
-  // the target stops answering probes.
+  // Runs `call`, which may take long on a healthy target. Cancels it with kTimeout if the target stops answering
+  // probes.
+  template <typename T>
+  Task<Result<T>> supervise_call(uint32_t target_id, Task<Result<T>> call) {
+    std::optional<Result<T>> result;
+    Condition ended;
+    TaskScope scope;
+    scope.spawn([&]() -> Task<> {
+      Task<Result<T>> owned = std::move(call);
+      result.emplace(co_await owned);
+      ended.notify_all();
+    });
+    const TimePoint start_time = runtime_.get_time();
+    while (!result) {
+      ZS_CO_TRY(check_responsiveness(target_id, start_time));
+      co_await ended.wait_for(runtime_, kSupervisionInterval);
+    }
+    co_return *std::move(result);
+  }
+
+  // call_target() within supervise_call().
   template <typename Request, typename Response>
   Task<Result<WithPayload<Response>>> call_responsive_target(uint32_t target_id, RpcMethod<Request, Response> method,
                                                              const Request& request, Duration timeout) {
@@ -76,24 +95,6 @@ class TargetMonitor {
       if (reply && reply->message.has_space()) record_space(target_id, reply->message.space());
     }
     co_return reply;
-  }
-
-  template <typename T>
-  Task<Result<T>> supervise_call(uint32_t target_id, Task<Result<T>> call) {
-    std::optional<Result<T>> result;
-    Condition ended;
-    TaskScope scope;
-    scope.spawn([&]() -> Task<> {
-      Task<Result<T>> owned = std::move(call);
-      result.emplace(co_await owned);
-      ended.notify_all();
-    });
-    const TimePoint start_time = runtime_.get_time();
-    while (!result) {
-      ZS_CO_TRY(check_responsiveness(target_id, start_time));
-      co_await ended.wait_for(runtime_, kSupervisionInterval);
-    }
-    co_return *std::move(result);
   }
 
   Result<void> check_responsiveness(uint32_t target_id, TimePoint start_time);

@@ -1,0 +1,38 @@
+#include "maintenance/repair_plan.h"
+
+#include <gmock/gmock.h>
+
+namespace zonestore {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr ReplicaCondition kIntact{};
+constexpr ReplicaCondition kDefective{.is_defective = true};
+constexpr ReplicaCondition kUnreachable{.state = ReplicaState::kUnreachable};
+constexpr ReplicaCondition kDraining{.state = ReplicaState::kDraining};
+constexpr ReplicaCondition kLost{.state = ReplicaState::kLost};
+
+TEST(RepairPlanTest, RestartGetsGracePeriodUnlessOneCopyIsLeft) {
+  EXPECT_THAT(plan_repair(std::array{kIntact, kUnreachable, kIntact}).replaced_indexes, IsEmpty());
+  const RepairPlan plan = plan_repair(std::array{kUnreachable, kIntact, kLost});
+  EXPECT_TRUE(plan.is_urgent());
+  EXPECT_THAT(plan.replaced_indexes, ElementsAre(2, 0));
+  EXPECT_THAT(plan.source_indexes, ElementsAre(1));
+}
+
+TEST(RepairPlanTest, DefectiveAndDrainingReplicasAreStillSources) {
+  const RepairPlan plan = plan_repair(std::array{kDefective, kDraining, kIntact});
+  EXPECT_FALSE(plan.is_urgent());
+  EXPECT_THAT(plan.replaced_indexes, ElementsAre(0, 1));
+  EXPECT_THAT(plan.source_indexes, ElementsAre(1, 2, 0));
+}
+
+TEST(RepairPlanTest, CopyOfDefectiveReplicaNeverReplacesUnreadOne) {
+  EXPECT_THAT(plan_repair(std::array{kDefective, kLost, kLost}).replaced_indexes, IsEmpty());
+  EXPECT_THAT(plan_repair(std::array{kDefective, kDefective, kDefective}).replaced_indexes, ElementsAre(0, 1, 2));
+}
+
+}  // namespace
+}  // namespace zonestore

@@ -1,0 +1,95 @@
+#include "maintenance/write_throttle.h"
+
+#include <gtest/gtest.h>
+
+#include "support/segment_services_fixture.h"
+
+namespace zonestore {
+namespace {
+
+class WriteThrottleTest : public testing::Test, protected SegmentServicesFixture {
+ protected:
+  static constexpr uint32_t kTargetCount = 6;
+  static constexpr uint32_t kZoneCount = 1000;
+
+  WriteThrottleTest() {
+    for (size_t index = 0; index < kTargetCount; ++index) view.add_target(index, kZoneCount);
+    set_live_percent(85);
+  }
+
+  // The rest of the capacity is garbage.
+  void set_live_percent(uint64_t live_percent) {
+    pb::ClusterSpace cluster;
+    cluster.set_total_zone_count(uint64_t{kTargetCount} * kZoneCount);
+    cluster.set_capacity_bytes(cluster.total_zone_count() * StaticClusterView::kZoneCapacityBytes);
+    cluster.set_live_bytes(cluster.capacity_bytes() * live_percent / 100);
+    cluster.mutable_gc()->add_reclaimable_bytes(cluster.capacity_bytes() - cluster.live_bytes());
+    cluster.set_range_count(1);
+    space.set_cluster_space(cluster);
+  }
+
+  // Applies to the first `target_count` targets.
+  void set_zones_above_reserve(uint32_t zone_count, uint32_t target_count = kTargetCount) {
+    for (uint32_t target_id = 1; target_id <= target_count; ++target_id) {
+      TargetInfo& target = view.edit_target(target_id);
+      target.free_zone_count = static_cast<uint32_t>(space.get_watermarks(target).reserve) + zone_count;
+    }
+    runtime.run_for(10ms);
+  }
+
+  Result<void> admit_write() { return runtime.run_task(throttle.admit_write(65536, /*range_count=*/1)); }
+
+  size_t count_writes_in(Duration duration) {
+    size_t write_count = 0;
+    for (const TimePoint deadline = runtime.get_time() + duration; runtime.get_time() < deadline; ++write_count) {
+      EXPECT_TRUE(admit_write());
+    }
+    return write_count;
+  }
+
+  MaintenanceConfig config;
+  SpaceMonitor space{services, config};
+  WriteThrottle throttle{services, space};
+};
+
+TEST_F(WriteThrottleTest, RateFallsWithFreeZones) {
+  size_t previous_count = SIZE_MAX;
+  for (const uint32_t zone_count : {16, 8, 4, 2, 1}) {
+    set_zones_above_reserve(zone_count);
+    const size_t write_count = count_writes_in(100ms);
+    EXPECT_LT(write_count, previous_count);
+    previous_count = write_count;
+  }
+  EXPECT_GT(previous_count, 1);
+}
+
+TEST_F(WriteThrottleTest, ExhaustionWithGarbageIsOverloadNotNoSpace) {
+  set_zones_above_reserve(0);
+  EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded));
+}
+
+TEST_F(WriteThrottleTest, FullClusterRefusesPromptlyAndResumes) {
+  set_live_percent(97);
+  set_zones_above_reserve(0);
+  EXPECT_TRUE(has_error(admit_write(), ErrorCode::kNoSpace));
+  const TimePoint start_time = runtime.get_time();
+  EXPECT_TRUE(has_error(admit_write(), ErrorCode::kNoSpace));
+  EXPECT_EQ(runtime.get_time(), start_time);
+  set_zones_above_reserve(5);
+  EXPECT_TRUE(admit_write());
+}
+
+TEST_F(WriteThrottleTest, NeedsFreeZonesInThreeDomains) {
+  set_zones_above_reserve(0, /*target_count=*/3);
+  EXPECT_TRUE(admit_write());
+  set_zones_above_reserve(0, /*target_count=*/4);
+  EXPECT_FALSE(admit_write());
+}
+
+TEST_F(WriteThrottleTest, TwoDomainsAreUnavailableNotFull) {
+  for (uint32_t target_id = 3; target_id <= kTargetCount; ++target_id) view.edit_target(target_id).is_up = false;
+  EXPECT_TRUE(has_error(admit_write(), ErrorCode::kUnavailable));
+}
+
+}  // namespace
+}  // namespace zonestore
