@@ -37,12 +37,12 @@ Task<> SegmentRepairer::run() {
   }
 }
 
-RepairPlan SegmentRepairer::plan_segment_repair(const pb::Segment& segment) const {
+ReplacementPlan SegmentRepairer::plan_segment_repair(const pb::Segment& segment) const {
   boost::container::small_vector<ReplicaCondition, kReplicaCount> conditions;
   for (const pb::Replica& replica : segment.replicas()) {
     conditions.push_back({context_.view.get_replica_state(replica), reconciler_.is_defective(replica)});
   }
-  return plan_repair({conditions.data(), conditions.size()});
+  return plan_replacements({conditions.data(), conditions.size()});
 }
 
 Task<> SegmentRepairer::take_census() {
@@ -56,14 +56,14 @@ Task<> SegmentRepairer::take_census() {
     const bool is_primary = context_.range.is_primary(segment);
     count_live_data(segment, census);
     if (is_primary) report.set_segment_count(report.segment_count() + 1);
-    const RepairPlan plan = plan_segment_repair(segment);
+    const ReplacementPlan plan = plan_segment_repair(segment);
     // A drain is complete only when no range reads from the drive.
     if (plan.is_draining && (is_primary || context_.range.is_referenced(segment_id))) {
       report.set_draining_segments(report.draining_segments() + 1);
     }
     if (is_primary && segment.record_limit() > 0 && plan.intact_count < kReplicaCount) {
       report.set_under_replicated_segments(report.under_replicated_segments() + 1);
-      if (plan.source_indexes.empty()) report.set_unreadable_segments(report.unreadable_segments() + 1);
+      if (!plan.is_readable) report.set_unreadable_segments(report.unreadable_segments() + 1);
     }
     if (plan.replaced_indexes.empty() || !is_primary) return;
     if (context_.is_in_use(segment_id)) {
@@ -112,7 +112,7 @@ Task<> SegmentRepairer::process_queue(bool is_urgent) {
     if (segment == nullptr || context_.is_in_use(segment_id)) continue;
     // A dead segment may have a release in flight, which the commit of a repair would undo.
     if (collector_.is_dead(*segment)) continue;
-    const RepairPlan plan = plan_segment_repair(*segment);
+    const ReplacementPlan plan = plan_segment_repair(*segment);
     if (plan.replaced_indexes.empty() || (is_urgent && !plan.is_urgent())) continue;
     const std::optional<Replacement> replacement = choose_replacement(*segment, plan);
     if (!replacement) continue;
@@ -120,7 +120,7 @@ Task<> SegmentRepairer::process_queue(bool is_urgent) {
     const TimePoint resume_time =
         runtime.get_time() + get_transfer_time(*segment, static_cast<double>(context_.config.repair_bytes_per_second));
     active_ids_.insert(segment_id);
-    const Result<void> outcome = co_await replace_replica(*segment, plan, *replacement);
+    const Result<void> outcome = co_await replace_replica(*segment, *replacement);
     active_ids_.erase(segment_id);
     get_counter("zonestore_repairs_total", "Attempts to replace a replica.",
                 {{"outcome", outcome ? "success" : "failure"}})
@@ -134,7 +134,7 @@ Task<> SegmentRepairer::process_queue(bool is_urgent) {
 }
 
 std::optional<SegmentRepairer::Replacement> SegmentRepairer::choose_replacement(const pb::Segment& segment,
-                                                                                const RepairPlan& plan) {
+                                                                                const ReplacementPlan& plan) {
   const auto has_space = [&](const TargetInfo& target) {
     const Watermarks watermarks = context_.space.get_watermarks(target);
     return context_.targets.get_free_zone_count(target) > (plan.is_urgent() ? watermarks.reserve : watermarks.throttle);
@@ -161,13 +161,14 @@ std::optional<SegmentRepairer::Replacement> SegmentRepairer::choose_replacement(
   return std::nullopt;
 }
 
-Task<Result<void>> SegmentRepairer::replace_replica(pb::Segment segment, RepairPlan plan, Replacement replacement) {
+Task<Result<void>> SegmentRepairer::replace_replica(pb::Segment segment, Replacement replacement) {
   SegmentAllocator& allocator = context_.range.get_allocator();
   const SegmentPin pin = allocator.pin_segment(segment.segment_id());
   pb::CopyReplicaRequest request;
   ZS_CO_ASSIGN(*request.mutable_destination(),
                co_await allocator.allocate_repair_replica(segment, replacement.target_id));
-  for (const int index : plan.source_indexes) *request.add_sources() = segment.replicas(index);
+  // Unreachable replicas are listed too, so that the copy fails rather than omit a record that only they hold.
+  *request.mutable_sources() = segment.replicas();
   request.set_record_limit(segment.record_limit());
   const Duration timeout = kMinCopyTimeout + get_transfer_time(segment, kSlowestCopyBytesPerSecond);
   const auto reply =

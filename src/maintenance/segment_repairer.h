@@ -6,7 +6,7 @@
 
 #include "maintenance/garbage_collector.h"
 #include "maintenance/maintenance_context.h"
-#include "maintenance/repair_plan.h"
+#include "maintenance/replacement_plan.h"
 #include "maintenance/segment_releaser.h"
 #include "maintenance/zone_reconciler.h"
 
@@ -48,12 +48,12 @@ class SegmentRepairer {
     uint32_t target_id = 0;
   };
 
-  RepairPlan plan_segment_repair(const pb::Segment& segment) const;
+  ReplacementPlan plan_segment_repair(const pb::Segment& segment) const;
   Task<> take_census();
   void count_live_data(const pb::Segment& segment, SegmentCensus& census) const;
   Task<> process_queue(bool is_urgent);
-  std::optional<Replacement> choose_replacement(const pb::Segment& segment, const RepairPlan& plan);
-  Task<Result<void>> replace_replica(pb::Segment segment, RepairPlan plan, Replacement replacement);
+  std::optional<Replacement> choose_replacement(const pb::Segment& segment, const ReplacementPlan& plan);
+  Task<Result<void>> replace_replica(pb::Segment segment, Replacement replacement);
 
   const MaintenanceContext& context_;
   RepairBudget& budget_;

@@ -15,15 +15,15 @@ struct ReplicaCondition {
 
 using ReplicaIndexes = boost::container::small_vector<int, kReplicaCount>;
 
-struct RepairPlan {
+struct ReplacementPlan {
   bool is_urgent() const { return intact_count <= 1; }
 
   int intact_count = 0;  // Replicas that are readable and have no known defect.
+  bool is_readable = false;
   bool is_draining = false;
-  ReplicaIndexes source_indexes;    // Readable replicas, intact ones first.
   ReplicaIndexes replaced_indexes;  // Replicas that may be replaced now, the least useful first.
 };
 
-RepairPlan plan_repair(std::span<const ReplicaCondition> replicas);
+ReplacementPlan plan_replacements(std::span<const ReplicaCondition> replicas);
 
 }  // namespace zonestore

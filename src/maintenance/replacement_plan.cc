@@ -1,8 +1,8 @@
-#include "maintenance/repair_plan.h"
+#include "maintenance/replacement_plan.h"
 
 namespace zonestore {
 
-RepairPlan plan_repair(std::span<const ReplicaCondition> replicas) {
+ReplacementPlan plan_replacements(std::span<const ReplicaCondition> replicas) {
   const auto append_matches = [&](ReplicaIndexes& indexes, auto matches) {
     for (int index = 0; index < std::ssize(replicas); ++index) {
       if (matches(replicas[index])) indexes.push_back(index);
@@ -14,20 +14,14 @@ RepairPlan plan_repair(std::span<const ReplicaCondition> replicas) {
   const auto is_intact = [&](ReplicaCondition replica) { return is_readable(replica) && !replica.is_defective; };
   const auto is_defective = [&](ReplicaCondition replica) { return is_readable(replica) && replica.is_defective; };
 
-  RepairPlan plan;
-  append_matches(plan.source_indexes, is_intact);
-  plan.intact_count = static_cast<int>(plan.source_indexes.size());
-  append_matches(plan.source_indexes, is_defective);
-  for (const ReplicaCondition replica : replicas) plan.is_draining |= replica.state == ReplicaState::kDraining;
+  ReplacementPlan plan;
+  plan.intact_count = static_cast<int>(std::ranges::count_if(replicas, is_intact));
+  plan.is_readable = std::ranges::any_of(replicas, is_readable);
+  plan.is_draining = std::ranges::count(replicas, ReplicaState::kDraining, &ReplicaCondition::state) > 0;
+  if (!plan.is_readable) return plan;
 
-  // A copy of defective replicas may be incomplete, so it never replaces a replica that it could not read.
-  if (plan.intact_count > 0) {
-    append_matches(plan.replaced_indexes,
-                   [](ReplicaCondition replica) { return replica.state == ReplicaState::kLost; });
-  }
-  if (plan.intact_count > 0 || plan.source_indexes.size() == replicas.size()) {
-    append_matches(plan.replaced_indexes, is_defective);
-  }
+  append_matches(plan.replaced_indexes, [](ReplicaCondition replica) { return replica.state == ReplicaState::kLost; });
+  append_matches(plan.replaced_indexes, is_defective);
   // The last copy does not wait for the restart grace period.
   if (plan.intact_count == 1) {
     append_matches(plan.replaced_indexes,
