@@ -15,8 +15,8 @@ inline constexpr size_t kMaxUserMetadataSize = 2048;
 inline constexpr size_t kMaxStoredHeadersSize = 8192;
 inline constexpr size_t kMaxObjectTagCount = 10;
 inline constexpr size_t kMaxBucketTagCount = 50;
-inline constexpr size_t kMaxXmlBodySize = size_t{4} << 20;          // DeleteObjects and CompleteMultipartUpload.
-inline constexpr size_t kMaxConfigurationSize = size_t{256} << 10;  // Any other XML body.
+inline constexpr size_t kMaxXmlBodySize = size_t{4} << 20;         // DeleteObjects and CompleteMultipartUpload.
+inline constexpr size_t kMaxConfigurationSize = size_t{64} << 10;  // Any other XML body; all settings of a bucket.
 inline constexpr int64_t kMaxClockSkewSeconds = 900;
 inline constexpr int64_t kMaxPresignedLifetimeSeconds = 604800;
 

@@ -19,13 +19,6 @@ std::string_view find_virtual_host_bucket(std::string_view host, std::string_vie
   return host.substr(0, bucket_length);
 }
 
-// Messages quote client input, which may not be representable in XML.
-std::string sanitize_message(std::string message) {
-  const bool is_utf8 = is_valid_utf8(message);
-  std::ranges::replace_if(message, [&](unsigned char byte) { return byte < 0x20 || (byte > 0x7e && !is_utf8); }, '?');
-  return message;
-}
-
 Buffer move_to_buffer(std::string text) {
   if (text.empty()) return {};
   const auto owner = std::make_shared<std::string>(std::move(text));
@@ -126,6 +119,11 @@ Task<Result<void>> S3Request::send_response(int status, HttpHeaders headers, std
       exchange.send_response(status, std::move(headers), move_to_buffer(std::move(body))));
 }
 
+Task<Result<void>> S3Request::send_listing(std::string document) {
+  ZS_CO_TRY(ticket.reserve_body(document.size()));
+  co_return co_await send_xml(std::move(document));
+}
+
 Task<Result<void>> S3Request::send_error(const Error& error) {
   const S3Error code = to_s3_error(error);
   HttpHeaders headers = make_headers();
@@ -138,10 +136,10 @@ Task<Result<void>> S3Request::send_error(const Error& error) {
   }
   XmlWriter xml("Error");
   xml.add_text("Code", get_error_name(code));
-  xml.add_text("Message", sanitize_message(error.message));
-  if (!name.bucket.empty()) xml.add_text("BucketName", sanitize_message(name.bucket));
-  if (!name.key.empty()) xml.add_text("Key", sanitize_message(name.key));
-  xml.add_text("Resource", sanitize_message(path));
+  xml.add_message("Message", error.message);
+  if (!name.bucket.empty()) xml.add_message("BucketName", name.bucket);
+  if (!name.key.empty()) xml.add_message("Key", name.key);
+  xml.add_message("Resource", path);
   xml.add_text("RequestId", request_id);
   return send_response(get_http_status(code), std::move(headers), xml.finish_document());
 }
@@ -156,14 +154,14 @@ Task<Result<void>> S3Request::write_body(BufferChain bytes) {
   ZS_CO_TRY(co_await ticket.wait_for_client(exchange.write_body(std::move(bytes))));
   ticket.record_progress(size);
   sent_bytes_ += size;
-  co_return Result<void>();
+  co_return {};
 }
 
 void S3Request::log_access(std::string_view operation, const ObjectName& object_name, int status) const {
   if (!context.config.access_log) return;
   context.config.access_log->write_record({.unix_time_ms = context.runtime.get_unix_time_ms(),
                                            .request_id = request_id,
-                                           .client_address = "",
+                                           .client_address = exchange.get_peer_address(),
                                            .access_key_id = authentication.access_key_id,
                                            .operation = operation,
                                            .bucket = object_name.bucket,

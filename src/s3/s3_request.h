@@ -15,6 +15,10 @@
 
 namespace zonestore {
 
+inline constexpr std::string_view kWriteOffsetHeader = "x-amz-write-offset-bytes";
+inline constexpr std::string_view kFinalHeader = "x-zonestore-final";
+inline constexpr std::string_view kCopySourceHeader = "x-amz-copy-source";
+
 // What the requests of one thread share.
 struct S3Context {
   Runtime& runtime;
@@ -69,6 +73,8 @@ class S3Request {
   Task<Result<void>> send_response(int status, HttpHeaders headers, std::string body = {});
   Task<Result<void>> send_status(int status) { return send_response(status, make_headers()); }
   Task<Result<void>> send_xml(std::string document) { return send_response(200, make_headers(), std::move(document)); }
+  // For a document that may be large: a client that does not read it counts against the memory budget.
+  Task<Result<void>> send_listing(std::string document);
   Task<Result<void>> send_error(const Error& error);
   void start_response(int status, HttpHeaders headers, uint64_t content_length);
   Task<Result<void>> write_body(BufferChain bytes);
@@ -86,6 +92,7 @@ class S3Request {
   std::string path;  // Percent-decoded.
   QueryParameters parameters;
   ObjectName name;  // The key is empty for a bucket, and the bucket too for the service.
+  std::string_view operation_name = "Unknown";
   Authentication authentication;
   HttpHeaders common_headers;  // Sent with an error too.
 

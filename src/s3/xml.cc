@@ -17,8 +17,11 @@ constexpr ptrdiff_t kMaxTagCount = 131072;
 
 bool needs_escape(unsigned char byte) { return byte < 0x20 || byte == '&' || byte == '<' || byte == '>'; }
 
-struct DepthCheck : pugi::xml_tree_walker {
-  bool for_each(pugi::xml_node& /*node*/) override { return depth() < kMaxDepth; }
+// Text that a comment or a CDATA section divides is refused, as child_value() would return only its first piece.
+struct StructureCheck : pugi::xml_tree_walker {
+  bool for_each(pugi::xml_node& node) override {
+    return depth() < kMaxDepth && (node.type() == pugi::node_element || node.next_sibling().empty());
+  }
 };
 
 // NOLINTNEXTLINE(misc-no-recursion): parse_xml() limits the depth.
@@ -70,6 +73,13 @@ void XmlWriter::add_text(std::string_view name, std::string_view text) {
   close_element(name);
 }
 
+void XmlWriter::add_message(std::string_view name, std::string_view text) {
+  std::string message(text);
+  const bool is_utf8 = is_valid_utf8(message);
+  std::ranges::replace_if(message, [&](unsigned char byte) { return byte < 0x20 || (byte > 0x7e && !is_utf8); }, '?');
+  add_text(name, message);
+}
+
 void XmlWriter::add_number(std::string_view name, uint64_t number) {
   const fmt::format_int digits(number);
   add_text(name, {digits.data(), digits.size()});
@@ -107,9 +117,10 @@ Result<pugi::xml_node> parse_xml(pugi::xml_document& document, std::string_view 
       text.data(), text.size(), pugi::parse_default | pugi::parse_ws_pcdata_single, pugi::encoding_utf8);
   if (!parsed) return make_error(S3Error::kMalformedXML, "{} at offset={}", parsed.description(), parsed.offset);
   pugi::xml_node root = document.document_element();
-  DepthCheck depth_check;
-  if (root.name() != root_name || !root.traverse(depth_check)) {
-    return make_error(S3Error::kMalformedXML, "expected a {} document of at most {} levels", root_name, kMaxDepth);
+  StructureCheck structure_check;
+  if (root.name() != root_name || !root.traverse(structure_check)) {
+    return make_error(S3Error::kMalformedXML, "expected a {} document of at most {} levels, without mixed content",
+                      root_name, kMaxDepth);
   }
   return root;
 }
@@ -118,6 +129,11 @@ std::string serialize_xml(pugi::xml_node root) {
   XmlWriter xml(root.name());
   add_children(xml, root);
   return xml.finish_document();
+}
+
+std::optional<std::string_view> find_child_text(pugi::xml_node parent, const char* name) {
+  if (parent.child(name).empty()) return std::nullopt;
+  return parent.child_value(name);
 }
 
 Result<void> check_child_names(pugi::xml_node parent, std::initializer_list<std::string_view> names) {

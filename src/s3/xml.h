@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <pugixml.hpp>
 #include <string>
 #include <string_view>
@@ -24,6 +25,8 @@ class XmlWriter {
 
   // Each of these adds one complete element.
   void add_text(std::string_view name, std::string_view text);
+  // For diagnostics that quote client input: replaces the bytes that XML cannot represent.
+  void add_message(std::string_view name, std::string_view text);
   void add_number(std::string_view name, uint64_t number);
   void add_boolean(std::string_view name, bool value) { add_text(name, value ? "true" : "false"); }
   void add_time(std::string_view name, int64_t unix_time_ms);
@@ -43,6 +46,8 @@ Result<pugi::xml_node> parse_xml(pugi::xml_document& document, std::string_view 
 
 // Returns `root` as a document of its own, in the S3 namespace and without comments, attributes or a DTD.
 std::string serialize_xml(pugi::xml_node root);
+
+std::optional<std::string_view> find_child_text(pugi::xml_node parent, const char* name);
 
 // Errors: MalformedXML if `parent` has a child element whose name is not in `names`.
 Result<void> check_child_names(pugi::xml_node parent, std::initializer_list<std::string_view> names);

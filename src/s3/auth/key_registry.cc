@@ -87,7 +87,7 @@ Task<Result<void>> KeyRegistry::revoke_credentials(std::string access_key_id, in
 Task<Result<void>> KeyRegistry::commit_change(CoordinatorTransaction transaction) {
   transaction.writes.push_back({.key = kRevisionKey, .value = "1"});
   ZS_CO_TRY(co_await coordinator_.commit_transaction(std::move(transaction)));
-  co_return Result<void>();
+  co_return {};
 }
 
 }  // namespace zonestore

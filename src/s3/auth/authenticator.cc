@@ -1,0 +1,230 @@
+#include "s3/auth/authenticator.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "base/log.h"
+#include "s3/limits.h"
+#include "s3/timestamp.h"
+
+namespace zonestore {
+namespace {
+
+// A miss costs five HMACs, so the cache need not hold a whole fleet.
+constexpr size_t kCacheEntryCount = 4096;
+constexpr size_t kMaxCredentialLength = 256;
+
+struct SignatureFields {
+  std::string_view credential;
+  std::string_view signed_headers;
+  std::string_view signature;
+  std::optional<int64_t> lifetime_s;  // Of a presigned URL.
+};
+
+std::unexpected<Error> make_signature_v2_error() {
+  return make_error(S3Error::kInvalidRequest,
+                    "The authorization mechanism you have provided is not supported. Please use AWS4-HMAC-SHA256. "
+                    "With boto3, set signature_version=\"s3v4\".");
+}
+
+Result<SignatureFields> parse_authorization_header(std::string_view header) {
+  const std::string_view algorithm = take_token(header, ' ');
+  if (algorithm == "AWS") return make_signature_v2_error();
+  if (algorithm != kSignatureAlgorithm) return make_error(S3Error::kInvalidArgument, "unsupported Authorization type");
+  SignatureFields fields;
+  while (!header.empty()) {
+    std::string_view value = trim_whitespace(take_token(header, ','));
+    const std::string_view name = take_token(value, '=');
+    if (name == "Credential") fields.credential = value;
+    if (name == "SignedHeaders") fields.signed_headers = value;
+    if (name == "Signature") fields.signature = value;
+  }
+  return fields;
+}
+
+Result<SignatureFields> parse_presigned_query(const S3Request& request) {
+  const auto get_parameter = [&](std::string_view name) { return request.find_parameter(name).value_or(""); };
+  const auto lifetime_s = parse_integer<int64_t>(get_parameter("X-Amz-Expires"));
+  if (get_parameter("X-Amz-Algorithm") != kSignatureAlgorithm || !lifetime_s || *lifetime_s < 0 ||
+      *lifetime_s > kMaxPresignedLifetimeSeconds) {
+    return make_error(S3Error::kAuthorizationQueryParametersError,
+                      "X-Amz-Algorithm must be {} and X-Amz-Expires from 0 to {} seconds", kSignatureAlgorithm,
+                      kMaxPresignedLifetimeSeconds);
+  }
+  return SignatureFields{.credential = get_parameter("X-Amz-Credential"),
+                         .signed_headers = get_parameter("X-Amz-SignedHeaders"),
+                         .signature = get_parameter("X-Amz-Signature"),
+                         .lifetime_s = lifetime_s};
+}
+
+Result<SignatureFields> parse_signature_fields(const S3Request& request) {
+  const std::string_view header = request.find_header("authorization").value_or("");
+  if (request.find_parameter("X-Amz-Algorithm")) {
+    if (header.empty()) return parse_presigned_query(request);
+    return make_error(S3Error::kInvalidArgument, "a presigned request cannot have an Authorization header");
+  }
+  if (!header.empty()) return parse_authorization_header(header);
+  if (request.find_parameter("AWSAccessKeyId")) return make_signature_v2_error();
+  return make_error(S3Error::kAccessDenied, "the request is not signed");
+}
+
+// Returns the signing time in the x-amz-date format.
+Result<std::string> check_signing_time(const S3Request& request, const SignatureFields& fields, int64_t now_s) {
+  const auto text = fields.lifetime_s ? request.find_parameter("X-Amz-Date") : request.find_header("x-amz-date");
+  const auto time_s = text ? parse_amz_time(*text) : parse_http_time(request.find_header("date").value_or(""));
+  if (!time_s) return make_error(S3Error::kAccessDenied, "the request needs a valid x-amz-date or Date header");
+  const int64_t age_s = now_s - *time_s;
+  if (fields.lifetime_s) {
+    if (age_s > *fields.lifetime_s || *fields.lifetime_s == 0) {
+      return make_error(S3Error::kAccessDenied, "Request has expired");
+    }
+    if (age_s < -kMaxClockSkewSeconds) return make_error(S3Error::kAccessDenied, "Request is not valid yet");
+  } else if (std::abs(age_s) > kMaxClockSkewSeconds) {
+    return make_error(S3Error::kRequestTimeTooSkewed, "request time {} is more than {} seconds from server time {}",
+                      format_amz_time(*time_s), kMaxClockSkewSeconds, format_amz_time(now_s));
+  }
+  return text ? std::string(*text) : format_amz_time(*time_s);
+}
+
+Result<void> parse_credential(const SignatureFields& fields, Authentication& authentication) {
+  std::string_view remainder = fields.credential;
+  authentication.access_key_id = take_token(remainder, '/').substr(0, kMaxCredentialLength);
+  authentication.credential_scope = remainder;
+  const std::string_view date = take_token(remainder, '/');
+  take_token(remainder, '/');  // Any region is accepted.
+  if (date.size() == 8 && authentication.amz_time.starts_with(date) && remainder == "s3/aws4_request" &&
+      fields.credential.size() <= kMaxCredentialLength && !fields.signed_headers.empty() && !fields.signature.empty()) {
+    return {};
+  }
+  return make_error(
+      fields.lifetime_s ? S3Error::kAuthorizationQueryParametersError : S3Error::kAuthorizationHeaderMalformed,
+      "expected SignedHeaders, Signature and Credential=KEY/{}/REGION/s3/aws4_request",
+      authentication.amz_time.substr(0, 8));
+}
+
+Result<std::string_view> get_payload_hash(const S3Request& request, const SignatureFields& fields) {
+  constexpr std::string_view kName = "x-amz-content-sha256";
+  const auto hash = request.find_header(kName);
+  if (fields.lifetime_s) {
+    const bool is_signed = fields.signed_headers.contains(kName) || !request.http.find_header(kName);
+    return hash && is_signed ? *hash : kUnsignedPayload;
+  }
+  if (hash) return *hash;
+  if (!request.http.is_chunked && request.http.content_length.value_or(0) == 0) return kEmptyPayloadHash;
+  return make_error(S3Error::kInvalidRequest, "Missing required header for this request: {}", kName);
+}
+
+Result<Sha256Digest> hash_canonical_request(const S3Request& request, const SignatureFields& fields) {
+  // Otherwise the holder of a presigned PUT could turn it into a copy or an append.
+  const auto must_be_signed = [&](const HttpHeader& header) {
+    return header.name == "host" || (header.name.starts_with("x-amz-") && header.name != "x-amz-content-sha256") ||
+           (fields.lifetime_s && header.name.starts_with("x-zonestore-"));
+  };
+  auto unsigned_count = std::ranges::count_if(request.http.headers, must_be_signed);
+  CanonicalRequest canonical(request.http.method, request.path, request.parameters);
+  std::string_view previous_name;
+  for (std::string_view names = fields.signed_headers; !names.empty();) {
+    const std::string_view name = take_token(names, ';');
+    if (name <= std::exchange(previous_name, name)) {
+      return make_error(S3Error::kSignatureDoesNotMatch, "SignedHeaders must be sorted and distinct");
+    }
+    bool is_present = false;
+    for (const HttpHeader& header : request.http.headers) {
+      if (header.name != name) continue;
+      canonical.add_header(name, header.value);
+      unsigned_count -= must_be_signed(header) ? 1 : 0;
+      is_present = true;
+    }
+    if (is_present) continue;
+    // Proxies remove these two hop-by-hop headers, which some clients sign.
+    std::string_view removed_value;
+    if (name == "expect") removed_value = "100-continue";
+    if (name == "transfer-encoding") removed_value = "chunked";
+    canonical.add_header(name, removed_value);
+  }
+  if (unsigned_count > 0) {
+    return make_error(S3Error::kAccessDenied, "There were headers present in the request which were not signed");
+  }
+  return canonical.finish_digest(fields.signed_headers, request.authentication.payload_hash);
+}
+
+}  // namespace
+
+Authenticator::Authenticator(Runtime& runtime, Coordinator& coordinator, const S3Config& config)
+    : runtime_(runtime), registry_(coordinator, config.cluster_secret, config.access_keys), cache_(kCacheEntryCount) {
+  tasks_.spawn(refresh_keys(config.key_refresh_interval));
+}
+
+Task<> Authenticator::wait_for_keys(Duration timeout) {
+  if (!keys_) co_await keys_loaded_.wait_for(runtime_, timeout);
+}
+
+Task<> Authenticator::refresh_keys(Duration interval) {
+  bool has_failed = false;
+  while (true) {
+    const Result<void> loaded = co_await load_changed_keys();
+    if (!loaded && !has_failed) log_warning("cannot refresh access keys and revocations: {}", loaded.error().message);
+    has_failed = !loaded;
+    co_await runtime_.sleep_for(keys_ ? interval : interval / 5);
+  }
+}
+
+Task<Result<void>> Authenticator::load_changed_keys() {
+  ZS_CO_ASSIGN(const int64_t revision, co_await registry_.read_revision());
+  if (keys_ && revision == revision_) co_return {};
+  ZS_CO_ASSIGN(keys_, co_await registry_.read_keys());
+  revision_ = revision;
+  std::ranges::fill(cache_, CacheEntry());
+  keys_loaded_.notify_all();
+  co_return {};
+}
+
+Result<std::shared_ptr<const Identity>> Authenticator::derive_identity(const Authentication& authentication,
+                                                                       std::string_view session_token) const {
+  if (!keys_) return make_error(ErrorCode::kUnavailable, "the gateway has not loaded the access keys from etcd yet");
+  const std::string_view id = authentication.access_key_id;
+  const std::optional<SessionToken> token = parse_session_token(id, session_token);
+  if (!session_token.empty() && !token) return make_error(S3Error::kInvalidToken, "the session token is malformed");
+  const auto key = keys_->secrets.find(token ? std::string_view(token->parent_key_id) : id);
+  if (key == keys_->secrets.end() || keys_->revoked_ids.contains(id)) {
+    return make_error(S3Error::kInvalidAccessKeyId, "access key id {} is unknown, revoked or lacks its session token",
+                      id);
+  }
+  const std::string secret = token ? derive_scoped_secret(key->second, id, session_token) : key->second;
+  return std::make_shared<const Identity>(token.transform([](const SessionToken& value) { return value.scope; }),
+                                          derive_signing_key(secret, authentication.credential_scope));
+}
+
+Result<void> Authenticator::authenticate_request(S3Request& request) {
+  const int64_t now_s = runtime_.get_unix_time_ms() / 1000;
+  Authentication& authentication = request.authentication;
+  ZS_ASSIGN(const SignatureFields fields, parse_signature_fields(request));
+  ZS_ASSIGN(authentication.amz_time, check_signing_time(request, fields, now_s));
+  ZS_TRY(parse_credential(fields, authentication));
+  ZS_ASSIGN(authentication.payload_hash, get_payload_hash(request, fields));
+  authentication.signature = fields.signature;
+
+  const std::string_view session_token = request.find_header("x-amz-security-token").value_or("");
+  cache_key_.assign(fields.credential).append("/").append(session_token);
+  CacheEntry& cached = cache_[std::hash<std::string>()(cache_key_) % kCacheEntryCount];
+  const bool is_cached = cached.key == cache_key_;
+  ZS_ASSIGN(auto identity, is_cached ? cached.identity : derive_identity(authentication, session_token));
+
+  ZS_ASSIGN(const Sha256Digest digest, hash_canonical_request(request, fields));
+  const SigningContext context{.signing_key = identity->signing_key,
+                               .amz_time = authentication.amz_time,
+                               .scope = authentication.credential_scope};
+  if (!matches_signature(context.sign_digest(digest), fields.signature)) {
+    return make_error(S3Error::kSignatureDoesNotMatch,
+                      "the signature does not match: check the secret key, and that proxies keep the Host header");
+  }
+  if (identity->scope && now_s >= identity->scope->expiration_unix_s) {
+    return make_error(S3Error::kExpiredToken, "the credentials expired at {}",
+                      format_amz_time(identity->scope->expiration_unix_s));
+  }
+  if (!is_cached) cached = {.key = cache_key_, .identity = identity};
+  authentication.identity = std::move(identity);
+  return {};
+}
+
+}  // namespace zonestore

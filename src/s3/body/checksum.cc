@@ -1,0 +1,77 @@
+#include "s3/body/checksum.h"
+
+#include <openssl/evp.h>
+
+#include "base/log.h"
+#include "s3/s3_error.h"
+#include "s3/text.h"
+
+namespace zonestore {
+namespace {
+
+// EVP_md5() and the like would look the implementation up, under a lock, for every digest.
+struct DigestImplementations {
+  const EVP_MD* md5 = EVP_MD_fetch(nullptr, "MD5", nullptr);
+  const EVP_MD* sha1 = EVP_MD_fetch(nullptr, "SHA1", nullptr);
+  const EVP_MD* sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+};
+
+EVP_MD_CTX* start_digest(const EVP_MD* implementation) {
+  EVP_MD_CTX* context = EVP_MD_CTX_new();
+  ZS_CHECK(EVP_DigestInit_ex2(context, implementation, nullptr) == 1);
+  return context;
+}
+
+std::string finish_digest(EVP_MD_CTX* context) {
+  std::array<unsigned char, EVP_MAX_MD_SIZE> bytes{};
+  unsigned size = 0;
+  ZS_CHECK(EVP_DigestFinal_ex(context, bytes.data(), &size) == 1);
+  return {bytes.begin(), bytes.begin() + size};
+}
+
+}  // namespace
+
+Result<pb::ChecksumAlgorithm> parse_checksum_algorithm(std::string_view name) {
+  if (name.empty()) return pb::CHECKSUM_NONE;
+  for (const ChecksumDefinition& definition : kChecksumDefinitions) {
+    if (equals_ignoring_case(name, definition.name)) return definition.algorithm;
+  }
+  S3Error code = S3Error::kInvalidRequest;
+  for (const std::string_view other : {"MD5", "SHA512", "XXHASH3", "XXHASH64", "XXHASH128"}) {
+    if (equals_ignoring_case(name, other)) code = S3Error::kNotImplemented;
+  }
+  return make_error(code, "checksum algorithm {} is not CRC32, CRC32C, CRC64NVME, SHA1 or SHA256", name);
+}
+
+std::string format_checksum(const pb::Checksum& checksum, uint32_t part_count) {
+  std::string text = encode_base64(checksum.value());
+  if (checksum.is_composite()) text += fmt::format("-{}", part_count);
+  return text;
+}
+
+void BodyHasher::ContextDeleter::operator()(EVP_MD_CTX* context) const { EVP_MD_CTX_free(context); }
+
+BodyHasher::BodyHasher(bool needs_md5, pb::ChecksumAlgorithm algorithm)
+    : algorithm_(algorithm), crc_algorithm_(get_crc_algorithm(algorithm)) {
+  static const DigestImplementations kImplementations;
+  if (needs_md5) md5_.reset(start_digest(kImplementations.md5));
+  if (algorithm == pb::CHECKSUM_SHA1) sha_.reset(start_digest(kImplementations.sha1));
+  if (algorithm == pb::CHECKSUM_SHA256) sha_.reset(start_digest(kImplementations.sha256));
+}
+
+void BodyHasher::add_bytes(std::string_view bytes) {
+  if (crc_algorithm_) crc_ = compute_crc(*crc_algorithm_, bytes, crc_);
+  if (sha_) EVP_DigestUpdate(sha_.get(), bytes.data(), bytes.size());
+  if (md5_) EVP_DigestUpdate(md5_.get(), bytes.data(), bytes.size());
+}
+
+BodyDigests BodyHasher::finish_digests() {
+  BodyDigests digests;
+  if (md5_) digests.md5 = finish_digest(md5_.get());
+  digests.checksum.set_algorithm(algorithm_);
+  if (sha_) digests.checksum.set_value(finish_digest(sha_.get()));
+  if (crc_algorithm_) digests.checksum = make_crc_checksum(algorithm_, crc_);
+  return digests;
+}
+
+}  // namespace zonestore

@@ -1,0 +1,184 @@
+#include "s3/body/request_body.h"
+
+#include <algorithm>
+
+namespace zonestore {
+namespace {
+
+// A body of unknown size is buffered, so it has a lower limit.
+constexpr uint64_t kMaxUnsizedBodySize = uint64_t{8} << 20;
+
+// A client that sends tiny packets or chunks must not pin one buffer per byte.
+void compact_fragments(BufferChain& chain) {
+  constexpr size_t kMaxFragmentCount = 64;
+  constexpr size_t kMinMeanFragmentSize = 512;
+  const auto count = static_cast<size_t>(chain.end() - chain.begin());
+  if (count > kMaxFragmentCount && chain.size() < count * kMinMeanFragmentSize) chain = chain.flatten();
+}
+
+std::unexpected<Error> translate_read_error(const Error& error) {
+  if (error.code == ErrorCode::kOverloaded) return std::unexpected(error);
+  return make_error(error.code == ErrorCode::kTimeout ? S3Error::kRequestTimeout : S3Error::kIncompleteBody, "{}",
+                    error.message);
+}
+
+}  // namespace
+
+Result<pb::Checksum> parse_checksum_header(const S3Request& request) {
+  pb::Checksum checksum;
+  for (auto [name, value] : request.get_headers()) {
+    if (!name.starts_with(kChecksumHeaderPrefix)) continue;
+    const std::string_view algorithm_name = name.substr(kChecksumHeaderPrefix.size());
+    if (algorithm_name == "algorithm" || algorithm_name == "type" || algorithm_name == "mode") continue;
+    ZS_ASSIGN(const pb::ChecksumAlgorithm algorithm, parse_checksum_algorithm(algorithm_name));
+    if (checksum.algorithm() != pb::CHECKSUM_NONE || algorithm == pb::CHECKSUM_NONE) {
+      return make_error(S3Error::kInvalidRequest, "Expecting a single x-amz-checksum- header");
+    }
+    // A composite checksum ends in -PARTCOUNT.
+    const auto bytes = decode_base64(take_token(value, '-'));
+    if (!bytes || bytes->size() != get_checksum_definition(algorithm).size) {
+      return make_error(S3Error::kInvalidRequest, "Value for {} header is invalid.", name);
+    }
+    checksum.set_algorithm(algorithm);
+    checksum.set_value(*bytes);
+  }
+  return checksum;
+}
+
+Result<void> RequestBody::parse_payload_hash() {
+  const Authentication& authentication = request_.authentication;
+  const std::string_view hash = authentication.payload_hash;
+  if (hash == kUnsignedPayload) return {};
+  if (hash.size() == kEmptyPayloadHash.size()) {
+    payload_hash_.emplace();
+  } else if (hash == "STREAMING-UNSIGNED-PAYLOAD-TRAILER") {
+    decoder_ = std::make_unique<AwsChunkedDecoder>();
+  } else if (hash == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD" || hash == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER") {
+    const SigningContext signing{.signing_key = authentication.identity->signing_key,
+                                 .amz_time = authentication.amz_time,
+                                 .scope = authentication.credential_scope};
+    decoder_ = std::make_unique<AwsChunkedDecoder>(signing, authentication.signature);
+  } else {
+    return make_error(S3Error::kInvalidArgument, "x-amz-content-sha256={} is not supported", hash);
+  }
+  return {};
+}
+
+Result<void> RequestBody::parse_digest_headers(const Options& options) {
+  if (const auto text = request_.find_header("content-md5")) {
+    constexpr size_t kMd5Size = 16;
+    digests_.md5 = decode_base64(*text).value_or("");
+    if (digests_.md5.size() != kMd5Size) return make_error(S3Error::kInvalidDigest, "Content-MD5={} is invalid", *text);
+  }
+  if (!options.ignores_checksum) {
+    ZS_ASSIGN(digests_.checksum, parse_checksum_header(request_));
+  }
+  if (const auto trailer = request_.find_header("x-amz-trailer")) {
+    if (!decoder_ || !digests_.checksum.value().empty() ||
+        !equals_ignoring_case(trailer->substr(0, kChecksumHeaderPrefix.size()), kChecksumHeaderPrefix)) {
+      return make_error(S3Error::kInvalidRequest, "x-amz-trailer must name the only checksum of a streaming payload");
+    }
+    ZS_ASSIGN(const auto algorithm, parse_checksum_algorithm(trailer->substr(kChecksumHeaderPrefix.size())));
+    digests_.checksum.set_algorithm(algorithm);
+  }
+  hasher_ = BodyHasher(options.needs_md5 || !digests_.md5.empty(), digests_.checksum.algorithm());
+  return {};
+}
+
+Task<Result<void>> RequestBody::open_body(Options options) {
+  ZS_CO_TRY(parse_payload_hash());
+  ZS_CO_TRY(parse_digest_headers(options));
+  std::optional<uint64_t> size;
+  if (!request_.http.is_chunked) size = request_.http.content_length.value_or(0);
+  if (decoder_) {
+    size = request_.find_header("x-amz-decoded-content-length").and_then([](std::string_view text) {
+      return parse_integer<uint64_t>(text);
+    });
+  }
+  if (!size) co_return co_await buffer_unsized_body(std::min(options.max_size, kMaxUnsizedBodySize));
+  size_ = *size;
+  if (size_ > options.max_size) {
+    co_return make_error(options.size_error, "the body has {} bytes; the limit is {}", size_, options.max_size);
+  }
+  co_return request_.ticket.reserve_body(size_);
+}
+
+Task<Result<void>> RequestBody::buffer_unsized_body(uint64_t max_size) {
+  ZS_CO_TRY(request_.ticket.reserve_body(max_size));
+  ZS_CO_TRY(co_await receive_bytes(max_size + 1));
+  size_ = pending_.size();
+  if (size_ <= max_size) co_return {};
+  co_return make_error(S3Error::kMissingContentLength, "a body of more than {} bytes needs Content-Length", max_size);
+}
+
+Task<Result<void>> RequestBody::receive_bytes(uint64_t length) {
+  while (pending_.size() < length && !has_ended_) {
+    Result<BufferChain> received = co_await request_.ticket.wait_for_client(request_.exchange.read_body());
+    if (!received) co_return translate_read_error(received.error());
+    request_.ticket.record_progress(received->size());
+    received_size_ += received->size();
+    has_ended_ = received->empty() || received_size_ == request_.http.content_length;
+    if (decoder_) {
+      for (const Buffer& buffer : *received) ZS_CO_TRY(decoder_->decode_buffer(buffer, pending_));
+    } else {
+      pending_.append(*std::move(received));
+    }
+    compact_fragments(pending_);
+  }
+  co_return {};
+}
+
+Task<Result<BufferChain>> RequestBody::read_bytes(size_t length) {
+  ZS_CO_TRY(co_await receive_bytes(length));
+  if (pending_.size() < length) {
+    co_return make_error(S3Error::kIncompleteBody, "the body is shorter than its declared {} bytes", size_);
+  }
+  BufferChain bytes = pending_.take_prefix(length);
+  for (const Buffer& buffer : bytes) {
+    hasher_.add_bytes(buffer.view());
+    if (payload_hash_) payload_hash_->add_bytes(buffer.view());
+  }
+  co_return bytes;
+}
+
+Task<Result<BodyDigests>> RequestBody::finish_body() {
+  if (!has_ended_) ZS_CO_TRY(co_await receive_bytes(1));
+  if (!pending_.empty()) {
+    co_return make_error(S3Error::kIncompleteBody, "the body is longer than its declared {} bytes", size_);
+  }
+  if (decoder_) ZS_CO_TRY(decoder_->finish_input());
+  ZS_CO_TRY(verify_digests());
+  co_return digests_;
+}
+
+Result<void> RequestBody::verify_digests() {
+  if (payload_hash_ &&
+      !equals_ignoring_case(encode_hex(payload_hash_->finish_digest().view()), request_.authentication.payload_hash)) {
+    return make_error(S3Error::kXAmzContentSHA256Mismatch, "x-amz-content-sha256 does not match the body");
+  }
+  BodyDigests computed = hasher_.finish_digests();
+  if (!digests_.md5.empty() && digests_.md5 != computed.md5) {
+    return make_error(S3Error::kBadDigest, "Content-MD5 does not match the body");
+  }
+  digests_.md5 = std::move(computed.md5);
+  if (computed.checksum.algorithm() == pb::CHECKSUM_NONE) return {};
+  const std::string_view name = get_checksum_definition(computed.checksum.algorithm()).header_name;
+  if (digests_.checksum.value().empty()) {
+    const auto trailer = decoder_->find_trailer(name).and_then(decode_base64);
+    if (!trailer) return make_error(S3Error::kMalformedTrailerError, "the trailer {} is missing or malformed", name);
+    digests_.checksum.set_value(*trailer);
+  }
+  if (digests_.checksum.value() == computed.checksum.value()) return {};
+  return make_error(S3Error::kBadDigest, "{} does not match the body", name);
+}
+
+Task<Result<std::string>> read_document(S3Request& request, uint64_t max_size, bool ignores_checksum) {
+  RequestBody body(request);
+  ZS_CO_TRY(co_await body.open_body(
+      {.max_size = max_size, .size_error = S3Error::kMaxMessageLengthExceeded, .ignores_checksum = ignores_checksum}));
+  ZS_CO_ASSIGN(const BufferChain bytes, co_await body.read_bytes(body.get_size()));
+  ZS_CO_TRY(co_await body.finish_body());
+  co_return bytes.to_string();
+}
+
+}  // namespace zonestore

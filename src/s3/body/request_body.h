@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "s3/body/aws_chunked_decoder.h"
+#include "s3/body/checksum.h"
+#include "s3/limits.h"
+#include "s3/s3_request.h"
+
+namespace zonestore {
+
+// Streams the decoded body of an authenticated request, and verifies its size, signatures, Content-MD5 and checksum.
+class RequestBody final : public BodySource {
+ public:
+  struct Options {
+    uint64_t max_size = kMaxBodySize;
+    S3Error size_error = S3Error::kEntityTooLarge;
+    bool needs_md5 = false;
+    // The checksum headers of CompleteMultipartUpload describe the object, not the body.
+    bool ignores_checksum = false;
+  };
+
+  explicit RequestBody(S3Request& request) : request_(request) {}
+
+  // Validates the headers and reserves memory. It must succeed before any other call.
+  Task<Result<void>> open_body(Options options);
+
+  uint64_t get_size() const override { return size_; }
+  Task<Result<BufferChain>> read_bytes(size_t length) override;
+  Task<Result<BodyDigests>> finish_body() override;
+
+  // Valid once finish_body() has succeeded.
+  const BodyDigests& get_digests() const { return digests_; }
+
+ private:
+  Result<void> parse_payload_hash();
+  Result<void> parse_digest_headers(const Options& options);
+  Task<Result<void>> buffer_unsized_body(uint64_t max_size);
+  // Reads until `pending_` has `length` bytes or the body ends.
+  Task<Result<void>> receive_bytes(uint64_t length);
+  Result<void> verify_digests();
+
+  S3Request& request_;
+  uint64_t size_ = 0;
+  uint64_t received_size_ = 0;  // Before decoding.
+  bool has_ended_ = false;
+  BufferChain pending_;
+  std::unique_ptr<AwsChunkedDecoder> decoder_;
+  std::optional<Sha256> payload_hash_;
+  BodyHasher hasher_;
+  BodyDigests digests_;  // Those that the client sent, until finish_body().
+};
+
+// Returns the value of the request's x-amz-checksum-ALGORITHM header, or CHECKSUM_NONE.
+Result<pb::Checksum> parse_checksum_header(const S3Request& request);
+
+// Returns the whole verified body of a request that sends XML.
+Task<Result<std::string>> read_document(S3Request& request, uint64_t max_size = kMaxConfigurationSize,
+                                        bool ignores_checksum = false);
+
+}  // namespace zonestore

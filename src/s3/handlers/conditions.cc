@@ -1,0 +1,97 @@
+#include "s3/handlers/conditions.h"
+
+#include <algorithm>
+
+#include "protocol/etag.h"
+#include "s3/timestamp.h"
+
+namespace zonestore {
+namespace {
+
+bool matches_any_etag(std::string_view list, const pb::ObjectInfo& object, bool allows_earlier_size) {
+  const std::string current_etag = format_etag(object);
+  while (!list.empty()) {
+    const std::string_view etag = unquote_etag(take_token(list, ','));
+    if (etag == "*" || etag == current_etag) return true;
+    if (allows_earlier_size && matches_current_or_earlier_etag(object, etag)) return true;
+  }
+  return false;
+}
+
+// An open trip may have grown within the second that a date names.
+bool is_open_for_appends(const pb::ObjectInfo& object) { return object.is_appended() && !object.is_final(); }
+
+// Numbers too large for 63 bits are beyond the end of any object.
+std::optional<uint64_t> parse_byte_position(std::string_view text) {
+  if (text.empty() || text.find_first_not_of("0123456789") != std::string_view::npos) return std::nullopt;
+  return parse_integer<int64_t>(text).value_or(INT64_MAX);
+}
+
+void add_etags(std::optional<std::string_view> list, google::protobuf::RepeatedPtrField<std::string>& etags) {
+  while (list && !list->empty()) etags.Add(std::string(unquote_etag(take_token(*list, ','))));
+  for (std::string& etag : etags) {
+    if (!is_valid_utf8(etag)) etag.clear();  // A protobuf string must be UTF-8, and an empty ETag matches nothing.
+  }
+}
+
+}  // namespace
+
+std::string quote_etag(std::string_view etag) {
+  std::string quoted(etag.size() + 2, '"');
+  etag.copy(quoted.data() + 1, etag.size());
+  return quoted;
+}
+
+std::string_view unquote_etag(std::string_view text) {
+  text = trim_whitespace(text);
+  if (text.starts_with("W/")) text.remove_prefix(2);  // A compressing proxy marks ETags as weak.
+  const bool is_quoted = text.size() >= 2 && text.front() == '"' && text.back() == '"';
+  return is_quoted ? text.substr(1, text.size() - 2) : text;
+}
+
+Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const pb::ObjectInfo& object) {
+  const int64_t modified_s = object.modified_ms() / 1000;
+  if (conditions.if_match) {
+    if (!matches_any_etag(*conditions.if_match, object, conditions.is_ranged)) {
+      return make_error(S3Error::kPreconditionFailed, "If-Match does not name the ETag {}", format_etag(object));
+    }
+  } else if (const auto time_s = conditions.if_unmodified_since.and_then(parse_http_time);
+             time_s && modified_s > *time_s) {
+    return make_error(S3Error::kPreconditionFailed, "the object was modified at {}", format_http_time(modified_s));
+  }
+  if (conditions.if_none_match) return !matches_any_etag(*conditions.if_none_match, object, false);
+  const auto time_s = conditions.if_modified_since.and_then(parse_http_time);
+  return !time_s || modified_s > *time_s || is_open_for_appends(object);
+}
+
+bool matches_if_range(std::string_view validator, const pb::ObjectInfo& object) {
+  if (const auto time_s = parse_http_time(validator)) {
+    return *time_s == object.modified_ms() / 1000 && !is_open_for_appends(object);
+  }
+  return unquote_etag(validator) == format_etag(object);
+}
+
+void add_write_conditions(const S3Request& request, pb::WriteConditions& conditions) {
+  add_etags(request.find_header("if-match"), *conditions.mutable_if_match());
+  add_etags(request.find_header("if-none-match"), *conditions.mutable_if_none_match());
+}
+
+std::optional<ByteRange> parse_range(std::string_view header) {
+  if (!equals_ignoring_case(take_token(header, '='), "bytes") || !header.contains('-')) return std::nullopt;
+  const std::string_view first_text = take_token(header, '-');
+  const auto first = parse_byte_position(first_text);
+  const auto last = parse_byte_position(header);
+  if (first && header.empty()) return ByteRange{.start_offset = *first};
+  if (first && last && *first <= *last) return ByteRange{.start_offset = *first, .end_offset = *last + 1};
+  if (!first_text.empty() || !last) return std::nullopt;
+  return *last == 0 ? ByteRange{.end_offset = 0} : ByteRange{.suffix_length = *last};
+}
+
+std::optional<ByteRange> resolve_range(const ByteRange& range, uint64_t size) {
+  const uint64_t start = range.suffix_length == 0 ? range.start_offset : size - std::min(size, range.suffix_length);
+  const uint64_t end = std::min(size, range.end_offset);
+  if (start >= end) return std::nullopt;
+  return ByteRange{.start_offset = start, .end_offset = end};
+}
+
+}  // namespace zonestore

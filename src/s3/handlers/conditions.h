@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "s3/s3_request.h"
+
+// Conditional and range requests (RFC 9110, sections 13 and 14).
+namespace zonestore {
+
+std::string quote_etag(std::string_view etag);
+std::string_view unquote_etag(std::string_view text);
+
+struct ReadConditions {
+  std::optional<std::string_view> if_match;
+  std::optional<std::string_view> if_none_match;
+  std::optional<std::string_view> if_modified_since;
+  std::optional<std::string_view> if_unmodified_since;
+  // Lets `if_match` name an earlier size of the same version, so that an open trip can be downloaded in ranges.
+  bool is_ranged = false;
+};
+
+// Returns false for 304 Not Modified. Errors: PreconditionFailed.
+Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const pb::ObjectInfo& object);
+bool matches_if_range(std::string_view validator, const pb::ObjectInfo& object);
+
+// Adds the request's If-Match and If-None-Match to `conditions`.
+void add_write_conditions(const S3Request& request, pb::WriteConditions& conditions);
+
+// Returns nothing for a malformed header or several ranges, which S3 ignores.
+std::optional<ByteRange> parse_range(std::string_view header);
+// Returns the offsets of `range` in an object of `size` bytes, or nothing if it selects no byte.
+std::optional<ByteRange> resolve_range(const ByteRange& range, uint64_t size);
+
+}  // namespace zonestore

@@ -1,0 +1,156 @@
+#include "protocol/etag.h"
+#include "s3/body/checksum.h"
+#include "s3/handlers/conditions.h"
+#include "s3/handlers/handlers.h"
+#include "s3/handlers/object_metadata.h"
+#include "s3/limits.h"
+
+namespace zonestore::s3_handlers {
+namespace {
+
+// Streams a byte range of an object as the body of a write.
+class CopyBody final : public BodySource {
+ public:
+  CopyBody(ObjectReader& reader, pb::ChecksumAlgorithm algorithm)
+      : reader_(reader), hasher_(/*needs_md5=*/true, algorithm) {}
+
+  uint64_t get_size() const override { return reader_.get_end_offset() - reader_.get_start_offset(); }
+
+  Task<Result<BufferChain>> read_bytes(size_t length) override {
+    while (pending_.size() < length) {
+      ZS_CO_ASSIGN(BufferChain bytes, co_await reader_.read_next());
+      if (bytes.empty()) co_return make_error(ErrorCode::kInternal, "the copy source ended before size={}", get_size());
+      for (const Buffer& buffer : bytes) hasher_.add_bytes(buffer.view());
+      pending_.append(std::move(bytes));
+    }
+    co_return pending_.take_prefix(length);
+  }
+
+  Task<Result<BodyDigests>> finish_body() override {
+    digests_ = hasher_.finish_digests();
+    co_return digests_;
+  }
+
+  const BodyDigests& get_digests() const { return digests_; }
+
+ private:
+  ObjectReader& reader_;
+  BodyHasher hasher_;
+  BufferChain pending_;
+  BodyDigests digests_;
+};
+
+Result<ObjectName> parse_copy_source(const S3Request& request) {
+  std::string_view header = request.find_header(kCopySourceHeader).value_or("");
+  const std::string decoded_path = decode_percent(take_token(header, '?'));
+  for (const auto& [name, value] : parse_query(header)) {
+    if (name != "versionId") return make_error(S3Error::kInvalidArgument, "x-amz-copy-source must be URL-encoded");
+    ZS_TRY(validate_version_id(value));
+  }
+  std::string_view path = decoded_path;
+  if (path.starts_with('/')) path.remove_prefix(1);
+  const std::string_view bucket = take_token(path, '/');
+  if (bucket.empty() || path.empty()) {
+    return make_error(S3Error::kInvalidArgument, "x-amz-copy-source must have the form BUCKET/KEY");
+  }
+  ZS_TRY(validate_object_key(path));
+  ZS_TRY(request.authorize_access(kActionRead, bucket, path));
+  if (!is_valid_bucket_name(bucket)) return make_error(S3Error::kNoSuchBucket, "bucket={} does not exist", bucket);
+  return ObjectName{.bucket = std::string(bucket), .key = std::string(path)};
+}
+
+Task<Result<std::unique_ptr<ObjectReader>>> open_copy_source(S3Request& request, ObjectName source, ByteRange range) {
+  ZS_CO_ASSIGN(auto reader, co_await request.objects.open_object(std::move(source), range));
+  const ReadConditions conditions{.if_match = request.find_header("x-amz-copy-source-if-match"),
+                                  .if_none_match = request.find_header("x-amz-copy-source-if-none-match"),
+                                  .if_modified_since = request.find_header("x-amz-copy-source-if-modified-since"),
+                                  .if_unmodified_since = request.find_header("x-amz-copy-source-if-unmodified-since")};
+  ZS_CO_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, reader->get_object()));
+  if (!is_modified) co_return make_error(S3Error::kPreconditionFailed, "the copy source is not modified");
+  const uint64_t size = reader->get_end_offset() - reader->get_start_offset();
+  if (size > kMaxBodySize) {
+    co_return make_error(S3Error::kInvalidRequest, "the copy source has {} bytes; the limit is {}", size, kMaxBodySize);
+  }
+  ZS_CO_TRY(request.ticket.reserve_body(size));
+  co_return reader;
+}
+
+// Returns true for REPLACE.
+Result<bool> parse_directive(const S3Request& request, std::string_view header_name) {
+  const std::string_view directive = request.find_header(header_name).value_or("COPY");
+  if (directive == "COPY" || directive == "REPLACE") return directive == "REPLACE";
+  return make_error(S3Error::kInvalidArgument, "{}={} is not COPY or REPLACE", header_name, directive);
+}
+
+Result<pb::WriteOperation> make_copy_operation(const S3Request& request, const ObjectName& source_name,
+                                               const pb::ObjectInfo& source) {
+  ZS_ASSIGN(const bool replaces_metadata, parse_directive(request, "x-amz-metadata-directive"));
+  ZS_ASSIGN(const bool replaces_tags, parse_directive(request, "x-amz-tagging-directive"));
+  ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(source));
+  ZS_ASSIGN(const pb::ObjectAttributes replacement, parse_object_attributes(request));
+  if (replaces_metadata) *attributes.mutable_headers() = replacement.headers();
+  if (replaces_tags) *attributes.mutable_tags() = replacement.tags();
+
+  pb::WriteOperation write;
+  write.set_attributes(attributes.SerializeAsString());
+  pb::WriteConditions& conditions = *write.mutable_target()->mutable_conditions();
+  add_write_conditions(request, conditions);
+  if (source_name.bucket == request.name.bucket && source_name.key == request.name.key) {
+    if (!replaces_metadata && !request.find_header("x-amz-storage-class") &&
+        !request.find_header("x-amz-checksum-algorithm")) {
+      return make_error(S3Error::kInvalidRequest,
+                        "copying an object to itself needs x-amz-metadata-directive: REPLACE");
+    }
+    // Replacing metadata must not discard an append that is acknowledged during the copy.
+    *conditions.mutable_if_unchanged() = source;
+  }
+  return write;
+}
+
+Result<std::optional<ByteRange>> parse_copy_range(const S3Request& request) {
+  const auto header = request.find_header("x-amz-copy-source-range");
+  const auto range = header.and_then(parse_range);
+  if (!header || (range && range->end_offset != 0 && range->end_offset != ByteRange().end_offset)) return range;
+  return make_error(S3Error::kInvalidArgument, "x-amz-copy-source-range={} is not bytes=FIRST-LAST", *header);
+}
+
+}  // namespace
+
+Task<Result<void>> copy_object(S3Request& request) {
+  ZS_CO_ASSIGN(const ObjectName source_name, parse_copy_source(request));
+  ZS_CO_ASSIGN(const auto algorithm,
+               parse_checksum_algorithm(request.find_header("x-amz-checksum-algorithm").value_or("")));
+  ZS_CO_ASSIGN(const auto reader, co_await open_copy_source(request, source_name, {}));
+  ZS_CO_ASSIGN(pb::WriteOperation write, make_copy_operation(request, source_name, reader->get_object()));
+  CopyBody body(*reader, algorithm == pb::CHECKSUM_NONE ? reader->get_object().checksum().algorithm() : algorithm);
+  ZS_CO_ASSIGN(const auto object, co_await request.objects.write_object(request.name, std::move(write), body));
+  request.log_access("CopySource", source_name, 200);
+  XmlWriter xml("CopyObjectResult");
+  xml.add_time("LastModified", object.modified_ms());
+  xml.add_text("ETag", quote_etag(format_etag(object)));
+  add_object_checksum_elements(object, xml);
+  co_return co_await request.send_xml(xml.finish_document());
+}
+
+Task<Result<void>> upload_part_copy(S3Request& request) {
+  pb::WriteOperation write;
+  ZS_CO_ASSIGN(*write.mutable_target(), parse_part_target(request));
+  ZS_CO_ASSIGN(const ObjectName source_name, parse_copy_source(request));
+  ZS_CO_ASSIGN(const std::optional<ByteRange> range, parse_copy_range(request));
+  ZS_CO_ASSIGN(const auto uploads, co_await request.objects.list_parts(request.name, write.target().multipart_id()));
+  ZS_CO_ASSIGN(const auto reader, co_await open_copy_source(request, source_name, range.value_or(ByteRange())));
+  if (range && range->end_offset > reader->get_object().size()) {
+    co_return make_error(S3Error::kInvalidRange, "x-amz-copy-source-range is outside the source's {} bytes",
+                         reader->get_object().size());
+  }
+  CopyBody body(*reader, uploads.front().checksum().algorithm());
+  ZS_CO_TRY(co_await request.objects.write_object(request.name, std::move(write), body));
+  request.log_access("CopySource", source_name, 200);
+  XmlWriter xml("CopyPartResult");
+  xml.add_time("LastModified", request.context.runtime.get_unix_time_ms());
+  xml.add_text("ETag", quote_etag(encode_hex(body.get_digests().md5)));
+  add_checksum_element(body.get_digests().checksum, xml);
+  co_return co_await request.send_xml(xml.finish_document());
+}
+
+}  // namespace zonestore::s3_handlers

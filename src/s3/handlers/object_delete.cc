@@ -1,0 +1,98 @@
+#include "runtime/task_scope.h"
+#include "s3/body/request_body.h"
+#include "s3/handlers/conditions.h"
+#include "s3/handlers/handlers.h"
+#include "s3/timestamp.h"
+#include "s3/xml.h"
+
+namespace zonestore::s3_handlers {
+namespace {
+
+constexpr uint64_t kMaxConcurrentDeletes = 128;
+
+Result<void> add_size_and_time_conditions(std::optional<std::string_view> size, std::optional<std::string_view> time,
+                                          pb::WriteConditions& conditions) {
+  if (size) {
+    const auto number = parse_integer<uint64_t>(*size);
+    if (!number) return make_error(S3Error::kInvalidArgument, "the size condition '{}' is not an integer", *size);
+    conditions.set_if_size(*number);
+  }
+  if (time) {
+    const auto time_s = parse_http_time(*time).or_else([&] { return parse_iso_time(*time); });
+    if (!time_s) return make_error(S3Error::kInvalidArgument, "the time condition '{}' is not a date", *time);
+    conditions.set_if_modified_s(*time_s);
+  }
+  return {};
+}
+
+// A missing key satisfies any condition, so that a retry succeeds.
+Task<Result<void>> delete_if_present(S3Request& request, ObjectName name, pb::WriteConditions conditions) {
+  const Result<void> deleted = co_await request.objects.delete_object(std::move(name), std::move(conditions));
+  co_return has_error(deleted, ErrorCode::kNoSuchKey) ? Result<void>() : deleted;
+}
+
+Task<Result<void>> delete_listed_object(S3Request& request, pugi::xml_node element, Semaphore& concurrency) {
+  ObjectName name{.bucket = request.name.bucket, .key = element.child_value("Key")};
+  ZS_CO_TRY(validate_object_key(name.key));
+  ZS_CO_TRY(request.authorize_access(kActionDelete, name.bucket, name.key));
+  if (const std::string_view id = element.child_value("VersionId"); !id.empty() && !validate_version_id(id)) {
+    co_return make_error(S3Error::kNoSuchVersion, "buckets are unversioned");
+  }
+  pb::WriteConditions conditions;
+  if (const auto etag = find_child_text(element, "ETag")) conditions.add_if_match(std::string(unquote_etag(*etag)));
+  ZS_CO_TRY(add_size_and_time_conditions(find_child_text(element, "Size"), find_child_text(element, "LastModifiedTime"),
+                                         conditions));
+  const Semaphore::Permit permit = co_await concurrency.acquire();
+  co_return co_await delete_if_present(request, std::move(name), std::move(conditions));
+}
+
+void add_delete_result(pugi::xml_node element, const Result<void>& result, XmlWriter& xml) {
+  const std::string_view element_name = result ? "Deleted" : "Error";
+  xml.open_element(element_name);
+  xml.add_text("Key", element.child_value("Key"));
+  if (const auto id = find_child_text(element, "VersionId")) xml.add_text("VersionId", *id);
+  if (!result) {
+    xml.add_text("Code", get_error_name(to_s3_error(result.error())));
+    xml.add_message("Message", result.error().message);
+  }
+  xml.close_element(element_name);
+}
+
+}  // namespace
+
+Task<Result<void>> delete_object(S3Request& request) {
+  pb::WriteConditions conditions;
+  add_write_conditions(request, conditions);
+  ZS_CO_TRY(add_size_and_time_conditions(request.find_header("x-amz-if-match-size"),
+                                         request.find_header("x-amz-if-match-last-modified-time"), conditions));
+  ZS_CO_TRY(co_await delete_if_present(request, request.name, std::move(conditions)));
+  co_return co_await request.send_status(204);
+}
+
+Task<Result<void>> delete_objects(S3Request& request) {
+  ZS_CO_ASSIGN(const std::string text, co_await read_document(request, kMaxXmlBodySize));
+  pugi::xml_document document;
+  ZS_CO_ASSIGN(const pugi::xml_node root, parse_xml(document, text, "Delete"));
+  const std::vector<pugi::xml_node> elements(root.children("Object").begin(), root.children("Object").end());
+  if (elements.empty() || elements.size() > kMaxPageEntryCount) {
+    co_return make_error(S3Error::kMalformedXML, "expected 1 to {} Object elements", kMaxPageEntryCount);
+  }
+  Semaphore concurrency(kMaxConcurrentDeletes);
+  std::vector<Task<Result<void>>> deletes;
+  deletes.reserve(elements.size());
+  for (const pugi::xml_node element : elements) deletes.push_back(delete_listed_object(request, element, concurrency));
+  const std::vector<Result<void>> results = co_await when_all(std::move(deletes));
+
+  const bool is_quiet = root.child("Quiet").text().as_bool();
+  XmlWriter xml("DeleteResult");
+  for (size_t index = 0; index < results.size(); ++index) {
+    const Result<void>& result = results[index];
+    if (has_error(result, ErrorCode::kNoSuchBucket)) co_return result;
+    request.log_access("DeleteObject", {.bucket = request.name.bucket, .key = elements[index].child_value("Key")},
+                       result ? 204 : get_http_status(to_s3_error(result.error())));
+    if (!result || !is_quiet) add_delete_result(elements[index], result, xml);
+  }
+  co_return co_await request.send_xml(xml.finish_document());
+}
+
+}  // namespace zonestore::s3_handlers

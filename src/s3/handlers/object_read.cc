@@ -1,0 +1,195 @@
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+#include "protocol/etag.h"
+#include "s3/handlers/conditions.h"
+#include "s3/handlers/handlers.h"
+#include "s3/handlers/object_metadata.h"
+#include "s3/limits.h"
+#include "s3/timestamp.h"
+
+namespace zonestore::s3_handlers {
+namespace {
+
+// A read starts again if its version is replaced before the response has started.
+constexpr int kMaxReadAttempts = 4;
+
+struct Selection {
+  std::optional<ByteRange> range;
+  uint64_t version = 0;  // If not 0, `range` is a part of this version.
+};
+
+// An append turns a multipart object into a single part.
+uint32_t get_part_count(const pb::ObjectInfo& object) { return object.is_appended() ? 0 : object.part_count(); }
+
+Task<Result<Selection>> select_part(S3Request& request) {
+  ZS_CO_ASSIGN(const uint32_t part_number, parse_part_number(request));
+  if (request.find_header("range")) {
+    co_return make_error(S3Error::kInvalidRequest, "a request cannot have both Range and partNumber");
+  }
+  ZS_CO_ASSIGN(const pb::ObjectInfo object, co_await request.objects.head_object(request.name));
+  std::vector<uint64_t> sizes = {object.size()};
+  if (get_part_count(object) > 0) {
+    ZS_CO_ASSIGN(sizes, co_await request.objects.list_object_parts(request.name, object.version()));
+  }
+  if (part_number > sizes.size()) {
+    co_return make_error(S3Error::kInvalidPart, "partNumber={} exceeds the part count {}", part_number, sizes.size());
+  }
+  if (object.size() == 0) co_return Selection{.version = object.version()};
+  const uint64_t end = std::accumulate(sizes.begin(), sizes.begin() + part_number, uint64_t{0});
+  co_return Selection{.range = ByteRange{.start_offset = end - sizes[part_number - 1], .end_offset = end},
+                      .version = object.version()};
+}
+
+HttpHeaders make_object_headers(const S3Request& request, const pb::ObjectInfo& object) {
+  HttpHeaders headers = request.make_headers();
+  headers.add_header("Last-Modified", format_http_time(object.modified_ms() / 1000));
+  if (object.is_final()) headers.add_header(kFinalHeader, "true");
+  return headers;
+}
+
+struct ResponseHead {
+  int status = 200;
+  HttpHeaders headers;
+  uint64_t content_length = 0;
+};
+
+Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo& object, const Selection& selection) {
+  if (selection.version != 0 && selection.version != object.version()) {
+    return make_error(ErrorCode::kObjectChanged, "the object was replaced during the request");
+  }
+  const ReadConditions conditions{.if_match = request.find_header("if-match"),
+                                  .if_none_match = request.find_header("if-none-match"),
+                                  .if_modified_since = request.find_header("if-modified-since"),
+                                  .if_unmodified_since = request.find_header("if-unmodified-since"),
+                                  .is_ranged = selection.range && request.http.method == "GET"};
+  ZS_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, object));
+  ZS_ASSIGN(const pb::ObjectAttributes& attributes, decode_object_attributes(object));
+  ResponseHead head{.headers = make_object_headers(request, object), .content_length = object.size()};
+  head.headers.add_header("ETag", quote_etag(format_etag(object))).add_header("Accept-Ranges", "bytes");
+  add_attribute_headers(request, attributes, head.headers);
+  if (!is_modified) return ResponseHead{.status = 304, .headers = std::move(head.headers)};
+
+  if (selection.range) {
+    const std::optional<ByteRange> range = resolve_range(*selection.range, object.size());
+    if (!range) {
+      request.common_headers.add_header("Content-Range", fmt::format("bytes */{}", object.size()));
+      return make_error(S3Error::kInvalidRange, "the range is outside the object's {} bytes", object.size());
+    }
+    head.status = 206;
+    head.content_length = range->end_offset - range->start_offset;
+    head.headers.add_header("Content-Range",
+                            fmt::format("bytes {}-{}/{}", range->start_offset, range->end_offset - 1, object.size()));
+  }
+  if (selection.version != 0 && get_part_count(object) > 0) {
+    head.headers.add_header("x-amz-mp-parts-count", get_part_count(object));
+  }
+  // SDKs compare the checksum with the bytes that they receive, even those of a partial response.
+  if (head.content_length == object.size() &&
+      equals_ignoring_case(request.find_header("x-amz-checksum-mode").value_or(""), "ENABLED")) {
+    add_object_checksum_headers(object, head.headers);
+  }
+  return head;
+}
+
+Task<Result<void>> stream_object(S3Request& request, ObjectReader& reader, ResponseHead head) {
+  ZS_CO_TRY(request.ticket.reserve_body(head.content_length));
+  // The first read precedes the response head, so that its failure gets a status code.
+  ZS_CO_ASSIGN(BufferChain bytes, co_await reader.read_next());
+  request.start_response(head.status, std::move(head.headers), head.content_length);
+  for (uint64_t remaining_size = head.content_length; !bytes.empty() && bytes.size() <= remaining_size;) {
+    remaining_size -= bytes.size();
+    ZS_CO_TRY(co_await request.write_body(std::exchange(bytes, {})));
+    if (remaining_size == 0) co_return {};
+    ZS_CO_ASSIGN(bytes, co_await reader.read_next());
+  }
+  co_return make_error(ErrorCode::kInternal, "the reader did not return content_length={} bytes", head.content_length);
+}
+
+Task<Result<void>> send_object(S3Request& request, Selection selection) {
+  std::unique_ptr<ObjectReader> reader;
+  pb::ObjectInfo object_without_reader;
+  if (request.http.method == "GET") {
+    ZS_CO_ASSIGN(reader, co_await request.objects.open_object(request.name, selection.range.value_or(ByteRange())));
+    const auto validator = selection.range ? request.find_header("if-range") : std::nullopt;
+    if (validator && !matches_if_range(*validator, reader->get_object())) {
+      selection = {};
+      ZS_CO_ASSIGN(reader, co_await request.objects.open_object(request.name, {}));
+    }
+  } else {
+    ZS_CO_ASSIGN(object_without_reader, co_await request.objects.head_object(request.name));
+  }
+  const pb::ObjectInfo& object = reader ? reader->get_object() : object_without_reader;
+  ZS_CO_ASSIGN(ResponseHead head, make_response_head(request, object, selection));
+  co_await add_expiration_header(request, object, head.headers);
+  if (reader && head.content_length > 0) co_return co_await stream_object(request, *reader, std::move(head));
+  request.start_response(head.status, std::move(head.headers), head.content_length);
+  co_return {};
+}
+
+Task<Result<void>> add_object_parts(S3Request& request, const pb::ObjectInfo& object, XmlWriter& xml) {
+  const auto max_count = parse_integer<uint32_t>(request.find_header("x-amz-max-parts").value_or("1000"));
+  const auto marker = parse_integer<uint32_t>(request.find_header("x-amz-part-number-marker").value_or("0"));
+  if (!max_count || !marker) {
+    co_return make_error(S3Error::kInvalidArgument, "x-amz-max-parts and x-amz-part-number-marker must be integers");
+  }
+  ZS_CO_ASSIGN(const auto sizes, co_await request.objects.list_object_parts(request.name, object.version()));
+  const size_t end = std::min(sizes.size(), size_t{*marker} + std::min(*max_count, kMaxPageEntryCount));
+  xml.open_element("ObjectParts");
+  xml.add_number("PartsCount", sizes.size());
+  xml.add_number("PartNumberMarker", *marker);
+  xml.add_number("NextPartNumberMarker", end);
+  xml.add_number("MaxParts", *max_count);
+  xml.add_boolean("IsTruncated", end < sizes.size());
+  for (size_t index = *marker; index < end; ++index) {
+    xml.open_element("Part");
+    xml.add_number("PartNumber", index + 1);
+    xml.add_number("Size", sizes[index]);
+    xml.close_element("Part");
+  }
+  xml.close_element("ObjectParts");
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<void>> get_object(S3Request& request) {
+  for (int attempt = 1;; ++attempt) {
+    Result<Selection> selection = Selection{.range = request.find_header("range").and_then(parse_range)};
+    if (request.find_parameter("partNumber")) selection = co_await select_part(request);
+    Result<void> sent = selection ? co_await send_object(request, *selection) : std::unexpected(selection.error());
+    const bool may_retry = has_error(sent, ErrorCode::kObjectChanged) && request.get_response_status() == 0;
+    if (!may_retry || attempt == kMaxReadAttempts) co_return sent;
+  }
+}
+
+Task<Result<void>> get_object_attributes(S3Request& request) {
+  std::set<std::string_view> names;
+  for (auto [header_name, list] : request.get_headers()) {
+    while (header_name == "x-amz-object-attributes" && !list.empty()) {
+      names.insert(trim_whitespace(take_token(list, ',')));
+    }
+  }
+  const std::set<std::string_view> valid_names = {"Checksum", "ETag", "ObjectParts", "ObjectSize", "StorageClass"};
+  if (names.empty() || !std::ranges::includes(valid_names, names)) {
+    co_return make_error(names.empty() ? S3Error::kInvalidRequest : S3Error::kInvalidArgument,
+                         "x-amz-object-attributes must list Checksum, ETag, ObjectParts, ObjectSize or StorageClass");
+  }
+  ZS_CO_ASSIGN(const pb::ObjectInfo object, co_await request.objects.head_object(request.name));
+  XmlWriter xml("GetObjectAttributesResponse");
+  if (names.contains("ETag")) xml.add_text("ETag", format_etag(object));
+  if (names.contains("Checksum") && !object.checksum().value().empty()) {
+    xml.open_element("Checksum");
+    add_object_checksum_elements(object, xml);
+    xml.close_element("Checksum");
+  }
+  if (names.contains("ObjectParts") && get_part_count(object) > 0) {
+    ZS_CO_TRY(co_await add_object_parts(request, object, xml));
+  }
+  if (names.contains("StorageClass")) xml.add_text("StorageClass", "STANDARD");
+  if (names.contains("ObjectSize")) xml.add_number("ObjectSize", object.size());
+  co_return co_await request.send_response(200, make_object_headers(request, object), xml.finish_document());
+}
+
+}  // namespace zonestore::s3_handlers

@@ -1,0 +1,90 @@
+#include "protocol/etag.h"
+#include "s3/body/request_body.h"
+#include "s3/handlers/conditions.h"
+#include "s3/handlers/handlers.h"
+#include "s3/handlers/object_metadata.h"
+
+namespace zonestore::s3_handlers {
+namespace {
+
+Result<void> require_content_length(const S3Request& request) {
+  if (request.http.content_length || request.http.is_chunked) return {};
+  return make_error(S3Error::kMissingContentLength, "the request needs a Content-Length header");
+}
+
+Result<void> parse_object_write(const S3Request& request, pb::WriteOperation& write) {
+  ZS_TRY(require_content_length(request));
+  ZS_ASSIGN(const pb::ObjectAttributes attributes, parse_object_attributes(request));
+  if (!attributes.headers().empty() || !attributes.tags().empty()) write.set_attributes(attributes.SerializeAsString());
+  if (request.find_header("if-match") || request.find_header("if-none-match")) {
+    add_write_conditions(request, *write.mutable_target()->mutable_conditions());
+  }
+  return {};
+}
+
+Result<void> parse_append_headers(const S3Request& request, pb::WriteOperation& write) {
+  pb::WriteTarget& target = *write.mutable_target();
+  for (const auto& [name, value] : request.get_headers()) {
+    if (name == kWriteOffsetHeader) {
+      const auto offset = parse_integer<uint64_t>(value);
+      if (!offset || *offset > INT64_MAX || (target.has_append_offset() && target.append_offset() != *offset)) {
+        return make_error(S3Error::kInvalidArgument, "{}={} is not a single non-negative 64-bit integer", name, value);
+      }
+      target.set_append_offset(*offset);
+    } else if (name == kFinalHeader) {
+      write.set_is_final(equals_ignoring_case(value, "true"));
+      if (!write.is_final() && !equals_ignoring_case(value, "false")) {
+        return make_error(S3Error::kInvalidArgument, "{}={} is not true or false", name, value);
+      }
+    }
+  }
+  if (!request.allows_action(kActionWrite)) target.mutable_conditions()->set_forbid_recreation(true);
+  return {};
+}
+
+}  // namespace
+
+Task<Result<void>> put_object(S3Request& request) {
+  pb::WriteOperation write;
+  ZS_CO_TRY(parse_object_write(request, write));
+  RequestBody body(request);
+  ZS_CO_TRY(co_await body.open_body({.needs_md5 = true}));
+  ZS_CO_ASSIGN(const auto& object, co_await request.objects.write_object(request.name, std::move(write), body));
+  HttpHeaders headers = request.make_headers();
+  headers.add_header("ETag", quote_etag(format_etag(object)));
+  add_object_checksum_headers(object, headers);
+  co_await add_expiration_header(request, object, headers);
+  co_return co_await request.send_response(200, std::move(headers));
+}
+
+Task<Result<void>> append_object(S3Request& request) {
+  pb::WriteOperation write;
+  ZS_CO_TRY(parse_append_headers(request, write));
+  ZS_CO_TRY(parse_object_write(request, write));
+  RequestBody body(request);
+  ZS_CO_TRY(co_await body.open_body({}));
+  // Mountpoint for S3 matches this message.
+  if (body.get_size() == 0)
+    co_return make_error(S3Error::kInvalidArgument, "Request body cannot be empty in an append");
+  const uint64_t end_offset = write.target().append_offset() + body.get_size();
+  ZS_CO_ASSIGN(const auto& object, co_await request.objects.write_object(request.name, std::move(write), body));
+  HttpHeaders headers = request.make_headers();
+  headers.add_header("x-amz-object-size", end_offset).add_header("ETag", quote_etag(format_etag(object)));
+  add_checksum_header(body.get_digests().checksum, headers);
+  co_return co_await request.send_response(200, std::move(headers));
+}
+
+Task<Result<void>> upload_part(S3Request& request) {
+  pb::WriteOperation write;
+  ZS_CO_ASSIGN(*write.mutable_target(), parse_part_target(request));
+  ZS_CO_TRY(require_content_length(request));
+  RequestBody body(request);
+  ZS_CO_TRY(co_await body.open_body({.needs_md5 = true}));
+  ZS_CO_TRY(co_await request.objects.write_object(request.name, std::move(write), body));
+  HttpHeaders headers = request.make_headers();
+  headers.add_header("ETag", quote_etag(encode_hex(body.get_digests().md5)));
+  add_checksum_header(body.get_digests().checksum, headers);
+  co_return co_await request.send_response(200, std::move(headers));
+}
+
+}  // namespace zonestore::s3_handlers

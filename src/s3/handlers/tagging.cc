@@ -1,0 +1,72 @@
+#include "s3/body/request_body.h"
+#include "s3/handlers/bucket_documents.h"
+#include "s3/handlers/handlers.h"
+#include "s3/handlers/object_metadata.h"
+
+namespace zonestore::s3_handlers {
+namespace {
+
+constexpr std::string_view kDocumentName = "tagging";
+
+Task<Result<TagList>> read_tags(S3Request& request, size_t max_count) {
+  ZS_CO_ASSIGN(const std::string text, co_await read_document(request));
+  pugi::xml_document document;
+  ZS_CO_ASSIGN(const pugi::xml_node root, parse_xml(document, text, "Tagging"));
+  const pugi::xml_node tag_set = root.child("TagSet");
+  if (tag_set.empty()) co_return make_error(S3Error::kMalformedXML, "Tagging needs a TagSet");
+  ZS_CO_TRY(check_child_names(tag_set, {"Tag"}));
+  TagList tags;
+  for (const pugi::xml_node tag : tag_set.children("Tag")) ZS_CO_TRY(parse_tag_element(tag, tags));
+  ZS_CO_TRY(validate_tags(tags, max_count));
+  co_return tags;
+}
+
+std::string format_tags(const TagList& tags) {
+  XmlWriter xml("Tagging");
+  xml.open_element("TagSet");
+  for (const pb::NameValue& tag : tags) {
+    xml.open_element("Tag");
+    xml.add_text("Key", tag.name());
+    xml.add_text("Value", tag.value());
+    xml.close_element("Tag");
+  }
+  xml.close_element("TagSet");
+  return xml.finish_document();
+}
+
+}  // namespace
+
+Task<Result<void>> put_bucket_tagging(S3Request& request) {
+  ZS_CO_ASSIGN(const TagList tags, co_await read_tags(request, kMaxBucketTagCount));
+  ZS_CO_TRY(co_await store_bucket_document(request, kDocumentName, tags.empty() ? "" : format_tags(tags)));
+  co_return co_await request.send_status(204);
+}
+
+Task<Result<void>> get_bucket_tagging(S3Request& request) {
+  return send_bucket_document(request, kDocumentName, S3Error::kNoSuchTagSet);
+}
+
+Task<Result<void>> delete_bucket_tagging(S3Request& request) {
+  ZS_CO_TRY(co_await store_bucket_document(request, kDocumentName, ""));
+  co_return co_await request.send_status(204);
+}
+
+Task<Result<void>> put_object_tagging(S3Request& request) {
+  pb::ObjectAttributes attributes;
+  ZS_CO_ASSIGN(*attributes.mutable_tags(), co_await read_tags(request, kMaxObjectTagCount));
+  ZS_CO_TRY(co_await request.objects.set_tags(request.name, std::move(attributes)));
+  co_return co_await request.send_status(200);
+}
+
+Task<Result<void>> get_object_tagging(S3Request& request) {
+  ZS_CO_ASSIGN(const pb::ObjectInfo object, co_await request.objects.head_object(request.name));
+  ZS_CO_ASSIGN(const pb::ObjectAttributes attributes, decode_object_attributes(object));
+  co_return co_await request.send_xml(format_tags(attributes.tags()));
+}
+
+Task<Result<void>> delete_object_tagging(S3Request& request) {
+  ZS_CO_TRY(co_await request.objects.set_tags(request.name, {}));
+  co_return co_await request.send_status(204);
+}
+
+}  // namespace zonestore::s3_handlers

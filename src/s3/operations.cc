@@ -1,0 +1,155 @@
+#include "s3/operations.h"
+
+#include <algorithm>
+#include <array>
+
+#include "s3/handlers/handlers.h"
+
+namespace zonestore {
+namespace {
+
+using enum Resource;
+using namespace s3_handlers;  // NOLINT(google-build-using-namespace)
+
+constexpr uint32_t kAnyAction = ~uint32_t{0};
+
+// The first match wins, so an operation with a selector header precedes the one without. Frequent ones come first.
+// NOLINTBEGIN(modernize-use-designated-initializers)
+constexpr auto kOperations = std::to_array<Operation>({
+    {"CopyObject", "PUT", kObject, "", kCopySourceHeader, kActionWrite, copy_object},
+    {"AppendObject", "PUT", kObject, "", kWriteOffsetHeader, kActionAppend | kActionWrite, append_object},
+    {"PutObject", "PUT", kObject, "", "", kActionWrite, put_object},
+    {"GetObject", "GET", kObject, "", "", kActionRead, get_object},
+    {"HeadObject", "HEAD", kObject, "", "", kActionRead | kActionAppend, get_object},
+    {"DeleteObject", "DELETE", kObject, "", "", kActionDelete, delete_object},
+    {"ListObjectsV2", "GET", kListing, "list-type", "", kActionList, list_objects_v2},
+    {"ListObjects", "GET", kListing, "", "", kActionList, list_objects},
+    {"ListObjectVersions", "GET", kListing, "versions", "", kActionList, list_object_versions},
+    {"DeleteObjects", "POST", kBucket, "delete", "", kActionDelete, delete_objects},
+    {"GetObjectAttributes", "GET", kObject, "attributes", "", kActionRead, get_object_attributes},
+    {"GetObjectTagging", "GET", kObject, "tagging", "", kActionRead, get_object_tagging},
+    {"PutObjectTagging", "PUT", kObject, "tagging", "", kActionWrite, put_object_tagging},
+    {"DeleteObjectTagging", "DELETE", kObject, "tagging", "", kActionWrite, delete_object_tagging},
+    {"CreateMultipartUpload", "POST", kObject, "uploads", "", kActionWrite, create_multipart_upload},
+    {"UploadPartCopy", "PUT", kObject, "uploadId", kCopySourceHeader, kActionWrite, upload_part_copy},
+    {"UploadPart", "PUT", kObject, "uploadId", "", kActionWrite, upload_part},
+    {"CompleteMultipartUpload", "POST", kObject, "uploadId", "", kActionWrite, complete_multipart_upload},
+    {"AbortMultipartUpload", "DELETE", kObject, "uploadId", "", kActionWrite, abort_multipart_upload},
+    {"ListParts", "GET", kObject, "uploadId", "", kActionWrite | kActionList, list_parts},
+    {"ListMultipartUploads", "GET", kListing, "uploads", "", kActionList, list_multipart_uploads},
+    {"ListBuckets", "GET", kService, "", "", 0, list_buckets},
+    {"CreateBucket", "PUT", kBucket, "", "", 0, create_bucket},
+    {"HeadBucket", "HEAD", kBucket, "", "", kAnyAction, head_bucket},
+    {"DeleteBucket", "DELETE", kBucket, "", "", 0, delete_bucket},
+    {"GetBucketLocation", "GET", kBucket, "location", "", kAnyAction, get_bucket_location},
+    {"GetBucketVersioning", "GET", kBucket, "versioning", "", kAnyAction, get_bucket_versioning},
+    {"GetBucketCors", "GET", kBucket, "cors", "", 0, get_bucket_cors},
+    {"PutBucketCors", "PUT", kBucket, "cors", "", 0, put_bucket_cors},
+    {"DeleteBucketCors", "DELETE", kBucket, "cors", "", 0, delete_bucket_cors},
+    {"GetBucketLifecycle", "GET", kBucket, "lifecycle", "", 0, get_bucket_lifecycle},
+    {"PutBucketLifecycle", "PUT", kBucket, "lifecycle", "", 0, put_bucket_lifecycle},
+    {"DeleteBucketLifecycle", "DELETE", kBucket, "lifecycle", "", 0, delete_bucket_lifecycle},
+    {"GetBucketTagging", "GET", kBucket, "tagging", "", 0, get_bucket_tagging},
+    {"PutBucketTagging", "PUT", kBucket, "tagging", "", 0, put_bucket_tagging},
+    {"DeleteBucketTagging", "DELETE", kBucket, "tagging", "", 0, delete_bucket_tagging},
+    // Matches every OPTIONS request to a bucket or an object, and needs no signature.
+    {"Preflight", "OPTIONS", kBucket, "", "", 0, answer_preflight},
+});
+// NOLINTEND(modernize-use-designated-initializers)
+
+bool is_one_of(std::string_view value, std::initializer_list<std::string_view> values) {
+  return std::ranges::find(values, value) != values.end();
+}
+
+// S3 names a subresource by a parameter without a value. Treating every such parameter as one keeps a request like
+// DELETE /bucket?policy from deleting the bucket, including for subresources that S3 adds later.
+bool is_subresource(std::string_view name, std::string_view value) {
+  if (!value.empty()) {
+    return is_one_of(name, {"acl", "policy", "append"}) ||
+           std::ranges::find(kOperations, name, &Operation::subresource) != kOperations.end();
+  }
+  return !name.starts_with("response-") && !equals_ignoring_case(name.substr(0, 2), "x-") &&
+         !name.ends_with("marker") && !name.starts_with("max-") &&
+         !is_one_of(name, {"prefix", "delimiter", "start-after", "continuation-token", "encoding-type", "fetch-owner",
+                           "versionId", "partNumber"});
+}
+
+bool matches_resource(Resource resource, const ObjectName& name) {
+  if (!name.key.empty()) return resource == kObject;
+  return name.bucket.empty() ? resource == kService : resource == kBucket || resource == kListing;
+}
+
+Result<void> check_header_support(std::string_view name, std::string_view value) {
+  if (name == "x-amz-storage-class" && value != "STANDARD") {
+    const bool is_known = is_one_of(value, {"REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING",
+                                            "GLACIER", "GLACIER_IR", "DEEP_ARCHIVE", "EXPRESS_ONEZONE"});
+    return make_error(is_known ? S3Error::kNotImplemented : S3Error::kInvalidStorageClass,
+                      "storage class {} is not supported; use STANDARD", value);
+  }
+  if (name.starts_with("x-amz-server-side-encryption") || name.starts_with("x-amz-copy-source-server-side") ||
+      name.starts_with("x-amz-grant-") || name.starts_with("x-amz-object-lock-") ||
+      (name == "x-amz-bucket-object-lock-enabled" && !equals_ignoring_case(value, "false")) ||
+      (name == "x-amz-acl" && !is_one_of(value, {"", "private", "bucket-owner-read", "bucket-owner-full-control"}))) {
+    return make_error(S3Error::kNotImplemented,
+                      "the header {} is not implemented: there are no ACLs, object locks or server-side encryption",
+                      name);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<const Operation*> find_operation(const S3Request& request) {
+  const std::string_view method = request.http.method;
+  if (method == "OPTIONS" && !request.name.bucket.empty()) return &kOperations.back();
+  std::string_view subresource;
+  for (const auto& [name, value] : request.parameters) {
+    if (!is_subresource(name, value)) continue;
+    if (!subresource.empty()) {
+      return make_error(S3Error::kNotImplemented, "?{} together with ?{} is not implemented", subresource, name);
+    }
+    subresource = name;
+  }
+  for (const Operation& operation : kOperations) {
+    if (operation.method == method && operation.subresource == subresource &&
+        matches_resource(operation.resource, request.name) &&
+        (operation.selector_header.empty() || request.find_header(operation.selector_header))) {
+      return &operation;
+    }
+  }
+  if (!subresource.empty())
+    return make_error(S3Error::kNotImplemented, "{} ?{} is not implemented", method, subresource);
+  if (method == "POST" && matches_resource(kBucket, request.name)) {
+    return make_error(S3Error::kNotImplemented, "form uploads are not implemented; use a presigned PUT");
+  }
+  return make_error(S3Error::kMethodNotAllowed, "the method {} is not allowed on this resource", method);
+}
+
+Result<void> authorize_operation(const S3Request& request, const Operation& operation) {
+  const auto& scope = request.authentication.identity->scope;
+  if (!scope) return {};
+  std::string_view key = request.name.key;
+  if (operation.resource == kBucket) key = scope->prefix;
+  if (operation.resource == kListing) key = request.find_parameter("prefix").value_or("");
+  return request.authorize_access(operation.actions, request.name.bucket, key);
+}
+
+Result<void> validate_request(const S3Request& request, const Operation& operation) {
+  if (operation.resource != kService && !is_valid_bucket_name(request.name.bucket)) {
+    return make_error(operation.handler == create_bucket ? S3Error::kInvalidBucketName : S3Error::kNoSuchBucket,
+                      "a bucket name has 3 to 63 lowercase letters, digits, dots and hyphens, and is a DNS name");
+  }
+  for (const auto& [name, value] : request.get_headers()) {
+    if (!name.starts_with("x-")) continue;
+    if ((name == kWriteOffsetHeader || name == kFinalHeader) && operation.handler != append_object) {
+      return make_error(S3Error::kInvalidRequest, "{} is valid only in an append, not in {}", name, operation.name);
+    }
+    ZS_TRY(check_header_support(name, value));
+  }
+  if (operation.method == "PUT" && operation.subresource.empty() && request.find_parameter("partNumber")) {
+    return make_error(S3Error::kInvalidArgument, "partNumber needs an uploadId");
+  }
+  return validate_version_id(request.find_parameter("versionId"));
+}
+
+}  // namespace zonestore

@@ -1,0 +1,133 @@
+#include "s3/s3_service.h"
+
+#include <boost/container/flat_map.hpp>
+
+#include "base/log.h"
+#include "base/metrics.h"
+#include "s3/auth/authenticator.h"
+#include "s3/handlers/handlers.h"
+#include "s3/operations.h"
+
+namespace zonestore {
+namespace {
+
+// No bucket name has an underscore.
+constexpr std::string_view kHealthPath = "/_zonestore/health";
+constexpr std::string_view kReadinessPath = "/_zonestore/ready";
+constexpr Duration kKeyLoadTimeout = 4s;
+constexpr Duration kMinErrorLogInterval = 200ms;
+
+class RequestMetrics {
+ public:
+  // `operation` has static storage, and its address identifies it.
+  void record_request(std::string_view operation, int status, Duration duration) {
+    Series& series = series_[{operation.begin(), status}];
+    if (series.requests == nullptr) {
+      const std::string name(operation);
+      series.requests = &get_counter("zonestore_s3_requests_total", "S3 requests by operation and HTTP status.",
+                                     {{"operation", name}, {"status", std::to_string(status)}});
+      series.latency =
+          &get_latency_histogram("zonestore_s3_request_seconds",
+                                 "Time from the request head to the end of the response.", {{"operation", name}});
+    }
+    series.requests->Increment();
+    series.latency->Observe(to_seconds(duration));
+  }
+
+ private:
+  struct Series {
+    prometheus::Counter* requests = nullptr;
+    prometheus::Histogram* latency = nullptr;
+  };
+
+  boost::container::flat_map<std::pair<const char*, int>, Series> series_;
+};
+
+class S3RequestProcessor final : public S3Service {
+ public:
+  S3RequestProcessor(Runtime& runtime, Coordinator& coordinator, ObjectService& objects, S3Config config)
+      : context_{.runtime = runtime, .objects = objects, .config = std::move(config)},
+        authenticator_(runtime, coordinator, context_.config),
+        next_request_number_(runtime.generate_random()) {}
+
+  Task<> handle_request(HttpExchange& exchange) override {
+    const HttpHead& head = exchange.get_request();
+    // With virtual-hosted addressing, a signed request for such a path names an object.
+    const bool is_probe =
+        (head.target == kHealthPath || head.target == kReadinessPath) && !head.find_header("authorization");
+    return is_probe ? answer_probe(exchange) : serve_request(exchange);
+  }
+
+  std::optional<std::string> get_unready_reason() const override {
+    if (!authenticator_.has_loaded_keys()) return "the access keys are not loaded from etcd";
+    return context_.objects.get_unready_reason();
+  }
+
+ private:
+  Task<> answer_probe(HttpExchange& exchange) const {
+    const auto reason = exchange.get_request().target == kReadinessPath ? get_unready_reason() : std::nullopt;
+    std::ignore =
+        co_await exchange.send_response(reason ? 503 : 200, HttpHeaders().add_header("Content-Type", "text/plain"),
+                                        Buffer::copy_from(reason.value_or("ok") + "\n"));
+  }
+
+  Task<> serve_request(HttpExchange& exchange) {
+    const TimePoint start_time = context_.runtime.get_time();
+    S3Request request(context_, exchange, next_request_number_++);
+    const Result<void> result = co_await run_operation(request);
+    if (!result) {
+      // If the response has started, returning closes the connection, so the client sees a truncated body.
+      const bool has_started = request.get_response_status() != 0;
+      if (!has_started) std::ignore = co_await request.send_error(result.error());
+      if (has_started || request.get_response_status() >= 500) log_failure(request, result.error());
+    }
+    metrics_.record_request(request.operation_name, request.get_response_status(),
+                            context_.runtime.get_time() - start_time);
+    // A successful append reads and removes nothing, and would be nearly all of the log.
+    if (!result || request.operation_name != "AppendObject") {
+      request.log_access(request.operation_name, request.name, request.get_response_status());
+    }
+  }
+
+  Task<Result<void>> run_operation(S3Request& request) {
+    ZS_CO_TRY(request.parse_target());
+    const Result<const Operation*> found = find_operation(request);
+    if (found) request.operation_name = (*found)->name;
+    ZS_CO_TRY(request.ticket.check_request_limit());
+    const bool is_preflight = request.http.method == "OPTIONS";
+    if (!is_preflight) {
+      if (request.find_header("origin") && is_valid_bucket_name(request.name.bucket)) {
+        co_await s3_handlers::add_cors_headers(request);
+      }
+      if (!authenticator_.has_loaded_keys()) co_await authenticator_.wait_for_keys(kKeyLoadTimeout);
+      ZS_CO_TRY(authenticator_.authenticate_request(request));
+    }
+    ZS_CO_ASSIGN(const Operation* operation, found);
+    if (!is_preflight) ZS_CO_TRY(authorize_operation(request, *operation));
+    ZS_CO_TRY(validate_request(request, *operation));
+    co_return co_await operation->handler(request);
+  }
+
+  void log_failure(const S3Request& request, const Error& error) {
+    const TimePoint now = context_.runtime.get_time();
+    if (now < next_error_log_time_ || to_s3_error(error) == S3Error::kNotImplemented) return;
+    next_error_log_time_ = now + kMinErrorLogInterval;
+    log_warning("{} failed: request_id={} bucket={} key={} status={}: {}", request.operation_name, request.request_id,
+                request.name.bucket, request.name.key, request.get_response_status(), error.message);
+  }
+
+  S3Context context_;
+  Authenticator authenticator_;
+  RequestMetrics metrics_;
+  uint64_t next_request_number_;
+  TimePoint next_error_log_time_;
+};
+
+}  // namespace
+
+std::unique_ptr<S3Service> S3Service::create(Runtime& runtime, Coordinator& coordinator, ObjectService& objects,
+                                             S3Config config) {
+  return std::make_unique<S3RequestProcessor>(runtime, coordinator, objects, std::move(config));
+}
+
+}  // namespace zonestore

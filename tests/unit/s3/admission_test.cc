@@ -1,0 +1,75 @@
+#include "s3/admission.h"
+
+#include <gtest/gtest.h>
+
+#include "support/manual_runtime.h"
+
+namespace zonestore {
+namespace {
+
+class AdmissionTest : public testing::Test {
+ protected:
+  Task<Result<void>> simulate_client(Duration delay) {
+    co_await runtime_.sleep_for(delay);
+    co_return {};
+  }
+
+  // Holds a reservation while its client transfers `bytes_per_step` every 100 ms.
+  Task<> run_transfer(uint64_t body_size, uint64_t bytes_per_step) {
+    AdmissionTicket ticket(controller_);
+    EXPECT_TRUE(ticket.reserve_body(body_size));
+    while (co_await ticket.wait_for_client(simulate_client(100ms))) ticket.record_progress(bytes_per_step);
+    ++eviction_count_;
+  }
+
+  bool admit_request(uint64_t body_size) {
+    AdmissionTicket ticket(controller_);
+    const bool is_admitted = ticket.check_request_limit() && ticket.reserve_body(body_size);
+    run_ready_tasks();
+    return is_admitted;
+  }
+
+  ManualRuntime runtime_;
+  AdmissionController controller_{runtime_,
+                                  {.max_active_requests = 2,
+                                   .max_small_body_size = 100,
+                                   .small_body_budget_bytes = 200,
+                                   .large_body_budget_bytes = 1000,
+                                   .stream_window_bytes = 1000,
+                                   .min_progress_bytes = 100}};
+  int eviction_count_ = 0;
+  TaskScope transfers_;
+};
+
+TEST_F(AdmissionTest, EvictsOnlySlowClientAndOnlyUnderPressure) {
+  transfers_.spawn(run_transfer(100, 50));
+  transfers_.spawn(run_transfer(100, 1));
+  runtime_.run_for(500ms);
+  EXPECT_FALSE(admit_request(100));
+  runtime_.run_for(5s);
+  EXPECT_EQ(eviction_count_, 0);
+  EXPECT_TRUE(admit_request(100));
+  EXPECT_EQ(eviction_count_, 1);
+}
+
+TEST_F(AdmissionTest, LargeTransfersDoNotDisplaceSmallOnes) {
+  transfers_.spawn(run_transfer(1'000'000, 1000));
+  runtime_.run_for(5s);
+  EXPECT_FALSE(admit_request(101));
+  EXPECT_TRUE(admit_request(100));
+  EXPECT_EQ(eviction_count_, 0);
+}
+
+TEST_F(AdmissionTest, CountsOnlyRequestsThatWaitForCluster) {
+  for (int index = 0; index < 10; ++index) transfers_.spawn(run_transfer(1, 0));
+  runtime_.run_for(1s);
+  const AdmissionTicket first(controller_);
+  EXPECT_TRUE(admit_request(0));
+  const AdmissionTicket second(controller_);
+  EXPECT_FALSE(admit_request(0));
+  transfers_.cancel_tasks();
+  EXPECT_FALSE(admit_request(0));
+}
+
+}  // namespace
+}  // namespace zonestore
