@@ -103,6 +103,13 @@ class IndexBenchmark {
     });
     report_memory(chunk_count);
     measure_reopening();
+    measure_operation("delete", kTripCount, [&](uint64_t trip) {
+      return [this, trip, key = make_key(trip)] {
+        index_->remove_object(key, std::nullopt);
+        index_->drop_stream(key, {trip + 1, 0});
+      };
+    });
+    ZS_CHECK(index_->get_statistics().memory_bytes == 0);
   }
 
  private:

@@ -6,6 +6,7 @@
 
 #include "index/block_reader.h"
 #include "index/entry.h"
+#include "index/name_filter.h"
 #include "index/usage.h"
 #include "runtime/sync.h"
 
@@ -29,6 +30,7 @@ struct Block {
 
   BlockMetadata metadata;
   BlockContent content;
+  NameFilter filter;
   StoredRecordsPointer records;  // Null until the block is stored.
   bool is_loading = false;
   Condition load_ended;

@@ -33,13 +33,15 @@ bool BlockBuilder::is_full() const {
 
 void BlockBuilder::add_entry(const Entry& entry) {
   if (empty()) metadata_.first_name = entry.key.name;
+  bool has_new_name = empty() || entry.key.name != metadata_.last_name;
+  if (has_new_name) name_hashes_.push_back(hash_name(entry.key.name));
   if (entry_count_++ % kRestartInterval == 0) {
     append_element(restart_points_, RestartPoint{.entry_offset = static_cast<uint16_t>(entries_.size()),
                                                  .name_index = intern_string(entry.key.name)});
     state_ = {};
     metadata_.last_name = entry.key.name;
+    has_new_name = false;
   }
-  const bool has_new_name = entry.key.name != metadata_.last_name;
   const Position next_chunk{.id = state_.id, .kind = EntryKind::kChunk, .offset = state_.next_offset};
   if (!has_new_name && entry.key.position == next_chunk) {
     encode_location(entry.value.location);
@@ -65,6 +67,7 @@ std::shared_ptr<Block> BlockBuilder::finish_block() {
   block->metadata = std::move(metadata_);
   block->metadata.summary.byte_count = bytes.size();
   block->content = *std::move(content);
+  block->filter = NameFilter(name_hashes_);
   return block;
 }
 

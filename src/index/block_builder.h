@@ -39,6 +39,7 @@ class BlockBuilder {
   size_t entry_count_ = 0;
   BlockMetadata metadata_;
   DeltaState state_;
+  std::vector<uint64_t> name_hashes_;
 
   std::string entries_;
   std::string restart_points_;

@@ -66,9 +66,13 @@ bool BlockReader::seek_entry(const BlockContent& content, const EntryKey& target
                    : target.position != Position() && seek_restart_point(middle) && entry_.is_before(target);
     (is_before ? low : high) = middle;
   }
-  bool has_entry = seek_restart_point(low);
-  while (has_entry && entry_.is_before(target)) has_entry = read_next();
-  return has_entry;
+  // Equivalent to a loop over Entry::is_before(), but compares each name once.
+  int order = 0;
+  for (bool has_entry = seek_restart_point(low); has_entry; has_entry = read_next()) {
+    if (std::exchange(has_new_name_, false)) order = entry_.key.name.compare(target.name);
+    if (order > 0 || (order == 0 && entry_.get_last_position() >= target.position)) return true;
+  }
+  return false;
 }
 
 bool BlockReader::read_next() {
@@ -83,6 +87,7 @@ bool BlockReader::seek_restart_point(size_t index) {
   restart_index_ = index;
   input_ = ByteReader(content_->entries.substr(start, end - start));
   state_ = {};
+  has_new_name_ = true;
   entry_.key.name = content_->get_restart_name(index);
   return decode_entry();
 }
@@ -127,6 +132,7 @@ void BlockReader::decode_name() {
   } else {
     suffix.copy(&name_buffer_[shared_size], suffix_size);
   }
+  has_new_name_ = true;
   entry_.key.name = {name_buffer_.data(), shared_size + suffix_size};
 }
 

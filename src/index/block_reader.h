@@ -63,6 +63,7 @@ class BlockReader {
   DeltaState state_;
   Entry entry_;
   std::string name_buffer_;
+  bool has_new_name_ = false;
 };
 
 }  // namespace zonestore::lsm

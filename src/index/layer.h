@@ -47,8 +47,8 @@ class Layer {
   virtual ~Layer() = default;
 
   virtual std::unique_ptr<Cursor> create_cursor(Section section, MissingBlocks& missing) const = 0;
-  // No stream of a higher version has an entry in this layer.
-  virtual uint64_t get_max_version() const = 0;
+  // False only if no content entry of `name` has a position with `min_version` or higher. Cheaper than a seek.
+  virtual bool may_contain(std::string_view name, uint64_t min_version) const = 0;
   // Appends roughly `sample_count` evenly spaced keys.
   virtual void sample_keys(size_t sample_count, std::vector<KeySample>& samples) const = 0;
 };

@@ -37,7 +37,7 @@ void LiveCounter::remove_stream(const LayerList& layers, const EntryKey& tombsto
   if (!is_counted(tombstone)) return;
   const StreamId id = tombstone.position.id;
   MissingBlocks missing;
-  MergingCursor cursor(layers, kContentSection, missing, id.version);
+  MergingCursor cursor(layers, tombstone.name, id.version, missing);
   for (cursor.seek_entry(tombstone); const Entry* entry = cursor.get_entry(); cursor.move_next()) {
     const StreamId entry_id = entry->key.position.id;
     const bool is_covered = id.stream == 0 ? entry_id.version == id.version : entry_id == id;

@@ -26,6 +26,7 @@ StreamLink make_link(const Entry& entry) {
 std::optional<EntryValue> Lookup::find_value(const EntryKey& key) {
   std::optional<EntryValue> value;
   for (const auto& layer : layers_) {
+    if (key.position.kind == EntryKind::kObject && !layer->may_contain(key.name, 0)) continue;
     const auto cursor = layer->create_cursor(get_section(key.position.kind), missing_);
     cursor->seek_entry(key);
     const Entry* entry = cursor->get_entry();
@@ -43,7 +44,7 @@ std::optional<EntryValue> Lookup::find_value(const EntryKey& key) {
 ChunkSearchResult Lookup::find_chunk(const EntryKey& key) {
   bool is_after_last_chunk = true;
   for (auto layer = layers_.begin(); layer != layers_.end(); ++layer) {
-    if ((*layer)->get_max_version() < key.position.id.version) continue;
+    if (!(*layer)->may_contain(key.name, key.position.id.version)) continue;
     const auto cursor = (*layer)->create_cursor(kContentSection, missing_);
     cursor->seek_entry(key);
     while (cursor->get_entry() != nullptr && cursor->get_entry()->key < key) cursor->move_next();
@@ -60,7 +61,7 @@ ChunkSearchResult Lookup::find_chunk(const EntryKey& key) {
 }
 
 bool Lookup::has_stream_tombstone(const Layer& layer, std::string_view name, StreamId id) {
-  if (layer.get_max_version() < id.version) return false;
+  if (!layer.may_contain(name, id.version)) return false;
   const auto cursor = layer.create_cursor(kContentSection, missing_);
   const auto has_tombstone = [&](StreamId dropped_id) {
     const EntryKey key = make_entry_key(name, dropped_id, EntryKind::kStreamTombstone);
@@ -93,7 +94,7 @@ std::vector<ObjectChunk> Lookup::list_chunks(std::string_view name, uint64_t ver
                                              uint64_t end_offset, size_t max_count) {
   std::vector<ObjectChunk> chunks;
   if (start_offset >= end_offset || max_count == 0) return chunks;
-  MergingCursor cursor(layers_, kContentSection, missing_, version);
+  MergingCursor cursor(layers_, name, version, missing_);
   std::vector<StreamLink> links;
   visit_sequence(cursor, make_entry_key(name, {.version = version}, EntryKind::kLink, start_offset),
                  [&](const Entry& entry) {
@@ -130,7 +131,7 @@ std::vector<ObjectChunk> Lookup::list_chunks(std::string_view name, uint64_t ver
 
 std::vector<StreamLink> Lookup::list_links(std::string_view name, uint64_t version) {
   std::vector<StreamLink> links;
-  MergingCursor cursor(layers_, kContentSection, missing_, version);
+  MergingCursor cursor(layers_, name, version, missing_);
   visit_sequence(cursor, make_entry_key(name, {.version = version}, EntryKind::kLink), [&](const Entry& entry) {
     links.push_back(make_link(entry));
     return true;

@@ -7,6 +7,8 @@ namespace {
 constexpr uint64_t kEncodedKeyBytes = 64;
 constexpr uint64_t kEncodedEntryBytes = 4;
 
+constexpr size_t kAllocationsPerKey = 6;
+
 // Copies the bytes of `view` to `storage`, and makes `view` refer to the copy.
 void copy_string(std::string_view& view, std::string& storage) {
   if (view != storage) storage = view;
@@ -103,7 +105,7 @@ void Memtable::discard_entries(size_t entry_count) {
   for (KeyMap& keys : sections_) {
     while (!keys.empty() && discarded_count < entry_count) {
       const auto last = std::prev(keys.end());
-      discarded_count += last->second->slots.size();
+      discarded_count += kAllocationsPerKey + last->second->slots.size();
       keys.erase(last);
     }
   }

@@ -29,7 +29,9 @@ class Memtable final : public Layer {
   void discard_entries(size_t entry_count);
 
   std::unique_ptr<Cursor> create_cursor(Section section, MissingBlocks& missing) const override;
-  uint64_t get_max_version() const override { return max_version_; }
+  bool may_contain(std::string_view /*name*/, uint64_t min_version) const override {
+    return min_version <= max_version_;
+  }
   void sample_keys(size_t sample_count, std::vector<KeySample>& samples) const override;
 
  private:

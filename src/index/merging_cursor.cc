@@ -23,12 +23,14 @@ Position get_stream_end(StreamId id) {
 
 }  // namespace
 
-MergingCursor::MergingCursor(const LayerList& layers, Section section, MissingBlocks& missing, uint64_t min_version)
-    : section_(section) {
-  cursors_.reserve(layers.size());
-  inputs_.reserve(layers.size());
+MergingCursor::MergingCursor(const LayerList& layers, Section section, MissingBlocks& missing) : section_(section) {
+  for (const auto& layer : layers) cursors_.push_back(layer->create_cursor(section, missing));
+}
+
+MergingCursor::MergingCursor(const LayerList& layers, std::string_view name, uint64_t version, MissingBlocks& missing)
+    : section_(kContentSection) {
   for (const auto& layer : layers) {
-    if (layer->get_max_version() >= min_version) cursors_.push_back(layer->create_cursor(section, missing));
+    if (layer->may_contain(name, version)) cursors_.push_back(layer->create_cursor(section_, missing));
   }
 }
 
@@ -39,6 +41,7 @@ void MergingCursor::seek_entry(const EntryKey& target) {
   };
   const EntryKey start = section_ == kContentSection ? std::min(target, get_tombstone_key(0)) : target;
   inputs_.clear();
+  inputs_.reserve(cursors_.size());
   for (const auto& cursor : cursors_) {
     cursor->seek_entry(start);
     inputs_.push_back({.cursor = cursor.get(), .age = inputs_.size()});
@@ -72,7 +75,10 @@ void MergingCursor::move_next() {
   }
 }
 
-void MergingCursor::skip_name() { skip_stream({.version = UINT64_MAX}); }
+void MergingCursor::skip_name() {
+  name_buffer_.assign(get_entry()->key.name).push_back('\0');
+  advance_inputs({.name = name_buffer_});
+}
 
 void MergingCursor::skip_stream(StreamId id) {
   name_buffer_ = get_entry()->key.name;

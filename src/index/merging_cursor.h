@@ -14,8 +14,9 @@ namespace zonestore::lsm {
 // Its entries are unreliable once `missing` has a block.
 class MergingCursor final : public Cursor {
  public:
-  // Ignores the layers that have no stream of `min_version` or higher.
-  MergingCursor(const LayerList& layers, Section section, MissingBlocks& missing, uint64_t min_version = 0);
+  MergingCursor(const LayerList& layers, Section section, MissingBlocks& missing);
+  // Omits layers, so only the content entries of this object version are reliable.
+  MergingCursor(const LayerList& layers, std::string_view name, uint64_t version, MissingBlocks& missing);
 
   void seek_entry(const EntryKey& target) override;
   void move_next() override;

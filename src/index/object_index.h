@@ -76,7 +76,7 @@ struct IndexStatistics {
 struct IndexOptions {
   size_t block_bytes = 65'280;           // A block ends at this size, so it usually fits a 64 KiB allocation.
   size_t table_bytes = size_t{8} << 20;  // A merge replaces its inputs in units of this size.
-  size_t entries_per_step = 1024;        // Background work yields after this many entries.
+  size_t entries_per_step = 512;         // Background work yields after this many entries.
 };
 
 // The committed objects, uploads and chunk locations of one range: an in-memory LSM tree whose runs have the same bytes

@@ -10,14 +10,19 @@ namespace {
 // A smaller run has too few restart points to represent its keys.
 constexpr uint64_t kMinSampledRunBytes = 2048;
 
+// Returns the first table whose interval ends above `name`.
+TableList::const_iterator find_first_table(const TableList& tables, std::string_view name) {
+  return std::ranges::partition_point(
+      tables, [&](const TablePointer& table) { return !is_before_end(name, table->interval.end()); });
+}
+
 class RunCursor final : public Cursor {
  public:
   RunCursor(const TableList& tables, Section section, MissingBlocks& missing)
       : tables_(tables), section_(section), missing_(missing) {}
 
   void seek_entry(const EntryKey& target) override {
-    table_ = std::ranges::partition_point(
-        tables_, [&](const TablePointer& table) { return !is_before_end(target.name, table->interval.end()); });
+    table_ = find_first_table(tables_, target.name);
     seek_from_table(target);
   }
 
@@ -93,6 +98,17 @@ std::shared_ptr<const Run> Run::replace_interval(const pb::KeyInterval& interval
 
 std::unique_ptr<Cursor> Run::create_cursor(Section section, MissingBlocks& missing) const {
   return std::make_unique<RunCursor>(tables_, section, missing);
+}
+
+bool Run::may_contain(std::string_view name, uint64_t min_version) const {
+  if (summary_.max_version < min_version) return false;
+  const auto table = find_first_table(tables_, name);
+  if (table == tables_.end() || name < (*table)->interval.start()) return false;
+  const BlockList& blocks = (*table)->sections[kContentSection];
+  const auto block =
+      std::ranges::partition_point(blocks, [&](const auto& other) { return other->metadata.last_name < name; });
+  return block != blocks.end() && (*block)->filter.may_contain(hash_name(name)) &&
+         ((*block)->is_resident() || (*block)->metadata.first_name <= name);
 }
 
 void Run::sample_keys(size_t sample_count, std::vector<KeySample>& samples) const {

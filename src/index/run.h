@@ -16,7 +16,7 @@ class Run final : public Layer {
   std::shared_ptr<const Run> replace_interval(const pb::KeyInterval& interval, TablePointer replacement) const;
 
   std::unique_ptr<Cursor> create_cursor(Section section, MissingBlocks& missing) const override;
-  uint64_t get_max_version() const override { return summary_.max_version; }
+  bool may_contain(std::string_view name, uint64_t min_version) const override;
   void sample_keys(size_t sample_count, std::vector<KeySample>& samples) const override;
 
  private:
