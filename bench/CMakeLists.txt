@@ -1,2 +1,4 @@
 add_executable(relay_benchmark relay_benchmark.cc)
 target_link_libraries(relay_benchmark PRIVATE zonestore_http zonestore_protocol)
+
+add_subdirectory(index)
