@@ -15,6 +15,8 @@ inline constexpr const char* kClusterKey = "/zonestore/cluster";        // pb::C
 inline constexpr const char* kLeaderKey = "/zonestore/leader";          // pb::LeaderRecord
 // Followed by a controller's name; the value is its RPC address.
 inline constexpr const char* kControllerKeyPrefix = "/zonestore/controllers/";
+// Followed by a target's name; the value is pb::DriveGenerations.
+inline constexpr const char* kDriveGenerationsKeyPrefix = "/zonestore/drive-generations/";
 // Written by a node that finds etcd older than the zones; the value is the reason. While it exists, nothing is served
 // and no zone is reset.
 inline constexpr const char* kHaltKey = "/zonestore/halt";

@@ -36,6 +36,7 @@ struct ZoneInfo {
   uint64_t write_pointer = 0;
 
   bool is_active() const { return state == ZoneState::kOpen || state == ZoneState::kClosed; }
+  bool is_defective() const { return state == ZoneState::kReadOnly || state == ZoneState::kOffline; }
 };
 
 // A drive with the semantics of an NVMe zoned namespace. Not thread-safe. It must outlive the tasks that it returns.

@@ -5,6 +5,13 @@
 
 namespace zonestore {
 
+// Error::detail of the kUnavailable with which a running target says that a drive is failed, stale or not attached.
+inline constexpr uint64_t kDriveGoneDetail = 1;
+
+// The limits of one ReadExtents. A larger request fails with kTooLarge.
+inline constexpr uint64_t kMaxReadRecordCount = 65536;
+inline constexpr uint64_t kMaxReadExtentsBytes = uint64_t{64} << 20;
+
 // Method ids: 100 to 199 for targets, 200 to 299 for gateways, 300 to 399 for controllers.
 inline constexpr RpcMethod<pb::AllocateZoneRequest, pb::AllocateZoneResponse> kAllocateZone{100, RpcLane::kAppend};
 inline constexpr RpcMethod<pb::AppendRecordsRequest, pb::AppendRecordsResponse> kAppendRecords{101, RpcLane::kAppend};

@@ -12,14 +12,24 @@ struct TargetConfig {
   std::string name;  // Unique in the cluster and stable across restarts. Drives are bound to it.
   std::string failure_domain;
 
+  // The free zones of the whole target that each kind of replica must leave. The log may take the last one.
+  uint32_t checkpoint_reserve_zone_count = 1;
+  uint32_t survivor_reserve_zone_count = 2;
+  uint32_t repair_reserve_zone_count = 4;
+
   // A written replica that receives no record for this long is sealed, which frees its active zone slot.
   Duration idle_seal_timeout = 10min;
-  // The scrubber verifies each replica once per interval, unless the rate limit (per drive) makes a pass longer.
+  // A drive that was written increments its write count at this interval. A shorter rollback is not detected as stale.
+  Duration superblock_interval = 1s;
+  // A drive that completes no command for this long is reported as failed.
+  Duration drive_timeout = 30s;
+  // The pause between two passes of the scrubber over a drive, and its read rate per drive.
   Duration scrub_interval = 10min;
   uint64_t scrub_bytes_per_second = uint64_t{4} << 20;
-  // Bounds the cache of the record offset tables of finished zones.
-  size_t offset_cache_bytes = size_t{256} << 20;
-  // The entries in one reply of ReadSummary or ReportZones. Small values make tests cover paging.
+  // Bounds the cached record offset tables (12 bytes per record) and summaries of finished zones.
+  size_t offset_cache_bytes = size_t{2} << 30;
+  size_t summary_cache_bytes = size_t{64} << 20;
+  // The entries in one reply of ReadSummary or ReportZones.
   uint32_t max_page_entry_count = 16384;
 };
 

@@ -5,6 +5,7 @@
 
 #include "cluster/node_environment.h"
 #include "drive/zoned_drive.h"
+#include "protocol/controller.pb.h"
 #include "target/target_config.h"
 
 namespace zonestore {
@@ -23,6 +24,10 @@ class TargetNode {
   bool is_ready() const;
   // Resumes when is_ready(), or with the error that prevents this target from ever serving.
   Task<Result<void>> wait_until_ready();
+  // The state of each drive, as the controller receives it.
+  pb::NodeReport make_report() const;
+  // Announces a shutdown, so that writers move to other targets first. Errors: kTimeout, after which exiting is safe.
+  Task<Result<void>> leave_cluster(Duration timeout = 2s);
 
  private:
   class Implementation;

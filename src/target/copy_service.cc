@@ -1,0 +1,138 @@
+#include "target/copy_service.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+// One worker reads while the others write and flush.
+constexpr int kWorkerCount = 3;
+// Record sizes are unknown until they are read, so each batch is sized from the previous one.
+constexpr size_t kBatchBytes = size_t{1} << 20;
+constexpr size_t kMinBatchRecordCount = 8;
+constexpr size_t kMaxBatchRecordCount = 128;
+
+}  // namespace
+
+void CopyService::register_handlers(RpcDispatcher& dispatcher) {
+  dispatcher.register_handler(kCopyRecords, std::bind_front(&CopyService::copy_records, this));
+  dispatcher.register_handler(kCopyReplica, std::bind_front(&CopyService::copy_replica, this));
+}
+
+Task<Result<pb::CopyRecordsResponse>> CopyService::copy_records(pb::CopyRecordsRequest request) {
+  const uint64_t record_count = request.source_indexes_size();
+  const auto is_valid_index = [&](uint32_t index) { return std::cmp_less(index, request.sources_size()); };
+  if (request.source_record_numbers_size() != request.source_indexes_size() ||
+      !std::ranges::all_of(request.source_indexes(), is_valid_index) ||
+      request.first_record_number() + record_count > UINT32_MAX) {
+    co_return make_error(
+        ErrorCode::kInvalidArgument,
+        "inconsistent copy: {} source_indexes, {} source_record_numbers, {} sources, first_record_number={}",
+        record_count, request.source_record_numbers_size(), request.sources_size(), request.first_record_number());
+  }
+  ZS_CO_ASSIGN(const auto destination,
+               directory_.find_writable_replica(request.destination(), request.root_sequence()));
+  CopyJob job = make_job(destination);
+  job.item_count = record_count;
+  job.make_item = [&](size_t position) {
+    const auto index = static_cast<int>(position);
+    CopyItem item{.record_number = request.source_record_numbers(index),
+                  .destination_record_number = request.first_record_number() + index};
+    for (const pb::Replica& source : request.sources(static_cast<int>(request.source_indexes(index))).replicas()) {
+      item.sources.push_back(&source);
+    }
+    return item;
+  };
+  ZS_CO_TRY(co_await run_job(job));
+  pb::CopyRecordsResponse response;
+  *response.mutable_space() = directory_.get_space();
+  co_return response;
+}
+
+Task<Result<pb::CopyReplicaResponse>> CopyService::copy_replica(pb::CopyReplicaRequest request) {
+  const ReplicaDirectory::Entry destination = directory_.find_replica(request.destination());
+  const auto reject = [&](std::string_view reason) {
+    return make_error(ErrorCode::kFenced, "destination replica_id={:016x} {}", request.destination().replica_id(),
+                      reason);
+  };
+  if (!destination.replica || request.destination().boot_id() != context_.boot_id) {
+    co_return reject("was not allocated by this boot");
+  }
+  StoredReplica& replica = *destination.replica;
+  const Semaphore::Permit permit = co_await replica.copy_mutex.acquire();
+  if (!replica.is_copy_complete) {
+    if (replica.is_sealed) co_return reject("is sealed");
+    CopyJob job = make_job(destination);
+    ZS_CO_ASSIGN(const RepairPlan plan, co_await RepairPlan::create(context_.runtime, job.fetcher, request));
+    job.item_count = plan.get_item_count();
+    job.make_item = [&](size_t index) { return plan.make_item(index); };
+    ZS_CO_TRY(co_await run_job(job));
+    ZS_PROBE("target.replica_copied");
+    replica.is_copy_complete = true;
+    destination.drive->seal_replica(destination.replica);
+  }
+  if (replica.is_removed) co_return reject("was reset");
+  pb::CopyReplicaResponse response;
+  *response.mutable_space() = directory_.get_space();
+  co_return response;
+}
+
+CopyService::CopyJob CopyService::make_job(const ReplicaDirectory::Entry& destination) {
+  return {.destination = destination,
+          .fetcher = {context_, directory_, transport_, view_, get_write_kind(destination.replica->header)}};
+}
+
+Task<Result<void>> CopyService::run_job(CopyJob& job) {
+  const Semaphore::Permit permit = copy_slots_.try_acquire();
+  if (!permit) {
+    co_return make_error(ErrorCode::kOverloaded, "target={} has copy_count={}", context_.config.name,
+                         kMaxConcurrentCopyCount);
+  }
+  TaskScope workers;
+  for (int index = 0; index < kWorkerCount; ++index) {
+    workers.spawn([&]() -> Task<> {
+      const Result<void> copied = co_await copy_batches(job);
+      if (job.status) job.status = copied;
+    });
+  }
+  co_await workers.join_tasks();
+  co_return job.status;
+}
+
+Task<Result<void>> CopyService::copy_batches(CopyJob& job) {
+  size_t batch_record_count = kMinBatchRecordCount;
+  while (job.status && job.next_index < job.item_count) {
+    std::vector<CopyItem> items;
+    while (items.size() < batch_record_count && job.next_index < job.item_count) {
+      items.push_back(job.make_item(job.next_index++));
+    }
+    const Semaphore::Permit permit = co_await job.destination.drive->get_copy_batch_slots().acquire();
+    co_await wait_for_turn();
+    co_await job.fetcher.fetch_records(items);
+
+    std::vector<RecordData> records;
+    size_t size = 1;
+    for (CopyItem& item : items) {
+      if (item.record) {
+        item.record->fields.record_number = item.destination_record_number;
+        size += item.record->fields.get_record_size();
+        records.push_back(*std::move(item.record));
+      } else if (item.is_required) {
+        co_return make_error(ErrorCode::kUnavailable, "no source supplies record_number={}", item.record_number);
+      }
+    }
+    ZS_CO_TRY(co_await job.destination.drive->append_records(job.destination.replica, records));
+    batch_record_count = std::clamp(kBatchBytes * items.size() / size, kMinBatchRecordCount, kMaxBatchRecordCount);
+  }
+  co_return {};
+}
+
+// Starts one batch per event loop iteration, so that the checksums and copies of many jobs do not delay log appends.
+Task<> CopyService::wait_for_turn() {
+  const Semaphore::Permit permit = co_await turn_mutex_.acquire();
+  co_await context_.runtime.yield();
+}
+
+}  // namespace zonestore

@@ -1,0 +1,281 @@
+#include "target/drive_admission.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "cluster/coordinator_keys.h"
+
+namespace zonestore {
+namespace {
+
+// Absent drives stay listed, so that they can return, up to this count.
+constexpr int kMaxListedDriveCount = 256;
+constexpr int kMaxBootIdCount = 16;
+
+enum class Verdict : uint8_t { kFailed, kEmpty, kCurrent, kAhead, kStale, kForeign };
+
+struct Candidate {
+  DriveStore* store = nullptr;
+  DriveInventory inventory;
+  Verdict verdict = Verdict::kFailed;
+
+  bool is_accepted() const {
+    return store->get_scheduler().get_status() &&
+           (verdict == Verdict::kEmpty || verdict == Verdict::kCurrent || verdict == Verdict::kAhead);
+  }
+};
+
+// One update of the target's pb::DriveGenerations. A drive stores a generation before etcd does, and confirms it
+// afterwards, so a crash at any step makes it look neither stale nor ahead.
+class DriveAdmission {
+ public:
+  DriveAdmission(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node)
+      : context_(context), coordinator_(coordinator), node_(node) {}
+
+  Task<Result<MountedDrives>> mount_drives(const std::vector<std::unique_ptr<ZonedDrive>>& drives) {
+    ZS_CO_TRY(co_await read_record());
+    MountedDrives mounted;
+    for (const auto& drive : drives) {
+      mounted.stores.push_back(std::make_unique<DriveStore>(context_, *drive));
+      candidates_.push_back({.store = mounted.stores.back().get()});
+    }
+    co_await run_on_drives(&DriveAdmission::load_inventory);
+    ZS_CO_TRY(co_await detect_lost_coordinator());
+    for (Candidate& candidate : candidates_) apply_verdict(candidate, classify_drive(candidate));
+    ZS_CO_TRY(co_await admit_drives());
+    mounted.is_halted = is_halted_;
+    co_return mounted;
+  }
+
+  Task<Result<void>> reformat_drive(DriveStore& store) {
+    ZS_CO_TRY(co_await read_record());
+    if (is_halted_) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted");
+    candidates_.push_back({.store = &store, .verdict = Verdict::kEmpty});
+    // Resetting every zone may take longer than the timeout of one step.
+    ZS_CO_TRY(co_await store.format_drive(node_.cluster_id));
+    co_return co_await admit_drives();
+  }
+
+ private:
+  using Step = Task<Result<void>> (DriveAdmission::*)(Candidate&);
+
+  Task<Result<void>> read_record() {
+    ZS_CO_ASSIGN(entry_, co_await coordinator_.read_key(get_key()));
+    if (!record_.ParseFromString(entry_.value)) {
+      co_return make_error(ErrorCode::kCorruption, "etcd key={} is malformed", get_key());
+    }
+    ZS_CO_ASSIGN(const CoordinatorEntry halt, co_await coordinator_.read_key(kHaltKey));
+    is_halted_ = halt.revision != 0;
+    co_return {};
+  }
+
+  std::string get_key() const { return kDriveGenerationsKeyPrefix + context_.config.name; }
+
+  // A drive whose step fails or times out is failed; the others continue.
+  Task<> run_on_drives(Step step) {
+    TaskScope scope;
+    for (Candidate& candidate : candidates_) {
+      scope.spawn([this, step, &candidate]() -> Task<> {
+        const Result<void> result =
+            co_await run_with_timeout(context_.runtime, context_.config.drive_timeout, (this->*step)(candidate));
+        if (!result) candidate.store->get_scheduler().fail_drive(result.error());
+      });
+    }
+    co_await scope.join_tasks();
+  }
+
+  // NOLINTNEXTLINE(readability-convert-member-functions-to-static): it is a Step.
+  Task<Result<void>> load_inventory(Candidate& candidate) {
+    ZS_CO_ASSIGN(candidate.inventory, co_await read_drive_inventory(candidate.store->get_scheduler()));
+    candidate.store->get_superblock_log().load_inventory(candidate.inventory);
+    co_return {};
+  }
+
+  // An empty etcd gets a new cluster id. A drive with this target's name and another cluster id therefore means that
+  // etcd was lost, unless this target, or enough others to hold data, have already served in this cluster.
+  Task<Result<void>> detect_lost_coordinator() {
+    const bool has_other_cluster_id = std::ranges::any_of(candidates_, [&](const Candidate& candidate) {
+      return candidate.inventory.identity && candidate.inventory.identity->cluster_id() != node_.cluster_id;
+    });
+    if (entry_.revision != 0 || !has_other_cluster_id) co_return {};
+    ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(kDriveGenerationsKeyPrefix));
+    const bool has_adopted_peer = std::ranges::any_of(entries, [](const CoordinatorEntry& entry) {
+      pb::DriveGenerations record;
+      return record.ParseFromString(entry.value) && record.has_adopted_drives();
+    });
+    is_coordinator_lost_ = is_halted_ || has_adopted_peer || std::ssize(entries) < kReplicaCount;
+    co_return {};
+  }
+
+  auto find_listed_drive(uint64_t drive_id) const {
+    return std::ranges::find(record_.drives(), drive_id, &pb::DriveGenerations::Drive::drive_id);
+  }
+
+  void unlist_drive(uint64_t drive_id) {
+    const auto listed = find_listed_drive(drive_id);
+    if (listed != record_.drives().end()) record_.mutable_drives()->erase(listed);
+  }
+
+  Verdict classify_drive(const Candidate& candidate) const {
+    const DriveInventory& inventory = candidate.inventory;
+    if (!candidate.store->get_scheduler().get_status()) return Verdict::kFailed;
+    if (inventory.has_foreign_content) return Verdict::kForeign;
+    if (!inventory.identity) return Verdict::kEmpty;
+
+    const pb::Superblock& superblock = inventory.superblock;
+    const auto listed = find_listed_drive(inventory.identity->drive_id());
+    const bool is_listed = listed != record_.drives().end();
+    if (inventory.identity->target_name() != context_.config.name || is_duplicate(candidate)) return Verdict::kForeign;
+    if (inventory.identity->cluster_id() != node_.cluster_id && !is_listed) {
+      return is_coordinator_lost_ ? Verdict::kAhead : Verdict::kForeign;
+    }
+    if (superblock.confirmed_generation() > record_.generation()) return Verdict::kAhead;
+    if (!is_listed) {
+      const bool has_served = superblock.confirmed_generation() > 0 || !inventory.replica_zones.empty();
+      return has_served ? Verdict::kStale : Verdict::kEmpty;
+    }
+    const auto report = node_.reported_drives.find(listed->drive_id());
+    const bool is_behind_report =
+        report != node_.reported_drives.end() && superblock.write_count() < report->second.write_count();
+    const bool is_stale = listed->is_stale() || superblock.generation() < listed->generation() || is_behind_report;
+    return is_stale ? Verdict::kStale : Verdict::kCurrent;
+  }
+
+  // Of several copies of one drive, only the first with the highest write count is not a duplicate.
+  bool is_duplicate(const Candidate& candidate) const {
+    return std::ranges::any_of(candidates_, [&](const Candidate& other) {
+      return other.store->get_drive_id() == candidate.store->get_drive_id() &&
+             std::pair(other.inventory.superblock.write_count(), &candidate) >
+                 std::pair(candidate.inventory.superblock.write_count(), &other);
+    });
+  }
+
+  void apply_verdict(Candidate& candidate, Verdict verdict) {
+    candidate.verdict = verdict;
+    DriveStore& store = *candidate.store;
+    const pb::DriveIdentity& identity = store.get_superblock_log().get_identity();
+    if (verdict == Verdict::kForeign) {
+      ZS_PROBE("target.foreign_drive");
+      log_error(
+          "drive={} is refused: it holds unknown data, duplicates another drive, or belongs to another target (it "
+          "has target_name={} cluster_id={:016x}); wipe it to use it here",
+          store.get_name(), identity.target_name(), identity.cluster_id());
+      store.refuse_drive(pb::DRIVE_STATE_FOREIGN);
+    } else if (verdict == Verdict::kStale) {
+      ZS_PROBE("target.stale_drive");
+      log_warning("drive={} is stale at generation={} write_count={}; it is erased once no segment needs it",
+                  store.get_name(), candidate.inventory.superblock.generation(),
+                  candidate.inventory.superblock.write_count());
+      store.refuse_drive(pb::DRIVE_STATE_STALE);
+      list_drive(store).set_is_stale(true);
+    } else if (verdict == Verdict::kAhead) {
+      ZS_PROBE("target.drive_ahead_of_coordinator");
+      halt_reason_ = fmt::format(
+          "etcd was lost or restored from a snapshot: drive={} of target={} has cluster_id={:016x} "
+          "generation={}, and etcd has cluster_id={:016x} generation={}",
+          store.get_name(), context_.config.name, identity.cluster_id(), candidate.inventory.superblock.generation(),
+          node_.cluster_id, record_.generation());
+      log_error("{}", halt_reason_);
+      if (identity.cluster_id() != node_.cluster_id) record_.set_has_adopted_drives(true);
+    }
+  }
+
+  pb::DriveGenerations::Drive& list_drive(DriveStore& store) {
+    unlist_drive(store.get_drive_id());
+    if (record_.drives_size() >= kMaxListedDriveCount) unlist_drive(record_.drives(0).drive_id());
+    pb::DriveGenerations::Drive& listed = *record_.add_drives();
+    listed.set_drive_id(store.get_drive_id());
+    listed.set_generation(store.get_superblock_log().get_superblock().generation());
+    return listed;
+  }
+
+  Task<Result<void>> admit_drives() {
+    uint64_t generation = record_.generation();
+    for (const Candidate& candidate : candidates_) {
+      if (candidate.is_accepted()) generation = std::max(generation, candidate.inventory.superblock.generation());
+    }
+    record_.set_generation(generation + 1);
+    co_await run_on_drives(&DriveAdmission::store_generation);
+    ZS_PROBE("target.generation_stored");
+    ZS_CO_TRY(co_await commit_record());
+    ZS_PROBE("target.generation_committed");
+    co_await run_on_drives(&DriveAdmission::confirm_generation);
+    for (const Candidate& candidate : candidates_) {
+      if (candidate.is_accepted()) candidate.store->start_serving(candidate.inventory.replica_zones);
+    }
+    co_return {};
+  }
+
+  Task<Result<void>> store_generation(Candidate& candidate) {
+    if (!candidate.is_accepted()) co_return {};
+    if (candidate.verdict == Verdict::kEmpty) ZS_CO_TRY(co_await candidate.store->format_drive(node_.cluster_id));
+    pb::Superblock& superblock = candidate.store->get_superblock_log().get_next_superblock();
+    superblock.set_generation(record_.generation());
+    if (superblock.has_unidentified_loss()) {
+      auto& boot_ids = *superblock.mutable_boot_ids_after_loss();
+      if (boot_ids.size() >= kMaxBootIdCount) boot_ids.erase(boot_ids.begin());
+      boot_ids.Add(context_.boot_id);
+    }
+    co_return co_await write_superblock(candidate);
+  }
+
+  Task<Result<void>> confirm_generation(Candidate& candidate) {
+    if (!candidate.is_accepted()) co_return {};
+    candidate.store->get_superblock_log().get_next_superblock().set_confirmed_generation(record_.generation());
+    co_return co_await write_superblock(candidate);
+  }
+
+  // A drive with data must serve even if it has no zone for the superblock. It then stays listed at its old generation.
+  static Task<Result<void>> write_superblock(const Candidate& candidate) {
+    constexpr int kMaxAttemptCount = 4;
+    Result<void> written;
+    for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+      written = co_await candidate.store->get_superblock_log().write_superblock();
+      if (written) co_return {};
+    }
+    if (candidate.verdict == Verdict::kEmpty) co_return written;
+    log_warning("cannot write the superblock of drive={}: {}", candidate.store->get_name(), written.error().message);
+    co_return {};
+  }
+
+  // The halt key is part of the transaction, because afterwards the drives no longer look ahead of etcd.
+  Task<Result<int64_t>> commit_record() {
+    for (const Candidate& candidate : candidates_) {
+      if (candidate.is_accepted()) list_drive(*candidate.store);
+    }
+    CoordinatorTransaction transaction{.comparisons = {{get_key(), entry_.revision}},
+                                       .writes = {{get_key(), record_.SerializeAsString()}}};
+    if (!halt_reason_.empty()) {
+      transaction.writes.push_back({kHaltKey, halt_reason_});
+      is_halted_ = true;
+    }
+    return coordinator_.commit_transaction(std::move(transaction));
+  }
+
+  TargetContext& context_;
+  Coordinator& coordinator_;
+  const NodeIdentity& node_;
+  CoordinatorEntry entry_;
+  pb::DriveGenerations record_;
+  std::vector<Candidate> candidates_;
+  bool is_halted_ = false;
+  bool is_coordinator_lost_ = false;
+  std::string halt_reason_;
+};
+
+}  // namespace
+
+Task<Result<MountedDrives>> mount_drives(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,
+                                         const std::vector<std::unique_ptr<ZonedDrive>>& drives) {
+  DriveAdmission admission(context, coordinator, node);
+  co_return co_await admission.mount_drives(drives);
+}
+
+Task<Result<void>> reformat_drive(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,
+                                  DriveStore& store) {
+  DriveAdmission admission(context, coordinator, node);
+  co_return co_await admission.reformat_drive(store);
+}
+
+}  // namespace zonestore

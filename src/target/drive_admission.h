@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "cluster/membership.h"
+#include "target/drive_store.h"
+
+// Decides which drives a target may believe. See "Drive identity" in docs/on-disk-format.md.
+namespace zonestore {
+
+struct MountedDrives {
+  std::vector<std::unique_ptr<DriveStore>> stores;  // In the order of the drives; each is serving, refused or failed.
+  bool is_halted = false;                           // kHaltKey exists.
+};
+
+// Formats empty drives, refuses stale and foreign ones, and advances the generation on the others and in etcd. Creates
+// kHaltKey if the drives are ahead of etcd. Errors are those of `coordinator`, and the call may then be repeated.
+Task<Result<MountedDrives>> mount_drives(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,
+                                         const std::vector<std::unique_ptr<ZonedDrive>>& drives);
+
+// Erases a stale drive and makes it serve under a new id. After an error the call may be repeated.
+Task<Result<void>> reformat_drive(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,
+                                  DriveStore& store);
+
+}  // namespace zonestore

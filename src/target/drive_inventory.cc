@@ -1,0 +1,151 @@
+#include "target/drive_inventory.h"
+
+#include <algorithm>
+
+#include <absl/algorithm/container.h>
+#include "base/log.h"
+#include "base/probe.h"
+#include "format/zone_header.h"
+#include "format/zone_scanner.h"
+#include "runtime/task_scope.h"
+
+namespace zonestore {
+namespace {
+
+constexpr ZoneId kHeaderBatchSize = 256;
+constexpr int kMaxLostReplicaCount = 256;
+
+class InventoryReader {
+ public:
+  explicit InventoryReader(DriveScheduler& scheduler) : scheduler_(scheduler), drive_(scheduler.get_drive()) {}
+
+  Task<Result<DriveInventory>> read_inventory() {
+    ZS_CO_TRY(co_await scheduler_.flush_writes());
+    const ZoneId zone_count = drive_.get_geometry().zone_count;
+    for (ZoneId first = 0; first < zone_count; first += kHeaderBatchSize) {
+      std::vector<Task<Result<void>>> reads;
+      for (ZoneId zone_id = first; zone_id < std::min(first + kHeaderBatchSize, zone_count); ++zone_id) {
+        if (drive_.get_zone_info(zone_id).state != ZoneState::kEmpty) reads.push_back(read_header(zone_id));
+      }
+      for (const Result<void>& result : co_await when_all(std::move(reads))) ZS_CO_TRY(result);
+    }
+    identify_drive();
+    if (inventory_.identity && !inventory_.has_foreign_content)
+      ZS_CO_TRY(co_await classify_zones(*inventory_.identity));
+    co_return std::move(inventory_);
+  }
+
+ private:
+  Task<Result<void>> read_header(ZoneId zone_id) {
+    const Result<Buffer> bytes = co_await scheduler_.read_from_zone(zone_id, 0, kMaxZoneHeaderSize, IoPriority::kRead);
+    if (!bytes && bytes.error().code != ErrorCode::kZoneOffline) co_return std::unexpected(bytes.error());
+    Result<pb::ZoneHeader> header = decode_zone_header(bytes ? bytes->view() : "");
+    if (has_error(header, ErrorCode::kCorruption)) {
+      headerless_zone_ids_.insert(zone_id);
+      co_return {};
+    }
+    ZS_CO_ASSIGN(headers_[zone_id], std::move(header));
+    co_return {};
+  }
+
+  void identify_drive() {
+    // A Read Only zone keeps its header when the drive is formatted again, so it counts only if no other zone has one.
+    for (const auto& [zone_id, header] : headers_) {
+      if (drive_.get_zone_info(zone_id).is_defective()) continue;
+      if (!inventory_.identity) inventory_.identity = header.drive();
+      if (header.drive().drive_id() != inventory_.identity->drive_id()) inventory_.has_foreign_content = true;
+    }
+    if (inventory_.identity) return;
+    if (!headers_.empty()) inventory_.identity = headers_.begin()->second.drive();
+    // An interrupted format leaves at most one zone without a header.
+    inventory_.has_foreign_content = std::ranges::count_if(headerless_zone_ids_, [&](ZoneId zone_id) {
+                                       return !drive_.get_zone_info(zone_id).is_defective();
+                                     }) > 1;
+  }
+
+  Task<Result<void>> classify_zones(pb::DriveIdentity identity) {
+    for (const auto& [zone_id, header] : headers_) {
+      if (header.has_replica()) continue;
+      ZS_CO_ASSIGN(const ZoneScan scan, co_await scan_for_superblocks(identity, zone_id, kMaxSuperblockLogBytes));
+      if (adopt_newer_superblock(scan)) inventory_.superblock_zone_id = zone_id;
+    }
+    std::map<ZoneId, ZoneScan> headerless_scans;
+    for (const ZoneId zone_id : headerless_zone_ids_) {
+      inventory_.obsolete_zone_ids.push_back(zone_id);
+      ZS_CO_ASSIGN(headerless_scans[zone_id], co_await scan_for_superblocks(identity, zone_id, UINT64_MAX));
+      if (adopt_newer_superblock(headerless_scans[zone_id])) inventory_.superblock_zone_id.reset();
+    }
+    for (const auto& [zone_id, scan] : headerless_scans) {
+      if (!is_retired(zone_id)) record_loss(zone_id, scan);
+    }
+    for (auto& [zone_id, header] : headers_) {
+      if (header.has_replica() && header.drive().drive_id() == identity.drive_id() && !is_retired(zone_id)) {
+        inventory_.replica_zones[zone_id] = std::move(header);
+      } else if (zone_id != inventory_.superblock_zone_id) {
+        inventory_.obsolete_zone_ids.push_back(zone_id);
+      }
+    }
+    co_return {};
+  }
+
+  bool is_retired(ZoneId zone_id) const {
+    return absl::c_linear_search(inventory_.superblock.retired_zone_ids(), zone_id);
+  }
+
+  Task<Result<ZoneScan>> scan_for_superblocks(const pb::DriveIdentity& identity, ZoneId zone_id, uint64_t max_length) {
+    const ZoneInfo zone = drive_.get_zone_info(zone_id);
+    const auto read = [this, zone_id](uint64_t offset, size_t length) {
+      return scheduler_.read_from_zone(zone_id, offset, length, IoPriority::kRead);
+    };
+    return scan_zone(read, {identity.envelope_key(), kSuperblockReplicaId, drive_.get_geometry().block_size},
+                     zone.state == ZoneState::kOffline ? 0 : std::min(zone.write_pointer, max_length));
+  }
+
+  bool adopt_newer_superblock(const ZoneScan& scan) {
+    const uint64_t previous_write_count = inventory_.superblock.write_count();
+    for (const auto& [record_number, entry] : scan.summary.records) {
+      pb::Superblock superblock;
+      if (superblock.ParseFromString(entry.metadata) &&
+          superblock.write_count() > inventory_.superblock.write_count()) {
+        inventory_.superblock = std::move(superblock);
+      }
+    }
+    return inventory_.superblock.write_count() > previous_write_count;
+  }
+
+  // Makes sure that the replica which the headerless zone may have held is never reported as absent.
+  void record_loss(ZoneId zone_id, const ZoneScan& scan) {
+    pb::Superblock& superblock = inventory_.superblock;
+    const ZoneInfo zone = drive_.get_zone_info(zone_id);
+    const bool has_envelopes = !scan.other_replica_ids.empty() || !scan.summary.records.empty();
+    const bool had_records =
+        zone.state == ZoneState::kOffline || (zone.is_active() && zone.write_pointer > kMaxZoneHeaderSize);
+    if (!has_envelopes && !had_records) {
+      ZS_PROBE("target.torn_zone_header");
+      return;
+    }
+    ZS_PROBE("target.zone_header_lost");
+    log_warning("zone_id={} of drive={} has no readable header", zone_id, drive_.get_name());
+    superblock.mutable_lost_replica_ids()->Add(scan.other_replica_ids.begin(), scan.other_replica_ids.end());
+    const bool has_overflow = superblock.lost_replica_ids_size() > kMaxLostReplicaCount;
+    if (has_envelopes && !has_overflow) return;
+    superblock.set_has_unidentified_loss(true);
+    superblock.clear_boot_ids_after_loss();
+    superblock.clear_lost_replica_ids();
+  }
+
+  DriveScheduler& scheduler_;
+  const ZonedDrive& drive_;
+  std::map<ZoneId, pb::ZoneHeader> headers_;
+  std::set<ZoneId> headerless_zone_ids_;
+  DriveInventory inventory_;
+};
+
+}  // namespace
+
+Task<Result<DriveInventory>> read_drive_inventory(DriveScheduler& scheduler) {
+  InventoryReader reader(scheduler);
+  co_return co_await reader.read_inventory();
+}
+
+}  // namespace zonestore

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "format/zone.pb.h"
+#include "target/drive_scheduler.h"
+
+namespace zonestore {
+
+// A superblock zone is replaced at this size, which bounds the scan at start-up.
+inline constexpr uint64_t kMaxSuperblockLogBytes = uint64_t{1} << 20;
+
+// What the zone headers and the superblock of a drive say.
+struct DriveInventory {
+  std::optional<pb::DriveIdentity> identity;  // No value on an empty drive.
+  bool has_foreign_content = false;           // Data of another program, or of several drives.
+  std::map<ZoneId, pb::ZoneHeader> replica_zones;
+  // The newest stored superblock, plus the losses that this inventory found.
+  pb::Superblock superblock;
+  std::optional<ZoneId> superblock_zone_id;
+  // Zones without usable content. They may be reset once `superblock` has been written again.
+  std::vector<ZoneId> obsolete_zone_ids;
+};
+
+// Flushes the drive, so that everything read later is durable, then reads the header of each written zone.
+Task<Result<DriveInventory>> read_drive_inventory(DriveScheduler& scheduler);
+
+}  // namespace zonestore

@@ -1,0 +1,137 @@
+#include "target/drive_scheduler.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+// A command starts while the bytes in flight, of all priorities, are within the limit of its priority. The low limit
+// for background work bounds what a log append can find ahead of it in the device's queue.
+constexpr std::array<size_t, 3> kMaxInFlightBytes{size_t{4} << 20, size_t{3} << 20, size_t{1} << 20};
+// The minimum share: a priority with fewer bytes in flight may always start a command.
+constexpr size_t kGuaranteedBytes = size_t{256} << 10;
+constexpr size_t kMaxQueuedReadBytes = size_t{256} << 20;
+constexpr int kMaxAttemptCount = 4;
+constexpr int kRecentErrorSampleCount = 3;
+
+}  // namespace
+
+template <typename Function>
+std::invoke_result_t<Function> DriveScheduler::run_command(int max_attempt_count, Function start_command) {
+  for (int attempt = 1;; ++attempt) {
+    ZS_CO_TRY(status_);
+    ++in_flight_command_count_;
+    auto result = co_await start_command();
+    --in_flight_command_count_;
+    is_stalled_since_sample_ = false;
+    stall_duration_ = {};
+    if (!has_error(result, ErrorCode::kIoError)) co_return result;
+    context_.metrics.drive_errors.Increment();
+    error_sample_count_ = kRecentErrorSampleCount;
+    ++change_count_;
+    if (attempt == max_attempt_count) co_return result;
+  }
+}
+
+Task<Result<uint64_t>> DriveScheduler::append_to_zone(ZoneId zone_id, BufferChain data, WriteKind kind) {
+  // Log appends wait for headers, and for the footers that free active zone slots.
+  const bool is_urgent = kind == WriteKind::kLog || kind == WriteKind::kMetadata;
+  const IoPriority priority = is_urgent ? IoPriority::kLog : IoPriority::kBackground;
+  const size_t size = data.size();
+  co_await admit_bytes(priority, size);
+  Result<uint64_t> offset = co_await run_command(1, [&] { return drive_.append_to_zone(zone_id, std::move(data)); });
+  release_bytes(priority, size);
+  ++change_count_;
+  if (offset) context_.metrics.count_written_bytes(kind, size);
+  co_return offset;
+}
+
+Task<Result<Buffer>> DriveScheduler::read_from_zone(ZoneId zone_id, uint64_t offset, size_t length,
+                                                    IoPriority priority) {
+  if (get_queue(priority).queued_bytes > kMaxQueuedReadBytes) {
+    co_return make_error(ErrorCode::kOverloaded, "drive={} has queued_read_bytes={}", drive_.get_name(),
+                         get_queue(priority).queued_bytes);
+  }
+  co_await admit_bytes(priority, length);
+  Result<Buffer> bytes =
+      co_await run_command(kMaxAttemptCount, [&] { return drive_.read_from_zone(zone_id, offset, length); });
+  release_bytes(priority, length);
+  if (bytes) context_.metrics.read_bytes.Increment(static_cast<double>(length));
+  co_return bytes;
+}
+
+Task<Result<void>> DriveScheduler::flush_writes() {
+  // A flush that is already running does not cover the caller's writes.
+  const uint64_t required_flush_count = started_flush_count_ + 1;
+  while (status_ && completed_flush_count_ < required_flush_count) {
+    if (started_flush_count_ > completed_flush_count_) {
+      co_await flush_completed_.wait();
+      continue;
+    }
+    ++started_flush_count_;
+    const TimePoint start_time = context_.runtime.get_time();
+    const Result<void> flushed = co_await run_command(1, [&] { return drive_.flush_writes(); });
+    if (!flushed) fail_drive(flushed.error());
+    context_.metrics.flush_seconds.Observe(to_seconds(context_.runtime.get_time() - start_time));
+    ++completed_flush_count_;
+    flush_completed_.notify_all();
+  }
+  co_return status_;
+}
+
+Task<Result<void>> DriveScheduler::manage_zone(Task<Result<void>> (ZonedDrive::*command)(ZoneId), ZoneId zone_id) {
+  Result<void> result = co_await run_command(kMaxAttemptCount, [&] { return (drive_.*command)(zone_id); });
+  ++change_count_;
+  if (has_error(result, ErrorCode::kIoError)) fail_drive(result.error());
+  co_return result;
+}
+
+void DriveScheduler::fail_drive(const Error& cause) {
+  if (!status_) return;
+  ZS_PROBE("target.drive_failed");
+  status_ = make_error(ErrorCode::kIoError, "drive={} has failed: {}", drive_.get_name(), cause.message);
+  log_error("{}", status_.error().message);
+}
+
+void DriveScheduler::sample_health(Duration interval) {
+  if (is_stalled_since_sample_) stall_duration_ += interval;
+  is_stalled_since_sample_ = in_flight_command_count_ > 0;
+  if (error_sample_count_ > 0) --error_sample_count_;
+}
+
+bool DriveScheduler::try_admit_bytes(IoPriority priority, size_t size) {
+  PriorityQueue& queue = get_queue(priority);
+  if (queue.in_flight_bytes >= kGuaranteedBytes &&
+      in_flight_bytes_ + size > kMaxInFlightBytes.at(std::to_underlying(priority))) {
+    return false;
+  }
+  queue.in_flight_bytes += size;
+  in_flight_bytes_ += size;
+  return true;
+}
+
+Task<> DriveScheduler::admit_bytes(IoPriority priority, size_t size) {
+  PriorityQueue& queue = get_queue(priority);
+  if (queue.commands.empty() && try_admit_bytes(priority, size)) co_return;
+  QueuedCommand command;
+  command.size = size;
+  queue.commands.push_back(command);
+  queue.queued_bytes += size;
+  co_await command.admitted.wait();
+}
+
+void DriveScheduler::release_bytes(IoPriority priority, size_t size) {
+  get_queue(priority).in_flight_bytes -= size;
+  in_flight_bytes_ -= size;
+  for (const IoPriority candidate : {IoPriority::kLog, IoPriority::kRead, IoPriority::kBackground}) {
+    PriorityQueue& queue = get_queue(candidate);
+    while (!queue.commands.empty() && try_admit_bytes(candidate, queue.commands.front().size)) {
+      queue.queued_bytes -= queue.commands.front().size;
+      queue.commands.front().admitted.notify_all();
+      queue.commands.pop_front();
+    }
+  }
+}
+
+}  // namespace zonestore

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+
+#include "drive/zoned_drive.h"
+#include "runtime/sync.h"
+#include "target/target_context.h"
+
+namespace zonestore {
+
+enum class IoPriority : uint8_t { kLog, kRead, kBackground };
+
+// Every command to one drive passes here. Orders commands by priority, groups flushes and tracks the drive's health.
+// Reads, finishes and resets are retried after an I/O error. A command may be cancelled only along with the drive:
+// call fail_drive(), or destroy this object.
+class DriveScheduler {
+ public:
+  DriveScheduler(TargetContext& context, ZonedDrive& drive) : context_(context), drive_(drive) {}
+
+  const ZonedDrive& get_drive() const { return drive_; }
+  const DriveGeometry& get_geometry() const { return drive_.get_geometry(); }
+
+  Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data, WriteKind kind);
+  // Errors: also kOverloaded.
+  Task<Result<Buffer>> read_from_zone(ZoneId zone_id, uint64_t offset, size_t length, IoPriority priority);
+  // Concurrent callers share one flush. A failed flush fails the drive.
+  Task<Result<void>> flush_writes();
+  Task<Result<void>> finish_zone(ZoneId zone_id) { return manage_zone(&ZonedDrive::finish_zone, zone_id); }
+  Task<Result<void>> reset_zone(ZoneId zone_id) { return manage_zone(&ZonedDrive::reset_zone, zone_id); }
+
+  // Every later command fails, until the process restarts.
+  void fail_drive(const Error& cause);
+  const Result<void>& get_status() const { return status_; }
+
+  // Counts appends, resets and I/O errors.
+  uint64_t get_change_count() const { return change_count_; }
+  // Call it every `interval`. Counting calls instead of reading the clock keeps a paused process from blaming drives.
+  void sample_health(Duration interval);
+  // For how long commands have been in flight without any completing.
+  Duration get_stall_duration() const { return stall_duration_; }
+  bool has_recent_error() const { return error_sample_count_ > 0; }
+
+ private:
+  struct QueuedCommand : ListHook {
+    size_t size = 0;
+    Condition admitted;
+  };
+  struct PriorityQueue {
+    IntrusiveList<QueuedCommand> commands;
+    size_t queued_bytes = 0;
+    size_t in_flight_bytes = 0;
+  };
+
+  PriorityQueue& get_queue(IoPriority priority) { return queues_.at(std::to_underlying(priority)); }
+  bool try_admit_bytes(IoPriority priority, size_t size);
+  Task<> admit_bytes(IoPriority priority, size_t size);
+  void release_bytes(IoPriority priority, size_t size);
+  template <typename Function>
+  std::invoke_result_t<Function> run_command(int max_attempt_count, Function start_command);
+  Task<Result<void>> manage_zone(Task<Result<void>> (ZonedDrive::*command)(ZoneId), ZoneId zone_id);
+
+  TargetContext& context_;
+  ZonedDrive& drive_;
+  std::array<PriorityQueue, 3> queues_;
+  size_t in_flight_bytes_ = 0;
+
+  uint64_t started_flush_count_ = 0;
+  uint64_t completed_flush_count_ = 0;
+  Condition flush_completed_;
+
+  Result<void> status_;
+  uint64_t change_count_ = 0;
+  uint32_t in_flight_command_count_ = 0;
+  bool is_stalled_since_sample_ = false;
+  Duration stall_duration_{};
+  int error_sample_count_ = 0;  // The samples until the last error is no longer recent.
+};
+
+}  // namespace zonestore

@@ -1,0 +1,308 @@
+#include "target/drive_store.h"
+
+#include <absl/algorithm/container.h>
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+constexpr uint64_t kMaxInFlightAppendBytes = uint64_t{64} << 20;
+constexpr Duration kMonitorInterval = 1s;
+constexpr Duration kSlotPollInterval = 100ms;
+// After waiting this long for a slot, a replica may evict one of a higher priority, so that GC always progresses.
+constexpr Duration kSlotPriorityTimeout = 500ms;
+constexpr Duration kSlotTimeout = 3s;
+constexpr int kInspectionConcurrency = 8;
+
+Result<void> check_unsealed(const StoredReplica& replica) {
+  if (!replica.is_sealed) return {};
+  return make_error(ErrorCode::kFenced, "replica_id={:016x} is sealed", replica.header.replica_id());
+}
+
+uint32_t get_reserve_zone_count(const TargetConfig& config, WriteKind kind) {
+  switch (kind) {
+    case WriteKind::kCheckpoint:
+      return config.checkpoint_reserve_zone_count;
+    case WriteKind::kSurvivor:
+      return config.survivor_reserve_zone_count;
+    case WriteKind::kRepair:
+      return config.repair_reserve_zone_count;
+    default:
+      return 0;
+  }
+}
+
+}  // namespace
+
+DriveStore::DriveStore(TargetContext& context, ZonedDrive& drive)
+    : context_(context), scheduler_(context, drive), allocator_(scheduler_), superblock_log_(scheduler_, allocator_) {}
+
+Task<Result<void>> DriveStore::format_drive(uint64_t cluster_id) {
+  std::vector<Task<Result<void>>> resets;
+  for (ZoneId zone_id = 0; zone_id < get_geometry().zone_count; ++zone_id) {
+    const bool is_empty = scheduler_.get_drive().get_zone_info(zone_id).state == ZoneState::kEmpty;
+    if (!is_empty) resets.push_back(allocator_.release_zone(zone_id));
+  }
+  for (const Result<void>& reset : co_await when_all(std::move(resets))) ZS_CO_TRY(reset);
+  pb::DriveIdentity identity;
+  identity.set_cluster_id(cluster_id);
+  identity.set_drive_id(context_.runtime.generate_random() | 1);
+  identity.set_target_name(context_.config.name);
+  identity.set_envelope_key(context_.runtime.generate_random());
+  superblock_log_.load_inventory({.identity = identity});
+  co_return {};
+}
+
+void DriveStore::start_serving(const std::map<ZoneId, pb::ZoneHeader>& replica_zones) {
+  state_ = pb::DRIVE_STATE_HEALTHY;
+  std::vector<std::shared_ptr<ReplicaZone>> zones;
+  for (const auto& [zone_id, header] : replica_zones) {
+    const std::shared_ptr<StoredReplica> replica = insert_replica(header.replica(), header.boot_id());
+    replica->is_sealed = true;
+    attach_zone(*replica, zone_id, ReplicaZone::Origin::kEarlierBoot);
+    zones.push_back(replica->zone);
+    if (scheduler_.get_drive().get_zone_info(zone_id).is_active()) start_finishing(replica);
+  }
+  scope_.spawn(inspect_zones(std::move(zones)));
+  scope_.spawn(monitor_drive());
+  scope_.spawn(advance_write_count());
+}
+
+pb::DriveReport DriveStore::make_report() const {
+  pb::DriveReport report;
+  report.set_drive_id(get_drive_id());
+  const bool is_stalled = scheduler_.get_stall_duration() >= context_.config.drive_timeout;
+  report.set_state(is_stalled ? pb::DRIVE_STATE_FAILED : get_state());
+  report.set_total_zone_count(get_total_zone_count());
+  report.set_free_zone_count(get_free_zone_count());
+  report.set_zone_capacity_bytes(get_geometry().zone_capacity_bytes);
+  report.set_max_active_zones(get_geometry().max_active_zone_count - 1);  // One holds the superblock.
+  report.set_generation(superblock_log_.get_superblock().generation());
+  report.set_write_count(superblock_log_.get_superblock().write_count());
+  return report;
+}
+
+Result<void> DriveStore::check_zone_available(WriteKind kind) const {
+  const uint32_t reserve_zone_count = get_reserve_zone_count(context_.config, kind);
+  const uint32_t target_free_zone_count = context_.get_space().free_zone_count();
+  if (get_free_zone_count() > 0 && target_free_zone_count > reserve_zone_count) return {};
+  ZS_PROBE("target.no_space");
+  return make_error(ErrorCode::kNoSpace, "drive={} has free_zone_count={}, and target={} has {} with a reserve of {}",
+                    get_name(), get_free_zone_count(), context_.config.name, target_free_zone_count,
+                    reserve_zone_count);
+}
+
+DriveStore::AllocationScore DriveStore::get_allocation_score() const {
+  const bool is_responsive = scheduler_.get_stall_duration() == Duration::zero() && !scheduler_.has_recent_error();
+  const bool has_spare_slot = allocator_.get_free_slot_count() + finishing_zone_count_ > 1;
+  const double unclaimed_zone_count = static_cast<double>(get_free_zone_count()) - pending_replica_count_;
+  return {get_free_zone_count() > 0, is_responsive, has_spare_slot, unclaimed_zone_count / get_geometry().zone_count};
+}
+
+std::shared_ptr<StoredReplica> DriveStore::find_replica(uint64_t replica_id) const {
+  const auto replica = replicas_.find(replica_id);
+  return replica == replicas_.end() ? nullptr : replica->second;
+}
+
+bool DriveStore::may_have_lost_replica(uint64_t replica_id, uint64_t boot_id) const {
+  const pb::Superblock& superblock = superblock_log_.get_superblock();
+  if (absl::c_linear_search(superblock.lost_replica_ids(), replica_id)) return true;
+  return superblock.has_unidentified_loss() && boot_id != context_.boot_id &&
+         !absl::c_linear_search(superblock.boot_ids_after_loss(), boot_id);
+}
+
+void DriveStore::add_replica(const pb::ReplicaHeader& header) {
+  insert_replica(header, context_.boot_id);
+  ++unbound_replica_count_;
+  ++pending_replica_count_;
+}
+
+std::shared_ptr<StoredReplica> DriveStore::insert_replica(const pb::ReplicaHeader& header, uint64_t boot_id) {
+  auto replica = std::make_shared<StoredReplica>();
+  replica->header = header;
+  replica->boot_id = boot_id;
+  replicas_[header.replica_id()] = replica;
+  return replica;
+}
+
+void DriveStore::attach_zone(StoredReplica& replica, ZoneId zone_id, ReplicaZone::Origin origin) {
+  const ZoneFormat format{superblock_log_.get_identity().envelope_key(), replica.header.replica_id(),
+                          get_geometry().block_size};
+  replica.zone = std::make_shared<ReplicaZone>(context_, scheduler_, zone_id, format, origin);
+}
+
+Task<Result<void>> DriveStore::append_records(std::shared_ptr<StoredReplica> replica, std::span<RecordData> records) {
+  ZS_CO_TRY(check_unsealed(*replica));
+  if (records.empty()) co_return {};
+  const WriteKind kind = get_write_kind(replica->header);
+  // Background work gets half of the limit, so that it cannot make the drive refuse the log.
+  if (in_flight_append_bytes_ > kMaxInFlightAppendBytes / (kind == WriteKind::kLog ? 1 : 2)) {
+    co_return make_error(ErrorCode::kOverloaded, "drive={} has in_flight_append_bytes={}", get_name(),
+                         in_flight_append_bytes_);
+  }
+  uint64_t size = 0;
+  for (const RecordData& record : records) size += record.fields.get_record_size();
+  in_flight_append_bytes_ += size;
+  ++replica->in_flight_append_count;
+  replica->last_append_time = context_.runtime.get_time();
+
+  Result<void> result;
+  if (!replica->zone) result = co_await bind_zone(replica);
+  if (result) result = co_await replica->zone->write_records(records, kind);
+
+  in_flight_append_bytes_ -= size;
+  --replica->in_flight_append_count;
+  replica->append_ended.notify_all();
+  if (has_error(result, ErrorCode::kIoError)) {
+    // The failed append may have consumed space that the writer and the footer count on.
+    ZS_PROBE("target.append_failed");
+    seal_replica(replica);
+  }
+  co_return result;
+}
+
+Task<Result<void>> DriveStore::bind_zone(std::shared_ptr<StoredReplica> replica) {
+  const Semaphore::Permit permit = co_await replica->zone_mutex.acquire();
+  if (replica->zone) co_return {};
+  ZS_CO_TRY(co_await wait_for_slot(replica));
+  pb::ZoneHeader header;
+  *header.mutable_drive() = superblock_log_.get_identity();
+  *header.mutable_replica() = replica->header;
+  header.set_boot_id(replica->boot_id);
+  ZS_CO_ASSIGN(const ZoneId zone_id, co_await allocator_.open_zone(std::move(header)));
+  ZS_PROBE("target.zone_opened");
+  attach_zone(*replica, zone_id, ReplicaZone::Origin::kNew);
+  --unbound_replica_count_;
+  if (replica->is_sealed) {
+    start_finishing(replica);
+  } else {
+    --pending_replica_count_;
+    open_replicas_[replica->header.replica_id()] = replica;
+  }
+  co_return {};
+}
+
+Task<Result<void>> DriveStore::wait_for_slot(std::shared_ptr<StoredReplica> replica) {
+  const WriteKind kind = get_write_kind(replica->header);
+  // Other kinds leave one slot, so that the log does not wait for a Finish, unless the drive has very few.
+  const uint32_t required_slot_count = kind == WriteKind::kLog || get_geometry().max_active_zone_count < 8 ? 1 : 2;
+  const TimePoint start_time = context_.runtime.get_time();
+  while (true) {
+    ZS_CO_TRY(check_unsealed(*replica));
+    ZS_CO_TRY(check_zone_available(kind));
+    if (allocator_.get_free_slot_count() >= required_slot_count) co_return {};
+    const Duration elapsed = context_.runtime.get_time() - start_time;
+    if (elapsed >= kSlotTimeout) {
+      co_return make_error(ErrorCode::kOverloaded, "drive={} freed no active zone slot within timeout={}s", get_name(),
+                           to_seconds(kSlotTimeout));
+    }
+    const bool needs_eviction = allocator_.get_free_slot_count() + finishing_zone_count_ < required_slot_count;
+    if (needs_eviction && evict_replica(elapsed >= kSlotPriorityTimeout ? WriteKind::kLog : kind)) continue;
+    co_await allocator_.get_slot_condition().wait_for(context_.runtime, kSlotPollInterval);
+  }
+}
+
+// Seals the least recently used open replica whose priority is at most that of `highest_kind`.
+bool DriveStore::evict_replica(WriteKind highest_kind) {
+  std::shared_ptr<StoredReplica> victim;
+  for (const auto& [replica_id, replica] : open_replicas_) {
+    const bool is_idle = context_.runtime.get_time() - replica->last_append_time >= kSlotTimeout;
+    if (get_write_kind(replica->header) < highest_kind && !is_idle) continue;
+    if (!victim || replica->last_append_time < victim->last_append_time) victim = replica;
+  }
+  if (!victim) return false;
+  ZS_PROBE("target.replica_evicted");
+  context_.metrics.evicted_replicas.Increment();
+  seal_replica(victim);
+  return true;
+}
+
+void DriveStore::seal_replica(std::shared_ptr<StoredReplica> replica) {
+  if (std::exchange(replica->is_sealed, true)) return;
+  if (replica->zone) {
+    open_replicas_.erase(replica->header.replica_id());
+    start_finishing(std::move(replica));
+  } else {
+    --pending_replica_count_;
+  }
+}
+
+void DriveStore::start_finishing(std::shared_ptr<StoredReplica> replica) {
+  ++finishing_zone_count_;
+  scope_.spawn(finish_replica(std::move(replica)));
+}
+
+Task<> DriveStore::finish_replica(std::shared_ptr<StoredReplica> replica) {
+  co_await replica->wait_for_appends();
+  const Semaphore::Permit permit = co_await replica->zone_mutex.acquire();
+  if (!replica->is_removed) {
+    if (const Result<void> written = co_await replica->zone->write_footer(); !written) {
+      ZS_PROBE("target.footer_omitted");
+      log_info("replica_id={:016x} gets no footer: {}", replica->header.replica_id(), written.error().message);
+    }
+    co_await allocator_.finish_zone(replica->zone->get_zone_id());
+  }
+  --finishing_zone_count_;
+}
+
+Task<Result<void>> DriveStore::reset_replica(std::shared_ptr<StoredReplica> replica) {
+  if (std::exchange(replica->is_removed, true)) co_return {};
+  seal_replica(replica);
+  replicas_.erase(replica->header.replica_id());
+  co_await replica->wait_for_appends();
+  if (!replica->zone) {
+    --unbound_replica_count_;
+    co_return {};
+  }
+  const Semaphore::Permit permit = co_await replica->zone_mutex.acquire();
+  replica->zone->mark_removed();
+  context_.metrics.zone_resets.Increment();
+  ZS_PROBE("target.zone_reset");
+  co_return co_await allocator_.release_zone(replica->zone->get_zone_id());
+}
+
+Task<> DriveStore::inspect_zones(std::vector<std::shared_ptr<ReplicaZone>> zones) {
+  TaskScope workers;
+  for (int index = 0; index < kInspectionConcurrency; ++index) {
+    workers.spawn([&]() -> Task<> {
+      while (!zones.empty()) {
+        const std::shared_ptr<ReplicaZone> zone = std::move(zones.back());
+        zones.pop_back();
+        const Result<void> inspected = co_await zone->inspect_zone(IoPriority::kBackground);
+        if (!inspected) log_debug("cannot inspect zone_id={}: {}", zone->get_zone_id(), inspected.error().message);
+      }
+    });
+  }
+  co_await workers.join_tasks();
+  is_inspected_ = true;
+}
+
+Task<> DriveStore::monitor_drive() {
+  while (true) {
+    co_await context_.runtime.sleep_for(kMonitorInterval);
+    scheduler_.sample_health(kMonitorInterval);
+    for (const auto& [replica_id, replica] : ReplicaMap(open_replicas_)) {
+      if (context_.runtime.get_time() - replica->last_append_time < context_.config.idle_seal_timeout) continue;
+      ZS_PROBE("target.idle_replica_sealed");
+      seal_replica(replica);
+    }
+  }
+}
+
+// An I/O error also counts as a change, so this tests a suspect drive: a dead one fails the flush.
+Task<> DriveStore::advance_write_count() {
+  uint64_t stored_change_count = 0;
+  while (is_healthy()) {
+    co_await context_.runtime.sleep_for(context_.config.superblock_interval);
+    if (scheduler_.get_change_count() == stored_change_count) continue;
+    if (co_await superblock_log_.write_superblock()) {
+      stored_change_count = scheduler_.get_change_count();
+    } else if (!co_await scheduler_.flush_writes()) {
+      co_return;
+    }
+  }
+}
+
+}  // namespace zonestore

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <span>
+
+#include "protocol/controller.pb.h"
+#include "runtime/task_scope.h"
+#include "target/replica_zone.h"
+#include "target/superblock_log.h"
+
+namespace zonestore {
+
+// Requests hold it by shared_ptr, because a reset may remove it while they are suspended.
+struct StoredReplica {
+  pb::ReplicaHeader header;
+  uint64_t boot_id = 0;
+  std::shared_ptr<ReplicaZone> zone;  // Null until the first record.
+  bool is_sealed = false;
+  bool is_removed = false;
+  bool is_copy_complete = false;  // CopyReplica has succeeded.
+  TimePoint last_append_time;
+  uint32_t in_flight_append_count = 0;
+  Condition append_ended;
+  Semaphore zone_mutex{1};  // Held while the zone is opened, finished or reset.
+  Semaphore copy_mutex{1};
+
+  Task<> wait_for_appends() {
+    while (in_flight_append_count > 0) co_await append_ended.wait();
+  }
+};
+
+// The replicas of one drive, from allocation to reset.
+class DriveStore {
+ public:
+  using ReplicaMap = absl::btree_map<uint64_t, std::shared_ptr<StoredReplica>>;
+
+  DriveStore(TargetContext& context, ZonedDrive& drive);
+
+  DriveScheduler& get_scheduler() { return scheduler_; }
+  SuperblockLog& get_superblock_log() { return superblock_log_; }
+  const std::string& get_name() const { return scheduler_.get_drive().get_name(); }
+  const DriveGeometry& get_geometry() const { return scheduler_.get_geometry(); }
+  uint64_t get_drive_id() const { return superblock_log_.get_identity().drive_id(); }
+
+  // Resets every zone and assigns a new drive id, which the next superblock write stores.
+  Task<Result<void>> format_drive(uint64_t cluster_id);
+  // Makes the drive healthy. The replicas of `replica_zones` are sealed, and are inspected in the background.
+  void start_serving(const std::map<ZoneId, pb::ZoneHeader>& replica_zones);
+  // `state` is stale or foreign.
+  void refuse_drive(pb::DriveState state) { state_ = state; }
+
+  pb::DriveState get_state() const { return scheduler_.get_status() ? state_ : pb::DRIVE_STATE_FAILED; }
+  bool is_healthy() const { return get_state() == pb::DRIVE_STATE_HEALTHY; }
+  // Whether the record limit of every replica is known.
+  bool is_inspected() const { return is_inspected_; }
+  uint32_t get_free_zone_count() const { return allocator_.get_free_zone_count(); }
+  uint32_t get_total_zone_count() const { return get_geometry().zone_count - allocator_.get_retired_zone_ids().size(); }
+  pb::DriveReport make_report() const;
+
+  // Returns kNoSpace if a replica of `kind` may not take a zone now.
+  Result<void> check_zone_available(WriteKind kind) const;
+  // New replicas go to the drive with the highest score.
+  using AllocationScore = std::tuple<bool, bool, bool, double>;
+  AllocationScore get_allocation_score() const;
+  // The replicas that have no zone, sealed ones included.
+  uint32_t get_unbound_replica_count() const { return unbound_replica_count_; }
+
+  const ReplicaMap& get_replicas() const { return replicas_; }
+  std::shared_ptr<StoredReplica> find_replica(uint64_t replica_id) const;
+  // Whether a replica that find_replica() lacks may have been in a zone that became unreadable.
+  bool may_have_lost_replica(uint64_t replica_id, uint64_t boot_id) const;
+
+  void add_replica(const pb::ReplicaHeader& header);
+  // Takes a zone first if the replica has none. An I/O error seals the replica.
+  // Errors: kFenced, kOverloaded, kNoSpace, and those of ReplicaZone::write_records().
+  Task<Result<void>> append_records(std::shared_ptr<StoredReplica> replica, std::span<RecordData> records);
+  // Rejects later appends at once. The footer and Finish follow in the background.
+  void seal_replica(std::shared_ptr<StoredReplica> replica);
+  Task<Result<void>> reset_replica(std::shared_ptr<StoredReplica> replica);
+  // Bounds the memory of the copies to this drive. A stalled drive therefore delays no copy to another.
+  Semaphore& get_copy_batch_slots() { return copy_batch_slots_; }
+
+ private:
+  std::shared_ptr<StoredReplica> insert_replica(const pb::ReplicaHeader& header, uint64_t boot_id);
+  void attach_zone(StoredReplica& replica, ZoneId zone_id, ReplicaZone::Origin origin);
+  Task<Result<void>> bind_zone(std::shared_ptr<StoredReplica> replica);
+  Task<Result<void>> wait_for_slot(std::shared_ptr<StoredReplica> replica);
+  bool evict_replica(WriteKind highest_kind);
+  void start_finishing(std::shared_ptr<StoredReplica> replica);
+  Task<> finish_replica(std::shared_ptr<StoredReplica> replica);
+  Task<> inspect_zones(std::vector<std::shared_ptr<ReplicaZone>> zones);
+  Task<> monitor_drive();
+  Task<> advance_write_count();
+
+  TargetContext& context_;
+  DriveScheduler scheduler_;
+  ZoneAllocator allocator_;
+  SuperblockLog superblock_log_;
+  pb::DriveState state_ = pb::DRIVE_STATE_FAILED;
+  bool is_inspected_ = false;
+
+  ReplicaMap replicas_;
+  ReplicaMap open_replicas_;  // Unsealed, with a zone.
+  uint32_t unbound_replica_count_ = 0;
+  uint32_t pending_replica_count_ = 0;  // Unsealed, without a zone.
+  uint32_t finishing_zone_count_ = 0;
+  uint64_t in_flight_append_bytes_ = 0;
+  Semaphore copy_batch_slots_{8};
+  TaskScope scope_;
+};
+
+}  // namespace zonestore

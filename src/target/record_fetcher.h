@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "protocol/target_methods.h"
+#include "target/replica_directory.h"
+
+namespace zonestore {
+
+// One record that a copy operation writes.
+struct CopyItem {
+  // The replicas that may hold the record. Each attempt removes one.
+  boost::container::small_vector<const pb::Replica*, kReplicaCount> sources;
+  uint32_t record_number = 0;
+  uint32_t destination_record_number = 0;
+  bool is_required = true;           // If false, it is skipped when no source supplies it.
+  std::optional<RecordData> record;  // The output, with verified checksums.
+};
+
+// Reads records for one copy operation from this target's drives or from its peers.
+class RecordFetcher {
+ public:
+  RecordFetcher(TargetContext& context, ReplicaDirectory& directory, RpcTransport& transport, ClusterView& view,
+                WriteKind kind)
+      : context_(context), directory_(directory), transport_(transport), view_(view), kind_(kind) {}
+
+  // Tries the sources of each record, a local one first, until one supplies it. Sends one request per target and round.
+  Task<> fetch_records(std::span<CopyItem> items);
+
+  // Sends `request` to a target, which may be this one.
+  template <typename Request, typename Response>
+  Task<Result<WithPayload<Response>>> call_target(uint32_t target_id, RpcMethod<Request, Response> method,
+                                                  Request request) {
+    ZS_CO_ASSIGN(std::string address, resolve_address(target_id));
+    auto reply = co_await call_rpc(transport_, std::move(address), method, request, kPeerTimeout);
+    if (!reply) mark_unresponsive(target_id);
+    co_return reply;
+  }
+
+  // Makes the target the last choice among sources.
+  void mark_unresponsive(uint32_t target_id) { failed_target_ids_.insert(target_id); }
+
+ private:
+  static constexpr Duration kPeerTimeout = 3s;
+
+  Result<std::string> resolve_address(uint32_t target_id);
+  int get_source_cost(const pb::Replica& source) const;
+  Task<> fetch_from_drives(std::vector<CopyItem*> items);
+  Task<> fetch_from_peer(uint32_t target_id, std::vector<CopyItem*> items);
+  Task<> report_corruption(const CopyItem& item);
+
+  TargetContext& context_;
+  ReplicaDirectory& directory_;
+  RpcTransport& transport_;
+  ClusterView& view_;
+  WriteKind kind_;
+  std::set<uint32_t> failed_target_ids_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,107 @@
+#include "target/repair_plan.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+// Once one source is complete, the others are awaited only this long: the replica being replaced rarely answers.
+constexpr Duration kSlowSourceTimeout = 200ms;
+
+bool is_short(const std::vector<uint32_t>& record_numbers, uint32_t record_limit) {
+  return (record_numbers.empty() ? 0 : record_numbers.back() + 1) < record_limit;
+}
+
+}  // namespace
+
+Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fetcher,
+                                            const pb::CopyReplicaRequest& request) {
+  RepairPlan plan;
+  for (const pb::Replica& replica : request.sources()) plan.sources_.push_back({.replica = &replica});
+  size_t pending_count = plan.sources_.size();
+  Condition source_ended;
+  TaskScope scope;
+  for (Source& source : plan.sources_) {
+    scope.spawn([&]() -> Task<> {
+      co_await read_source(fetcher, source, request.record_limit());
+      --pending_count;
+      source_ended.notify_all();
+    });
+  }
+  while (pending_count > 0 && !plan.has_source(Source::State::kComplete)) co_await source_ended.wait();
+  const TimePoint deadline = runtime.get_time() + kSlowSourceTimeout;
+  while (pending_count > 0 && runtime.get_time() < deadline) co_await source_ended.wait_until(runtime, deadline);
+  scope.cancel_tasks();
+  for (const Source& source : plan.sources_) {
+    if (source.state == Source::State::kUnreachable) fetcher.mark_unresponsive(source.replica->target_id());
+  }
+  ZS_CO_TRY(plan.merge_sources(request.record_limit()));
+  co_return plan;
+}
+
+Task<> RepairPlan::read_source(RecordFetcher& fetcher, Source& source, uint32_t record_limit) {
+  pb::ReadSummaryRequest request;
+  *request.mutable_replica() = *source.replica;
+  request.set_seal(true);
+  Source::State state = Source::State::kComplete;
+  for (bool has_next_page = true; has_next_page;) {
+    const auto reply = co_await fetcher.call_target(source.replica->target_id(), kReadSummary, request);
+    if (!reply) {
+      if (reply.error().detail == kDriveGoneDetail) source.state = Source::State::kDriveGone;
+      co_return;
+    }
+    const pb::ReadSummaryResponse& page = reply->message;
+    for (const pb::RecordHeader& record : page.records()) source.record_numbers.push_back(record.record_number());
+    if (page.torn_tail()) state = std::min(state, Source::State::kTornTail);
+    if (page.damaged()) state = Source::State::kIncomplete;
+    has_next_page = page.has_next_record_number();
+    request.set_first_record_number(page.next_record_number());
+  }
+  source.state = is_short(source.record_numbers, record_limit) ? Source::State::kIncomplete : state;
+}
+
+bool RepairPlan::has_source(Source::State state) const {
+  return std::ranges::find(sources_, state, &Source::state) != sources_.end();
+}
+
+Result<void> RepairPlan::merge_sources(uint32_t record_limit) {
+  for (const Source& source : sources_) {
+    std::vector<uint32_t> merged;
+    std::ranges::set_union(record_numbers_, source.record_numbers, std::back_inserter(merged));
+    record_numbers_ = std::move(merged);
+  }
+  if (has_source(Source::State::kComplete) || has_source(Source::State::kTornTail)) return {};
+  ZS_PROBE("target.repair_without_complete_source");
+  const auto count_below_limit = std::ranges::lower_bound(record_numbers_, record_limit) - record_numbers_.begin();
+  if (record_limit > 0 && count_below_limit == record_limit) return {};
+  if (has_source(Source::State::kUnreachable) || !has_source(Source::State::kIncomplete)) {
+    return make_error(ErrorCode::kUnavailable, "no reachable source is complete up to record_limit={}", record_limit);
+  }
+  if (is_short(record_numbers_, record_limit)) {
+    return make_error(ErrorCode::kCorruption, "every source ends below record_limit={}", record_limit);
+  }
+  return {};
+}
+
+CopyItem RepairPlan::make_item(size_t index) const {
+  const uint32_t record_number = record_numbers_[index];
+  CopyItem item{.record_number = record_number, .destination_record_number = record_number};
+  // A committed record is on every replica. So one is uncommitted if a complete source lacks it, or two torn ones do.
+  int torn_source_count = 0;
+  for (const Source& source : sources_) {
+    if (source.state == Source::State::kUnreachable ||
+        std::ranges::binary_search(source.record_numbers, record_number)) {
+      item.sources.push_back(source.replica);
+    } else if (source.state == Source::State::kComplete) {
+      item.is_required = false;
+    } else if (source.state == Source::State::kTornTail) {
+      ++torn_source_count;
+    }
+  }
+  if (torn_source_count >= 2) item.is_required = false;
+  return item;
+}
+
+}  // namespace zonestore

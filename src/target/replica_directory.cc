@@ -1,0 +1,115 @@
+#include "target/replica_directory.h"
+
+#include <absl/algorithm/container.h>
+
+#include "base/probe.h"
+#include "format/zone_header.h"
+
+namespace zonestore {
+namespace {
+
+constexpr size_t kMinForbiddenIdCount = size_t{1} << 20;
+constexpr uint32_t kMaxUnboundReplicasPerDrive = 16384;
+// Leaves room in the zone header for the drive identity.
+constexpr size_t kMaxReplicaHeaderSize = kMaxZoneHeaderSize - 512;
+
+}  // namespace
+
+pb::TargetSpace ReplicaDirectory::get_space() const {
+  pb::TargetSpace space;
+  for (const auto& drive : drives_) {
+    if (!drive->is_healthy()) continue;
+    space.set_free_zone_count(space.free_zone_count() + drive->get_free_zone_count());
+    space.set_total_zone_count(space.total_zone_count() + drive->get_total_zone_count());
+  }
+  return space;
+}
+
+ReplicaDirectory::Entry ReplicaDirectory::find_replica(uint64_t drive_id, uint64_t replica_id) const {
+  for (const auto& drive : drives_) {
+    if (drive->get_drive_id() == drive_id && drive->is_healthy()) return {drive.get(), drive->find_replica(replica_id)};
+  }
+  return {};
+}
+
+Result<ReplicaDirectory::Entry> ReplicaDirectory::find_writable_replica(const pb::Replica& name,
+                                                                        uint64_t root_sequence) const {
+  const auto reject = [&](std::string_view reason) {
+    ZS_PROBE("target.append_fenced");
+    context_.metrics.fenced_appends.Increment();
+    return make_error(ErrorCode::kFenced, "replica_id={:016x} on target={} {}", name.replica_id(), context_.config.name,
+                      reason);
+  };
+  if (name.boot_id() != context_.boot_id) return reject("was sealed by a restart");
+  Entry entry = find_replica(name);
+  if (!entry.replica) return reject("is not on a healthy drive");
+  pb::ReplicaHeader& header = entry.replica->header;
+  if (entry.replica->is_sealed || header.is_repair_copy()) return reject("is sealed");
+  header.set_root_sequence(std::max(header.root_sequence(), root_sequence));
+  return entry;
+}
+
+RecordRead ReplicaDirectory::prepare_read(uint64_t drive_id, uint64_t replica_id, uint32_t record_number) const {
+  const auto [drive, replica] = find_replica(drive_id, replica_id);
+  if (replica && replica->zone) return {.zone = replica->zone, .record_number = record_number};
+  const bool is_absent = drive != nullptr && !drive->may_have_lost_replica(replica_id, /*boot_id=*/0);
+  return {.record_number = record_number, .presence = is_absent ? pb::PRESENCE_ABSENT : pb::PRESENCE_UNKNOWN};
+}
+
+pb::Replica ReplicaDirectory::make_replica_name(const Entry& entry) const {
+  pb::Replica name;
+  name.set_replica_id(entry.replica->header.replica_id());
+  name.set_target_id(context_.target_id);
+  name.set_drive_id(entry.drive->get_drive_id());
+  name.set_boot_id(entry.replica->boot_id);
+  return name;
+}
+
+Result<ReplicaDirectory::Entry> ReplicaDirectory::allocate_replica(const pb::ReplicaHeader& header,
+                                                                   std::span<const uint64_t> draining_drive_ids) {
+  const uint64_t replica_id = header.replica_id();
+  if (replica_id == kSuperblockReplicaId || header.ByteSizeLong() > kMaxReplicaHeaderSize) {
+    return make_error(ErrorCode::kInvalidArgument, "replica_id={} must not be 0, and header size={} must not exceed {}",
+                      replica_id, header.ByteSizeLong(), kMaxReplicaHeaderSize);
+  }
+  Entry entry;
+  for (const auto& drive : drives_) {
+    if (auto replica = drive->find_replica(replica_id)) entry = {drive.get(), std::move(replica)};
+  }
+  if (entry.replica && !entry.replica->is_sealed) return entry;
+  if (entry.replica || forbidden_replica_ids_[0].contains(replica_id) ||
+      forbidden_replica_ids_[1].contains(replica_id)) {
+    ZS_PROBE("target.late_allocation_rejected");
+    return make_error(ErrorCode::kFenced, "replica_id={:016x} was sealed or reset", replica_id);
+  }
+  ZS_ASSIGN(DriveStore* const drive, choose_drive(get_write_kind(header), draining_drive_ids));
+  drive->add_replica(header);
+  return Entry{drive, drive->find_replica(replica_id)};
+}
+
+Result<DriveStore*> ReplicaDirectory::choose_drive(WriteKind kind, std::span<const uint64_t> draining_drive_ids) const {
+  DriveStore* best = nullptr;
+  for (const auto& drive : drives_) {
+    if (!drive->is_healthy() || absl::c_linear_search(draining_drive_ids, drive->get_drive_id())) continue;
+    if (best == nullptr || drive->get_allocation_score() > best->get_allocation_score()) best = drive.get();
+  }
+  if (best == nullptr) {
+    return make_error(ErrorCode::kUnavailable, "target={} has no drive that accepts replicas", context_.config.name);
+  }
+  if (best->get_unbound_replica_count() >= kMaxUnboundReplicasPerDrive) {
+    return make_error(ErrorCode::kOverloaded, "drive={} has unwritten_replica_count={}", best->get_name(),
+                      best->get_unbound_replica_count());
+  }
+  // Failover and read barriers need log segments even on a full cluster, where they stay unwritten.
+  if (kind != WriteKind::kLog) ZS_TRY(best->check_zone_available(kind));
+  return best;
+}
+
+void ReplicaDirectory::forbid_replica_id(uint64_t replica_id) {
+  if (forbidden_replica_ids_[0].size() >= kMinForbiddenIdCount) {
+    forbidden_replica_ids_[1] = std::exchange(forbidden_replica_ids_[0], {});
+  }
+  forbidden_replica_ids_[0].insert(replica_id);
+}
+
+}  // namespace zonestore

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <array>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "target/drive_store.h"
+#include "target/record_reader.h"
+
+namespace zonestore {
+
+// The drives of a target, and the rules for finding and creating replicas among them.
+class ReplicaDirectory {
+ public:
+  struct Entry {
+    DriveStore* drive = nullptr;             // Null unless the drive is attached and healthy.
+    std::shared_ptr<StoredReplica> replica;  // Null if the drive lacks it.
+  };
+
+  explicit ReplicaDirectory(TargetContext& context) : context_(context) {}
+
+  void set_drives(std::vector<std::unique_ptr<DriveStore>> drives) { drives_ = std::move(drives); }
+  const std::vector<std::unique_ptr<DriveStore>>& get_drives() const { return drives_; }
+  pb::TargetSpace get_space() const;
+
+  Entry find_replica(uint64_t drive_id, uint64_t replica_id) const;
+  Entry find_replica(const pb::Replica& name) const { return find_replica(name.drive_id(), name.replica_id()); }
+  // The fence: returns the replica only if this boot allocated it under `name`, and it is neither sealed nor a repair
+  // copy. Records `root_sequence` for the zone header. Errors: kFenced.
+  Result<Entry> find_writable_replica(const pb::Replica& name, uint64_t root_sequence) const;
+  // Returns the input for read_records(). If the replica has no zone, the presence is already final.
+  RecordRead prepare_read(uint64_t drive_id, uint64_t replica_id, uint32_t record_number) const;
+  pb::Replica make_replica_name(const Entry& entry) const;
+
+  // Returns the existing replica if the request is a duplicate. Errors: kFenced (the id is sealed or forbidden),
+  // kNoSpace, kUnavailable (no usable drive), kOverloaded, kInvalidArgument.
+  Result<Entry> allocate_replica(const pb::ReplicaHeader& header, std::span<const uint64_t> draining_drive_ids);
+  // Makes a delayed AllocateZone of `replica_id` fail.
+  void forbid_replica_id(uint64_t replica_id);
+
+ private:
+  Result<DriveStore*> choose_drive(WriteKind kind, std::span<const uint64_t> draining_drive_ids) const;
+
+  TargetContext& context_;
+  std::vector<std::unique_ptr<DriveStore>> drives_;
+  // The newer and the older half. They need not be durable: after a restart the boot id fences every old name.
+  std::array<absl::btree_set<uint64_t>, 2> forbidden_replica_ids_;
+};
+
+}  // namespace zonestore

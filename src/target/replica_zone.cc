@@ -1,0 +1,238 @@
+#include "target/replica_zone.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "format/zone_scanner.h"
+#include "runtime/task_scope.h"
+
+namespace zonestore {
+
+static_assert(kMaxRecordSize == kMaxAppendSize);
+
+ReplicaZone::ReplicaZone(TargetContext& context, DriveScheduler& scheduler, ZoneId zone_id, const ZoneFormat& format,
+                         Origin origin)
+    : context_(context),
+      scheduler_(scheduler),
+      zone_id_(zone_id),
+      format_(format),
+      summary_(origin == Origin::kNew ? std::make_shared<ZoneSummary>() : nullptr),
+      cached_offsets_(context.offset_cache),
+      cached_summary_(context.summary_cache) {}
+
+Task<Result<void>> ReplicaZone::write_records(std::span<RecordData> records, WriteKind kind) {
+  ZS_CO_TRY(reserve_capacity(records));
+  const uint32_t first_write_index = next_write_index_;
+  AppendBuilder builder(format_, get_durable_count());
+  boost::container::small_vector<std::pair<const RecordData*, AppendBuilder::Position>, 4> batch;
+  for (RecordData& record : records) {
+    if (has_record(record.fields.record_number)) continue;
+    in_flight_record_numbers_.insert(record.fields.record_number);
+    batch.emplace_back(
+        &record, builder.add_record(record.fields, record.metadata, std::move(record.payload), next_write_index_++));
+  }
+  if (!batch.empty()) {
+    unsettled_write_indexes_.insert(first_write_index);
+    const Result<std::vector<uint64_t>> offsets = co_await write_appends(builder.take_appends(), kind);
+    for (const auto& [record, position] : batch) in_flight_record_numbers_.erase(record->fields.record_number);
+    batch_ended_.notify_all();
+    if (!offsets) {
+      co_return make_error(ErrorCode::kIoError, "append to replica_id={:016x} failed: {}", format_.replica_id,
+                           offsets.error().message);
+    }
+    unsettled_write_indexes_.erase(first_write_index);
+    for (const auto& [record, position] : batch) {
+      const auto offset = static_cast<uint32_t>((*offsets)[position.append_index] + position.offset);
+      summary_->records.try_emplace(summary_->records.end(), record->fields.record_number,
+                                    SummaryEntry{record->fields, offset, std::string(record->metadata)});
+    }
+  }
+  if (batch.size() < records.size()) co_return co_await verify_duplicates(records);
+  co_return {};
+}
+
+Result<void> ReplicaZone::reserve_capacity(std::span<const RecordData> records) {
+  uint64_t used_bytes = used_capacity_bytes_;
+  for (const RecordData& record : records) {
+    if (has_record(record.fields.record_number)) continue;
+    used_bytes += get_record_footprint(record.fields.metadata_length, record.fields.payload_length, format_.block_size);
+  }
+  const uint64_t capacity = get_replica_capacity(scheduler_.get_geometry().zone_capacity_bytes, format_.block_size);
+  if (used_bytes > capacity) {
+    return make_error(ErrorCode::kZoneFull, "replica_id={:016x} would use {} bytes of capacity_bytes={}",
+                      format_.replica_id, used_bytes, capacity);
+  }
+  used_capacity_bytes_ = used_bytes;
+  return {};
+}
+
+bool ReplicaZone::has_record(uint32_t record_number) const {
+  return (record_number < summary_->get_record_limit() && summary_->records.contains(record_number)) ||
+         in_flight_record_numbers_.contains(record_number);
+}
+
+uint32_t ReplicaZone::get_durable_count() const {
+  return unsettled_write_indexes_.empty() ? next_write_index_ : *unsettled_write_indexes_.begin();
+}
+
+Task<Result<std::vector<uint64_t>>> ReplicaZone::write_appends(std::vector<BufferChain> appends, WriteKind kind) {
+  std::vector<Task<Result<uint64_t>>> writes;
+  writes.reserve(appends.size());
+  for (BufferChain& append : appends) writes.push_back(scheduler_.append_to_zone(zone_id_, std::move(append), kind));
+  std::vector<uint64_t> offsets;
+  if (writes.size() == 1) {
+    // Starting it now, not from the ready queue, copies the payload while its checksum has left it in the cache.
+    ZS_CO_ASSIGN(offsets.emplace_back(), co_await writes.front());
+  } else {
+    for (const Result<uint64_t>& offset : co_await when_all(std::move(writes))) {
+      ZS_CO_ASSIGN(offsets.emplace_back(), offset);
+    }
+  }
+  ZS_PROBE("target.records_written");
+  ZS_CO_TRY(co_await scheduler_.flush_writes());
+  co_return offsets;
+}
+
+Task<Result<void>> ReplicaZone::verify_duplicates(std::span<const RecordData> records) {
+  ZS_PROBE("target.duplicate_append");
+  for (const RecordData& record : records) {
+    const uint32_t record_number = record.fields.record_number;
+    while (in_flight_record_numbers_.contains(record_number)) co_await batch_ended_.wait();
+    const auto stored = summary_->records.find(record_number);
+    if (stored == summary_->records.end()) {
+      co_return make_error(ErrorCode::kIoError, "the first append of record_number={} failed", record_number);
+    }
+    if (stored->second.fields != record.fields || stored->second.metadata != record.metadata) {
+      co_return make_error(ErrorCode::kInvalidArgument, "record_number={} of replica_id={:016x} has other content",
+                           record_number, format_.replica_id);
+    }
+  }
+  co_return {};
+}
+
+Task<Result<void>> ReplicaZone::write_footer() {
+  ZS_CO_TRY(co_await inspect_zone(IoPriority::kRead));
+  if (footer_) co_return {};
+  FooterInfo footer{.record_limit = summary_->get_record_limit(),
+                    .is_damaged = summary_->is_damaged,
+                    .has_torn_tail = summary_->has_torn_tail};
+  for (BufferChain& part : encode_footer(*summary_, format_, get_durable_count())) {
+    const size_t size = part.size();
+    ZS_CO_ASSIGN(const uint64_t offset,
+                 co_await scheduler_.append_to_zone(zone_id_, std::move(part), WriteKind::kMetadata));
+    if (footer.start_offset == 0) footer.start_offset = offset;
+    footer.end_offset = offset + size;
+  }
+  ZS_PROBE("target.footer_written");
+  ZS_CO_TRY(co_await scheduler_.flush_writes());
+  footer_ = footer;
+  cache_offset_table(*summary_);
+  summary_.reset();
+  co_return {};
+}
+
+Task<Result<void>> ReplicaZone::inspect_zone(IoPriority priority) {
+  if (summary_ || footer_) co_return {};
+  const Semaphore::Permit permit = co_await load_mutex_.acquire();
+  if (summary_ || footer_) co_return {};
+  const uint64_t write_pointer = scheduler_.get_drive().get_zone_info(zone_id_).write_pointer;
+  ZS_CO_ASSIGN(footer_, co_await locate_footer(make_read_function(priority), format_, write_pointer));
+  if (!footer_) co_return co_await rebuild_summary(priority);
+  co_return {};
+}
+
+Task<Result<void>> ReplicaZone::rebuild_summary(IoPriority priority) {
+  ZS_PROBE("target.zone_scanned");
+  ZS_CO_TRY(check_not_removed());
+  const uint64_t end = footer_ ? footer_->end_offset : scheduler_.get_drive().get_zone_info(zone_id_).write_pointer;
+  ZS_CO_ASSIGN(ZoneScan scan, co_await scan_zone(make_read_function(priority), format_, end));
+  summary_ = std::make_shared<ZoneSummary>(std::move(scan.summary));
+  next_write_index_ = scan.durable_count;
+  co_return {};
+}
+
+uint32_t ReplicaZone::get_record_limit() const {
+  return summary_ ? summary_->get_record_limit() : footer_.value_or(FooterInfo()).record_limit;
+}
+
+bool ReplicaZone::is_summary_complete() const {
+  if (summary_) return !summary_->is_damaged && !summary_->has_torn_tail;
+  return footer_ && !footer_->is_damaged && !footer_->has_torn_tail;
+}
+
+Task<Result<std::shared_ptr<const ZoneSummary>>> ReplicaZone::get_summary(IoPriority priority) {
+  ZS_CO_TRY(co_await inspect_zone(priority));
+  const Semaphore::Permit permit = co_await load_mutex_.acquire();
+  co_return co_await load_summary(priority);
+}
+
+// Requires: the zone is inspected and the caller holds load_mutex_.
+Task<Result<std::shared_ptr<const ZoneSummary>>> ReplicaZone::load_summary(IoPriority priority) {
+  if (summary_ || !footer_) co_return summary_;
+  if (auto cached = cached_summary_.get_value()) co_return cached;
+  const FooterInfo footer = *footer_;
+  Result<ZoneSummary> stored = co_await read_footer(make_read_function(priority), format_, footer);
+  if (has_error(stored, ErrorCode::kCorruption)) {
+    mark_damaged(stored.error().message);
+    ZS_CO_TRY(co_await rebuild_summary(priority));
+    co_return summary_;
+  }
+  if (!stored) co_return std::unexpected(stored.error());
+  auto summary = std::make_shared<const ZoneSummary>(*std::move(stored));
+  // Only a summary of several pages is requested repeatedly.
+  if (summary->records.size() > context_.config.max_page_entry_count) {
+    cached_summary_.set_value(
+        summary, footer.end_offset - footer.start_offset + (summary->records.size() * sizeof(SummaryEntry)));
+  }
+  co_return summary;
+}
+
+Task<Result<std::optional<RecordSpan>>> ReplicaZone::find_record(uint32_t record_number, IoPriority priority) {
+  if (const auto table = cached_offsets_.get_value()) co_return table->find_record(record_number);
+  std::shared_ptr<const ZoneSummary> summary = summary_;
+  if (!summary) {
+    ZS_CO_TRY(co_await inspect_zone(priority));
+    const Semaphore::Permit permit = co_await load_mutex_.acquire();
+    if (const auto table = cached_offsets_.get_value()) co_return table->find_record(record_number);
+    ZS_CO_ASSIGN(summary, co_await load_summary(priority));
+    cache_offset_table(*summary);
+  }
+  const auto entry = summary->records.find(record_number);
+  if (entry == summary->records.end()) co_return std::nullopt;
+  co_return make_record_span(entry->second);
+}
+
+void ReplicaZone::cache_offset_table(const ZoneSummary& summary) {
+  const auto table = std::make_shared<const OffsetTable>(summary);
+  cached_offsets_.set_value(table, table->get_size_bytes());
+}
+
+Task<Result<Buffer>> ReplicaZone::read_bytes(uint64_t offset, size_t length, IoPriority priority) {
+  Result<Buffer> bytes = co_await scheduler_.read_from_zone(zone_id_, offset, length, priority);
+  ZS_CO_TRY(check_not_removed());
+  if (!bytes && bytes.error().code != ErrorCode::kOverloaded) mark_damaged(bytes.error().message);
+  co_return bytes;
+}
+
+Result<void> ReplicaZone::check_not_removed() const {
+  if (is_removed_) return make_error(ErrorCode::kUnavailable, "replica_id={:016x} was reset", format_.replica_id);
+  return {};
+}
+
+ZoneReadFunction ReplicaZone::make_read_function(IoPriority priority) {
+  return [this, priority](uint64_t offset, size_t length) { return read_bytes(offset, length, priority); };
+}
+
+bool ReplicaZone::is_damaged() const {
+  return is_damaged_ || (summary_ && summary_->is_damaged) || (footer_ && footer_->is_damaged) ||
+         scheduler_.get_drive().get_zone_info(zone_id_).state == ZoneState::kOffline;
+}
+
+void ReplicaZone::mark_damaged(std::string_view reason) {
+  if (!scheduler_.get_status() || std::exchange(is_damaged_, true)) return;
+  ZS_PROBE("target.replica_damaged");
+  context_.metrics.damaged_replicas.Increment();
+  log_warning("replica_id={:016x} in zone_id={} of drive={} is damaged: {}", format_.replica_id, zone_id_,
+              scheduler_.get_drive().get_name(), reason);
+}
+
+}  // namespace zonestore

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "format/zone_footer.h"
+#include "target/drive_scheduler.h"
+#include "target/record_data.h"
+
+namespace zonestore {
+
+// The records of one replica in its zone. The summary is in memory until the footer is durable; afterwards it is read
+// on demand and cached.
+class ReplicaZone {
+ public:
+  enum class Origin : uint8_t { kNew, kEarlierBoot };
+
+  ReplicaZone(TargetContext& context, DriveScheduler& scheduler, ZoneId zone_id, const ZoneFormat& format,
+              Origin origin);
+
+  ZoneId get_zone_id() const { return zone_id_; }
+  const ZoneFormat& get_format() const { return format_; }
+
+  // Returns once every record is durable. A record that is stored or in flight is not written again.
+  // Errors: kZoneFull and kInvalidArgument (a record number has other content), which change nothing stored; kIoError.
+  // Requires: the origin is kNew, write_footer() was not called, and the payload checksums are verified.
+  Task<Result<void>> write_records(std::span<RecordData> records, WriteKind kind);
+  // Does nothing if the zone has a footer. Requires: no write is in flight.
+  Task<Result<void>> write_footer();
+
+  // Locates the footer of a zone from an earlier boot, or scans the zone. The next two are valid afterwards.
+  Task<Result<void>> inspect_zone(IoPriority priority);
+  uint32_t get_record_limit() const;
+  // Whether a record that the summary lacks is certainly absent.
+  bool is_summary_complete() const;
+
+  // The summary of an unsealed replica changes when the caller suspends.
+  Task<Result<std::shared_ptr<const ZoneSummary>>> get_summary(IoPriority priority);
+  Task<Result<std::optional<RecordSpan>>> find_record(uint32_t record_number, IoPriority priority);
+  // A media error marks the replica as damaged.
+  Task<Result<Buffer>> read_bytes(uint64_t offset, size_t length, IoPriority priority);
+
+  // Whether any part of the zone is known to be unreadable, so that the replica must be replaced.
+  bool is_damaged() const;
+  void mark_damaged(std::string_view reason);
+  // Call it before the zone is reset. Reads in flight and later reads fail.
+  void mark_removed() { is_removed_ = true; }
+
+ private:
+  Result<void> reserve_capacity(std::span<const RecordData> records);
+  bool has_record(uint32_t record_number) const;
+  uint32_t get_durable_count() const;
+  Task<Result<std::vector<uint64_t>>> write_appends(std::vector<BufferChain> appends, WriteKind kind);
+  Task<Result<void>> verify_duplicates(std::span<const RecordData> records);
+
+  Result<void> check_not_removed() const;
+  ZoneReadFunction make_read_function(IoPriority priority);
+  Task<Result<void>> rebuild_summary(IoPriority priority);
+  Task<Result<std::shared_ptr<const ZoneSummary>>> load_summary(IoPriority priority);
+  void cache_offset_table(const ZoneSummary& summary);
+
+  TargetContext& context_;
+  DriveScheduler& scheduler_;
+  ZoneId zone_id_;
+  ZoneFormat format_;
+  bool is_damaged_ = false;
+  bool is_removed_ = false;
+
+  std::shared_ptr<ZoneSummary> summary_;  // Null if the zone has an intact footer or is not yet inspected.
+  std::optional<FooterInfo> footer_;
+  LruCache<OffsetTable>::Slot cached_offsets_;
+  LruCache<ZoneSummary>::Slot cached_summary_;
+  Semaphore load_mutex_{1};
+
+  uint64_t used_capacity_bytes_ = 0;
+  uint32_t next_write_index_ = 0;
+  absl::btree_set<uint32_t> unsettled_write_indexes_;  // The first of each batch that is in flight or has failed.
+  absl::btree_set<uint32_t> in_flight_record_numbers_;
+  Condition batch_ended_;
+};
+
+}  // namespace zonestore

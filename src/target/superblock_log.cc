@@ -1,0 +1,68 @@
+#include "target/superblock_log.h"
+
+#include "base/probe.h"
+#include "format/record_envelope.h"
+
+namespace zonestore {
+namespace {
+
+// With one copy, a single damaged block would lower the write count and make the whole drive stale.
+constexpr uint32_t kCopyCount = 2;
+
+BufferChain encode_copy(const pb::Superblock& superblock, const ZoneFormat& format, uint32_t copy_index) {
+  const std::string message = superblock.SerializeAsString();
+  const RecordFields fields{.record_number = static_cast<uint32_t>(superblock.write_count() * kCopyCount) + copy_index,
+                            .metadata_length = static_cast<uint32_t>(message.size())};
+  AppendBuilder builder(format, /*durable_count=*/0);
+  builder.add_record(fields, message, {}, /*write_index=*/0);
+  return builder.take_appends().front();
+}
+
+}  // namespace
+
+void SuperblockLog::load_inventory(const DriveInventory& inventory) {
+  identity_ = inventory.identity.value_or(pb::DriveIdentity());
+  stored_ = inventory.superblock;
+  next_ = inventory.superblock;
+  zone_id_ = inventory.superblock_zone_id;
+  obsolete_zone_ids_ = inventory.obsolete_zone_ids;
+}
+
+Task<Result<void>> SuperblockLog::write_superblock() {
+  std::set<ZoneId> retired_zone_ids = allocator_.get_retired_zone_ids();
+  for (const ZoneId zone_id : obsolete_zone_ids_) {
+    if (scheduler_.get_drive().get_zone_info(zone_id).is_defective()) retired_zone_ids.insert(zone_id);
+  }
+  next_.mutable_retired_zone_ids()->Assign(retired_zone_ids.begin(), retired_zone_ids.end());
+  next_.set_write_count(next_.write_count() + 1);
+
+  const ZoneFormat format{identity_.envelope_key(), kSuperblockReplicaId, scheduler_.get_geometry().block_size};
+  ZS_CO_ASSIGN(const ZoneId zone_id, co_await prepare_zone(kCopyCount * encode_copy(next_, format, 0).size()));
+  for (uint32_t index = 0; index < kCopyCount; ++index) {
+    ZS_CO_TRY(co_await scheduler_.append_to_zone(zone_id, encode_copy(next_, format, index), WriteKind::kMetadata));
+  }
+  ZS_CO_TRY(co_await scheduler_.flush_writes());
+  stored_ = next_;
+  for (const ZoneId obsolete_zone_id : std::exchange(obsolete_zone_ids_, {})) {
+    ZS_CO_TRY(co_await allocator_.release_zone(obsolete_zone_id));
+  }
+  co_return {};
+}
+
+Task<Result<ZoneId>> SuperblockLog::prepare_zone(size_t append_bytes) {
+  if (const std::optional<ZoneId> current = zone_id_) {
+    const uint64_t limit = std::min(kMaxSuperblockLogBytes, scheduler_.get_geometry().zone_capacity_bytes);
+    if (scheduler_.get_drive().get_zone_info(*current).write_pointer + append_bytes <= limit) co_return *current;
+    ZS_PROBE("target.superblock_zone_replaced");
+    obsolete_zone_ids_.push_back(*current);
+    zone_id_.reset();
+    if (allocator_.get_free_slot_count() == 0) co_await allocator_.finish_zone(*current);
+  }
+  pb::ZoneHeader header;
+  *header.mutable_drive() = identity_;
+  ZS_CO_ASSIGN(const ZoneId opened, co_await allocator_.open_zone(std::move(header)));
+  zone_id_ = opened;
+  co_return opened;
+}
+
+}  // namespace zonestore

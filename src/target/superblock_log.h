@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "target/drive_inventory.h"
+#include "target/zone_allocator.h"
+
+namespace zonestore {
+
+// A drive's identity and superblock. A zoned drive has no block to overwrite, so versions are appended to one zone,
+// which is replaced by any free zone when it fills.
+class SuperblockLog {
+ public:
+  SuperblockLog(DriveScheduler& scheduler, ZoneAllocator& allocator) : scheduler_(scheduler), allocator_(allocator) {}
+
+  void load_inventory(const DriveInventory& inventory);
+
+  const pb::DriveIdentity& get_identity() const { return identity_; }
+  // Its write count and generations are durable.
+  const pb::Superblock& get_superblock() const { return stored_; }
+  // What the next write stores.
+  pb::Superblock& get_next_superblock() { return next_; }
+
+  // Increments the write count. After an error the previous version remains valid. Calls must not overlap.
+  Task<Result<void>> write_superblock();
+
+ private:
+  Task<Result<ZoneId>> prepare_zone(size_t append_bytes);
+
+  DriveScheduler& scheduler_;
+  ZoneAllocator& allocator_;
+  pb::DriveIdentity identity_;
+  pb::Superblock stored_;
+  pb::Superblock next_;
+  std::optional<ZoneId> zone_id_;
+  std::vector<ZoneId> obsolete_zone_ids_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,161 @@
+#include "target/target_node.h"
+
+#include <absl/algorithm/container.h>
+
+#include <optional>
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "cluster/coordinator_keys.h"
+#include "target/copy_service.h"
+#include "target/drive_admission.h"
+#include "target/scrubber.h"
+#include "target/target_service.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kRetryInterval = 500ms;
+constexpr Duration kStaleDrivePollInterval = 1s;
+
+}  // namespace
+
+class TargetNode::Implementation {
+ public:
+  Implementation(NodeEnvironment environment, TargetConfig config, std::vector<std::unique_ptr<ZonedDrive>> drives)
+      : environment_(environment),
+        drives_(std::move(drives)),
+        context_{.runtime = environment.runtime,
+                 .config = std::move(config),
+                 .boot_id = environment.runtime.generate_random() | 1,
+                 .get_space = [this] { return directory_.get_space(); }},
+        directory_(context_),
+        membership_(environment, {.name = context_.config.name,
+                                  .role = pb::NODE_ROLE_TARGET,
+                                  .boot_id = context_.boot_id,
+                                  .failure_domain = context_.config.failure_domain}),
+        service_(context_, directory_, membership_,
+                 [this] { return is_halted_since_start_ || !membership_.get_halt_reason().empty(); }),
+        copy_service_(context_, directory_, environment.transport, membership_) {
+    scope_.spawn([this]() -> Task<> {
+      const Result<void> result = co_await start_node();
+      if (!result) log_error("target={} cannot start: {}", context_.config.name, result.error().message);
+      start_result_ = result;
+      start_ended_.notify_all();
+    });
+  }
+
+  bool is_ready() const { return dispatcher_ != nullptr; }
+  Membership& get_membership() { return membership_; }
+
+  Task<Result<void>> wait_until_ready() {
+    while (!start_result_) co_await start_ended_.wait();
+    co_return start_result_.value_or(Result<void>());
+  }
+
+  pb::NodeReport make_report() const {
+    pb::NodeReport report;
+    for (const auto& drive : directory_.get_drives()) *report.add_drives() = drive->make_report();
+    return report;
+  }
+
+ private:
+  Task<Result<void>> start_node() {
+    ZS_CO_ASSIGN(const NodeIdentity node, co_await membership_.register_node());
+    context_.target_id = node.node_id;
+    Result<MountedDrives> mounted = co_await retry_until_success(
+        "mount the drives", [&] { return mount_drives(context_, environment_.coordinator, node, drives_); });
+    directory_.set_drives(std::move(mounted->stores));
+    is_halted_since_start_ = mounted->is_halted;
+    scope_.spawn(watch_halt_key());
+    for (const auto& drive : directory_.get_drives()) scope_.spawn(maintain_drive(*drive));
+
+    // Until the dispatcher exists, the transport answers every request with kUnavailable.
+    dispatcher_ = std::make_unique<RpcDispatcher>(environment_.transport);
+    membership_.register_handlers(*dispatcher_);
+    service_.register_handlers(*dispatcher_);
+    copy_service_.register_handlers(*dispatcher_);
+    membership_.start_heartbeats([this] {
+      update_gauges();
+      return make_report();
+    });
+    const pb::TargetSpace space = directory_.get_space();
+    log_info("target={} serves with free_zone_count={} total_zone_count={}", context_.config.name,
+             space.free_zone_count(), space.total_zone_count());
+    co_return {};
+  }
+
+  template <typename Function>
+  std::invoke_result_t<Function> retry_until_success(std::string_view action, Function start_attempt) {
+    while (true) {
+      auto result = co_await start_attempt();
+      if (result) co_return result;
+      log_warning("target={} cannot {} yet: {}", context_.config.name, action, result.error().message);
+      co_await context_.runtime.sleep_for(kRetryInterval);
+    }
+  }
+
+  Task<> maintain_drive(DriveStore& drive) {
+    if (drive.get_state() == pb::DRIVE_STATE_STALE) {
+      while (!absl::c_linear_search(membership_.get_directives().released_drive_ids(), drive.get_drive_id())) {
+        co_await context_.runtime.sleep_for(kStaleDrivePollInterval);
+      }
+      ZS_PROBE("target.stale_drive_released");
+      log_info("erasing stale drive={}, which no segment needs", drive.get_name());
+      std::ignore = co_await retry_until_success("reformat a stale drive", [&] {
+        return reformat_drive(context_, environment_.coordinator, membership_.get_identity(), drive);
+      });
+      membership_.request_report();
+    }
+    co_await scrub_drive(context_, drive);
+  }
+
+  // Heartbeat replies also carry the halt reason, but the controller may not yet have seen the key.
+  Task<> watch_halt_key() {
+    while (is_halted_since_start_) {
+      co_await context_.runtime.sleep_for(kRetryInterval);
+      const Result<CoordinatorEntry> entry = co_await environment_.coordinator.read_key(kHaltKey);
+      if (entry && entry->revision == 0) is_halted_since_start_ = false;
+    }
+  }
+
+  void update_gauges() const {
+    const pb::TargetSpace space = directory_.get_space();
+    context_.metrics.free_zones.Set(space.free_zone_count());
+    context_.metrics.total_zones.Set(space.total_zone_count());
+    context_.metrics.unhealthy_drives.Set(
+        static_cast<double>(std::ranges::count(directory_.get_drives(), false, &DriveStore::is_healthy)));
+  }
+
+  NodeEnvironment environment_;
+  std::vector<std::unique_ptr<ZonedDrive>> drives_;
+  TargetContext context_;
+  ReplicaDirectory directory_;
+  Membership membership_;
+  TargetService service_;
+  CopyService copy_service_;
+  bool is_halted_since_start_ = false;
+  std::optional<Result<void>> start_result_;
+  Condition start_ended_;
+  std::unique_ptr<RpcDispatcher> dispatcher_;
+  TaskScope scope_;
+};
+
+TargetNode::TargetNode(NodeEnvironment environment, TargetConfig config,
+                       std::vector<std::unique_ptr<ZonedDrive>> drives)
+    : implementation_(std::make_unique<Implementation>(environment, std::move(config), std::move(drives))) {}
+
+TargetNode::~TargetNode() = default;
+
+bool TargetNode::is_ready() const { return implementation_->is_ready(); }
+
+Task<Result<void>> TargetNode::wait_until_ready() { return implementation_->wait_until_ready(); }
+
+pb::NodeReport TargetNode::make_report() const { return implementation_->make_report(); }
+
+Task<Result<void>> TargetNode::leave_cluster(Duration timeout) {
+  if (!is_ready()) co_return {};
+  co_return co_await implementation_->get_membership().leave_cluster(timeout);
+}
+
+}  // namespace zonestore

@@ -1,0 +1,239 @@
+#include "target/target_service.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "protocol/keys.h"
+
+namespace zonestore {
+namespace {
+
+constexpr size_t kMaxSummaryPageMetadataBytes = size_t{16} << 20;
+
+template <typename Message>
+void describe_replica(const ReplicaDirectory& directory, const ReplicaDirectory::Entry& entry, Message& message) {
+  const DriveGeometry& geometry = entry.drive->get_geometry();
+  *message.mutable_replica() = directory.make_replica_name(entry);
+  message.set_capacity_bytes(get_replica_capacity(geometry.zone_capacity_bytes, geometry.block_size));
+  message.set_block_size(geometry.block_size);
+}
+
+// The metadata of the result refers to `request`.
+Result<std::vector<RecordData>> parse_records(const pb::AppendRecordsRequest& request, BufferChain payload) {
+  std::vector<RecordData> records;
+  records.reserve(request.records_size());
+  for (const pb::RecordHeader& header : request.records()) {
+    ZS_ASSIGN(RecordData record, take_record(header, payload));
+    records.push_back(std::move(record));
+  }
+  if (!payload.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "payload has {} bytes after the last record", payload.size());
+  }
+  return records;
+}
+
+void fill_summary_page(const ZoneSummary& summary, const pb::ReadSummaryRequest& request, uint32_t max_entry_count,
+                       pb::ReadSummaryResponse& response) {
+  response.set_damaged(summary.is_damaged);
+  response.set_torn_tail(summary.has_torn_tail);
+  size_t metadata_bytes = 0;
+  for (auto entry = summary.records.lower_bound(request.first_record_number()); entry != summary.records.end();
+       ++entry) {
+    if (entry->second.fields.lsn < request.min_lsn()) continue;
+    if (std::cmp_greater_equal(response.records_size(), max_entry_count) ||
+        metadata_bytes >= kMaxSummaryPageMetadataBytes) {
+      response.set_next_record_number(entry->first);
+      return;
+    }
+    *response.add_records() = make_record_header(entry->second.fields, entry->second.metadata);
+    metadata_bytes += entry->second.metadata.size();
+  }
+}
+
+bool matches_filter(const pb::ReportZonesRequest& request, const pb::ReplicaHeader& header) {
+  return header.replica_id() >= request.first_replica_id() &&
+         (!request.has_segment_id() || header.segment_id() == request.segment_id()) &&
+         contains_key(request.interval(), header.interval().start());
+}
+
+}  // namespace
+
+void TargetService::register_handlers(RpcDispatcher& dispatcher) {
+  dispatcher.register_handler(kAllocateZone, std::bind_front(&TargetService::allocate_zones, this));
+  dispatcher.register_handler(kAppendRecords, std::bind_front(&TargetService::append_records, this));
+  dispatcher.register_handler(kAppendBulkRecords, std::bind_front(&TargetService::append_records, this));
+  dispatcher.register_handler(kReadExtents, std::bind_front(&TargetService::read_extents, this));
+  dispatcher.register_handler(kReadSummary, std::bind_front(&TargetService::read_summary, this));
+  dispatcher.register_handler(kSealSegment, std::bind_front(&TargetService::seal_replicas, this));
+  dispatcher.register_handler(kResetZone, std::bind_front(&TargetService::reset_zones, this));
+  dispatcher.register_handler(kReportZones, std::bind_front(&TargetService::report_zones, this));
+  dispatcher.register_handler(kVerifyRecord, std::bind_front(&TargetService::verify_record, this));
+  dispatcher.register_handler(kGetRootSequence, std::bind_front(&TargetService::get_root_sequence, this));
+}
+
+Task<Result<pb::AllocateZoneResponse>> TargetService::allocate_zones(pb::AllocateZoneRequest request) {
+  // After an address changes hands, accepting would put the replica in another failure domain than the caller chose.
+  if (request.target_id() != context_.target_id) {
+    co_return make_error(ErrorCode::kUnavailable, "request for target_id={} reached target_id={}", request.target_id(),
+                         context_.target_id);
+  }
+  const auto& draining_drive_ids = membership_.get_directives().draining_drive_ids();
+  pb::AllocateZoneResponse response;
+  for (const pb::ReplicaHeader& header : request.headers()) {
+    ZS_CO_ASSIGN(const auto entry,
+                 directory_.allocate_replica(header, std::span(draining_drive_ids.data(), draining_drive_ids.size())));
+    describe_replica(directory_, entry, *response.add_allocations());
+  }
+  *response.mutable_space() = directory_.get_space();
+  co_return response;
+}
+
+Task<Result<WithPayload<pb::AppendRecordsResponse>>> TargetService::append_records(pb::AppendRecordsRequest request,
+                                                                                   BufferChain payload) {
+  ZS_CO_ASSIGN(const auto entry, directory_.find_writable_replica(request.replica(), request.root_sequence()));
+  ZS_CO_ASSIGN(std::vector<RecordData> records, parse_records(request, std::move(payload)));
+  ZS_CO_TRY(co_await entry.drive->append_records(entry.replica, records));
+  WithPayload<pb::AppendRecordsResponse> reply;
+  *reply.message.mutable_space() = directory_.get_space();
+  co_return reply;
+}
+
+Task<Result<WithPayload<pb::ReadExtentsResponse>>> TargetService::read_extents(pb::ReadExtentsRequest request,
+                                                                               BufferChain /*payload*/) {
+  uint64_t record_count = 0;
+  for (const auto& extent : request.extents()) record_count += extent.record_count();
+  if (record_count > kMaxReadRecordCount) {
+    co_return make_error(ErrorCode::kTooLarge, "read of record_count={} exceeds {}", record_count, kMaxReadRecordCount);
+  }
+  std::vector<RecordRead> reads;
+  reads.reserve(record_count);
+  for (const auto& extent : request.extents()) {
+    RecordRead read = directory_.prepare_read(extent.drive_id(), extent.replica_id(), extent.first_record_number());
+    for (uint32_t index = 0; index < extent.record_count(); ++index, ++read.record_number) reads.push_back(read);
+  }
+  ZS_CO_TRY(co_await read_records(reads, request.is_background() ? IoPriority::kBackground : IoPriority::kRead));
+
+  WithPayload<pb::ReadExtentsResponse> reply;
+  for (RecordRead& read : reads) {
+    read.record.fields.record_number = read.record_number;
+    reply.message.add_presences(read.presence);
+    *reply.message.add_records() =
+        make_record_header(read.record.fields, request.include_metadata() ? read.record.metadata : "");
+    reply.payload.append(std::move(read.record.payload));
+  }
+  co_return reply;
+}
+
+Task<Result<pb::ReadSummaryResponse>> TargetService::read_summary(pb::ReadSummaryRequest request) {
+  const pb::Replica& name = request.replica();
+  const auto [drive, replica] = directory_.find_replica(name);
+  if (request.seal() || !replica) seal_replica(name);
+  if (replica && replica->is_sealed) co_await replica->wait_for_appends();
+  if (drive == nullptr || !drive->is_healthy()) {
+    co_return std::unexpected(Error{ErrorCode::kUnavailable,
+                                    fmt::format("drive_id={:016x} of target={} is failed, stale or not attached",
+                                                name.drive_id(), context_.config.name),
+                                    kDriveGoneDetail});
+  }
+
+  pb::ReadSummaryResponse response;
+  response.set_restarted(!replica || replica->boot_id != context_.boot_id || name.boot_id() != context_.boot_id);
+  if (!replica || !replica->zone) {
+    response.set_damaged(drive->may_have_lost_replica(name.replica_id(), name.boot_id()));
+    co_return response;
+  }
+  const auto summary = co_await replica->zone->get_summary(IoPriority::kRead);
+  if (summary) {
+    fill_summary_page(**summary, request, context_.config.max_page_entry_count, response);
+  } else if (has_error(summary, ErrorCode::kZoneOffline)) {
+    response.set_damaged(true);
+  } else {
+    co_return std::unexpected(summary.error());
+  }
+  co_return response;
+}
+
+void TargetService::seal_replica(const pb::Replica& name) {
+  if (const auto [drive, replica] = directory_.find_replica(name); replica) {
+    drive->seal_replica(replica);
+  } else {
+    ZS_PROBE("target.missing_replica_sealed");
+    directory_.forbid_replica_id(name.replica_id());
+  }
+}
+
+Task<Result<pb::SealSegmentResponse>> TargetService::seal_replicas(pb::SealSegmentRequest request) {
+  for (const pb::Replica& name : request.replicas()) seal_replica(name);
+  for (const pb::Replica& name : request.replicas()) {
+    if (const auto replica = directory_.find_replica(name).replica) co_await replica->wait_for_appends();
+  }
+  co_return pb::SealSegmentResponse();
+}
+
+Task<Result<pb::ResetZoneResponse>> TargetService::reset_zones(pb::ResetZoneRequest request) {
+  if (is_halted_()) {
+    co_return make_error(ErrorCode::kUnavailable, "target={} resets no zone while the cluster is halted",
+                         context_.config.name);
+  }
+  std::vector<Task<Result<void>>> resets;
+  for (const pb::Replica& name : request.replicas()) {
+    directory_.forbid_replica_id(name.replica_id());
+    if (const auto [drive, replica] = directory_.find_replica(name); replica) {
+      resets.push_back(drive->reset_replica(replica));
+    }
+  }
+  for (const Result<void>& reset : co_await when_all(std::move(resets))) ZS_CO_TRY(reset);
+  pb::ResetZoneResponse response;
+  *response.mutable_space() = directory_.get_space();
+  co_return response;
+}
+
+Task<Result<pb::ReportZonesResponse>> TargetService::report_zones(pb::ReportZonesRequest request) {
+  pb::ReportZonesResponse response;
+  absl::btree_map<uint64_t, ReplicaDirectory::Entry> matches;
+  for (const auto& drive : directory_.get_drives()) {
+    if (!drive->is_healthy() || !drive->is_inspected()) continue;
+    response.add_healthy_drive_ids(drive->get_drive_id());
+    for (const auto& [replica_id, replica] : drive->get_replicas()) {
+      if (matches_filter(request, replica->header)) matches[replica_id] = {drive.get(), replica};
+    }
+  }
+  for (const auto& [replica_id, match] : matches) {
+    if (std::cmp_greater_equal(response.entries_size(), context_.config.max_page_entry_count)) {
+      response.set_next_replica_id(replica_id);
+      break;
+    }
+    pb::ReportZonesResponse::Entry& entry = *response.add_entries();
+    describe_replica(directory_, match, entry);
+    *entry.mutable_header() = match.replica->header;
+    entry.set_sealed(match.replica->is_sealed);
+    if (const auto& zone = match.replica->zone) {
+      entry.set_record_limit(zone->get_record_limit());
+      entry.set_damaged(zone->is_damaged());
+    }
+  }
+  co_return response;
+}
+
+Task<Result<pb::VerifyRecordResponse>> TargetService::verify_record(pb::VerifyRecordRequest request) {
+  RecordRead read =
+      directory_.prepare_read(request.replica().drive_id(), request.replica().replica_id(), request.record_number());
+  ZS_CO_TRY(co_await read_verified_records({&read, 1}, IoPriority::kRead));
+  co_return pb::VerifyRecordResponse();
+}
+
+Task<Result<pb::GetRootSequenceResponse>> TargetService::get_root_sequence(pb::GetRootSequenceRequest request) {
+  pb::GetRootSequenceResponse response;
+  for (const auto& drive : directory_.get_drives()) {
+    for (const auto& [replica_id, replica] : drive->get_replicas()) {
+      const pb::ReplicaHeader& header = replica->header;
+      if (header.root_sequence() > response.root_sequence() && !header.is_repair_copy() &&
+          has_overlap(header.interval(), request.interval())) {
+        response.set_root_sequence(header.root_sequence());
+      }
+    }
+  }
+  co_return response;
+}
+
+}  // namespace zonestore
