@@ -44,11 +44,17 @@ BufferChain& BufferChain::operator=(BufferChain&& other) noexcept {
 
 void BufferChain::append(Buffer buffer) {
   if (buffer.empty()) return;
+  constexpr size_t kInitialCapacity = 4;
+  buffers_.reserve(kInitialCapacity);
   size_ += buffer.size();
   buffers_.push_back(std::move(buffer));
 }
 
 void BufferChain::append(BufferChain chain) {
+  if (empty()) {
+    *this = std::move(chain);
+    return;
+  }
   for (size_t index = chain.first_index_; index < chain.buffers_.size(); ++index) {
     append(std::move(chain.buffers_[index]));
   }

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 namespace zonestore {
 
@@ -45,7 +46,10 @@ class BufferChain {
   BufferChain(Buffer buffer) { append(std::move(buffer)); }  // NOLINT(google-explicit-constructor)
   BufferChain(const BufferChain&) = default;
   BufferChain& operator=(const BufferChain&) = default;
-  BufferChain(BufferChain&& other) noexcept { *this = std::move(other); }
+  BufferChain(BufferChain&& other) noexcept
+      : buffers_(std::move(other.buffers_)),
+        first_index_(std::exchange(other.first_index_, 0)),
+        size_(std::exchange(other.size_, 0)) {}
   BufferChain& operator=(BufferChain&& other) noexcept;
   ~BufferChain() = default;
 
@@ -71,7 +75,7 @@ class BufferChain {
   // Removes and returns at most `max_length` bytes of the first buffer.
   Buffer take_first_buffer(size_t max_length);
 
-  boost::container::small_vector<Buffer, 2> buffers_;
+  std::vector<Buffer> buffers_;  // No inline storage: a chain is moved far more often than it is built.
   size_t first_index_ = 0;
   size_t size_ = 0;
 };

@@ -44,10 +44,13 @@ Result<FileDescriptor> open_tcp_socket(const SocketAddress& address) {
   FileDescriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket.is_open()) return make_error(ErrorCode::kIoError, "socket: {}", describe_errno());
   // On a client socket SO_REUSEADDR lets a restarting server bind a port that was drawn as an ephemeral port.
-  // Accepted sockets inherit both options.
+  // Accepted sockets inherit these options.
   const int enabled = 1;
   setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
   setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
+  // BBR costs more CPU per append (journal/io-layer.md). If the kernel does not permit CUBIC, its default stays.
+  constexpr std::string_view kCongestionControl = "cubic";
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
   return socket;
 }
 
