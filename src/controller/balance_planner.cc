@@ -81,6 +81,9 @@ void BalancePlanner::plan_memory_move() {
   const auto& [destination, usage] = *std::ranges::min_element(model_.get_threads(), {}, [&](const auto& thread) {
     return std::tuple(thread.second.range_count > 0, get_memory(thread.first), thread.second.index_bytes);
   });
+  const auto get_rank = [&](const RangeEntry& range) {
+    return std::pair(get_memory(range.get_owner_id()), range.report.index_bytes());
+  };
   const double max_load = std::max(config_.min_thread_load, kTargetLoadRatio * mean.load);
   const double max_memory =
       std::max(kMaxMemoryRatio * mean.index_bytes, static_cast<double>(config_.merge_index_bytes));
@@ -92,7 +95,7 @@ void BalancePlanner::plan_memory_move() {
     const bool reduces_memory_peak =
         memory > max_memory && get_memory(destination) + get_range_usage(range).index_bytes < memory;
     if (model_.get_threads().at(source).range_count < 2 || (usage.range_count > 0 && !reduces_memory_peak)) continue;
-    if (best == nullptr || memory > get_memory(best->get_owner_id())) best = &range;
+    if (best == nullptr || get_rank(range) > get_rank(*best)) best = &range;
   }
   if (best != nullptr) add_move(*best, destination);
 }

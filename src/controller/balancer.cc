@@ -27,7 +27,7 @@ Task<> Balancer::balance_ranges() {
     BalancePlanner planner(state_);
     if (!can_change_ranges(planner.get_model())) continue;
     planner.plan_evacuations();
-    if (changes.empty() && planner.get_changes().empty()) co_await plan_round(&planner);
+    if (changes.empty() && planner.get_changes().empty() && state_.uptime >= retry_time_) co_await plan_round(&planner);
     for (const RangeChange& change : planner.get_changes()) changes.spawn(execute_change(change));
   }
 }
@@ -124,6 +124,7 @@ Task<std::vector<std::string>> Balancer::sample_keys(uint64_t range_id) {
 Task<> Balancer::execute_change(RangeChange change) {
   const TimePoint start_time = state_.environment.runtime.get_time();
   const Result<void> result = co_await assigner_.change_ranges(change);
+  if (!result) retry_time_ = state_.uptime + config_.rebalance_period;
   log_info("change of range_count={} from range_id={:016x} into child_count={} ended after {} ms: {}",
            change.range_ids.size(), change.range_ids.front(), change.children.size(),
            (state_.environment.runtime.get_time() - start_time) / 1ms, result ? "committed" : result.error().message);

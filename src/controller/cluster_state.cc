@@ -90,7 +90,9 @@ void ClusterState::install_node(uint32_t node_id, pb::NodeRecord record, int64_t
   NodeEntry& node = nodes[node_id];
   if (revision <= node.revision) return;
   if (record.boot_id() != node.record.boot_id()) remove_members(*this, node_id);
+  const bool has_unsaved_watermarks = node.has_unsaved_watermarks;
   for (const pb::DriveReport& drive : record.drives()) node.advance_watermark(drive);
+  node.has_unsaved_watermarks = has_unsaved_watermarks;
   for (MemberId id{.node_id = node_id}; const std::string& address : record.addresses()) {
     if (!address.empty()) {
       members.try_emplace(id, Member{.id = id, .role = record.role(), .boot_id = record.boot_id(), .address = address});

@@ -34,11 +34,10 @@ void FailureDetector::record_heartbeat(Member& member, const pb::HeartbeatReques
 
 void FailureDetector::check_members(Duration elapsed) {
   isolation_time_ = hears_most_nodes() ? Duration() : isolation_time_ + elapsed;
-  const bool suspects_itself =
-      isolation_time_ > Duration() && isolation_time_ - elapsed < state_.config.isolation_timeout;
+  suspects_itself_ = isolation_time_ > Duration() && isolation_time_ - elapsed < state_.config.isolation_timeout;
   for (auto& [id, member] : state_.members) {
     if (state_.is_overdue(member) && state_.uptime >= member.next_probe_time) start_probe(member);
-    if (suspects_itself) continue;
+    if (suspects_itself_) continue;
     const Duration timeout = member.role == pb::NODE_ROLE_TARGET ? state_.config.target_failure_timeout
                                                                  : state_.config.gateway_failure_timeout;
     if (member.liveness == Liveness::kDown) {
@@ -115,7 +114,7 @@ Task<> FailureDetector::probe_member(MemberId id, uint64_t boot_id, std::string 
   Member* member = find_value(state_.members, id);
   if (member == nullptr || member->boot_id != boot_id) co_return;
   member->is_probing = false;
-  if (has_error(reply, ErrorCode::kUnreachable)) {
+  if (has_error(reply, ErrorCode::kUnreachable) && !suspects_itself_) {
     ZS_PROBE("controller.connection_refused");
     set_liveness(*member, Liveness::kDown, reply.error().message);
   } else if (reply && reply->message.boot_id() != boot_id) {

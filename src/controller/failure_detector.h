@@ -35,6 +35,7 @@ class FailureDetector {
   TaskScope& scope_;
   std::vector<std::string> suspect_addresses_;
   Duration isolation_time_{};
+  bool suspects_itself_ = false;  // If so, it declares no member down.
 };
 
 }  // namespace zonestore

@@ -90,7 +90,6 @@ void RangeAssigner::record_failure(RangeEntry& range, Failure failure) {
   if (failure == Failure::kNoOwner || std::exchange(range.failed_epoch, range.root.epoch()) == range.root.epoch()) {
     return;
   }
-  ++state_.failover_count;
   std::string reason = "its owner failed";
   if (failure == Failure::kStalled) {
     ZS_PROBE("controller.range_stalled");
@@ -153,6 +152,7 @@ Task<Result<void>> RangeAssigner::commit_assignments(std::vector<Assignment> bat
   CoordinatorTransaction transaction;
   std::vector<pb::RangeRoot> roots;
   bool has_deleted_root = false;
+  uint64_t failover_count = 0;
   for (size_t index = 0; index < batch.size(); ++index) {
     ZS_CO_ASSIGN(const CoordinatorEntry entry, entries[index]);
     has_deleted_root |= entry.revision == 0;
@@ -162,10 +162,12 @@ Task<Result<void>> RangeAssigner::commit_assignments(std::vector<Assignment> bat
     // Another controller, or a transaction with an unknown outcome, has already assigned the range.
     if (root.epoch() != batch[index].failed_epoch) continue;
     transaction.comparisons.push_back({entry.key, entry.revision});
+    if (root.has_owner()) ++failover_count;
     start_epoch(root, batch[index].owner);
     roots.push_back(std::move(root));
   }
   if (!roots.empty()) ZS_CO_TRY(co_await commit_roots(std::move(transaction), std::move(roots)));
+  state_.failover_count += failover_count;
   if (has_deleted_root) ZS_CO_TRY(co_await state_.load_roots());
   co_return {};
 }

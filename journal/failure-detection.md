@@ -1,0 +1,43 @@
+# Failure detection and map distribution
+
+## Problem
+
+A request may wait 1 s after a gateway is killed and 2 s after it is paused, yet saturation must cause no failover, and
+one controller must serve 1,000 nodes.
+
+## Decisions
+
+The alternatives in this table were rejected by reasoning. They were not built.
+
+| Decision | Alternative | Reason |
+| --- | --- | --- |
+| Heartbeats are long polls that a map change completes | Nodes poll, and refresh after a failed request | A refresh that precedes the new assignment has to be repeated. A pending poll costs one hop |
+| An overdue heartbeat or a complaint triggers a probe; a refused connection is conclusive | A shorter timeout | Kills are found quickly, and the timeout can stay at 1.2 s |
+| A gateway verifies a suspicion with its own probe on the control lane, and a majority of gateways must agree | Count overdue requests | Overload makes requests overdue everywhere, and a failover would add to it |
+| Timeouts use a clock that advances by at most 200 ms per tick | Detect a pause and reset every timer | One mechanism covers pauses, CPU starvation and clock jumps |
+| A controller that hears fewer than half of the nodes resigns, with a timeout that doubles across terms | Never act without a majority | When most nodes really are down, the rest must still get the ranges |
+| Failover commits 16 roots at once, and single roots after a conflict | Repeat the batch | An owner that still reaches etcd fails a batch by updating any one root |
+| A node id is a CRC of its name | A counter in etcd | Segment tables hold target ids, which must survive a rebuild of etcd |
+| Registration probes the boot id before its CAS | Trust the request | A delayed request of a dead process would replace its successor |
+
+## Measurements
+
+`controller_test`, with fake gateways and targets on a virtual clock and 5 ms per etcd call. The times are the bounds
+that the tests assert, until a surviving gateway has the new routes. Recovery is not included.
+
+| Fault | Bound |
+| --- | --- |
+| Gateway killed; with a peer's complaint | 500 ms; 50 ms |
+| Gateway isolated, still updating each of 32 roots about 40 times per second | 1.4 s |
+| Gateway cut off from its peers only; from targets only | 1.7 s; 1.4 s |
+| Active controller, a gateway and two targets killed | 2 s |
+
+With 48 gateways of 4 threads, 320 targets of 12 drives and 1,536 ranges, steady control traffic is 1,760 RPCs/s and
+5.0 MB/s. By calculation, about 3.8 MB/s of that is the GC histograms, which the test fills to their worst case of 400
+classes. The 32 ranges of a killed gateway move in two transactions.
+
+## Wrong guesses
+
+- `failover_count` first counted each verdict. Three tests showed that this included ranges that another controller had
+  already replaced. It now counts committed assignments.
+- etcd parses every PEM block of `--trusted-ca-file` as a certificate, so that file cannot also hold a private key.

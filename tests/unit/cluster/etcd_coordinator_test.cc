@@ -1,0 +1,176 @@
+#include "cluster/etcd_coordinator.h"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+
+#include "support/loopback_test.h"
+#include "support/test_certificate.h"
+
+namespace zonestore {
+namespace {
+
+// Runs real etcd members on loopback.
+class EtcdCoordinatorTest : public LoopbackTest {
+ protected:
+  void TearDown() override {
+    for (const pid_t pid : pids_) {
+      kill(pid, SIGKILL);
+      waitpid(pid, nullptr, 0);
+    }
+    std::filesystem::remove_all(directory_);
+  }
+
+  // etcd cannot bind a port that reserve_address() holds, so this releases it.
+  std::string allocate_address() {
+    return require_value(Listener::listen(loop, "127.0.0.1:0", /*reuse_port=*/false, {}))->get_address();
+  }
+
+  void start_process(std::vector<std::string> arguments) {
+    std::vector<char*> argv(arguments.size() + 1);
+    std::ranges::transform(arguments, argv.begin(), [](std::string& argument) { return argument.data(); });
+    const pid_t pid = fork();
+    ASSERT_GE(pid, 0);
+    if (pid == 0) {
+      prctl(PR_SET_PDEATHSIG, SIGKILL);
+      execvp(argv[0], argv.data());
+      _exit(EXIT_FAILURE);
+    }
+    pids_.push_back(pid);
+  }
+
+  void start_etcd(size_t member_count, const std::vector<std::string>& tls_flags = {}) {
+    std::vector<std::string> peer_urls;
+    std::string initial_cluster;
+    for (size_t index = 0; index < member_count; ++index) {
+      options_.endpoints.push_back((tls_flags.empty() ? "http://" : "https://") + allocate_address());
+      peer_urls.push_back("http://" + allocate_address());
+      initial_cluster += fmt::format("{}{}={}", index == 0 ? "" : ",", index, peer_urls.back());
+    }
+    for (size_t index = 0; index < member_count; ++index) {
+      std::vector<std::string> arguments = {"etcd",
+                                            "--logger=zap",
+                                            "--log-outputs=/dev/null",
+                                            fmt::format("--name={}", index),
+                                            fmt::format("--data-dir={}/{}", directory_, index),
+                                            "--listen-client-urls=" + options_.endpoints[index],
+                                            "--advertise-client-urls=" + options_.endpoints[index],
+                                            "--listen-peer-urls=" + peer_urls[index],
+                                            "--initial-advertise-peer-urls=" + peer_urls[index],
+                                            "--initial-cluster=" + initial_cluster};
+      arguments.insert(arguments.end(), tls_flags.begin(), tls_flags.end());
+      start_process(std::move(arguments));
+    }
+    etcd_ = require_value(EtcdCoordinator::create(loop, options_));
+    wait_for_quorum();
+  }
+
+  void wait_for_quorum() {
+    wait_until([&] { return loop.run_task(etcd_->read_key("/key")).has_value(); });
+  }
+
+  std::string directory_ = fmt::format("{}zonestore-etcd-{}", testing::TempDir(), loop.generate_random());
+  std::vector<pid_t> pids_;
+  EtcdOptions options_;
+  std::unique_ptr<EtcdCoordinator> etcd_;
+};
+
+TEST_F(EtcdCoordinatorTest, ComparesRevisionsAndWritesAtomically) {
+  start_etcd(1);
+  EXPECT_EQ(await_value(etcd_->read_key("/a/1")).revision, 0);
+  const std::string binary("\0\xff\"\n", 4);
+  const int64_t revision = await_value(etcd_->commit_transaction(
+      {.comparisons = {{"/a/1", 0}}, .writes = {{"/a/2", ""}, {"/a/1", binary}, {"/a0", "outside"}}}));
+  EXPECT_EQ(await_error(etcd_->compare_and_swap("/a/1", 0, "other")).code, ErrorCode::kConflict);
+
+  const auto entries = await_value(etcd_->read_prefix("/a/"));
+  ASSERT_EQ(entries.size(), 2);
+  EXPECT_EQ(entries[0].value, binary);
+  EXPECT_EQ(entries[1].key, "/a/2");
+  EXPECT_EQ(entries[1].revision, revision);
+
+  EXPECT_GT(await_value(etcd_->compare_and_swap("/a/1", revision, std::nullopt)), revision);
+  EXPECT_EQ(await_value(etcd_->read_key("/a/1")).revision, 0);
+}
+
+TEST_F(EtcdCoordinatorTest, AcceptsLargestTransaction) {
+  start_etcd(1);
+  CoordinatorTransaction transaction;
+  for (int index = 0; index < 128; ++index) {
+    transaction.comparisons.push_back({fmt::format("/{}", index), 0});
+    transaction.writes.push_back({fmt::format("/{}", index), "value"});
+  }
+  await_value(etcd_->commit_transaction(transaction));
+  EXPECT_EQ(await_value(etcd_->read_prefix("/")).size(), 128);
+}
+
+TEST_F(EtcdCoordinatorTest, FailsOverPastEachPausedMember) {
+  start_etcd(3);
+  const int64_t revision = await_value(etcd_->compare_and_swap("/key", 0, "value"));
+  for (const pid_t pid : pids_) {
+    kill(pid, SIGSTOP);
+    wait_for_quorum();
+    EXPECT_EQ(await_value(etcd_->read_key("/key")).revision, revision);
+    kill(pid, SIGCONT);
+  }
+}
+
+TEST_F(EtcdCoordinatorTest, MemberWithoutQuorumRefusesReads) {
+  start_etcd(3);
+  kill(pids_[0], SIGKILL);
+  kill(pids_[1], SIGKILL);
+  options_.call_timeout = 300ms;
+  const auto etcd = require_value(EtcdCoordinator::create(loop, options_));
+  // A member that waited for a leader instead would cause kUnknownOutcome.
+  wait_until([&] { return has_error(loop.run_task(etcd->read_key("/key")), ErrorCode::kUnavailable); });
+  EXPECT_FALSE(loop.run_task(etcd->compare_and_swap("/key", 0, "value")));
+}
+
+TEST_F(EtcdCoordinatorTest, AppliedTransactionWithLostReplyIsNotConflict) {
+  start_etcd(1);
+  const int64_t revision = await_value(etcd_->compare_and_swap("/key", 0, "old"));
+  const std::string etcd_address = require_value(parse_http_endpoint(options_.endpoints[0])).address;
+  const auto etcd = require_value(EtcdCoordinator::create(loop, {.endpoints = {"http://" + start_listener()}}));
+  Result<int64_t> result;
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> { result = co_await etcd->compare_and_swap("/key", revision, "new"); });
+
+  for (const bool forwards_reply : {false, true}) {
+    const std::unique_ptr<Stream> client = accept_stream();
+    const std::unique_ptr<Stream> server = open_stream(etcd_address);
+    write_text(*server, read_text(*client, "]}"));
+    const std::string reply = read_text(*server, "}");
+    if (forwards_reply) write_text(*client, reply);
+  }
+  loop.run_task(scope.join_tasks());
+  EXPECT_TRUE(has_error(result, ErrorCode::kUnknownOutcome));
+  EXPECT_EQ(await_value(etcd_->read_key("/key")).value, "new");
+}
+
+TEST_F(EtcdCoordinatorTest, ConnectsWithMutualTls) {
+  const TestCertificate certificate;
+  const std::string path = directory_ + "/certificate.pem";
+  std::filesystem::create_directory(directory_);
+  std::filesystem::copy_file(certificate.get_path(), path);
+  // etcd parses every PEM block of its CA file as a certificate.
+  const std::string ca_path = directory_ + "/ca.pem";
+  std::string pem;
+  std::getline(std::ifstream(path), pem, '\0');
+  std::ofstream(ca_path) << pem.substr(0, pem.rfind("-----BEGIN"));
+  options_.tls = certificate.create_context();
+  start_etcd(1, {"--cert-file=" + path, "--key-file=" + path, "--trusted-ca-file=" + ca_path, "--client-cert-auth"});
+  EXPECT_GT(await_value(etcd_->compare_and_swap("/key", 0, "value")), 0);
+}
+
+TEST_F(EtcdCoordinatorTest, RejectsInvalidEndpoints) {
+  EXPECT_FALSE(EtcdCoordinator::create(loop, {}));
+  EXPECT_FALSE(EtcdCoordinator::create(loop, {.endpoints = {"127.0.0.1:1"}}));
+  EXPECT_FALSE(EtcdCoordinator::create(loop, {.endpoints = {"https://127.0.0.1:1"}}));
+}
+
+}  // namespace
+}  // namespace zonestore

@@ -1,0 +1,125 @@
+#include "unit/controller/controller_fixture.h"
+
+namespace zonestore {
+namespace {
+
+constexpr int kKeyCount = 2000;
+
+// The parameter is the zone count of a drive: 256 allows 13 ranges for the 12 threads, and 10,000 allows 48.
+class BalancerTest : public ControllerFixture, public testing::WithParamInterface<uint32_t> {
+ protected:
+  void SetUp() override {
+    start_cluster(
+        {.gateway_count = 4, .thread_count = 3, .target_count = 12, .drive_count = 4, .zones_per_drive = GetParam()});
+  }
+
+  void set_uniform_load(const std::string& prefix) {
+    workload_.keys.clear();
+    for (int index = 0; index < kKeyCount; ++index) workload_.keys[prefix + make_key(index)].request_rate = 10;
+  }
+
+  // Returns the load of the busiest thread divided by the mean.
+  double get_load_ratio() {
+    std::map<std::string, double> loads;
+    double total_load = 0;
+    double max_load = 0;
+    for (const auto& [name, key] : workload_.keys) {
+      total_load += key.request_rate;
+      max_load = std::max(max_load, loads[get_view().find_route(name)->owner_address] += key.request_rate);
+    }
+    return max_load * static_cast<double>(gateways_.size()) / total_load;
+  }
+
+  bool wait_until_balanced() {
+    const TimePoint start_time = runtime_.get_time();
+    const auto is_balanced = [&] {
+      runtime_.run_for(200ms);
+      return get_load_ratio() <= 1.25;
+    };
+    const bool result = wait_until(is_balanced, 15s);
+    RecordProperty("balance_time_ms", static_cast<int>((runtime_.get_time() - start_time) / 1ms));
+    return result;
+  }
+
+  void expect_stable_ranges() {
+    runtime_.run_for(60s);
+    const auto epochs = read_epochs();
+    runtime_.run_for(5min);
+    EXPECT_EQ(read_epochs(), epochs);
+    EXPECT_EQ(get_status().failover_count(), 0);
+  }
+
+  static size_t get_range_limit() { return GetParam() == 256 ? 13 : 48; }
+};
+
+INSTANTIATE_TEST_SUITE_P(ZonesPerDrive, BalancerTest, testing::Values(256, 10'000));
+
+TEST_P(BalancerTest, SpreadsNewBucketOverAllThreadsThenStops) {
+  set_uniform_load("");
+  EXPECT_TRUE(wait_until([&] { return read_roots().size() >= 12; }, 1s));
+  EXPECT_TRUE(wait_until_balanced());
+  expect_stable_ranges();
+  EXPECT_LE(read_roots().size(), get_range_limit());
+}
+
+TEST_P(BalancerTest, FollowsDateFirstKeysWithBoundedRangeCount) {
+  for (int day = 10; day < 30; ++day) {
+    set_uniform_load(fmt::format("2027-01-{}/", day));
+    EXPECT_TRUE(wait_until_balanced()) << "day=" << day;
+    runtime_.run_for(40s);
+    EXPECT_LE(read_roots().size(), get_range_limit());
+  }
+}
+
+TEST_P(BalancerTest, IsolatesHotKey) {
+  set_uniform_load("");
+  workload_.keys[make_key(777)].request_rate = 10.0 * kKeyCount;
+  expect_stable_ranges();
+  EXPECT_LE(get_load_ratio(), 6 * 1.1);  // The key alone has half of the load of 12 threads.
+}
+
+TEST_P(BalancerTest, DoesNotSplitForStrictlyAscendingWrites) {
+  set_uniform_load("");
+  workload_.is_ascending = true;
+  runtime_.run_for(30s);
+  EXPECT_EQ(get_status().planned_change_count(), 0);
+}
+
+TEST_P(BalancerTest, SpreadsOpenTripsWithAscendingKeys) {
+  set_uniform_load("");
+  ASSERT_TRUE(wait_until_balanced());
+  double ratio_sum = 0;
+  for (int index = 0; index < kKeyCount; ++index) {  // A trip is open for 1,000 s.
+    workload_.keys.erase(make_key(index));
+    workload_.keys[make_key(kKeyCount + index)].request_rate = 10;
+    runtime_.run_for(500ms);
+    ratio_sum += get_load_ratio();
+  }
+  EXPECT_LE(ratio_sum / kKeyCount, 1.25);
+  EXPECT_LE(read_roots().size(), get_range_limit());
+  RecordProperty("mean_load_ratio", std::to_string(ratio_sum / kKeyCount));
+  RecordProperty("changed_range_count", std::to_string(get_status().planned_change_count()));
+}
+
+TEST_P(BalancerTest, RebalancesAfterGatewayLeavesAndReturns) {
+  set_uniform_load("");
+  runtime_.run_for(30s);
+  kill_node("gateway-1");
+  runtime_.run_for(1s);
+  EXPECT_TRUE(wait_until_balanced());
+  start_gateway("gateway-1");
+  EXPECT_TRUE(wait_until([&] { return count_ranges("gateway-1") >= 3; }, 15s));
+  EXPECT_TRUE(wait_until_balanced());
+}
+
+TEST_P(BalancerTest, SplitsLargeIndexesAndMergesAfterDeletion) {
+  for (int index = 0; index < 32; ++index) workload_.keys[make_key(index)].index_bytes = uint64_t{1} << 30;
+  expect_stable_ranges();
+  EXPECT_EQ(read_roots().size(), std::min<size_t>(32, get_range_limit()));
+  workload_.keys.clear();
+  runtime_.run_for(3min);
+  EXPECT_EQ(read_roots().size(), 12);
+}
+
+}  // namespace
+}  // namespace zonestore

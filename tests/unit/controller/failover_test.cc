@@ -1,0 +1,124 @@
+#include "base/probe.h"
+#include "unit/controller/controller_fixture.h"
+
+namespace zonestore {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using FailoverTest = ControllerFixture;
+
+TEST_F(FailoverTest, SpreadsRangesOfKilledGatewayOverSurvivors) {
+  start_cluster({.range_count = 12});
+  ASSERT_EQ(count_ranges("gateway-1"), 4);
+  kill_node("gateway-1");
+  EXPECT_TRUE(wait_until([&] { return !has_route_to("gateway-1"); }, 500ms));
+  EXPECT_EQ(count_ranges("gateway-0"), 6);
+  EXPECT_EQ(count_ranges("gateway-2"), 6);
+  EXPECT_THAT(get_problem_codes(), Contains("gateway_down"));
+}
+
+TEST_F(FailoverTest, PeerComplaintDetectsKilledGatewayBeforeHeartbeatIsOverdue) {
+  start_cluster({.range_count = 3});
+  kill_node("gateway-1");
+  get_view().report_unresponsive_peer("gateway-1:0");
+  EXPECT_TRUE(wait_until([&] { return !has_route_to("gateway-1"); }, 50ms));
+}
+
+TEST_F(FailoverTest, ReassignsRangesOfRestartedGateway) {
+  start_cluster({.gateway_count = 1});
+  kill_node("gateway-0");
+  start_gateway("gateway-0");
+  EXPECT_TRUE(wait_until([&] { return gateways_["gateway-0:0"]->ranges.size() == 1; }, 200ms));
+  EXPECT_EQ(read_roots()[0].epoch(), 2);
+}
+
+TEST_F(FailoverTest, IsolatedOwnerThatUpdatesItsRootsLosesThem) {
+  workload_.root_update_interval = 20ms;
+  start_cluster({.range_count = 96});
+  const uint64_t retry_count = get_probe_counts()["controller.assignment_retried"];
+  partition_nodes("gateway-1");
+  EXPECT_TRUE(wait_until([&] { return !has_route_to("gateway-1"); }, 1400ms));
+  EXPECT_GT(get_probe_counts()["controller.assignment_retried"], retry_count);
+}
+
+TEST_F(FailoverTest, ToleratesShortOutageAndUnfoundedComplaints) {
+  start_cluster({.range_count = 3});
+  const auto epochs = read_epochs();
+  partition_nodes("gateway-1");
+  runtime_.run_for(600ms);
+  network_.select_fault = nullptr;
+  for (int round = 0; round < 50; ++round) {
+    for (const auto& [address, gateway] : gateways_) gateway->get_membership().report_unresponsive_peer("gateway-1:0");
+    runtime_.run_for(100ms);
+  }
+  EXPECT_EQ(read_epochs(), epochs);
+}
+
+TEST_F(FailoverTest, ExcludesGatewayWhileItsPeersCannotReachIt) {
+  start_cluster({.range_count = 3});
+  partition_nodes("gateway-1", "gateway");
+  get_view().report_unresponsive_peer("gateway-1:0");
+  gateways_["gateway-1:0"]->get_membership().report_unresponsive_peer("gateway-0:0");
+  EXPECT_TRUE(wait_until([&] { return !has_route_to("gateway-1"); }, 1700ms));
+  EXPECT_FALSE(wait_until([&] { return has_route_to("gateway-1"); }, 20s));
+  EXPECT_EQ(get_status().failover_count(), 1);
+  EXPECT_EQ(get_node_state("gateway-1"), "unreachable");
+
+  network_.select_fault = nullptr;
+  EXPECT_TRUE(wait_until([&] { return has_route_to("gateway-1"); }, 3s));
+}
+
+TEST_F(FailoverTest, ReassignsStalledRangeSoonIfOwnerCannotReachTargets) {
+  start_cluster({.range_count = 3});
+  partition_nodes("gateway-1", "target");
+  FakeGateway& gateway = *gateways_["gateway-1:0"];
+  gateway.stall_start_time = runtime_.get_time();
+  gateway.get_membership().report_unresponsive_peer("target-0");
+  EXPECT_TRUE(wait_until([&] { return !has_route_to("gateway-1"); }, 1400ms));
+  EXPECT_FALSE(wait_until([&] { return has_route_to("gateway-1"); }, 20s));
+}
+
+TEST_F(FailoverTest, DoublesStallTimeoutAndReportsReason) {
+  start_cluster({});
+  for (const auto& [address, gateway] : gateways_) gateway->stall_start_time = runtime_.get_time();
+  runtime_.run_for(config_.stall_timeout * (1 + 2 + 4) + 5s);
+  EXPECT_EQ(read_roots()[0].epoch(), 4);
+  const pb::ClusterStatus status = get_status();
+  EXPECT_EQ(status.health(), "unavailable");
+  EXPECT_THAT(status.problems(0).description(), HasSubstr("no replica answers"));
+}
+
+TEST_F(FailoverTest, ReassignsStoppedAndMissingRanges) {
+  start_cluster({.gateway_count = 1});
+  auto& ranges = gateways_["gateway-0:0"]->ranges;
+  ranges.begin()->second.state = pb::RANGE_STATE_STOPPED;
+  EXPECT_TRUE(wait_until([&] { return ranges.begin()->second.root.epoch() == 2; }, 300ms));
+  ranges.clear();
+  ASSERT_TRUE(wait_until([&] { return !ranges.empty(); }, 1200ms));
+  EXPECT_EQ(ranges.begin()->second.root.epoch(), 3);
+}
+
+TEST_F(FailoverTest, CompletesFailoverAfterEtcdOutage) {
+  start_cluster({.range_count = 3});
+  coordinator_.set_available(false);
+  kill_node("gateway-1");
+  runtime_.run_for(5s);
+  EXPECT_THAT(get_problem_codes(), Contains("etcd_unavailable"));
+  EXPECT_EQ(get_status().health(), "unavailable");
+  coordinator_.set_available(true);
+  EXPECT_TRUE(wait_until([&] { return !has_route_to("gateway-1"); }, 500ms));
+  EXPECT_EQ(get_status().failover_count(), 1);
+}
+
+TEST_F(FailoverTest, ReopensRangeAfterLostCloseReply) {
+  start_cluster({.range_count = 3});
+  network_.select_fault = [](const std::string&, const std::string&, uint16_t method_id) {
+    return method_id == kCloseRange.id ? Fault::kDropReply : Fault::kNone;
+  };
+  EXPECT_TRUE(runtime_.run_task(gateways_["gateway-1:0"]->get_membership().leave_cluster(2s)));
+  EXPECT_FALSE(has_route_to("gateway-1"));
+}
+
+}  // namespace
+}  // namespace zonestore

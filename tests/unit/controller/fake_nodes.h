@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/membership.h"
+#include "protocol/range_methods.h"
+
+namespace zonestore {
+
+// The traffic and data that fake gateways report for their ranges.
+struct FakeWorkload {
+  struct Key {
+    double request_rate = 0;
+    uint64_t index_bytes = 0;
+  };
+
+  std::map<std::string, Key> keys;
+  bool is_ascending = false;  // Requests arrive in key order.
+  uint32_t under_replicated_segments = 0;
+  uint32_t draining_segments = 0;
+  std::optional<uint64_t> topology_version;
+  pb::GcSummary gc;
+  Duration root_update_interval = 1h;
+};
+
+class FakeNode {
+ public:
+  FakeNode(NodeEnvironment environment, MembershipConfig config);
+  virtual ~FakeNode() = default;
+
+  Membership& get_membership() { return membership_; }
+
+  std::optional<Error> registration_error;
+
+ protected:
+  virtual pb::NodeReport make_report() = 0;
+
+  NodeEnvironment environment_;
+  Membership membership_;
+  RpcDispatcher dispatcher_;
+  TaskScope scope_;
+};
+
+class FakeTarget : public FakeNode {
+ public:
+  using FakeNode::FakeNode;
+
+  pb::NodeReport report;
+
+ private:
+  pb::NodeReport make_report() override { return report; }
+};
+
+// One gateway thread. It follows the root protocol, and stores no data.
+class FakeGateway : public FakeNode {
+ public:
+  struct Range {
+    pb::RangeRoot root;
+    int64_t revision = 0;
+    TimePoint open_time;
+    TimePoint report_time;
+    pb::RangeState state = pb::RANGE_STATE_SERVING;
+    double request_count = 0;
+  };
+
+  FakeGateway(NodeEnvironment environment, MembershipConfig config, const FakeWorkload& workload);
+
+  std::map<uint64_t, Range> ranges;
+  std::optional<TimePoint> stall_start_time;
+
+ private:
+  pb::NodeReport make_report() override;
+  pb::RangeReport make_range_report(Range& range);
+  Task<Result<pb::OpenRangeResponse>> open_range(pb::OpenRangeRequest request);
+  Task<Result<pb::CloseRangeResponse>> close_range(pb::CloseRangeRequest request);
+  Task<Result<pb::SampleKeysResponse>> sample_keys(pb::SampleKeysRequest request);
+  Task<> update_root(pb::OpenRangeRequest request);
+
+  const FakeWorkload& workload_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,154 @@
+#include "unit/controller/controller_fixture.h"
+
+namespace zonestore {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using MembershipTest = ControllerFixture;
+
+TEST_F(MembershipTest, ReplicasAreLostOnlyAfterRestartGracePeriod) {
+  start_cluster({});
+  const pb::Replica replica = make_replica("target-1");
+  EXPECT_EQ(get_view().get_replica_state(replica), ReplicaState::kHealthy);
+  kill_node("target-1");
+  runtime_.run_for(config_.restart_grace_period - 1s);
+  EXPECT_EQ(get_view().get_replica_state(replica), ReplicaState::kUnreachable);
+  runtime_.run_for(2s);
+  EXPECT_EQ(get_view().get_replica_state(replica), ReplicaState::kLost);
+  EXPECT_THAT(get_problem_codes(), ElementsAre("target_lost"));
+
+  start_target("target-1").report.mutable_drives(1)->set_drive_id(1);
+  runtime_.run_for(1s);
+  EXPECT_EQ(get_view().get_replica_state(replica), ReplicaState::kHealthy);
+  EXPECT_EQ(get_view().get_replica_state(make_replica("target-1", 1)), ReplicaState::kLost);
+  EXPECT_EQ(get_view().find_target(replica.target_id())->free_zone_count, 2 * shape_.zones_per_drive);
+}
+
+TEST_F(MembershipTest, KeepsHighestWriteCountAcrossControllerRestart) {
+  start_cluster({});
+  for (const uint64_t write_count : {70, 50}) {
+    targets_["target-1"]->report.mutable_drives(0)->set_write_count(write_count);
+    runtime_.run_for(1s);
+  }
+  kill_node("target-1");
+  runtime_.run_for(2s);
+  kill_node("controller-0");
+  start_controller("controller-0");
+  Membership& membership = start_target("target-1").get_membership();
+  runtime_.run_for(1s);
+  EXPECT_EQ(membership.get_identity().reported_drives.at(make_replica("target-1").drive_id()).write_count(), 70);
+}
+
+TEST_F(MembershipTest, ReleasesStaleDriveOnlyAfterRepair) {
+  start_cluster({});
+  FakeTarget& target = *targets_["target-1"];
+  const auto is_released = [&] { return !target.get_membership().get_directives().released_drive_ids().empty(); };
+  workload_.topology_version = 0;
+  target.report.mutable_drives(0)->set_state(pb::DRIVE_STATE_STALE);
+  EXPECT_FALSE(wait_until(is_released, 10s));
+  EXPECT_EQ(get_view().get_replica_state(make_replica("target-1")), ReplicaState::kLost);
+
+  workload_ = {.under_replicated_segments = 5};
+  EXPECT_FALSE(wait_until(is_released, 10s));
+  EXPECT_EQ(get_status().under_replicated_segments(), 5);
+
+  workload_ = {};
+  EXPECT_TRUE(wait_until(is_released, 5s));
+}
+
+TEST_F(MembershipTest, HealthIsDegradedWhileReportsPredateTopology) {
+  start_cluster({});
+  workload_.topology_version = 0;
+  start_target("target-6");
+  runtime_.run_for(2s);
+  EXPECT_THAT(get_problem_codes(), ElementsAre("reports_pending"));
+  EXPECT_EQ(get_status().health(), "degraded");
+}
+
+TEST_F(MembershipTest, ReportsMissingCapacityAndFailureDomains) {
+  workload_.keys["key"] = {.index_bytes = uint64_t{680} << 20};
+  start_cluster({.target_count = 4, .zones_per_drive = 100});
+  kill_node("target-0");
+  runtime_.run_for(1s);
+  EXPECT_THAT(get_status().problems(0).remedy(), testing::HasSubstr("add 200 MiB"));
+  kill_node("target-1");
+  runtime_.run_for(1s);
+  EXPECT_THAT(get_problem_codes(), Contains("too_few_failure_domains"));
+}
+
+TEST_F(MembershipTest, RejectsChangeOfFailureDomain) {
+  start_cluster({});
+  kill_node("target-1");
+  const FakeTarget& target = start_target("target-1", "another-rack");
+  runtime_.run_for(1s);
+  EXPECT_EQ(target.registration_error.value_or(Error()).code, ErrorCode::kInvalidArgument);
+}
+
+TEST_F(MembershipTest, SecondProcessWithSameNameWaitsForFirstToExit) {
+  start_cluster({});
+  FakeGateway duplicate(make_environment("duplicate"), {.name = "gateway-1", .boot_id = 7}, workload_);
+  const auto is_registered = [&] { return duplicate.get_membership().get_identity().node_id != 0; };
+  EXPECT_FALSE(wait_until(is_registered, 3s));
+  kill_node("gateway-1");
+  EXPECT_TRUE(wait_until(is_registered, 1s));
+}
+
+TEST_F(MembershipTest, DepartureMovesRangesWithoutFailover) {
+  start_cluster({.gateway_count = 2, .range_count = 8});
+  EXPECT_TRUE(runtime_.run_task(gateways_["gateway-1:0"]->get_membership().leave_cluster(1s)));
+  EXPECT_EQ(count_ranges("gateway-0"), 8);
+  EXPECT_EQ(get_status().failover_count(), 0);
+  EXPECT_TRUE(runtime_.run_task(gateways_["gateway-0:0"]->get_membership().leave_cluster(1s)));
+}
+
+TEST_F(MembershipTest, DrainsAndUndrainsGateway) {
+  start_cluster({.range_count = 3});
+  EXPECT_TRUE(has_error(runtime_.run_task(admin_.drain_node("gateway-9")), ErrorCode::kNotFound));
+  ASSERT_TRUE(runtime_.run_task(admin_.drain_node("gateway-1")));
+  EXPECT_TRUE(wait_until([&] { return get_node_state("gateway-1") == "drained"; }, 1s));
+  kill_node("gateway-1");
+  start_gateway("gateway-1");
+  EXPECT_FALSE(wait_until([&] { return count_ranges("gateway-1") > 0; }, 5s));
+  ASSERT_TRUE(runtime_.run_task(admin_.undrain_node("gateway-1")));
+  EXPECT_TRUE(wait_until([&] { return count_ranges("gateway-1") == 1; }, 2s));
+}
+
+TEST_F(MembershipTest, RemovesTargetOnlyAfterItIsDrained) {
+  start_cluster({});
+  EXPECT_TRUE(has_error(runtime_.run_task(admin_.remove_node("target-1")), ErrorCode::kInvalidArgument));
+  workload_.draining_segments = 3;
+  ASSERT_TRUE(runtime_.run_task(admin_.drain_node("target-1")));
+  EXPECT_FALSE(wait_until([&] { return runtime_.run_task(admin_.remove_node("target-1")).has_value(); }, 3s));
+  EXPECT_EQ(get_view().get_replica_state(make_replica("target-1")), ReplicaState::kDraining);
+
+  workload_.draining_segments = 0;
+  ASSERT_TRUE(wait_until([&] { return get_node_state("target-1") == "drained"; }, 1s));
+  ASSERT_TRUE(runtime_.run_task(admin_.remove_node("target-1")));
+  runtime_.run_for(2s);
+  EXPECT_EQ(get_view().get_targets().size(), 5);
+  EXPECT_EQ(get_status().health(), "ok");
+}
+
+TEST_F(MembershipTest, DrainsOneDrive) {
+  start_cluster({});
+  const pb::Replica replica = make_replica("target-1");
+  ASSERT_TRUE(runtime_.run_task(admin_.drain_node("target-1", replica.drive_id())));
+  runtime_.run_for(10ms);
+  EXPECT_EQ(get_view().get_replica_state(replica), ReplicaState::kDraining);
+  EXPECT_EQ(get_view().get_replica_state(make_replica("target-1", 1)), ReplicaState::kHealthy);
+  EXPECT_THAT(targets_["target-1"]->get_membership().get_directives().draining_drive_ids(),
+              ElementsAre(replica.drive_id()));
+}
+
+TEST_F(MembershipTest, SumsGcSummariesOfAllThreads) {
+  workload_.gc.add_reclaimable_bytes(5);
+  workload_.gc.add_reclaimable_bytes(7);
+  start_cluster({.thread_count = 2});
+  const pb::ClusterSpace& space = gateways_["gateway-2:1"]->get_membership().get_directives().space();
+  EXPECT_THAT(space.gc().reclaimable_bytes(), ElementsAre(30, 42));
+  EXPECT_EQ(space.free_zone_count(), 12 * shape_.zones_per_drive);
+}
+
+}  // namespace
+}  // namespace zonestore
