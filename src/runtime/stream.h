@@ -17,7 +17,7 @@ class Stream {
  public:
   virtual ~Stream() = default;
 
-  // Returns the next bytes, or an empty buffer at the end of the stream. A large result is a slice of a pooled block
+  // Returns the next bytes, or an empty buffer at the end of the stream. A large result is a slice of a shared block
   // of 272 KiB: copy bytes that will be kept for long. Cancellation and kTimeout lose no bytes.
   // Errors: kTimeout, kConnectionLost.
   virtual Task<Result<Buffer>> read_some(TimePoint deadline) = 0;
