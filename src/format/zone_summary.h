@@ -15,6 +15,8 @@ struct SummaryEntry {
   RecordFields fields;
   uint32_t offset = 0;  // Of the envelope, from the start of the zone.
   std::string metadata;
+
+  bool operator==(const SummaryEntry&) const = default;
 };
 
 // The durable records of one zone.

@@ -1,0 +1,120 @@
+#include <numeric>
+
+#include "unit/target/target_fixture.h"
+
+namespace zonestore {
+namespace {
+
+using Fault = MemoryNetwork::Fault;
+
+// Target 0 is the destination of every copy.
+class CopyTest : public TargetFixture {
+ public:
+  pb::CopyRecordsRequest make_gc_request(const std::vector<pb::Replica>& sources,
+                                         const std::vector<uint32_t>& record_numbers) {
+    pb::CopyRecordsRequest request;
+    *request.mutable_destination() = allocate_replica(0, make_header(pb::SEGMENT_KIND_SURVIVOR)).value();
+    request.add_sources()->mutable_replicas()->Add(sources.begin(), sources.end());
+    for (const uint32_t record_number : record_numbers) {
+      request.add_source_indexes(0);
+      request.add_source_record_numbers(record_number);
+    }
+    return request;
+  }
+
+  pb::CopyReplicaRequest make_repair_request(const std::vector<pb::Replica>& sources, uint32_t record_limit) {
+    pb::CopyReplicaRequest request;
+    *request.mutable_destination() = allocate_replica(0, make_header(pb::SEGMENT_KIND_LOG, true)).value();
+    request.mutable_sources()->Add(sources.begin(), sources.end());
+    request.set_record_limit(record_limit);
+    return request;
+  }
+
+  void expect_repair_to_need_target_2(const pb::CopyReplicaRequest& request) {
+    network.set_fault("target-2", Fault::kDropRequest);
+    EXPECT_THAT(call_target(0, kCopyReplica, request), FailsWith(ErrorCode::kUnavailable));
+    network.set_fault("target-2", Fault::kNone);
+    EXPECT_THAT(call_target(0, kCopyReplica, request), Succeeds());
+    EXPECT_EQ(read_presences(request.destination(), 4), "PPPA");
+  }
+};
+
+TEST_F(CopyTest, RenumbersRecordsFromALocalSourceWithoutUsingTheNetwork) {
+  std::vector<uint32_t> record_numbers(70);
+  std::iota(record_numbers.rbegin(), record_numbers.rend(), 5);
+  const auto request =
+      make_gc_request({create_replica(1, record_numbers), create_replica(0, record_numbers)}, record_numbers);
+  network.select_fault = [](const std::string&, const std::string&, uint16_t method_id) {
+    EXPECT_NE(method_id, kReadExtents.id);
+    return Fault::kNone;
+  };
+  ASSERT_THAT(call_target(0, kCopyRecords, request), Succeeds());
+  ASSERT_THAT(call_target(0, kCopyRecords, request), Succeeds());
+  network.select_fault = nullptr;
+  EXPECT_EQ(read_presences(request.destination(), 71), std::string(70, 'P') + "A");
+  EXPECT_EQ(seal_replica(request.destination()).value().records(0).metadata(), "74");
+}
+
+TEST_F(CopyTest, TakesDamagedRecordsFromOtherReplicasAndReportsThem) {
+  const std::vector sources{create_replica(0, {0, 1}), create_replica(1, {0, 1}), create_replica(2, {0, 1})};
+  corrupt_payload(sources[1], 0);
+  corrupt_payload(sources[2], 1);
+  corrupt_payload(sources[0], 0);
+  corrupt_payload(sources[0], 1);
+  const auto request = make_gc_request(sources, {0, 1});
+  ASSERT_THAT(call_target(0, kCopyRecords, request), Succeeds());
+  EXPECT_EQ(read_presences(request.destination(), 2), "PP");
+  EXPECT_TRUE(report_zones(1).entries(0).damaged() || report_zones(2).entries(0).damaged());
+}
+
+TEST_F(CopyTest, FailsForAMissingRecordOrAnInvalidSourceIndex) {
+  auto request = make_gc_request({create_replica(1, {0})}, {0, 1});
+  EXPECT_THAT(call_target(0, kCopyRecords, request), FailsWith(ErrorCode::kUnavailable));
+  request.set_source_indexes(1, 1);
+  EXPECT_THAT(call_target(0, kCopyRecords, request), FailsWith(ErrorCode::kInvalidArgument));
+}
+
+TEST_F(CopyTest, RepairCopiesTheUnionAndSealsEveryReplica) {
+  const auto request = make_repair_request({create_replica(1, {0, 1, 4}), create_replica(2, {0, 1, 2})}, 2);
+  EXPECT_THAT(append_records(request.destination(), {}), FailsWith(ErrorCode::kFenced));
+  ASSERT_THAT(call_target(0, kCopyReplica, request), Succeeds());
+  ASSERT_THAT(call_target(0, kCopyReplica, request), Succeeds());
+  EXPECT_TRUE(report_zones(0).entries(0).sealed());
+  EXPECT_THAT(append_records(request.sources(0), {}), FailsWith(ErrorCode::kFenced));
+  EXPECT_THAT(list_records(request.destination()), testing::ElementsAre(0, 1, 2, 4));
+}
+
+TEST_F(CopyTest, RepairFromACompleteSourceDoesNotWaitForAnUnreachableOne) {
+  const auto request = make_repair_request({create_replica(1, {0, 1}), create_replica(2, {0, 1})}, 2);
+  network.set_fault("target-1", Fault::kDropRequest);
+  const TimePoint start_time = runtime.get_time();
+  EXPECT_THAT(call_target(0, kCopyReplica, request), Succeeds());
+  EXPECT_LT(runtime.get_time() - start_time, 1s);
+}
+
+TEST_F(CopyTest, RepairRejectsAShortSoleSource) {
+  expect_repair_to_need_target_2(make_repair_request({create_replica(1, {0, 1}), create_replica(2, {0, 1, 2})}, 3));
+}
+
+TEST_F(CopyTest, RepairRejectsADamagedSoleSource) {
+  const std::vector sources{create_replica(1, {0, 1, 2}), create_replica(2, {0, 1, 2})};
+  corrupt_payload(sources[0], 1);
+  start_target(1);
+  expect_repair_to_need_target_2(make_repair_request(sources, 3));
+}
+
+TEST_F(CopyTest, RepairFailsRatherThanOmitAnUnreadableRecord) {
+  const auto request = make_repair_request({create_replica(1, {0, 1, 2}), create_replica(2, {0, 1, 2})}, 3);
+  corrupt_payload(request.sources(0), 1);
+  expect_repair_to_need_target_2(request);
+}
+
+TEST_F(CopyTest, RepairOmitsAnUnreadableUncommittedRecord) {
+  const auto request = make_repair_request({create_replica(1, {0, 1}), create_replica(2, {0})}, 1);
+  corrupt_payload(request.sources(0), 1);
+  EXPECT_THAT(call_target(0, kCopyReplica, request), Succeeds());
+  EXPECT_EQ(read_presences(request.destination(), 2), "PA");
+}
+
+}  // namespace
+}  // namespace zonestore

@@ -1,0 +1,170 @@
+#include "unit/target/target_fixture.h"
+
+namespace zonestore {
+namespace {
+
+using DamageTest = TargetFixture;
+
+TEST_F(DamageTest, ScanReportsAMissingDurableRecordAsDamage) {
+  const pb::Replica replica = create_replica(0, {0, 1, 2});
+  corrupt_payload(replica, 1);
+  for (int restart = 0; restart < 2; ++restart) {
+    start_target(0);
+    runtime.run_for(1s);
+    EXPECT_TRUE(seal_replica(replica).value().damaged());
+    EXPECT_TRUE(report_zones(0).entries(0).damaged());
+    EXPECT_EQ(read_presences(replica, 3), "PUP");
+  }
+}
+
+TEST_F(DamageTest, ScanReportsAnUnreadableLastRecordAsATornTail) {
+  const pb::Replica replica = create_replica(0, {0, 1});
+  corrupt_payload(replica, 1);
+  start_target(0);
+  EXPECT_TRUE(seal_replica(replica).value().torn_tail());
+  EXPECT_FALSE(seal_replica(replica).value().damaged());
+  EXPECT_EQ(read_presences(replica, 2), "PU");
+}
+
+TEST_F(DamageTest, ReplicaWithALostHeaderIsNeverReportedEmpty) {
+  const pb::Replica replica = create_replica(0, {0});
+  const pb::Replica standby = create_replica(0);
+  ASSERT_TRUE(media[0][0].corrupt_byte(locate_zone(replica).zone_id, 30));
+  for (int restart = 0; restart < 2; ++restart) {
+    start_target(0);
+    EXPECT_TRUE(seal_replica(replica).value().damaged());
+    EXPECT_FALSE(seal_replica(standby).value().damaged());
+    EXPECT_EQ(read_presences(replica, 1), "U");
+    EXPECT_EQ(get_drive_report(0).free_zone_count(), 23);
+  }
+}
+
+TEST_F(DamageTest, OfflineZoneMakesOnlyEarlierMissingReplicasUnknown) {
+  const pb::Replica replica = create_replica(0, {0});
+  media[0][0].force_zone_state(locate_zone(replica).zone_id, ZoneState::kOffline);
+  EXPECT_TRUE(report_zones(0).entries(0).damaged());
+  start_target(0);
+  const pb::Replica later_standby = create_replica(0);
+  start_target(0);
+  EXPECT_TRUE(seal_replica(replica).value().damaged());
+  EXPECT_FALSE(seal_replica(later_standby).value().damaged());
+  EXPECT_EQ(get_drive_report(0).total_zone_count(), 23);
+}
+
+TEST_F(DamageTest, ResetReplicaInAReadOnlyZoneDoesNotReturn) {
+  const pb::Replica replica = create_replica(0, {0});
+  media[0][0].force_zone_state(locate_zone(replica).zone_id, ZoneState::kReadOnly);
+  start_target(0);
+  EXPECT_EQ(read_presences(replica, 1), "P");
+  ASSERT_THAT(reset_replica(replica), Succeeds());
+  runtime.run_for(2s);
+  start_target(0);
+  EXPECT_EQ(read_presences(replica, 1), "A");
+}
+
+TEST_F(DamageTest, DriveSurvivesDamageToAnyBlockOfItsSuperblockZone) {
+  const pb::Replica replica = create_replica(0, {0});
+  for (uint64_t distance = 1; distance <= 12; ++distance) {
+    runtime.run_for(3s);
+    const ZoneId zone_id = locate_zone({}).zone_id;
+    const uint64_t end = media[0][0].get_zone_table().get_written_bytes(zone_id);
+    ASSERT_TRUE(media[0][0].corrupt_byte(zone_id, distance % 4 == 0 ? 0 : end - (distance % 4 * geometry.block_size)));
+    start_target(0);
+    EXPECT_EQ(read_presences(replica, 2), "PA");
+  }
+}
+
+TEST_F(DamageTest, VerifyRecordMarksOnlyRealDamage) {
+  pb::VerifyRecordRequest request;
+  *request.mutable_replica() = create_replica(0, {0, 1});
+  corrupt_payload(request.replica(), 1);
+  for (const uint32_t record_number : {0, 7, 1}) {
+    request.set_record_number(record_number);
+    ASSERT_THAT(call_target(0, kVerifyRecord, request), Succeeds());
+    EXPECT_EQ(report_zones(0).entries(0).damaged(), record_number == 1);
+  }
+}
+
+TEST_F(DamageTest, ScrubberFindsDamageInPayloadsHeadersAndFooters) {
+  std::vector<pb::Replica> replicas;
+  while (replicas.size() < 4) ASSERT_THAT(seal_replica(replicas.emplace_back(create_replica(0, {0, 1}))), Succeeds());
+  runtime.run_for(5s);
+  corrupt_payload(replicas[1], 1);
+  ASSERT_TRUE(media[0][0].corrupt_byte(locate_zone(replicas[2]).zone_id, 0));
+  const ZoneId zone_id = locate_zone(replicas[3]).zone_id;
+  ASSERT_TRUE(media[0][0].corrupt_byte(zone_id, media[0][0].get_zone_table().get_written_bytes(zone_id) - 512));
+  runtime.run_for(config.scrub_interval);
+  const pb::ReportZonesResponse report = report_zones(0);
+  ASSERT_EQ(report.entries_size(), 4);
+  for (const auto& entry : report.entries()) {
+    EXPECT_EQ(entry.damaged(), entry.replica().replica_id() != replicas[0].replica_id());
+  }
+  EXPECT_EQ(read_presences(replicas[3], 2), "PP");
+}
+
+// The parameter is the block size.
+class PowerLossTest : public TargetFixture, public testing::WithParamInterface<uint32_t> {
+ public:
+  static constexpr uint32_t kRecordCount = 12;
+
+  struct WrittenReplica {
+    pb::Replica name;
+    std::vector<uint32_t> acknowledged_numbers;
+  };
+
+  PowerLossTest() { geometry.block_size = GetParam(); }
+
+  Duration draw_delay() { return Duration(runtime.generate_random() % 2'000'000); }
+
+  Task<> append_after_delay(WrittenReplica& replica, uint32_t record_number) {
+    co_await runtime.sleep_for(draw_delay());
+    if (co_await start_append(replica.name, {record_number})) replica.acknowledged_numbers.push_back(record_number);
+  }
+
+  template <typename Request, typename Response>
+  Task<> call_after_delay(RpcMethod<Request, Response> method, pb::Replica replica) {
+    co_await runtime.sleep_for(draw_delay());
+    Request request;
+    *request.add_replicas() = std::move(replica);
+    std::ignore = co_await start_call(0, method, request);
+  }
+
+  void cut_power_after_delay() {
+    runtime.run_for(draw_delay());
+    targets[0].reset();
+    media[0][0].inject_power_loss();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(BlockSizes, PowerLossTest, testing::Values(512, 4096));
+
+TEST_P(PowerLossTest, LosesNoAcknowledgedRecordReportsNoDamageAndLeaksNoZone) {
+  size_t acknowledged_count = 0;
+  for (int round = 0; round < 1000; ++round) {
+    WrittenReplica replica{.name = create_replica(0)};
+    const pb::Replica obsolete = create_replica(0, {0, 1});
+    TaskScope scope;
+    for (uint32_t number = 0; number < kRecordCount; ++number) scope.spawn(append_after_delay(replica, number));
+    scope.spawn(call_after_delay(kSealSegment, replica.name));
+    scope.spawn(call_after_delay(kResetZone, obsolete));
+    cut_power_after_delay();
+    // The second power loss interrupts the mount, or the footer that follows it.
+    launch_target(0);
+    runtime.run_for(4 * draw_delay());
+    cut_power_after_delay();
+    start_target(0);
+
+    ASSERT_EQ(get_drive_report(0).state(), pb::DRIVE_STATE_HEALTHY) << "round=" << round;
+    ASSERT_FALSE(seal_replica(replica.name).value().damaged()) << "round=" << round;
+    const std::string presences = read_presences(replica.name, kRecordCount);
+    for (const uint32_t number : replica.acknowledged_numbers) ASSERT_EQ(presences[number], 'P') << "round=" << round;
+    ASSERT_THAT(read_presences(obsolete, 2), testing::AnyOf("PP", "AA"));
+    acknowledged_count += replica.acknowledged_numbers.size();
+    ASSERT_THAT(reset_replica(obsolete), Succeeds());
+    ASSERT_EQ(reset_replica(replica.name).value().space().free_zone_count(), 23) << "round=" << round;
+  }
+  EXPECT_GT(acknowledged_count, 1000);
+}
+
+}  // namespace
+}  // namespace zonestore

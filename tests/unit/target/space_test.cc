@@ -1,0 +1,126 @@
+#include <map>
+
+#include "unit/target/target_fixture.h"
+
+namespace zonestore {
+namespace {
+
+class SpaceTest : public TargetFixture {
+ public:
+  // Returns the free zones left when the target first refuses a replica of `kind`.
+  uint32_t fill_target(pb::SegmentKind kind) {
+    while (true) {
+      const Result<pb::Replica> replica = allocate_replica(0, make_header(kind));
+      if (!replica || !append_records(*replica, {0})) return get_drive_report(0).free_zone_count();
+    }
+  }
+};
+
+TEST_F(SpaceTest, ReplicaOccupiesAZoneFromItsFirstRecordToItsReset) {
+  const pb::Replica replica = create_replica(0);
+  EXPECT_EQ(get_drive_report(0).free_zone_count(), 23);
+  ASSERT_THAT(append_records(replica, {0}), Succeeds());
+  EXPECT_EQ(get_drive_report(0).free_zone_count(), 22);
+  EXPECT_EQ(reset_replica(replica).value().space().free_zone_count(), 23);
+  EXPECT_EQ(reset_replica(replica).value().space().free_zone_count(), 23);
+  EXPECT_EQ(read_presences(replica, 1), "A");
+}
+
+TEST_F(SpaceTest, ReservesTheLastZonesByPriority) {
+  EXPECT_EQ(fill_target(pb::SEGMENT_KIND_SURVIVOR), 2);
+  EXPECT_THAT(allocate_replica(0, make_header(pb::SEGMENT_KIND_LOG, true)), FailsWith(ErrorCode::kNoSpace));
+  EXPECT_EQ(fill_target(pb::SEGMENT_KIND_CHECKPOINT), 1);
+  EXPECT_EQ(fill_target(pb::SEGMENT_KIND_LOG), 0);
+  EXPECT_THAT(append_records(create_replica(0), {}), Succeeds());
+}
+
+TEST_F(SpaceTest, FullDriveServesAfterItsSuperblockZoneWasFinished) {
+  const pb::Replica replica = create_replica(0, {0});
+  ASSERT_EQ(fill_target(pb::SEGMENT_KIND_LOG), 0);
+  runtime.run_for(5s);
+  media[0][0].force_zone_state(locate_zone({}).zone_id, ZoneState::kFull);
+  start_target(0);
+  start_target(0);
+  EXPECT_EQ(read_presences(replica, 1), "P");
+  ASSERT_THAT(reset_replica(replica), Succeeds());
+  runtime.run_for(5s);
+  start_target(0);
+  EXPECT_EQ(read_presences(create_replica(0, {0}), 1), "P");
+}
+
+TEST_F(SpaceTest, EvictsTheLeastRecentlyUsedReplicaWhenSlotsRunOut) {
+  std::vector<pb::Replica> replicas;
+  while (replicas.size() < 13) replicas.push_back(create_replica(0, {0}));
+  ASSERT_THAT(append_records(replicas[0], {1}), Succeeds());
+  create_replica(0, {0});
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    EXPECT_EQ(append_records(replicas[index], {}).has_value(), index != 1) << index;
+  }
+}
+
+TEST_F(SpaceTest, SurvivorGetsASlotWhileLogsHoldAllOfThem) {
+  for (int index = 0; index < 13; ++index) create_replica(0, {0});
+  EXPECT_THAT(append_records(allocate_replica(0, make_header(pb::SEGMENT_KIND_SURVIVOR)).value(), {0}), Succeeds());
+}
+
+TEST_F(SpaceTest, FinishesIdleWrittenZonesButKeepsStandbys) {
+  const pb::Replica written = create_replica(0, {0});
+  const pb::Replica standby = create_replica(0);
+  runtime.run_for(config.idle_seal_timeout + 2s);
+  EXPECT_EQ(media[0][0].get_zone_table().get_zone_info(locate_zone(written).zone_id).state, ZoneState::kFull);
+  EXPECT_THAT(append_records(written, {1}), FailsWith(ErrorCode::kFenced));
+  EXPECT_THAT(append_records(standby, {0}), Succeeds());
+}
+
+TEST_F(SpaceTest, SuperblockStaysInOneZone) {
+  const ZoneId first_zone_id = locate_zone({}).zone_id;
+  for (int index = 0; index < 200; ++index) start_target(0);
+  EXPECT_NE(locate_zone({}).zone_id, first_zone_id);
+  EXPECT_EQ(get_drive_report(0).state(), pb::DRIVE_STATE_HEALTHY);
+  EXPECT_EQ(get_drive_report(0).free_zone_count(), 23);
+}
+
+class MultipleDriveTest : public TargetFixture {
+ public:
+  MultipleDriveTest() { drive_count = 3; }
+
+  std::map<uint64_t, int> count_allocations_by_drive() {
+    std::map<uint64_t, int> counts;
+    for (int index = 0; index < 12; ++index) ++counts[create_replica(0).drive_id()];
+    return counts;
+  }
+};
+
+TEST_F(MultipleDriveTest, SpreadsUnwrittenReplicasEvenly) {
+  EXPECT_THAT(count_allocations_by_drive(), testing::Each(testing::Pair(testing::_, 4)));
+}
+
+TEST_F(MultipleDriveTest, AvoidsAStalledDriveUntilItResponds) {
+  create_replica(0, {0});
+  media[0][0].get_faults().is_paused = true;
+  runtime.run_for(4s);
+  EXPECT_FALSE(count_allocations_by_drive().contains(get_drive_report(0).drive_id()));
+  runtime.run_for(config.drive_timeout);
+  EXPECT_EQ(get_drive_report(0).state(), pb::DRIVE_STATE_FAILED);
+  media[0][0].get_faults().is_paused = false;
+  runtime.run_for(1s);
+  EXPECT_EQ(get_drive_report(0).state(), pb::DRIVE_STATE_HEALTHY);
+}
+
+TEST_F(MultipleDriveTest, StartsWithoutItsFailedAndPausedDrives) {
+  media[0][0].get_faults().is_failed = true;
+  media[0][1].get_faults().is_paused = true;
+  start_target(0);
+  EXPECT_EQ(count_allocations_by_drive().size(), 1);
+}
+
+TEST_F(MultipleDriveTest, RefusesACopyOfAnotherDrive) {
+  targets[0].reset();
+  media[0][1].restore_snapshot(media[0][0].take_snapshot());
+  start_target(0);
+  EXPECT_EQ(get_drive_report(0).state(), pb::DRIVE_STATE_HEALTHY);
+  EXPECT_EQ(targets[0]->make_report().drives(1).state(), pb::DRIVE_STATE_FOREIGN);
+}
+
+}  // namespace
+}  // namespace zonestore
