@@ -112,7 +112,7 @@ Task<Result<void>> CopyService::copy_batches(CopyJob& job) {
     co_await wait_for_turn();
     co_await job.fetcher.fetch_records(items);
 
-    std::vector<RecordData> records;
+    std::vector<ZoneRecord> records;
     size_t size = 1;
     for (CopyItem& item : items) {
       if (item.record) {

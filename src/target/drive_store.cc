@@ -133,7 +133,7 @@ void DriveStore::attach_zone(StoredReplica& replica, ZoneId zone_id, ReplicaZone
   replica.zone = std::make_shared<ReplicaZone>(context_, scheduler_, zone_id, format, origin);
 }
 
-Task<Result<void>> DriveStore::append_records(std::shared_ptr<StoredReplica> replica, std::span<RecordData> records) {
+Task<Result<void>> DriveStore::append_records(std::shared_ptr<StoredReplica> replica, std::span<ZoneRecord> records) {
   ZS_CO_TRY(check_unsealed(*replica));
   if (records.empty()) co_return {};
   const WriteKind kind = get_write_kind(replica->header);
@@ -143,7 +143,7 @@ Task<Result<void>> DriveStore::append_records(std::shared_ptr<StoredReplica> rep
                          in_flight_append_bytes_);
   }
   uint64_t size = 0;
-  for (const RecordData& record : records) size += record.fields.get_record_size();
+  for (const ZoneRecord& record : records) size += record.fields.get_record_size();
   in_flight_append_bytes_ += size;
   ++replica->in_flight_append_count;
   replica->last_append_time = context_.runtime.get_time();

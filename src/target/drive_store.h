@@ -75,7 +75,7 @@ class DriveStore {
   void add_replica(const pb::ReplicaHeader& header);
   // Takes a zone first if the replica has none. An I/O error seals the replica.
   // Errors: kFenced, kOverloaded, kNoSpace, and those of ReplicaZone::write_records().
-  Task<Result<void>> append_records(std::shared_ptr<StoredReplica> replica, std::span<RecordData> records);
+  Task<Result<void>> append_records(std::shared_ptr<StoredReplica> replica, std::span<ZoneRecord> records);
   // Rejects later appends at once. The footer and Finish follow in the background.
   void seal_replica(std::shared_ptr<StoredReplica> replica);
   Task<Result<void>> reset_replica(std::shared_ptr<StoredReplica> replica);

@@ -45,12 +45,16 @@ Result<std::string> RecordFetcher::resolve_address(uint32_t target_id) {
 
 int RecordFetcher::get_source_cost(const pb::Replica& source) const {
   if (source.target_id() == context_.target_id) return 0;
-  const TargetInfo* target = view_.find_target(source.target_id());
-  return target != nullptr && target->is_up && !failed_target_ids_.contains(source.target_id()) ? 1 : 2;
+  return is_responsive(source.target_id()) ? 1 : 2;
+}
+
+bool RecordFetcher::is_responsive(uint32_t target_id) const {
+  const TargetInfo* target = view_.find_target(target_id);
+  return target != nullptr && target->is_up && !failed_target_ids_.contains(target_id);
 }
 
 Task<> RecordFetcher::fetch_from_drives(std::vector<CopyItem*> items) {
-  std::vector<RecordRead> reads;
+  std::vector<ZoneRecordRead> reads;
   reads.reserve(items.size());
   for (const CopyItem* item : items) {
     const pb::Replica& source = *item->sources.back();
@@ -82,7 +86,7 @@ Task<> RecordFetcher::fetch_from_peer(uint32_t target_id, std::vector<CopyItem*>
   }
   for (int index = 0; index < record_count; ++index) {
     if (reply->message.presences(index) != pb::PRESENCE_PRESENT) continue;
-    Result<RecordData> record = take_record(reply->message.records(index), reply->payload);
+    Result<ZoneRecord> record = take_record(reply->message.records(index), reply->payload);
     if (!record) {
       co_await report_corruption(*items[index]);
       continue;

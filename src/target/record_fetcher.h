@@ -19,7 +19,7 @@ struct CopyItem {
   uint32_t record_number = 0;
   uint32_t destination_record_number = 0;
   bool is_required = true;           // If false, it is skipped when no source supplies it.
-  std::optional<RecordData> record;  // The output, with verified checksums.
+  std::optional<ZoneRecord> record;  // The output, with verified checksums.
 };
 
 // Reads records for one copy operation from this target's drives or from its peers.
@@ -42,6 +42,7 @@ class RecordFetcher {
     co_return reply;
   }
 
+  bool is_responsive(uint32_t target_id) const;
   // Makes the target the last choice among sources.
   void mark_unresponsive(uint32_t target_id) { failed_target_ids_.insert(target_id); }
 

@@ -13,13 +13,13 @@ constexpr uint64_t kMaxMergedGap = uint64_t{16} << 10;
 constexpr uint64_t kMaxMergedLength = uint64_t{1} << 20;
 
 struct LocatedRead {
-  RecordRead* read = nullptr;
+  ZoneRecordRead* read = nullptr;
   uint64_t replica_id = 0;
   uint64_t start = 0;
   uint64_t end = 0;
 };
 
-void decode_read(RecordRead& read, const Buffer& bytes) {
+void decode_read(ZoneRecordRead& read, const Buffer& bytes) {
   const std::optional<RecordView> record = decode_record(bytes.view(), read.zone->get_format());
   if (!record || record->envelope.fields.record_number != read.record_number) {
     read.zone->mark_damaged(fmt::format("record_number={} has a bad envelope or metadata", read.record_number));
@@ -53,12 +53,12 @@ size_t get_run_length(std::span<const LocatedRead> reads) {
 
 }  // namespace
 
-Task<Result<void>> read_records(std::span<RecordRead> reads, IoPriority priority) {
+Task<Result<void>> read_records(std::span<ZoneRecordRead> reads, IoPriority priority) {
   std::vector<LocatedRead> located;
   located.reserve(reads.size());
   uint64_t total_bytes = 0;
   const ReplicaZone* unreadable_zone = nullptr;
-  for (RecordRead& read : reads) {
+  for (ZoneRecordRead& read : reads) {
     if (!read.zone || read.zone.get() == unreadable_zone) continue;
     const Result<std::optional<RecordSpan>> found = co_await read.zone->find_record(read.record_number, priority);
     if (!found) {
@@ -91,9 +91,9 @@ Task<Result<void>> read_records(std::span<RecordRead> reads, IoPriority priority
   co_return {};
 }
 
-Task<Result<void>> read_verified_records(std::span<RecordRead> reads, IoPriority priority) {
+Task<Result<void>> read_verified_records(std::span<ZoneRecordRead> reads, IoPriority priority) {
   ZS_CO_TRY(co_await read_records(reads, priority));
-  for (RecordRead& read : reads) {
+  for (ZoneRecordRead& read : reads) {
     if (read.presence != pb::PRESENCE_PRESENT || read.record.has_intact_payload()) continue;
     read.presence = pb::PRESENCE_UNKNOWN;
     read.zone->mark_damaged(fmt::format("record_number={} has a bad payload", read.record_number));

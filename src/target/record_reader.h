@@ -7,19 +7,19 @@
 
 namespace zonestore {
 
-struct RecordRead {
+struct ZoneRecordRead {
   std::shared_ptr<ReplicaZone> zone;  // If null, the read is skipped.
   uint32_t record_number = 0;
   // The outputs. `record` is set if the record is present; its payload refers to the drive's buffer.
   pb::Presence presence = pb::PRESENCE_UNKNOWN;
-  RecordData record;
+  ZoneRecord record;
 };
 
 // Reads the records concurrently, with one drive command for each run of neighbours in a zone. Verifies envelopes and
 // metadata, but not payloads. Errors: kTooLarge.
-Task<Result<void>> read_records(std::span<RecordRead> reads, IoPriority priority);
+Task<Result<void>> read_records(std::span<ZoneRecordRead> reads, IoPriority priority);
 
 // Also verifies payloads. A mismatch makes the record unknown and marks its replica as damaged.
-Task<Result<void>> read_verified_records(std::span<RecordRead> reads, IoPriority priority);
+Task<Result<void>> read_verified_records(std::span<ZoneRecordRead> reads, IoPriority priority);
 
 }  // namespace zonestore

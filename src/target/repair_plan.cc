@@ -7,7 +7,7 @@
 namespace zonestore {
 namespace {
 
-// Once one source is complete, the others are awaited only this long: the replica being replaced rarely answers.
+// Once one source is complete, the others are awaited only this long, and only if the cluster map has them up.
 constexpr Duration kSlowSourceTimeout = 200ms;
 
 bool is_short(const std::vector<uint32_t>& record_numbers, uint32_t record_limit) {
@@ -21,18 +21,23 @@ Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fet
   RepairPlan plan;
   for (const pb::Replica& replica : request.sources()) plan.sources_.push_back({.replica = &replica});
   size_t pending_count = plan.sources_.size();
+  size_t responsive_pending_count = 0;
   Condition source_ended;
   TaskScope scope;
   for (Source& source : plan.sources_) {
-    scope.spawn([&]() -> Task<> {
+    const bool is_responsive = fetcher.is_responsive(source.replica->target_id());
+    if (is_responsive) ++responsive_pending_count;
+    scope.spawn([&, is_responsive]() -> Task<> {
       co_await read_source(fetcher, source, request.record_limit());
       --pending_count;
+      if (is_responsive) --responsive_pending_count;
       source_ended.notify_all();
     });
   }
   while (pending_count > 0 && !plan.has_source(Source::State::kComplete)) co_await source_ended.wait();
   const TimePoint deadline = runtime.get_time() + kSlowSourceTimeout;
-  while (pending_count > 0 && runtime.get_time() < deadline) co_await source_ended.wait_until(runtime, deadline);
+  while (responsive_pending_count > 0 && runtime.get_time() < deadline)
+    co_await source_ended.wait_until(runtime, deadline);
   scope.cancel_tasks();
   for (const Source& source : plan.sources_) {
     if (source.state == Source::State::kUnreachable) fetcher.mark_unresponsive(source.replica->target_id());

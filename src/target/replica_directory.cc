@@ -49,7 +49,7 @@ Result<ReplicaDirectory::Entry> ReplicaDirectory::find_writable_replica(const pb
   return entry;
 }
 
-RecordRead ReplicaDirectory::prepare_read(uint64_t drive_id, uint64_t replica_id, uint32_t record_number) const {
+ZoneRecordRead ReplicaDirectory::prepare_read(uint64_t drive_id, uint64_t replica_id, uint32_t record_number) const {
   const auto [drive, replica] = find_replica(drive_id, replica_id);
   if (replica && replica->zone) return {.zone = replica->zone, .record_number = record_number};
   const bool is_absent = drive != nullptr && !drive->may_have_lost_replica(replica_id, /*boot_id=*/0);

@@ -32,7 +32,7 @@ class ReplicaDirectory {
   // copy. Records `root_sequence` for the zone header. Errors: kFenced.
   Result<Entry> find_writable_replica(const pb::Replica& name, uint64_t root_sequence) const;
   // Returns the input for read_records(). If the replica has no zone, the presence is already final.
-  RecordRead prepare_read(uint64_t drive_id, uint64_t replica_id, uint32_t record_number) const;
+  ZoneRecordRead prepare_read(uint64_t drive_id, uint64_t replica_id, uint32_t record_number) const;
   pb::Replica make_replica_name(const Entry& entry) const;
 
   // Returns the existing replica if the request is a duplicate. Errors: kFenced (the id is sealed or forbidden),

@@ -19,12 +19,12 @@ ReplicaZone::ReplicaZone(TargetContext& context, DriveScheduler& scheduler, Zone
       cached_offsets_(context.offset_cache),
       cached_summary_(context.summary_cache) {}
 
-Task<Result<void>> ReplicaZone::write_records(std::span<RecordData> records, WriteKind kind) {
+Task<Result<void>> ReplicaZone::write_records(std::span<ZoneRecord> records, WriteKind kind) {
   ZS_CO_TRY(reserve_capacity(records));
   const uint32_t first_write_index = next_write_index_;
   AppendBuilder builder(format_, get_durable_count());
-  boost::container::small_vector<std::pair<const RecordData*, AppendBuilder::Position>, 4> batch;
-  for (RecordData& record : records) {
+  boost::container::small_vector<std::pair<const ZoneRecord*, AppendBuilder::Position>, 4> batch;
+  for (ZoneRecord& record : records) {
     if (has_record(record.fields.record_number)) continue;
     in_flight_record_numbers_.insert(record.fields.record_number);
     batch.emplace_back(
@@ -50,9 +50,9 @@ Task<Result<void>> ReplicaZone::write_records(std::span<RecordData> records, Wri
   co_return {};
 }
 
-Result<void> ReplicaZone::reserve_capacity(std::span<const RecordData> records) {
+Result<void> ReplicaZone::reserve_capacity(std::span<const ZoneRecord> records) {
   uint64_t used_bytes = used_capacity_bytes_;
-  for (const RecordData& record : records) {
+  for (const ZoneRecord& record : records) {
     if (has_record(record.fields.record_number)) continue;
     used_bytes += get_record_footprint(record.fields.metadata_length, record.fields.payload_length, format_.block_size);
   }
@@ -92,9 +92,9 @@ Task<Result<std::vector<uint64_t>>> ReplicaZone::write_appends(std::vector<Buffe
   co_return offsets;
 }
 
-Task<Result<void>> ReplicaZone::verify_duplicates(std::span<const RecordData> records) {
+Task<Result<void>> ReplicaZone::verify_duplicates(std::span<const ZoneRecord> records) {
   ZS_PROBE("target.duplicate_append");
-  for (const RecordData& record : records) {
+  for (const ZoneRecord& record : records) {
     const uint32_t record_number = record.fields.record_number;
     while (in_flight_record_numbers_.contains(record_number)) co_await batch_ended_.wait();
     const auto stored = summary_->records.find(record_number);

@@ -8,7 +8,7 @@
 
 #include "format/zone_footer.h"
 #include "target/drive_scheduler.h"
-#include "target/record_data.h"
+#include "target/zone_record.h"
 
 namespace zonestore {
 
@@ -27,7 +27,7 @@ class ReplicaZone {
   // Returns once every record is durable. A record that is stored or in flight is not written again.
   // Errors: kZoneFull and kInvalidArgument (a record number has other content), which change nothing stored; kIoError.
   // Requires: the origin is kNew, write_footer() was not called, and the payload checksums are verified.
-  Task<Result<void>> write_records(std::span<RecordData> records, WriteKind kind);
+  Task<Result<void>> write_records(std::span<ZoneRecord> records, WriteKind kind);
   // Does nothing if the zone has a footer. Requires: no write is in flight.
   Task<Result<void>> write_footer();
 
@@ -50,11 +50,11 @@ class ReplicaZone {
   void mark_removed() { is_removed_ = true; }
 
  private:
-  Result<void> reserve_capacity(std::span<const RecordData> records);
+  Result<void> reserve_capacity(std::span<const ZoneRecord> records);
   bool has_record(uint32_t record_number) const;
   uint32_t get_durable_count() const;
   Task<Result<std::vector<uint64_t>>> write_appends(std::vector<BufferChain> appends, WriteKind kind);
-  Task<Result<void>> verify_duplicates(std::span<const RecordData> records);
+  Task<Result<void>> verify_duplicates(std::span<const ZoneRecord> records);
 
   Result<void> check_not_removed() const;
   ZoneReadFunction make_read_function(IoPriority priority);

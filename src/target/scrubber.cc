@@ -25,7 +25,7 @@ Task<Result<void>> scrub_zone(TargetContext& context, std::shared_ptr<ReplicaZon
   ZS_CO_ASSIGN(const auto summary, co_await zone->get_summary(IoPriority::kBackground));
   const uint32_t record_limit = summary->get_record_limit();
   for (uint32_t next_record_number = 0; next_record_number < record_limit && !zone->is_damaged();) {
-    std::vector<RecordRead> reads;
+    std::vector<ZoneRecordRead> reads;
     uint64_t size = 0;
     for (auto entry = summary->records.lower_bound(next_record_number);
          entry != summary->records.end() && size < kBatchBytes; ++entry) {

@@ -60,8 +60,15 @@ class TargetNode::Implementation {
   }
 
  private:
+  // The controller probes a node before it accepts the registration.
+  Task<Result<NodeIdentity>> register_node() {
+    RpcDispatcher probe_dispatcher(environment_.transport);
+    membership_.register_handlers(probe_dispatcher);
+    co_return co_await membership_.register_node();
+  }
+
   Task<Result<void>> start_node() {
-    ZS_CO_ASSIGN(const NodeIdentity node, co_await membership_.register_node());
+    ZS_CO_ASSIGN(const NodeIdentity node, co_await register_node());
     context_.target_id = node.node_id;
     Result<MountedDrives> mounted = co_await retry_until_success(
         "mount the drives", [&] { return mount_drives(context_, environment_.coordinator, node, drives_); });

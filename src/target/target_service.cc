@@ -19,11 +19,11 @@ void describe_replica(const ReplicaDirectory& directory, const ReplicaDirectory:
 }
 
 // The metadata of the result refers to `request`.
-Result<std::vector<RecordData>> parse_records(const pb::AppendRecordsRequest& request, BufferChain payload) {
-  std::vector<RecordData> records;
+Result<std::vector<ZoneRecord>> parse_records(const pb::AppendRecordsRequest& request, BufferChain payload) {
+  std::vector<ZoneRecord> records;
   records.reserve(request.records_size());
   for (const pb::RecordHeader& header : request.records()) {
-    ZS_ASSIGN(RecordData record, take_record(header, payload));
+    ZS_ASSIGN(ZoneRecord record, take_record(header, payload));
     records.push_back(std::move(record));
   }
   if (!payload.empty()) {
@@ -91,7 +91,7 @@ Task<Result<pb::AllocateZoneResponse>> TargetService::allocate_zones(pb::Allocat
 Task<Result<WithPayload<pb::AppendRecordsResponse>>> TargetService::append_records(pb::AppendRecordsRequest request,
                                                                                    BufferChain payload) {
   ZS_CO_ASSIGN(const auto entry, directory_.find_writable_replica(request.replica(), request.root_sequence()));
-  ZS_CO_ASSIGN(std::vector<RecordData> records, parse_records(request, std::move(payload)));
+  ZS_CO_ASSIGN(std::vector<ZoneRecord> records, parse_records(request, std::move(payload)));
   ZS_CO_TRY(co_await entry.drive->append_records(entry.replica, records));
   WithPayload<pb::AppendRecordsResponse> reply;
   *reply.message.mutable_space() = directory_.get_space();
@@ -105,16 +105,16 @@ Task<Result<WithPayload<pb::ReadExtentsResponse>>> TargetService::read_extents(p
   if (record_count > kMaxReadRecordCount) {
     co_return make_error(ErrorCode::kTooLarge, "read of record_count={} exceeds {}", record_count, kMaxReadRecordCount);
   }
-  std::vector<RecordRead> reads;
+  std::vector<ZoneRecordRead> reads;
   reads.reserve(record_count);
   for (const auto& extent : request.extents()) {
-    RecordRead read = directory_.prepare_read(extent.drive_id(), extent.replica_id(), extent.first_record_number());
+    ZoneRecordRead read = directory_.prepare_read(extent.drive_id(), extent.replica_id(), extent.first_record_number());
     for (uint32_t index = 0; index < extent.record_count(); ++index, ++read.record_number) reads.push_back(read);
   }
   ZS_CO_TRY(co_await read_records(reads, request.is_background() ? IoPriority::kBackground : IoPriority::kRead));
 
   WithPayload<pb::ReadExtentsResponse> reply;
-  for (RecordRead& read : reads) {
+  for (ZoneRecordRead& read : reads) {
     read.record.fields.record_number = read.record_number;
     reply.message.add_presences(read.presence);
     *reply.message.add_records() =
@@ -216,7 +216,7 @@ Task<Result<pb::ReportZonesResponse>> TargetService::report_zones(pb::ReportZone
 }
 
 Task<Result<pb::VerifyRecordResponse>> TargetService::verify_record(pb::VerifyRecordRequest request) {
-  RecordRead read =
+  ZoneRecordRead read =
       directory_.prepare_read(request.replica().drive_id(), request.replica().replica_id(), request.record_number());
   ZS_CO_TRY(co_await read_verified_records({&read, 1}, IoPriority::kRead));
   co_return pb::VerifyRecordResponse();

@@ -9,7 +9,7 @@
 namespace zonestore {
 
 // A record on its way to or from a drive.
-struct RecordData {
+struct ZoneRecord {
   RecordFields fields;
   std::string_view metadata;
   BufferChain payload;
@@ -20,7 +20,7 @@ struct RecordData {
 
 // Removes the payload of `header` from the front of `payloads`, which came from the network, and verifies it. The
 // metadata of the result refers to `header`. Errors: kInvalidArgument, kCorruption.
-inline Result<RecordData> take_record(const pb::RecordHeader& header, BufferChain& payloads) {
+inline Result<ZoneRecord> take_record(const pb::RecordHeader& header, BufferChain& payloads) {
   const RecordFields fields = make_record_fields(header);
   if (fields.get_record_size() > kMaxRecordSize || fields.payload_length > payloads.size() ||
       fields.record_number == UINT32_MAX) {
@@ -29,7 +29,7 @@ inline Result<RecordData> take_record(const pb::RecordHeader& header, BufferChai
                       fields.record_number, fields.get_record_size(), kMaxRecordSize, fields.payload_length,
                       payloads.size());
   }
-  RecordData record{
+  ZoneRecord record{
       .fields = fields, .metadata = header.metadata(), .payload = payloads.take_prefix(fields.payload_length)};
   if (record.has_intact_payload()) return record;
   return make_error(ErrorCode::kCorruption, "payload of record_number={} does not match payload_crc32c={:08x}",
