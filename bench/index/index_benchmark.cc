@@ -226,7 +226,7 @@ class IndexBenchmark {
 }  // namespace
 }  // namespace zonestore
 
-int main(int argc, char** argv) {
+int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): a failed operation ends the benchmark.
   const std::string_view workload = argc == 3 ? argv[1] : "";
   uint64_t count = 0;
   if ((workload != "objects" && workload != "random-objects" && workload != "trips") ||

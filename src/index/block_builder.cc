@@ -103,10 +103,7 @@ void BlockBuilder::encode_entry(const Entry& entry, bool has_new_name) {
   const size_t header_offset = entries_.size();
   entries_.push_back(0);
   auto header = static_cast<uint8_t>(entry.value.type);
-  if (has_new_name) {
-    header |= kNewNameFlag;
-    encode_name(entry.key.name);
-  }
+  if (has_new_name) header |= encode_name(entry.key.name);
   if (entry.value.type == ValueType::kDeletion) {
     append_varint(entries_, entry.value.flags);
     if (entry.value.flags != 0) encode_time(entry.value.time_ms);
@@ -118,7 +115,8 @@ void BlockBuilder::encode_entry(const Entry& entry, bool has_new_name) {
   entries_[header_offset] = static_cast<char>(header);
 }
 
-void BlockBuilder::encode_name(std::string_view name) {
+// Returns the flags for the entry's header.
+uint8_t BlockBuilder::encode_name(std::string_view name) {
   const std::string_view suffix(std::ranges::mismatch(name, metadata_.last_name).in1, name.end());
   const bool is_packed = suffix.size() >= kMinPackedSuffixSize && intern_symbols(suffix);
   append_varint(entries_, name.size() - suffix.size());
@@ -126,19 +124,21 @@ void BlockBuilder::encode_name(std::string_view name) {
   metadata_.last_name = name;
   if (!is_packed) {
     entries_.append(suffix);
-    return;
+    return kNewNameFlag;
   }
+  const uint8_t header_flags = kNewNameFlag | (alphabet_.size() <= kNarrowAlphabetSize ? kNarrowSymbolsFlag : 0);
   uint32_t bits = 0;
   size_t bit_count = 0;
   for (const char symbol : suffix) {
     bits |= (symbol_numbers_[static_cast<uint8_t>(symbol)] - 1U) << bit_count;
-    bit_count += kSymbolBits;
+    bit_count += get_symbol_bits(header_flags);
     if (bit_count < 8) continue;
     entries_.push_back(static_cast<char>(bits));
     bits >>= 8;
     bit_count -= 8;
   }
   if (bit_count > 0) entries_.push_back(static_cast<char>(bits));
+  return header_flags;
 }
 
 // Returns the flags for the entry's header.

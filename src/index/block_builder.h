@@ -29,7 +29,7 @@ class BlockBuilder {
   bool intern_symbols(std::string_view suffix);
 
   void encode_entry(const Entry& entry, bool has_new_name);
-  void encode_name(std::string_view name);
+  uint8_t encode_name(std::string_view name);
   uint8_t encode_object(const EntryValue& value);
   void encode_time(int64_t time_ms);
   void encode_stream_entry(const Entry& entry);

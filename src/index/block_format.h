@@ -13,6 +13,7 @@ inline constexpr uint8_t kValueTypeMask = 0x07;
 inline constexpr uint8_t kNewNameFlag = 0x08;
 inline constexpr uint8_t kNewLayoutFlag = 0x10;
 inline constexpr uint8_t kNewAttributesFlag = 0x20;
+inline constexpr uint8_t kNarrowSymbolsFlag = 0x40;
 
 // The header byte of a location. On its own, a location is the chunk that follows the previous entry.
 inline constexpr uint8_t kLocationFlag = 0x80;
@@ -25,8 +26,10 @@ inline constexpr int kSegmentSuffixBits = 16;
 inline constexpr uint64_t kSegmentSuffixMask = (uint64_t{1} << kSegmentSuffixBits) - 1;
 
 // A packed key suffix consists of indexes into the block's alphabet.
-inline constexpr size_t kSymbolBits = 6;
-inline constexpr size_t kAlphabetSize = size_t{1} << kSymbolBits;
+inline constexpr size_t kAlphabetSize = 64;
+inline constexpr size_t kNarrowAlphabetSize = 32;
+
+inline size_t get_symbol_bits(uint8_t header) { return (header & kNarrowSymbolsFlag) != 0 ? 5 : 6; }
 
 // An entry at which decoding can start.
 struct RestartPoint {

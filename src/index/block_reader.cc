@@ -23,14 +23,22 @@ bool has_valid_restart_points(const BlockContent& content) {
   return min_offset > 0 && min_offset <= content.entries.size();
 }
 
-// Writes four symbols for each group of up to three bytes.
+constexpr size_t kSymbolsPerGroup = 8;
+
+// Writes whole groups of symbols. A group occupies `SymbolBits` bytes.
+template <size_t SymbolBits>
 void unpack_symbols(std::string_view packed, std::string_view alphabet, char* output) {
-  const auto load_byte = [&](size_t index) -> uint32_t {
-    return index < packed.size() ? static_cast<uint8_t>(packed[index]) : 0;
-  };
-  for (size_t index = 0; index < packed.size(); index += 3) {
-    const uint32_t bits = load_byte(index) | (load_byte(index + 1) << 8) | (load_byte(index + 2) << 16);
-    for (size_t shift = 0; shift < 24; shift += kSymbolBits) *output++ = alphabet[(bits >> shift) % kAlphabetSize];
+  for (size_t offset = 0; offset < packed.size(); offset += SymbolBits) {
+    const std::string_view rest = packed.substr(offset);
+    uint64_t bits = 0;
+    if (rest.size() >= sizeof(bits)) {
+      bits = load_element<uint64_t>(rest, 0);
+    } else {
+      for (size_t index = 0; index < rest.size(); ++index)
+        bits |= uint64_t{load_element<uint8_t>(rest, index)} << (8 * index);
+    }
+    for (size_t index = 0; index < kSymbolsPerGroup; ++index, bits >>= SymbolBits)
+      *output++ = alphabet[bits % (1U << SymbolBits)];
   }
 }
 
@@ -98,7 +106,7 @@ bool BlockReader::decode_entry() {
     decode_location(header);
     return !has_failed();
   }
-  if ((header & kNewNameFlag) != 0) decode_name();
+  if ((header & kNewNameFlag) != 0) decode_name(header);
   entry_.key.position = {};
   entry_.value.type = static_cast<ValueType>(header & kValueTypeMask);
   if (entry_.value.type == ValueType::kDeletion) {
@@ -112,23 +120,24 @@ bool BlockReader::decode_entry() {
   return !has_failed();
 }
 
-void BlockReader::decode_name() {
+void BlockReader::decode_name(uint8_t header) {
+  const size_t symbol_bits = get_symbol_bits(header);
   const uint64_t shared_size = input_.read_varint();
   const uint64_t suffix_code = input_.read_varint();
   const size_t suffix_size = static_cast<uint32_t>(suffix_code / 2);
   const bool is_packed = suffix_code % 2 != 0;
-  const std::string_view suffix = input_.read_bytes(is_packed ? ((suffix_size * kSymbolBits) + 7) / 8 : suffix_size);
+  const std::string_view suffix = input_.read_bytes(is_packed ? ((suffix_size * symbol_bits) + 7) / 8 : suffix_size);
   const std::string_view previous = entry_.key.name;
   if (has_failed() || shared_size > previous.size() || (is_packed && content_->alphabet.size() != kAlphabetSize)) {
     input_.set_failed();
     return;
   }
   const bool is_prefix_buffered = previous.data() == name_buffer_.data();
-  const size_t buffer_size = shared_size + suffix_size + 3;  // unpack_symbols() rounds up to a multiple of 4.
+  const size_t buffer_size = shared_size + suffix_size + kSymbolsPerGroup;
   if (name_buffer_.size() < buffer_size) name_buffer_.resize(buffer_size);
   if (!is_prefix_buffered) previous.copy(name_buffer_.data(), shared_size);
   if (is_packed) {
-    unpack_symbols(suffix, content_->alphabet, &name_buffer_[shared_size]);
+    (symbol_bits == 5 ? unpack_symbols<5> : unpack_symbols<6>)(suffix, content_->alphabet, &name_buffer_[shared_size]);
   } else {
     suffix.copy(&name_buffer_[shared_size], suffix_size);
   }

@@ -51,7 +51,7 @@ class BlockReader {
  private:
   bool seek_restart_point(size_t index);
   bool decode_entry();
-  void decode_name();
+  void decode_name(uint8_t header);
   void decode_object(uint8_t header);
   void decode_time();
   void decode_stream_entry();
