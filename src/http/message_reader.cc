@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::string_view kLineEnd = "\r\n";
 constexpr std::string_view kHeadEnd = "\r\n\r\n";
+// Shorter chunks are copied, so that a short body with long chunk extensions does not pin the input.
+constexpr size_t kMinChunkSliceBytes = 4096;
 
 }  // namespace
 
@@ -114,7 +116,9 @@ Result<void> MessageReader::decode_input(BufferChain& body) {
   while (!input_.empty() && !is_body_complete()) {
     if (state_ == State::kFixedLength || state_ == State::kUntilClose || state_ == State::kChunkData) {
       const size_t size = std::min<uint64_t>(input_.size(), remaining_bytes_);
-      body.append(input_.take_prefix(size));
+      Buffer bytes = input_.take_prefix(size);
+      if (state_ == State::kChunkData && size < kMinChunkSliceBytes) bytes = Buffer::copy_from(bytes.view());
+      body.append(std::move(bytes));
       remaining_bytes_ -= size;
       if (remaining_bytes_ == 0) state_ = state_ == State::kChunkData ? State::kChunkEnd : State::kComplete;
     } else {
