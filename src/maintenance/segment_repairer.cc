@@ -1,5 +1,6 @@
 #include "maintenance/segment_repairer.h"
 
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 
 #include "base/log.h"

@@ -1,5 +1,7 @@
 #include "target/replica_zone.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "format/zone_scanner.h"
