@@ -111,8 +111,8 @@ void ActiveController::update_summary() {
   summary_ = summarize_cluster(state_);
   space_ = make_cluster_space(state_, summary_);
   // Without a third failure domain, repair cannot start until the stale drives are erased.
-  const bool is_repair_blocked = summary_.is_complete && summary_.unreadable_segments == 0 &&
-                                 summary_.domain_capacity_bytes.size() < kRequiredFailureDomainCount;
+  const bool is_repair_blocked =
+      summary_.is_fully_readable() && summary_.domain_capacity_bytes.size() < kRequiredFailureDomainCount;
   if (!has_same_topology || (!summary_.is_fully_replicated() && !is_repair_blocked)) {
     stale_drives_needed_time_ = state_.uptime;
   }

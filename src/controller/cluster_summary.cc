@@ -32,6 +32,7 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
     if (!node.is_target()) continue;
     const pb::TargetState target_state = get_target_state(state, node_id);
     summary.has_unknown_target |= target_state == pb::TARGET_STATE_UNKNOWN;
+    summary.has_down_target |= target_state == pb::TARGET_STATE_DOWN;
     if (target_state == pb::TARGET_STATE_UP) add_target(summary, node);
   }
   summary.is_complete = !summary.has_unknown_target && !state.ranges.empty() && state.halt_reason.empty();

@@ -11,7 +11,8 @@ inline constexpr size_t kRequiredFailureDomainCount = 3;
 
 // Totals over the latest reports.
 struct ClusterSummary {
-  bool is_fully_replicated() const { return is_complete && under_replicated_segments + unreadable_segments == 0; }
+  bool is_fully_readable() const { return is_complete && !has_down_target && unreadable_segments == 0; }
+  bool is_fully_replicated() const { return is_fully_readable() && under_replicated_segments == 0; }
   // No segment refers to a draining, failed or lost drive.
   bool is_evacuated() const { return is_fully_replicated() && draining_segments == 0; }
 
@@ -23,6 +24,7 @@ struct ClusterSummary {
   uint64_t active_zone_limit = 0;
   std::map<std::string, uint64_t> domain_capacity_bytes;
   bool has_unknown_target = false;
+  bool has_down_target = false;  // Within its restart grace period, so its replicas may yet be lost.
 
   uint64_t live_bytes = 0;
   uint64_t index_bytes = 0;

@@ -57,6 +57,17 @@ TEST_F(MembershipTest, ReleasesStaleDriveOnlyAfterRepair) {
   EXPECT_TRUE(wait_until(is_released, 5s));
 }
 
+TEST_F(MembershipTest, ReleasesStaleDriveThatBlocksRepairOnceAllTargetsAreUp) {
+  start_cluster({.target_count = 3, .drive_count = 1});
+  kill_node("target-2");
+  workload_.under_replicated_segments = 5;
+  targets_["target-1"]->report.mutable_drives(0)->set_state(pb::DRIVE_STATE_STALE);
+  const pb::Directives& directives = targets_["target-1"]->get_membership().get_directives();
+  EXPECT_FALSE(wait_until([&] { return directives.released_drive_ids_size() == 1; }, 10s));
+  start_target("target-2");
+  EXPECT_TRUE(wait_until([&] { return directives.released_drive_ids_size() == 1; }, 5s));
+}
+
 TEST_F(MembershipTest, HealthIsDegradedWhileReportsPredateTopology) {
   start_cluster({});
   workload_.topology_version = 0;
