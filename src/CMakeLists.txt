@@ -42,3 +42,7 @@ add_module(gateway maintenance)
 add_module(s3 gateway)
 add_module(bench s3)
 add_module(cli bench controller target)
+set_source_files_properties(cli/command_line.cc PROPERTIES COMPILE_DEFINITIONS ZONESTORE_VERSION="${PROJECT_VERSION}")
+
+add_executable(zonestore main.cc)
+target_link_libraries(zonestore PRIVATE zonestore_cli)

@@ -3,6 +3,7 @@
 #include "gateway/gateway_service.h"
 #include "gateway/range_host.h"
 #include "maintenance/maintenance_services.h"
+#include "protocol/range_methods.h"
 
 namespace zonestore {
 
@@ -46,6 +47,9 @@ struct GatewayNode::Components {
     membership.register_handlers(dispatcher);
     maintenance.register_handlers(dispatcher);
     host.register_handlers(dispatcher);
+    dispatcher.register_handler(kLocateObject, [this](const pb::LocateObjectRequest& request) {
+      return service.locate_object({request.bucket(), request.key()});
+    });
     const Result<NodeIdentity> identity = co_await membership.register_node();
     join_result = identity ? Result<void>() : std::unexpected(identity.error());
     joined.notify_all();

@@ -101,12 +101,12 @@ Task<Result<void>> GatewayService::abort_multipart(ObjectName name, uint64_t mul
   return send_mutation(std::move(name), std::move(request));
 }
 
-Task<Result<ObjectPlacement>> GatewayService::locate_object(ObjectName name) {
+Task<Result<pb::ObjectPlacement>> GatewayService::locate_object(ObjectName name) {
   BucketClient client = make_client(std::move(name.bucket));
   pb::RangeRequest request;
   pb::ReadOperation& read = *request.mutable_read();
   read.set_end_offset(ByteRange().end_offset);
-  ObjectPlacement placement;
+  pb::ObjectPlacement placement;
   std::set<uint64_t> segment_ids;
   while (read.start_offset() < read.end_offset()) {
     ZS_CO_ASSIGN(const pb::RangeResponse response, co_await client.send_request(name.key, request));
@@ -115,15 +115,17 @@ Task<Result<ObjectPlacement>> GatewayService::locate_object(ObjectName name) {
     for (const uint32_t length : response.chunks().lengths()) read.set_start_offset(read.start_offset() + length);
     for (const pb::Segment& segment : response.chunks().segments()) {
       if (!segment_ids.insert(segment.segment_id()).second) continue;
-      auto& replicas = placement.segments.emplace_back();
+      pb::ObjectPlacement::Segment& located = *placement.add_segments();
       for (const pb::Replica& replica : segment.replicas()) {
         const TargetInfo* target = view_.find_target(replica.target_id());
-        if (target != nullptr && view_.get_replica_state(replica) != ReplicaState::kLost)
-          replicas.push_back({target->name, target->failure_domain});
+        if (target == nullptr || view_.get_replica_state(replica) == ReplicaState::kLost) continue;
+        pb::ObjectPlacement::Replica& entry = *located.add_replicas();
+        entry.set_target(target->name);
+        entry.set_failure_domain(target->failure_domain);
       }
     }
   }
-  if (const RangeRoute* route = view_.find_route(request.key())) placement.owner = route->owner_name;
+  if (const RangeRoute* route = view_.find_route(request.key())) placement.set_owner(route->owner_name);
   co_return placement;
 }
 

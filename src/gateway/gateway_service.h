@@ -40,7 +40,7 @@ class GatewayService final : public ObjectService {
     return list_entries(std::move(query), /*lists_uploads=*/true);
   }
 
-  Task<Result<ObjectPlacement>> locate_object(ObjectName name) override;
+  Task<Result<pb::ObjectPlacement>> locate_object(ObjectName name) override;
   std::string_view find_owner_endpoint(const ObjectName& name) const override;
   std::optional<std::string> get_unready_reason() const override;
 

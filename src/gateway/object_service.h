@@ -67,15 +67,6 @@ struct ListPage {
   bool is_truncated = false;
 };
 
-struct ObjectPlacement {
-  struct Replica {
-    std::string target;
-    std::string failure_domain;
-  };
-  std::string owner;
-  std::vector<std::vector<Replica>> segments;
-};
-
 // The linearizable operations of the store, for any key, on one gateway thread. The S3 layer and the simulator's
 // clients call it.
 //
@@ -116,7 +107,7 @@ class ObjectService {
   virtual Task<Result<void>> abort_multipart(ObjectName name, uint64_t multipart_id) = 0;
   virtual Task<Result<ListPage>> list_multipart_uploads(ListQuery query) = 0;
 
-  virtual Task<Result<ObjectPlacement>> locate_object(ObjectName name) = 0;
+  virtual Task<Result<pb::ObjectPlacement>> locate_object(ObjectName name) = 0;
   // Returns the S3 HOST:PORT of the key's owner from cached state, or an empty string.
   virtual std::string_view find_owner_endpoint(const ObjectName& name) const = 0;
   // Returns why this thread should not receive requests, or nothing if it should.

@@ -13,5 +13,6 @@ inline constexpr RpcMethod<pb::RangeRequest, pb::RangeResponse> kExecuteRequest{
 inline constexpr RpcMethod<pb::OpenRangeRequest, pb::OpenRangeResponse> kOpenRange{201, RpcLane::kControl};
 inline constexpr RpcMethod<pb::CloseRangeRequest, pb::CloseRangeResponse> kCloseRange{202, RpcLane::kControl};
 inline constexpr RpcMethod<pb::SampleKeysRequest, pb::SampleKeysResponse> kSampleKeys{203, RpcLane::kControl};
+inline constexpr RpcMethod<pb::LocateObjectRequest, pb::ObjectPlacement> kLocateObject{204, RpcLane::kBulk};
 
 }  // namespace zonestore

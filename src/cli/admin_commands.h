@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+
+#include "cli/settings.h"
+#include "cluster/node_environment.h"
+#include "protocol/controller.pb.h"
+
+namespace zonestore {
+
+// Each prints its result to standard output.
+Task<Result<void>> print_status(NodeEnvironment environment, bool as_json);
+Task<Result<void>> print_placement(NodeEnvironment environment, std::string bucket, std::string key, bool as_json);
+// `drive_id` is hexadecimal, or empty for the whole node.
+Task<Result<void>> administer_node(NodeEnvironment environment, pb::AdminAction action, std::string node_name,
+                                   std::string drive_id);
+
+}  // namespace zonestore

@@ -1,0 +1,37 @@
+#include "cli/cluster_connection.h"
+
+#include <algorithm>
+
+#include "cluster/etcd_coordinator.h"
+#include "rpc/tcp_transport.h"
+
+namespace zonestore {
+
+Result<ClusterConnection> ClusterConnection::create(EventLoop& loop, const Settings& settings,
+                                                    const Settings::Node& node) {
+  constexpr size_t kMinSecretLength = 16;
+  if (settings.cluster_secret.size() < kMinSecretLength) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cluster_secret must have at least {} characters: set it in the configuration file or in "
+                      "ZONESTORE_CLUSTER_SECRET",
+                      kMinSecretLength);
+  }
+  ClusterConnection connection;
+  connection.loop_ = &loop;
+  const bool encrypts_rpcs = !settings.cluster_certificate_file.empty() || !settings.cluster_private_key_file.empty();
+  const auto is_https = [](const std::string& url) { return url.starts_with("https:"); };
+  if (encrypts_rpcs || std::ranges::any_of(settings.etcd_endpoints, is_https)) {
+    ZS_ASSIGN(connection.tls_, TlsContext::create({.certificate_file = settings.cluster_certificate_file,
+                                                   .private_key_file = settings.cluster_private_key_file,
+                                                   .ca_file = settings.cluster_ca_file}));
+  }
+  ZS_ASSIGN(connection.coordinator_,
+            EtcdCoordinator::create(loop, {.endpoints = settings.etcd_endpoints, .tls = connection.tls_}));
+  ZS_ASSIGN(connection.transport_, TcpTransport::create(loop, {.listen_address = node.listen,
+                                                               .advertised_host = node.advertise_host,
+                                                               .cluster_secret = settings.cluster_secret,
+                                                               .tls = encrypts_rpcs ? connection.tls_ : nullptr}));
+  return connection;
+}
+
+}  // namespace zonestore

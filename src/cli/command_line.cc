@@ -1,0 +1,236 @@
+#include "cli/command_line.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/admin_commands.h"
+#include "cli/bench_command.h"
+#include "cli/cluster_connection.h"
+#include "cli/key_commands.h"
+#include "cli/local/launcher.h"
+#include "cli/node_commands.h"
+
+namespace zonestore {
+namespace {
+
+void throw_on_error(const Result<void>& result) {
+  if (!result) throw std::runtime_error(result.error().message);
+}
+
+std::string make_flag_name(std::string_view key) { return "--" + absl::StrReplaceAll(std::string(key), {{"_", "-"}}); }
+
+// Returns the value of an option, or an empty string if it was not given.
+std::string get_text(const CLI::App& command, const std::string& name) {
+  return command[name]->empty() ? "" : command[name]->results().back();
+}
+
+Result<void> apply_flags(const CLI::App& command, Settings& settings) {
+  for (const SettingDefinition& definition : define_settings(settings)) {
+    if (!definition.table.empty() && definition.table != command.get_name()) continue;
+    const CLI::Option* flag = command.get_option_no_throw(make_flag_name(definition.key));
+    if (flag == nullptr || flag->empty()) continue;
+    if (const Result<void> result = definition.assign_values(flag->results()); !result) {
+      return make_error(ErrorCode::kInvalidArgument, "{} {}: {}", flag->get_name(), flag->results().back(),
+                        result.error().message);
+    }
+  }
+  return {};
+}
+
+void add_node_command(CLI::App& app, const std::string& role, Result<void> (*run_node)(Settings)) {
+  CLI::App* command = app.add_subcommand(role, fmt::format("Run a {} of a deployment", role));
+  command->add_option("--config", "A TOML file. Flags override it")->type_name("FILE");
+  command->footer(
+      "Secrets come from the file, or from ZONESTORE_CLUSTER_SECRET, ZONESTORE_ACCESS_KEY_ID and "
+      "ZONESTORE_SECRET_ACCESS_KEY.");
+  Settings defaults;
+  for (const SettingDefinition& definition : define_settings(defaults)) {
+    if (definition.kind == SettingDefinition::Kind::kSecret || (!definition.table.empty() && definition.table != role))
+      continue;
+    CLI::Option* flag = command->add_option(make_flag_name(definition.key))
+                            ->description(std::string(definition.help))
+                            ->type_name("VALUE");
+    if (definition.kind == SettingDefinition::Kind::kList) flag->delimiter(',')->take_all()->type_name("A,B,...");
+  }
+  command->callback([command, run_node] {
+    Settings settings;
+    if (command->count("--config") > 0) throw_on_error(load_settings_file(get_text(*command, "--config"), settings));
+    load_environment_secrets(settings);
+    throw_on_error(apply_flags(*command, settings));
+    throw_on_error(run_node(settings));
+  });
+}
+
+using AdminAction = std::function<Task<Result<void>>(NodeEnvironment, const Settings&, const CLI::App&)>;
+
+Result<void> run_admin_action(const CLI::App& command, const AdminAction& action) {
+  Settings settings;
+  if (command.count("--dir") > 0) {
+    ZS_TRY(load_settings_file(get_text(command, "--dir") + "/cluster.toml", settings));
+  } else if (command.count("--config") > 0) {
+    ZS_TRY(load_settings_file(get_text(command, "--config"), settings));
+    load_environment_secrets(settings);
+  } else {
+    return make_error(ErrorCode::kInvalidArgument, "--dir or --config is required");
+  }
+  EventLoop loop;
+  ZS_ASSIGN(const ClusterConnection connection, ClusterConnection::create(loop, settings));
+  return loop.run_task(action(connection.get_environment(), settings, command));
+}
+
+CLI::App* add_admin_command(CLI::App& parent, const std::string& name, const std::string& help, AdminAction action) {
+  CLI::App* command = parent.add_subcommand(name, help);
+  CLI::Option* directory = command->add_option("--dir", "The directory of a local cluster")->type_name("DIR");
+  command->add_option("--config", "The configuration file of a deployment")->type_name("FILE")->excludes(directory);
+  command->callback([command, action = std::move(action)] { throw_on_error(run_admin_action(*command, action)); });
+  return command;
+}
+
+void add_inspection_commands(CLI::App& app) {
+  add_admin_command(app, "status", "Show the cluster's health, and what to do about problems",
+                    [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
+                      return print_status(environment, command.count("--json") > 0);
+                    })
+      ->add_flag("--json")->description("Print JSON");
+
+  CLI::App* locate = add_admin_command(app, "locate", "Show an object's owner and replicas",
+                                       [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
+                                         return print_placement(environment, get_text(command, "bucket"),
+                                                                get_text(command, "key"), command.count("--json") > 0);
+                                       });
+  locate->add_option("bucket")->required();
+  locate->add_option("key")->required();
+  locate->add_flag("--json")->description("Print JSON");
+}
+
+void add_membership_command(CLI::App& app, const std::string& name, const std::string& help, pb::AdminAction action) {
+  CLI::App* added = add_admin_command(
+      app, name, help, [action](NodeEnvironment environment, const Settings&, const CLI::App& command) {
+        return administer_node(environment, action, get_text(command, "node"), get_text(command, "--drive"));
+      });
+  added->add_option("node", "The name of a gateway or target")->required();
+  added->add_option("--drive", "Only this drive of the target")->type_name("ID");
+}
+
+void add_key_commands(CLI::App& app) {
+  CLI::App& key = *app.add_subcommand("key", "Manage access keys")->require_subcommand();
+  add_admin_command(key, "add", "Create an access key",
+                    [](NodeEnvironment environment, const Settings& settings, const CLI::App&) {
+                      return add_access_key(environment, settings);
+                    });
+  add_admin_command(key, "list", "List the valid access keys",
+                    [](NodeEnvironment environment, const Settings& settings, const CLI::App&) {
+                      return list_access_keys(environment, settings);
+                    });
+  add_admin_command(key, "remove", "Invalidate a key and the credentials derived from it",
+                    [](NodeEnvironment environment, const Settings& settings, const CLI::App& command) {
+                      return remove_access_key(environment, settings, get_text(command, "access_key_id"));
+                    })
+      ->add_option("access_key_id")
+      ->required();
+}
+
+void add_credential_commands(CLI::App& app) {
+  CLI::App& credential =
+      *app.add_subcommand("credential", "Manage expiring credentials for a key prefix")->require_subcommand();
+  const auto request = std::make_shared<CredentialRequest>();
+  CLI::App* issue =
+      add_admin_command(credential, "issue", "Derive a credential from an access key",
+                        [request](NodeEnvironment environment, const Settings& settings, const CLI::App&) {
+                          return issue_credential(environment, settings, *request);
+                        });
+  issue->add_option("--bucket", request->bucket)->required();
+  issue->add_option("--prefix", request->prefix, "Ends in /")->required();
+  issue->add_option("--actions", request->actions, "Some of read,list,append,write,delete")->required();
+  const std::map<std::string, uint64_t> time_units = {{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
+  issue->add_option("--expires-in", request->lifetime_seconds, "Such as 90s, 12h or 7d (default: 1d)")
+      ->transform(CLI::AsNumberWithUnit(time_units))
+      ->check(CLI::Range(1, 315'360'000));
+  issue->add_option("--parent-key", request->parent_key_id,
+                    "The access key to derive it from (default: the configured one)");
+  add_admin_command(credential, "revoke", "Invalidate one credential",
+                    [](NodeEnvironment environment, const Settings& settings, const CLI::App& command) {
+                      return revoke_credential(environment, settings, get_text(command, "access_key_id"));
+                    })
+      ->add_option("access_key_id")
+      ->required();
+}
+
+void add_cluster_up_options(CLI::App& up, ClusterShape& shape) {
+  const CLI::Validator size_value(
+      [](std::string& text) {
+        const Result<uint64_t> size = parse_size(text);
+        if (!size) return fmt::format("{}, but found {}", size.error().message, text);
+        text = std::to_string(*size);
+        return std::string();
+      },
+      "SIZE");
+  up.option_defaults()->always_capture_default();
+  up.add_option("--gateways", shape.gateways)->check(CLI::Range(1, 1000));
+  up.add_option("--targets", shape.targets)->check(CLI::Range(3, 1000));
+  up.add_option("--failure-domains", shape.failure_domains, "Default: one per target")
+      ->check(CLI::Range(3, 1000))
+      ->default_str("");
+  up.add_option("--drives", shape.drives, "Per target")->check(CLI::Range(1, 64));
+  up.add_option("--drive-size", shape.drive_size)->transform(size_value);
+  up.add_option("--zone-size", shape.zone_size)->transform(size_value);
+  up.add_option("--block-size", shape.block_size, "512 or 4096")->transform(size_value);
+  up.add_option("--backend", shape.backend)->check(CLI::IsMember({"file", "memory"}));
+  up.add_option("--coordinators", shape.coordinators, "etcd members, each with a controller")->check(CLI::Range(1, 7));
+  up.add_option("--threads", shape.threads, "Per gateway")->check(CLI::Range(1, 256));
+  up.add_option("--base-port", shape.base_port, "The first of the consecutive ports that the nodes use")
+      ->check(CLI::Range(1, 65535));
+}
+
+void add_cluster_commands(CLI::App& app) {
+  CLI::App* cluster = app.add_subcommand("cluster", "Run a whole cluster on this machine")->require_subcommand();
+  CLI::App* up =
+      cluster->add_subcommand("up", "Create or resume a cluster. Higher counts add gateways, targets or drives");
+  CLI::App* start = cluster->add_subcommand("start", "Start one stopped node again");
+  CLI::App* down = cluster->add_subcommand("down", "Stop the processes and keep the data");
+  for (CLI::App* command : {up, start, down})
+    command->add_option("--dir", "Holds the configuration, logs and data")->type_name("DIR")->required();
+
+  const auto shape = std::make_shared<ClusterShape>();
+  add_cluster_up_options(*up, *shape);
+  up->callback([up, shape] {
+    std::vector<std::string> given_fields;
+    for (const CLI::Option* option : up->parse_order())
+      given_fields.push_back(absl::StrReplaceAll(option->get_single_name(), {{"-", "_"}}));
+    throw_on_error(start_cluster(get_text(*up, "--dir"), *shape, given_fields));
+  });
+  start->add_option("node", "A name from cluster.json")->required();
+  start->callback([start] { throw_on_error(start_cluster_node(get_text(*start, "--dir"), get_text(*start, "node"))); });
+  down->callback([down] { throw_on_error(stop_cluster(get_text(*down, "--dir"))); });
+}
+
+}  // namespace
+
+int run_command_line(int argument_count, char** arguments) {
+  CLI::App app("An S3-compatible object store with APPEND, on zoned drives", "zonestore");
+  app.set_version_flag("--version", "zonestore " ZONESTORE_VERSION);
+  app.require_subcommand(1);
+  add_cluster_commands(app);
+  add_inspection_commands(app);
+  add_membership_command(app, "drain", "Move a node's ranges or replicas away", pb::ADMIN_ACTION_DRAIN);
+  add_membership_command(app, "undrain", "Use a drained node or drive again", pb::ADMIN_ACTION_UNDRAIN);
+  add_membership_command(app, "remove", "Forget a node or drive that is drained or lost", pb::ADMIN_ACTION_REMOVE);
+  add_key_commands(app);
+  add_credential_commands(app);
+  add_node_command(app, "gateway", run_gateway);
+  add_node_command(app, "target", run_target);
+  add_node_command(app, "controller", run_controller);
+  add_bench_command(app);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "zonestore: {}\n", error.what());
+    return 1;
+  }
+  return 0;
+}
+
+}  // namespace zonestore

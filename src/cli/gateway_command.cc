@@ -1,0 +1,188 @@
+#include <csignal>
+#include <future>
+#include <list>
+#include <thread>
+
+#include "base/log.h"
+#include "cli/cluster_connection.h"
+#include "cli/node_commands.h"
+#include "cli/node_process.h"
+#include "gateway/gateway_node.h"
+#include "runtime/task_scope.h"
+#include "s3/s3_service.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kDrainTimeout = 10s;
+// Until other gateways have the new routes, their requests must get kNotOwner rather than a broken connection.
+constexpr Duration kRoutePropagationDelay = 300ms;
+
+// What the threads of a gateway process share.
+struct GatewayProcess {
+  Settings settings;
+  uint64_t boot_id = 0;
+  S3Config s3_config;
+  std::shared_ptr<TlsContext> s3_tls;
+};
+
+std::string make_address(const std::string& address, const std::string& host, uint32_t port_offset) {
+  const size_t colon = address.rfind(':');
+  const uint64_t port = std::stoul(address.substr(colon + 1));
+  return fmt::format("{}:{}", host.empty() ? address.substr(0, colon) : host, port == 0 ? 0 : port + port_offset);
+}
+
+// One event loop with its own ranges, connections and S3 server. Destruction stops and joins the thread.
+class GatewayThread {
+ public:
+  GatewayThread(const GatewayProcess& process, uint32_t thread_index)
+      : thread_([this, &process, thread_index] {
+          if (Result<void> result = run_loop(process, thread_index); !result) started_.set_value(std::move(result));
+        }),
+        start_result_(started_future_.get()) {}
+
+  ~GatewayThread() {
+    if (start_result_) loop_->post([loop = loop_] { loop->stop(); });
+  }
+
+  const Result<void>& get_start_result() const { return start_result_; }
+  const std::shared_ptr<TlsContext>& get_cluster_tls() const { return cluster_tls_; }
+
+  Task<Result<void>> wait_until_ready(EventLoop& caller) {
+    return run_on_thread(caller, [this] { return node_->wait_until_ready(); });
+  }
+
+  Task<Result<void>> depart(EventLoop& caller) {
+    return run_on_thread(caller, [this]() -> Task<Result<void>> {
+      Result<void> result = co_await node_->leave_cluster();
+      co_await loop_->sleep_for(kRoutePropagationDelay);
+      co_await server_->drain_connections(kDrainTimeout);
+      co_return result;
+    });
+  }
+
+ private:
+  Result<void> run_loop(const GatewayProcess& process, uint32_t thread_index) {
+    const Settings& settings = process.settings;
+    EventLoop loop;
+    Settings::Node addresses = settings.gateway;
+    addresses.listen = make_address(addresses.listen, "", thread_index);
+    ZS_ASSIGN(const ClusterConnection connection, ClusterConnection::create(loop, settings, addresses));
+    GatewayConfig config{.name = addresses.name,
+                         .endpoint = make_address(settings.s3_listen, addresses.advertise_host, 0),
+                         .boot_id = process.boot_id,
+                         .thread_index = thread_index};
+    config.maintenance.lifecycle_day_length = std::chrono::seconds(settings.lifecycle_day_seconds);
+    if (settings.repair_rate > 0) config.maintenance.repair_bytes_per_second = settings.repair_rate;
+    GatewayNode node(connection.get_environment(), std::move(config));
+    const auto s3 =
+        S3Service::create(loop, connection.get_environment().coordinator, node.get_object_service(), process.s3_config);
+    ZS_ASSIGN(
+        const auto server,
+        HttpServer::create(
+            loop,
+            {.listen_address = settings.s3_listen, .reuse_port = settings.thread_count > 1, .tls = process.s3_tls},
+            [&](HttpExchange& exchange) { return s3->handle_request(exchange); }));
+    TaskScope scope;
+    loop_ = &loop;
+    node_ = &node;
+    server_ = server.get();
+    scope_ = &scope;
+    cluster_tls_ = connection.get_tls();
+    started_.set_value({});
+    loop.run();
+    return {};
+  }
+
+  Task<Result<void>> run_on_thread(EventLoop& caller, std::function<Task<Result<void>>()> function) {
+    struct Completion {
+      Result<void> result;
+      Condition ended;
+    };
+    const auto completion = std::make_shared<Completion>();
+    loop_->post([this, function, weak = std::weak_ptr(completion), queue = caller.get_post_queue()] {
+      scope_->spawn([=]() -> Task<> {
+        Result<void> result = co_await function();
+        queue->post([weak, result = std::move(result)] {
+          if (const auto waiting = weak.lock()) {
+            waiting->result = result;
+            waiting->ended.notify_all();
+          }
+        });
+      });
+    });
+    co_await completion->ended.wait();
+    co_return completion->result;
+  }
+
+  // These belong to the thread, and are valid while its loop runs.
+  EventLoop* loop_ = nullptr;
+  GatewayNode* node_ = nullptr;
+  HttpServer* server_ = nullptr;
+  TaskScope* scope_ = nullptr;
+
+  std::shared_ptr<TlsContext> cluster_tls_;
+  std::promise<Result<void>> started_;
+  std::future<Result<void>> started_future_ = started_.get_future();
+  std::jthread thread_;
+  Result<void> start_result_;
+};
+
+Result<void> load_s3_configuration(GatewayProcess& process) {
+  const Settings& settings = process.settings;
+  if (settings.access_key_id.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a gateway requires access_key_id and secret_access_key: set them in the configuration file, or "
+                      "in ZONESTORE_ACCESS_KEY_ID and ZONESTORE_SECRET_ACCESS_KEY");
+  }
+  const AccessKey key{settings.access_key_id, settings.secret_access_key};
+  ZS_TRY(validate_access_key(key));
+  process.s3_config = {.access_keys = {key},
+                       .cluster_secret = settings.cluster_secret,
+                       .virtual_host_domain = settings.virtual_host_domain};
+  if (!settings.access_log.empty()) {
+    ZS_ASSIGN(process.s3_config.access_log, AccessLog::open_file(settings.access_log));
+  }
+  if (!settings.certificate_file.empty() || !settings.private_key_file.empty()) {
+    ZS_ASSIGN(process.s3_tls, TlsContext::create({.certificate_file = settings.certificate_file,
+                                                  .private_key_file = settings.private_key_file}));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> run_gateway(Settings settings) {
+  initialize_node_process(settings, "gateway", settings.gateway);
+  EventLoop loop;
+  GatewayProcess process{.settings = settings, .boot_id = loop.generate_random() | 1};
+  ZS_TRY(load_s3_configuration(process));
+  std::list<GatewayThread> threads;
+  std::vector tls_contexts = {process.s3_tls};
+  for (uint32_t index = 0; index < settings.thread_count; ++index) {
+    ZS_TRY(threads.emplace_back(process, index).get_start_result());
+    tls_contexts.push_back(threads.back().get_cluster_tls());
+  }
+
+  std::optional<std::string> unready_reason = "the gateway has not joined the cluster";
+  ZS_ASSIGN(const auto metrics, serve_metrics(loop, settings.gateway.metrics_listen, [&] { return unready_reason; }));
+  const auto join_cluster = [&]() -> Task<Result<void>> {
+    for (GatewayThread& thread : threads) ZS_CO_TRY(co_await thread.wait_until_ready(loop));
+    unready_reason.reset();
+    log_info("serving S3 on {}", settings.s3_listen);
+    co_return {};
+  };
+  ZS_ASSIGN(const int signal, loop.run_task(wait_for_stop_signal(loop, tls_contexts, join_cluster())));
+  if (signal != SIGTERM || unready_reason) return {};
+
+  unready_reason = "the gateway is shutting down";
+  std::vector<Task<Result<void>>> departures;
+  departures.reserve(threads.size());
+  for (GatewayThread& thread : threads) departures.push_back(thread.depart(loop));
+  for (const Result<void>& result : loop.run_task(when_all(std::move(departures)))) {
+    if (!result) log_warning("ranges will fail over instead of moving: {}", result.error().message);
+  }
+  return {};
+}
+
+}  // namespace zonestore

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+
+#include "cli/settings.h"
+#include "cluster/node_environment.h"
+
+namespace zonestore {
+
+struct CredentialRequest {
+  std::string bucket;
+  std::string prefix;
+  std::string actions;
+  uint64_t lifetime_seconds = 86400;
+  std::string parent_key_id;  // Empty for the configured key.
+};
+
+// Each prints its result to standard output, secrets as JSON.
+Task<Result<void>> add_access_key(NodeEnvironment environment, const Settings& settings);
+Task<Result<void>> list_access_keys(NodeEnvironment environment, const Settings& settings);
+Task<Result<void>> remove_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id);
+Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings& settings, CredentialRequest request);
+Task<Result<void>> revoke_credential(NodeEnvironment environment, const Settings& settings, std::string access_key_id);
+
+}  // namespace zonestore

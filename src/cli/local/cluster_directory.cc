@@ -1,0 +1,214 @@
+#include "cli/local/cluster_directory.h"
+
+#include <absl/strings/str_replace.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <toml++/toml.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "cli/local/process.h"
+#include "cli/node_commands.h"
+#include "runtime/listener.h"
+#include "s3/auth/credentials.h"
+
+namespace zonestore {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterShape, gateways, targets, failure_domains, drives, drive_size, zone_size,
+                                   block_size, backend, coordinators, threads, base_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalNode, name, role, pid, data_directory, metrics_url, endpoint,
+                                                address)
+
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string format_toml(const toml::table& table) { return (std::ostringstream() << table << '\n').str(); }
+
+Result<ClusterShape> grow_shape(const ClusterShape& current, const ClusterShape& requested,
+                                const std::vector<std::string>& given_fields) {
+  nlohmann::json shape = current;
+  const nlohmann::json requested_fields = requested;
+  for (const std::string& field : given_fields) {
+    if (!shape.contains(field)) continue;
+    const bool may_grow = field == "gateways" || field == "targets" || field == "drives";
+    if (may_grow ? requested_fields[field] < shape[field] : requested_fields[field] != shape[field]) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the existing cluster has --{} {}: omit the option, or use another --dir",
+                        absl::StrReplaceAll(field, {{"_", "-"}}), shape[field].dump());
+    }
+    shape[field] = requested_fields[field];
+  }
+  return shape.get<ClusterShape>();
+}
+
+std::string get_url_address(const std::string& url) {
+  const size_t start = url.find("//") + 2;
+  return url.substr(start, url.find('/', start) - start);
+}
+
+toml::table make_node_table(const ClusterShape& shape, const LocalNode& node, size_t index,
+                            const fs::path& log_directory) {
+  toml::table table{
+      {"name", node.name}, {"listen", node.address}, {"metrics_listen", get_url_address(node.metrics_url)}};
+  if (node.role == "gateway") {
+    table.insert("threads", shape.threads);
+    table.insert("s3_listen", get_url_address(node.endpoint));
+    table.insert("virtual_host_domain", "localhost");
+    table.insert("access_log", (log_directory / (node.name + "-access.log")).string());
+  } else if (node.role == "target") {
+    table.insert("failure_domain",
+                 fmt::format("domain-{}", shape.failure_domains == 0 ? index : index % shape.failure_domains));
+    table.insert("backend", shape.backend);
+    table.insert("drive_size", static_cast<int64_t>(shape.drive_size));
+    table.insert("zone_size", static_cast<int64_t>(shape.zone_size));
+    table.insert("block_size", static_cast<int64_t>(shape.block_size));
+    table.insert("drives", toml::array());
+  }
+  return table;
+}
+
+}  // namespace
+
+Result<ClusterDirectory> ClusterDirectory::open_directory(const fs::path& path, bool may_create) {
+  if (!may_create && !fs::exists(path / "cluster.json")) {
+    return make_error(ErrorCode::kNotFound, "{} has no cluster.json: create a cluster with `zonestore cluster up`",
+                      path.string());
+  }
+  for (const char* name : {"config", "data", "logs"}) {
+    if (fs::create_directories(path / name)) fs::permissions(path / name, fs::perms::owner_all);
+  }
+  ClusterDirectory directory;
+  directory.path_ = fs::canonical(path);
+  directory.lock_ = FileDescriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (flock(directory.lock_.get(), LOCK_EX) != 0)
+    return make_error(ErrorCode::kIoError, "cannot lock {}: {}", path.string(), describe_errno());
+  if (!fs::exists(path / "cluster.json")) return directory;
+
+  try {
+    const auto description = nlohmann::json::parse(read_text_file(path / "cluster.json"));
+    directory.shape_ = description.at("shape");
+    directory.next_port_ = description.at("next_port");
+    directory.nodes_ = description.at("nodes");
+  } catch (const nlohmann::json::exception& error) {
+    return make_error(ErrorCode::kInvalidArgument, "{}/cluster.json is malformed: {}", path.string(), error.what());
+  }
+  if (const fs::path original = fs::path(directory.nodes_.at(0).data_directory).parent_path().parent_path();
+      original != directory.path_) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "this cluster was created in {}, and its files name that path: move it back", original.string());
+  }
+  ZS_TRY(load_settings_file(path / "cluster.toml", directory.settings_));
+  return directory;
+}
+
+Result<void> ClusterDirectory::apply_shape(const ClusterShape& requested,
+                                           const std::vector<std::string>& given_fields) {
+  const uint32_t previous_drive_count = shape_.drives;
+  if (nodes_.empty()) {
+    ZS_TRY(make_drive_geometry({requested.backend, requested.drive_size, requested.zone_size, requested.block_size}));
+    shape_ = requested;
+    next_port_ = shape_.base_port;
+    const AccessKey key = generate_access_key();
+    settings_.access_key_id = key.access_key_id;
+    settings_.secret_access_key = key.secret_access_key;
+    settings_.cluster_secret = generate_access_key().secret_access_key;
+    settings_.etcd_endpoints.clear();
+  } else {
+    ZS_ASSIGN(shape_, grow_shape(shape_, requested, given_fields));
+  }
+  ZS_TRY(add_nodes("gateway", shape_.gateways));
+  ZS_TRY(add_nodes("etcd", shape_.coordinators));
+  ZS_TRY(add_nodes("controller", shape_.coordinators));
+  ZS_TRY(add_nodes("target", shape_.targets));
+  ZS_TRY(write_config_files(previous_drive_count));
+  return save_description();
+}
+
+Result<void> ClusterDirectory::save_description() const {
+  nlohmann::json description = {{"access_key_id", settings_.access_key_id},
+                                {"secret_access_key", settings_.secret_access_key},
+                                {"nodes", nodes_},
+                                {"shape", shape_},
+                                {"next_port", next_port_}};
+  for (nlohmann::json& node : description["nodes"]) {
+    if (node["role"] == "gateway") {
+      description["endpoints"].push_back(node["endpoint"]);
+    } else {
+      node.erase("endpoint");
+    }
+  }
+  return write_private_file(path_ / "cluster.json", description.dump(2) + '\n');
+}
+
+std::vector<LocalNode*> ClusterDirectory::list_nodes(std::string_view role) {
+  std::vector<LocalNode*> nodes;
+  for (LocalNode& node : nodes_) {
+    if (role.empty() || node.role == role) nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+bool ClusterDirectory::is_running(const LocalNode& node) const {
+  return is_process_running(node.pid, node.role == "etcd" ? node.data_directory : get_config_path(node).string());
+}
+
+Result<void> ClusterDirectory::add_nodes(const std::string& role, uint32_t count) {
+  const size_t first_new_index = nodes_.size();
+  for (size_t index = list_nodes(role).size(); index < count; ++index) {
+    const std::string name = fmt::format("{}-{}", role, index);
+    nodes_.push_back({.name = name, .role = role, .data_directory = path_ / "data" / name});
+    if (role != "gateway") continue;
+    ZS_ASSIGN(const std::string address, allocate_address());
+    nodes_.back().endpoint = "http://" + address;
+  }
+  for (LocalNode& node : std::span(nodes_).subspan(first_new_index)) {
+    ZS_ASSIGN(node.address, allocate_address(role == "gateway" ? shape_.threads : 1));
+    ZS_ASSIGN(const std::string metrics_address, allocate_address());
+    node.metrics_url = fmt::format("http://{}/metrics", metrics_address);
+    if (role == "etcd") settings_.etcd_endpoints.push_back(node.get_metrics_origin());
+  }
+  return {};
+}
+
+Result<std::string> ClusterDirectory::allocate_address(uint32_t port_count) {
+  EventLoop loop;
+  for (uint32_t index = 0; index < port_count; ++index) {
+    const auto listener = Listener::listen(loop, fmt::format("127.0.0.1:{}", next_port_++), /*reuse_port=*/false, {});
+    if (!listener)
+      return make_error(ErrorCode::kUnavailable, "{}; choose another --base-port", listener.error().message);
+  }
+  return fmt::format("127.0.0.1:{}", next_port_ - port_count);
+}
+
+Result<void> ClusterDirectory::write_config_files(uint32_t previous_drive_count) {
+  toml::array etcd_endpoints;
+  for (const std::string& url : settings_.etcd_endpoints) etcd_endpoints.push_back(url);
+  const toml::table common{{"etcd_endpoints", etcd_endpoints},
+                           {"cluster_secret", settings_.cluster_secret},
+                           {"access_key_id", settings_.access_key_id},
+                           {"secret_access_key", settings_.secret_access_key}};
+  const bool is_new_cluster = !fs::exists(path_ / "cluster.json");
+  if (is_new_cluster) ZS_TRY(write_private_file(path_ / "cluster.toml", format_toml(common)));
+
+  std::map<std::string, size_t> role_counts;
+  for (const LocalNode& node : nodes_) {
+    if (node.role == "etcd") continue;
+    const size_t index = role_counts[node.role]++;
+    const fs::path path = get_config_path(node);
+    const bool is_new = is_new_cluster || !fs::exists(path);
+    if (!is_new && (node.role != "target" || shape_.drives == previous_drive_count)) continue;
+    toml::table config = is_new ? common : toml::parse_file(path.string());
+    config.insert(node.role, make_node_table(shape_, node, index, path_ / "logs"));
+    if (toml::array* drives = config["target"]["drives"].as_array()) {
+      for (uint32_t drive = is_new ? 0 : previous_drive_count; drive < shape_.drives; ++drive) {
+        drives->push_back(fmt::format("{}/drive-{}", node.data_directory, drive));
+      }
+    }
+    ZS_TRY(write_private_file(path, format_toml(config)));
+  }
+  return {};
+}
+
+}  // namespace zonestore

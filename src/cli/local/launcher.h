@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/local/cluster_directory.h"
+
+namespace zonestore {
+
+// Creates, resumes or grows the cluster in `path`, waits until it serves, and prints the settings for the AWS CLI.
+Result<void> start_cluster(const std::string& path, const ClusterShape& shape,
+                           const std::vector<std::string>& given_fields);
+Result<void> start_cluster_node(const std::string& path, const std::string& node_name);
+Result<void> stop_cluster(const std::string& path);
+
+}  // namespace zonestore

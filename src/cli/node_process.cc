@@ -1,0 +1,89 @@
+#include "cli/node_process.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/utsname.h>
+
+#include <csignal>
+
+#include "base/log.h"
+#include "base/metrics.h"
+#include "runtime/task_scope.h"
+
+namespace zonestore {
+namespace {
+
+Task<> answer_request(HttpExchange& exchange, const std::function<std::optional<std::string>()>& get_unready_reason) {
+  const std::string_view target = exchange.get_request().target;
+  const std::string_view path = target.substr(0, target.find('?'));
+  int status = 200;
+  std::string body = "ok\n";
+  if (path == "/metrics") {
+    body = format_metrics();
+  } else if (path != "/health" && path != "/ready") {
+    status = 404;
+    body = "the paths are /metrics, /health and /ready\n";
+  } else if (const auto reason = get_unready_reason(); reason && path == "/ready") {
+    status = 503;
+    body = *reason + '\n';
+  }
+  co_await exchange.send_response(status, HttpHeaders().add_header("Content-Type", "text/plain; version=0.0.4"),
+                                  Buffer::copy_from(body));
+}
+
+Task<int> handle_signals(EventLoop& loop, const std::vector<std::shared_ptr<TlsContext>>& tls_contexts) {
+  while (true) {
+    const int signal = co_await wait_for_signal(loop, {SIGHUP, SIGINT, SIGTERM});
+    if (signal != SIGHUP) co_return signal;
+    for (const auto& tls : tls_contexts) {
+      const Result<void> result = tls ? tls->reload_certificates() : Result<void>();
+      if (!result) log_error("the previous certificate stays in use: {}", result.error().message);
+    }
+  }
+}
+
+}  // namespace
+
+void initialize_node_process(const Settings& settings, std::string_view role, Settings::Node& node) {
+  block_signals({SIGHUP, SIGINT, SIGPIPE, SIGTERM});
+  utsname host{};
+  uname(&host);
+  if (node.name.empty()) node.name = fmt::format("{}-{}", role, host.nodename);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(node.name));
+  spdlog::set_level(spdlog::level::from_str(settings.log_level));
+  rlimit open_files{};
+  getrlimit(RLIMIT_NOFILE, &open_files);
+  open_files.rlim_cur = open_files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &open_files);
+}
+
+Result<std::unique_ptr<HttpServer>> serve_metrics(EventLoop& loop, const std::string& address,
+                                                  std::function<std::optional<std::string>()> get_unready_reason) {
+  return HttpServer::create(loop, {.listen_address = address, .max_connections = 64},
+                            [get_reason = std::move(get_unready_reason)](HttpExchange& exchange) {
+                              return answer_request(exchange, get_reason);
+                            });
+}
+
+Task<Result<int>> wait_for_stop_signal(EventLoop& loop, std::vector<std::shared_ptr<TlsContext>> tls_contexts,
+                                       std::optional<Task<Result<void>>> startup) {
+  Result<int> outcome = 0;
+  Condition ended;
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    outcome = co_await handle_signals(loop, tls_contexts);
+    ended.notify_all();
+  });
+  scope.spawn([&]() -> Task<> {
+    if (!startup) co_return;
+    const Result<void> started = co_await *startup;
+    if (started) co_return;
+    outcome = std::unexpected(started.error());
+    ended.notify_all();
+  });
+  co_await ended.wait();
+  co_return outcome;
+}
+
+}  // namespace zonestore

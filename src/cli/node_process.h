@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "cli/settings.h"
+#include "http/server.h"
+
+namespace zonestore {
+
+// Sets up logging, signals and resource limits, and gives `node` its default name. Call it before starting a thread.
+void initialize_node_process(const Settings& settings, std::string_view role, Settings::Node& node);
+
+// Serves /metrics, /health and /ready.
+Result<std::unique_ptr<HttpServer>> serve_metrics(EventLoop& loop, const std::string& address,
+                                                  std::function<std::optional<std::string>()> get_unready_reason);
+
+// Returns SIGTERM or SIGINT, or the error of `startup`. Meanwhile SIGHUP reloads the non-null `tls_contexts`.
+Task<Result<int>> wait_for_stop_signal(EventLoop& loop, std::vector<std::shared_ptr<TlsContext>> tls_contexts,
+                                       std::optional<Task<Result<void>>> startup = {});
+
+}  // namespace zonestore

@@ -1,0 +1,155 @@
+#include "cli/settings.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstdlib>
+
+namespace zonestore {
+namespace {
+
+using Values = std::vector<std::string>;
+using Kind = SettingDefinition::Kind;
+
+auto assign_text(std::string& field) {
+  return [&field](const Values& values) -> Result<void> {
+    field = values.back();
+    return {};
+  };
+}
+
+auto assign_list(Values& field) {
+  return [&field](const Values& values) -> Result<void> {
+    field = values;
+    return {};
+  };
+}
+
+auto assign_choice(std::string& field, Values choices) {
+  return [&field, choices = std::move(choices)](const Values& values) -> Result<void> {
+    field = absl::AsciiStrToLower(values.back());
+    if (std::ranges::count(choices, field) == 0)
+      return make_error(ErrorCode::kInvalidArgument, "expected one of: {}", fmt::join(choices, ", "));
+    return {};
+  };
+}
+
+auto assign_address(std::string& field) {
+  return [&field](const Values& values) -> Result<void> {
+    field = values.back();
+    const size_t colon = field.rfind(':');
+    uint32_t port = 0;
+    if (colon == 0 || colon == std::string::npos || field.contains('/') ||
+        !absl::SimpleAtoi(field.substr(colon + 1), &port) || port > UINT16_MAX) {
+      return make_error(ErrorCode::kInvalidArgument, "expected HOST:PORT");
+    }
+    return {};
+  };
+}
+
+auto assign_integer(uint64_t& field, uint64_t minimum, uint64_t maximum) {
+  return [&field, minimum, maximum](const Values& values) -> Result<void> {
+    if (absl::SimpleAtoi(values.back(), &field) && field >= minimum && field <= maximum) return {};
+    return make_error(ErrorCode::kInvalidArgument, "expected an integer from {} to {}", minimum, maximum);
+  };
+}
+
+auto assign_size(uint64_t& field) {
+  return [&field](const Values& values) -> Result<void> {
+    ZS_ASSIGN(field, parse_size(values.back()));
+    return {};
+  };
+}
+
+void define_node_settings(std::vector<SettingDefinition>& definitions, std::string_view table, Settings::Node& node) {
+  definitions.insert(
+      definitions.end(),
+      {
+          {table, "name", "Unique in the cluster, and the same after a restart (default: ROLE-HOSTNAME)",
+           assign_text(node.name)},
+          {table, "listen", "HOST:PORT for other nodes. A gateway uses one consecutive port per thread",
+           assign_address(node.listen)},
+          {table, "advertise_host", "The host by which others reach this node. Required if it listens on 0.0.0.0",
+           assign_text(node.advertise_host)},
+          {table, "metrics_listen", "HOST:PORT for /metrics, /health and /ready", assign_address(node.metrics_listen)},
+      });
+}
+
+}  // namespace
+
+std::vector<SettingDefinition> define_settings(Settings& settings) {
+  std::vector<SettingDefinition> definitions = {
+      {"", "etcd_endpoints", "The client URL of each etcd member", assign_list(settings.etcd_endpoints), Kind::kList},
+      {"", "cluster_secret", "", assign_text(settings.cluster_secret), Kind::kSecret},
+      {"", "access_key_id", "", assign_text(settings.access_key_id), Kind::kSecret},
+      {"", "secret_access_key", "", assign_text(settings.secret_access_key), Kind::kSecret},
+      {"", "cluster_certificate_file", "Enables TLS between nodes, and is presented to etcd",
+       assign_text(settings.cluster_certificate_file)},
+      {"", "cluster_private_key_file", "The key of the cluster certificate",
+       assign_text(settings.cluster_private_key_file)},
+      {"", "cluster_ca_file", "The authority that signs the certificates of nodes and etcd",
+       assign_text(settings.cluster_ca_file)},
+      {"", "log_level", "debug, info, warning or error",
+       assign_choice(settings.log_level, {"debug", "info", "warning", "error"})},
+
+      {"gateway", "threads", "Event loops; use one per core", assign_integer(settings.thread_count, 1, 256)},
+      {"gateway", "s3_listen", "HOST:PORT for S3 clients", assign_address(settings.s3_listen)},
+      {"gateway", "certificate_file", "Enables TLS for S3. SIGHUP reloads it", assign_text(settings.certificate_file)},
+      {"gateway", "private_key_file", "The key of the S3 certificate", assign_text(settings.private_key_file)},
+      {"gateway", "virtual_host_domain", "Makes BUCKET.DOMAIN address a bucket",
+       assign_text(settings.virtual_host_domain)},
+      {"gateway", "access_log", "The file that records who read or deleted what", assign_text(settings.access_log)},
+      {"gateway", "lifecycle_day_seconds", "The length of a day in lifecycle rules; for tests",
+       assign_integer(settings.lifecycle_day_seconds, 1, 86400)},
+      {"gateway", "repair_rate", "The bytes per second of repair that each thread may start",
+       assign_size(settings.repair_rate)},
+
+      {"target", "failure_domain", "The rack or site. Replicas go to three different ones",
+       assign_text(settings.failure_domain)},
+      {"target", "drives", "The file of each drive; for memory drives, a label", assign_list(settings.drive_paths),
+       Kind::kList},
+      {"target", "backend", "file, or memory (the data ends with the process)",
+       assign_choice(settings.drives.backend, {"file", "memory"})},
+      {"target", "drive_size", "The capacity of each drive", assign_size(settings.drives.drive_size)},
+      {"target", "zone_size", "The capacity of each zone", assign_size(settings.drives.zone_size)},
+      {"target", "block_size", "512 or 4096", assign_size(settings.drives.block_size)},
+
+      {"controller", "restart_grace_seconds", "How long a target may be down before its data is copied elsewhere",
+       assign_integer(settings.restart_grace_seconds, 0, 86400)},
+  };
+  define_node_settings(definitions, "gateway", settings.gateway);
+  define_node_settings(definitions, "target", settings.target);
+  define_node_settings(definitions, "controller", settings.controller);
+  return definitions;
+}
+
+void load_environment_secrets(Settings& settings) {
+  for (const SettingDefinition& definition : define_settings(settings)) {
+    if (definition.kind != Kind::kSecret) continue;
+    const std::string variable = "ZONESTORE_" + absl::AsciiStrToUpper(std::string(definition.key));
+    if (const char* value = std::getenv(variable.c_str())) definition.assign_values({value}).value();
+  }
+}
+
+Result<uint64_t> parse_size(std::string_view text) {
+  const size_t unit_start = text.find_last_of("0123456789") + 1;
+  const std::string unit = absl::AsciiStrToUpper(absl::StripAsciiWhitespace(std::string(text.substr(unit_start))));
+  double factor = unit.empty() || unit == "B" ? 1 : 0;
+  constexpr std::string_view kPrefixes = "KMGT";
+  if (const size_t index = kPrefixes.find(unit[0]); index != std::string_view::npos) {
+    if (unit.substr(1) == "B") factor = std::pow(1000, index + 1);
+    if (unit.substr(1) == "IB" || unit.size() == 1) factor = std::pow(1024, index + 1);
+  }
+  double number = 0;
+  if (!absl::SimpleAtod(std::string(text.substr(0, unit_start)), &number) || number * factor < 1 ||
+      number * factor > 0x1p53) {
+    return make_error(ErrorCode::kInvalidArgument, "expected a size such as 4096, 64MiB or 1GiB");
+  }
+  return static_cast<uint64_t>(number * factor);
+}
+
+}  // namespace zonestore

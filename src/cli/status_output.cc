@@ -1,0 +1,138 @@
+#include "cli/status_output.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "protocol/keys.h"
+
+namespace zonestore {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::string format_id(uint64_t id) { return fmt::format("{:016x}", id); }
+std::string format_gib(uint64_t bytes) { return fmt::format("{:.1f} GiB", static_cast<double>(bytes) / (1 << 30)); }
+
+std::string format_index_key(const std::string& key) {
+  if (key.size() <= kBucketIdSize) return absl::BytesToHexString(key);
+  return fmt::format("{:016x}/{}", get_bucket_id(key), absl::CHexEscape(key.substr(kBucketIdSize)));
+}
+
+template <typename Elements, typename Convert>
+Json make_array(const Elements& elements, Convert convert) {
+  Json array = Json::array();
+  for (const auto& element : elements) array.push_back(convert(element));
+  return array;
+}
+
+Json convert_drive(const pb::ClusterStatus::Drive& drive) {
+  return {{"id", format_id(drive.drive_id())},
+          {"state", drive.state()},
+          {"capacity_bytes", drive.capacity_bytes()},
+          {"free_bytes", drive.free_bytes()}};
+}
+
+Json convert_node(const pb::ClusterStatus::Node& node) {
+  return {{"name", node.name()},
+          {"role", node.role()},
+          {"state", node.state()},
+          {"address", node.address()},
+          {"failure_domain", node.failure_domain()},
+          {"endpoint", node.endpoint()},
+          {"range_count", node.range_count()},
+          {"drives", make_array(node.drives(), convert_drive)}};
+}
+
+Json convert_range(const pb::ClusterStatus::Range& range) {
+  return {{"id", format_id(range.range_id())},
+          {"start", format_index_key(range.interval().start())},
+          {"end", format_index_key(range.interval().end())},
+          {"owner", range.owner()},
+          {"thread", range.thread_index()},
+          {"epoch", range.epoch()},
+          {"state", range.state()},
+          {"object_count", range.object_count()},
+          {"index_bytes", range.index_bytes()},
+          {"is_index_loaded", range.is_index_loaded()},
+          {"live_bytes", range.live_bytes()},
+          {"load", range.load()}};
+}
+
+Json convert_problem(const pb::ClusterStatus::Problem& problem) {
+  return {{"code", problem.code()}, {"description", problem.description()}, {"remedy", problem.remedy()}};
+}
+
+std::string dump_json(const Json& json) { return json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n'; }
+
+std::string describe_node(const pb::ClusterStatus::Node& node) {
+  if (node.role() == "gateway") return fmt::format("{} ranges, S3 on {}", node.range_count(), node.endpoint());
+  uint64_t free_bytes = 0;
+  std::string unhealthy;
+  for (const pb::ClusterStatus::Drive& drive : node.drives()) {
+    free_bytes += drive.free_bytes();
+    if (drive.state() != "healthy") unhealthy += fmt::format(", drive {:016x} is {}", drive.drive_id(), drive.state());
+  }
+  return fmt::format("domain {}, {} drives, {} free{}", node.failure_domain(), node.drives_size(),
+                     format_gib(free_bytes), unhealthy);
+}
+
+}  // namespace
+
+std::string format_status_json(const pb::ClusterStatus& status) {
+  return dump_json({{"health", status.health()},
+                    {"capacity_bytes", status.capacity_bytes()},
+                    {"live_bytes", status.live_bytes()},
+                    {"free_bytes", status.free_bytes()},
+                    {"fill", status.fill()},
+                    {"under_replicated_segments", status.under_replicated_segments()},
+                    {"unreadable_segments", status.unreadable_segments()},
+                    {"draining_segments", status.draining_segments()},
+                    {"cluster_id", format_id(status.cluster_id())},
+                    {"controller_name", status.controller_name()},
+                    {"controller_term", status.controller_term()},
+                    {"failover_count", status.failover_count()},
+                    {"planned_change_count", status.planned_change_count()},
+                    {"problems", make_array(status.problems(), convert_problem)},
+                    {"ranges", make_array(status.ranges(), convert_range)},
+                    {"nodes", make_array(status.nodes(), convert_node)}});
+}
+
+std::string format_status_text(const pb::ClusterStatus& status) {
+  uint64_t object_count = 0;
+  for (const pb::ClusterStatus::Range& range : status.ranges()) object_count += range.object_count();
+  std::string text = fmt::format(
+      "Health:     {}\nSpace:      {:.1f}% full: {} live, {} free, {} in all\nObjects:    {} in {} ranges\nController: "
+      "{}\n\n",
+      status.health(), 100 * status.fill(), format_gib(status.live_bytes()), format_gib(status.free_bytes()),
+      format_gib(status.capacity_bytes()), object_count, status.ranges_size(), status.controller_name());
+  for (const pb::ClusterStatus::Node& node : status.nodes())
+    text += fmt::format("{:<20} {:<12} {}\n", node.name(), node.state(), describe_node(node));
+  for (const pb::ClusterStatus::Problem& problem : status.problems())
+    text += fmt::format("\nProblem: {}\nRemedy:  {}\n", problem.description(), problem.remedy());
+  return text;
+}
+
+std::string format_placement_json(const pb::ObjectPlacement& placement) {
+  const auto convert_replica = [](const pb::ObjectPlacement::Replica& replica) -> Json {
+    return {{"target", replica.target()}, {"failure_domain", replica.failure_domain()}};
+  };
+  const auto convert_segment = [&](const pb::ObjectPlacement::Segment& segment) -> Json {
+    return {{"replicas", make_array(segment.replicas(), convert_replica)}};
+  };
+  return dump_json({{"owner", placement.owner()}, {"segments", make_array(placement.segments(), convert_segment)}});
+}
+
+std::string format_placement_text(const pb::ObjectPlacement& placement) {
+  std::string text = fmt::format("Owner: {}\n", placement.owner());
+  for (const pb::ObjectPlacement::Segment& segment : placement.segments()) {
+    text += "Segment:";
+    for (const auto& replica : segment.replicas())
+      text += fmt::format(" {} ({})", replica.target(), replica.failure_domain());
+    text += '\n';
+  }
+  return text;
+}
+
+}  // namespace zonestore

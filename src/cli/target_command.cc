@@ -1,0 +1,52 @@
+#include <csignal>
+
+#include "cli/cluster_connection.h"
+#include "cli/node_commands.h"
+#include "cli/node_process.h"
+#include "drive/file_drive.h"
+#include "drive/memory_drive.h"
+#include "target/target_node.h"
+
+namespace zonestore {
+
+Result<DriveGeometry> make_drive_geometry(const DriveSettings& settings) {
+  const auto saturate = [](uint64_t value) { return static_cast<uint32_t>(std::min<uint64_t>(value, UINT32_MAX)); };
+  const DriveGeometry geometry{.zone_count = saturate(settings.drive_size / settings.zone_size),
+                               .zone_capacity_bytes = settings.zone_size,
+                               .block_size = saturate(settings.block_size)};
+  if (const Result<void> valid = validate_geometry(geometry); !valid) {
+    return make_error(ErrorCode::kInvalidArgument, "drive_size={} and zone_size={} are not usable: {}",
+                      settings.drive_size, settings.zone_size, valid.error().message);
+  }
+  return geometry;
+}
+
+Result<void> run_target(Settings settings) {
+  if (settings.failure_domain.empty())
+    return make_error(ErrorCode::kInvalidArgument, "a target requires --failure-domain, or failure_domain in [target]");
+  if (settings.drive_paths.empty())
+    return make_error(ErrorCode::kInvalidArgument, "a target requires --drives, or drives in [target]");
+  ZS_ASSIGN(const DriveGeometry geometry, make_drive_geometry(settings.drives));
+  initialize_node_process(settings, "target", settings.target);
+  EventLoop loop;
+  ZS_ASSIGN(const ClusterConnection connection, ClusterConnection::create(loop, settings, settings.target));
+  std::vector<std::unique_ptr<ZonedDrive>> drives;
+  for (const std::string& path : settings.drive_paths) {
+    ZS_ASSIGN(drives.emplace_back(), settings.drives.backend == "memory" ? create_memory_drive(path, geometry)
+                                                                         : open_file_drive(loop, path, geometry));
+  }
+
+  TargetNode node(connection.get_environment(),
+                  {.name = settings.target.name, .failure_domain = settings.failure_domain}, std::move(drives));
+  const auto get_unready_reason = [&]() -> std::optional<std::string> {
+    if (node.is_ready()) return std::nullopt;
+    return "the target has not joined the cluster and mounted its drives";
+  };
+  ZS_ASSIGN(const auto metrics, serve_metrics(loop, settings.target.metrics_listen, get_unready_reason));
+  ZS_ASSIGN(const int signal,
+            loop.run_task(wait_for_stop_signal(loop, {connection.get_tls()}, node.wait_until_ready())));
+  if (signal == SIGTERM && node.is_ready()) std::ignore = loop.run_task(node.leave_cluster());
+  return {};
+}
+
+}  // namespace zonestore
