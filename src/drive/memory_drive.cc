@@ -3,28 +3,12 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <atomic>
-#include <cstring>
 
 #include "base/file_descriptor.h"
 #include "drive/emulated_drive.h"
 
 namespace zonestore {
 namespace {
-
-// Appended bytes are not read soon, so the stores bypass the cache and do not fetch the destination first.
-void copy_non_temporal(char* destination, std::string_view source) {
-  constexpr size_t kLineSize = 64;
-  using CacheLine = char __attribute__((vector_size(kLineSize), may_alias));
-  size_t offset = std::min(source.size(), -reinterpret_cast<uintptr_t>(destination) % kLineSize);
-  std::memcpy(destination, source.data(), offset);
-  for (; offset + kLineSize <= source.size(); offset += kLineSize) {
-    CacheLine line;
-    std::memcpy(&line, source.data() + offset, kLineSize);
-    __builtin_nontemporal_store(line, reinterpret_cast<CacheLine*>(destination + offset));
-  }
-  std::memcpy(destination + offset, source.data() + offset, source.size() - offset);
-}
 
 Result<std::shared_ptr<char>> map_populated_memory(size_t size) {
   void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -51,12 +35,7 @@ class MemoryDrive final : public EmulatedDrive {
   Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data) override {
     ZS_CO_ASSIGN(const uint64_t offset, table_.reserve_append(zone_id, data.size()));
     if (offset == 0) detach_from_readers(zones_[zone_id]);
-    char* destination = zones_[zone_id].mutable_data() + offset;
-    for (const Buffer& buffer : data) {
-      copy_non_temporal(destination, buffer.view());
-      destination += buffer.size();
-    }
-    std::atomic_thread_fence(std::memory_order_seq_cst);  // Non-temporal stores are weakly ordered.
+    data.copy_to(zones_[zone_id].mutable_data() + offset);
     co_return offset;
   }
 
