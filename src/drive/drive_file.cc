@@ -174,10 +174,6 @@ Result<DriveFile> open_and_load(const std::filesystem::path& path, const DriveGe
   } else {
     ZS_TRY(initialize_file(file.get(), path, table));
   }
-  if (pread(file.get(), allocate_zeroed_page().mutable_data(), geometry.block_size, 0) < 0) {
-    return make_error(ErrorCode::kInvalidArgument, "the host disk rejects direct I/O with block_size={}; use 4096",
-                      geometry.block_size);
-  }
   return DriveFile{std::move(file), std::move(table)};
 }
 

@@ -43,6 +43,15 @@ TEST_F(FileDriveTest, RestoresFlushedZoneStates) {
   EXPECT_EQ(append_bytes(0, page).value(), page.size());
 }
 
+TEST_F(FileDriveTest, KeepsEarlierBlocksOfAPageWhenAppendingAfterARestart) {
+  for (size_t offset = 0; offset < page.size(); offset += 512) {
+    ASSERT_TRUE(append_bytes(0, page.substr(offset, 512)));
+    ASSERT_TRUE(flush_writes());
+    if (offset % 1024 == 0) reopen_drive();
+  }
+  EXPECT_EQ(read_bytes(0, 0, page.size()), page);
+}
+
 TEST_F(FileDriveTest, PreallocatesEveryBlock) {
   struct stat status{};
   ASSERT_EQ(stat(path.c_str(), &status), 0);
