@@ -8,6 +8,10 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "cli/cluster_connection.h"
+#include "cli/local/process.h"
+#include "cluster/admin_client.h"
+
 namespace zonestore::bench {
 namespace {
 
@@ -32,6 +36,14 @@ Result<ClusterFile> read_cluster_file(const std::string& directory) {
   } catch (const nlohmann::json::exception&) {
     return make_error(ErrorCode::kInvalidArgument, "dir={} has no valid cluster.json", directory);
   }
+}
+
+Result<pb::ClusterStatus> fetch_status(const std::string& directory) {
+  Settings settings;
+  ZS_TRY(load_settings_file(directory + "/cluster.toml", settings));
+  EventLoop loop;
+  ZS_ASSIGN(const ClusterConnection connection, ClusterConnection::create(loop, settings));
+  return loop.run_task(AdminClient(connection.get_environment()).get_status());
 }
 
 std::string get_environment_variable(const char* name) {
@@ -91,7 +103,12 @@ Result<WorkloadDefinition> define_fleet_for_cluster(FleetOptions options, const 
   auto capacity_bytes = static_cast<double>(arguments.capacity_bytes);
   double used_bytes = 0;
   if (arguments.capacity_bytes == 0) {
-    return make_error(ErrorCode::kInvalidArgument, "--fill needs --dir or --capacity; or pass --live-bytes");
+    if (arguments.directory.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "--fill needs --dir or --capacity; or pass --live-bytes");
+    }
+    ZS_ASSIGN(const pb::ClusterStatus status, fetch_status(arguments.directory));
+    capacity_bytes = static_cast<double>(status.capacity_bytes());
+    used_bytes = static_cast<double>(status.live_bytes());
   }
   if (used_bytes >= arguments.fill * capacity_bytes) {
     return make_error(ErrorCode::kNoSpace, "the cluster's fill is {:.2f} already, with fill={}; delete objects first",
@@ -148,8 +165,7 @@ Result<void> check_histories(const std::vector<std::string>& paths, double max_w
 Result<void> merge_report_files(const std::vector<std::string>& paths, const OutputOptions& output) {
   std::vector<Report> reports;
   for (const std::string& path : paths) {
-    std::ifstream file(path);
-    ZS_ASSIGN(reports.emplace_back(), parse_json_report(std::string(std::istreambuf_iterator(file), {})));
+    ZS_ASSIGN(reports.emplace_back(), parse_json_report(read_text_file(path)));
   }
   ZS_ASSIGN(const Report merged, merge_reports(reports));
   return print_report(merged, output);
