@@ -1,0 +1,20 @@
+file(GLOB library_sources CONFIGURE_DEPENDS checks/*.cc cluster/*.cc environment/*.cc faults/*.cc runner/*.cc workload/*.cc)
+add_library(zonestore_simulation STATIC ${library_sources})
+target_include_directories(zonestore_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(zonestore_simulation PUBLIC zonestore_controller zonestore_gateway zonestore_target)
+
+add_executable(zonestore_simulator main.cc)
+target_link_libraries(zonestore_simulator PRIVATE zonestore_simulation absl::failure_signal_handler)
+
+file(GLOB test_sources CONFIGURE_DEPENDS tests/*.cc)
+add_executable(simulation_test ${test_sources})
+target_link_libraries(simulation_test PRIVATE zonestore_simulation zonestore_test_support)
+
+set(sample_seed_count 400)
+if(ZONESTORE_SANITIZERS)
+  set(sample_seed_count 40)
+endif()
+add_test(NAME simulation_test COMMAND simulation_test)
+add_test(NAME simulation_sample COMMAND zonestore_simulator --seeds 1:${sample_seed_count})
+add_test(NAME simulation_regressions
+  COMMAND zonestore_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)

@@ -1,0 +1,215 @@
+#include "simulation/checks/durability_checker.h"
+
+#include "base/crc.h"
+#include "format/zone_header.h"
+#include "format/zone_scanner.h"
+
+namespace zonestore::simulation {
+namespace {
+
+// Beside the segments in its root, an empty range needs those of its few remaining index blocks.
+constexpr size_t kMaxIndexSegmentsPerRange = 4;
+
+}  // namespace
+
+DurabilityChecker::DurabilityChecker(SimulatedCluster& cluster, History& history)
+    : cluster_(cluster), history_(history) {
+  for (Node* node : cluster.get_nodes(Role::kTarget)) {
+    for (SimulatedMedia& media : node->drives) {
+      Drive& drive = drives_.emplace_back(Drive{node, &media, std::vector<Zone>(media.get_state().zones.size())});
+      media.set_flush_observer([this, &drive] { parse_flushed_writes(drive); });
+      media.set_reset_observer([this, &drive](ZoneId zone_id) { check_reset(drive, zone_id); });
+    }
+  }
+  history.on_write_acknowledged = std::bind_front(&DurabilityChecker::check_acknowledgement, this);
+}
+
+DurabilityChecker::Drive& DurabilityChecker::get_drive(const SimulatedMedia& media) {
+  return *std::ranges::find(drives_, &media, &Drive::media);
+}
+
+void DurabilityChecker::declare_zone_damaged(const SimulatedMedia& media, ZoneId zone_id) {
+  Drive& drive = get_drive(media);
+  parse_header(drive, zone_id);
+  if (Replica* replica = drive.zones[zone_id].replica) replica->is_damaged = true;
+}
+
+void DurabilityChecker::replace_drive(const SimulatedMedia& media, const std::function<void()>& replace) {
+  Drive& drive = get_drive(media);
+  for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) declare_zone_damaged(media, zone_id);
+  replace();
+  std::ranges::fill(drive.zones, Zone());
+}
+
+void DurabilityChecker::parse_header(Drive& drive, ZoneId zone_id) {
+  Zone& zone = drive.zones[zone_id];
+  const auto& writes = drive.media->get_state().zones[zone_id].writes;
+  if (zone.parsed_write_count > 0 || writes.empty()) return;
+  zone.parsed_write_count = 1;
+  const Result<pb::ZoneHeader> header = decode_zone_header(writes.front().data.view());
+  if (!header || !header->has_replica()) return;
+  const uint64_t replica_id = header->replica().replica_id();
+  const ZoneFormat format{header->drive().envelope_key(), replica_id,
+                          drive.media->get_zone_table().get_geometry().block_size};
+  const auto [entry, is_new] = replicas_.try_emplace(
+      replica_id, Replica{.header = header->replica(), .format = format, .failure_domain = drive.node->failure_domain});
+  zone.replica = &entry->second;
+  if (is_new) replicas_by_segment_[header->replica().segment_id()].push_back(zone.replica);
+}
+
+void DurabilityChecker::parse_flushed_writes(Drive& drive) {
+  const SimulatedMedia::Snapshot& state = drive.media->get_state();
+  for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) {
+    Zone& zone = drive.zones[zone_id];
+    const auto& writes = state.zones[zone_id].writes;
+    if (writes.empty()) zone = {};  // Power loss may remove a header that declare_zone_damaged() parsed.
+    for (size_t index = zone.parsed_write_count; index < writes.size(); ++index) {
+      if (writes[index].sequence > state.flushed_sequence) {
+        if (index == 0) break;
+      } else if (index == 0) {
+        parse_header(drive, zone_id);
+      } else {
+        if (zone.replica != nullptr) parse_records(*zone.replica, writes[index].data.view());
+        if (index == zone.parsed_write_count) ++zone.parsed_write_count;
+      }
+    }
+  }
+}
+
+void DurabilityChecker::parse_records(Replica& replica, std::string_view bytes) {
+  while (const std::optional<RecordView> record = decode_record(bytes, replica.format)) {
+    if (record->envelope.has_flag(RecordEnvelope::kFooterPart)) break;
+    const ChunkDigest chunk{record->envelope.fields.payload_crc32c, record->envelope.fields.payload_length};
+    if (replica.chunks.insert(chunk).second) replicas_by_chunk_[chunk].push_back(&replica);
+    bytes.remove_prefix(record->envelope.fields.get_record_size());
+  }
+}
+
+void DurabilityChecker::check_acknowledgement(const Operation& write) {
+  for (const Buffer& part : write.request.body) {
+    for (size_t offset = 0; offset < part.size(); offset += kMaxRecordPayloadSize) {
+      const std::string_view payload = part.view().substr(offset, kMaxRecordPayloadSize);
+      const ChunkDigest chunk{compute_crc32c(payload), payload.size()};
+      acknowledged_chunks_[chunk] = &write;
+      if (const size_t domain_count = count_domains_in_best_segment(chunk); domain_count < kReplicaCount) {
+        cluster_.get_simulator().report_violation(fmt::format(
+            "acknowledged with a chunk flushed in domain_count={}: {}", domain_count, format_operation(write)));
+      }
+    }
+  }
+}
+
+size_t DurabilityChecker::count_domains_in_best_segment(const ChunkDigest& chunk) {
+  size_t best_count = 0;
+  for (const Replica* holder : replicas_by_chunk_[chunk]) {
+    std::set<size_t> domains;
+    for (const Replica* replica : replicas_by_segment_[holder->header.segment_id()]) {
+      if (replica->is_damaged || replica->chunks.contains(chunk)) domains.insert(replica->failure_domain);
+    }
+    best_count = std::max(best_count, domains.size());
+  }
+  return best_count;
+}
+
+void DurabilityChecker::check_reset(Drive& drive, ZoneId zone_id) {
+  Replica* replica = std::exchange(drive.zones[zone_id], {}).replica;
+  if (replica == nullptr || replica->is_damaged || replica->chunks.empty()) return;
+  replica->is_reset = true;
+  Simulator& simulator = cluster_.get_simulator();
+  const auto report_reset = [&](std::string_view reason) {
+    simulator.report_violation(fmt::format("{} reset zone_id={} of segment_id={:x}, {}", drive.node->process.get_name(),
+                                           zone_id, replica->header.segment_id(), reason));
+  };
+  simulator.write_trace(TraceLevel::kEvents, "reset zone_id={} of segment_id={:x}", zone_id,
+                        replica->header.segment_id());
+  if (checks_roots_ && list_root_replica_ids().contains(replica->header.replica_id()))
+    report_reset("which a root lists");
+  for (const ChunkDigest& chunk : replica->chunks) {
+    const auto write = acknowledged_chunks_.find(chunk);
+    if (write == acknowledged_chunks_.end()) continue;
+    std::set<size_t> domains;
+    for (const Replica* other : replicas_by_chunk_[chunk]) {
+      if (other->is_reset) continue;
+      domains.insert(other->failure_domain);
+      for (const Replica* sibling : replicas_by_segment_[other->header.segment_id()]) {
+        if (sibling->is_damaged) domains.insert(sibling->failure_domain);
+      }
+    }
+    if (domains.size() < kReplicaCount && history_.is_certainly_live(*write->second)) {
+      report_reset(
+          fmt::format("which leaves domain_count={} for {}", domains.size(), format_operation(*write->second)));
+    }
+  }
+}
+
+std::set<uint64_t> DurabilityChecker::list_root_replica_ids() const {
+  std::set<uint64_t> replica_ids;
+  const auto add_replicas = [&](const pb::Segment& segment) {
+    for (const pb::Replica& replica : segment.replicas()) replica_ids.insert(replica.replica_id());
+  };
+  for (const pb::RangeRoot& root : cluster_.read_roots()) {
+    for (const pb::LogSegment& log_segment : root.log_segments()) add_replicas(log_segment.segment());
+    for (const pb::ManifestReference& manifest : root.manifests())
+      std::ranges::for_each(manifest.segments(), add_replicas);
+  }
+  return replica_ids;
+}
+
+std::set<DurabilityChecker::ChunkDigest> DurabilityChecker::list_intact_chunks(const Drive& drive, ZoneId zone_id) {
+  const Replica* replica = drive.zones[zone_id].replica;
+  if (replica == nullptr || drive.media->get_zone_table().get_zone_info(zone_id).state == ZoneState::kOffline)
+    return {};
+  if (!replica->is_damaged) return replica->chunks;
+  const auto image = scan_zone_image(drive.media->read_durable_bytes(zone_id).view(), replica->format.block_size);
+  if (!image) return {};
+  std::set<ChunkDigest> chunks;
+  for (const auto& [number, entry] : image->summary.records) {
+    chunks.emplace(entry.fields.payload_crc32c, entry.fields.payload_length);
+  }
+  return chunks;
+}
+
+std::optional<std::string> DurabilityChecker::find_under_replicated_chunk() const {
+  std::map<ChunkDigest, std::set<size_t>> domains;
+  for (const Drive& drive : drives_) {
+    for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) {
+      for (const ChunkDigest& chunk : list_intact_chunks(drive, zone_id))
+        domains[chunk].insert(drive.node->failure_domain);
+    }
+  }
+  for (const auto& [chunk, write] : acknowledged_chunks_) {
+    if (domains[chunk].size() < kReplicaCount && history_.is_certainly_live(*write)) {
+      return fmt::format("a chunk of segment_id={:x} is intact in domain_count={}: {}",
+                         replicas_by_chunk_.at(chunk).back()->header.segment_id(), domains[chunk].size(),
+                         format_operation(*write));
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> DurabilityChecker::find_leaked_zone() const {
+  const std::set<uint64_t> root_replica_ids = list_root_replica_ids();
+  size_t index_zone_count = 0;
+  for (const Drive& drive : drives_) {
+    const std::string& name = drive.node->process.get_name();
+    size_t anonymous_zone_count = 0;
+    for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) {
+      const ZoneInfo zone = drive.media->get_zone_table().get_zone_info(zone_id);
+      if (!zone.is_active() && zone.state != ZoneState::kFull) continue;
+      const Replica* replica = drive.zones[zone_id].replica;
+      if (replica == nullptr) {
+        if (++anonymous_zone_count > 1) return fmt::format("{} has two zones without a replica on a drive", name);
+      } else if (!root_replica_ids.contains(replica->header.replica_id())) {
+        if (replica->header.kind() != pb::SEGMENT_KIND_CHECKPOINT) {
+          return fmt::format("{} keeps zone_id={} of segment_id={:x} with kind={}", name, zone_id,
+                             replica->header.segment_id(), pb::SegmentKind_Name(replica->header.kind()));
+        }
+        ++index_zone_count;
+      }
+    }
+  }
+  if (index_zone_count <= cluster_.read_roots().size() * kMaxIndexSegmentsPerRange * kReplicaCount) return std::nullopt;
+  return fmt::format("index blocks occupy zone_count={}", index_zone_count);
+}
+
+}  // namespace zonestore::simulation

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "format/record_envelope.h"
+#include "simulation/checks/history.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace zonestore::simulation {
+
+// Follows what is flushed on each drive by parsing the media, and believes no node. It reports a violation if:
+// - a write is acknowledged before each of its chunks is flushed in three failure domains of one segment;
+// - a reset leaves a chunk that is certainly live in fewer than three failure domains;
+// - a replica that has records is reset while a range root lists it.
+// A copy that a fault destroyed still counts for these checks.
+class DurabilityChecker {
+ public:
+  DurabilityChecker(SimulatedCluster& cluster, History& history);
+  DurabilityChecker(const DurabilityChecker&) = delete;
+  DurabilityChecker& operator=(const DurabilityChecker&) = delete;
+
+  // Call it before the zone is damaged.
+  void declare_zone_damaged(const SimulatedMedia& media, ZoneId zone_id);
+  // Runs `replace`, which changes the whole content of the drive.
+  void replace_drive(const SimulatedMedia& media, const std::function<void()>& replace);
+  // Call it when the coordinator is restored from a snapshot, whose roots list replicas that may be reset.
+  void ignore_roots() { checks_roots_ = false; }
+
+  // Describes a live chunk that is not intact in three failure domains now.
+  std::optional<std::string> find_under_replicated_chunk() const;
+  // Describes a zone in use that a store without objects and uploads does not need.
+  std::optional<std::string> find_leaked_zone() const;
+
+ private:
+  using ChunkDigest = std::pair<uint32_t, uint32_t>;  // The CRC32C and the length of a payload.
+
+  struct Replica {
+    pb::ReplicaHeader header;
+    ZoneFormat format;
+    size_t failure_domain = 0;
+    std::set<ChunkDigest> chunks;
+    bool is_damaged = false;
+    bool is_reset = false;
+  };
+  struct Zone {
+    Replica* replica = nullptr;
+    size_t parsed_write_count = 0;
+  };
+  struct Drive {
+    const Node* node = nullptr;
+    const SimulatedMedia* media = nullptr;
+    std::vector<Zone> zones;
+  };
+
+  Drive& get_drive(const SimulatedMedia& media);
+  void parse_header(Drive& drive, ZoneId zone_id);
+  void parse_flushed_writes(Drive& drive);
+  void parse_records(Replica& replica, std::string_view bytes);
+  void check_acknowledgement(const Operation& write);
+  size_t count_domains_in_best_segment(const ChunkDigest& chunk);
+  void check_reset(Drive& drive, ZoneId zone_id);
+  std::set<uint64_t> list_root_replica_ids() const;
+  static std::set<ChunkDigest> list_intact_chunks(const Drive& drive, ZoneId zone_id);
+
+  SimulatedCluster& cluster_;
+  const History& history_;
+  bool checks_roots_ = true;
+  std::deque<Drive> drives_;
+  std::map<uint64_t, Replica> replicas_;
+  std::map<SegmentId, std::vector<const Replica*>> replicas_by_segment_;
+  std::map<ChunkDigest, std::vector<const Replica*>> replicas_by_chunk_;
+  std::map<ChunkDigest, const Operation*> acknowledged_chunks_;
+};
+
+}  // namespace zonestore::simulation

@@ -1,0 +1,190 @@
+// Just-in-time linearization (Lowe, "Testing for linearizability"). The checker scans the history and keeps every
+// configuration that explains it so far. An operation is linearized only when a completion requires it.
+//
+// Operations with unknown outcomes stay pending forever, which would make the set exponential. Two reductions prevent
+// that: a configuration is dropped if an equal one has consumed a subset of its unknown operations, and interchangeable
+// unknown operations are consumed in invocation order.
+#include "simulation/checks/linearizability.h"
+
+#include <algorithm>
+#include <boost/dynamic_bitset.hpp>
+#include <map>
+#include <set>
+
+namespace zonestore::simulation {
+namespace {
+
+constexpr size_t kReportedOperationCount = 30;
+
+struct Configuration {
+  ObjectModel model;
+  std::set<const Operation*> linearized;  // Those with known outcomes that have not completed yet.
+  boost::dynamic_bitset<> consumed;       // Indexed like Checker::unknown_operations_.
+};
+
+class ConfigurationSet {
+ public:
+  // Returns false if a member permits every continuation that `configuration` permits.
+  bool insert_configuration(const Configuration& configuration) {
+    auto& minimal_sets = members_[{configuration.model, configuration.linearized}];
+    const auto& consumed = configuration.consumed;
+    if (std::ranges::any_of(minimal_sets, [&](const auto& set) { return set.is_subset_of(consumed); })) return false;
+    std::erase_if(minimal_sets, [&](const auto& set) { return consumed.is_subset_of(set); });
+    minimal_sets.push_back(consumed);
+    return true;
+  }
+
+  std::vector<Configuration> list_configurations() const {
+    std::vector<Configuration> configurations;
+    for (const auto& [state, minimal_sets] : members_) {
+      for (const auto& consumed : minimal_sets) configurations.push_back({state.first, state.second, consumed});
+    }
+    return configurations;
+  }
+
+ private:
+  std::map<std::pair<ObjectModel, std::set<const Operation*>>, std::vector<boost::dynamic_bitset<>>> members_;
+};
+
+class Checker {
+ public:
+  Checker(size_t unknown_count, std::optional<Duration> min_expiry_age)
+      : min_expiry_age_(min_expiry_age), configurations_{{.consumed = boost::dynamic_bitset<>(unknown_count)}} {}
+
+  void invoke_operation(const Operation& operation) {
+    if (operation.outcome != Outcome::kUnknown) {
+      pending_operations_.push_back(&operation);
+      return;
+    }
+    UnknownOperation unknown{.operation = &operation};
+    for (size_t index = 0; index < unknown_operations_.size(); ++index) {
+      if (are_interchangeable(unknown_operations_[index].operation->request, operation.request)) {
+        unknown.predecessor_index = index;
+      }
+    }
+    unknown_operations_.push_back(unknown);
+  }
+
+  // Returns false, and keeps the configurations, if none of them can be extended to linearize `operation`.
+  bool complete_operation(const Operation& operation) {
+    ConfigurationSet survivors;
+    visited_ = {};
+    for (const Configuration& configuration : configurations_) enqueue_configuration(configuration);
+    for (; !queue_.empty(); queue_.pop_front()) {
+      Configuration& configuration = queue_.front();
+      if (configuration.linearized.erase(&operation) > 0) {
+        survivors.insert_configuration(configuration);
+      } else {
+        enqueue_successors(configuration, operation.completion_time);
+      }
+    }
+    std::vector<Configuration> next_configurations = survivors.list_configurations();
+    if (next_configurations.empty()) return false;
+    configurations_ = std::move(next_configurations);
+    std::erase(pending_operations_, &operation);
+    return true;
+  }
+
+  std::string format_states() const {
+    std::set<std::string> states;
+    for (const Configuration& configuration : configurations_) states.insert(configuration.model.format_state());
+    std::string text;
+    for (const std::string& state : states) text += "\n  " + state;
+    return text;
+  }
+
+ private:
+  struct UnknownOperation {
+    const Operation* operation = nullptr;
+    std::optional<size_t> predecessor_index;  // Of the latest earlier operation that is interchangeable with it.
+  };
+
+  static bool is_read_only(const Operation& operation) {
+    return operation.request.kind == RequestKind::kRead || operation.outcome != Outcome::kSucceeded;
+  }
+
+  // Linearizing a read-only operation as soon as the state permits it excludes no continuation.
+  void enqueue_configuration(Configuration configuration) {
+    for (const Operation* pending : pending_operations_) {
+      if (!is_read_only(*pending) || configuration.linearized.contains(pending)) continue;
+      ObjectModel model = configuration.model;
+      if (!model.apply_operation(*pending)) continue;
+      // A response that reveals the version may belong to another version with the same size.
+      if (model == configuration.model) configuration.linearized.insert(pending);
+    }
+    if (visited_.insert_configuration(configuration)) queue_.push_back(std::move(configuration));
+  }
+
+  void enqueue_successors(const Configuration& configuration, Duration now) {
+    for (const Operation* pending : pending_operations_) {
+      if (configuration.linearized.contains(pending)) continue;
+      Configuration next = configuration;
+      next.linearized.insert(pending);
+      if (next.model.apply_operation(*pending)) enqueue_configuration(std::move(next));
+    }
+    for (size_t index = 0; index < unknown_operations_.size(); ++index) {
+      const auto& [operation, predecessor_index] = unknown_operations_[index];
+      if (configuration.consumed[index] || (predecessor_index && !configuration.consumed[*predecessor_index])) continue;
+      ObjectModel model = configuration.model;
+      model.apply_operation(*operation);
+      if (model == configuration.model) continue;
+      Configuration next{std::move(model), configuration.linearized, configuration.consumed};
+      next.consumed.set(index);
+      enqueue_configuration(std::move(next));
+    }
+    if (min_expiry_age_ && configuration.model.can_expire(now - *min_expiry_age_)) {
+      enqueue_configuration({{}, configuration.linearized, configuration.consumed});
+    }
+  }
+
+  std::optional<Duration> min_expiry_age_;
+  std::vector<Configuration> configurations_;
+  std::vector<const Operation*> pending_operations_;
+  std::vector<UnknownOperation> unknown_operations_;
+  // The breadth-first search of one completion.
+  ConfigurationSet visited_;
+  std::deque<Configuration> queue_;
+};
+
+std::string describe_violation(const KeyHistory& history, const Operation& failed, const Checker& checker) {
+  std::deque<const Operation*> recent;
+  for (const Operation& operation : history) {
+    if (operation.invocation_index > failed.completion_index) continue;
+    recent.push_back(&operation);
+    if (recent.size() > kReportedOperationCount) recent.pop_front();
+  }
+  std::string text = fmt::format("not linearizable: {}\npossible states:{}\nlast operations:", format_operation(failed),
+                                 checker.format_states());
+  for (const Operation* operation : recent) text += "\n  " + format_operation(*operation);
+  return text;
+}
+
+}  // namespace
+
+std::optional<std::string> find_linearizability_violation(const KeyHistory& history,
+                                                          std::optional<Duration> min_expiry_age) {
+  std::multimap<uint64_t, const Operation*> events;
+  size_t unknown_count = 0;
+  for (const Operation& operation : history) {
+    const bool is_unknown = operation.outcome == Outcome::kUnknown;
+    if (operation.outcome == Outcome::kNoEffect || (is_unknown && operation.request.kind == RequestKind::kRead))
+      continue;
+    events.emplace(operation.invocation_index, &operation);
+    if (is_unknown) {
+      ++unknown_count;
+    } else {
+      events.emplace(operation.completion_index, &operation);
+    }
+  }
+  Checker checker(unknown_count, min_expiry_age);
+  for (const auto& [index, operation] : events) {
+    if (index == operation->invocation_index) {
+      checker.invoke_operation(*operation);
+    } else if (!checker.complete_operation(*operation)) {
+      return describe_violation(history, *operation, checker);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace zonestore::simulation

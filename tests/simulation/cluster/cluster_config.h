@@ -1,0 +1,34 @@
+#pragma once
+
+#include "controller/controller_config.h"
+#include "drive/zoned_drive.h"
+#include "gateway/gateway_node.h"
+#include "simulation/environment/random.h"
+#include "target/target_config.h"
+
+namespace zonestore::simulation {
+
+struct ClusterConfig {
+  size_t controller_count = 1;
+  size_t gateway_count = 2;
+  size_t gateway_thread_count = 1;
+  size_t target_count = 6;
+  size_t failure_domain_count = 6;  // Nodes are assigned round-robin.
+  size_t drive_count = 1;           // Per target.
+  DriveGeometry geometry{.zone_count = 64, .zone_capacity_bytes = 256 << 10};
+  Duration max_network_latency = 500us;
+
+  // Names, addresses and ids are set per node.
+  ControllerConfig controller;
+  GatewayConfig gateway;
+  TargetConfig target{.scrub_interval = 10s};
+
+  // The data that the drives can hold with one copy in each of three failure domains, without any overhead.
+  uint64_t get_usable_bytes() const;
+  Duration get_lifecycle_day() const { return gateway.maintenance.lifecycle_day_length; }
+};
+
+// Sizes and thresholds are small, so that a short run reaches all of them. The failure detector keeps its defaults.
+ClusterConfig draw_cluster_config(Random& random, bool has_minimal_capacity);
+
+}  // namespace zonestore::simulation

@@ -1,0 +1,143 @@
+#include "simulation/environment/network.h"
+
+#include "rpc/rpc.h"
+
+namespace zonestore::simulation {
+
+void Network::set_link_state(const Process& source, const Process& destination, LinkState state) {
+  const auto link = faulty_links_.try_emplace({source.get_name(), destination.get_name()}).first;
+  link->second.state = state;
+  if (state != LinkState::kConnected) return;
+  for (Simulator::Action& message : link->second.buffered_messages) {
+    simulator_.schedule_event(draw_latency(), std::move(message));
+  }
+  faulty_links_.erase(link);
+}
+
+Network::Link* Network::find_faulty_link(const Process& source, const Process& destination) {
+  const auto link = faulty_links_.find({source.get_name(), destination.get_name()});
+  return link == faulty_links_.end() ? nullptr : &link->second;
+}
+
+Duration Network::draw_latency() {
+  Random& random = simulator_.get_random();
+  if (random.draw_boolean(faults_.long_delay_probability)) return random.draw_duration(5ms, faults_.max_long_delay);
+  return random.draw_duration(max_latency_ / 8, max_latency_);
+}
+
+void Network::send_request(const std::string& address, const RpcTransport::CallOptions& options, RpcMessage request,
+                           const Reply& reply) {
+  Endpoint& endpoint = endpoints_[address];
+  const Link* link = endpoint.process == nullptr ? nullptr : find_faulty_link(reply.get_caller(), *endpoint.process);
+  if (endpoint.process == nullptr || (link != nullptr && link->state == LinkState::kRefusing)) {
+    fail_call(reply, ErrorCode::kUnreachable);
+    return;
+  }
+  if (endpoint.transport == nullptr) {
+    if (link == nullptr) reject_call(*endpoint.process, reply, ErrorCode::kUnreachable);
+    return;
+  }
+  if (endpoint.process != &reply.get_caller()) {
+    Random& random = simulator_.get_random();
+    if (random.draw_boolean(faults_.reset_probability)) fail_call(reply, ErrorCode::kConnectionLost);
+    if (options.is_idempotent && random.draw_boolean(faults_.duplicate_probability)) {
+      // The duplicate may reach a later incarnation of the server.
+      reply.get_caller().emit_output(random.draw_duration(10us, faults_.max_long_delay),
+                                     [&endpoint, method_id = options.method_id, request, reply] {
+                                       if (endpoint.transport == nullptr) return;
+                                       endpoint.transport->receive_request(method_id, request, reply);
+                                     });
+    }
+  }
+  transmit_request(endpoint, options.method_id, std::move(request), reply);
+}
+
+void Network::transmit_request(Endpoint& endpoint, uint16_t method_id, RpcMessage request, const Reply& reply) {
+  const uint64_t incarnation = endpoint.process->get_incarnation();
+  transmit_message(reply.get_caller(), *endpoint.process,
+                   [this, &endpoint, incarnation, method_id, request = std::move(request), reply]() mutable {
+                     if (endpoint.process->get_incarnation() == incarnation && endpoint.transport != nullptr) {
+                       endpoint.transport->receive_request(method_id, std::move(request), reply);
+                     } else {
+                       reject_call(*endpoint.process, reply, ErrorCode::kConnectionLost);
+                     }
+                   });
+}
+
+void Network::transmit_reply(Process& server, const Reply& reply, Result<RpcMessage> result) {
+  transmit_message(server, reply.get_caller(),
+                   [reply, result = std::move(result)]() mutable { reply.deliver_result(std::move(result)); });
+}
+
+void Network::transmit_message(Process& source, Process& destination, Simulator::Action on_arrival) {
+  if (&source == &destination) {
+    source.emit_output(5us, std::move(on_arrival));
+    return;
+  }
+  if (simulator_.get_random().draw_boolean(faults_.loss_probability)) return;
+  source.emit_output(draw_latency(), [this, &source, &destination, on_arrival = std::move(on_arrival)]() mutable {
+    Link* link = find_faulty_link(source, destination);
+    if (link == nullptr) {
+      on_arrival();
+    } else if (link->state == LinkState::kBuffering) {
+      link->buffered_messages.push_back(std::move(on_arrival));
+    }
+  });
+}
+
+void Network::fail_call(const Reply& reply, ErrorCode code) {
+  simulator_.schedule_event(draw_latency(), [reply, code] {
+    reply.deliver_result(make_error(code, "connection {}", code == ErrorCode::kUnreachable ? "refused" : "reset"));
+  });
+}
+
+void Network::reject_call(const Process& server, const Reply& reply, ErrorCode code) {
+  if (powered_off_hosts_.contains(server.get_name()) || find_faulty_link(server, reply.get_caller()) != nullptr) return;
+  fail_call(reply, code);
+}
+
+SimulatedTransport::SimulatedTransport(Network& network, Process& process, std::string address)
+    : network_(network), process_(process), address_(std::move(address)) {
+  network_.endpoints_[address_] = {&process, this};
+  network_.powered_off_hosts_.erase(process.get_name());
+}
+
+SimulatedTransport::~SimulatedTransport() {
+  network_.endpoints_[address_].transport = nullptr;
+  for (const auto& [call_id, reply] : unanswered_calls_) {
+    network_.reject_call(process_, reply, ErrorCode::kConnectionLost);
+  }
+}
+
+Task<Result<RpcMessage>> SimulatedTransport::send_request(std::string address, CallOptions options,
+                                                          RpcMessage request) {
+  Simulator& simulator = process_.get_simulator();
+  simulator.update_trace_hash(request.header);
+  simulator.write_trace(TraceLevel::kMessages, "rpc {} to {}: header_size={} payload_size={}", options.method_id,
+                        address, request.header.size(), request.payload.size());
+  const Network::Reply reply(process_);
+  network_.send_request(address, options, std::move(request), reply);
+  Result<RpcMessage> result = co_await reply.wait_for_result(options.timeout);
+  if (result) simulator.update_trace_hash(result->header);
+  simulator.write_trace(TraceLevel::kMessages, "rpc {} from {}: {}", options.method_id, address,
+                        result ? std::string_view("ok") : result.error().message);
+  co_return result;
+}
+
+void SimulatedTransport::receive_request(uint16_t method_id, RpcMessage request, const Network::Reply& reply) {
+  const uint64_t call_id = next_call_id_++;
+  unanswered_calls_.emplace(call_id, reply);
+  const auto send_reply = [this, call_id](Result<RpcMessage> result) {
+    if (!process_.is_running()) return;
+    network_.transmit_reply(process_, unanswered_calls_.extract(call_id).mapped(), std::move(result));
+  };
+  process_.deliver_input([this, method_id, request = std::move(request), send_reply]() mutable {
+    if (dispatcher_ == nullptr) {
+      send_reply(make_error(ErrorCode::kUnavailable, "address={} has no dispatcher", address_));
+    } else {
+      dispatcher_->dispatch_request(method_id, std::move(request), send_reply);
+    }
+  });
+}
+
+}  // namespace zonestore::simulation

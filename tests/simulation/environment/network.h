@@ -1,0 +1,102 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <unordered_map>
+
+#include "rpc/transport.h"
+#include "simulation/environment/pending_reply.h"
+#include "simulation/environment/process.h"
+
+namespace zonestore::simulation {
+
+struct NetworkFaults {
+  double loss_probability = 0;
+  double reset_probability = 0;      // The caller gets kConnectionLost; the request may still be delivered.
+  double duplicate_probability = 0;  // Only requests of idempotent methods.
+  double long_delay_probability = 0;
+  Duration max_long_delay = 10s;
+};
+
+enum class LinkState : uint8_t {
+  kConnected,
+  kDropping,   // Messages are lost.
+  kBuffering,  // Messages arrive when the link is connected again, as TCP retransmissions do.
+  kRefusing,   // Requests fail with kUnreachable, and replies are lost.
+};
+
+class SimulatedTransport;
+
+// Carries RPCs between processes. Each message has its own latency, so any two may be reordered.
+class Network {
+ public:
+  explicit Network(Simulator& simulator, Duration max_latency = 500us)
+      : simulator_(simulator), max_latency_(max_latency) {}
+
+  void set_faults(const NetworkFaults& faults) { faults_ = faults; }
+  // Affects one direction.
+  void set_link_state(const Process& source, const Process& destination, LinkState state);
+  // Until the process listens again, its host neither refuses nor resets connections. Call it before the crash.
+  void power_off_host(const Process& process) { powered_off_hosts_.insert(process.get_name()); }
+
+ private:
+  friend class SimulatedTransport;
+
+  using Reply = PendingReply<RpcMessage>;
+  struct Endpoint {
+    Process* process = nullptr;
+    SimulatedTransport* transport = nullptr;  // Null while nothing listens.
+  };
+  struct Link {
+    LinkState state = LinkState::kConnected;
+    std::vector<Simulator::Action> buffered_messages;
+  };
+
+  Link* find_faulty_link(const Process& source, const Process& destination);
+  Duration draw_latency();
+  void send_request(const std::string& address, const RpcTransport::CallOptions& options, RpcMessage request,
+                    const Reply& reply);
+  void transmit_request(Endpoint& endpoint, uint16_t method_id, RpcMessage request, const Reply& reply);
+  void transmit_reply(Process& server, const Reply& reply, Result<RpcMessage> result);
+  void transmit_message(Process& source, Process& destination, Simulator::Action on_arrival);
+  void fail_call(const Reply& reply, ErrorCode code);
+  // Fails the call if the kernel of `server` can reach the caller.
+  void reject_call(const Process& server, const Reply& reply, ErrorCode code);
+
+  Simulator& simulator_;
+  Duration max_latency_;
+  NetworkFaults faults_;
+  std::unordered_map<std::string, Endpoint> endpoints_;
+  std::set<std::string_view> powered_off_hosts_;
+  // Keyed by the names of the source and the destination.
+  std::map<std::pair<std::string_view, std::string_view>, Link> faulty_links_;
+};
+
+// Listens on `address` during its lifetime.
+class SimulatedTransport : public RpcTransport {
+ public:
+  SimulatedTransport(Network& network, Process& process, std::string address);
+  SimulatedTransport(const SimulatedTransport&) = delete;
+  SimulatedTransport& operator=(const SimulatedTransport&) = delete;
+  ~SimulatedTransport() override;
+
+  const std::string& get_address() const override { return address_; }
+  Task<Result<RpcMessage>> send_request(std::string address, CallOptions options, RpcMessage request) override;
+  void set_dispatcher(RpcDispatcher* dispatcher) override { dispatcher_ = dispatcher; }
+
+ private:
+  friend class Network;
+
+  void receive_request(uint16_t method_id, RpcMessage request, const Network::Reply& reply);
+
+  Network& network_;
+  Process& process_;
+  std::string address_;
+  RpcDispatcher* dispatcher_ = nullptr;
+  uint64_t next_call_id_ = 0;
+  std::map<uint64_t, Network::Reply> unanswered_calls_;
+};
+
+}  // namespace zonestore::simulation

@@ -1,0 +1,123 @@
+#include "simulation/environment/simulated_coordinator.h"
+
+#include "base/log.h"
+#include "simulation/environment/pending_reply.h"
+
+namespace zonestore::simulation {
+namespace {
+
+// The defaults of etcd's --max-txn-ops and --max-request-bytes.
+constexpr size_t kMaxOperationCount = 128;
+constexpr size_t kMaxRequestSize = size_t{1536} * 1024;
+
+void check_etcd_limits(const CoordinatorTransaction& transaction) {
+  ZS_CHECK(std::max(transaction.comparisons.size(), transaction.writes.size()) <= kMaxOperationCount);
+  std::set<std::string_view> keys;
+  size_t request_size = 0;
+  for (const auto& [key, value] : transaction.writes) {
+    ZS_CHECK(keys.insert(key).second, "transaction writes key={} twice", key);
+    request_size += key.size() + (value ? value->size() : 0);
+  }
+  ZS_CHECK(request_size <= kMaxRequestSize, "request_size={}", request_size);
+}
+
+Duration draw_latency(Simulator& simulator, const CoordinatorStore& store) {
+  Random& random = simulator.get_random();
+  return random.draw_boolean(store.faults.slow_probability) ? random.draw_duration(10ms, 1s)
+                                                            : random.draw_duration(200us, 3ms);
+}
+
+void run_with_quorum(Simulator& simulator, const CoordinatorStore& store, Simulator::Action action) {
+  if (store.has_quorum) {
+    action();
+  } else if (simulator.get_random().draw_boolean(0.8)) {
+    simulator.schedule_event(500ms, [&simulator, &store, action = std::move(action)]() mutable {
+      run_with_quorum(simulator, store, std::move(action));
+    });
+  }
+}
+
+}  // namespace
+
+CoordinatorEntry CoordinatorStore::read_key(const std::string& key) const {
+  const auto entry = state_.entries.find(key);
+  return entry == state_.entries.end() ? CoordinatorEntry{.key = key} : entry->second;
+}
+
+std::vector<CoordinatorEntry> CoordinatorStore::read_prefix(const std::string& prefix) const {
+  std::vector<CoordinatorEntry> entries;
+  for (auto entry = state_.entries.lower_bound(prefix);
+       entry != state_.entries.end() && entry->first.starts_with(prefix); ++entry) {
+    entries.push_back(entry->second);
+  }
+  return entries;
+}
+
+Result<int64_t> CoordinatorStore::commit_transaction(const CoordinatorTransaction& transaction) {
+  check_etcd_limits(transaction);
+  for (const auto& [key, revision] : transaction.comparisons) {
+    if (read_key(key).revision != revision) {
+      return make_error(ErrorCode::kConflict, "key={} is not at revision={}", key, revision);
+    }
+  }
+  // etcd advances its revision only if a key changes.
+  const int64_t next_revision = state_.revision + 1;
+  for (const auto& [key, value] : transaction.writes) {
+    if (value) state_.entries[key] = {key, *value, next_revision};
+    if (value || state_.entries.erase(key) > 0) state_.revision = next_revision;
+  }
+  return state_.revision;
+}
+
+template <typename T>
+Task<Result<T>> SimulatedCoordinator::send_request(std::function<Result<T>(CoordinatorStore&)> execute) {
+  Simulator& simulator = process_.get_simulator();
+  Random& random = simulator.get_random();
+  const PendingReply<T> reply(process_);
+  const bool fails = random.draw_boolean(store_.faults.failure_probability);
+  if (fails && random.draw_boolean(0.8)) {
+    simulator.schedule_event(random.draw_duration(1ms, 100ms), [reply] {
+      reply.deliver_result(make_error(ErrorCode::kConnectionLost, "coordinator connection reset"));
+    });
+  }
+  const bool is_lost =
+      store_.disconnected_processes.contains(process_.get_name()) || (fails && random.draw_boolean(0.3));
+  const Duration delay = fails && random.draw_boolean() ? random.draw_duration(2ms, store_.faults.max_apply_delay)
+                                                        : draw_latency(simulator, store_);
+  auto apply = [&simulator, &store = store_, execute = std::move(execute), reply, fails] {
+    Result<T> result = execute(store);
+    if (fails) return;
+    simulator.schedule_event(draw_latency(simulator, store), [reply, result = std::move(result)]() mutable {
+      reply.deliver_result(std::move(result));
+    });
+  };
+  if (!is_lost) {
+    process_.emit_output(delay, [&simulator, &store = store_, apply = std::move(apply)]() mutable {
+      run_with_quorum(simulator, store, std::move(apply));
+    });
+  }
+  co_return co_await reply.wait_for_result(kRequestTimeout);
+}
+
+Task<Result<CoordinatorEntry>> SimulatedCoordinator::read_key(std::string key) {
+  return send_request<CoordinatorEntry>(
+      [key = std::move(key)](CoordinatorStore& store) { return store.read_key(key); });
+}
+
+Task<Result<std::vector<CoordinatorEntry>>> SimulatedCoordinator::read_prefix(std::string prefix) {
+  return send_request<std::vector<CoordinatorEntry>>(
+      [prefix = std::move(prefix)](CoordinatorStore& store) { return store.read_prefix(prefix); });
+}
+
+Task<Result<int64_t>> SimulatedCoordinator::commit_transaction(CoordinatorTransaction transaction) {
+  return send_request<int64_t>([&process = process_, transaction = std::move(transaction)](CoordinatorStore& store) {
+    Result<int64_t> revision = store.commit_transaction(transaction);
+    for (const auto& [key, value] : transaction.writes) {
+      process.get_simulator().write_trace(TraceLevel::kMessages, "coordinator: {} {} {}: revision={}",
+                                          process.get_name(), value ? "writes" : "deletes", key, revision.value_or(-1));
+    }
+    return revision;
+  });
+}
+
+}  // namespace zonestore::simulation

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "cluster/coordinator.h"
+#include "simulation/environment/process.h"
+
+namespace zonestore::simulation {
+
+struct CoordinatorFaults {
+  // A request that fails was applied before the error, is applied up to `max_apply_delay` after it, or never.
+  double failure_probability = 0;
+  Duration max_apply_delay = 10s;
+  double slow_probability = 0;  // Of a delay of up to a second, in each direction.
+};
+
+// The state of the simulated etcd cluster.
+class CoordinatorStore {
+ public:
+  struct Snapshot {
+    std::map<std::string, CoordinatorEntry> entries;
+    int64_t revision = 1;
+  };
+
+  CoordinatorEntry read_key(const std::string& key) const;
+  std::vector<CoordinatorEntry> read_prefix(const std::string& prefix) const;
+  Result<int64_t> commit_transaction(const CoordinatorTransaction& transaction);
+
+  const Snapshot& get_snapshot() const { return state_; }
+  // As with `etcdctl snapshot restore`, later writes reuse the revisions that were lost.
+  void restore_snapshot(Snapshot snapshot) { state_ = std::move(snapshot); }
+
+  CoordinatorFaults faults;
+  // Without a quorum every request times out, and a transaction may be applied when the quorum returns.
+  bool has_quorum = true;
+  // The names of the processes whose requests are lost.
+  std::set<std::string> disconnected_processes;
+
+ private:
+  Snapshot state_;
+};
+
+// One process's client of a CoordinatorStore.
+class SimulatedCoordinator : public Coordinator {
+ public:
+  static constexpr Duration kRequestTimeout = 2s;
+
+  SimulatedCoordinator(CoordinatorStore& store, Process& process) : store_(store), process_(process) {}
+
+  Task<Result<CoordinatorEntry>> read_key(std::string key) override;
+  Task<Result<std::vector<CoordinatorEntry>>> read_prefix(std::string prefix) override;
+  Task<Result<int64_t>> commit_transaction(CoordinatorTransaction transaction) override;
+
+ private:
+  template <typename T>
+  Task<Result<T>> send_request(std::function<Result<T>(CoordinatorStore&)> execute);
+
+  CoordinatorStore& store_;
+  Process& process_;
+};
+
+}  // namespace zonestore::simulation

@@ -1,0 +1,143 @@
+#include "simulation/faults/fault_injector.h"
+#include "target/target_node.h"
+
+namespace zonestore::simulation {
+
+SimulatedMedia& FaultInjector::draw_drive(Node& target) {
+  const size_t index = random_.draw_integer(0, target.drives.size() - 1);
+  simulator_.write_trace(TraceLevel::kEvents, "fault affects {} drive={}", target.process.get_name(), index);
+  return target.drives[index];
+}
+
+std::optional<ZoneId> FaultInjector::draw_written_zone(const SimulatedMedia& drive) {
+  const ZoneTable& table = drive.get_zone_table();
+  const bool includes_full_zones = random_.draw_boolean();
+  std::vector<ZoneId> zone_ids;
+  for (ZoneId zone_id = 0; zone_id < table.get_geometry().zone_count; ++zone_id) {
+    const ZoneInfo zone = table.get_zone_info(zone_id);
+    if (zone.is_active() || (includes_full_zones && zone.state == ZoneState::kFull)) zone_ids.push_back(zone_id);
+  }
+  if (zone_ids.empty()) return std::nullopt;
+  const ZoneId zone_id = random_.draw_element(zone_ids);
+  simulator_.write_trace(TraceLevel::kEvents, "fault affects zone_id={}", zone_id);
+  return zone_id;
+}
+
+Node& FaultInjector::draw_damaged_target() {
+  if (damaged_targets_.size() == kMaxDamagedTargetCount) return *random_.draw_element(damaged_targets_);
+  return *damaged_targets_.emplace_back(&cluster_.draw_node(Role::kTarget));
+}
+
+void FaultInjector::slow_drive() {
+  DriveFaults& faults = draw_drive(cluster_.draw_node(Role::kTarget)).get_faults();
+  faults.is_paused = random_.draw_boolean();
+  faults.max_latency = random_.draw_duration(2ms, 500ms);
+  faults.max_finish_latency = 900ms;
+  schedule_undo([&faults] {
+    faults.is_paused = false;
+    faults.max_latency = DriveFaults().max_latency;
+    faults.max_finish_latency = DriveFaults().max_finish_latency;
+  });
+}
+
+void FaultInjector::fail_drive_commands() {
+  // A read error makes a replica count as damaged.
+  const bool fails_reads = random_.draw_boolean(0.3);
+  DriveFaults& faults =
+      draw_drive(fails_reads ? draw_damaged_target() : cluster_.draw_node(Role::kTarget)).get_faults();
+  double& probability = fails_reads ? faults.read_failure_probability : faults.append_failure_probability;
+  probability = random_.draw_value({0.02, 0.1, 0.5});
+  schedule_undo([&probability] { probability = 0; });
+}
+
+void FaultInjector::finish_active_zone() {
+  SimulatedMedia& drive = draw_drive(cluster_.draw_node(Role::kTarget));
+  if (const auto zone_id = draw_written_zone(drive)) drive.force_zone_state(*zone_id, ZoneState::kFull);
+}
+
+void FaultInjector::fail_drive() {
+  Node& target = draw_damaged_target();
+  SimulatedMedia& drive = draw_drive(target);
+  drive.get_faults().is_failed = random_.draw_boolean();
+  drive.get_faults().flush_failure_probability = 0.5;
+  // The operator reseats or replaces the drive.
+  schedule_undo([this, &target, &drive] {
+    cluster_.cut_power(target);
+    drive.get_faults() = {};
+    if (random_.draw_boolean()) replace_content(target, drive, std::nullopt);
+    start_node(target);
+  });
+}
+
+void FaultInjector::replace_content(Node& target, SimulatedMedia& drive,
+                                    std::optional<SimulatedMedia::Snapshot> image) {
+  simulator_.write_trace(TraceLevel::kEvents, "{} a drive of {}", image ? "roll back" : "wipe",
+                         target.process.get_name());
+  target.process.crash_process();
+  durability_.replace_drive(drive, [&] { image ? drive.restore_snapshot(*std::move(image)) : drive.wipe_content(); });
+}
+
+void FaultInjector::wipe_drives() {
+  Node& target = draw_damaged_target();
+  for (uint64_t count = random_.draw_integer(1, 3); count > 0; --count) {
+    replace_content(target, draw_drive(target), std::nullopt);
+  }
+  schedule_restart(target);
+}
+
+// At most one target per run never returns, and only if three failure domains remain.
+void FaultInjector::lose_target() {
+  if (lost_target_ != nullptr) return;
+  Node& target = draw_damaged_target();
+  std::set<size_t> remaining_domains;
+  for (const Node* other : cluster_.get_nodes(Role::kTarget)) {
+    if (other != &target) remaining_domains.insert(other->failure_domain);
+  }
+  if (remaining_domains.size() < kReplicaCount) return;
+  lost_target_ = &target;
+  for (SimulatedMedia& drive : target.drives) replace_content(target, drive, std::nullopt);
+}
+
+// The image is from before a restart of the target, so the drive's generation exposes it.
+void FaultInjector::roll_back_drive() {
+  Node& target = draw_damaged_target();
+  SimulatedMedia& drive = draw_drive(target);
+  target.process.crash_process();
+  start_node(target);
+  schedule_step(random_.draw_duration(100ms, 8s), [this, &target, &drive, image = drive.take_snapshot()]() mutable {
+    if (!target.process.is_running() || !target.target->is_ready()) return;
+    replace_content(target, drive, std::move(image));
+    schedule_restart(target);
+  });
+}
+
+// The image may be newer than anything that the target has reported about the drive.
+void FaultInjector::roll_back_drive_undetectably() {
+  if (!damaged_targets_.empty()) return;
+  Node& target = draw_damaged_target();
+  SimulatedMedia& drive = draw_drive(target);
+  schedule_step(random_.draw_duration(1ms, 2s), [this, &target, &drive, image = drive.take_snapshot()]() mutable {
+    replace_content(target, drive, std::move(image));
+    schedule_restart(target);
+  });
+}
+
+void FaultInjector::corrupt_zones() {
+  SimulatedMedia& drive = draw_drive(draw_damaged_target());
+  for (uint64_t count = random_.draw_log_uniform(1, 8); count > 0; --count) {
+    const auto zone_id = draw_written_zone(drive);
+    if (!zone_id) continue;
+    durability_.declare_zone_damaged(drive, *zone_id);
+    drive.inject_bit_rot(*zone_id);
+  }
+}
+
+void FaultInjector::disable_zone() {
+  SimulatedMedia& drive = draw_drive(draw_damaged_target());
+  const auto zone_id = draw_written_zone(drive);
+  if (!zone_id) return;
+  durability_.declare_zone_damaged(drive, *zone_id);
+  drive.force_zone_state(*zone_id, random_.draw_value({ZoneState::kOffline, ZoneState::kReadOnly}));
+}
+
+}  // namespace zonestore::simulation

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "simulation/checks/durability_checker.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace zonestore::simulation {
+
+class FaultInjector;
+
+struct FaultType {
+  std::string_view name;
+  void (FaultInjector::*inject)();
+};
+
+struct FaultConfig {
+  std::vector<FaultType> types;  // Drawn uniformly; repetitions are weights.
+  std::vector<Role> victim_roles = {Role::kGateway, Role::kGateway, Role::kTarget, Role::kTarget, Role::kController};
+  Duration mean_interval = 1s;
+  Duration max_duration = 8s;
+  // The n-th execution of a probe crashes or pauses its process with this probability divided by n.
+  double probe_fault_probability = 0;
+
+  bool has_type(std::string_view name) const;
+};
+
+// Enables a random subset of the faults (swarm testing).
+FaultConfig draw_fault_config(Random& random);
+
+// Injects random faults within the failure model: any number of transient faults, and lost or damaged data on at most
+// two targets.
+class FaultInjector {
+ public:
+  static std::span<const FaultType> get_fault_types();
+
+  // `start_burst` makes the clients send requests. It is called in the client process.
+  FaultInjector(SimulatedCluster& cluster, DurabilityChecker& durability, FaultConfig config,
+                std::function<void()> start_burst);
+  FaultInjector(const FaultInjector&) = delete;
+  FaultInjector& operator=(const FaultInjector&) = delete;
+  ~FaultInjector() { simulator_.on_probe = nullptr; }
+
+  // Requires: the damage of earlier faults is repaired.
+  void start_faults();
+  // Ends every transient fault. Lost data stays lost.
+  void stop_faults();
+
+  // Node faults.
+  void crash_node();
+  void pause_node();
+  void cut_power();
+  void restart_gateway_gracefully();
+  void drain_node();
+  void jump_clock();
+  void jump_wall_clock();
+  void stop_clock();
+
+  // Network and coordinator faults.
+  void partition_network();
+  void degrade_network();
+  void degrade_coordinator();
+  void interrupt_coordinator();
+
+  // Drive faults that destroy nothing.
+  void slow_drive();
+  void fail_drive_commands();
+  void finish_active_zone();
+
+  // Drive faults that destroy replicas.
+  void fail_drive();
+  void wipe_drives();
+  void lose_target();
+  void roll_back_drive();
+  void roll_back_drive_undetectably();
+  void corrupt_zones();
+  void disable_zone();
+
+ private:
+  static constexpr size_t kMaxDamagedTargetCount = 2;
+
+  void schedule_next_fault();
+  void inject_at_probe(Process& process, std::string_view probe_name);
+  // Runs `action` after `delay`, unless the faults stop first.
+  void schedule_step(Duration delay, Simulator::Action action);
+  // Runs `undo` after a random time, or when the faults stop.
+  void schedule_undo(Simulator::Action undo);
+  void run_undo(uint64_t undo_id);
+  void schedule_restart(Node& node);
+  void start_node(Node& node);
+  void pause_temporarily(Node& node);
+  Node& draw_victim() { return cluster_.draw_node(random_.draw_element(config_.victim_roles)); }
+
+  SimulatedMedia& draw_drive(Node& target);
+  std::optional<ZoneId> draw_written_zone(const SimulatedMedia& drive);
+  // Returns a target whose data may be destroyed.
+  Node& draw_damaged_target();
+  void replace_content(Node& target, SimulatedMedia& drive, std::optional<SimulatedMedia::Snapshot> image);
+
+  SimulatedCluster& cluster_;
+  Simulator& simulator_;
+  Random& random_;
+  DurabilityChecker& durability_;
+  FaultConfig config_;
+  std::function<void()> start_burst_;
+  uint64_t round_ = 0;  // Incremented when the faults stop.
+  uint64_t next_undo_id_ = 0;
+  std::map<uint64_t, Simulator::Action> pending_undos_;
+  std::map<std::string_view, uint64_t> probe_counts_;
+  std::vector<Node*> damaged_targets_;
+  Node* lost_target_ = nullptr;
+};
+
+}  // namespace zonestore::simulation

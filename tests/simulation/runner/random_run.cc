@@ -1,0 +1,222 @@
+#include "simulation/runner/random_run.h"
+
+#include "simulation/faults/fault_injector.h"
+#include "simulation/runner/test_harness.h"
+#include "simulation/workload/workload.h"
+
+namespace zonestore::simulation {
+namespace {
+
+// Promise P4.
+constexpr Duration kFailoverTimeout = 10s;
+// For repair, scrubbing and GC, whose intervals are a few seconds here.
+constexpr Duration kMaintenanceTimeout = 180s;
+constexpr uint64_t kMaxFillBytes = uint64_t{24} << 20;
+
+using Problem = TestHarness::Problem;
+
+struct RunConfig {
+  ClusterConfig cluster;
+  WorkloadConfig workload;
+  FaultConfig faults;
+  Duration fault_duration{};
+  int round_count = 1;
+  double fill_fraction = 0;  // Of the usable capacity. At 1, the cluster is filled until it refuses writes.
+  bool restores_coordinator = false;
+};
+
+RunConfig draw_run_config(uint64_t seed) {
+  Random random(~seed);
+  RunConfig config{.faults = draw_fault_config(random),
+                   .fault_duration = random.draw_duration(3s, 24s),
+                   .round_count = random.draw_value({1, 1, 1, 2}),
+                   .fill_fraction = random.draw_boolean(0.3) ? random.draw_value({0.4, 0.6, 0.85, 1.0}) : 0,
+                   .restores_coordinator = random.draw_boolean(0.04)};
+  config.cluster = draw_cluster_config(random, /*has_minimal_capacity=*/config.fill_fraction > 0);
+  config.workload = draw_workload_config(random, config.fault_duration);
+  return config;
+}
+
+class RandomRun {
+ public:
+  RandomRun(uint64_t seed, TraceLevel trace_level)
+      : config_(draw_run_config(seed)),
+        harness_(seed, config_.cluster, trace_level),
+        workload_(cluster_, client_, config_.workload),
+        injector_(cluster_, harness_.durability, config_.faults, [this] { workload_.start_burst(); }) {}
+
+  RunResult execute_phases() {
+    trace_config();
+    harness_.run_task(prepare_bucket());
+    for (int round = 0; round < config_.round_count; ++round) run_fault_round();
+    if (config_.restores_coordinator) {
+      restore_coordinator();
+    } else {
+      restart_and_read();
+      begin_phase("delete everything");
+      harness_.run_task(delete_everything());
+    }
+    // A wall clock that jumps makes any age possible. Ages are stored in milliseconds.
+    harness_.check_history(config_.faults.has_type("wall_clock_jump") ? 0s : config_.cluster.get_lifecycle_day() - 1ms);
+    return {simulator_.get_violation(), simulator_.get_trace_hash(), simulator_.get_event_count(),
+            simulator_.get_time()};
+  }
+
+ private:
+  void begin_phase(std::string_view name) const {
+    if (!simulator_.get_violation()) simulator_.write_trace(TraceLevel::kEvents, "phase: {}", name);
+  }
+
+  void trace_config() const {
+    const ClusterConfig& cluster = config_.cluster;
+    simulator_.write_trace(TraceLevel::kEvents,
+                           "gateways={}x{} targets={} domains={} drives={} zones={}x{} block_size={} controllers={} "
+                           "fill={} keys={} max_body_size={}",
+                           cluster.gateway_count, cluster.gateway_thread_count, cluster.target_count,
+                           cluster.failure_domain_count, cluster.drive_count, cluster.geometry.zone_count,
+                           cluster.geometry.zone_capacity_bytes, cluster.geometry.block_size, cluster.controller_count,
+                           config_.fill_fraction, config_.workload.key_count, config_.workload.max_body_size);
+  }
+
+  Task<Response> put_object(std::string key, uint64_t size) {
+    const uint64_t id = client_.allocate_id();
+    return client_.execute_request({kMainBucket, std::move(key)},
+                                   {.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, size)});
+  }
+
+  Task<> delete_object(ObjectName name) {
+    co_await harness_.retry_until_definite("delete an object", kFailoverTimeout, [&] {
+      return client_.execute_request(name, {.kind = RequestKind::kDelete});
+    });
+  }
+
+  Task<> prepare_bucket() {
+    co_await harness_.create_bucket(kMainBucket);
+    if (config_.workload.has_expiry) {
+      co_await harness_.retry_until_success("set a lifecycle rule", kFailoverTimeout, [&]() -> Task<Problem> {
+        const Result<void> result = co_await client_.enable_expiry(kMainBucket);
+        co_return result ? Problem() : result.error().message;
+      });
+    }
+    begin_phase("fill");
+    const double capacity_bytes = static_cast<double>(config_.cluster.get_usable_bytes());
+    const uint64_t fill_bytes = std::min(kMaxFillBytes, static_cast<uint64_t>(capacity_bytes * config_.fill_fraction));
+    for (uint64_t written_bytes = 0; written_bytes < fill_bytes;) {
+      const uint64_t size = random_.draw_integer(16 << 10, 128 << 10);
+      const ObjectName name = workload_.add_key();
+      if ((co_await put_object(name.key, size)).outcome != Outcome::kSucceeded) break;
+      written_bytes += size;
+    }
+  }
+
+  void run_fault_round() {
+    begin_phase("faults");
+    simulator_.schedule_event(Duration(random_.draw_integer(0, config_.fault_duration.count())),
+                              [this] { coordinator_snapshot_ = cluster_.get_coordinator_store().get_snapshot(); });
+    injector_.start_faults();
+    Condition faults_stopped;
+    simulator_.schedule_event(config_.fault_duration, [&] {
+      begin_phase("recovery");
+      injector_.stop_faults();
+      cluster_.get_client_process().deliver_input([&] { faults_stopped.notify_all(); });
+    });
+    harness_.run_task(run_clients_and_recover(faults_stopped));
+  }
+
+  Task<> run_clients_and_recover(Condition& faults_stopped) {
+    TaskScope scope;
+    scope.spawn(workload_.run_clients(config_.fault_duration));
+    co_await faults_stopped.wait();
+    scope.spawn(delete_object(random_.draw_element(workload_.get_names())));
+    auto objects = co_await harness_.read_all_objects(kFailoverTimeout);
+    co_await scope.join_tasks();
+
+    // Repair stops at a fill ceiling, so it needs free space.
+    begin_phase("repair");
+    uint64_t kept_bytes = 0;
+    for (auto& [name, size] : objects) {
+      kept_bytes += size;
+      if (kept_bytes > config_.cluster.get_usable_bytes() / 5) scope.spawn(delete_object(std::move(name)));
+    }
+    co_await scope.join_tasks();
+    co_await harness_.retry_until_definite("write after deletes", kMaintenanceTimeout, [&] {
+      return put_object(random_.draw_element(workload_.get_names()).key, 4096);
+    });
+    co_await harness_.wait_for_redundancy(kMaintenanceTimeout);
+  }
+
+  // Shows that the checkpoints, and not only the gateways' memory, are complete and have three copies.
+  void restart_and_read() {
+    begin_phase("restart");
+    const bool stops_two_targets = config_.cluster.failure_domain_count > kReplicaCount + 2;
+    const bool restarts_all = !stops_two_targets && random_.draw_boolean(0.3);
+    std::vector<Node*> stopped_nodes;
+    const auto stop_node = [&](Node& node) {
+      if (node.process.is_running()) stopped_nodes.push_back(&node);
+      cluster_.cut_power(node);
+    };
+    const auto start_stopped_nodes = [&] {
+      for (Node* node : std::exchange(stopped_nodes, {})) node->process.start_process();
+    };
+    for (Node& node : cluster_.get_nodes()) {
+      if (restarts_all || node.role == Role::kGateway) stop_node(node);
+    }
+    start_stopped_nodes();
+    for (int count = stops_two_targets ? 2 : 0; count > 0; --count) stop_node(cluster_.draw_node(Role::kTarget));
+    harness_.run_task(harness_.read_all_objects(kFailoverTimeout));
+    start_stopped_nodes();
+  }
+
+  Task<Problem> remove_listed_content(std::string bucket) {
+    const Result<ListPage> uploads = co_await client_.list_multipart_uploads(bucket);
+    const Result<ListPage> objects = co_await client_.list_objects({.bucket = bucket});
+    if (has_error(objects, ErrorCode::kNoSuchBucket)) co_return std::nullopt;
+    if (!uploads || !objects) co_return (uploads ? objects : uploads).error().message;
+    TaskScope scope;
+    for (const pb::ListEntry& entry : objects->entries) scope.spawn(delete_object({bucket, entry.key()}));
+    for (const pb::ListEntry& entry : uploads->entries) {
+      static_cast<void>(co_await client_.abort_multipart({bucket, entry.key()}, entry.upload().id().version()));
+    }
+    co_await scope.join_tasks();
+    co_return uploads->entries.empty() && objects->entries.empty() ? Problem() : "the bucket is not empty";
+  }
+
+  Task<> delete_everything() {
+    for (const char* bucket : {kMainBucket, kTemporaryBucket}) {
+      co_await harness_.retry_until_success("empty a bucket", kFailoverTimeout,
+                                            [&] { return remove_listed_content(bucket); });
+    }
+    co_await harness_.retry_until_success("free every zone", kMaintenanceTimeout,
+                                          [&]() -> Task<Problem> { co_return harness_.durability.find_leaked_zone(); });
+  }
+
+  // The cluster may refuse every request from here on, but it must neither answer wrongly nor reset live data.
+  void restore_coordinator() {
+    begin_phase("restore the coordinator from a snapshot");
+    harness_.durability.ignore_roots();
+    cluster_.get_coordinator_store().restore_snapshot(coordinator_snapshot_);
+    const double restart_probability = random_.draw_value({0.0, 0.5, 1.0});
+    for (Node& node : cluster_.get_nodes()) {
+      if (!node.process.is_running() || !random_.draw_boolean(restart_probability)) continue;
+      node.process.crash_process();
+      node.process.start_process();
+    }
+    harness_.run_task(workload_.run_clients(15s));
+  }
+
+  RunConfig config_;
+  TestHarness harness_;
+  Simulator& simulator_ = harness_.simulator;
+  Random& random_ = simulator_.get_random();
+  SimulatedCluster& cluster_ = harness_.cluster;
+  Client& client_ = harness_.client;
+  Workload workload_;
+  FaultInjector injector_;
+  CoordinatorStore::Snapshot coordinator_snapshot_;
+};
+
+}  // namespace
+
+RunResult run_seed(uint64_t seed, TraceLevel trace_level) { return RandomRun(seed, trace_level).execute_phases(); }
+
+}  // namespace zonestore::simulation

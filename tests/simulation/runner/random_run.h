@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "simulation/environment/simulator.h"
+
+namespace zonestore::simulation {
+
+struct RunResult {
+  std::optional<std::string> violation;
+  uint64_t trace_hash = 0;
+  uint64_t event_count = 0;
+  Duration virtual_time{};
+};
+
+// Draws a cluster, a workload and a fault schedule from `seed`, runs them and applies every check.
+RunResult run_seed(uint64_t seed, TraceLevel trace_level = TraceLevel::kNone);
+
+}  // namespace zonestore::simulation

@@ -1,0 +1,105 @@
+#include "simulation/runner/test_harness.h"
+
+#include "simulation/checks/linearizability.h"
+
+namespace zonestore::simulation {
+namespace {
+
+constexpr Duration kTaskTimeout = 30min;
+
+TestHarness::Problem find_status_problem(const Result<pb::ClusterStatus>& status) {
+  if (!status) return status.error().message;
+  const bool is_redundant = status->under_replicated_segments() + status->unreadable_segments() == 0;
+  if (is_redundant && status->health() != "unavailable") return std::nullopt;
+  std::string text = fmt::format("health={}", status->health());
+  for (const auto& problem : status->problems()) text += "; " + problem.description();
+  return text;
+}
+
+}  // namespace
+
+TestHarness::TestHarness(uint64_t seed, const ClusterConfig& config, TraceLevel trace_level)
+    : simulator(seed, trace_level),
+      cluster(simulator, config),
+      history(simulator),
+      durability(cluster, history),
+      client(cluster, history) {}
+
+void TestHarness::run_task(Task<> task) {
+  if (simulator.get_violation()) return;
+  TaskScope scope;
+  Process& process = cluster.get_client_process();
+  process.deliver_input([&] { scope.spawn(std::move(task)); });
+  if (!simulator.run_until([&] { return scope.empty(); }, kTaskTimeout)) {
+    simulator.report_violation("a client task did not end");
+    process.deliver_input([&] { scope.cancel_tasks(); });
+  }
+}
+
+Task<> TestHarness::retry_until_success(std::string goal, Duration timeout, std::function<Task<Problem>()> attempt) {
+  Process& process = cluster.get_client_process();
+  const TimePoint deadline = process.get_time() + timeout;
+  for (Duration delay = 50ms;; delay = std::min<Duration>(2 * delay, 1s)) {
+    const bool is_last_attempt = process.get_time() >= deadline;
+    const Problem problem = co_await attempt();
+    if (!problem) co_return;
+    if (is_last_attempt) {
+      simulator.report_violation(fmt::format("failed to {} within {}s: {}", goal, to_seconds(timeout), *problem));
+      co_return;
+    }
+    co_await process.sleep_until(std::min(deadline, process.get_time() + delay));
+  }
+}
+
+Task<Response> TestHarness::retry_until_definite(std::string goal, Duration timeout,
+                                                 std::function<Task<Response>()> send) {
+  Response response;
+  co_await retry_until_success(std::move(goal), timeout, [&]() -> Task<Problem> {
+    response = co_await send();
+    const bool is_truncated = response.outcome == Outcome::kSucceeded && response.error;
+    co_return response.is_definite() && !is_truncated ? Problem() : response.error.value_or(Error()).message;
+  });
+  co_return response;
+}
+
+Task<> TestHarness::create_bucket(std::string bucket) {
+  co_await retry_until_definite("create a bucket", 10s,
+                                [&] { return client.execute_bucket_request(bucket, RequestKind::kPut); });
+}
+
+Task<> TestHarness::wait_for_redundancy(Duration timeout) {
+  return retry_until_success("restore three copies", timeout, [this]() -> Task<Problem> {
+    const Problem problem = find_status_problem(co_await cluster.get_admin_client().get_status());
+    co_return problem ? problem : durability.find_under_replicated_chunk();
+  });
+}
+
+Task<std::vector<std::pair<ObjectName, uint64_t>>> TestHarness::read_all_objects(Duration timeout) {
+  std::vector<std::pair<ObjectName, uint64_t>> sizes;
+  Semaphore concurrency(16);
+  TaskScope scope;
+  for (const auto& [key, operations] : history.get_keys()) {
+    const size_t separator = key.find('/');
+    ObjectName name{key.substr(0, separator), key.substr(separator + 1)};
+    if (name.key.empty()) continue;
+    scope.spawn([&, name = std::move(name)]() -> Task<> {
+      const Semaphore::Permit permit = co_await concurrency.acquire();
+      const Response response = co_await retry_until_definite(fmt::format("read {:.40}", name.key), timeout,
+                                                              [&] { return client.get_object(name); });
+      if (response.observation.size) sizes.emplace_back(name, *response.observation.size);
+    });
+  }
+  co_await scope.join_tasks();
+  co_return sizes;
+}
+
+void TestHarness::check_history(std::optional<Duration> min_expiry_age) {
+  for (const auto& [key, operations] : history.get_keys()) {
+    if (simulator.get_violation()) return;
+    if (auto violation = find_linearizability_violation(operations, min_expiry_age)) {
+      simulator.report_violation(*std::move(violation));
+    }
+  }
+}
+
+}  // namespace zonestore::simulation

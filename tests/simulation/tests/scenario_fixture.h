@@ -1,0 +1,81 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+#include <span>
+
+#include "simulation/runner/test_harness.h"
+#include "simulation/workload/workload.h"
+
+namespace zonestore::simulation {
+
+// Two gateways and six targets with one range, one bucket and one trip. Every checker runs until the end of the test.
+// The environment variable ZONESTORE_TRACE prints the trace.
+class ScenarioTest : public testing::Test, public TestHarness {
+ protected:
+  static constexpr uint64_t kChunkSize = 65536;
+
+  ScenarioTest()
+      // NOLINTNEXTLINE(concurrency-mt-unsafe)
+      : TestHarness(7, {}, std::getenv("ZONESTORE_TRACE") == nullptr ? TraceLevel::kNone : TraceLevel::kEvents) {
+    run_task(create_bucket(kMainBucket));
+  }
+
+  void TearDown() override {
+    check_history();
+    EXPECT_THAT(simulator.get_violation().value_or(""), expected_violation);
+  }
+
+  // Appends the next chunk of the trip.
+  Response append_chunk(CallOptions options = {}) {
+    const Request request{
+        .kind = RequestKind::kAppend, .body = make_body(client.allocate_id(), kChunkSize), .append_offset = trip_size};
+    Response response = run_task(client.execute_request(trip, request, options));
+    if (response.outcome == Outcome::kSucceeded) trip_size += kChunkSize;
+    return response;
+  }
+
+  void append_chunks(int count) {
+    for (; count > 0; --count) {
+      const Response response = append_chunk();
+      ASSERT_EQ(response.outcome, Outcome::kSucceeded) << response.error.value_or(Error()).message;
+    }
+  }
+
+  void expect_complete_trip(CallOptions options = {}) {
+    const Response response =
+        run_task(retry_until_definite("read the trip", 10s, [&] { return client.get_object(trip, {}, options); }));
+    EXPECT_EQ(response.observation.bytes.size(), trip_size);
+  }
+
+  Node& get_gateway(bool is_owner) {
+    const std::string address = cluster.read_roots().at(0).owner().address();
+    return **std::ranges::find_if(cluster.get_nodes(Role::kGateway), [&](const Node* node) {
+      return address.starts_with(node->process.get_name()) == is_owner;
+    });
+  }
+
+  // Returns the targets that hold the trip's first segment.
+  std::vector<Node*> locate_trip() {
+    const Result<ObjectPlacement> placement = run_task(cluster.call_gateway<ObjectPlacement>(
+        [this](GatewayThread thread) { return thread.service.locate_object(trip); }));
+    std::vector<Node*> targets;
+    for (const ObjectPlacement::Replica& replica : placement.value().segments.at(0)) {
+      targets.push_back(*std::ranges::find(cluster.get_nodes(Role::kTarget), replica.target,
+                                           [](const Node* node) { return node->process.get_name(); }));
+    }
+    return targets;
+  }
+
+  void destroy_target(Node& target) {
+    target.process.crash_process();
+    for (SimulatedMedia& drive : target.drives) durability.replace_drive(drive, [&] { drive.wipe_content(); });
+  }
+
+  const ObjectName trip{kMainBucket, "trip"};
+  uint64_t trip_size = 0;
+  testing::Matcher<std::string> expected_violation = testing::IsEmpty();
+};
+
+}  // namespace zonestore::simulation

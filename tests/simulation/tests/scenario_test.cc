@@ -1,0 +1,132 @@
+#include "cluster/coordinator_keys.h"
+#include "simulation/runner/random_run.h"
+#include "simulation/tests/scenario_fixture.h"
+
+namespace zonestore::simulation {
+namespace {
+
+TEST(DeterminismTest, SeedReproducesItsTrace) {
+  std::set<uint64_t> hashes;
+  for (uint64_t seed = 1; seed <= 8; ++seed) hashes.insert(run_seed(seed).trace_hash);
+  EXPECT_EQ(hashes.size(), 8);
+  for (uint64_t seed = 8; seed >= 1; --seed) EXPECT_TRUE(hashes.contains(run_seed(seed).trace_hash)) << seed;
+}
+
+TEST_F(ScenarioTest, KilledGatewayFailsOverWithinOneSecond) {
+  append_chunks(5);
+  Node& survivor = get_gateway(/*is_owner=*/false);
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  EXPECT_EQ(append_chunk({.gateway = &survivor, .timeout = 1s}).outcome, Outcome::kSucceeded);
+  expect_complete_trip();
+}
+
+TEST_F(ScenarioTest, PausedGatewayFailsOverWithinTwoSeconds) {
+  append_chunks(5);
+  Node& survivor = get_gateway(/*is_owner=*/false);
+  get_gateway(/*is_owner=*/true).process.pause_process();
+  EXPECT_EQ(run_task(client.get_object(trip, {}, {.gateway = &survivor, .timeout = 2s})).observation.size, trip_size);
+}
+
+// The previous owner sees no time pass and hears only from the targets, so they alone can stop it.
+TEST_F(ScenarioTest, TargetsFenceReadsAndWritesOfPreviousOwner) {
+  append_chunks(1);
+  Node& previous_owner = get_gateway(/*is_owner=*/true);
+  Node& next_owner = get_gateway(/*is_owner=*/false);
+  previous_owner.process.stop_clock();
+  previous_owner.process.pause_process();
+  cluster.get_coordinator_store().disconnected_processes.insert(previous_owner.process.get_name());
+  for (const Node& node : cluster.get_nodes()) {
+    if (node.role == Role::kTarget || &node == &previous_owner) continue;
+    cluster.get_network().set_link_state(node.process, previous_owner.process, LinkState::kDropping);
+  }
+  simulator.run_for(5s);
+  ASSERT_EQ(append_chunk({.gateway = &next_owner}).outcome, Outcome::kSucceeded);
+
+  previous_owner.process.resume_process();
+  EXPECT_FALSE(run_task(client.get_object(trip, {}, {.gateway = &previous_owner})).is_definite());
+  const Request stale{.kind = RequestKind::kAppend, .body = make_body(0, 100), .append_offset = kChunkSize};
+  EXPECT_FALSE(run_task(client.execute_request(trip, stale, {.gateway = &previous_owner})).is_definite());
+  expect_complete_trip({.gateway = &next_owner});
+}
+
+TEST_F(ScenarioTest, TwoPausedTargetsDelayAnAppendByAtMost250Milliseconds) {
+  append_chunks(1);
+  simulator.run_for(2s);
+  const std::vector<Node*> targets = locate_trip();
+  targets[0]->process.pause_process();
+  targets[1]->process.pause_process();
+  EXPECT_EQ(append_chunk({.timeout = 250ms}).outcome, Outcome::kSucceeded);
+  expect_complete_trip({.timeout = 250ms});
+}
+
+TEST_F(ScenarioTest, DataSurvivesLossOfOwnerAndTwoReplicas) {
+  append_chunks(2);
+  const std::vector<Node*> targets = locate_trip();
+  destroy_target(*targets[0]);
+  destroy_target(*targets[1]);
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  expect_complete_trip();
+}
+
+TEST_F(ScenarioTest, RepairAllowsTwoMoreFailures) {
+  append_chunks(10);
+  const std::vector<Node*> targets = locate_trip();
+  destroy_target(*targets[0]);
+  simulator.run_for(5s);
+  run_task(wait_for_redundancy(60s));
+  destroy_target(*targets[1]);
+  destroy_target(*targets[2]);
+  expect_complete_trip();
+}
+
+TEST_F(ScenarioTest, DataSurvivesPowerLossOnEveryNode) {
+  append_chunks(10);
+  for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
+  for (Node& node : cluster.get_nodes()) node.process.start_process();
+  expect_complete_trip();
+}
+
+TEST_F(ScenarioTest, WritesNeedThreeFailureDomains) {
+  append_chunks(1);
+  for (Node* target : std::span(cluster.get_nodes(Role::kTarget)).subspan(2)) target->process.crash_process();
+  EXPECT_FALSE(append_chunk().is_definite());
+}
+
+TEST_F(ScenarioTest, RequestsContinueWithoutCoordinatorQuorum) {
+  append_chunks(1);
+  expect_complete_trip({.gateway = &get_gateway(/*is_owner=*/true)});
+  expect_complete_trip({.gateway = &get_gateway(/*is_owner=*/false)});
+  cluster.get_coordinator_store().has_quorum = false;
+  simulator.run_for(30s);
+  append_chunks(3);
+  expect_complete_trip();
+}
+
+TEST_F(ScenarioTest, RestoredCoordinatorHaltsTheCluster) {
+  append_chunks(1);
+  const CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
+  append_chunks(100);
+  for (Node& node : cluster.get_nodes()) node.process.crash_process();
+  cluster.get_coordinator_store().restore_snapshot(snapshot);
+  for (Node& node : cluster.get_nodes()) node.process.start_process();
+  simulator.run_for(30s);
+  EXPECT_GT(cluster.get_coordinator_store().read_key(kHaltKey).revision, 0);
+  EXPECT_FALSE(run_task(client.get_object(trip)).is_definite());
+}
+
+TEST_F(ScenarioTest, FullClusterFailsOverAndAcceptsWritesAfterDelete) {
+  for (int count = 0; !append_chunk().has_error(ErrorCode::kNoSpace); ++count) ASSERT_LT(count, 1000);
+  EXPECT_GT(trip_size, ClusterConfig().get_usable_bytes() / 2);
+  Node& owner = get_gateway(/*is_owner=*/true);
+  owner.process.crash_process();
+  owner.process.start_process();
+  expect_complete_trip();
+
+  ASSERT_EQ(run_task(client.execute_request(trip, {.kind = RequestKind::kDelete})).outcome, Outcome::kSucceeded);
+  trip_size = 0;
+  simulator.run_for(5s);
+  append_chunks(10);
+}
+
+}  // namespace
+}  // namespace zonestore::simulation

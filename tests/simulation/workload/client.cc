@@ -1,0 +1,188 @@
+#include "simulation/workload/client.h"
+
+#include <set>
+
+#include "simulation/workload/service_calls.h"
+
+namespace zonestore::simulation {
+namespace {
+
+// Returns the key, or the common prefix under which `query` lists it.
+std::string get_listed_name(const ListQuery& query, const std::string& key) {
+  const size_t position = query.delimiter.empty() ? std::string::npos : key.find(query.delimiter, query.prefix.size());
+  return position == std::string::npos ? key : key.substr(0, position + query.delimiter.size());
+}
+
+}  // namespace
+
+Response Client::interpret_error(const Operation& operation, Error error) {
+  Response response{.outcome = Outcome::kNoEffect};
+  switch (error.code) {
+    case ErrorCode::kNoSuchBucket:
+      response = {.outcome = Outcome::kNotFound, .observation = {.is_bucket_missing = true}};
+      break;
+    case ErrorCode::kNoSuchKey:
+      response.outcome = Outcome::kNotFound;
+      break;
+    case ErrorCode::kAlreadyExists:
+    case ErrorCode::kPreconditionFailed:
+      response.outcome = Outcome::kPreconditionFailed;
+      break;
+    case ErrorCode::kOffsetGap:
+    case ErrorCode::kOffsetOverlap:
+    case ErrorCode::kOffsetConflict:
+      response = {.outcome = Outcome::kAppendRejected, .observation = {.size = error.detail}};
+      break;
+    case ErrorCode::kObjectFinal:
+      response = {.outcome = Outcome::kAppendRejected, .observation = {.is_final = true}};
+      break;
+    case ErrorCode::kTimeout:
+    case ErrorCode::kConnectionLost:
+    case ErrorCode::kUnknownOutcome:
+      response.outcome = Outcome::kUnknown;
+      break;
+    case ErrorCode::kUnreachable:
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kOverloaded:
+    case ErrorCode::kNoSpace:
+    case ErrorCode::kBucketNotEmpty:
+    case ErrorCode::kNoSuchUpload:
+    case ErrorCode::kObjectChanged:
+    case ErrorCode::kBadDigest:
+      break;
+    default:
+      cluster_.get_simulator().report_violation(fmt::format("unexpected error code={} ({}) for {}",
+                                                            std::to_underlying(error.code), error.message,
+                                                            format_operation(operation)));
+  }
+  response.error = std::move(error);
+  return response;
+}
+
+Task<Response> Client::record_call(ObjectName name, Request request, CallOptions options, Call call) {
+  const History::Timestamp invocation = history_.take_timestamp();
+  Operation& operation = history_.begin_operation(make_history_key(name), std::move(request));
+  Node& gateway = options.gateway != nullptr ? *options.gateway : cluster_.draw_node(Role::kGateway);
+  Result<Response> result = co_await cluster_.call_gateway(std::move(call), &gateway, options.timeout);
+  Response response = result ? *std::move(result) : interpret_error(operation, std::move(result).error());
+  history_.complete_operation(operation, response.outcome, response.observation);
+  if (!name.key.empty() && response.is_definite()) {
+    history_.record_read(make_history_key({name.bucket, ""}), invocation,
+                         response.has_error(ErrorCode::kNoSuchBucket) ? Outcome::kNotFound : Outcome::kSucceeded);
+  }
+  if (const Simulator& simulator = cluster_.get_simulator(); simulator.is_tracing(TraceLevel::kEvents)) {
+    simulator.write_trace(TraceLevel::kEvents, "{}: {} {}", gateway.process.get_name(), format_operation(operation),
+                          response.error.value_or(Error()).message);
+  }
+  co_return response;
+}
+
+Task<Response> Client::execute_request(ObjectName name, Request request, CallOptions options) {
+  Call call = [=](GatewayThread thread) { return serve_request(thread, name, request, options); };
+  return record_call(std::move(name), std::move(request), options, std::move(call));
+}
+
+Task<Response> Client::get_object(ObjectName name, ByteRange range, CallOptions options) {
+  Call call = [=](GatewayThread thread) { return serve_get(thread, name, range, options); };
+  return record_call(std::move(name), {}, options, std::move(call));
+}
+
+Task<Result<ListPage>> Client::list_objects(ListQuery query, CallOptions options) {
+  const History::Timestamp invocation = history_.take_timestamp();
+  Result<ListPage> page = co_await cluster_.call_gateway<ListPage>(
+      [query](GatewayThread thread) { return thread.service.list_objects(query); }, options.gateway, options.timeout);
+  if (page) record_listing(query, invocation, *page);
+  co_return page;
+}
+
+void Client::record_listing(const ListQuery& query, History::Timestamp invocation, const ListPage& page) {
+  std::set<std::string> unexplained_names;
+  std::string last_name = query.start_after;
+  bool is_well_formed = std::cmp_less_equal(page.entries.size(), query.max_count);
+  for (const pb::ListEntry& entry : page.entries) {
+    is_well_formed = is_well_formed && entry.key() > last_name;
+    last_name = entry.key();
+    unexplained_names.insert(last_name);
+    if (!entry.has_object()) continue;
+    history_.record_read(make_history_key({query.bucket, entry.key()}), invocation, Outcome::kSucceeded,
+                         observe_object(entry.object(), /*has_attributes=*/false));
+  }
+  const std::set<std::string> listed_names = unexplained_names;
+  record_absent_keys(query.bucket, invocation, [&](const std::string& key) {
+    if (!key.starts_with(query.prefix)) return false;
+    const std::string name = get_listed_name(query, key);
+    unexplained_names.erase(name);
+    return name > query.start_after && (!page.is_truncated || name < last_name) && !listed_names.contains(name);
+  });
+  if (!is_well_formed || !unexplained_names.empty()) {
+    cluster_.get_simulator().report_violation(
+        fmt::format("LIST with prefix={} delimiter={} start_after={} returned unordered, excess or unknown names",
+                    query.prefix, query.delimiter, query.start_after));
+  }
+}
+
+void Client::record_absent_keys(const std::string& bucket, History::Timestamp invocation,
+                                const std::function<bool(const std::string&)>& is_absent) {
+  const std::string prefix = make_history_key({bucket, ""});
+  const auto& keys = history_.get_keys();
+  for (auto key = keys.upper_bound(prefix); key != keys.end() && key->first.starts_with(prefix); ++key) {
+    if (is_absent(key->first.substr(prefix.size()))) history_.record_read(key->first, invocation, Outcome::kNotFound);
+  }
+}
+
+Task<Result<uint64_t>> Client::create_multipart(ObjectName name, Request request) {
+  return cluster_.call_gateway<uint64_t>([name = std::move(name), request = std::move(request)](GatewayThread thread) {
+    pb::UploadInfo upload;
+    upload.set_attributes(encode_attributes(request));
+    return thread.service.create_multipart(name, std::move(upload));
+  });
+}
+
+Task<Result<pb::ObjectInfo>> Client::upload_part(ObjectName name, uint64_t multipart_id, uint32_t part_number,
+                                                 Buffer part) {
+  return cluster_.call_gateway<pb::ObjectInfo>(
+      [=, name = std::move(name), part = std::move(part)](GatewayThread thread) {
+        return serve_upload_part(thread, name, multipart_id, part_number, part);
+      });
+}
+
+Task<Response> Client::complete_multipart(ObjectName name, uint64_t multipart_id, Request request) {
+  Call call = [=](GatewayThread thread) { return serve_complete_multipart(thread, name, multipart_id, request); };
+  return record_call(std::move(name), std::move(request), {}, std::move(call));
+}
+
+Task<Result<void>> Client::abort_multipart(ObjectName name, uint64_t multipart_id) {
+  return cluster_.call_gateway<void>(
+      [=, name = std::move(name)](GatewayThread thread) { return thread.service.abort_multipart(name, multipart_id); });
+}
+
+Task<Result<ListPage>> Client::list_multipart_uploads(std::string bucket) {
+  return cluster_.call_gateway<ListPage>([bucket = std::move(bucket)](GatewayThread thread) {
+    return thread.service.list_multipart_uploads({.bucket = bucket});
+  });
+}
+
+Task<Response> Client::execute_bucket_request(std::string bucket, RequestKind kind) {
+  const History::Timestamp invocation = history_.take_timestamp();
+  Response response =
+      co_await record_call({bucket, ""}, {.kind = kind, .if_absent = kind == RequestKind::kPut}, {},
+                           [=](GatewayThread thread) { return serve_bucket_request(thread, bucket, kind); });
+  if (kind == RequestKind::kDelete && response.outcome == Outcome::kSucceeded) {
+    record_absent_keys(bucket, invocation, [](const std::string&) { return true; });
+  }
+  co_return response;
+}
+
+Task<Result<void>> Client::enable_expiry(std::string bucket) {
+  return cluster_.call_gateway<void>([bucket = std::move(bucket)](GatewayThread thread) {
+    return thread.service.update_bucket(bucket, [](pb::BucketSettings& settings) {
+      settings.clear_lifecycle_rules();
+      *settings.add_lifecycle_rules() = make_expiry_rule();
+      pb::LifecycleRule& upload_rule = *settings.add_lifecycle_rules();
+      upload_rule.set_is_enabled(true);
+      upload_rule.set_abort_upload_days(1);
+    });
+  });
+}
+
+}  // namespace zonestore::simulation
