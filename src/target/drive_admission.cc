@@ -212,7 +212,7 @@ class DriveAdmission {
     if (candidate.verdict == Verdict::kEmpty) ZS_CO_TRY(co_await candidate.store->format_drive(node_.cluster_id));
     pb::Superblock& superblock = candidate.store->get_superblock_log().get_next_superblock();
     superblock.set_generation(record_.generation());
-    if (superblock.has_unidentified_loss()) {
+    if (superblock.unidentified_loss() != pb::REPLICA_LOSS_NONE) {
       auto& boot_ids = *superblock.mutable_boot_ids_after_loss();
       if (boot_ids.size() >= kMaxBootIdCount) boot_ids.erase(boot_ids.begin());
       boot_ids.Add(context_.boot_id);

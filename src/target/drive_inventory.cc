@@ -118,9 +118,7 @@ class InventoryReader {
     pb::Superblock& superblock = inventory_.superblock;
     const ZoneInfo zone = drive_.get_zone_info(zone_id);
     const bool has_envelopes = !scan.other_replica_ids.empty() || !scan.summary.records.empty();
-    const bool had_records =
-        zone.state == ZoneState::kOffline || (zone.is_active() && zone.write_pointer > kMaxZoneHeaderSize);
-    if (!has_envelopes && !had_records) {
+    if (!has_envelopes && zone.write_pointer <= kMaxZoneHeaderSize) {
       ZS_PROBE("target.torn_zone_header");
       return;
     }
@@ -128,10 +126,16 @@ class InventoryReader {
     log_warning("zone_id={} of drive={} has no readable header", zone_id, drive_.get_name());
     superblock.mutable_lost_replica_ids()->Add(scan.other_replica_ids.begin(), scan.other_replica_ids.end());
     const bool has_overflow = superblock.lost_replica_ids_size() > kMaxLostReplicaCount;
-    if (has_envelopes && !has_overflow) return;
-    superblock.set_has_unidentified_loss(true);
+    if (has_overflow) superblock.clear_lost_replica_ids();
+    if (has_overflow || zone.state == ZoneState::kOffline || (zone.is_active() && !has_envelopes)) {
+      superblock.set_unidentified_loss(pb::REPLICA_LOSS_DAMAGE);
+    } else if (!zone.is_active()) {
+      // With the write pointer hidden, the envelopes may be stale and the header may have been the only write.
+      superblock.set_unidentified_loss(std::max(superblock.unidentified_loss(), pb::REPLICA_LOSS_POSSIBLE));
+    } else {
+      return;
+    }
     superblock.clear_boot_ids_after_loss();
-    superblock.clear_lost_replica_ids();
   }
 
   DriveScheduler& scheduler_;

@@ -32,6 +32,8 @@ class DriveScheduler {
   void fail_drive(const Error& cause);
   const Result<void>& get_status() const { return status_; }
 
+  // Notified when a replica on the drive is found to be damaged.
+  Condition& get_damage_condition() { return damage_found_; }
   // Counts appends, resets and I/O errors.
   uint64_t get_change_count() const { return change_count_; }
   // Call it every `interval`. Counting calls instead of reading the clock keeps a paused process from blaming drives.
@@ -69,6 +71,7 @@ class DriveScheduler {
   Condition flush_completed_;
 
   Result<void> status_;
+  Condition damage_found_;
   uint64_t change_count_ = 0;
   uint32_t in_flight_command_count_ = 0;
   bool is_stalled_since_sample_ = false;

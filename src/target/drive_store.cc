@@ -106,11 +106,11 @@ std::shared_ptr<StoredReplica> DriveStore::find_replica(uint64_t replica_id) con
   return replica == replicas_.end() ? nullptr : replica->second;
 }
 
-bool DriveStore::may_have_lost_replica(uint64_t replica_id, uint64_t boot_id) const {
+pb::ReplicaLoss DriveStore::get_replica_loss(uint64_t replica_id, uint64_t boot_id) const {
   const pb::Superblock& superblock = superblock_log_.get_superblock();
-  if (absl::c_linear_search(superblock.lost_replica_ids(), replica_id)) return true;
-  return superblock.has_unidentified_loss() && boot_id != context_.boot_id &&
-         !absl::c_linear_search(superblock.boot_ids_after_loss(), boot_id);
+  if (absl::c_linear_search(superblock.lost_replica_ids(), replica_id)) return pb::REPLICA_LOSS_DAMAGE;
+  const bool is_newer = boot_id == context_.boot_id || absl::c_linear_search(superblock.boot_ids_after_loss(), boot_id);
+  return is_newer ? pb::REPLICA_LOSS_NONE : superblock.unidentified_loss();
 }
 
 void DriveStore::add_replica(const pb::ReplicaHeader& header) {

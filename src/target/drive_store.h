@@ -70,7 +70,7 @@ class DriveStore {
   const ReplicaMap& get_replicas() const { return replicas_; }
   std::shared_ptr<StoredReplica> find_replica(uint64_t replica_id) const;
   // Whether a replica that find_replica() lacks may have been in a zone that became unreadable.
-  bool may_have_lost_replica(uint64_t replica_id, uint64_t boot_id) const;
+  pb::ReplicaLoss get_replica_loss(uint64_t replica_id, uint64_t boot_id) const;
 
   void add_replica(const pb::ReplicaHeader& header);
   // Takes a zone first if the replica has none. An I/O error seals the replica.

@@ -52,7 +52,8 @@ Result<ReplicaDirectory::Entry> ReplicaDirectory::find_writable_replica(const pb
 ZoneRecordRead ReplicaDirectory::prepare_read(uint64_t drive_id, uint64_t replica_id, uint32_t record_number) const {
   const auto [drive, replica] = find_replica(drive_id, replica_id);
   if (replica && replica->zone) return {.zone = replica->zone, .record_number = record_number};
-  const bool is_absent = drive != nullptr && !drive->may_have_lost_replica(replica_id, /*boot_id=*/0);
+  const bool is_absent =
+      drive != nullptr && drive->get_replica_loss(replica_id, /*boot_id=*/0) == pb::REPLICA_LOSS_NONE;
   return {.record_number = record_number, .presence = is_absent ? pb::PRESENCE_ABSENT : pb::PRESENCE_UNKNOWN};
 }
 

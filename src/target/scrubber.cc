@@ -46,10 +46,9 @@ Task<Result<void>> scrub_zone(TargetContext& context, std::shared_ptr<ReplicaZon
 Task<> scrub_drive(TargetContext& context, DriveStore& store) {
   for (Duration delay = std::min(kMaxFirstPassDelay, context.config.scrub_interval);;
        delay = context.config.scrub_interval) {
-    // A pass covers the replicas that existed before its delay: verifying newer data would find little.
+    co_await store.get_scheduler().get_damage_condition().wait_for(context.runtime, delay);
     std::vector<std::weak_ptr<StoredReplica>> replicas;
     for (const auto& [replica_id, replica] : store.get_replicas()) replicas.emplace_back(replica);
-    co_await context.runtime.sleep_for(delay);
     for (const std::weak_ptr<StoredReplica>& reference : replicas) {
       const std::shared_ptr<StoredReplica> replica = reference.lock();
       if (!store.is_healthy() || !replica || !replica->zone) continue;

@@ -139,7 +139,9 @@ Task<Result<pb::ReadSummaryResponse>> TargetService::read_summary(pb::ReadSummar
   pb::ReadSummaryResponse response;
   response.set_restarted(!replica || replica->boot_id != context_.boot_id || name.boot_id() != context_.boot_id);
   if (!replica || !replica->zone) {
-    response.set_damaged(drive->may_have_lost_replica(name.replica_id(), name.boot_id()));
+    const pb::ReplicaLoss loss = drive->get_replica_loss(name.replica_id(), name.boot_id());
+    response.set_damaged(loss == pb::REPLICA_LOSS_DAMAGE);
+    response.set_torn_tail(loss == pb::REPLICA_LOSS_POSSIBLE);
     co_return response;
   }
   const auto summary = co_await replica->zone->get_summary(IoPriority::kRead);

@@ -39,6 +39,28 @@ TEST_F(DamageTest, ReplicaWithALostHeaderIsNeverReportedEmpty) {
   }
 }
 
+TEST_F(DamageTest, DestroyedFullZoneMakesMissingReplicasTorn) {
+  const pb::Replica replica = create_replica(0, {0});
+  ASSERT_THAT(seal_replica(replica), Succeeds());
+  runtime.run_for(1s);
+  const ZoneId zone_id = locate_zone(replica).zone_id;
+  uint64_t offset = 0;
+  while (media[0][0].corrupt_byte(zone_id, offset)) offset += geometry.block_size;
+  start_target(0);
+  EXPECT_TRUE(seal_replica(replica).value().torn_tail());
+  EXPECT_EQ(read_presences(replica, 1), "U");
+}
+
+TEST_F(DamageTest, DamageFoundByAReadStartsAScrubPass) {
+  const std::array replicas{create_replica(0, {0}), create_replica(0, {0})};
+  runtime.run_for(10s);
+  ASSERT_TRUE(media[0][0].corrupt_byte(locate_zone(replicas[0]).zone_id, geometry.block_size));
+  corrupt_payload(replicas[1], 0);
+  EXPECT_EQ(read_presences(replicas[0], 1), "U");
+  runtime.run_for(1s);
+  EXPECT_TRUE(report_zones(0).entries(0).damaged() && report_zones(0).entries(1).damaged());
+}
+
 TEST_F(DamageTest, OfflineZoneMakesOnlyEarlierMissingReplicasUnknown) {
   const pb::Replica replica = create_replica(0, {0});
   media[0][0].force_zone_state(locate_zone(replica).zone_id, ZoneState::kOffline);
@@ -158,7 +180,7 @@ TEST_P(PowerLossTest, LosesNoAcknowledgedRecordReportsNoDamageAndLeaksNoZone) {
     ASSERT_FALSE(seal_replica(replica.name).value().damaged()) << "round=" << round;
     const std::string presences = read_presences(replica.name, kRecordCount);
     for (const uint32_t number : replica.acknowledged_numbers) ASSERT_EQ(presences[number], 'P') << "round=" << round;
-    ASSERT_THAT(read_presences(obsolete, 2), testing::AnyOf("PP", "AA"));
+    ASSERT_THAT(read_presences(obsolete, 2), testing::AnyOf("PP", "AA", "UU"));
     acknowledged_count += replica.acknowledged_numbers.size();
     ASSERT_THAT(reset_replica(obsolete), Succeeds());
     ASSERT_EQ(reset_replica(replica.name).value().space().free_zone_count(), 23) << "round=" << round;
