@@ -11,14 +11,6 @@ namespace {
 
 constexpr Duration kRetryInterval = 200ms;
 
-void remove_log_segments(pb::RangeRoot& root, const std::vector<SegmentId>& sorted_ids) {
-  auto& listings = *root.mutable_log_segments();
-  const auto is_removed = [&](const pb::LogSegment& listing) {
-    return std::ranges::binary_search(sorted_ids, listing.segment().segment_id());
-  };
-  listings.erase(std::remove_if(listings.begin(), listings.end(), is_removed), listings.end());
-}
-
 }  // namespace
 
 Checkpointer::Checkpointer(Runtime& runtime, const RangeConfig& config, RootStore& root_store, CheckpointStore& store,

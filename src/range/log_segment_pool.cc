@@ -1,8 +1,10 @@
 #include "range/log_segment_pool.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/probe.h"
+#include "protocol/zone_reserve.h"
 #include "runtime/task_scope.h"
 #include "segment/target_monitor.h"
 
@@ -16,6 +18,10 @@ constexpr size_t kHighestMinimumCount = 48;
 // Five targets need all ten of their triples to survive every pair of failures.
 constexpr size_t kMaxCoverageCount = 10;
 constexpr Duration kCoverageRetryInterval = 30s;
+// Records go to an unwritten segment on a suspected target only within these bounds, because that round takes zones on
+// the other two targets and probably fails.
+constexpr size_t kMaxSpeculativeOpenCount = 3;
+constexpr uint32_t kMinSpeculativeFreeZoneCount = 8;
 
 bool has_target(const pb::Segment& segment, uint32_t target_id) {
   return std::ranges::any_of(segment.replicas(), [&](const auto& replica) { return replica.target_id() == target_id; });
@@ -40,6 +46,15 @@ std::vector<uint32_t> find_covering_targets(std::span<const pb::Segment* const> 
   return {};
 }
 
+void remove_log_segments(pb::RangeRoot& root, std::span<const SegmentId> segment_ids) {
+  auto& listings = *root.mutable_log_segments();
+  const auto is_removed = [&](const pb::LogSegment& listing) {
+    return std::ranges::count(segment_ids, listing.segment().segment_id()) > 0;
+  };
+  // NOLINTNEXTLINE(modernize-use-ranges): not a C++20 range.
+  listings.erase(std::remove_if(listings.begin(), listings.end(), is_removed), listings.end());
+}
+
 LogSegmentPool::LogSegmentPool(SegmentServices& services, SegmentAllocator& allocator, RootStore& root_store,
                                RangeState& state)
     : services_(services),
@@ -50,6 +65,12 @@ LogSegmentPool::LogSegmentPool(SegmentServices& services, SegmentAllocator& allo
       rate_start_time_(services.runtime.get_time()) {}
 
 Task<std::vector<AllocatedSegment>> LogSegmentPool::allocate_standbys() {
+  // Segments that cannot get zones still serve read barriers, for which a few suffice.
+  if (writable_.size() >= kLowestMinimumCount && !can_place_segment()) {
+    shortage_reason_ = "fewer than three responsive failure domains have free zones";
+    services_.targets.refresh_space(200ms);
+    co_return {};
+  }
   std::vector<Task<Result<AllocatedSegment>>> tasks;
   if (const size_t healthy_count = list_healthy_segments().size(); healthy_count <= minimum_count_) {
     while (healthy_count + tasks.size() < 2 * minimum_count_)
@@ -96,18 +117,23 @@ Task<> LogSegmentPool::maintain_standbys(std::function<void()> on_segments_added
     update_minimum_count();
     retire_unusable_segments();
     const std::vector<AllocatedSegment> standbys = co_await allocate_standbys();
-    if (standbys.empty()) {
+    const std::vector<SegmentId> unused_ids = std::exchange(unused_ids_, {});
+    if (standbys.empty() && unused_ids.empty()) {
       const bool is_short = list_healthy_segments().size() <= minimum_count_;
       co_await pool_shrank_.wait_for(services_.runtime, is_short ? 50ms : 1000ms);
+      // A suspicion may have ended, or zones may have been freed.
+      if (!list_healthy_segments().empty()) on_segments_added();
       continue;
     }
     ZS_PROBE("log.standbys_allocated");
     shortage_reason_ = "etcd has not confirmed new log segments";
     const Result<void> listed = co_await root_store_.update_root([&](pb::RangeRoot& root) {
+      remove_log_segments(root, unused_ids);
       for (const AllocatedSegment& standby : standbys) *root.add_log_segments()->mutable_segment() = standby.segment;
     });
     if (!listed) co_return;
     shortage_reason_.clear();
+    for (const SegmentId segment_id : unused_ids) remove_unlisted_segment(segment_id);
     add_listed_segments(standbys);
     on_segments_added();
   }
@@ -139,11 +165,34 @@ void LogSegmentPool::retire_unusable_segments() {
   }
 }
 
+uint32_t LogSegmentPool::get_min_free_zone_count(const WritableSegment& segment) const {
+  uint32_t count = UINT32_MAX;
+  for (const pb::Replica& replica : segment.segment.replicas()) {
+    const TargetInfo* target = services_.view.find_target(replica.target_id());
+    count = std::min(count, target == nullptr ? 0 : services_.targets.get_free_zone_count(*target));
+  }
+  return count;
+}
+
+bool LogSegmentPool::has_space(const WritableSegment& segment) const {
+  return segment.occupies_zones() || get_min_free_zone_count(segment) > kLogReserveZoneCount;
+}
+
+bool LogSegmentPool::can_place_segment() const {
+  std::set<std::string_view> domains;
+  for (const auto& [target_id, target] : services_.view.get_targets()) {
+    if (!is_writable(target) || services_.targets.is_suspected(target_id)) continue;
+    if (services_.targets.get_free_zone_count(target) > kLogReserveZoneCount) domains.insert(target.failure_domain);
+    if (domains.size() == kReplicaCount) return true;
+  }
+  return false;
+}
+
 bool LogSegmentPool::is_healthy(const WritableSegment& segment) const {
   const auto is_suspected = [&](const pb::Replica& replica) {
     return services_.targets.is_suspected(replica.target_id());
   };
-  return !segment.is_slow && std::ranges::none_of(segment.segment.replicas(), is_suspected);
+  return !segment.is_slow && has_space(segment) && std::ranges::none_of(segment.segment.replicas(), is_suspected);
 }
 
 std::vector<const pb::Segment*> LogSegmentPool::list_healthy_segments() const {
@@ -154,11 +203,17 @@ std::vector<const pb::Segment*> LogSegmentPool::list_healthy_segments() const {
   return segments;
 }
 
-std::shared_ptr<WritableSegment> LogSegmentPool::select_segment() {
+std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records) {
   auto selected = std::ranges::find_if(writable_, [&](const auto& segment) { return is_healthy(*segment); });
   if (selected == writable_.end()) {
     pool_shrank_.notify_all();
-    selected = std::ranges::find_if(writable_, [](const auto& segment) { return !segment->is_slow; });
+    const size_t open_count = std::ranges::count_if(writable_, &WritableSegment::occupies_zones);
+    selected = std::ranges::find_if(writable_, [&](const auto& segment) {
+      if (segment->is_slow) return false;
+      return !has_records || segment->occupies_zones() ||
+             (open_count < kMaxSpeculativeOpenCount &&
+              get_min_free_zone_count(*segment) >= kMinSpeculativeFreeZoneCount);
+    });
   }
   return selected == writable_.end() ? nullptr : *selected;
 }
@@ -176,8 +231,29 @@ void LogSegmentPool::retire_segment(SegmentId segment_id) {
   segment.is_retired = true;
   retired_highest_lsns_[segment_id] = segment.highest_lsn;
   if (segment.used_bytes * 2 > segment.segment.capacity_bytes()) ++filled_count_;
-  if (segment.pending_round_count == 0) allocator_.seal_segment(segment.segment);
+  if (segment.pending_round_count == 0) seal_retired_segment(segment);
   writable_.erase(entry);
+  pool_shrank_.notify_all();
+}
+
+void LogSegmentPool::retire_affected_standbys(const pb::Replica& replica, ErrorCode code) {
+  const auto is_affected = [&](const pb::Replica& other) {
+    // Only a restart of its target or a takeover fences an unwritten replica.
+    return (code == ErrorCode::kFenced && other.boot_id() == replica.boot_id()) ||
+           (code == ErrorCode::kNoSpace && other.drive_id() == replica.drive_id());
+  };
+  for (const auto& writable : std::vector(writable_)) {
+    if (!writable->occupies_zones() && std::ranges::any_of(writable->segment.replicas(), is_affected)) {
+      retire_segment(writable->segment.segment_id());
+    }
+  }
+}
+
+void LogSegmentPool::seal_retired_segment(const WritableSegment& segment) {
+  allocator_.seal_segment(segment.segment);
+  if (segment.has_durable_records) return;
+  ZS_PROBE("log.unused_segment_retired");
+  unused_ids_.push_back(segment.segment.segment_id());
   pool_shrank_.notify_all();
 }
 
@@ -185,7 +261,7 @@ void LogSegmentPool::end_round(WritableSegment& segment) {
   segment.last_progress_time = services_.runtime.get_time();
   if (--segment.pending_round_count > 0) return;
   segment.is_slow = false;
-  if (segment.is_retired) allocator_.seal_segment(segment.segment);
+  if (segment.is_retired) seal_retired_segment(segment);
 }
 
 bool LogSegmentPool::is_listed(SegmentId segment_id) const {

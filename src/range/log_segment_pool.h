@@ -23,10 +23,16 @@ struct WritableSegment {
   TimePoint last_progress_time;
   bool is_slow = false;  // It passed the hedge delay, and is not used until its rounds have ended.
   bool is_retired = false;
+  bool has_durable_records = false;  // A round with records has succeeded.
+
+  // A replica takes its zone with its first record.
+  bool occupies_zones() const { return next_record_number > 0; }
 };
 
 // Returns two targets that together hold a replica of each of `segments`, or nothing if no two do.
 std::vector<uint32_t> find_covering_targets(std::span<const pb::Segment* const> segments);
+
+void remove_log_segments(pb::RangeRoot& root, std::span<const SegmentId> segment_ids);
 
 // Keeps standby segments listed in the root ahead of the log's need.
 class LogSegmentPool {
@@ -42,10 +48,12 @@ class LogSegmentPool {
   Task<> maintain_standbys(std::function<void()> on_segments_added);
 
   // Returns the segment for the next round, or null.
-  std::shared_ptr<WritableSegment> select_segment();
+  std::shared_ptr<WritableSegment> select_segment(bool has_records);
   void mark_slow(WritableSegment& segment);
   // The segment is never selected again.
   void retire_segment(SegmentId segment_id);
+  // Retires the unwritten segments that would fail like `replica` did. Each attempt would waste two zones.
+  void retire_affected_standbys(const pb::Replica& replica, ErrorCode code);
   void end_round(WritableSegment& segment);
 
   bool is_listed(SegmentId segment_id) const;
@@ -57,7 +65,11 @@ class LogSegmentPool {
   const std::string& get_shortage_reason() const { return shortage_reason_; }
 
  private:
+  uint32_t get_min_free_zone_count(const WritableSegment& segment) const;
+  bool has_space(const WritableSegment& segment) const;
+  bool can_place_segment() const;
   bool is_healthy(const WritableSegment& segment) const;
+  void seal_retired_segment(const WritableSegment& segment);
   std::vector<const pb::Segment*> list_healthy_segments() const;
   void update_minimum_count();
   void retire_unusable_segments();
@@ -69,6 +81,8 @@ class LogSegmentPool {
 
   std::vector<std::shared_ptr<WritableSegment>> writable_;  // Oldest first.
   std::map<SegmentId, uint64_t> retired_highest_lsns_;
+  // Retired segments in which no record can commit. They leave the root without a checkpoint.
+  std::vector<SegmentId> unused_ids_;
   size_t minimum_count_;
   size_t filled_count_ = 0;  // Since rate_start_time_.
   TimePoint rate_start_time_;

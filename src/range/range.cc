@@ -14,6 +14,7 @@
 namespace zonestore {
 namespace {
 
+constexpr Duration kReleaseCommitTimeout = 300ms;
 constexpr uint64_t kMaxActiveRequestCount = 8192;
 constexpr uint64_t kMaxActivePayloadBytes = uint64_t{128} << 20;
 
@@ -244,7 +245,17 @@ Task<Result<void>> Range::commit_release(std::vector<SegmentId> segment_ids) {
     if (writes.back().record.released_segments_size() == kMaxIdsPerRecord) writes.emplace_back();
     writes.back().record.add_released_segments(segment_id);
   }
-  co_return co_await parts_->log.commit_records(std::move(writes));
+  if (parts_->log.get_stall_duration() < kReleaseCommitTimeout) {
+    const Result<void> committed = co_await run_with_timeout(parts_->runtime, kReleaseCommitTimeout,
+                                                             parts_->log.commit_records(std::move(writes)));
+    if (!has_error(committed, ErrorCode::kTimeout)) co_return committed;
+  }
+  // The log may be waiting for the very zones that this release frees. The records that made the segments dead are
+  // committed, so a later owner that misses the release finds them dead too.
+  ZS_PROBE("gc.released_without_log");
+  ZS_CO_TRY(co_await parts_->log.confirm_ownership());
+  for (const SegmentId segment_id : segment_ids) parts_->state.remove_segment(segment_id);
+  co_return {};
 }
 
 }  // namespace zonestore

@@ -79,8 +79,8 @@ class Range {
   Task<Result<void>> commit_moves(pb::Segment destination, uint32_t first_record_number, std::vector<LiveChunk> chunks);
   // Replaces the replicas of each entry whose replica_version is lower.
   Task<Result<void>> commit_segments(std::vector<pb::Segment> segments);
-  // Removes the entries. Fails with kConflict, and no effect, if any is referenced. With no ids it still commits a
-  // record, which proves that no later epoch had served when it was called.
+  // Removes the entries. Fails with kConflict, and no effect, if any is referenced. With or without ids,
+  // success proves that no later epoch had served when it was called. It needs no free zone.
   Task<Result<void>> commit_release(std::vector<SegmentId> segment_ids);
 
  private:

@@ -136,7 +136,7 @@ bool RangeLog::is_round_due() {
 }
 
 bool RangeLog::start_round(TaskScope& scope) {
-  Round round{.segment = pool_.select_segment(), .start_time = services_.runtime.get_time()};
+  Round round{.segment = pool_.select_segment(has_unsent_records()), .start_time = services_.runtime.get_time()};
   if (!round.segment) {
     ZS_PROBE("log.no_segment");
     if (confirmed_round_id_ < required_round_id_ && !std::exchange(is_confirming_through_root_, true)) {
@@ -203,6 +203,9 @@ Task<> RangeLog::await_replica(std::list<Round>::iterator round, int replica_ind
     round->has_failed = true;
     pool_.mark_slow(segment);
     pool_.retire_segment(segment.segment.segment_id());
+    if (!segment.has_durable_records) {
+      pool_.retire_affected_standbys(segment.segment.replicas(replica_index), reply.error().code);
+    }
     resend_records(segment);
   }
   round->has_reply[replica_index] = true;
@@ -215,6 +218,7 @@ Task<> RangeLog::await_replica(std::list<Round>::iterator round, int replica_ind
 
 void RangeLog::complete_round(const Round& round) {
   if (!round.lsns.empty()) {
+    round.segment->has_durable_records = true;
     // One long pause must not raise the hedge delay for the next one.
     const Duration latency = std::min(services_.runtime.get_time() - round.start_time, get_hedge_delay());
     latency_deviation_ += (std::chrono::abs(latency - mean_latency_) - latency_deviation_) / 16;

@@ -1,5 +1,7 @@
 #include "range/recovery.h"
 
+#include <set>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "range/log_sealer.h"
@@ -11,6 +13,15 @@ namespace {
 
 constexpr Duration kRetryInterval = 200ms;
 constexpr size_t kReplayStepRecordCount = 512;
+
+// Returns the log segments in which no record of the tail is located. If one holds an earlier record, the manifest's
+// table has it. Removing them keeps repeated failovers from growing the root and from holding zones.
+std::vector<SegmentId> list_unneeded_segments(const pb::RangeRoot& root, std::span<const RecoveredRecord> records) {
+  std::set<SegmentId> segment_ids;
+  for (const pb::LogSegment& listing : root.log_segments()) segment_ids.insert(listing.segment().segment_id());
+  for (const RecoveredRecord& record : records) segment_ids.erase(record.location.segment_id);
+  return {segment_ids.begin(), segment_ids.end()};
+}
 
 }  // namespace
 
@@ -73,6 +84,7 @@ Task<Result<void>> Recovery::install_root(const Tail& tail, uint64_t last_lsn) {
   const std::vector<AllocatedSegment> standbys = co_await pool_.allocate_standbys();
   stall_reason_ = "etcd has not confirmed the new root";
   ZS_CO_TRY(co_await root_store_.update_root([&](pb::RangeRoot& root) {
+    remove_log_segments(root, list_unneeded_segments(root, tail.records));
     for (const AllocatedSegment& rewrite : tail.rewrite_segments)
       *root.add_log_segments()->mutable_segment() = rewrite.segment;
     for (pb::LogSegment& listing : *root.mutable_log_segments()) {

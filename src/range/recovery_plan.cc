@@ -47,13 +47,36 @@ std::span<const RecordCopy> take_group(std::span<const RecordCopy>& copies, GetK
   return std::exchange(copies, copies.subspan(count)).first(count);
 }
 
+std::span<const RecordCopy> take_location(std::span<const RecordCopy>& copies) {
+  return take_group(copies, [](const RecordCopy& copy) { return std::pair(copy.segment_index, copy.record_number); });
+}
+
+bool is_running_witness(const auto& summary) {
+  return summary && !summary->damaged() && !summary->torn_tail() && !summary->restarted();
+}
+
+// Returns whether each location of a record has a replica that certainly never stored it. `copies` are those of one
+// LSN.
+bool is_provably_uncommitted(std::span<const RecordCopy> copies, std::span<const SealedSegment> segments) {
+  while (!copies.empty()) {
+    const auto group = take_location(copies);
+    const auto& summaries = segments[group.front().segment_index].summaries;
+    const auto is_from_witness = [&](const RecordCopy& copy) {
+      return is_running_witness(summaries[copy.replica_index]);
+    };
+    const auto witness_count =
+        std::ranges::count_if(summaries, [](const auto& summary) { return is_running_witness(summary); });
+    if (std::ranges::count_if(group, is_from_witness) == witness_count) return false;
+  }
+  return true;
+}
+
 // `copies` are those of one LSN.
 void choose_location(RecoveredRecord& recovered, std::span<const RecordCopy> copies, bool is_reported_committed,
                      std::span<const SealedSegment> segments) {
   std::span<const RecordCopy> best;
   for (std::span<const RecordCopy> remaining = copies; !remaining.empty();) {
-    const auto group =
-        take_group(remaining, [](const RecordCopy& copy) { return std::pair(copy.segment_index, copy.record_number); });
+    const auto group = take_location(remaining);
     if (group.size() > best.size()) best = group;
   }
   const SealedSegment& sealed = segments[best.front().segment_index];
@@ -84,7 +107,7 @@ WitnessStrength get_witness_strength(const SealedSegment& segment) {
     if (summary->damaged()) continue;
     ++undamaged_count;
     has_intact |= !summary->torn_tail();
-    has_running |= !summary->torn_tail() && !summary->restarted();
+    has_running |= is_running_witness(summary);
   }
   if (reply_count == kReplicaCount) return WitnessStrength::kComplete;
   // The root bounds a closed segment's records, so plan_recovery() notices if one is missing.
@@ -111,6 +134,14 @@ Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, st
     } else {
       ZS_PROBE("recovery.record_after_gap");
     }
+  }
+  // Dropping these records avoids a rewrite, for which a full cluster may have no zone. An epoch start has no effects.
+  for (size_t index = std::max(committed_lsn, root.checkpoint_lsn()) - root.checkpoint_lsn(); index < records.size();
+       ++index) {
+    const bool is_last_epoch_start = index + 1 == records.size() && records[index].record.has_epoch_start();
+    if (!is_last_epoch_start && !is_provably_uncommitted(record_copies[index], segments)) continue;
+    ZS_PROBE("recovery.uncommitted_records_dropped");
+    records.resize(index);
   }
   while (!records.empty() && records.back().record.continues()) {
     ZS_PROBE("recovery.incomplete_group");

@@ -23,8 +23,8 @@ Result<void> check_unsealed(const StoredReplica& replica) {
 
 uint32_t get_reserve_zone_count(const TargetConfig& config, WriteKind kind) {
   switch (kind) {
-    case WriteKind::kCheckpoint:
-      return config.checkpoint_reserve_zone_count;
+    case WriteKind::kLog:
+      return config.log_reserve_zone_count;
     case WriteKind::kSurvivor:
       return config.survivor_reserve_zone_count;
     case WriteKind::kRepair:

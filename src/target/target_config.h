@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 
+#include "protocol/zone_reserve.h"
 #include "runtime/runtime.h"
 
 namespace zonestore {
@@ -12,8 +13,8 @@ struct TargetConfig {
   std::string name;  // Unique in the cluster and stable across restarts. Drives are bound to it.
   std::string failure_domain;
 
-  // The free zones of the whole target that each kind of replica must leave. The log may take the last one.
-  uint32_t checkpoint_reserve_zone_count = 1;
+  // The free zones of the whole target that each kind of replica must leave. A checkpoint may take the last one.
+  uint32_t log_reserve_zone_count = kLogReserveZoneCount;
   uint32_t survivor_reserve_zone_count = 2;
   uint32_t repair_reserve_zone_count = 4;
 

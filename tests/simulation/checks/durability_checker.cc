@@ -212,4 +212,25 @@ std::optional<std::string> DurabilityChecker::find_leaked_zone() const {
   return fmt::format("index blocks occupy zone_count={}", index_zone_count);
 }
 
+void DurabilityChecker::trace_segments() const {
+  const std::set<uint64_t> root_replica_ids = list_root_replica_ids();
+  std::map<std::string, std::string> zones_by_segment;
+  for (const Drive& drive : drives_) {
+    for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) {
+      const Replica* replica = drive.zones[zone_id].replica;
+      if (replica == nullptr) continue;
+      const pb::ReplicaHeader& header = replica->header;
+      zones_by_segment[fmt::format("epoch={:<3} segment_id={:x} {}", header.segment_epoch(), header.segment_id(),
+                                   pb::SegmentKind_Name(header.kind()))] +=
+          fmt::format(" {}:{}KiB{}{}", drive.node->process.get_name(),
+                      drive.media->get_zone_table().get_written_bytes(zone_id) >> 10,
+                      root_replica_ids.contains(header.replica_id()) ? ",root" : "",
+                      replica->is_damaged ? ",damaged" : "");
+    }
+  }
+  for (const auto& [segment, zones] : zones_by_segment) {
+    cluster_.get_simulator().write_trace(TraceLevel::kEvents, "{}{}", segment, zones);
+  }
+}
+
 }  // namespace zonestore::simulation

@@ -35,6 +35,8 @@ class DurabilityChecker {
   std::optional<std::string> find_under_replicated_chunk() const;
   // Describes a zone in use that a store without objects and uploads does not need.
   std::optional<std::string> find_leaked_zone() const;
+  // Writes a line to the trace for each segment that occupies a zone.
+  void trace_segments() const;
 
  private:
   using ChunkDigest = std::pair<uint32_t, uint32_t>;  // The CRC32C and the length of a payload.

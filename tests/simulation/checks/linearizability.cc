@@ -3,10 +3,12 @@
 //
 // Operations with unknown outcomes stay pending forever, which would make the set exponential. Two reductions prevent
 // that: a configuration is dropped if an equal one has consumed a subset of its unknown operations, and interchangeable
-// unknown operations are consumed in invocation order.
+// unknown operations are consumed in invocation order. Because any one linearization suffices, a history is first
+// checked with a few configurations, and with all of them only before a violation is reported.
 #include "simulation/checks/linearizability.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/dynamic_bitset.hpp>
 #include <map>
 #include <set>
@@ -34,22 +36,16 @@ class ConfigurationSet {
     return true;
   }
 
-  std::vector<Configuration> list_configurations() const {
-    std::vector<Configuration> configurations;
-    for (const auto& [state, minimal_sets] : members_) {
-      for (const auto& consumed : minimal_sets) configurations.push_back({state.first, state.second, consumed});
-    }
-    return configurations;
-  }
-
  private:
   std::map<std::pair<ObjectModel, std::set<const Operation*>>, std::vector<boost::dynamic_bitset<>>> members_;
 };
 
 class Checker {
  public:
-  Checker(size_t unknown_count, std::optional<Duration> min_expiry_age)
-      : min_expiry_age_(min_expiry_age), configurations_{{.consumed = boost::dynamic_bitset<>(unknown_count)}} {}
+  Checker(size_t unknown_count, std::optional<Duration> min_expiry_age, size_t max_configuration_count)
+      : max_configuration_count_(max_configuration_count),
+        min_expiry_age_(min_expiry_age),
+        configurations_{{.consumed = boost::dynamic_bitset<>(unknown_count)}} {}
 
   void invoke_operation(const Operation& operation) {
     if (operation.outcome != Outcome::kUnknown) {
@@ -68,17 +64,19 @@ class Checker {
   // Returns false, and keeps the configurations, if none of them can be extended to linearize `operation`.
   bool complete_operation(const Operation& operation) {
     ConfigurationSet survivors;
+    std::vector<Configuration> next_configurations;
     visited_ = {};
+    queue_.clear();
     for (const Configuration& configuration : configurations_) enqueue_configuration(configuration);
-    for (; !queue_.empty(); queue_.pop_front()) {
+    for (; !queue_.empty() && next_configurations.size() < max_configuration_count_; queue_.pop_front()) {
       Configuration& configuration = queue_.front();
       if (configuration.linearized.erase(&operation) > 0) {
-        survivors.insert_configuration(configuration);
+        if (survivors.insert_configuration(configuration)) next_configurations.push_back(std::move(configuration));
       } else {
         enqueue_successors(configuration, operation.completion_time);
       }
     }
-    std::vector<Configuration> next_configurations = survivors.list_configurations();
+
     if (next_configurations.empty()) return false;
     configurations_ = std::move(next_configurations);
     std::erase(pending_operations_, &operation);
@@ -137,6 +135,7 @@ class Checker {
     }
   }
 
+  size_t max_configuration_count_;
   std::optional<Duration> min_expiry_age_;
   std::vector<Configuration> configurations_;
   std::vector<const Operation*> pending_operations_;
@@ -159,6 +158,18 @@ std::string describe_violation(const KeyHistory& history, const Operation& faile
   return text;
 }
 
+std::optional<std::string> scan_events(const KeyHistory& history,
+                                       const std::multimap<uint64_t, const Operation*>& events, Checker checker) {
+  for (const auto& [index, operation] : events) {
+    if (index == operation->invocation_index) {
+      checker.invoke_operation(*operation);
+    } else if (!checker.complete_operation(*operation)) {
+      return describe_violation(history, *operation, checker);
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<std::string> find_linearizability_violation(const KeyHistory& history,
@@ -176,15 +187,12 @@ std::optional<std::string> find_linearizability_violation(const KeyHistory& hist
       events.emplace(operation.completion_index, &operation);
     }
   }
-  Checker checker(unknown_count, min_expiry_age);
-  for (const auto& [index, operation] : events) {
-    if (index == operation->invocation_index) {
-      checker.invoke_operation(*operation);
-    } else if (!checker.complete_operation(*operation)) {
-      return describe_violation(history, *operation, checker);
-    }
+  std::optional<std::string> violation;
+  for (const size_t max_configuration_count : std::to_array<size_t>({4, 32, 256, 2048, SIZE_MAX})) {
+    violation = scan_events(history, events, Checker(unknown_count, min_expiry_age, max_configuration_count));
+    if (!violation) break;
   }
-  return std::nullopt;
+  return violation;
 }
 
 }  // namespace zonestore::simulation

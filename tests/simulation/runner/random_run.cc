@@ -51,11 +51,12 @@ class RandomRun {
     for (int round = 0; round < config_.round_count; ++round) run_fault_round();
     if (config_.restores_coordinator) {
       restore_coordinator();
-    } else {
+    } else if (!simulator_.get_violation()) {
       restart_and_read();
       begin_phase("delete everything");
       harness_.run_task(delete_everything());
     }
+    if (simulator_.is_tracing(TraceLevel::kEvents)) harness_.durability.trace_segments();
     // A wall clock that jumps makes any age possible. Ages are stored in milliseconds.
     harness_.check_history(config_.faults.has_type("wall_clock_jump") ? 0s : config_.cluster.get_lifecycle_day() - 1ms);
     return {simulator_.get_violation(), simulator_.get_trace_hash(), simulator_.get_event_count(),

@@ -43,6 +43,7 @@ PoolResult run_seed_pool(std::span<const uint64_t> seeds, size_t job_count, int 
                          const std::function<bool(uint64_t)>& run_seed) {
   const SharedCounters next_index(1);
   const SharedCounters has_passed(seeds.size());
+  const SharedCounters has_returned(seeds.size());
   const SharedCounters probe_counts(get_probe_counts().size());
 
   const auto start_worker = [&] {
@@ -54,6 +55,7 @@ PoolResult run_seed_pool(std::span<const uint64_t> seeds, size_t job_count, int 
       const itimerval limit{.it_value = {.tv_sec = cpu_limit_seconds}};
       setitimer(ITIMER_PROF, &limit, nullptr);
       has_passed[index] = run_seed(seeds[index]) ? 1 : 0;
+      has_returned[index] = 1;
       size_t probe_index = 0;
       for (auto& [name, count] : get_probe_counts()) probe_counts[probe_index++] += count.exchange(0);
       static_cast<void>(std::fflush(nullptr));
@@ -69,6 +71,8 @@ PoolResult run_seed_pool(std::span<const uint64_t> seeds, size_t job_count, int 
 
   PoolResult result{.cpu_seconds = get_children_cpu_seconds() - start_cpu_seconds};
   for (size_t index = 0; index < seeds.size(); ++index) {
+    if (has_returned[index] == 0)
+      fmt::print("seed={} FAILED: a signal or the CPU limit ended its process\n", seeds[index]);
     if (has_passed[index] == 0) result.failed_seeds.push_back(seeds[index]);
   }
   size_t probe_index = 0;

@@ -8,6 +8,8 @@ namespace {
 // A shorter append could equal stored bytes by chance, and so be a retry that stores no chunk of its own.
 constexpr uint64_t kMinBodySize = 8;
 constexpr int kMaxAttemptCount = 4;
+// The cost of the linearizability check is exponential in the concurrent writes to a key.
+constexpr uint64_t kMaxWritesPerKey = 3;
 
 }  // namespace
 
@@ -49,6 +51,7 @@ Workload::Workload(SimulatedCluster& cluster, Client& client, WorkloadConfig con
 ObjectName Workload::add_key() {
   const std::string padding(random_.draw_integer(0, config_.key_padding_size), 'x');
   names_.push_back({kMainBucket, fmt::format("v{}/t{}{}", random_.draw_integer(0, 9), names_.size(), padding)});
+  key_slots_.emplace_back(kMaxWritesPerKey);
   return names_.back();
 }
 
@@ -63,8 +66,13 @@ Task<> Workload::run_client(TimePoint deadline) {
   while (process_.get_time() < deadline) {
     scope.spawn([this, deadline]() -> Task<> {
       for (uint64_t count = random_.draw_integer(1, 4); count > 0 && process_.get_time() < deadline; --count) {
-        const ObjectName& name = names_[random_.draw_log_uniform(1, names_.size()) - 1];
-        co_await run_action(random_.draw_element(config_.actions), name);
+        const size_t key_index = random_.draw_log_uniform(1, names_.size()) - 1;
+        const Action action = random_.draw_element(config_.actions);
+        const bool is_read = action == Action::kGet || action == Action::kHead || action == Action::kList;
+        const Semaphore::Permit permit = (is_read ? read_slots_ : write_slots_).try_acquire();
+        const Semaphore::Permit key_permit =
+            key_slots_[action == Action::kBucket ? 0 : key_index].try_acquire(is_read ? 0 : 1);
+        if (permit && key_permit) co_await run_action(action, names_[key_index]);
       }
     });
     // The load is open-loop: a request that waits for a paused gateway does not delay the next ones.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <deque>
 #include <map>
 #include <string>
 #include <vector>
@@ -71,6 +71,9 @@ class Workload {
   std::map<std::string, Observation> last_observations_;
   uint64_t written_bytes_ = 0;
   uint64_t read_bytes_ = 0;
+  Semaphore read_slots_{12};
+  Semaphore write_slots_{12};
+  std::deque<Semaphore> key_slots_;
   Condition burst_started_;
 };
 
