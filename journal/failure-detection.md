@@ -36,8 +36,16 @@ With 48 gateways of 4 threads, 320 targets of 12 drives and 1,536 ranges, steady
 5.0 MB/s. By calculation, about 3.8 MB/s of that is the GC histograms, which the test fills to their worst case of 400
 classes. The 32 ranges of a killed gateway move in two transactions.
 
+One run on real processes (3 gateways of 2 threads, 6 targets, 3 etcd members, `fleet` at 2,000 appends/s of 4 KiB, on
+32 cores at a load average above 50) paused a gateway, and later killed one together with the active controller. The
+longest wait was 1.37 s, there was no other failover, and planned changes took 25 to 135 ms up to their commit.
+
 ## Wrong guesses
 
+- In that run, the new controller assigned a killed gateway's ranges 16 ms into its term, and both went to one survivor.
+  It now waits up to 200 ms for first heartbeats, and up to 5 s when most gateways of a large cluster have just gone down.
+- In that run, a gateway that returned was briefly declared unreachable by complaints from its absence. Complaints now
+  count only 600 ms after heartbeats resume.
 - `failover_count` first counted each verdict. Three tests showed that this included ranges that another controller had
   already replaced. It now counts committed assignments.
 - etcd parses every PEM block of `--trusted-ca-file` as a certificate, so that file cannot also hold a private key.

@@ -33,6 +33,7 @@ struct Member {
 
   Liveness liveness = Liveness::kDown;
   std::optional<Duration> heartbeat_time;
+  Duration resumption_time{};  // Of the last heartbeat that was overdue.
   Duration down_duration{};
   Duration next_probe_time{};
   bool is_probing = false;

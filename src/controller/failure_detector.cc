@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kDownMemberProbeInterval = 2s;
 constexpr size_t kMaxSuspectCount = 16;
+// Peers need this long to withdraw their complaints about a member that was paused or restarted.
+constexpr Duration kComplaintWithdrawalTime = 600ms;
 
 bool is_voter(const Member& member) {
   return member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_partitioned;
@@ -19,6 +21,7 @@ bool is_voter(const Member& member) {
 
 void FailureDetector::record_heartbeat(Member& member, const pb::HeartbeatRequest& request) {
   state_.member_ids[member.address] = member.id;
+  if (state_.is_overdue(member)) member.resumption_time = state_.uptime;
   member.heartbeat_time = state_.uptime;
   member.is_departing = request.is_departing();
   if (member.liveness == Liveness::kUnknown) member.liveness = Liveness::kUp;
@@ -82,6 +85,7 @@ void FailureDetector::detect_partitioned_members() {
       continue;
     }
     if (state_.is_overdue(member)) continue;  // The failure timeout decides.
+    if (!member.is_partitioned && state_.uptime - member.resumption_time < kComplaintWithdrawalTime) continue;
     if (suspect_addresses_.size() < kMaxSuspectCount) suspect_addresses_.push_back(member.address);
     const size_t vote_count = std::ranges::count_if(*accusers, [&](uint32_t node) { return voters.contains(node); });
     const bool is_partitioned = 2 * vote_count > voters.size() - voters.count(id.node_id);

@@ -25,6 +25,23 @@ constexpr uint32_t kMaxStallDoublings = 6;
 constexpr uint32_t kMaxAbortDoublings = 5;
 constexpr Duration kAbortBackoff = 50ms;
 
+constexpr Duration kFirstHeartbeatTimeout = 200ms;
+constexpr Duration kMassRestartTimeout = 5s;
+constexpr size_t kMaxConcentrationFactor = 4;
+constexpr size_t kSafeRangesPerThread = 16;
+
+// At the start of a term, and when most gateways restart, the first ones to be heard must not receive every range.
+bool should_await_gateways(const ClusterState& state, size_t available_thread_count) {
+  size_t expected_thread_count = 0;
+  for (const auto& [id, member] : state.members) {
+    if (member.role != pb::NODE_ROLE_GATEWAY) continue;
+    if (member.liveness == Liveness::kUnknown && state.uptime < kFirstHeartbeatTimeout) return true;
+    if (member.liveness != Liveness::kUp && member.down_duration < kMassRestartTimeout) ++expected_thread_count;
+  }
+  return expected_thread_count >= kMaxConcentrationFactor * available_thread_count &&
+         state.ranges.size() > kSafeRangesPerThread * available_thread_count;
+}
+
 pb::RangeOwner make_owner(const Member& member) {
   pb::RangeOwner owner;
   owner.set_node_id(member.id.node_id);
@@ -111,7 +128,7 @@ void RangeAssigner::assign_ranges() {
   }
   if (failed_ranges.empty() || !state_.halt_reason.empty()) return;
   LoadModel model(state_);
-  if (model.get_threads().empty()) return;
+  if (model.get_threads().empty() || should_await_gateways(state_, model.get_threads().size())) return;
 
   std::ranges::sort(failed_ranges, std::greater(), [](const auto* range) { return range->meter.get_load(); });
   std::vector<Assignment> batch;

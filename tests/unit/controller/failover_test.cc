@@ -33,6 +33,24 @@ TEST_F(FailoverTest, ReassignsRangesOfRestartedGateway) {
   EXPECT_EQ(read_roots()[0].epoch(), 2);
 }
 
+TEST_F(FailoverTest, FirstOfManyRestartedGatewaysDoesNotReceiveAllRanges) {
+  start_cluster({.gateway_count = 6, .range_count = 60});
+  for (int index = 0; index < 6; ++index) kill_node(fmt::format("gateway-{}", index));
+  runtime_.run_for(1s);
+  start_gateway("gateway-0");
+  EXPECT_FALSE(wait_until([&] { return count_ranges("gateway-0") > 10; }, 3s));
+  EXPECT_TRUE(wait_until([&] { return count_ranges("gateway-0") == 60; }, 3s));
+}
+
+TEST_F(FailoverTest, IgnoresComplaintsThatPredateRestart) {
+  start_cluster({.range_count = 3});
+  kill_node("gateway-1");
+  for (const auto& [address, gateway] : gateways_) gateway->get_membership().report_unresponsive_peer("gateway-1:0");
+  runtime_.run_for(1020ms);
+  start_gateway("gateway-1");
+  EXPECT_FALSE(wait_until([&] { return get_node_state("gateway-1") == "unreachable"; }, 2s));
+}
+
 TEST_F(FailoverTest, IsolatedOwnerThatUpdatesItsRootsLosesThem) {
   workload_.root_update_interval = 20ms;
   start_cluster({.range_count = 96});
