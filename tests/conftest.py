@@ -6,6 +6,7 @@ import uuid
 
 import pytest
 from support.cluster import run_cluster
+from support.raw_http import RawClient
 from support.s3 import ISOLATION_VARIABLES, create_client
 
 
@@ -40,3 +41,8 @@ def bucket(s3):
     name = f"test-{uuid.uuid4().hex}"
     s3.create_bucket(Bucket=name)
     return name
+
+
+@pytest.fixture(scope="session")
+def raw_client(shared_cluster):
+    return RawClient(shared_cluster.endpoints[0], shared_cluster.credentials)

@@ -81,6 +81,10 @@ class Cluster:
     def locate_object(self, bucket: str, key: str) -> JsonObject:
         return self.run_json_command("locate", bucket, key)
 
+    def issue_credentials(self, bucket: str, prefix: str, actions: str) -> JsonObject:
+        scope = [f"--bucket={bucket}", f"--prefix={prefix}", f"--actions={actions}", "--expires-in=1h"]
+        return self.run_json_command("credential", "issue", *scope)
+
     def sum_metric(self, node_name: str, metric_name: str, **labels: str) -> float:
         """Returns the sum of the node's series of `metric_name` that have all `labels`."""
         with urllib.request.urlopen(self.get_node(node_name)["metrics_url"], timeout=30) as response:

@@ -1,7 +1,10 @@
 """S3 clients that can reach only the endpoint under test."""
 
+import base64
 import contextlib
+import hashlib
 import os
+import zlib
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -50,6 +53,20 @@ def create_client(endpoint: str, credentials: Mapping[str, str], verify: str | N
 
 def read_object(client: Any, bucket: str, key: str, **arguments: Any) -> bytes:
     return bytes(client.get_object(Bucket=bucket, Key=key, **arguments)["Body"].read())
+
+
+def append_object(client: Any, bucket: str, key: str, offset: int, body: bytes, **arguments: Any) -> Any:
+    return client.put_object(Bucket=bucket, Key=key, WriteOffsetBytes=offset, Body=body, **arguments)
+
+
+def list_keys(client: Any, bucket: str, **arguments: Any) -> list[str]:
+    return [entry["Key"] for entry in client.list_objects_v2(Bucket=bucket, **arguments).get("Contents", [])]
+
+
+def compute_checksum(algorithm: str, data: bytes) -> str:
+    """Returns the base64 digest. `algorithm` is CRC32 or a name that hashlib knows."""
+    digest = zlib.crc32(data).to_bytes(4) if algorithm == "CRC32" else hashlib.new(algorithm, data).digest()
+    return base64.b64encode(digest).decode()
 
 
 @contextlib.contextmanager
