@@ -14,3 +14,5 @@ foreach(module IN LISTS modules)
 endforeach()
 target_link_libraries(target_test PRIVATE zonestore_controller)
 add_subdirectory(simulation)
+
+add_subdirectory(fuzz)

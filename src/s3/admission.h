@@ -18,7 +18,7 @@ struct AdmissionLimits {
   uint64_t small_body_budget_bytes = uint64_t{256} << 20;
   uint64_t large_body_budget_bytes = uint64_t{1} << 30;
   // The memory that one streamed body is charged, whatever its size.
-  uint64_t stream_window_bytes = uint64_t{8} << 20;
+  uint64_t stream_window_bytes = uint64_t{4} << 20;
   // When a budget is exhausted, requests whose clients transferred less than `min_progress_bytes` in the last
   // `progress_interval` are evicted in favor of new ones.
   uint64_t min_progress_bytes = uint64_t{256} << 10;

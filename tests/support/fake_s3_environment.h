@@ -97,7 +97,9 @@ class FakeExchange : public HttpExchange {
 // An S3Service with the example key, on a virtual clock that starts at the example time.
 struct FakeS3Environment {
   struct ExampleRuntime : ManualRuntime {
-    int64_t get_unix_time_ms() const override { return (kExampleTimeSeconds * 1000) + ((get_time() - start_time) / 1ms); }
+    int64_t get_unix_time_ms() const override {
+      return (kExampleTimeSeconds * 1000) + ((get_time() - start_time) / 1ms);
+    }
     TimePoint start_time = get_time();
   };
 
@@ -117,9 +119,8 @@ struct FakeS3Environment {
 
   const AccessKey root_key{.access_key_id = kExampleKeyId, .secret_access_key = kExampleSecret};
   const Credentials root_credentials{.access_key_id = kExampleKeyId, .secret_access_key = kExampleSecret};
-  const S3Config config{.access_keys = {root_key},
-                        .cluster_secret = "cluster secret of the tests",
-                        .virtual_host_domain = "store.test"};
+  const S3Config config{
+      .access_keys = {root_key}, .cluster_secret = "cluster secret of the tests", .virtual_host_domain = "store.test"};
   ExampleRuntime runtime;
   MemoryCoordinator coordinator{runtime};
   EmptyObjectService objects;

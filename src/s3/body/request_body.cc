@@ -6,7 +6,7 @@ namespace zonestore {
 namespace {
 
 // A body of unknown size is buffered, so it has a lower limit.
-constexpr uint64_t kMaxUnsizedBodySize = uint64_t{8} << 20;
+constexpr uint64_t kMaxUnsizedBodySize = uint64_t{4} << 20;
 
 // A client that sends tiny packets or chunks must not pin one buffer per byte.
 void compact_fragments(BufferChain& chain) {

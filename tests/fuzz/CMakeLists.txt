@@ -1,0 +1,15 @@
+# NAME_fuzzer.cc builds as NAME_fuzzer, and the test NAME_fuzzer replays corpus/NAME.tar.xz. run.sh extends the corpus.
+file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_fuzzer.cc)
+foreach(source IN LISTS sources)
+  string(REPLACE "_fuzzer.cc" "" name ${source})
+  add_executable(${name}_fuzzer ${source})
+  target_link_libraries(${name}_fuzzer PRIVATE zonestore_s3)
+  target_include_directories(${name}_fuzzer PRIVATE ..)
+  target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+
+  set(archive ${CMAKE_CURRENT_SOURCE_DIR}/corpus/${name}.tar.xz)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${archive})
+  file(ARCHIVE_EXTRACT INPUT ${archive} DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/${name})
+  file(GLOB inputs RELATIVE ${CMAKE_CURRENT_BINARY_DIR} ${CMAKE_CURRENT_BINARY_DIR}/${name}/*)
+  add_test(NAME ${name}_fuzzer COMMAND ${name}_fuzzer ${inputs})
+endforeach()
