@@ -31,7 +31,8 @@ Task<Result<HttpHead>> MessageReader::read_head(HttpMessageType type, TimePoint 
     // RFC 9112, section 2.2: empty lines may precede a request.
     if (partial_text_.empty()) input_.take_prefix(std::min(input_.size(), input_.view().find_first_not_of(kLineEnd)));
     ZS_CO_ASSIGN(bytes, take_through(kHeadEnd, limits_.max_header_bytes));
-    if (!partial_text_.empty() && (!absl::ascii_isalpha(partial_text_.front()) || partial_text_.ends_with("\n\n"))) {
+    const std::string_view text = bytes.empty() ? partial_text_ : bytes.view();
+    if (!text.empty() && (!absl::ascii_isalpha(text.front()) || text.ends_with("\n\n"))) {
       co_return make_error(ErrorCode::kInvalidArgument, "input is not plain HTTP with CRLF line endings");
     }
   }

@@ -11,7 +11,7 @@ void fuzz_input(std::string_view input) {
   const auto usage = std::make_shared<lsm::BlockUsage>();
   std::vector<lsm::TableReference> references;
   std::ignore = lsm::decode_state(bytes, {}, usage, references);
-  lsm::Table table;
+  lsm::Table table{.directory = std::make_shared<lsm::StoredRecords>(usage, std::vector<RecordLocation>(1))};
   std::ignore = lsm::decode_directory(bytes, usage, table);
 
   const auto content = lsm::BlockContent::parse_block(Buffer::copy_from(bytes));
