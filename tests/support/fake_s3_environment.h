@@ -54,7 +54,7 @@ class EmptyObjectService : public ObjectService {
   }
   Task<Result<void>> abort_multipart(ObjectName, uint64_t) override { return NoSuchBucket(); }
   Task<Result<ListPage>> list_multipart_uploads(ListQuery) override { return NoSuchBucket(); }
-  Task<Result<ObjectPlacement>> locate_object(ObjectName) override { return NoSuchBucket(); }
+  Task<Result<pb::ObjectPlacement>> locate_object(ObjectName) override { return NoSuchBucket(); }
   std::string_view find_owner_endpoint(const ObjectName&) const override { return {}; }
   std::optional<std::string> get_unready_reason() const override { return std::nullopt; }
   // NOLINTEND(readability-named-parameter)
