@@ -104,6 +104,7 @@ void LogSegmentPool::add_listed_segments(const std::vector<AllocatedSegment>& se
   for (const AllocatedSegment& standby : segments) {
     state_.put_segment(standby.segment);
     writable_.push_back(std::make_shared<WritableSegment>(WritableSegment{.segment = standby.segment}));
+    if (writable_.front()->is_full) retire_segment(writable_.front()->segment.segment_id());
   }
 }
 
@@ -192,7 +193,8 @@ bool LogSegmentPool::is_healthy(const WritableSegment& segment) const {
   const auto is_suspected = [&](const pb::Replica& replica) {
     return services_.targets.is_suspected(replica.target_id());
   };
-  return !segment.is_slow && has_space(segment) && std::ranges::none_of(segment.segment.replicas(), is_suspected);
+  return !segment.is_slow && !segment.is_full && has_space(segment) &&
+         std::ranges::none_of(segment.segment.replicas(), is_suspected);
 }
 
 std::vector<const pb::Segment*> LogSegmentPool::list_healthy_segments() const {
@@ -221,6 +223,12 @@ std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records
 void LogSegmentPool::mark_slow(WritableSegment& segment) {
   segment.is_slow = true;
   pool_shrank_.notify_all();
+}
+
+void LogSegmentPool::mark_full(WritableSegment& segment) {
+  segment.is_full = true;
+  pool_shrank_.notify_all();
+  if (writable_.size() > 1) retire_segment(segment.segment.segment_id());
 }
 
 void LogSegmentPool::retire_segment(SegmentId segment_id) {

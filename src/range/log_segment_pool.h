@@ -22,6 +22,7 @@ struct WritableSegment {
   size_t pending_round_count = 0;
   TimePoint last_progress_time;
   bool is_slow = false;  // It passed the hedge delay, and is not used until its rounds have ended.
+  bool is_full = false;  // It serves read barriers only.
   bool is_retired = false;
   bool has_durable_records = false;  // A round with records has succeeded.
 
@@ -50,6 +51,8 @@ class LogSegmentPool {
   // Returns the segment for the next round, or null.
   std::shared_ptr<WritableSegment> select_segment(bool has_records);
   void mark_slow(WritableSegment& segment);
+  // Retires the segment. The last one stays until there are new standbys, so that reads do not depend on etcd.
+  void mark_full(WritableSegment& segment);
   // The segment is never selected again.
   void retire_segment(SegmentId segment_id);
   // Retires the unwritten segments that would fail like `replica` did. Each attempt would waste two zones.

@@ -103,7 +103,7 @@ Task<Result<void>> RangeLog::confirm_ownership() {
 Task<> RangeLog::send_rounds() {
   TaskScope scope;
   while (!is_stopped_) {
-    while (is_round_due() && start_round(scope)) {
+    while (is_round_due(has_unsent_records()) && start_round(scope)) {
     }
     const std::optional<TimePoint> deadline = get_hedge_deadline();
     if (!deadline) {
@@ -127,10 +127,10 @@ bool RangeLog::has_unsent_records() {
   return false;
 }
 
-bool RangeLog::is_round_due() {
+bool RangeLog::is_round_due(bool has_records) const {
   const size_t timely_count =
       std::ranges::count_if(rounds_, [](const Round& round) { return !round.segment->is_slow; });
-  if (has_unsent_records()) return timely_count < kMaxTimelyRounds;
+  if (has_records) return timely_count < kMaxTimelyRounds;
   if (confirmed_round_id_ >= required_round_id_) return false;
   return timely_count == 0 || (timely_count < kMaxTimelyRounds && last_round_id_ < required_round_id_);
 }
@@ -145,9 +145,10 @@ bool RangeLog::start_round(TaskScope& scope) {
     return false;
   }
   WritableSegment& segment = *round.segment;
+  if (segment.is_full && !is_round_due(/*has_records=*/false)) return false;
   pb::AppendRecordsRequest request;
   BufferChain payload;
-  const bool is_full = add_unsent_records(round, request, payload);
+  const bool is_full = !segment.is_full && add_unsent_records(round, request, payload);
   if (!is_full || !round.lsns.empty()) {
     round.round_id = ++last_round_id_;
     if (segment.pending_round_count++ == 0) segment.last_progress_time = round.start_time;
@@ -160,7 +161,7 @@ bool RangeLog::start_round(TaskScope& scope) {
                                                               kAppendTimeout, payload)));
     }
   }
-  if (is_full) pool_.retire_segment(segment.segment.segment_id());
+  if (is_full) pool_.mark_full(segment);
   return true;
 }
 

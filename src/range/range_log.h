@@ -85,7 +85,7 @@ class RangeLog {
 
   Entry* find_entry(uint64_t lsn) { return lsn <= committed_lsn_ ? nullptr : &entries_[lsn - committed_lsn_ - 1]; }
   bool has_unsent_records();
-  bool is_round_due();
+  bool is_round_due(bool has_records) const;
   bool start_round(TaskScope& scope);
   bool add_unsent_records(Round& round, pb::AppendRecordsRequest& request, BufferChain& payload);
   Task<> await_replica(std::list<Round>::iterator round, int replica_index,
