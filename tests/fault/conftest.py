@@ -1,0 +1,24 @@
+import os
+
+import pytest
+from support.fault_scenario import CLUSTER_SHAPE
+from support.partitions import run_partitionable_cluster
+
+
+@pytest.fixture
+def coordinators():
+    """The number of etcd members and controllers. A test overrides it by parametrization."""
+    return 1
+
+
+@pytest.fixture
+def cluster(start_cluster, coordinators):
+    return start_cluster(**CLUSTER_SHAPE, coordinators=coordinators)
+
+
+@pytest.fixture
+def partitionable_cluster(tmp_path, coordinators):
+    if os.geteuid() != 0:
+        pytest.skip("network namespaces require root")
+    with run_partitionable_cluster(tmp_path, **CLUSTER_SHAPE, coordinators=coordinators) as cluster:
+        yield cluster

@@ -1,0 +1,76 @@
+"""Network partitions under load. Clients reach every gateway, so an isolated one could give stale answers."""
+
+import time
+
+import pytest
+from support.fault_scenario import run_scenario
+from support.faults import (
+    find_active_controller,
+    find_busiest_gateway,
+    find_etcd_leader,
+    list_names,
+    wait_until_healthy,
+    wait_until_ranges_leave,
+)
+from support.process import wait_until
+
+# Longer than the promised 10 s, so that a request that waits for the partition to heal fails the history check.
+PARTITION_DURATION_S = 12
+
+
+@pytest.fixture
+def cluster(partitionable_cluster):
+    return partitionable_cluster
+
+
+def list_other_names(cluster, names):
+    return [name for name in list_names(cluster) if name not in names]
+
+
+@pytest.mark.parametrize("direction", ["both", "outbound", "inbound"])
+def test_isolated_gateway(cluster, direction):
+    with run_scenario(cluster):
+        gateway = find_busiest_gateway(cluster)
+        sides = [[gateway], list_other_names(cluster, [gateway])]
+        if direction == "inbound":
+            sides.reverse()
+        with cluster.drop_packets(*sides, one_way=direction != "both"):
+            time.sleep(PARTITION_DURATION_S)
+            wait_until_ranges_leave(cluster, gateway)
+
+
+@pytest.mark.parametrize("role", ["target", "gateway", "controller", "etcd"])
+def test_gateway_that_cannot_reach_one_role(cluster, role):
+    with run_scenario(cluster):
+        gateway = find_busiest_gateway(cluster)
+        with cluster.drop_packets([gateway], [name for name in list_names(cluster, role) if name != gateway]):
+            time.sleep(PARTITION_DURATION_S)
+
+
+@pytest.mark.parametrize("one_way", [False, True])
+def test_two_isolated_targets(cluster, one_way):
+    with run_scenario(cluster) as scenario:
+        targets = scenario.get_witness_targets()[:2]
+        with cluster.drop_packets(targets, list_other_names(cluster, targets), one_way=one_way):
+            scenario.add_witness()
+            scenario.check_witnesses()
+            scenario.load.wait_until_steady(duration_s=4)
+        wait_until_healthy(cluster)
+
+
+@pytest.mark.parametrize("coordinators", [3])
+def test_controller_that_reaches_only_etcd_is_replaced(cluster):
+    with run_scenario(cluster) as scenario:
+        controller = find_active_controller(cluster)
+        with cluster.drop_packets([controller], list_names(cluster, "gateway") + list_names(cluster, "target")):
+            wait_until(lambda: find_active_controller(cluster) != controller, "another controller is active")
+            scenario.load.wait_until_steady()
+
+
+@pytest.mark.parametrize("coordinators", [3])
+def test_minority_with_gateway_targets_controller_and_etcd_leader(cluster):
+    with run_scenario(cluster) as scenario:
+        minority = [find_busiest_gateway(cluster), find_active_controller(cluster), find_etcd_leader(cluster)]
+        minority += scenario.get_witness_targets()[:2]
+        with cluster.drop_packets(minority, list_other_names(cluster, minority)):
+            time.sleep(PARTITION_DURATION_S)
