@@ -44,5 +44,11 @@ add_module(bench s3)
 add_module(cli bench controller target)
 set_source_files_properties(cli/command_line.cc PROPERTIES COMPILE_DEFINITIONS ZONESTORE_VERSION="${PROJECT_VERSION}")
 
+foreach(extension IN ITEMS css html js)
+  file(READ cli/monitoring/web/status.${extension} status_${extension})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS cli/monitoring/web/status.${extension})
+endforeach()
+configure_file(cli/monitoring/web_assets.h.in ${generated_directory}/cli/monitoring/web_assets.h @ONLY)
+
 add_executable(zonestore main.cc)
 target_link_libraries(zonestore PRIVATE zonestore_cli)

@@ -17,3 +17,4 @@ dependencies:
   - ruff=0.16
   - s3fs
   - s5cmd
+  - selenium

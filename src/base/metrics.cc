@@ -49,8 +49,10 @@ prometheus::Histogram& get_latency_histogram(const std::string& name, const std:
   return family.Add(add_thread_label(std::move(labels)), boundaries);
 }
 
+std::vector<prometheus::MetricFamily> collect_metrics() { return get_registry().Collect(); }
+
 std::string format_metrics() {
-  std::string text = prometheus::TextSerializer().Serialize(get_registry().Collect());
+  std::string text = prometheus::TextSerializer().Serialize(collect_metrics());
   text += "# HELP zonestore_events_total Executions of rare branches.\n# TYPE zonestore_events_total counter\n";
   for (const auto& [name, count] : get_probe_counts()) {
     text += fmt::format("zonestore_events_total{{event=\"{}\"}} {}\n", name, count.load());

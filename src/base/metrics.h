@@ -4,8 +4,10 @@
 #include <prometheus/gauge.h>
 #include <prometheus/histogram.h>
 #include <prometheus/labels.h>
+#include <prometheus/metric_family.h>
 
 #include <string>
+#include <vector>
 
 namespace zonestore {
 
@@ -17,6 +19,7 @@ prometheus::Gauge& get_gauge(const std::string& name, const std::string& help, p
 prometheus::Histogram& get_latency_histogram(const std::string& name, const std::string& help,
                                              prometheus::Labels labels = {});
 
+std::vector<prometheus::MetricFamily> collect_metrics();
 // Returns every metric and probe count in the Prometheus text format.
 std::string format_metrics();
 

@@ -8,8 +8,8 @@
 
 namespace zonestore {
 
-Task<Result<void>> print_status(NodeEnvironment environment, bool as_json) {
-  AdminClient admin(environment, /*timeout=*/5s);
+Task<pb::ClusterStatus> fetch_status(NodeEnvironment environment, Duration timeout) {
+  AdminClient admin(environment, timeout);
   const Result<pb::ClusterStatus> reply = co_await admin.get_status();
   pb::ClusterStatus status = reply.value_or(pb::ClusterStatus());
   if (!reply) {
@@ -20,6 +20,11 @@ Task<Result<void>> print_status(NodeEnvironment environment, bool as_json) {
     problem.set_remedy(
         "Start a majority of the etcd members and a controller, and check etcd_endpoints and cluster_secret.");
   }
+  co_return status;
+}
+
+Task<Result<void>> print_status(NodeEnvironment environment, bool as_json) {
+  const pb::ClusterStatus status = co_await fetch_status(environment, /*timeout=*/5s);
   fmt::print("{}", as_json ? format_status_json(status) : format_status_text(status));
   co_return {};
 }

@@ -8,6 +8,9 @@
 
 namespace zonestore {
 
+// If no controller answers within `timeout`, the status is `unavailable` and says why.
+Task<pb::ClusterStatus> fetch_status(NodeEnvironment environment, Duration timeout);
+
 // Each prints its result to standard output.
 Task<Result<void>> print_status(NodeEnvironment environment, bool as_json);
 Task<Result<void>> print_placement(NodeEnvironment environment, std::string bucket, std::string key, bool as_json);

@@ -19,6 +19,7 @@ namespace {
 struct ClusterFile {
   std::vector<std::string> endpoints;
   Credentials credentials;
+  std::string ca_file;
   std::vector<ServerProcess> processes;
 };
 
@@ -27,7 +28,8 @@ Result<ClusterFile> read_cluster_file(const std::string& directory) {
     const auto json = nlohmann::json::parse(std::ifstream(directory + "/cluster.json"));
     ClusterFile file{
         .endpoints = json.at("endpoints"),
-        .credentials = {.access_key_id = json.at("access_key_id"), .secret_access_key = json.at("secret_access_key")}};
+        .credentials = {.access_key_id = json.at("access_key_id"), .secret_access_key = json.at("secret_access_key")},
+        .ca_file = json.value("ca_file", "")};
     for (const auto& node : json.at("nodes")) {
       if (node.at("pid").is_number())
         file.processes.emplace_back(node.at("role"), node.at("pid"), node.at("metrics_url"));
@@ -63,6 +65,7 @@ Result<void> configure_store(Arguments& arguments) {
   } else {
     ZS_ASSIGN(const ClusterFile cluster, read_cluster_file(arguments.directory));
     if (arguments.endpoints.empty()) arguments.endpoints = cluster.endpoints;
+    if (arguments.ca_file.empty()) arguments.ca_file = cluster.ca_file;
     run.client.credentials = cluster.credentials;
     run.list_servers = [cluster, directory = arguments.directory] {
       return read_cluster_file(directory).value_or(cluster).processes;

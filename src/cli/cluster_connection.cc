@@ -9,12 +9,9 @@ namespace zonestore {
 
 Result<ClusterConnection> ClusterConnection::create(EventLoop& loop, const Settings& settings,
                                                     const Settings::Node& node) {
-  constexpr size_t kMinSecretLength = 16;
-  if (settings.cluster_secret.size() < kMinSecretLength) {
+  if (settings.cluster_secret.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "cluster_secret must have at least {} characters: set it in the configuration file or in "
-                      "ZONESTORE_CLUSTER_SECRET",
-                      kMinSecretLength);
+                      "cluster_secret is required: set it in the configuration file or in ZONESTORE_CLUSTER_SECRET");
   }
   ClusterConnection connection;
   connection.loop_ = &loop;

@@ -42,8 +42,8 @@ void add_node_command(CLI::App& app, const std::string& role, Result<void> (*run
   CLI::App* command = app.add_subcommand(role, fmt::format("Run a {} of a deployment", role));
   command->add_option("--config", "A TOML file. Flags override it")->type_name("FILE");
   command->footer(
-      "Secrets come from the file, or from ZONESTORE_CLUSTER_SECRET, ZONESTORE_ACCESS_KEY_ID and "
-      "ZONESTORE_SECRET_ACCESS_KEY.");
+      "Secrets come from the file, or from ZONESTORE_CLUSTER_SECRET, ZONESTORE_ACCESS_KEY_ID, "
+      "ZONESTORE_SECRET_ACCESS_KEY and ZONESTORE_STATUS_PASSWORD.");
   Settings defaults;
   for (const SettingDefinition& definition : define_settings(defaults)) {
     if (definition.kind == SettingDefinition::Kind::kSecret || (!definition.table.empty() && definition.table != role))
@@ -56,9 +56,20 @@ void add_node_command(CLI::App& app, const std::string& role, Result<void> (*run
   command->callback([command, run_node] {
     Settings settings;
     if (command->count("--config") > 0) throw_on_error(load_settings_file(get_text(*command, "--config"), settings));
-    load_environment_secrets(settings);
+    throw_on_error(load_environment_secrets(settings));
     throw_on_error(apply_flags(*command, settings));
     throw_on_error(run_node(settings));
+  });
+}
+
+void add_check_config_command(CLI::App& app) {
+  CLI::App* command =
+      app.add_subcommand("check-config", "Validate a configuration file and print the keys that it sets");
+  command->add_option("file")->required();
+  command->callback([command] {
+    const Result<std::string> description = describe_settings_file(get_text(*command, "file"));
+    if (!description) throw std::runtime_error(description.error().message);
+    fmt::print("{}", *description);
   });
 }
 
@@ -70,7 +81,7 @@ Result<void> run_admin_action(const CLI::App& command, const AdminAction& action
     ZS_TRY(load_settings_file(get_text(command, "--dir") + "/cluster.toml", settings));
   } else if (command.count("--config") > 0) {
     ZS_TRY(load_settings_file(get_text(command, "--config"), settings));
-    load_environment_secrets(settings);
+    ZS_TRY(load_environment_secrets(settings));
   } else {
     return make_error(ErrorCode::kInvalidArgument, "--dir or --config is required");
   }
@@ -92,7 +103,8 @@ void add_inspection_commands(CLI::App& app) {
                     [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
                       return print_status(environment, command.count("--json") > 0);
                     })
-      ->add_flag("--json")->description("Print JSON");
+      ->add_flag("--json")
+      ->description("Print JSON");
 
   CLI::App* locate = add_admin_command(app, "locate", "Show an object's owner and replicas",
                                        [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
@@ -106,8 +118,13 @@ void add_inspection_commands(CLI::App& app) {
 
 void add_membership_command(CLI::App& app, const std::string& name, const std::string& help, pb::AdminAction action) {
   CLI::App* added = add_admin_command(
-      app, name, help, [action](NodeEnvironment environment, const Settings&, const CLI::App& command) {
-        return administer_node(environment, action, get_text(command, "node"), get_text(command, "--drive"));
+      app, name, help,
+      [action](NodeEnvironment environment, const Settings&, const CLI::App& command) -> Task<Result<void>> {
+        const std::string node_name = get_text(command, "node");
+        ZS_CO_TRY(co_await administer_node(environment, action, node_name, get_text(command, "--drive")));
+        if (action != pb::ADMIN_ACTION_REMOVE || command.count("--drive") > 0 || command.count("--dir") == 0)
+          co_return {};
+        co_return remove_cluster_node(get_text(command, "--dir"), node_name);
       });
   added->add_option("node", "The name of a gateway or target")->required();
   added->add_option("--drive", "Only this drive of the target")->type_name("ID");
@@ -181,6 +198,8 @@ void add_cluster_up_options(CLI::App& up, ClusterShape& shape) {
   up.add_option("--threads", shape.threads, "Per gateway")->check(CLI::Range(1, 256));
   up.add_option("--base-port", shape.base_port, "The first of the consecutive ports that the nodes use")
       ->check(CLI::Range(1, 65535));
+  up.add_flag("--tls", shape.tls, "Serve S3 over TLS, with generated certificates");
+  up.add_flag("--cluster-tls", shape.cluster_tls, "Use TLS between nodes and to etcd");
 }
 
 void add_cluster_commands(CLI::App& app) {
@@ -221,6 +240,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_node_command(app, "gateway", run_gateway);
   add_node_command(app, "target", run_target);
   add_node_command(app, "controller", run_controller);
+  add_check_config_command(app);
   add_bench_command(app);
   try {
     app.parse(argument_count, arguments);

@@ -1,6 +1,10 @@
+#include "cli/admin_commands.h"
 #include "cli/cluster_connection.h"
+#include "cli/monitoring/cluster_metrics.h"
+#include "cli/monitoring/status_page.h"
 #include "cli/node_commands.h"
 #include "cli/node_process.h"
+#include "cluster/coordinator_keys.h"
 #include "controller/controller_node.h"
 
 namespace zonestore {
@@ -9,10 +13,24 @@ Result<void> run_controller(Settings settings) {
   initialize_node_process(settings, "controller", settings.controller);
   EventLoop loop;
   ZS_ASSIGN(const ClusterConnection connection, ClusterConnection::create(loop, settings, settings.controller));
-  ControllerNode node(
-      connection.get_environment(),
-      {.name = settings.controller.name, .restart_grace_period = std::chrono::seconds(settings.restart_grace_seconds)});
-  ZS_ASSIGN(const auto metrics, serve_metrics(loop, settings.controller.metrics_listen, [] { return std::nullopt; }));
+  const NodeEnvironment environment = connection.get_environment();
+  ControllerNode node(environment, {.name = settings.controller.name,
+                                    .restart_grace_period = std::chrono::seconds(settings.restart_grace_seconds)});
+
+  const auto check_readiness = [&]() -> Task<Result<void>> {
+    ZS_CO_TRY(co_await environment.coordinator.read_key(kLeaderKey));
+    co_return {};
+  };
+  ClusterMetrics cluster_metrics;
+  const auto update_metrics = [&]() -> Task<> {
+    cluster_metrics.update_gauges(co_await fetch_status(environment, /*timeout=*/1s));
+  };
+  ZS_ASSIGN(const auto metrics,
+            serve_metrics(loop, settings.controller.metrics_listen, {check_readiness, update_metrics}));
+  std::unique_ptr<HttpServer> status_page;
+  if (!settings.status_password.empty()) {
+    ZS_ASSIGN(status_page, serve_status_page(loop, connection, settings));
+  }
   ZS_TRY(loop.run_task(wait_for_stop_signal(loop, {connection.get_tls()})));
   return {};
 }

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "cli/cluster_connection.h"
+#include "cli/monitoring/gateway_statistics.h"
 #include "cli/node_commands.h"
 #include "cli/node_process.h"
 #include "gateway/gateway_node.h"
@@ -52,7 +53,14 @@ class GatewayThread {
     return run_on_thread(caller, [this] { return node_->wait_until_ready(); });
   }
 
-  Task<Result<void>> depart(EventLoop& caller) {
+  Task<Result<void>> check_readiness(EventLoop& caller) {
+    return run_on_thread(caller, [this]() -> Task<Result<void>> {
+      if (const auto reason = s3_->get_unready_reason()) co_return make_error(ErrorCode::kUnavailable, "{}", *reason);
+      co_return {};
+    });
+  }
+
+  Task<Result<void>> leave_cluster(EventLoop& caller) {
     return run_on_thread(caller, [this]() -> Task<Result<void>> {
       Result<void> result = co_await node_->leave_cluster();
       co_await loop_->sleep_for(kRoutePropagationDelay);
@@ -75,17 +83,20 @@ class GatewayThread {
     config.maintenance.lifecycle_day_length = std::chrono::seconds(settings.lifecycle_day_seconds);
     if (settings.repair_rate > 0) config.maintenance.repair_bytes_per_second = settings.repair_rate;
     GatewayNode node(connection.get_environment(), std::move(config));
+    register_statistics_handler(node.get_dispatcher());
     const auto s3 =
         S3Service::create(loop, connection.get_environment().coordinator, node.get_object_service(), process.s3_config);
-    ZS_ASSIGN(
-        const auto server,
-        HttpServer::create(
-            loop,
-            {.listen_address = settings.s3_listen, .reuse_port = settings.thread_count > 1, .tls = process.s3_tls},
-            [&](HttpExchange& exchange) { return s3->handle_request(exchange); }));
+    const HttpServerOptions server_options{.listen_address = settings.s3_listen,
+                                           .reuse_port = settings.thread_count > 1,
+                                           .tls = process.s3_tls,
+                                           .max_connections = settings.max_connections};
+    ZS_ASSIGN(const auto server, HttpServer::create(loop, server_options, [&](HttpExchange& exchange) {
+                return s3->handle_request(exchange);
+              }));
     TaskScope scope;
     loop_ = &loop;
     node_ = &node;
+    s3_ = s3.get();
     server_ = server.get();
     scope_ = &scope;
     cluster_tls_ = connection.get_tls();
@@ -118,6 +129,7 @@ class GatewayThread {
   // These belong to the thread, and are valid while its loop runs.
   EventLoop* loop_ = nullptr;
   GatewayNode* node_ = nullptr;
+  const S3Service* s3_ = nullptr;
   HttpServer* server_ = nullptr;
   TaskScope* scope_ = nullptr;
 
@@ -139,7 +151,8 @@ Result<void> load_s3_configuration(GatewayProcess& process) {
   ZS_TRY(validate_access_key(key));
   process.s3_config = {.access_keys = {key},
                        .cluster_secret = settings.cluster_secret,
-                       .virtual_host_domain = settings.virtual_host_domain};
+                       .virtual_host_domain = settings.virtual_host_domain,
+                       .limits = settings.admission_limits};
   if (!settings.access_log.empty()) {
     ZS_ASSIGN(process.s3_config.access_log, AccessLog::open_file(settings.access_log));
   }
@@ -165,7 +178,12 @@ Result<void> run_gateway(Settings settings) {
   }
 
   std::optional<std::string> unready_reason = "the gateway has not joined the cluster";
-  ZS_ASSIGN(const auto metrics, serve_metrics(loop, settings.gateway.metrics_listen, [&] { return unready_reason; }));
+  const auto check_readiness = [&]() -> Task<Result<void>> {
+    if (unready_reason) co_return make_error(ErrorCode::kUnavailable, "{}", *unready_reason);
+    for (GatewayThread& thread : threads) ZS_CO_TRY(co_await thread.check_readiness(loop));
+    co_return {};
+  };
+  ZS_ASSIGN(const auto metrics, serve_metrics(loop, settings.gateway.metrics_listen, {check_readiness}));
   const auto join_cluster = [&]() -> Task<Result<void>> {
     for (GatewayThread& thread : threads) ZS_CO_TRY(co_await thread.wait_until_ready(loop));
     unready_reason.reset();
@@ -178,7 +196,7 @@ Result<void> run_gateway(Settings settings) {
   unready_reason = "the gateway is shutting down";
   std::vector<Task<Result<void>>> departures;
   departures.reserve(threads.size());
-  for (GatewayThread& thread : threads) departures.push_back(thread.depart(loop));
+  for (GatewayThread& thread : threads) departures.push_back(thread.leave_cluster(loop));
   for (const Result<void>& result : loop.run_task(when_all(std::move(departures)))) {
     if (!result) log_warning("ranges will fail over instead of moving: {}", result.error().message);
   }

@@ -14,19 +14,22 @@
 namespace zonestore {
 namespace {
 
-Task<> answer_request(HttpExchange& exchange, const std::function<std::optional<std::string>()>& get_unready_reason) {
+Task<> answer_request(HttpExchange& exchange, const MonitoringCallbacks& callbacks) {
   const std::string_view target = exchange.get_request().target;
   const std::string_view path = target.substr(0, target.find('?'));
   int status = 200;
   std::string body = "ok\n";
   if (path == "/metrics") {
+    if (callbacks.update_metrics) co_await callbacks.update_metrics();
     body = format_metrics();
-  } else if (path != "/health" && path != "/ready") {
+  } else if (path == "/ready") {
+    if (const Result<void> ready = co_await callbacks.check_readiness(); !ready) {
+      status = 503;
+      body = ready.error().message + '\n';
+    }
+  } else if (path != "/health") {
     status = 404;
     body = "the paths are /metrics, /health and /ready\n";
-  } else if (const auto reason = get_unready_reason(); reason && path == "/ready") {
-    status = 503;
-    body = *reason + '\n';
   }
   co_await exchange.send_response(status, HttpHeaders().add_header("Content-Type", "text/plain; version=0.0.4"),
                                   Buffer::copy_from(body));
@@ -36,6 +39,7 @@ Task<int> handle_signals(EventLoop& loop, const std::vector<std::shared_ptr<TlsC
   while (true) {
     const int signal = co_await wait_for_signal(loop, {SIGHUP, SIGINT, SIGTERM});
     if (signal != SIGHUP) co_return signal;
+    log_info("reloading certificates after SIGHUP");
     for (const auto& tls : tls_contexts) {
       const Result<void> result = tls ? tls->reload_certificates() : Result<void>();
       if (!result) log_error("the previous certificate stays in use: {}", result.error().message);
@@ -59,11 +63,10 @@ void initialize_node_process(const Settings& settings, std::string_view role, Se
 }
 
 Result<std::unique_ptr<HttpServer>> serve_metrics(EventLoop& loop, const std::string& address,
-                                                  std::function<std::optional<std::string>()> get_unready_reason) {
-  return HttpServer::create(loop, {.listen_address = address, .max_connections = 64},
-                            [get_reason = std::move(get_unready_reason)](HttpExchange& exchange) {
-                              return answer_request(exchange, get_reason);
-                            });
+                                                  MonitoringCallbacks callbacks) {
+  return HttpServer::create(
+      loop, {.listen_address = address, .max_connections = 64},
+      [callbacks = std::move(callbacks)](HttpExchange& exchange) { return answer_request(exchange, callbacks); });
 }
 
 Task<Result<int>> wait_for_stop_signal(EventLoop& loop, std::vector<std::shared_ptr<TlsContext>> tls_contexts,

@@ -12,9 +12,16 @@ namespace zonestore {
 // Sets up logging, signals and resource limits, and gives `node` its default name. Call it before starting a thread.
 void initialize_node_process(const Settings& settings, std::string_view role, Settings::Node& node);
 
+struct MonitoringCallbacks {
+  // The error says why the node cannot serve.
+  std::function<Task<Result<void>>()> check_readiness;
+  // Optional. It runs before each answer to /metrics.
+  std::function<Task<>()> update_metrics = {};
+};
+
 // Serves /metrics, /health and /ready.
 Result<std::unique_ptr<HttpServer>> serve_metrics(EventLoop& loop, const std::string& address,
-                                                  std::function<std::optional<std::string>()> get_unready_reason);
+                                                  MonitoringCallbacks callbacks);
 
 // Returns SIGTERM or SIGINT, or the error of `startup`. Meanwhile SIGHUP reloads the non-null `tls_contexts`.
 Task<Result<int>> wait_for_stop_signal(EventLoop& loop, std::vector<std::shared_ptr<TlsContext>> tls_contexts,

@@ -9,11 +9,16 @@
 #include <cmath>
 #include <cstdlib>
 
+#include "http/client.h"
+#include "s3/text.h"
+
 namespace zonestore {
 namespace {
 
 using Values = std::vector<std::string>;
 using Kind = SettingDefinition::Kind;
+
+constexpr size_t kMinSecretLength = 16;
 
 auto assign_text(std::string& field) {
   return [&field](const Values& values) -> Result<void> {
@@ -22,10 +27,35 @@ auto assign_text(std::string& field) {
   };
 }
 
+auto assign_secret(std::string& field) {
+  return [&field](const Values& values) -> Result<void> {
+    field = values.back();
+    if (field.size() >= kMinSecretLength) return {};
+    return make_error(ErrorCode::kInvalidArgument, "expected at least {} characters", kMinSecretLength);
+  };
+}
+
 auto assign_list(Values& field) {
   return [&field](const Values& values) -> Result<void> {
+    const auto is_invalid = [&](const std::string& value) {
+      return value.empty() || std::ranges::count(values, value) > 1;
+    };
+    if (values.empty() || std::ranges::any_of(values, is_invalid)) {
+      return make_error(ErrorCode::kInvalidArgument, "expected one or more distinct, non-empty values");
+    }
     field = values;
     return {};
+  };
+}
+
+auto assign_urls(Values& field) {
+  return [&field](const Values& values) -> Result<void> {
+    for (const std::string& url : values) {
+      if (url.contains(',') || !parse_http_endpoint(url)) {
+        return make_error(ErrorCode::kInvalidArgument, "expected a list of http://HOST:PORT or https://HOST:PORT");
+      }
+    }
+    return assign_list(field)(values);
   };
 }
 
@@ -42,9 +72,9 @@ auto assign_address(std::string& field) {
   return [&field](const Values& values) -> Result<void> {
     field = values.back();
     const size_t colon = field.rfind(':');
-    uint32_t port = 0;
-    if (colon == 0 || colon == std::string::npos || field.contains('/') ||
-        !absl::SimpleAtoi(field.substr(colon + 1), &port) || port > UINT16_MAX) {
+
+    if (colon == 0 || colon == std::string::npos || field.find_first_of("/ ") != std::string::npos ||
+        !parse_integer<uint16_t>(field.substr(colon + 1))) {
       return make_error(ErrorCode::kInvalidArgument, "expected HOST:PORT");
     }
     return {};
@@ -58,10 +88,19 @@ auto assign_integer(uint64_t& field, uint64_t minimum, uint64_t maximum) {
   };
 }
 
-auto assign_size(uint64_t& field) {
-  return [&field](const Values& values) -> Result<void> {
+auto assign_size(uint64_t& field, uint64_t minimum = 1) {
+  return [&field, minimum](const Values& values) -> Result<void> {
     ZS_ASSIGN(field, parse_size(values.back()));
-    return {};
+    if (field >= minimum) return {};
+    return make_error(ErrorCode::kInvalidArgument, "expected at least {} bytes", minimum);
+  };
+}
+
+auto assign_block_size(uint64_t& field) {
+  return [&field](const Values& values) -> Result<void> {
+    field = parse_size(values.back()).value_or(0);
+    if (field == 512 || field == 4096) return {};
+    return make_error(ErrorCode::kInvalidArgument, "expected 512 or 4096");
   };
 }
 
@@ -83,8 +122,8 @@ void define_node_settings(std::vector<SettingDefinition>& definitions, std::stri
 
 std::vector<SettingDefinition> define_settings(Settings& settings) {
   std::vector<SettingDefinition> definitions = {
-      {"", "etcd_endpoints", "The client URL of each etcd member", assign_list(settings.etcd_endpoints), Kind::kList},
-      {"", "cluster_secret", "", assign_text(settings.cluster_secret), Kind::kSecret},
+      {"", "etcd_endpoints", "The client URL of each etcd member", assign_urls(settings.etcd_endpoints), Kind::kList},
+      {"", "cluster_secret", "", assign_secret(settings.cluster_secret), Kind::kSecret},
       {"", "access_key_id", "", assign_text(settings.access_key_id), Kind::kSecret},
       {"", "secret_access_key", "", assign_text(settings.secret_access_key), Kind::kSecret},
       {"", "cluster_certificate_file", "Enables TLS between nodes, and is presented to etcd",
@@ -107,6 +146,14 @@ std::vector<SettingDefinition> define_settings(Settings& settings) {
        assign_integer(settings.lifecycle_day_seconds, 1, 86400)},
       {"gateway", "repair_rate", "The bytes per second of repair that each thread may start",
        assign_size(settings.repair_rate)},
+      {"gateway", "max_connections", "S3 connections per thread",
+       assign_integer(settings.max_connections, 1, 1'000'000)},
+      {"gateway", "max_active_requests", "Requests in progress per thread",
+       assign_integer(settings.admission_limits.max_active_requests, 1, 1'000'000)},
+      {"gateway", "small_body_budget", "Memory per thread for bodies up to 256 KiB",
+       assign_size(settings.admission_limits.small_body_budget_bytes, AdmissionLimits().max_small_body_size)},
+      {"gateway", "large_body_budget", "Memory per thread for larger bodies",
+       assign_size(settings.admission_limits.large_body_budget_bytes, AdmissionLimits().stream_window_bytes)},
 
       {"target", "failure_domain", "The rack or site. Replicas go to three different ones",
        assign_text(settings.failure_domain)},
@@ -116,10 +163,13 @@ std::vector<SettingDefinition> define_settings(Settings& settings) {
        assign_choice(settings.drives.backend, {"file", "memory"})},
       {"target", "drive_size", "The capacity of each drive", assign_size(settings.drives.drive_size)},
       {"target", "zone_size", "The capacity of each zone", assign_size(settings.drives.zone_size)},
-      {"target", "block_size", "512 or 4096", assign_size(settings.drives.block_size)},
+      {"target", "block_size", "512 or 4096", assign_block_size(settings.drives.block_size)},
 
       {"controller", "restart_grace_seconds", "How long a target may be down before its data is copied elsewhere",
        assign_integer(settings.restart_grace_seconds, 0, 86400)},
+      {"controller", "status_listen", "HOST:PORT for the status page, which status_password enables",
+       assign_address(settings.status_listen)},
+      {"controller", "status_password", "", assign_secret(settings.status_password), Kind::kSecret},
   };
   define_node_settings(definitions, "gateway", settings.gateway);
   define_node_settings(definitions, "target", settings.target);
@@ -127,12 +177,17 @@ std::vector<SettingDefinition> define_settings(Settings& settings) {
   return definitions;
 }
 
-void load_environment_secrets(Settings& settings) {
+Result<void> load_environment_secrets(Settings& settings) {
   for (const SettingDefinition& definition : define_settings(settings)) {
     if (definition.kind != Kind::kSecret) continue;
     const std::string variable = "ZONESTORE_" + absl::AsciiStrToUpper(std::string(definition.key));
-    if (const char* value = std::getenv(variable.c_str())) definition.assign_values({value}).value();
+    const char* value = std::getenv(variable.c_str());
+    if (value == nullptr) continue;
+    if (const Result<void> result = definition.assign_values({value}); !result) {
+      return make_error(ErrorCode::kInvalidArgument, "{}: {}", variable, result.error().message);
+    }
   }
+  return {};
 }
 
 Result<uint64_t> parse_size(std::string_view text) {

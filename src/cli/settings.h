@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "base/result.h"
+#include "http/server.h"
+#include "s3/admission.h"
 
 namespace zonestore {
 
@@ -45,6 +47,8 @@ struct Settings {
   std::string access_log;
   uint64_t lifecycle_day_seconds = 86400;
   uint64_t repair_rate = 0;
+  uint64_t max_connections = HttpServerOptions().max_connections;
+  AdmissionLimits admission_limits;
 
   Node target = {.listen = "127.0.0.1:7002", .metrics_listen = "127.0.0.1:7012"};
   std::string failure_domain;
@@ -53,6 +57,8 @@ struct Settings {
 
   Node controller = {.listen = "127.0.0.1:7003", .metrics_listen = "127.0.0.1:7013"};
   uint64_t restart_grace_seconds = 20;
+  std::string status_listen = "127.0.0.1:7000";
+  std::string status_password;
 };
 
 // One configuration key. Its flag is its key with `-` for `_`.
@@ -76,7 +82,9 @@ std::vector<SettingDefinition> define_settings(Settings& settings);
 
 // Errors name the file, the line and the key.
 Result<void> load_settings_file(const std::string& path, Settings& settings);
-void load_environment_secrets(Settings& settings);
+// Validates the file, and returns one line for each key that it sets. Secrets are masked.
+Result<std::string> describe_settings_file(const std::string& path);
+Result<void> load_environment_secrets(Settings& settings);
 
 // Parses a byte count with an optional unit, such as 4096, 64MiB or 1.5 TB.
 Result<uint64_t> parse_size(std::string_view text);

@@ -2,11 +2,16 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "cli/settings.h"
 
 namespace zonestore {
 namespace {
+
+std::string format_key(std::string_view table, std::string_view key) {
+  return fmt::format("{}{}{}", table, table.empty() ? "" : ".", key);
+}
 
 Result<std::string> get_scalar_text(const toml::node& node) {
   if (const auto* text = node.as_string()) return text->get();
@@ -24,19 +29,18 @@ Result<void> assign_node(const SettingDefinition& definition, const toml::node& 
   } else {
     ZS_ASSIGN(values.emplace_back(), get_scalar_text(node));
   }
-  const Result<void> result = definition.assign_values(values);
-  if (!result)
-    return make_error(ErrorCode::kInvalidArgument, "{}, but found \"{}\"", result.error().message,
-                      fmt::join(values, ", "));
-  return {};
+  Result<void> result = definition.assign_values(values);
+  if (result || definition.kind == SettingDefinition::Kind::kSecret) return result;
+  return make_error(ErrorCode::kInvalidArgument, "{}, but found \"{}\"", result.error().message,
+                    fmt::join(values, ", "));
 }
 
 Result<void> load_table(const std::string& path, const std::vector<SettingDefinition>& definitions,
                         std::string_view table_name, const toml::table& table) {
   for (const auto& [key, node] : table) {
     const auto fail = [&](std::string_view problem) {
-      return make_error(ErrorCode::kInvalidArgument, "{}: line {}: {}{}{}: {}", path, key.source().begin.line,
-                        table_name, table_name.empty() ? "" : ".", key.str(), problem);
+      return make_error(ErrorCode::kInvalidArgument, "{}: line {}: {}: {}", path, key.source().begin.line,
+                        format_key(table_name, key.str()), problem);
     };
     if (node.is_table() && table_name.empty()) {
       if (std::ranges::count(definitions, key.str(), &SettingDefinition::table) == 0)
@@ -57,16 +61,39 @@ Result<void> load_table(const std::string& path, const std::vector<SettingDefini
   return {};
 }
 
-}  // namespace
-
-Result<void> load_settings_file(const std::string& path, Settings& settings) {
+Result<void> load_file(const std::string& path, const std::vector<SettingDefinition>& definitions) {
+  if (std::filesystem::is_directory(path)) {
+    return make_error(ErrorCode::kInvalidArgument, "{}: expected a TOML file, but found a directory", path);
+  }
   try {
-    return load_table(path, define_settings(settings), "", toml::parse_file(path));
+    return load_table(path, definitions, "", toml::parse_file(path));
   } catch (const toml::parse_error& error) {
     if (!error.source().begin) return make_error(ErrorCode::kNotFound, "{}: {}", path, error.description());
     return make_error(ErrorCode::kInvalidArgument, "{}: line {}: {}", path, error.source().begin.line,
                       error.description());
   }
+}
+
+}  // namespace
+
+Result<void> load_settings_file(const std::string& path, Settings& settings) {
+  return load_file(path, define_settings(settings));
+}
+
+Result<std::string> describe_settings_file(const std::string& path) {
+  Settings settings;
+  std::string description;
+  std::vector<SettingDefinition> definitions = define_settings(settings);
+  for (SettingDefinition& definition : definitions) {
+    definition.assign_values = [&description, original = definition](const std::vector<std::string>& values) {
+      const bool is_secret = original.kind == SettingDefinition::Kind::kSecret;
+      description += fmt::format("{} = {}\n", format_key(original.table, original.key),
+                                 is_secret ? "(secret)" : fmt::format("{}", fmt::join(values, ", ")));
+      return original.assign_values(values);
+    };
+  }
+  ZS_TRY(load_file(path, definitions));
+  return description;
 }
 
 }  // namespace zonestore

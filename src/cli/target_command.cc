@@ -38,11 +38,11 @@ Result<void> run_target(Settings settings) {
 
   TargetNode node(connection.get_environment(),
                   {.name = settings.target.name, .failure_domain = settings.failure_domain}, std::move(drives));
-  const auto get_unready_reason = [&]() -> std::optional<std::string> {
-    if (node.is_ready()) return std::nullopt;
-    return "the target has not joined the cluster and mounted its drives";
+  const auto check_readiness = [&]() -> Task<Result<void>> {
+    if (node.is_ready()) co_return {};
+    co_return make_error(ErrorCode::kUnavailable, "the target has not joined the cluster and mounted its drives");
   };
-  ZS_ASSIGN(const auto metrics, serve_metrics(loop, settings.target.metrics_listen, get_unready_reason));
+  ZS_ASSIGN(const auto metrics, serve_metrics(loop, settings.target.metrics_listen, {check_readiness}));
   ZS_ASSIGN(const int signal,
             loop.run_task(wait_for_stop_signal(loop, {connection.get_tls()}, node.wait_until_ready())));
   if (signal == SIGTERM && node.is_ready()) std::ignore = loop.run_task(node.leave_cluster());

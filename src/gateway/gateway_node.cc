@@ -69,6 +69,8 @@ GatewayNode::~GatewayNode() = default;
 
 ObjectService& GatewayNode::get_object_service() { return parts_->service; }
 
+RpcDispatcher& GatewayNode::get_dispatcher() { return parts_->dispatcher; }
+
 Task<Result<void>> GatewayNode::wait_until_ready() {
   const std::optional<Result<void>>& result = parts_->join_result;
   while (!result) co_await parts_->joined.wait();

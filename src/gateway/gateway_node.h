@@ -30,6 +30,8 @@ class GatewayNode {
 
   // The tasks and readers that it returns must be destroyed before this node.
   ObjectService& get_object_service();
+  // For the RPC methods that the process serves in addition.
+  RpcDispatcher& get_dispatcher();
   // Resumes once it has joined the cluster, or with the error that prevents it from ever doing so.
   Task<Result<void>> wait_until_ready();
   // Hands the thread's ranges to other gateways. It keeps serving requests meanwhile and afterwards.

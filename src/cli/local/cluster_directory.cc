@@ -8,6 +8,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "cli/local/certificates.h"
 #include "cli/local/process.h"
 #include "cli/node_commands.h"
 #include "runtime/listener.h"
@@ -15,10 +16,11 @@
 
 namespace zonestore {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterShape, gateways, targets, failure_domains, drives, drive_size, zone_size,
-                                   block_size, backend, coordinators, threads, base_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterShape, gateways, targets, failure_domains, drives, drive_size,
+                                                zone_size, block_size, backend, coordinators, threads, base_port, tls,
+                                                cluster_tls)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalNode, name, role, pid, data_directory, metrics_url, endpoint,
-                                                address)
+                                                address, client_url, status_url)
 
 namespace {
 
@@ -32,7 +34,8 @@ Result<ClusterShape> grow_shape(const ClusterShape& current, const ClusterShape&
   const nlohmann::json requested_fields = requested;
   for (const std::string& field : given_fields) {
     if (!shape.contains(field)) continue;
-    const bool may_grow = field == "gateways" || field == "targets" || field == "drives";
+    // A target mounts new drives by restarting, which memory drives do not survive.
+    const bool may_grow = field == "gateways" || field == "targets" || (field == "drives" && current.backend == "file");
     if (may_grow ? requested_fields[field] < shape[field] : requested_fields[field] != shape[field]) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the existing cluster has --{} {}: omit the option, or use another --dir",
@@ -48,16 +51,43 @@ std::string get_url_address(const std::string& url) {
   return url.substr(start, url.find('/', start) - start);
 }
 
-toml::table make_node_table(const ClusterShape& shape, const LocalNode& node, size_t index,
-                            const fs::path& log_directory) {
+std::string make_url(bool uses_tls, const std::string& address) {
+  return (uses_tls ? "https://" : "http://") + address;
+}
+
+toml::table make_common_table(const Settings& settings) {
+  toml::array etcd_endpoints;
+  for (const std::string& url : settings.etcd_endpoints) etcd_endpoints.push_back(url);
+  toml::table table{{"etcd_endpoints", etcd_endpoints},
+                    {"cluster_secret", settings.cluster_secret},
+                    {"access_key_id", settings.access_key_id},
+                    {"secret_access_key", settings.secret_access_key}};
+  if (!settings.cluster_certificate_file.empty()) {
+    table.insert("cluster_certificate_file", settings.cluster_certificate_file);
+    table.insert("cluster_private_key_file", settings.cluster_private_key_file);
+    table.insert("cluster_ca_file", settings.cluster_ca_file);
+  }
+  return table;
+}
+
+toml::table make_node_table(const ClusterDirectory& directory, const LocalNode& node) {
+  const ClusterShape& shape = directory.get_shape();
   toml::table table{
       {"name", node.name}, {"listen", node.address}, {"metrics_listen", get_url_address(node.metrics_url)}};
   if (node.role == "gateway") {
     table.insert("threads", shape.threads);
     table.insert("s3_listen", get_url_address(node.endpoint));
     table.insert("virtual_host_domain", "localhost");
-    table.insert("access_log", (log_directory / (node.name + "-access.log")).string());
-  } else if (node.role == "target") {
+    table.insert("access_log", (directory.get_path() / "logs" / (node.name + "-access.log")).string());
+    if (shape.tls) {
+      table.insert("certificate_file", directory.get_tls_path("s3.crt"));
+      table.insert("private_key_file", directory.get_tls_path("s3.key"));
+    }
+  } else if (node.role == "controller") {
+    table.insert("status_listen", get_url_address(node.status_url));
+    table.insert("status_password", directory.get_settings().status_password);
+  } else {
+    const size_t index = std::stoul(node.name.substr(node.name.rfind('-') + 1));
     table.insert("failure_domain",
                  fmt::format("domain-{}", shape.failure_domains == 0 ? index : index % shape.failure_domains));
     table.insert("backend", shape.backend);
@@ -91,6 +121,8 @@ Result<ClusterDirectory> ClusterDirectory::open_directory(const fs::path& path, 
     directory.shape_ = description.at("shape");
     directory.next_port_ = description.at("next_port");
     directory.nodes_ = description.at("nodes");
+    directory.removed_node_counts_ = description.value("removed_node_counts", directory.removed_node_counts_);
+    directory.settings_.status_password = description.value("status_password", "");
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::kInvalidArgument, "{}/cluster.json is malformed: {}", path.string(), error.what());
   }
@@ -107,17 +139,11 @@ Result<void> ClusterDirectory::apply_shape(const ClusterShape& requested,
                                            const std::vector<std::string>& given_fields) {
   const uint32_t previous_drive_count = shape_.drives;
   if (nodes_.empty()) {
-    ZS_TRY(make_drive_geometry({requested.backend, requested.drive_size, requested.zone_size, requested.block_size}));
-    shape_ = requested;
-    next_port_ = shape_.base_port;
-    const AccessKey key = generate_access_key();
-    settings_.access_key_id = key.access_key_id;
-    settings_.secret_access_key = key.secret_access_key;
-    settings_.cluster_secret = generate_access_key().secret_access_key;
-    settings_.etcd_endpoints.clear();
+    ZS_TRY(initialize_cluster(requested));
   } else {
     ZS_ASSIGN(shape_, grow_shape(shape_, requested, given_fields));
   }
+  shape_.gateways = std::max(shape_.gateways, 1U);  // The last one may have been removed.
   ZS_TRY(add_nodes("gateway", shape_.gateways));
   ZS_TRY(add_nodes("etcd", shape_.coordinators));
   ZS_TRY(add_nodes("controller", shape_.coordinators));
@@ -126,17 +152,26 @@ Result<void> ClusterDirectory::apply_shape(const ClusterShape& requested,
   return save_description();
 }
 
+Result<void> ClusterDirectory::remove_node(const LocalNode& node) {
+  ++removed_node_counts_[node.role];
+  --(node.role == "gateway" ? shape_.gateways : shape_.targets);
+  nodes_.erase(std::ranges::find(nodes_, node.name, &LocalNode::name));
+  return save_description();
+}
+
 Result<void> ClusterDirectory::save_description() const {
   nlohmann::json description = {{"access_key_id", settings_.access_key_id},
                                 {"secret_access_key", settings_.secret_access_key},
+                                {"status_password", settings_.status_password},
                                 {"nodes", nodes_},
+                                {"removed_node_counts", removed_node_counts_},
                                 {"shape", shape_},
                                 {"next_port", next_port_}};
+  if (shape_.tls || shape_.cluster_tls) description["ca_file"] = get_tls_path("ca.crt");
   for (nlohmann::json& node : description["nodes"]) {
-    if (node["role"] == "gateway") {
-      description["endpoints"].push_back(node["endpoint"]);
-    } else {
-      node.erase("endpoint");
+    if (node["role"] == "gateway") description["endpoints"].push_back(node["endpoint"]);
+    for (const char* field : {"endpoint", "client_url", "status_url"}) {
+      if (node[field] == "") node.erase(field);
     }
   }
   return write_private_file(path_ / "cluster.json", description.dump(2) + '\n');
@@ -154,21 +189,49 @@ bool ClusterDirectory::is_running(const LocalNode& node) const {
   return is_process_running(node.pid, node.role == "etcd" ? node.data_directory : get_config_path(node).string());
 }
 
+Result<void> ClusterDirectory::initialize_cluster(const ClusterShape& shape) {
+  ZS_TRY(make_drive_geometry({shape.backend, shape.drive_size, shape.zone_size, shape.block_size}));
+  if (shape.failure_domains > shape.targets) {
+    return make_error(ErrorCode::kInvalidArgument, "--failure-domains {} exceeds --targets {}", shape.failure_domains,
+                      shape.targets);
+  }
+  shape_ = shape;
+  next_port_ = shape.base_port;
+  const AccessKey key = generate_access_key();
+  settings_.access_key_id = key.access_key_id;
+  settings_.secret_access_key = key.secret_access_key;
+  settings_.cluster_secret = generate_access_key().secret_access_key;
+  settings_.status_password = generate_access_key().secret_access_key;
+  settings_.etcd_endpoints.clear();
+  if (shape.cluster_tls) {
+    settings_.cluster_certificate_file = get_tls_path("cluster.crt");
+    settings_.cluster_private_key_file = get_tls_path("cluster.key");
+    settings_.cluster_ca_file = get_tls_path("ca.crt");
+  }
+  return shape.tls || shape.cluster_tls ? create_local_certificates(get_tls_path("")) : Result<void>();
+}
+
 Result<void> ClusterDirectory::add_nodes(const std::string& role, uint32_t count) {
   const size_t first_new_index = nodes_.size();
   for (size_t index = list_nodes(role).size(); index < count; ++index) {
-    const std::string name = fmt::format("{}-{}", role, index);
+    const std::string name = fmt::format("{}-{}", role, index + removed_node_counts_[role]);
     nodes_.push_back({.name = name, .role = role, .data_directory = path_ / "data" / name});
     if (role != "gateway") continue;
     ZS_ASSIGN(const std::string address, allocate_address());
-    nodes_.back().endpoint = "http://" + address;
+    nodes_.back().endpoint = make_url(shape_.tls, address);
   }
-  for (LocalNode& node : std::span(nodes_).subspan(first_new_index)) {
-    ZS_ASSIGN(node.address, allocate_address(role == "gateway" ? shape_.threads : 1));
-    ZS_ASSIGN(const std::string metrics_address, allocate_address());
-    node.metrics_url = fmt::format("http://{}/metrics", metrics_address);
-    if (role == "etcd") settings_.etcd_endpoints.push_back(node.get_metrics_origin());
-  }
+  for (LocalNode& node : std::span(nodes_).subspan(first_new_index)) ZS_TRY(allocate_internal_ports(node));
+  return {};
+}
+
+Result<void> ClusterDirectory::allocate_internal_ports(LocalNode& node) {
+  ZS_ASSIGN(node.address, allocate_address(node.role == "gateway" ? shape_.threads : 1));
+  ZS_ASSIGN(const std::string metrics_address, allocate_address());
+  node.metrics_url = fmt::format("http://{}/metrics", metrics_address);
+  if (node.role == "gateway" || node.role == "target") return {};
+  ZS_ASSIGN(const std::string address, allocate_address());
+  (node.role == "etcd" ? node.client_url : node.status_url) = make_url(shape_.cluster_tls, address);
+  if (node.role == "etcd") settings_.etcd_endpoints.push_back(node.client_url);
   return {};
 }
 
@@ -183,24 +246,17 @@ Result<std::string> ClusterDirectory::allocate_address(uint32_t port_count) {
 }
 
 Result<void> ClusterDirectory::write_config_files(uint32_t previous_drive_count) {
-  toml::array etcd_endpoints;
-  for (const std::string& url : settings_.etcd_endpoints) etcd_endpoints.push_back(url);
-  const toml::table common{{"etcd_endpoints", etcd_endpoints},
-                           {"cluster_secret", settings_.cluster_secret},
-                           {"access_key_id", settings_.access_key_id},
-                           {"secret_access_key", settings_.secret_access_key}};
+  const toml::table common = make_common_table(settings_);
   const bool is_new_cluster = !fs::exists(path_ / "cluster.json");
   if (is_new_cluster) ZS_TRY(write_private_file(path_ / "cluster.toml", format_toml(common)));
 
-  std::map<std::string, size_t> role_counts;
   for (const LocalNode& node : nodes_) {
     if (node.role == "etcd") continue;
-    const size_t index = role_counts[node.role]++;
     const fs::path path = get_config_path(node);
     const bool is_new = is_new_cluster || !fs::exists(path);
     if (!is_new && (node.role != "target" || shape_.drives == previous_drive_count)) continue;
     toml::table config = is_new ? common : toml::parse_file(path.string());
-    config.insert(node.role, make_node_table(shape_, node, index, path_ / "logs"));
+    config.insert(node.role, make_node_table(*this, node));
     if (toml::array* drives = config["target"]["drives"].as_array()) {
       for (uint32_t drive = is_new ? 0 : previous_drive_count; drive < shape_.drives; ++drive) {
         drives->push_back(fmt::format("{}/drive-{}", node.data_directory, drive));

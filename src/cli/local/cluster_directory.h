@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,8 @@ struct ClusterShape {
   uint32_t coordinators = 1;
   uint32_t threads = 1;
   uint32_t base_port = 9000;
+  bool tls = false;
+  bool cluster_tls = false;
 };
 
 struct LocalNode {
@@ -29,14 +32,16 @@ struct LocalNode {
   int pid = 0;
   std::string data_directory;
   std::string metrics_url;
-  std::string endpoint;  // A gateway's S3 URL.
-  std::string address;   // The HOST:PORT for its peers.
+  std::string endpoint;    // A gateway's S3 URL.
+  std::string address;     // The HOST:PORT for its peers.
+  std::string client_url;  // An etcd member's.
+  std::string status_url;  // A controller's status page.
 
   std::string get_metrics_origin() const { return metrics_url.substr(0, metrics_url.rfind('/')); }
 };
 
 // The files of a cluster on this machine: cluster.json, cluster.toml for administrative commands, config/NODE.toml,
-// logs/NODE.log and data/NODE/. One process at a time has it open.
+// logs/NODE.log, data/NODE/ and tls/. One process at a time has it open.
 class ClusterDirectory {
  public:
   static Result<ClusterDirectory> open_directory(const std::filesystem::path& path, bool may_create);
@@ -44,6 +49,8 @@ class ClusterDirectory {
   // Adds the nodes and drives that the shape has and the directory lacks. Of `requested`, an existing cluster takes
   // only the fields named in `given_fields`, and only if it can grow to them. Existing configuration keys are kept.
   Result<void> apply_shape(const ClusterShape& requested, const std::vector<std::string>& given_fields);
+  // Its files stay, and its name is not used again.
+  Result<void> remove_node(const LocalNode& node);
   Result<void> save_description() const;
 
   const ClusterShape& get_shape() const { return shape_; }
@@ -55,10 +62,13 @@ class ClusterDirectory {
     return path_ / "config" / (node.name + ".toml");
   }
   std::filesystem::path get_log_path(const LocalNode& node) const { return path_ / "logs" / (node.name + ".log"); }
+  std::string get_tls_path(std::string_view file_name) const { return path_ / "tls" / file_name; }
   bool is_running(const LocalNode& node) const;
 
  private:
+  Result<void> initialize_cluster(const ClusterShape& shape);
   Result<void> add_nodes(const std::string& role, uint32_t count);
+  Result<void> allocate_internal_ports(LocalNode& node);
   Result<std::string> allocate_address(uint32_t port_count = 1);
   Result<void> write_config_files(uint32_t previous_drive_count);
 
@@ -68,6 +78,7 @@ class ClusterDirectory {
   Settings settings_;
   uint32_t next_port_ = 0;
   std::vector<LocalNode> nodes_;
+  std::map<std::string, uint32_t> removed_node_counts_;  // By role.
 };
 
 }  // namespace zonestore

@@ -1,6 +1,7 @@
 #include "cli/local/launcher.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <csignal>
@@ -25,11 +26,12 @@ Result<void> wait_for_exit(const ClusterDirectory& directory, const LocalNode& n
   });
 }
 
-Result<void> stop_nodes(ClusterDirectory& directory, const std::vector<LocalNode*>& nodes) {
+Result<void> stop_nodes(ClusterDirectory& directory, const std::vector<LocalNode*>& nodes, int signal = SIGINT) {
   for (const LocalNode* node : nodes) {
     if (!directory.is_running(*node)) continue;
+    if (node->role == "etcd") std::ignore = advance_etcd_generation(*node);  // A full disk must not prevent a stop.
     // On SIGINT an etcd leader waits seconds for a successor, and all members are stopping.
-    kill(node->pid, node->role == "etcd" ? SIGKILL : SIGINT);
+    kill(node->pid, node->role == "etcd" ? SIGKILL : signal);
     kill(node->pid, SIGCONT);
   }
   for (const LocalNode* node : nodes) {
@@ -105,6 +107,15 @@ Result<void> wait_until_serving(ClusterDirectory& directory, std::vector<LocalNo
   });
 }
 
+Result<void> restart_targets(ClusterDirectory& directory) {
+  for (LocalNode* target : directory.list_nodes("target")) {
+    ZS_TRY(stop_nodes(directory, {target}, SIGTERM));
+    ZS_TRY(start_nodes(directory, {target}));
+    ZS_TRY(wait_until_serving(directory, {target}));
+  }
+  return {};
+}
+
 // Memory drives end with their processes, and etcd's roots would then name lost data forever.
 Result<void> discard_lost_memory_cluster(ClusterDirectory& directory) {
   const auto has_exited = [&](const LocalNode* target) { return target->pid != 0 && !directory.is_running(*target); };
@@ -116,12 +127,26 @@ Result<void> discard_lost_memory_cluster(ClusterDirectory& directory) {
   return {};
 }
 
+void print_client_settings(ClusterDirectory& directory) {
+  fmt::print("export AWS_ACCESS_KEY_ID={}\n", directory.get_settings().access_key_id);
+  fmt::print("export AWS_SECRET_ACCESS_KEY={}\n", directory.get_settings().secret_access_key);
+  fmt::print("export AWS_ENDPOINT_URL={}\n", directory.list_nodes("gateway").front()->endpoint);
+  fmt::print("export AWS_DEFAULT_REGION=us-east-1\nexport AWS_EC2_METADATA_DISABLED=true\n");
+  if (directory.get_shape().tls) {
+    fmt::print("export AWS_CA_BUNDLE='{}'\n",
+               absl::StrReplaceAll(directory.get_tls_path("ca.crt"), {{"'", R"('\'')"}}));
+  }
+  fmt::print(stderr, "Status page: {} (any user name, and status_password from {}/cluster.json)\n",
+             directory.list_nodes("controller").front()->status_url, directory.get_path().string());
+}
+
 }  // namespace
 
 Result<void> start_cluster(const std::string& path, const ClusterShape& shape,
                            const std::vector<std::string>& given_fields) {
   ZS_ASSIGN(ClusterDirectory directory, ClusterDirectory::open_directory(path, /*may_create=*/true));
   ZS_TRY(discard_lost_memory_cluster(directory));
+  const uint32_t previous_drive_count = directory.list_nodes().empty() ? shape.drives : directory.get_shape().drives;
   ZS_TRY(directory.apply_shape(shape, given_fields));
   std::vector<LocalNode*> stopped = directory.list_nodes();
   std::erase_if(stopped, [&](const LocalNode* node) { return directory.is_running(*node); });
@@ -130,11 +155,8 @@ Result<void> start_cluster(const std::string& path, const ClusterShape& shape,
   // A cluster that runs but does not serve stays up, so that `zonestore status` can explain why.
   if (has_error(result, ErrorCode::kIoError)) ZS_TRY(stop_nodes(directory, stopped));
   ZS_TRY(result);
-  fmt::print(
-      "export AWS_ACCESS_KEY_ID={}\nexport AWS_SECRET_ACCESS_KEY={}\nexport AWS_ENDPOINT_URL={}\nexport "
-      "AWS_DEFAULT_REGION=us-east-1\nexport AWS_EC2_METADATA_DISABLED=true\n",
-      directory.get_settings().access_key_id, directory.get_settings().secret_access_key,
-      directory.list_nodes("gateway").front()->endpoint);
+  if (directory.get_shape().drives > previous_drive_count) ZS_TRY(restart_targets(directory));
+  print_client_settings(directory);
   return {};
 }
 
@@ -155,6 +177,16 @@ Result<void> start_cluster_node(const std::string& path, const std::string& node
   });
   if (!has_error(ready, ErrorCode::kUnavailable)) return ready;
   fmt::print(stderr, "{} yet\n", ready.error().message);
+  return {};
+}
+
+Result<void> remove_cluster_node(const std::string& path, const std::string& node_name) {
+  ZS_ASSIGN(ClusterDirectory directory, ClusterDirectory::open_directory(path, /*may_create=*/false));
+  for (LocalNode* node : directory.list_nodes()) {
+    if (node->name != node_name) continue;
+    ZS_TRY(stop_nodes(directory, {node}));
+    return directory.remove_node(*node);
+  }
   return {};
 }
 

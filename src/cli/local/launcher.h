@@ -11,6 +11,8 @@ namespace zonestore {
 Result<void> start_cluster(const std::string& path, const ClusterShape& shape,
                            const std::vector<std::string>& given_fields);
 Result<void> start_cluster_node(const std::string& path, const std::string& node_name);
+// Stops a gateway or target that the controller has removed, and deletes it from cluster.json if it is listed there.
+Result<void> remove_cluster_node(const std::string& path, const std::string& node_name);
 Result<void> stop_cluster(const std::string& path);
 
 }  // namespace zonestore

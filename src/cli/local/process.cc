@@ -17,6 +17,9 @@ namespace {
 Result<int> spawn_process(std::vector<std::string> arguments, const FileDescriptor& output) {
   if (!output.is_open())
     return make_error(ErrorCode::kIoError, "cannot open the output file of {}: {}", arguments[0], describe_errno());
+  const auto bundled =
+      std::filesystem::read_symlink("/proc/self/exe").parent_path() / "../lib/zonestore" / arguments[0];
+  if (std::filesystem::exists(bundled)) arguments[0] = bundled;
   std::vector<char*> pointers(arguments.size() + 1);
   for (size_t index = 0; index < arguments.size(); ++index) pointers[index] = arguments[index].data();
   posix_spawn_file_actions_t actions;

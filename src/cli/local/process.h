@@ -10,7 +10,8 @@
 
 namespace zonestore {
 
-// Starts a program, found on PATH, in its own session, with its output appended to `log_path`. Returns its pid.
+// Starts a program in its own session, with its output appended to `log_path`, and returns its pid. A program that is
+// bundled in lib/zonestore takes precedence over PATH.
 Result<int> start_daemon(std::vector<std::string> arguments, const std::filesystem::path& log_path);
 // Runs a program to its end and returns its output, or an error that contains the output.
 Result<std::string> run_program(std::vector<std::string> arguments);
