@@ -22,6 +22,7 @@ endif()
 
 include(cmake/dependencies.cmake)
 add_subdirectory(src)
+add_subdirectory(packaging)
 if(BUILD_TESTING)
   enable_testing()
   add_subdirectory(tests)
