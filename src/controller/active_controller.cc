@@ -11,6 +11,7 @@
 namespace zonestore {
 namespace {
 
+constexpr Duration kBlockedRepairTimeout = 60s;
 constexpr Duration kPollInterval = 500ms;
 constexpr uint32_t kMaxResignationDoublings = 10;
 // The watermarks of drives that a target no longer reports are kept up to this count, in case the drives return.
@@ -108,11 +109,16 @@ Task<> ActiveController::poll_coordinator() {
 
 void ActiveController::update_summary() {
   const bool has_same_topology = state_.map.has_current_topology(summary_.map_version);
+  const uint64_t previous_repair_count = summary_.under_replicated_segments;
   summary_ = summarize_cluster(state_);
   space_ = make_cluster_space(state_, summary_);
-  // Without a third failure domain, repair cannot start until the stale drives are erased.
+  if (!summary_.is_fully_readable() || summary_.under_replicated_segments != previous_repair_count)
+    repair_progress_time_ = state_.uptime;
+  // Repair, and recovery's rewrites, may need the very failure domain or capacity that the stale drives occupy.
   const bool is_repair_blocked =
-      summary_.is_fully_readable() && summary_.domain_capacity_bytes.size() < kRequiredFailureDomainCount;
+      summary_.domain_capacity_bytes.size() < kRequiredFailureDomainCount
+          ? summary_.awaits_only_placement && !summary_.has_down_target && summary_.unreadable_segments == 0
+          : state_.uptime - repair_progress_time_ >= kBlockedRepairTimeout;
   if (!has_same_topology || (!summary_.is_fully_replicated() && !is_repair_blocked)) {
     stale_drives_needed_time_ = state_.uptime;
   }

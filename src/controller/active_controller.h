@@ -42,6 +42,7 @@ class ActiveController {
   ClusterSummary summary_;
   pb::ClusterSpace space_;
   // The last uptime at which a stale drive may have held a needed copy.
+  Duration repair_progress_time_{};
   Duration stale_drives_needed_time_{};
   uint32_t resignation_count_;
   size_t controller_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/placeable_space.h"
 #include "controller/cluster_summary.h"
 #include "protocol/keys.h"
 
@@ -29,7 +30,11 @@ BalancePlanner::BalancePlanner(const ClusterState& state)
     limit =
         std::min(limit, summary.active_zone_limit / kRequiredFailureDomainCount / config_.active_segments_per_range);
   }
-  capacity_range_limit_ = std::max(limit, thread_count);
+  // A full cluster cannot build up the reserve of free zones that each additional range needs.
+  constexpr double kFreeSegmentsPerRange = 4;
+  const auto space_limit =
+      static_cast<size_t>(compute_placeable_space(summary.domain_free_zone_counts) / kFreeSegmentsPerRange);
+  capacity_range_limit_ = std::min(std::max(limit, thread_count), std::max(space_limit, range_count_));
   const size_t size_range_count = 2 * summary.index_bytes / std::max<uint64_t>(config_.split_index_bytes, 1);
   load_range_limit_ =
       std::min(capacity_range_limit_, (config_.max_ranges_per_thread * thread_count) + size_range_count);

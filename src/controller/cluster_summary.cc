@@ -1,11 +1,13 @@
 #include "controller/cluster_summary.h"
 
 #include "controller/target_map.h"
+#include "protocol/zone_reserve.h"
 
 namespace zonestore {
 namespace {
 
 void add_target(ClusterSummary& summary, const NodeEntry& node) {
+  const uint64_t previous_free_zone_count = summary.free_zone_count;
   for (const pb::DriveReport& drive : node.drives) {
     if (!node.is_drive_writable(drive)) continue;
     const uint64_t capacity_bytes = drive.total_zone_count() * drive.zone_capacity_bytes();
@@ -16,6 +18,9 @@ void add_target(ClusterSummary& summary, const NodeEntry& node) {
     summary.free_zone_count += drive.free_zone_count();
     summary.active_zone_limit += drive.max_active_zones() == 0 ? drive.total_zone_count() : drive.max_active_zones();
   }
+  summary.domain_free_zone_counts[node.record.failure_domain()] +=
+      std::max<uint64_t>(summary.free_zone_count - previous_free_zone_count, kSurvivorReserveZoneCount) -
+      kSurvivorReserveZoneCount;
 }
 
 void add_gc_summary(pb::GcSummary& total, const pb::GcSummary& gc) {
@@ -36,14 +41,18 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
     if (target_state == pb::TARGET_STATE_UP) add_target(summary, node);
   }
   summary.is_complete = !summary.has_unknown_target && !state.ranges.empty() && state.halt_reason.empty();
+  summary.awaits_only_placement = summary.is_complete;
   for (const auto& [range_id, range] : state.ranges) {
     summary.live_bytes += range.report.live_bytes();
     summary.index_bytes += range.report.index_bytes();
     summary.under_replicated_segments += range.report.under_replicated_segments();
     summary.unreadable_segments += range.report.unreadable_segments();
     summary.draining_segments += range.report.draining_segments();
-    summary.is_complete &=
+    const bool is_current =
         state.is_serving(range) && state.map.has_current_topology(state.find_owner(range)->reported_version);
+    summary.is_complete &= is_current;
+    summary.awaits_only_placement &=
+        is_current || (range.has_report() && range.report.stall_reason().starts_with(kAllocationFailurePrefix));
   }
   return summary;
 }

@@ -23,6 +23,7 @@ struct ClusterSummary {
   uint64_t free_zone_count = 0;
   uint64_t active_zone_limit = 0;
   std::map<std::string, uint64_t> domain_capacity_bytes;
+  std::map<std::string, uint64_t> domain_free_zone_counts;  // Without the zones that targets refuse to GC.
   bool has_unknown_target = false;
   bool has_down_target = false;  // Within its restart grace period, so its replicas may yet be lost.
 
@@ -32,6 +33,8 @@ struct ClusterSummary {
   uint64_t unreadable_segments = 0;
   uint64_t draining_segments = 0;
   bool is_complete = false;  // Every range serves, and has reported since the last topology change in `map_version`.
+  // The same, except for ranges whose recovery has read its log and cannot allocate a segment.
+  bool awaits_only_placement = false;
   pb::MapVersion map_version;
 };
 

@@ -89,4 +89,16 @@ Task<Result<std::shared_ptr<const LifecycleBuckets>>> LifecycleRuleCache::get_bu
   co_return buckets_;
 }
 
+Task<Result<std::set<uint64_t>>> LifecycleRuleCache::read_bucket_ids() {
+  ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(kBucketKeyPrefix));
+  std::set<uint64_t> bucket_ids;
+  for (const CoordinatorEntry& entry : entries) {
+    pb::Bucket bucket;
+    if (!bucket.ParseFromString(entry.value))
+      co_return make_error(ErrorCode::kCorruption, "malformed key={}", entry.key);
+    bucket_ids.insert(bucket.bucket_id());
+  }
+  co_return bucket_ids;
+}
+
 }  // namespace zonestore

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -41,6 +42,8 @@ class LifecycleRuleCache {
 
   // Fails rather than return rules that are older than `max_age`, so a removed rule soon stops deleting.
   Task<Result<std::shared_ptr<const LifecycleBuckets>>> get_buckets();
+  // Returns the ids of all buckets, from a read that starts after the call.
+  Task<Result<std::set<uint64_t>>> read_bucket_ids();
 
  private:
   Runtime& runtime_;

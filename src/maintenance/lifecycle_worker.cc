@@ -92,14 +92,21 @@ Task<Result<void>> LifecycleWorker::abort_uploads() {
 
     ZS_CO_ASSIGN(const auto buckets, co_await rules_.get_buckets());
     std::vector<pb::RangeRequest> requests;
+    std::optional<std::set<uint64_t>> bucket_ids;
     for (const auto& [key, upload] : uploads) {
+      // DeleteBucket leaves the bucket's uploads behind if it is interrupted after the removal from etcd.
+      const bool was_closed = context_.range.was_bucket_closed(get_bucket_id(key));
+      if (was_closed && !bucket_ids) {
+        ZS_CO_ASSIGN(bucket_ids, co_await rules_.read_bucket_ids());
+      }
+      const bool is_orphan = was_closed && bucket_ids && !bucket_ids->contains(get_bucket_id(key));
       const auto bucket = buckets->find(get_bucket_id(key));
       const bool is_expired =
           upload.kind() == pb::UPLOAD_KIND_BODY
               ? is_body_idle(key, upload, body_progress)
               : bucket != buckets->end() &&
                     is_multipart_upload_expired(bucket->second.settings(), get_object_key(key), upload, get_time());
-      if (!is_expired) continue;
+      if (!is_expired && !is_orphan) continue;
       pb::RangeRequest& request = requests.emplace_back();
       request.set_key(key);
       request.set_bucket_generation(UINT64_MAX);  // A body may outlive its bucket.

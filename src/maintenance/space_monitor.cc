@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <ranges>
+
+#include "cluster/placeable_space.h"
+#include "protocol/zone_reserve.h"
 
 namespace zonestore {
 namespace {
@@ -11,22 +13,21 @@ namespace {
 constexpr Duration kHeadroomLifetime = 2ms;
 constexpr double kReserveFraction = 0.003;
 constexpr double kThrottleFraction = 0.005;
-// A range may need a new log, checkpoint and survivor segment, but not every range needs all of them at once.
-constexpr double kReservedSegmentsPerRange = 1.5;
-constexpr double kMinReserveZoneCount = 3;
+// After a restart of all gateways, every range needs a new log, checkpoint and survivor segment before GC frees any.
+constexpr double kReservedSegmentsPerRange = 3;
+constexpr double kMinReserveZoneCount = kSurvivorReserveZoneCount + 2;
 constexpr double kMaxReserveFraction = 0.3;
 
-// Returns how much data fits with one replica in each of three domains.
-double compute_placeable_bytes(const std::map<std::string_view, double>& bytes_by_domain) {
-  if (bytes_by_domain.size() < kReplicaCount) return 0;
-  std::vector<double> sizes;
-  for (const auto& [domain, bytes] : bytes_by_domain) sizes.push_back(bytes);
-  std::ranges::sort(sizes, std::greater());
-  const double rest = std::accumulate(sizes.begin() + 2, sizes.end(), 0.0);
-  return std::min({rest, (rest + sizes[1]) / 2, (rest + sizes[1] + sizes[0]) / 3});
-}
-
 }  // namespace
+
+void SpaceMonitor::set_cluster_space(pb::ClusterSpace space) {
+  cluster_space_ = std::move(space);
+  std::map<std::string_view, double> zone_counts;
+  for (const auto& [target_id, target] : services_.view.get_targets()) {
+    if (is_writable(target)) zone_counts[target.failure_domain] += target.total_zone_count;
+  }
+  placeable_segment_count_ = compute_placeable_space(zone_counts);
+}
 
 double SpaceMonitor::get_live_fraction() const {
   if (cluster_space_.capacity_bytes() == 0) return 0;
@@ -35,8 +36,9 @@ double SpaceMonitor::get_live_fraction() const {
 
 Watermarks SpaceMonitor::get_watermarks(const TargetInfo& target) const {
   const double zone_count = target.total_zone_count;
-  const double share = zone_count / std::max(zone_count, static_cast<double>(cluster_space_.total_zone_count()));
-  const double range_reserve = kReservedSegmentsPerRange * kReplicaCount * cluster_space_.range_count() * share;
+  // The fraction of all segments that may need a replica on this target.
+  const double share = zone_count / std::max(zone_count, placeable_segment_count_);
+  const double range_reserve = kReservedSegmentsPerRange * cluster_space_.range_count() * share;
   Watermarks watermarks;
   watermarks.reserve = std::round(std::min(
       std::max(kMinReserveZoneCount + range_reserve, kReserveFraction * zone_count), kMaxReserveFraction * zone_count));
@@ -82,8 +84,8 @@ const Headroom& SpaceMonitor::get_headroom() {
     needs_collection |= free_zone_count < watermarks.collect;
   }
   headroom_ = {.domain_count = free_bytes.size(),
-               .bytes = compute_placeable_bytes(free_bytes),
-               .throttle_bytes = compute_placeable_bytes(throttle_bytes),
+               .bytes = compute_placeable_space(free_bytes),
+               .throttle_bytes = compute_placeable_space(throttle_bytes),
                .needs_collection = needs_collection};
   return headroom_;
 }

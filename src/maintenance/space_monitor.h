@@ -28,7 +28,7 @@ class SpaceMonitor {
  public:
   SpaceMonitor(SegmentServices& services, const MaintenanceConfig& config) : services_(services), config_(config) {}
 
-  void set_cluster_space(pb::ClusterSpace space) { cluster_space_ = std::move(space); }
+  void set_cluster_space(pb::ClusterSpace space);
   const pb::ClusterSpace& get_cluster_space() const { return cluster_space_; }
   double get_live_fraction() const;
 
@@ -44,6 +44,7 @@ class SpaceMonitor {
   SegmentServices& services_;
   const MaintenanceConfig& config_;
   pb::ClusterSpace cluster_space_;
+  double placeable_segment_count_ = 0;
   Headroom headroom_;
   TimePoint headroom_expiry_time_;
 };

@@ -29,7 +29,10 @@ Task<Result<void>> WriteThrottle::admit_write(uint64_t payload_bytes, size_t ran
   if (!lock) lock = co_await queue_lock_.acquire();
   while (true) {
     const double rate = refill_tokens(range_count);
-    if (token_bytes_ > 0) break;
+    // With small zones, one large payload could use up the reserve.
+    const Headroom& headroom = space_.get_headroom();
+    if (token_bytes_ > 0 && headroom.bytes >= std::min(static_cast<double>(payload_bytes), 2 * headroom.throttle_bytes))
+      break;
     services_.targets.refresh_space(kMaxSpaceAge);
     const bool is_exhausted = exhaustion_time_ && runtime.get_time() - *exhaustion_time_ >= kMaxWait;
     if (runtime.get_time() >= deadline || (is_exhausted && is_cluster_full()))

@@ -4,8 +4,14 @@
 
 namespace zonestore {
 
-// The log leaves this many zones free on each target. They are for checkpoints, which alone can free zones without any
-// other write.
-inline constexpr uint32_t kLogReserveZoneCount = 1;
+// The free zones that each kind of write leaves on a target. Each kind leaves a zone for the next step towards freeing
+// one: survivors need a log record, the log may need recovery's rewrite, and a rewrite needs a checkpoint. A checkpoint
+// frees zones by itself, so it may take the last one.
+inline constexpr uint32_t kRewriteReserveZoneCount = 1;
+inline constexpr uint32_t kLogReserveZoneCount = 2;
+inline constexpr uint32_t kSurvivorReserveZoneCount = 3;
+
+// Starts the error message of a failed segment allocation, and thus the stall reason of a range that waits for one.
+inline constexpr const char* kAllocationFailurePrefix = "cannot allocate a segment";
 
 }  // namespace zonestore

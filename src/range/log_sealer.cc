@@ -47,9 +47,11 @@ class LogSealer {
     request.set_seal(true);
     request.set_min_lsn(min_lsn_);
     while (true) {
-      if (auto summary = co_await fetch_summary(services_.targets, request, kAttemptTimeout / 3)) {
+      auto summary = co_await fetch_summary(services_.targets, request, kAttemptTimeout / 3);
+      segment->is_drive_gone[replica_index] = !summary && summary.error().detail == kDriveGoneDetail;
+      reply_arrived_.notify_all();
+      if (summary) {
         segment->summaries[replica_index] = *std::move(summary);
-        reply_arrived_.notify_all();
         co_return;
       }
       co_await services_.runtime.sleep_for(200ms);

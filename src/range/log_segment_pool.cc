@@ -18,10 +18,10 @@ constexpr size_t kHighestMinimumCount = 48;
 // Five targets need all ten of their triples to survive every pair of failures.
 constexpr size_t kMaxCoverageCount = 10;
 constexpr Duration kCoverageRetryInterval = 30s;
-// Records go to an unwritten segment on a suspected target only within these bounds, because that round takes zones on
-// the other two targets and probably fails.
-constexpr size_t kMaxSpeculativeOpenCount = 3;
-constexpr uint32_t kMinSpeculativeFreeZoneCount = 8;
+// Each hedge to an unwritten segment takes zones, even if its round fails. Two slow targets need three open segments.
+// More are opened only with ample free zones, so that hedging does not use up GC's reserve.
+constexpr size_t kUsualOpenCount = 3;
+constexpr uint32_t kAmpleFreeZoneCount = 12;
 
 bool has_target(const pb::Segment& segment, uint32_t target_id) {
   return std::ranges::any_of(segment.replicas(), [&](const auto& replica) { return replica.target_id() == target_id; });
@@ -206,16 +206,20 @@ std::vector<const pb::Segment*> LogSegmentPool::list_healthy_segments() const {
 }
 
 std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records) {
-  auto selected = std::ranges::find_if(writable_, [&](const auto& segment) { return is_healthy(*segment); });
-  if (selected == writable_.end()) {
-    pool_shrank_.notify_all();
+  const auto can_use = [&](const WritableSegment& segment) {
+    if (segment.is_slow) return false;
+    if (!has_records || segment.occupies_zones()) return true;
     const size_t open_count = std::ranges::count_if(writable_, &WritableSegment::occupies_zones);
-    selected = std::ranges::find_if(writable_, [&](const auto& segment) {
-      if (segment->is_slow) return false;
-      return !has_records || segment->occupies_zones() ||
-             (open_count < kMaxSpeculativeOpenCount &&
-              get_min_free_zone_count(*segment) >= kMinSpeculativeFreeZoneCount);
-    });
+    const uint32_t free_zone_count = get_min_free_zone_count(segment);
+    if (!is_healthy(segment)) return open_count < kUsualOpenCount && free_zone_count >= kAmpleFreeZoneCount;
+    return open_count == 0 || free_zone_count >= kAmpleFreeZoneCount ||
+           (open_count < kUsualOpenCount && free_zone_count > kSurvivorReserveZoneCount + 1);
+  };
+  auto selected =
+      std::ranges::find_if(writable_, [&](const auto& segment) { return is_healthy(*segment) && can_use(*segment); });
+  if (selected == writable_.end()) {
+    selected = std::ranges::find_if(writable_, [&](const auto& segment) { return can_use(*segment); });
+    if (list_healthy_segments().empty()) pool_shrank_.notify_all();
   }
   return selected == writable_.end() ? nullptr : *selected;
 }

@@ -199,6 +199,7 @@ ObjectIndex& Range::get_index() { return parts_->state.get_index(); }
 SegmentAllocator& Range::get_allocator() { return parts_->allocator; }
 const std::map<SegmentId, pb::Segment>& Range::get_segments() const { return parts_->state.get_segments(); }
 bool Range::is_primary(const pb::Segment& segment) const { return is_primary_range(get_root(), segment); }
+bool Range::was_bucket_closed(uint64_t bucket_id) const { return parts_->state.is_bucket_closed(bucket_id, 0); }
 void Range::request_checkpoint() { parts_->checkpointer.request_checkpoint(); }
 
 bool Range::is_in_root(SegmentId segment_id) const {

@@ -62,6 +62,8 @@ class Range {
   // this range is not the primary.
   const std::map<SegmentId, pb::Segment>& get_segments() const;
   bool is_primary(const pb::Segment& segment) const;
+  // Whether a DeleteBucket has closed any generation of the bucket here.
+  bool was_bucket_closed(uint64_t bucket_id) const;
   // True for log and manifest segments that the root lists, or may soon list. They are neither collected nor repaired.
   bool is_in_root(SegmentId segment_id) const;
   // True if the index, the root, the installed checkpoint or a pin refers to the segment, or if usage is not yet exact.

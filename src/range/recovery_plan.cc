@@ -109,6 +109,7 @@ WitnessStrength get_witness_strength(const SealedSegment& segment) {
     has_intact |= !summary->torn_tail();
     has_running |= is_running_witness(summary);
   }
+  if (undamaged_count > 0) reply_count += static_cast<int>(std::ranges::count(segment.is_drive_gone, true));
   if (reply_count == kReplicaCount) return WitnessStrength::kComplete;
   // The root bounds a closed segment's records, so plan_recovery() notices if one is missing.
   if (has_running || segment.listing.has_last_lsn()) return WitnessStrength::kRunning;

@@ -16,6 +16,7 @@ namespace zonestore {
 struct SealedSegment {
   pb::LogSegment listing;
   std::array<std::optional<pb::ReadSummaryResponse>, kReplicaCount> summaries;
+  std::array<bool, kReplicaCount> is_drive_gone{};  // Its target answered that the drive is failed, stale or replaced.
 };
 
 // How well a segment's summaries prove that they list every record that committed in it.
@@ -23,7 +24,7 @@ enum class WitnessStrength : uint8_t {
   kInsufficient,
   kRestarted,  // Sufficient unless a drive was rolled back undetected.
   kRunning,    // An undamaged replica whose target has not restarted.
-  kComplete,   // All three replicas.
+  kComplete,   // All three replicas, or an undamaged one and every other whose drive is not gone.
 };
 
 WitnessStrength get_witness_strength(const SealedSegment& segment);

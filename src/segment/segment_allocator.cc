@@ -5,6 +5,7 @@
 #include <list>
 
 #include "base/probe.h"
+#include "protocol/zone_reserve.h"
 
 namespace zonestore {
 namespace {
@@ -48,6 +49,7 @@ Task<Result<AllocatedSegment>> SegmentAllocator::allocate_segment(pb::SegmentKin
   std::string cause = "no reply from the targets";
   Condition progress;
   std::list<Attempt> attempts;
+  bool is_full = false;
   while (true) {
     bool has_viable_attempt = false;
     for (Attempt& attempt : attempts) {
@@ -56,12 +58,15 @@ Task<Result<AllocatedSegment>> SegmentAllocator::allocate_segment(pb::SegmentKin
       has_viable_attempt |= replica_count + attempt.pending_targets.size() == kReplicaCount;
       for (const auto& [target_id, error] : std::exchange(attempt.errors, {})) {
         ZS_PROBE("allocator.target_failed");
+        // Placement returns to an avoided target only if it has no alternative.
+        is_full |= error.code == ErrorCode::kNoSpace && std::ranges::count(hint.avoided_targets, target_id) > 0;
         hint.avoided_targets.insert(hint.avoided_targets.begin(), target_id);
         cause = fmt::format("target_id={}: {}", target_id, error.message);
         hedge_time = runtime.get_time();
       }
     }
-    if (runtime.get_time() >= deadline || (attempts.size() == kMaxAttemptCount && !has_viable_attempt)) break;
+    if (runtime.get_time() >= deadline || ((is_full || attempts.size() == kMaxAttemptCount) && !has_viable_attempt))
+      break;
     if (runtime.get_time() >= hedge_time) {
       if (has_viable_attempt) {
         ZS_PROBE("allocator.hedged");
@@ -80,7 +85,7 @@ Task<Result<AllocatedSegment>> SegmentAllocator::allocate_segment(pb::SegmentKin
     co_await progress.wait_until(runtime, hedge_time);
   }
   services_.view.request_refresh();
-  co_return make_error(ErrorCode::kUnavailable, "cannot allocate a segment: {}", cause);
+  co_return make_error(ErrorCode::kUnavailable, "{}: {}", kAllocationFailurePrefix, cause);
 }
 
 Task<Result<pb::Replica>> SegmentAllocator::allocate_repair_replica(pb::Segment segment, uint32_t target_id) {
