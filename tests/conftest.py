@@ -26,14 +26,14 @@ def start_cluster(tmp_path_factory):
 @pytest.fixture(scope="session")
 def shared_cluster(tmp_path_factory):
     """One cluster per pytest worker, for tests that inject no fault."""
-    options = {"gateways": 2, "targets": 3, "backend": "memory", "access_log": True}
+    options = {"gateways": 2, "targets": 3, "drives": 1, "drive_size": "768MiB", "backend": "memory"}
     with run_cluster(tmp_path_factory.mktemp("shared_cluster"), **options) as cluster:
         yield cluster
 
 
 @pytest.fixture(scope="session")
 def s3(shared_cluster):
-    return create_client(shared_cluster.endpoints[0], shared_cluster.credentials)
+    return create_client(shared_cluster.endpoints[0], shared_cluster.credentials, retries={"mode": "standard"})
 
 
 @pytest.fixture

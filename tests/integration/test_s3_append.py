@@ -22,7 +22,8 @@ def test_retry_returns_original_result(s3, bucket, size):
 
 
 @pytest.mark.parametrize(
-    ("offset", "body", "reason"), [(7, b"x", "gap"), (4, b"efg", "overlap"), (4, b"xyz", "conflict"), (0, b"x", "conflict")]
+    ("offset", "body", "reason"),
+    [(7, b"x", "gap"), (4, b"efg", "overlap"), (4, b"xyz", "conflict"), (0, b"x", "conflict")],
 )
 def test_wrong_offset_reports_size_and_reason(s3, bucket, offset, body, reason):
     append_object(s3, bucket, "trip", 0, b"abcdef")

@@ -61,7 +61,9 @@ def run_javascript(transfer):
 def run_rclone(transfer):
     program = ["rclone", f"--config={os.devnull}", "--s3-provider=Other", "--s3-env-auth", "--s3-upload-cutoff=8M"]
     program.append(f"--s3-endpoint={transfer.endpoint}")
-    transfer.run_file_commands(program, upload="copyto", download="copyto", copy="copyto", remove="deletefile", scheme=":s3:")
+    transfer.run_file_commands(
+        program, upload="copyto", download="copyto", copy="copyto", remove="deletefile", scheme=":s3:"
+    )
 
 
 def run_s5cmd(transfer):

@@ -94,7 +94,9 @@ def test_aborted_upload_does_not_exist(s3, bucket):
             operation(**upload, **arguments)
 
 
-@pytest.mark.parametrize(("algorithm", "checksum_type"), [("CRC32", "FULL_OBJECT"), ("CRC32", "COMPOSITE"), ("SHA256", "COMPOSITE")])
+@pytest.mark.parametrize(
+    ("algorithm", "checksum_type"), [("CRC32", "FULL_OBJECT"), ("CRC32", "COMPOSITE"), ("SHA256", "COMPOSITE")]
+)
 def test_object_checksum_follows_from_parts(s3, bucket, algorithm, checksum_type):
     field = f"Checksum{algorithm}"
     expected = compute_checksum(algorithm, CONTENT)

@@ -21,7 +21,9 @@ def test_put_get_head_delete(s3, bucket, size):
         read_object(s3, bucket, "key")
 
 
-@pytest.mark.parametrize("key", [" ", "a+b c%20?#&=", "/a//b/../c/", "<&>\"'", "行车/é🚗", "a\r\nb", "k" * 1024], ids=range(7))
+@pytest.mark.parametrize(
+    "key", [" ", "a+b c%20?#&=", "/a//b/../c/", "<&>\"'", "行车/é🚗", "a\r\nb", "k" * 1024], ids=range(7)
+)
 def test_key_is_preserved(s3, bucket, key):
     s3.put_object(Bucket=bucket, Key=key, Body=b"content")
     assert list_keys(s3, bucket) == [key]

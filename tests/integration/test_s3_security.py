@@ -1,4 +1,4 @@
-from pathlib import Path
+import json
 
 import pytest
 import requests
@@ -85,7 +85,7 @@ def test_revocation_reaches_every_gateway(shared_cluster, bucket):
 
 
 def test_keys_rotate_without_restart(shared_cluster, bucket):
-    key = shared_cluster.run_json_command("key", "add")
+    key = json.loads(shared_cluster.run_command("key", "add"))
     wait_until(lambda: count_accepting_gateways(shared_cluster, key, bucket) == 2, "the key is accepted")
     shared_cluster.run_command("key", "remove", key["access_key_id"])
     wait_until(lambda: count_accepting_gateways(shared_cluster, key, bucket) == 0, "the key is refused")
@@ -118,6 +118,6 @@ def test_access_log_names_reader_and_deleter(shared_cluster, bucket):
         f"operation={operation} bucket={bucket} key=a/two%0Alines status={status}"
         for operation, status, response in responses
     ]
-    path = Path(gateway["data_directory"]) / "access.log"
+    path = shared_cluster.directory / "logs" / f"{gateway['name']}-access.log"
     wait_until(lambda: all(line in path.read_text() for line in expected_lines), f"{path} has {expected_lines}")
     assert credentials["secret_access_key"] not in path.read_text()

@@ -34,7 +34,9 @@ def read_response(connection: socket.socket, method: str = "GET") -> RawResponse
 class RawClient:
     def __init__(self, endpoint: str, credentials: Mapping[str, str]) -> None:
         self.url = urlsplit(endpoint)
-        self.signer = SigV4Auth(Credentials(credentials["access_key_id"], credentials["secret_access_key"]), "s3", REGION)
+        self.signer = SigV4Auth(
+            Credentials(credentials["access_key_id"], credentials["secret_access_key"]), "s3", REGION
+        )
 
     def start_request(self, method: str, target: str, headers: Mapping[str, str]) -> socket.socket:
         """Sends the request head on a new connection."""
