@@ -9,7 +9,7 @@
 #include "base/file_descriptor.h"
 #include "runtime/event_loop.h"
 
-struct io_uring;
+struct io_uring;  // NOLINT(readability-identifier-naming): declared by liburing.
 
 namespace zonestore {
 

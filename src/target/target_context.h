@@ -12,7 +12,7 @@
 
 namespace zonestore {
 
-// What a write is for. Replica kinds come first, in descending priority for zones and active zone slots.
+// What a write is for. Replica kinds come first, in descending priority for active zone slots.
 enum class WriteKind : uint8_t { kLog, kCheckpoint, kSurvivor, kRepair, kMetadata };
 
 WriteKind get_write_kind(const pb::ReplicaHeader& header);

@@ -15,7 +15,7 @@ TEST_F(AppendTest, FlushesRecordsBeforeTheReply) {
   const pb::Replica replica = create_replica(0);
   std::vector<uint32_t> record_numbers(60);
   std::iota(record_numbers.begin(), record_numbers.end(), 1);
-  ASSERT_THAT(append_records(replica, record_numbers), Succeeds());
+  ASSERT_THAT(append_records(replica, record_numbers), is_successful());
   EXPECT_EQ(locate_zone(replica).summary.records.size(), 60);
   EXPECT_EQ(read_presences(replica, 62), "A" + std::string(60, 'P') + "A");
 }
@@ -24,23 +24,23 @@ TEST_F(AppendTest, StoresConcurrentDuplicatesOnce) {
   const pb::Replica replica = create_replica(0);
   std::vector<Task<Result<void>>> appends;
   while (appends.size() < 5) appends.push_back(start_append(replica, {0}));
-  EXPECT_THAT(runtime.run_task(when_all(std::move(appends))), testing::Each(Succeeds()));
-  EXPECT_THAT(append_records(replica, {0}), Succeeds());
+  EXPECT_THAT(runtime.run_task(when_all(std::move(appends))), testing::Each(is_successful()));
+  EXPECT_THAT(append_records(replica, {0}), is_successful());
   EXPECT_LT(media[0][0].get_zone_table().get_written_bytes(locate_zone(replica).zone_id), 2 * kPayloadSize);
 }
 
 TEST_F(AppendTest, RejectsOtherContentForAStoredRecordNumber) {
   auto [request, payload] = make_append(create_replica(0, {0}), {1});
   request.mutable_records(0)->set_record_number(0);
-  EXPECT_THAT(call_target(0, kAppendRecords, request, payload), FailsWith(ErrorCode::kInvalidArgument));
+  EXPECT_THAT(call_target(0, kAppendRecords, request, payload), fails_with(ErrorCode::kInvalidArgument));
 }
 
 TEST_F(AppendTest, StoresNothingOfAMalformedRequest) {
   const pb::Replica replica = create_replica(0);
   auto [request, payload] = make_append(replica, {0, 1});
-  EXPECT_THAT(call_target(0, kAppendRecords, request, payload.slice(0, 4000)), FailsWith(ErrorCode::kInvalidArgument));
+  EXPECT_THAT(call_target(0, kAppendRecords, request, payload.slice(0, 4000)), fails_with(ErrorCode::kInvalidArgument));
   request.mutable_records(1)->set_payload_crc32c(1);
-  EXPECT_THAT(call_target(0, kAppendRecords, request, payload), FailsWith(ErrorCode::kCorruption));
+  EXPECT_THAT(call_target(0, kAppendRecords, request, payload), fails_with(ErrorCode::kCorruption));
   EXPECT_EQ(read_presences(replica, 2), "AA");
 }
 
@@ -48,9 +48,9 @@ TEST_F(AppendTest, KeepsRoomForTheFooterInAFullReplica) {
   const pb::Replica replica = create_replica(0);
   uint32_t record_count = 0;
   while (append_records(replica, {record_count})) ++record_count;
-  EXPECT_THAT(append_records(replica, {record_count}), FailsWith(ErrorCode::kZoneFull));
+  EXPECT_THAT(append_records(replica, {record_count}), fails_with(ErrorCode::kZoneFull));
   EXPECT_GT(record_count * kPayloadSize, geometry.zone_capacity_bytes * 9 / 10);
-  ASSERT_THAT(seal_replica(replica), Succeeds());
+  ASSERT_THAT(seal_replica(replica), is_successful());
   runtime.run_for(1s);
   config.offset_cache_bytes = 0;
   start_target(0);
@@ -60,9 +60,9 @@ TEST_F(AppendTest, KeepsRoomForTheFooterInAFullReplica) {
 TEST_F(AppendTest, FailedAppendSealsTheReplicaWithoutDamage) {
   const pb::Replica replica = create_replica(0, {0});
   media[0][0].get_faults().append_failure_probability = 1;
-  EXPECT_THAT(append_records(replica, {1}), FailsWith(ErrorCode::kIoError));
+  EXPECT_THAT(append_records(replica, {1}), fails_with(ErrorCode::kIoError));
   media[0][0].get_faults().append_failure_probability = 0;
-  EXPECT_THAT(append_records(replica, {2}), FailsWith(ErrorCode::kFenced));
+  EXPECT_THAT(append_records(replica, {2}), fails_with(ErrorCode::kFenced));
   runtime.run_for(1s);
   start_target(0);
   EXPECT_EQ(read_presences(replica, 3), "PAA");
@@ -71,9 +71,9 @@ TEST_F(AppendTest, FailedAppendSealsTheReplicaWithoutDamage) {
 TEST_F(AppendTest, FailedFlushFailsTheDrive) {
   const pb::Replica replica = create_replica(0, {0});
   media[0][0].get_faults().flush_failure_probability = 1;
-  EXPECT_THAT(append_records(replica, {1}), FailsWith(ErrorCode::kIoError));
+  EXPECT_THAT(append_records(replica, {1}), fails_with(ErrorCode::kIoError));
   EXPECT_EQ(get_drive_report(0).state(), pb::DRIVE_STATE_FAILED);
-  EXPECT_THAT(seal_replica(replica), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(seal_replica(replica), fails_with(ErrorCode::kUnavailable));
   EXPECT_EQ(read_presences(replica, 2), "UU");
 }
 
@@ -81,25 +81,25 @@ TEST_F(FencingTest, SealWaitsForAppendsInFlightAndRejectsLaterOnes) {
   const pb::Replica replica = create_replica(0);
   media[0][0].get_faults().min_latency = 10ms;
   TaskScope scope;
-  scope.spawn([&]() -> Task<> { EXPECT_THAT(co_await start_append(replica, {0}), Succeeds()); });
+  scope.spawn([&]() -> Task<> { EXPECT_THAT(co_await start_append(replica, {0}), is_successful()); });
   runtime.run_for(1ms);
   EXPECT_THAT(list_records(replica), ElementsAre(0));
-  EXPECT_THAT(append_records(replica, {1}), FailsWith(ErrorCode::kFenced));
-  EXPECT_THAT(append_records(replica, {0}), FailsWith(ErrorCode::kFenced));
-  EXPECT_THAT(append_records(replica, {}), FailsWith(ErrorCode::kFenced));
+  EXPECT_THAT(append_records(replica, {1}), fails_with(ErrorCode::kFenced));
+  EXPECT_THAT(append_records(replica, {0}), fails_with(ErrorCode::kFenced));
+  EXPECT_THAT(append_records(replica, {}), fails_with(ErrorCode::kFenced));
 }
 
 TEST_F(FencingTest, ReadBarrierNeedsNoDriveCommand) {
   const pb::Replica replica = create_replica(0, {0});
   media[0][0].get_faults().is_paused = true;
-  EXPECT_THAT(append_records(replica, {}), Succeeds());
+  EXPECT_THAT(append_records(replica, {}), is_successful());
 }
 
 TEST_F(FencingTest, RestartSealsWrittenAndUnwrittenReplicas) {
   const std::array replicas{create_replica(0), create_replica(0, {0})};
   start_target(0);
   for (const pb::Replica& replica : replicas) {
-    EXPECT_THAT(append_records(replica, {}), FailsWith(ErrorCode::kFenced));
+    EXPECT_THAT(append_records(replica, {}), fails_with(ErrorCode::kFenced));
     const pb::ReadSummaryResponse summary = seal_replica(replica).value();
     EXPECT_TRUE(summary.restarted());
     EXPECT_FALSE(summary.damaged() || summary.torn_tail());
@@ -112,21 +112,21 @@ TEST_F(FencingTest, DuplicateAllocationDoesNotUndoASealOrReset) {
   const pb::Replica replica = allocate_replica(0, header).value();
   EXPECT_EQ(allocate_replica(0, header).value().SerializeAsString(), replica.SerializeAsString());
   EXPECT_FALSE(seal_replica(replica).value().restarted());
-  EXPECT_THAT(allocate_replica(0, header), FailsWith(ErrorCode::kFenced));
-  ASSERT_THAT(reset_replica(replica), Succeeds());
-  EXPECT_THAT(allocate_replica(0, header), FailsWith(ErrorCode::kFenced));
-  EXPECT_THAT(append_records(replica, {}), FailsWith(ErrorCode::kFenced));
+  EXPECT_THAT(allocate_replica(0, header), fails_with(ErrorCode::kFenced));
+  ASSERT_THAT(reset_replica(replica), is_successful());
+  EXPECT_THAT(allocate_replica(0, header), fails_with(ErrorCode::kFenced));
+  EXPECT_THAT(append_records(replica, {}), fails_with(ErrorCode::kFenced));
 }
 
 TEST_F(FencingTest, DuplicateAllocationAfterARestartDoesNotAdmitTheOldWriter) {
   const std::array headers{make_header(), make_header()};
   const std::array replicas{allocate_replica(0, headers[0]).value(), allocate_replica(0, headers[1]).value()};
   start_target(0);
-  ASSERT_THAT(allocate_replica(0, headers[0]), Succeeds());
-  EXPECT_THAT(append_records(replicas[0], {0}), FailsWith(ErrorCode::kFenced));
+  ASSERT_THAT(allocate_replica(0, headers[0]), is_successful());
+  EXPECT_THAT(append_records(replicas[0], {0}), fails_with(ErrorCode::kFenced));
   EXPECT_TRUE(seal_replica(replicas[0]).value().restarted());
-  ASSERT_THAT(seal_replica(replicas[1]), Succeeds());
-  EXPECT_THAT(allocate_replica(0, headers[1]), FailsWith(ErrorCode::kFenced));
+  ASSERT_THAT(seal_replica(replicas[1]), is_successful());
+  EXPECT_THAT(allocate_replica(0, headers[1]), fails_with(ErrorCode::kFenced));
 }
 
 TEST_F(ReportTest, PagesSummariesAndZoneReports) {
@@ -153,7 +153,7 @@ TEST_F(ReportTest, RecoversIntervalsRootSequencesAndRecordLimits) {
   *header.mutable_interval() = make_interval(std::string(1032, 'c'), std::string(1032, 'f'));
   auto [append, payload] = make_append(allocate_replica(0, header).value(), {4});
   append.set_root_sequence(17);
-  ASSERT_THAT(call_target(0, kAppendRecords, append, payload), Succeeds());
+  ASSERT_THAT(call_target(0, kAppendRecords, append, payload), is_successful());
   start_target(0);
   runtime.run_for(1s);
 

@@ -32,9 +32,9 @@ class CopyTest : public TargetFixture {
 
   void expect_repair_to_need_target_2(const pb::CopyReplicaRequest& request) {
     network.set_fault("target-2", Fault::kDropRequest);
-    EXPECT_THAT(call_target(0, kCopyReplica, request), FailsWith(ErrorCode::kUnavailable));
+    EXPECT_THAT(call_target(0, kCopyReplica, request), fails_with(ErrorCode::kUnavailable));
     network.set_fault("target-2", Fault::kNone);
-    EXPECT_THAT(call_target(0, kCopyReplica, request), Succeeds());
+    EXPECT_THAT(call_target(0, kCopyReplica, request), is_successful());
     EXPECT_EQ(read_presences(request.destination(), 4), "PPPA");
   }
 };
@@ -48,8 +48,8 @@ TEST_F(CopyTest, RenumbersRecordsFromALocalSourceWithoutUsingTheNetwork) {
     EXPECT_NE(method_id, kReadExtents.id);
     return Fault::kNone;
   };
-  ASSERT_THAT(call_target(0, kCopyRecords, request), Succeeds());
-  ASSERT_THAT(call_target(0, kCopyRecords, request), Succeeds());
+  ASSERT_THAT(call_target(0, kCopyRecords, request), is_successful());
+  ASSERT_THAT(call_target(0, kCopyRecords, request), is_successful());
   network.select_fault = nullptr;
   EXPECT_EQ(read_presences(request.destination(), 71), std::string(70, 'P') + "A");
   EXPECT_EQ(seal_replica(request.destination()).value().records(0).metadata(), "74");
@@ -62,25 +62,25 @@ TEST_F(CopyTest, TakesDamagedRecordsFromOtherReplicasAndReportsThem) {
   corrupt_payload(sources[0], 0);
   corrupt_payload(sources[0], 1);
   const auto request = make_gc_request(sources, {0, 1});
-  ASSERT_THAT(call_target(0, kCopyRecords, request), Succeeds());
+  ASSERT_THAT(call_target(0, kCopyRecords, request), is_successful());
   EXPECT_EQ(read_presences(request.destination(), 2), "PP");
   EXPECT_TRUE(report_zones(1).entries(0).damaged() || report_zones(2).entries(0).damaged());
 }
 
 TEST_F(CopyTest, FailsForAMissingRecordOrAnInvalidSourceIndex) {
   auto request = make_gc_request({create_replica(1, {0})}, {0, 1});
-  EXPECT_THAT(call_target(0, kCopyRecords, request), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(call_target(0, kCopyRecords, request), fails_with(ErrorCode::kUnavailable));
   request.set_source_indexes(1, 1);
-  EXPECT_THAT(call_target(0, kCopyRecords, request), FailsWith(ErrorCode::kInvalidArgument));
+  EXPECT_THAT(call_target(0, kCopyRecords, request), fails_with(ErrorCode::kInvalidArgument));
 }
 
 TEST_F(CopyTest, RepairCopiesTheUnionAndSealsEveryReplica) {
   const auto request = make_repair_request({create_replica(1, {0, 1, 4}), create_replica(2, {0, 1, 2})}, 2);
-  EXPECT_THAT(append_records(request.destination(), {}), FailsWith(ErrorCode::kFenced));
-  ASSERT_THAT(call_target(0, kCopyReplica, request), Succeeds());
-  ASSERT_THAT(call_target(0, kCopyReplica, request), Succeeds());
+  EXPECT_THAT(append_records(request.destination(), {}), fails_with(ErrorCode::kFenced));
+  ASSERT_THAT(call_target(0, kCopyReplica, request), is_successful());
+  ASSERT_THAT(call_target(0, kCopyReplica, request), is_successful());
   EXPECT_TRUE(report_zones(0).entries(0).sealed());
-  EXPECT_THAT(append_records(request.sources(0), {}), FailsWith(ErrorCode::kFenced));
+  EXPECT_THAT(append_records(request.sources(0), {}), fails_with(ErrorCode::kFenced));
   EXPECT_THAT(list_records(request.destination()), testing::ElementsAre(0, 1, 2, 4));
 }
 
@@ -88,7 +88,7 @@ TEST_F(CopyTest, RepairFromACompleteSourceDoesNotWaitForAnUnreachableOne) {
   const auto request = make_repair_request({create_replica(1, {0, 1}), create_replica(2, {0, 1})}, 2);
   network.set_fault("target-1", Fault::kDropRequest);
   const TimePoint start_time = runtime.get_time();
-  EXPECT_THAT(call_target(0, kCopyReplica, request), Succeeds());
+  EXPECT_THAT(call_target(0, kCopyReplica, request), is_successful());
   EXPECT_LT(runtime.get_time() - start_time, 1s);
 }
 
@@ -112,7 +112,7 @@ TEST_F(CopyTest, RepairFailsRatherThanOmitAnUnreadableRecord) {
 TEST_F(CopyTest, RepairOmitsAnUnreadableUncommittedRecord) {
   const auto request = make_repair_request({create_replica(1, {0, 1}), create_replica(2, {0})}, 1);
   corrupt_payload(request.sources(0), 1);
-  EXPECT_THAT(call_target(0, kCopyReplica, request), Succeeds());
+  EXPECT_THAT(call_target(0, kCopyReplica, request), is_successful());
   EXPECT_EQ(read_presences(request.destination(), 2), "PA");
 }
 

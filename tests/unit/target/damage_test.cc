@@ -41,7 +41,7 @@ TEST_F(DamageTest, ReplicaWithALostHeaderIsNeverReportedEmpty) {
 
 TEST_F(DamageTest, DestroyedFullZoneMakesMissingReplicasTorn) {
   const pb::Replica replica = create_replica(0, {0});
-  ASSERT_THAT(seal_replica(replica), Succeeds());
+  ASSERT_THAT(seal_replica(replica), is_successful());
   runtime.run_for(1s);
   const ZoneId zone_id = locate_zone(replica).zone_id;
   uint64_t offset = 0;
@@ -78,7 +78,7 @@ TEST_F(DamageTest, ResetReplicaInAReadOnlyZoneDoesNotReturn) {
   media[0][0].force_zone_state(locate_zone(replica).zone_id, ZoneState::kReadOnly);
   start_target(0);
   EXPECT_EQ(read_presences(replica, 1), "P");
-  ASSERT_THAT(reset_replica(replica), Succeeds());
+  ASSERT_THAT(reset_replica(replica), is_successful());
   runtime.run_for(2s);
   start_target(0);
   EXPECT_EQ(read_presences(replica, 1), "A");
@@ -102,14 +102,15 @@ TEST_F(DamageTest, VerifyRecordMarksOnlyRealDamage) {
   corrupt_payload(request.replica(), 1);
   for (const uint32_t record_number : {0, 7, 1}) {
     request.set_record_number(record_number);
-    ASSERT_THAT(call_target(0, kVerifyRecord, request), Succeeds());
+    ASSERT_THAT(call_target(0, kVerifyRecord, request), is_successful());
     EXPECT_EQ(report_zones(0).entries(0).damaged(), record_number == 1);
   }
 }
 
 TEST_F(DamageTest, ScrubberFindsDamageInPayloadsHeadersAndFooters) {
   std::vector<pb::Replica> replicas;
-  while (replicas.size() < 4) ASSERT_THAT(seal_replica(replicas.emplace_back(create_replica(0, {0, 1}))), Succeeds());
+  while (replicas.size() < 4)
+    ASSERT_THAT(seal_replica(replicas.emplace_back(create_replica(0, {0, 1}))), is_successful());
   runtime.run_for(5s);
   corrupt_payload(replicas[1], 1);
   ASSERT_TRUE(media[0][0].corrupt_byte(locate_zone(replicas[2]).zone_id, 0));
@@ -182,7 +183,7 @@ TEST_P(PowerLossTest, LosesNoAcknowledgedRecordReportsNoDamageAndLeaksNoZone) {
     for (const uint32_t number : replica.acknowledged_numbers) ASSERT_EQ(presences[number], 'P') << "round=" << round;
     ASSERT_THAT(read_presences(obsolete, 2), testing::AnyOf("PP", "AA", "UU"));
     acknowledged_count += replica.acknowledged_numbers.size();
-    ASSERT_THAT(reset_replica(obsolete), Succeeds());
+    ASSERT_THAT(reset_replica(obsolete), is_successful());
     ASSERT_EQ(reset_replica(replica.name).value().space().free_zone_count(), 23) << "round=" << round;
   }
   EXPECT_GT(acknowledged_count, 1000);

@@ -20,7 +20,7 @@ class DriveAdmissionTest : public TargetFixture {
   }
 
   void expect_unknown(const pb::Replica& replica) {
-    EXPECT_THAT(seal_replica(replica), FailsWith(ErrorCode::kUnavailable));
+    EXPECT_THAT(seal_replica(replica), fails_with(ErrorCode::kUnavailable));
     EXPECT_EQ(read_presences(replica, 1), "U");
   }
 
@@ -28,7 +28,7 @@ class DriveAdmissionTest : public TargetFixture {
     restart_from_snapshot(snapshot);
     runtime.run_for(1min);
     EXPECT_EQ(get_drive_report(0).state(), pb::DRIVE_STATE_FOREIGN);
-    EXPECT_THAT(allocate_replica(0, make_header()), FailsWith(ErrorCode::kUnavailable));
+    EXPECT_THAT(allocate_replica(0, make_header()), fails_with(ErrorCode::kUnavailable));
     EXPECT_EQ(media[0][0].take_snapshot().completed_sequence, snapshot.completed_sequence);
     EXPECT_EQ(coordinator.get_entry(kHaltKey).revision, 0);
   }
@@ -37,7 +37,7 @@ class DriveAdmissionTest : public TargetFixture {
     for (int restart = 0; restart < 2; ++restart) {
       start_target(0);
       EXPECT_THAT(coordinator.get_entry(kHaltKey).value, testing::HasSubstr("etcd was lost or restored"));
-      EXPECT_THAT(reset_replica(replica), FailsWith(ErrorCode::kUnavailable));
+      EXPECT_THAT(reset_replica(replica), fails_with(ErrorCode::kUnavailable));
       EXPECT_EQ(read_presences(replica, 1), "P");
       runtime.run_for(1s);
       EXPECT_EQ(report_zones(0).entries_size(), 1);
@@ -136,7 +136,7 @@ TEST_F(DriveAdmissionTest, HaltsIfEtcdWasLostUntilTheHaltKeyIsDeleted) {
   expect_halted_but_readable(replica);
   coordinator.get_state().entries.erase(kHaltKey);
   runtime.run_for(30s);
-  EXPECT_THAT(reset_replica(replica), Succeeds());
+  EXPECT_THAT(reset_replica(replica), is_successful());
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ class SpaceTest : public TargetFixture {
 TEST_F(SpaceTest, ReplicaOccupiesAZoneFromItsFirstRecordToItsReset) {
   const pb::Replica replica = create_replica(0);
   EXPECT_EQ(get_drive_report(0).free_zone_count(), 23);
-  ASSERT_THAT(append_records(replica, {0}), Succeeds());
+  ASSERT_THAT(append_records(replica, {0}), is_successful());
   EXPECT_EQ(get_drive_report(0).free_zone_count(), 22);
   EXPECT_EQ(reset_replica(replica).value().space().free_zone_count(), 23);
   EXPECT_EQ(reset_replica(replica).value().space().free_zone_count(), 23);
@@ -28,30 +28,32 @@ TEST_F(SpaceTest, ReplicaOccupiesAZoneFromItsFirstRecordToItsReset) {
 
 TEST_F(SpaceTest, ReservesTheLastZonesByPriority) {
   EXPECT_EQ(fill_target(pb::SEGMENT_KIND_SURVIVOR), 2);
-  EXPECT_THAT(allocate_replica(0, make_header(pb::SEGMENT_KIND_LOG, true)), FailsWith(ErrorCode::kNoSpace));
-  EXPECT_EQ(fill_target(pb::SEGMENT_KIND_CHECKPOINT), 1);
-  EXPECT_EQ(fill_target(pb::SEGMENT_KIND_LOG), 0);
-  EXPECT_THAT(append_records(create_replica(0), {}), Succeeds());
+  EXPECT_THAT(allocate_replica(0, make_header(pb::SEGMENT_KIND_LOG, true)), fails_with(ErrorCode::kNoSpace));
+  EXPECT_EQ(fill_target(pb::SEGMENT_KIND_LOG), 1);
+  EXPECT_EQ(fill_target(pb::SEGMENT_KIND_CHECKPOINT), 0);
+  EXPECT_THAT(append_records(create_replica(0), {}), is_successful());
 }
 
 TEST_F(SpaceTest, FullDriveServesAfterItsSuperblockZoneWasFinished) {
   const pb::Replica replica = create_replica(0, {0});
-  ASSERT_EQ(fill_target(pb::SEGMENT_KIND_LOG), 0);
+  ASSERT_EQ(fill_target(pb::SEGMENT_KIND_CHECKPOINT), 0);
   runtime.run_for(5s);
   media[0][0].force_zone_state(locate_zone({}).zone_id, ZoneState::kFull);
   start_target(0);
   start_target(0);
   EXPECT_EQ(read_presences(replica, 1), "P");
-  ASSERT_THAT(reset_replica(replica), Succeeds());
+  ASSERT_THAT(reset_replica(replica), is_successful());
   runtime.run_for(5s);
   start_target(0);
-  EXPECT_EQ(read_presences(create_replica(0, {0}), 1), "P");
+  const pb::Replica checkpoint = allocate_replica(0, make_header(pb::SEGMENT_KIND_CHECKPOINT)).value();
+  ASSERT_THAT(append_records(checkpoint, {0}), is_successful());
+  EXPECT_EQ(read_presences(checkpoint, 1), "P");
 }
 
 TEST_F(SpaceTest, EvictsTheLeastRecentlyUsedReplicaWhenSlotsRunOut) {
   std::vector<pb::Replica> replicas;
   while (replicas.size() < 13) replicas.push_back(create_replica(0, {0}));
-  ASSERT_THAT(append_records(replicas[0], {1}), Succeeds());
+  ASSERT_THAT(append_records(replicas[0], {1}), is_successful());
   create_replica(0, {0});
   for (size_t index = 0; index < replicas.size(); ++index) {
     EXPECT_EQ(append_records(replicas[index], {}).has_value(), index != 1) << index;
@@ -60,7 +62,8 @@ TEST_F(SpaceTest, EvictsTheLeastRecentlyUsedReplicaWhenSlotsRunOut) {
 
 TEST_F(SpaceTest, SurvivorGetsASlotWhileLogsHoldAllOfThem) {
   for (int index = 0; index < 13; ++index) create_replica(0, {0});
-  EXPECT_THAT(append_records(allocate_replica(0, make_header(pb::SEGMENT_KIND_SURVIVOR)).value(), {0}), Succeeds());
+  EXPECT_THAT(append_records(allocate_replica(0, make_header(pb::SEGMENT_KIND_SURVIVOR)).value(), {0}),
+              is_successful());
 }
 
 TEST_F(SpaceTest, FinishesIdleWrittenZonesButKeepsStandbys) {
@@ -68,8 +71,8 @@ TEST_F(SpaceTest, FinishesIdleWrittenZonesButKeepsStandbys) {
   const pb::Replica standby = create_replica(0);
   runtime.run_for(config.idle_seal_timeout + 2s);
   EXPECT_EQ(media[0][0].get_zone_table().get_zone_info(locate_zone(written).zone_id).state, ZoneState::kFull);
-  EXPECT_THAT(append_records(written, {1}), FailsWith(ErrorCode::kFenced));
-  EXPECT_THAT(append_records(standby, {0}), Succeeds());
+  EXPECT_THAT(append_records(written, {1}), fails_with(ErrorCode::kFenced));
+  EXPECT_THAT(append_records(standby, {0}), is_successful());
 }
 
 TEST_F(SpaceTest, SuperblockStaysInOneZone) {

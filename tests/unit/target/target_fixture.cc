@@ -36,7 +36,8 @@ void TargetFixture::launch_target(size_t index) {
 
 void TargetFixture::start_target(size_t index) {
   launch_target(index);
-  ASSERT_THAT(runtime.run_task(run_with_timeout(runtime, 2min, targets.at(index)->wait_until_ready())), Succeeds());
+  ASSERT_THAT(runtime.run_task(run_with_timeout(runtime, 2min, targets.at(index)->wait_until_ready())),
+              is_successful());
 }
 
 size_t TargetFixture::get_target_index(const pb::Replica& replica) {
@@ -87,7 +88,7 @@ Task<Result<void>> TargetFixture::start_append(pb::Replica replica, std::vector<
 
 pb::Replica TargetFixture::create_replica(size_t index, const std::vector<uint32_t>& record_numbers) {
   pb::Replica replica = allocate_replica(index, make_header()).value();
-  for (const uint32_t number : record_numbers) EXPECT_THAT(append_records(replica, {number}), Succeeds());
+  for (const uint32_t number : record_numbers) EXPECT_THAT(append_records(replica, {number}), is_successful());
   return replica;
 }
 

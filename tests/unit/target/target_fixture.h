@@ -17,12 +17,12 @@
 
 namespace zonestore {
 
-MATCHER_P(FailsWith, code, "") {
+MATCHER_P(fails_with, code, "") {
   *result_listener << (arg ? "succeeded" : arg.error().message);
   return has_error(arg, code);
 }
 
-MATCHER(Succeeds, "") {
+MATCHER(is_successful, "") {
   if (!arg) *result_listener << arg.error().message;
   return arg.has_value();
 }
