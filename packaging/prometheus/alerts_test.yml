@@ -27,6 +27,7 @@ tests:
 
   - interval: 1m
     input_series:
+      - &controller {series: zonestore_cluster_health, values: 1x121}
       - series: zonestore_cluster_problems{job="z", code="target_lost"}
         values: 0x55 1x65
     promql_expr_test:
@@ -38,6 +39,7 @@ tests:
 
   - interval: 1m
     input_series:
+      - *controller
       - series: zonestore_cluster_under_replicated_segments{job="z"}
         values: 700-10x60 100x60
     promql_expr_test:
@@ -49,6 +51,7 @@ tests:
 
   - interval: 1m
     input_series:
+      - *controller
       - series: zonestore_cluster_live_bytes{job="z"}
         values: 85x60 89x60
       - series: zonestore_cluster_capacity_bytes{job="z"}
@@ -62,6 +65,7 @@ tests:
 
   - interval: 1m
     input_series:
+      - *controller
       - series: zonestore_writes_refused_total{job="z", reason="full"}
         values: 5x60 5+9x60
     promql_expr_test:
@@ -73,6 +77,7 @@ tests:
 
   - interval: 1m
     input_series:
+      - *controller
       - series: zonestore_s3_requests_total{job="z", status="200"}
         values: 0+1000x121
       - series: zonestore_s3_requests_total{job="z", status="501"}
@@ -88,6 +93,7 @@ tests:
 
   - interval: 1m
     input_series:
+      - *controller
       - series: zonestore_s3_request_seconds_bucket{job="z", operation="AppendObject", le="1"}
         values: 0+100x60 6090+90x60
       - series: zonestore_s3_request_seconds_bucket{job="z", operation="AppendObject", le="2.5"}
@@ -103,6 +109,7 @@ tests:
 
   - interval: 1m
     input_series:
+      - *controller
       - series: zonestore_cluster_failovers{job="z"}
         values: 0x50 32x9 32+1x60
     promql_expr_test:
@@ -114,6 +121,7 @@ tests:
 
   - interval: 1m
     input_series:
+      - *controller
       - series: zonestore_damaged_replicas_total{job="z", instance="t"}
         values: 0x60 1x60
     promql_expr_test:
@@ -125,6 +133,7 @@ tests:
 
   - interval: 1m
     input_series:
+      - *controller
       - series: zonestore_s3_access_log_dropped_lines{job="z", instance="g"}
         values: 0x60 7x60
     promql_expr_test:

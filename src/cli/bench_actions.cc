@@ -1,7 +1,6 @@
 #include "cli/bench_actions.h"
 
 #include <sched.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <fstream>
@@ -124,10 +123,6 @@ Result<WorkloadDefinition> define_fleet_for_cluster(FleetOptions options, const 
 Result<void> run_workload(const WorkloadDefinition& workload, Arguments arguments,
                           std::map<std::string, std::string> option_values) {
   ZS_TRY(configure_store(arguments));
-  rlimit open_files{};
-  getrlimit(RLIMIT_NOFILE, &open_files);
-  open_files.rlim_cur = open_files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &open_files);
   if (arguments.run.seed == 0) arguments.run.seed = std::random_device()();
   ZS_ASSIGN(Report report, run_benchmark(workload, arguments.run));
   report.options.merge(option_values);

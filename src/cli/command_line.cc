@@ -10,6 +10,7 @@
 #include "cli/key_commands.h"
 #include "cli/local/launcher.h"
 #include "cli/node_commands.h"
+#include "cli/node_process.h"
 
 namespace zonestore {
 namespace {
@@ -24,6 +25,8 @@ std::string make_flag_name(std::string_view key) { return "--" + absl::StrReplac
 std::string get_text(const CLI::App& command, const std::string& name) {
   return command[name]->empty() ? "" : command[name]->results().back();
 }
+
+bool prints_json(const CLI::App& command) { return command.count("--json") > 0; }
 
 Result<void> apply_flags(const CLI::App& command, Settings& settings) {
   for (const SettingDefinition& definition : define_settings(settings)) {
@@ -101,7 +104,7 @@ CLI::App* add_admin_command(CLI::App& parent, const std::string& name, const std
 void add_inspection_commands(CLI::App& app) {
   add_admin_command(app, "status", "Show the cluster's health, and what to do about problems",
                     [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
-                      return print_status(environment, command.count("--json") > 0);
+                      return print_status(environment, prints_json(command));
                     })
       ->add_flag("--json")
       ->description("Print JSON");
@@ -109,7 +112,7 @@ void add_inspection_commands(CLI::App& app) {
   CLI::App* locate = add_admin_command(app, "locate", "Show an object's owner and replicas",
                                        [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
                                          return print_placement(environment, get_text(command, "bucket"),
-                                                                get_text(command, "key"), command.count("--json") > 0);
+                                                                get_text(command, "key"), prints_json(command));
                                        });
   locate->add_option("bucket")->required();
   locate->add_option("key")->required();
@@ -133,9 +136,11 @@ void add_membership_command(CLI::App& app, const std::string& name, const std::s
 void add_key_commands(CLI::App& app) {
   CLI::App& key = *app.add_subcommand("key", "Manage access keys")->require_subcommand();
   add_admin_command(key, "add", "Create an access key",
-                    [](NodeEnvironment environment, const Settings& settings, const CLI::App&) {
-                      return add_access_key(environment, settings);
-                    });
+                    [](NodeEnvironment environment, const Settings& settings, const CLI::App& command) {
+                      return add_access_key(environment, settings, prints_json(command));
+                    })
+      ->add_flag("--json")
+      ->description("Print JSON");
   add_admin_command(key, "list", "List the valid access keys",
                     [](NodeEnvironment environment, const Settings& settings, const CLI::App&) {
                       return list_access_keys(environment, settings);
@@ -154,9 +159,10 @@ void add_credential_commands(CLI::App& app) {
   const auto request = std::make_shared<CredentialRequest>();
   CLI::App* issue =
       add_admin_command(credential, "issue", "Derive a credential from an access key",
-                        [request](NodeEnvironment environment, const Settings& settings, const CLI::App&) {
-                          return issue_credential(environment, settings, *request);
+                        [request](NodeEnvironment environment, const Settings& settings, const CLI::App& command) {
+                          return issue_credential(environment, settings, *request, prints_json(command));
                         });
+  issue->add_flag("--json")->description("Print JSON");
   issue->add_option("--bucket", request->bucket)->required();
   issue->add_option("--prefix", request->prefix, "Ends in /")->required();
   issue->add_option("--actions", request->actions, "Some of read,list,append,write,delete")->required();
@@ -183,7 +189,7 @@ void add_cluster_up_options(CLI::App& up, ClusterShape& shape) {
         return std::string();
       },
       "SIZE");
-  up.option_defaults()->always_capture_default();
+  up.option_defaults()->always_capture_default()->take_last();
   up.add_option("--gateways", shape.gateways)->check(CLI::Range(1, 1000));
   up.add_option("--targets", shape.targets)->check(CLI::Range(3, 1000));
   up.add_option("--failure-domains", shape.failure_domains, "Default: one per target")
@@ -227,6 +233,7 @@ void add_cluster_commands(CLI::App& app) {
 }  // namespace
 
 int run_command_line(int argument_count, char** arguments) {
+  initialize_process();
   CLI::App app("An S3-compatible object store with APPEND, on zoned drives", "zonestore");
   app.set_version_flag("--version", "zonestore " ZONESTORE_VERSION);
   app.require_subcommand(1);

@@ -1,5 +1,7 @@
 #include "cli/key_commands.h"
 
+#include <absl/strings/ascii.h>
+
 #include <nlohmann/json.hpp>
 
 #include "s3/auth/key_registry.h"
@@ -13,13 +15,21 @@ KeyRegistry open_registry(NodeEnvironment environment, const Settings& settings)
   return {environment.coordinator, settings.cluster_secret, std::move(configured_keys)};
 }
 
-void print_json(const nlohmann::json& json) { fmt::print("{}\n", json.dump(2)); }
+void print_credentials(bool as_json, const nlohmann::json& fields) {
+  if (as_json) {
+    fmt::print("{}\n", fields.dump(2));
+    return;
+  }
+  for (const auto& [name, value] : fields.items()) {
+    if (value.is_string()) fmt::print("export AWS_{}={}\n", absl::AsciiStrToUpper(name), value.get<std::string>());
+  }
+}
 
 }  // namespace
 
-Task<Result<void>> add_access_key(NodeEnvironment environment, const Settings& settings) {
+Task<Result<void>> add_access_key(NodeEnvironment environment, const Settings& settings, bool as_json) {
   ZS_CO_ASSIGN(const AccessKey key, co_await open_registry(environment, settings).add_key());
-  print_json({{"access_key_id", key.access_key_id}, {"secret_access_key", key.secret_access_key}});
+  print_credentials(as_json, {{"access_key_id", key.access_key_id}, {"secret_access_key", key.secret_access_key}});
   co_return {};
 }
 
@@ -33,7 +43,8 @@ Task<Result<void>> remove_access_key(NodeEnvironment environment, const Settings
   co_return co_await open_registry(environment, settings).remove_key(std::move(access_key_id));
 }
 
-Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings& settings, CredentialRequest request) {
+Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings& settings, CredentialRequest request,
+                                    bool as_json) {
   ZS_CO_ASSIGN(const uint32_t actions, parse_actions(request.actions));
   ZS_CO_ASSIGN(const KeySet keys, co_await open_registry(environment, settings).read_keys());
   const std::string& parent_id = request.parent_key_id.empty() ? settings.access_key_id : request.parent_key_id;
@@ -46,10 +57,10 @@ Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings&
       (environment.runtime.get_unix_time_ms() / 1000) + static_cast<int64_t>(request.lifetime_seconds);
   ZS_CO_ASSIGN(const Credentials credentials, issue_credentials({parent->first, parent->second},
                                                                 {request.bucket, request.prefix, actions, expiration}));
-  print_json({{"access_key_id", credentials.access_key_id},
-              {"secret_access_key", credentials.secret_access_key},
-              {"session_token", credentials.session_token},
-              {"expiration_unix_s", expiration}});
+  print_credentials(as_json, {{"access_key_id", credentials.access_key_id},
+                              {"secret_access_key", credentials.secret_access_key},
+                              {"session_token", credentials.session_token},
+                              {"expiration_unix_s", expiration}});
   co_return {};
 }
 

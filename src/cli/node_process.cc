@@ -49,17 +49,21 @@ Task<int> handle_signals(EventLoop& loop, const std::vector<std::shared_ptr<TlsC
 
 }  // namespace
 
+void initialize_process() {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("zonestore"));
+  rlimit open_files{};
+  getrlimit(RLIMIT_NOFILE, &open_files);
+  open_files.rlim_cur = open_files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &open_files);
+}
+
 void initialize_node_process(const Settings& settings, std::string_view role, Settings::Node& node) {
   block_signals({SIGHUP, SIGINT, SIGPIPE, SIGTERM});
   utsname host{};
   uname(&host);
   if (node.name.empty()) node.name = fmt::format("{}-{}", role, host.nodename);
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(node.name));
+  spdlog::set_default_logger(spdlog::default_logger()->clone(node.name));
   spdlog::set_level(spdlog::level::from_str(settings.log_level));
-  rlimit open_files{};
-  getrlimit(RLIMIT_NOFILE, &open_files);
-  open_files.rlim_cur = open_files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &open_files);
 }
 
 Result<std::unique_ptr<HttpServer>> serve_metrics(EventLoop& loop, const std::string& address,

@@ -9,7 +9,9 @@
 
 namespace zonestore {
 
-// Sets up logging, signals and resource limits, and gives `node` its default name. Call it before starting a thread.
+// For every command: sends the log to standard error, and raises the limit on open files.
+void initialize_process();
+// Sets up logging and signals, and gives `node` its default name. Call it before starting a thread.
 void initialize_node_process(const Settings& settings, std::string_view role, Settings::Node& node);
 
 struct MonitoringCallbacks {
