@@ -95,6 +95,7 @@ Task<Result<void>> Checkpointer::write_checkpoint(bool is_final) {
 
   ZS_CO_TRY(co_await root_store_.update_root([&](pb::RangeRoot& root) {
     root.clear_manifests();
+    root.clear_inline_records();
     *root.add_manifests() = reference;
     root.set_checkpoint_lsn(lsn);
     root.set_committed_lsn(log_.get_committed_lsn());

@@ -14,6 +14,42 @@ namespace {
 constexpr Duration kRetryInterval = 200ms;
 constexpr size_t kReplayStepRecordCount = 512;
 
+constexpr size_t kMaxInlineBytes = size_t{128} << 10;
+
+// Presents the root's inline records as a closed segment with three complete replicas.
+SealedSegment make_inline_segment(const pb::RangeRoot& root) {
+  pb::ReadSummaryResponse summary;
+  for (const pb::InlineRecord& record : root.inline_records()) {
+    pb::RecordHeader& header = *summary.add_records();
+    header.set_lsn(record.lsn());
+    header.set_metadata(record.metadata());
+  }
+  SealedSegment segment;
+  segment.summaries.fill(summary);
+  return segment;
+}
+
+// Exempts records without a payload from the rewrite, so that a range whose last writes were deletes or GC recovers
+// without a free zone or a third failure domain.
+std::vector<pb::InlineRecord> take_inline_records(const pb::RangeRoot& root, std::span<RecoveredRecord> records) {
+  std::vector<pb::InlineRecord> inline_records;
+  size_t byte_count = 0;
+  for (const pb::InlineRecord& stored : root.inline_records()) byte_count += stored.metadata().size();
+  uint64_t lsn = root.checkpoint_lsn();
+  for (RecoveredRecord& record : records) {
+    ++lsn;
+    if (record.rewrite_sources.empty() || record.location.length > 0) continue;
+    byte_count += record.metadata_size;
+    if (byte_count > kMaxInlineBytes) break;
+    ZS_PROBE("recovery.record_inlined");
+    inline_records.emplace_back().set_lsn(lsn);
+    inline_records.back().set_metadata(record.record.SerializeAsString());
+    record.rewrite_sources.clear();
+    record.location = {};
+  }
+  return inline_records;
+}
+
 // Returns the log segments in which no record of the tail is located. If one holds an earlier record, the manifest's
 // table has it. Removing them keeps repeated failovers from growing the root and from holding zones.
 std::vector<SegmentId> list_unneeded_segments(const pb::RangeRoot& root, std::span<const RecoveredRecord> records) {
@@ -72,11 +108,15 @@ Task<> Recovery::load_checkpoint() {
 }
 
 Task<Result<Recovery::Tail>> Recovery::recover_tail(TimePoint start_time) {
-  ZS_CO_ASSIGN(const auto segments, co_await seal_log_segments(services_, config_, root_store_.get_root(), start_time));
+  ZS_CO_ASSIGN(auto segments, co_await seal_log_segments(services_, config_, root_store_.get_root(), start_time));
   ZS_PROBE("recovery.sealed");
+  segments.push_back(make_inline_segment(root_store_.get_root()));
   Tail tail;
   ZS_CO_ASSIGN(tail.records, plan_recovery(root_store_.get_root(), segments));
-  ZS_CO_ASSIGN(tail.rewrite_segments, co_await rewrite_records(services_, allocator_, tail.records));
+  if (has_failed_rewrite_) tail.inline_records = take_inline_records(root_store_.get_root(), tail.records);
+  auto rewrite_segments = co_await rewrite_records(services_, allocator_, tail.records);
+  has_failed_rewrite_ |= !rewrite_segments;
+  ZS_CO_ASSIGN(tail.rewrite_segments, std::move(rewrite_segments));
   co_return tail;
 }
 
@@ -91,6 +131,7 @@ Task<Result<void>> Recovery::install_root(const Tail& tail, uint64_t last_lsn) {
       if (!listing.has_last_lsn()) listing.set_last_lsn(last_lsn);
     }
     for (const AllocatedSegment& standby : standbys) *root.add_log_segments()->mutable_segment() = standby.segment;
+    root.mutable_inline_records()->Add(tail.inline_records.begin(), tail.inline_records.end());
     root.set_committed_lsn(last_lsn);
     root.set_recovered_epoch(root.epoch());
   }));

@@ -22,6 +22,7 @@ class Recovery {
   struct Tail {
     std::vector<RecoveredRecord> records;
     std::vector<AllocatedSegment> rewrite_segments;
+    std::vector<pb::InlineRecord> inline_records;
   };
 
   Task<> load_checkpoint();
@@ -36,6 +37,7 @@ class Recovery {
   RangeState& state_;
   LogSegmentPool& pool_;
   Checkpointer& checkpointer_;
+  bool has_failed_rewrite_ = false;
   std::string stall_reason_ = "waiting for targets";
 };
 

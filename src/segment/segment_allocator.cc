@@ -62,7 +62,7 @@ Task<Result<AllocatedSegment>> SegmentAllocator::allocate_segment(pb::SegmentKin
         is_full |= error.code == ErrorCode::kNoSpace && std::ranges::count(hint.avoided_targets, target_id) > 0;
         hint.avoided_targets.insert(hint.avoided_targets.begin(), target_id);
         cause = fmt::format("target_id={}: {}", target_id, error.message);
-        hedge_time = runtime.get_time();
+        if (&attempt == &attempts.back()) hedge_time = runtime.get_time();
       }
     }
     if (runtime.get_time() >= deadline || ((is_full || attempts.size() == kMaxAttemptCount) && !has_viable_attempt))

@@ -164,7 +164,9 @@ bool ReplicaZone::is_summary_complete() const {
 Task<Result<std::shared_ptr<const ZoneSummary>>> ReplicaZone::get_summary(IoPriority priority) {
   ZS_CO_TRY(co_await inspect_zone(priority));
   const Semaphore::Permit permit = co_await load_mutex_.acquire();
-  co_return co_await load_summary(priority);
+  ZS_CO_ASSIGN(auto summary, co_await load_summary(priority));
+  has_unexplained_gap_ = summary->has_torn_tail && summary->records.size() < summary->get_record_limit();
+  co_return summary;
 }
 
 // Requires: the zone is inspected and the caller holds load_mutex_.

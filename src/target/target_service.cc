@@ -211,7 +211,7 @@ Task<Result<pb::ReportZonesResponse>> TargetService::report_zones(pb::ReportZone
     entry.set_sealed(match.replica->is_sealed);
     if (const auto& zone = match.replica->zone) {
       entry.set_record_limit(zone->get_record_limit());
-      entry.set_damaged(zone->is_damaged());
+      entry.set_damaged(zone->is_damaged() || zone->has_unexplained_gap());
     }
   }
   co_return response;

@@ -3,12 +3,21 @@
 #include "base/crc.h"
 #include "format/zone_header.h"
 #include "format/zone_scanner.h"
+#include "target/target_node.h"
 
 namespace zonestore::simulation {
 namespace {
 
 // Beside the segments in its root, an empty range needs those of its few remaining index blocks.
 constexpr size_t kMaxIndexSegmentsPerRange = 4;
+
+// A target does not access a failed drive until it restarts.
+bool is_reported_failed(const Node& node, const SimulatedMedia& media) {
+  if (!node.process.is_running() || !node.target->is_ready()) return false;
+  int index = 0;
+  while (&node.drives[index] != &media) ++index;
+  return node.target->make_report().drives(index).state() == pb::DRIVE_STATE_FAILED;
+}
 
 }  // namespace
 
@@ -192,6 +201,7 @@ std::optional<std::string> DurabilityChecker::find_leaked_zone() const {
   size_t index_zone_count = 0;
   for (const Drive& drive : drives_) {
     const std::string& name = drive.node->process.get_name();
+    if (is_reported_failed(*drive.node, *drive.media)) continue;
     size_t anonymous_zone_count = 0;
     for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) {
       const ZoneInfo zone = drive.media->get_zone_table().get_zone_info(zone_id);

@@ -34,6 +34,10 @@ RunConfig draw_run_config(uint64_t seed) {
                    .restores_coordinator = random.draw_boolean(0.04)};
   config.cluster = draw_cluster_config(random, /*has_minimal_capacity=*/config.fill_fraction > 0);
   config.workload = draw_workload_config(random, config.fault_duration);
+  // With about one key per block, the directories would be larger than the index.
+  IndexOptions& index = config.cluster.gateway.range.index;
+  index.block_bytes = std::max(index.block_bytes, 8 * config.workload.key_padding_size);
+  index.table_bytes = std::max(index.table_bytes, 64 * config.workload.key_padding_size);
   return config;
 }
 
@@ -140,6 +144,9 @@ class RandomRun {
       if (kept_bytes > config_.cluster.get_usable_bytes() / 5) scope.spawn(delete_object(std::move(name)));
     }
     co_await scope.join_tasks();
+    if (config_.workload.max_body_size > kMaxRecordPayloadSize || config_.fill_fraction > 0) {
+      for (const char* bucket : {kMainBucket, kTemporaryBucket}) co_await abort_uploads(bucket);
+    }
     co_await harness_.retry_until_definite("write after deletes", kMaintenanceTimeout, [&] {
       return put_object(random_.draw_element(workload_.get_names()).key, 4096);
     });
@@ -168,24 +175,31 @@ class RandomRun {
     start_stopped_nodes();
   }
 
-  Task<Problem> remove_listed_content(std::string bucket) {
-    const Result<ListPage> uploads = co_await client_.list_multipart_uploads(bucket);
-    const Result<ListPage> objects = co_await client_.list_objects({.bucket = bucket});
-    if (has_error(objects, ErrorCode::kNoSuchBucket)) co_return std::nullopt;
-    if (!uploads || !objects) co_return (uploads ? objects : uploads).error().message;
-    TaskScope scope;
-    for (const pb::ListEntry& entry : objects->entries) scope.spawn(delete_object({bucket, entry.key()}));
-    for (const pb::ListEntry& entry : uploads->entries) {
-      static_cast<void>(co_await client_.abort_multipart({bucket, entry.key()}, entry.upload().id().version()));
-    }
-    co_await scope.join_tasks();
-    co_return uploads->entries.empty() && objects->entries.empty() ? Problem() : "the bucket is not empty";
+  // Lists the bucket and removes each entry, until the listing is empty.
+  Task<> remove_entries(std::function<Task<Result<ListPage>>()> list, std::function<Task<>(pb::ListEntry)> remove) {
+    co_await harness_.retry_until_success("empty a bucket", kFailoverTimeout, [&]() -> Task<Problem> {
+      const Result<ListPage> page = co_await list();
+      if (!page) co_return has_error(page, ErrorCode::kNoSuchBucket) ? Problem() : page.error().message;
+      TaskScope scope;
+      for (const pb::ListEntry& entry : page->entries) scope.spawn(remove(entry));
+      co_await scope.join_tasks();
+      co_return page->entries.empty() ? Problem() : "the bucket is not empty";
+    });
+  }
+
+  Task<> abort_uploads(std::string bucket) {
+    co_await remove_entries([&] { return client_.list_multipart_uploads(bucket); },
+                            [&](pb::ListEntry entry) -> Task<> {
+                              std::ignore = co_await client_.abort_multipart({bucket, entry.key()},
+                                                                             entry.upload().id().version());
+                            });
   }
 
   Task<> delete_everything() {
     for (const char* bucket : {kMainBucket, kTemporaryBucket}) {
-      co_await harness_.retry_until_success("empty a bucket", kFailoverTimeout,
-                                            [&] { return remove_listed_content(bucket); });
+      co_await abort_uploads(bucket);
+      co_await remove_entries([&] { return client_.list_objects({.bucket = bucket}); },
+                              [&](const pb::ListEntry& entry) { return delete_object({bucket, entry.key()}); });
     }
     co_await harness_.retry_until_success("free every zone", kMaintenanceTimeout,
                                           [&]() -> Task<Problem> { co_return harness_.durability.find_leaked_zone(); });
