@@ -1,4 +1,6 @@
 add_executable(relay_benchmark relay_benchmark.cc)
 target_link_libraries(relay_benchmark PRIVATE zonestore_http zonestore_protocol)
 
+add_executable(roofline roofline.cc)
+
 add_subdirectory(index)

@@ -24,6 +24,11 @@ def is_process_running(pid: int) -> bool:
     return "\nState:\tZ" not in status or "\nThreads:\t1\n" not in status
 
 
+def format_flags(options: JsonObject) -> list[str]:
+    """The option drive_size="1GiB" becomes --drive-size=1GiB, and True becomes a bare flag."""
+    return [f"--{name.replace('_', '-')}{'' if value is True else f'={value}'}" for name, value in options.items()]
+
+
 class Cluster:
     def __init__(self, directory: Path, base_port: int) -> None:
         self.directory = directory
@@ -37,9 +42,7 @@ class Cluster:
         return output
 
     def start(self, **options: object) -> None:
-        """Runs `cluster up`. The option drive_size="1GiB" becomes --drive-size=1GiB, and True becomes a bare flag."""
-        flags = [f"--{name.replace('_', '-')}{'' if value is True else f'={value}'}" for name, value in options.items()]
-        self.run_command("cluster", "up", *flags)
+        self.run_command("cluster", "up", *format_flags(options))
 
     def stop(self) -> None:
         self.run_command("cluster", "down")

@@ -1,0 +1,138 @@
+"""Rows that measure append latency at a share of the main job's peak rate."""
+
+import collections
+import itertools
+import signal
+import time
+
+from support.cluster import Cluster, JsonObject
+from support.process import wait_until
+
+from suite.fleet_rows import QUANTILE_COLUMNS, QUANTILES
+from suite.results import Figure
+from suite.testbed import Testbed, join_values, list_phases
+
+LOAD_SHARE = 0.7
+LOW_FILL = 0.3
+HIGH_FILL = 0.85
+MAX_WRITE_AMPLIFICATION = {"expiry": 1.3, "mixed": 3.0}
+OVERLOAD_CONNECTION_COUNT = 8192
+TIMELINE_INTERVAL_S = 0.1
+
+
+def compare_latency(name: str, latency_ms: float, reference_ms: float, maximum: float) -> Figure:
+    return Figure(name, latency_ms / reference_ms, "x", maximum, detail=f"{latency_ms:.1f} / {reference_ms:.1f} ms")
+
+
+def get_append_p99_ms(phases: list[JsonObject]) -> float:
+    buckets = sorted(bucket for phase in phases for bucket in phase["operations"]["append"]["latency_histogram"])
+    ranks = list(itertools.accumulate(count for _, count in buckets))
+    return next(float(us) / 1000 for (us, _), rank in zip(buckets, ranks, strict=True) if rank >= 0.99 * ranks[-1])
+
+
+def measure_tails(testbed: Testbed, deletion: str) -> list[Figure]:
+    """With `mixed` deletion, also measures the intermediate fills and a burst of deletes."""
+    is_mixed = deletion == "mixed"
+    fills = [LOW_FILL, *(testbed.intermediate_fills if is_mixed else []), HIGH_FILL]
+    options = {"deletion": deletion, "rate": LOAD_SHARE * testbed.peak_rate, "duration": 2 * testbed.duration_s}
+    reports = [
+        testbed.run_fleet_on_new_cluster(
+            fill=fill, burst_delete_share=0.05 if is_mixed and fill == HIGH_FILL else 0, **options
+        )
+        for fill in fills
+    ]
+    latencies = [report["summary"]["latency_ms"] for report in reports]
+    full = reports[-1]["summary"]
+    figures = [
+        compare_latency("p99, 85% / 30% full", latencies[-1]["p99"], latencies[0]["p99"], 1.5),
+        compare_latency("p99.9, 85% / 30% full", latencies[-1]["p999"], latencies[0]["p999"], 2),
+        Figure("write amplification", full["write_amplification"], maximum=MAX_WRITE_AMPLIFICATION.get(deletion)),
+        Figure("GC bytes over the network", 100 * (full["gc_network_share"] or 0), "%", maximum=10),
+    ]
+    if is_mixed:
+        [burst] = list_phases(reports[-1], "burst")
+        figures.append(compare_latency("p99, 5% deleted at once", burst["latency_ms"]["p99"], latencies[-1]["p99"], 2))
+        points = [[100 * fill, *map(latency.get, QUANTILES)] for fill, latency in zip(fills, latencies, strict=True)]
+        testbed.write_series("latency-by-fill", ["fill_percent", *QUANTILE_COLUMNS], points)
+    return figures
+
+
+def wait_for_repair(cluster: Cluster, timeout_s: float) -> None:
+    def is_repaired() -> bool:
+        time.sleep(0.5)  # Each status request starts a process on the server cores.
+        return not cluster.get_status()["under_replicated_segments"]
+
+    wait_until(lambda: not is_repaired(), "segments are under-replicated")
+    wait_until(is_repaired, "every segment has three replicas", timeout_s)
+
+
+def measure_repair(testbed: Testbed) -> list[Figure]:
+    """The surviving drives are 85% full. Draining the killed target starts repair without the grace period."""
+    phase_count = round(testbed.timeout_s / testbed.duration_s)
+    rates = join_values([LOAD_SHARE * testbed.peak_rate] * phase_count)
+    with testbed.run_cluster() as cluster:
+        victim, *survivors = (node["name"] for node in cluster.list_nodes("target"))
+        fill = HIGH_FILL * len(survivors) / (len(survivors) + 1)
+        with testbed.start_load(cluster, "fleet", fill=fill, rate=rates) as load:
+            load.wait_for_measure_phase()
+            time.sleep(2 * testbed.duration_s - 0.5)  # The first progress line is 1 s into the first phase.
+            kill_unix_s = time.time()
+            cluster.signal_node(victim, signal.SIGKILL)
+            cluster.run_command("drain", victim)
+            wait_for_repair(cluster, testbed.timeout_s / 2)
+            repair_s = time.time() - kill_unix_s
+            load.process.send_signal(signal.SIGINT)
+            phases = [phase for phase in list_phases(load.wait_for_report()) if phase["rate"]]
+        copied = sum(cluster.sum_metric(name, "zonestore_copy_bytes_total", purpose="repair") for name in survivors)
+    before = [phase for phase in phases if phase["start_unix_s"] + phase["duration_s"] < kill_unix_s]
+    return [
+        compare_latency("p99, during / before", get_append_p99_ms(phases[len(before) :]), get_append_p99_ms(before), 2),
+        Figure("time to three copies", repair_s, "s", detail=f"{copied / 1e6:,.0f} MB repaired"),
+    ]
+
+
+def count_failovers(cluster: Cluster) -> int:
+    return sum(
+        path.read_text().count("reassigning range_id") for path in cluster.directory.glob("logs/controller*.log")
+    )
+
+
+def measure_overload(testbed: Testbed) -> list[Figure]:
+    """Each trip has one append in flight, so overload reaches the servers only with many more trips than usual."""
+    count = testbed.scale_count(OVERLOAD_CONNECTION_COUNT)
+    rates = join_values([0, *[2 * testbed.peak_rate] * 3])
+    with testbed.run_cluster() as cluster:
+        report = testbed.run_load(cluster, "fleet", rate=rates, open_trips=count, max_connections=count)
+        failover_count = count_failovers(cluster)
+    phases = list_phases(report)
+    closed_loop, *overloaded = phases
+    goodput = sum(phase["rate"] for phase in overloaded) / len(overloaded)
+    retries = sum((collections.Counter(phase["retry_causes"]) for phase in overloaded), collections.Counter[str]())
+    memory_mib = [phase["server"]["resident_bytes"]["gateway"] / 2**20 for phase in phases]
+    rate_detail = f"{goodput:,.0f} / {closed_loop['rate']:,.0f}/s, {2 * testbed.peak_rate:,.0f}/s offered"
+    retry_detail = f"{retries['http_503']:,} 503s, {retries['timeout']:,} timeouts"
+    return [
+        Figure("goodput / closed loop", 100 * goodput / closed_loop["rate"], "%", minimum=90, detail=rate_detail),
+        Figure("gateway memory", max(memory_mib), "MiB", detail=f"by phase {join_values(memory_mib)}"),
+        Figure("longest wait", max(phase["longest_wait_ms"] for phase in overloaded), "ms", detail=retry_detail),
+        Figure("range failovers", failover_count, maximum=0),
+    ]
+
+
+def measure_failover(testbed: Testbed) -> list[Figure]:
+    options = {"rate": testbed.peak_rate, "duration": 7, "timeline_interval": TIMELINE_INTERVAL_S}
+    with testbed.run_cluster() as cluster, testbed.start_load(cluster, "fleet", **options) as load:
+        load.wait_for_measure_phase()
+        owners = [entry["owner"] for entry in cluster.get_status()["ranges"]]
+        time.sleep(1)
+        kill_unix_s = time.time()
+        cluster.signal_node(max(owners, key=owners.count), signal.SIGKILL)
+        [phase] = list_phases(load.wait_for_report())
+    offsets_s = itertools.count(phase["start_unix_s"] - kill_unix_s, TIMELINE_INTERVAL_S)
+    points = [
+        (offset_s, interval["count"] / TIMELINE_INTERVAL_S, round(interval["longest_wait_us"] / 1000))
+        for offset_s, interval in zip(offsets_s, phase["timeline"], strict=False)
+        if -1 <= offset_s <= 3
+    ]
+    testbed.write_series("failover", ["seconds_since_kill", "appends_per_second", "longest_wait_ms"], points)
+    return [Figure("longest wait, gateway killed at peak", phase["longest_wait_ms"], "ms", maximum=1000)]
