@@ -159,7 +159,8 @@ double GarbageCollector::get_utilization(const pb::Segment& segment, const PeerU
 
 void GarbageCollector::start_evacuations() {
   // Each evacuation may take a segment from the reserve before it frees one.
-  const size_t limit = context_.space.get_headroom().bytes > 0 ? context_.config.max_concurrent_victims : 1;
+  const size_t limit =
+      std::clamp<size_t>(context_.space.get_headroom().gc_segment_count, 1, context_.config.max_concurrent_victims);
   const auto start_evacuation = [&](SegmentId segment_id) {
     if (active_ids_.insert(segment_id).second) scope_.spawn(collect_segment(segment_id));
   };

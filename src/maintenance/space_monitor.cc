@@ -73,11 +73,13 @@ const Headroom& SpaceMonitor::get_headroom() {
   headroom_expiry_time_ = services_.runtime.get_time() + kHeadroomLifetime;
   std::map<std::string_view, double> free_bytes;
   std::map<std::string_view, double> throttle_bytes;
+  std::map<std::string_view, double> gc_zone_counts;
   bool needs_collection = false;
   for (const auto& [target_id, target] : services_.view.get_targets()) {
     if (!is_writable(target)) continue;
     const Watermarks watermarks = get_watermarks(target);
     const double free_zone_count = services_.targets.get_free_zone_count(target);
+    gc_zone_counts[target.failure_domain] += std::max(0.0, free_zone_count - (watermarks.reserve / 2));
     const auto zone_bytes = static_cast<double>(target.zone_capacity_bytes);
     free_bytes[target.failure_domain] += std::max(0.0, free_zone_count - watermarks.reserve) * zone_bytes;
     throttle_bytes[target.failure_domain] += (watermarks.throttle - watermarks.reserve) * zone_bytes;
@@ -87,6 +89,8 @@ const Headroom& SpaceMonitor::get_headroom() {
                .bytes = compute_placeable_space(free_bytes),
                .throttle_bytes = compute_placeable_space(throttle_bytes),
                .needs_collection = needs_collection};
+  headroom_.gc_segment_count =
+      static_cast<size_t>(compute_placeable_space(gc_zone_counts)) / std::max(cluster_space_.range_count(), 1U);
   return headroom_;
 }
 

@@ -21,6 +21,7 @@ struct Headroom {
   double bytes = 0;           // Above the reserves, counting one replica.
   double throttle_bytes = 0;  // The value of `bytes` when every target is at its throttle watermark.
   bool needs_collection = false;
+  size_t gc_segment_count = 0;  // How many new segments each range may fill before it has freed one.
 };
 
 // One gateway thread's estimate of the cluster's free space.

@@ -17,6 +17,7 @@ constexpr uint64_t kMaxBatchBytes = uint64_t{4} << 20;
 constexpr size_t kMaxBatchMetadataBytes = size_t{32} << 10;
 constexpr size_t kMoveMetadataBytes = 48;  // Without the key.
 constexpr Duration kCopyTimeout = 5s;
+constexpr Duration kSuspicionDelay = 30ms;
 
 bool has_target(const pb::Segment& segment, uint32_t target_id) {
   return std::ranges::count(segment.replicas(), target_id, &pb::Replica::target_id) > 0;
@@ -103,7 +104,7 @@ void SurvivorWriter::close_stream(SegmentId segment_id) {
 }
 
 size_t SurvivorWriter::get_stream_limit() const {
-  if (context_.space.get_headroom().bytes == 0) return 1;
+  if (context_.space.get_headroom().gc_segment_count == 0) return 1;
   return std::clamp<size_t>(context_.range.get_segments().size() / kSegmentsPerStream, 1, kMaxStreamCount);
 }
 
@@ -136,6 +137,12 @@ Task<Result<std::shared_ptr<SurvivorWriter::Stream>>> SurvivorWriter::acquire_st
     stream->is_full = true;
     close_stream(stream->segment.segment_id());
   }
+  // Most suspicions end within milliseconds, and a substitute target would pull every survivor over the network.
+  const auto is_probed = [&](uint32_t target_id) {
+    const TargetInfo* target = context_.view.find_target(target_id);
+    return target != nullptr && target->is_up && context_.targets.is_suspected(target_id);
+  };
+  if (std::ranges::any_of(key.target_ids, is_probed)) co_await context_.runtime.sleep_for(kSuspicionDelay);
   const PlacementHint hint{.preferred_targets = key.target_ids};
   ZS_CO_ASSIGN(AllocatedSegment allocated,
                co_await context_.range.get_allocator().allocate_segment(pb::SEGMENT_KIND_SURVIVOR, hint));

@@ -14,4 +14,7 @@ inline constexpr uint32_t kSurvivorReserveZoneCount = 3;
 // Starts the error message of a failed segment allocation, and thus the stall reason of a range that waits for one.
 inline constexpr const char* kAllocationFailurePrefix = "cannot allocate a segment";
 
+// Targets report the free zones of each drive that has fewer than this.
+inline constexpr uint32_t kLowDriveZoneCount = 3;
+
 }  // namespace zonestore

@@ -215,8 +215,15 @@ std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records
     return open_count == 0 || free_zone_count >= kAmpleFreeZoneCount ||
            (open_count < kUsualOpenCount && free_zone_count > kSurvivorReserveZoneCount + 1);
   };
-  auto selected =
-      std::ranges::find_if(writable_, [&](const auto& segment) { return is_healthy(*segment) && can_use(*segment); });
+  auto selected = std::ranges::find_if(
+      writable_, [&](const auto& segment) { return segment->occupies_zones() && is_healthy(*segment); });
+  if (selected != writable_.end()) return *selected;
+  // Standbys outnumber the free zones of a nearly full cluster, so each waits until GC has freed zones on its drives.
+  for (auto standby = writable_.begin(); standby != writable_.end(); ++standby) {
+    const bool is_better = selected == writable_.end() || services_.targets.rank_free_space((*standby)->segment) >
+                                                              services_.targets.rank_free_space((*selected)->segment);
+    if (is_better && is_healthy(**standby) && can_use(**standby)) selected = standby;
+  }
   if (selected == writable_.end()) {
     selected = std::ranges::find_if(writable_, [&](const auto& segment) { return can_use(*segment); });
     if (list_healthy_segments().empty()) pool_shrank_.notify_all();

@@ -45,16 +45,36 @@ TimePoint TargetMonitor::get_last_reply_time(uint32_t target_id) const {
 void TargetMonitor::record_space(uint32_t target_id, const pb::TargetSpace& space) {
   TargetState& state = states_[target_id];
   state.space_time = runtime_.get_time();
-  state.free_zone_count = space.free_zone_count();
+  state.space = space;
+}
+
+const pb::TargetSpace* TargetMonitor::find_recent_space(uint32_t target_id) const {
+  constexpr Duration kMaxSpaceAge = 3s;
+  const auto entry = states_.find(target_id);
+  if (entry == states_.end()) return nullptr;
+  const TargetState& state = entry->second;
+  return state.space_time && runtime_.get_time() - *state.space_time < kMaxSpaceAge ? &state.space : nullptr;
 }
 
 uint32_t TargetMonitor::get_free_zone_count(const TargetInfo& target) const {
-  constexpr Duration kMaxSpaceAge = 3s;
-  const auto entry = states_.find(target.target_id);
-  if (entry == states_.end()) return target.free_zone_count;
-  const TargetState& state = entry->second;
-  const bool is_recent = state.space_time && runtime_.get_time() - *state.space_time < kMaxSpaceAge;
-  return is_recent ? std::min(state.free_zone_count, target.total_zone_count) : target.free_zone_count;
+  const pb::TargetSpace* space = find_recent_space(target.target_id);
+  return space == nullptr ? target.free_zone_count : std::min(space->free_zone_count(), target.total_zone_count);
+}
+
+std::pair<uint32_t, double> TargetMonitor::rank_free_space(const pb::Segment& segment) const {
+  constexpr double kAmpleFreeFraction = 0.05;
+  double free_fraction = kAmpleFreeFraction;
+  uint32_t zone_count = kLowDriveZoneCount;
+  for (const pb::Replica& replica : segment.replicas()) {
+    const pb::TargetSpace* space = find_recent_space(replica.target_id());
+    if (space == nullptr) continue;
+    free_fraction = std::min(free_fraction, space->free_zone_count() / std::max<double>(1, space->total_zone_count()));
+    for (int index = 0; index < std::min(space->low_drive_ids_size(), space->low_drive_zone_counts_size()); ++index) {
+      if (space->low_drive_ids(index) == replica.drive_id())
+        zone_count = std::min(zone_count, space->low_drive_zone_counts(index));
+    }
+  }
+  return {zone_count, free_fraction};
 }
 
 void TargetMonitor::refresh_space(Duration max_age) {

@@ -5,6 +5,7 @@
 
 #include "cluster/cluster_view.h"
 #include "protocol/target_methods.h"
+#include "protocol/zone_reserve.h"
 #include "rpc/rpc.h"
 
 namespace zonestore {
@@ -68,6 +69,8 @@ class TargetMonitor {
   void record_space(uint32_t target_id, const pb::TargetSpace& space);
   // Returns the count in a recent reply, or else the count in the view.
   uint32_t get_free_zone_count(const TargetInfo& target) const;
+  // Lower if the fullest drive or target of the segment is closer to having no free zone. Equal if all have many.
+  std::pair<uint32_t, double> rank_free_space(const pb::Segment& segment) const;
   // Requests, in the background, the space of a few of the targets whose last report is older than `max_age`.
   void refresh_space(Duration max_age);
 
@@ -80,7 +83,7 @@ class TargetMonitor {
     TimePoint reply_time;
     TimePoint space_request_time;
     std::optional<TimePoint> space_time;
-    uint32_t free_zone_count = 0;
+    pb::TargetSpace space;
   };
 
   template <typename Response>
@@ -98,6 +101,7 @@ class TargetMonitor {
   }
 
   Result<void> check_responsiveness(uint32_t target_id, TimePoint start_time);
+  const pb::TargetSpace* find_recent_space(uint32_t target_id) const;
   Result<std::string> find_address(uint32_t target_id);
   void record_outcome(uint32_t target_id, const Result<RpcMessage>& reply);
   Task<> probe_target(uint32_t target_id);

@@ -95,10 +95,12 @@ Result<void> DriveStore::check_zone_available(WriteKind kind, bool is_rewrite) c
                     reserve_zone_count);
 }
 
-DriveStore::AllocationScore DriveStore::get_allocation_score() const {
+DriveStore::AllocationScore DriveStore::get_allocation_score(WriteKind kind) const {
   const bool is_responsive = scheduler_.get_stall_duration() == Duration::zero() && !scheduler_.has_recent_error();
   const bool has_spare_slot = allocator_.get_free_slot_count() + finishing_zone_count_ > 1;
-  const double unclaimed_zone_count = static_cast<double>(get_free_zone_count()) - pending_replica_count_;
+  // A log replica is written after the standbys that precede it. Any other is written at once.
+  const double claimed_zone_count = kind == WriteKind::kLog ? pending_replica_count_ : pending_replica_count_ / 8.0;
+  const double unclaimed_zone_count = get_free_zone_count() - claimed_zone_count;
   return {get_free_zone_count() > 0, is_responsive, has_spare_slot, unclaimed_zone_count / get_geometry().zone_count};
 }
 

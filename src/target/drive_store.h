@@ -64,7 +64,7 @@ class DriveStore {
   Result<void> check_zone_available(WriteKind kind, bool is_rewrite = false) const;
   // New replicas go to the drive with the highest score.
   using AllocationScore = std::tuple<bool, bool, bool, double>;
-  AllocationScore get_allocation_score() const;
+  AllocationScore get_allocation_score(WriteKind kind) const;
   // The replicas that have no zone, sealed ones included.
   uint32_t get_unbound_replica_count() const { return unbound_replica_count_; }
 

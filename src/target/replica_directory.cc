@@ -21,6 +21,10 @@ pb::TargetSpace ReplicaDirectory::get_space() const {
     if (!drive->is_healthy()) continue;
     space.set_free_zone_count(space.free_zone_count() + drive->get_free_zone_count());
     space.set_total_zone_count(space.total_zone_count() + drive->get_total_zone_count());
+    if (drive->get_free_zone_count() < kLowDriveZoneCount) {
+      space.add_low_drive_ids(drive->get_drive_id());
+      space.add_low_drive_zone_counts(drive->get_free_zone_count());
+    }
   }
   return space;
 }
@@ -92,7 +96,7 @@ Result<DriveStore*> ReplicaDirectory::choose_drive(WriteKind kind, std::span<con
   DriveStore* best = nullptr;
   for (const auto& drive : drives_) {
     if (!drive->is_healthy() || absl::c_linear_search(draining_drive_ids, drive->get_drive_id())) continue;
-    if (best == nullptr || drive->get_allocation_score() > best->get_allocation_score()) best = drive.get();
+    if (best == nullptr || drive->get_allocation_score(kind) > best->get_allocation_score(kind)) best = drive.get();
   }
   if (best == nullptr) {
     return make_error(ErrorCode::kUnavailable, "target={} has no drive that accepts replicas", context_.config.name);
