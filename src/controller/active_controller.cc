@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
+#include "cluster/placeable_space.h"
 #include "controller/cluster_status.h"
 #include "controller/target_map.h"
 
@@ -116,7 +117,7 @@ void ActiveController::update_summary() {
     repair_progress_time_ = state_.uptime;
   // Repair, and recovery's rewrites, may need the very failure domain or capacity that the stale drives occupy.
   const bool is_repair_blocked =
-      summary_.domain_capacity_bytes.size() < kRequiredFailureDomainCount
+      compute_placeable_space(summary_.domain_free_zone_counts) < 1
           ? summary_.awaits_only_placement && !summary_.has_down_target && summary_.unreadable_segments == 0
           : state_.uptime - repair_progress_time_ >= kBlockedRepairTimeout;
   if (!has_same_topology || (!summary_.is_fully_replicated() && !is_repair_blocked)) {

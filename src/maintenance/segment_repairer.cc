@@ -62,7 +62,9 @@ Task<> SegmentRepairer::take_census() {
     if (plan.is_draining && (is_primary || context_.range.is_referenced(segment_id))) {
       report.set_draining_segments(report.draining_segments() + 1);
     }
-    if (is_primary && segment.record_limit() > 0 && plan.intact_count < kReplicaCount) {
+    // Recovery needs a replica even of an empty segment in the root, to prove that it is empty.
+    if (is_primary && plan.intact_count < kReplicaCount &&
+        (segment.record_limit() > 0 || context_.range.is_in_root(segment_id))) {
       report.set_under_replicated_segments(report.under_replicated_segments() + 1);
       if (!plan.is_readable) report.set_unreadable_segments(report.unreadable_segments() + 1);
     }

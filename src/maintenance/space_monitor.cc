@@ -15,7 +15,7 @@ constexpr double kReserveFraction = 0.003;
 constexpr double kThrottleFraction = 0.005;
 // After a restart of all gateways, every range needs a new log, checkpoint and survivor segment before GC frees any.
 constexpr double kReservedSegmentsPerRange = 3;
-constexpr double kMinReserveZoneCount = kSurvivorReserveZoneCount + 2;
+constexpr double kMinReserveZoneCount = kMinFreeZoneCount - 1;
 constexpr double kMaxReserveFraction = 0.3;
 
 }  // namespace

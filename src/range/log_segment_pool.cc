@@ -66,7 +66,7 @@ LogSegmentPool::LogSegmentPool(SegmentServices& services, SegmentAllocator& allo
 
 Task<std::vector<AllocatedSegment>> LogSegmentPool::allocate_standbys() {
   // Segments that cannot get zones still serve read barriers, for which a few suffice.
-  if (writable_.size() >= kLowestMinimumCount && !can_place_segment()) {
+  if (writable_.size() >= kLowestMinimumCount && !can_place_segment(kLogReserveZoneCount + 1)) {
     shortage_reason_ = "fewer than three responsive failure domains have free zones";
     services_.targets.refresh_space(200ms);
     co_return {};
@@ -176,14 +176,16 @@ uint32_t LogSegmentPool::get_min_free_zone_count(const WritableSegment& segment)
 }
 
 bool LogSegmentPool::has_space(const WritableSegment& segment) const {
-  return segment.occupies_zones() || get_min_free_zone_count(segment) > kLogReserveZoneCount;
+  if (segment.occupies_zones()) return true;
+  const uint32_t count = get_min_free_zone_count(segment);
+  return count >= kMinFreeZoneCount || (count > kLogReserveZoneCount && !can_place_segment(kMinFreeZoneCount));
 }
 
-bool LogSegmentPool::can_place_segment() const {
+bool LogSegmentPool::can_place_segment(uint32_t min_free_zone_count) const {
   std::set<std::string_view> domains;
   for (const auto& [target_id, target] : services_.view.get_targets()) {
     if (!is_writable(target) || services_.targets.is_suspected(target_id)) continue;
-    if (services_.targets.get_free_zone_count(target) > kLogReserveZoneCount) domains.insert(target.failure_domain);
+    if (services_.targets.get_free_zone_count(target) >= min_free_zone_count) domains.insert(target.failure_domain);
     if (domains.size() == kReplicaCount) return true;
   }
   return false;
@@ -213,7 +215,7 @@ std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records
     const uint32_t free_zone_count = get_min_free_zone_count(segment);
     if (!is_healthy(segment)) return open_count < kUsualOpenCount && free_zone_count >= kAmpleFreeZoneCount;
     return open_count == 0 || free_zone_count >= kAmpleFreeZoneCount ||
-           (open_count < kUsualOpenCount && free_zone_count > kSurvivorReserveZoneCount + 1);
+           (open_count < kUsualOpenCount && free_zone_count > kSurvivorReserveZoneCount + 2);
   };
   auto selected = std::ranges::find_if(
       writable_, [&](const auto& segment) { return segment->occupies_zones() && is_healthy(*segment); });

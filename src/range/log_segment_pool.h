@@ -70,7 +70,7 @@ class LogSegmentPool {
  private:
   uint32_t get_min_free_zone_count(const WritableSegment& segment) const;
   bool has_space(const WritableSegment& segment) const;
-  bool can_place_segment() const;
+  bool can_place_segment(uint32_t min_free_zone_count) const;
   bool is_healthy(const WritableSegment& segment) const;
   void seal_retired_segment(const WritableSegment& segment);
   std::vector<const pb::Segment*> list_healthy_segments() const;

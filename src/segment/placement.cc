@@ -22,8 +22,6 @@ constexpr double kMinWeightFactor = 0.1;
 constexpr double kMaxWeightFactor = 2;
 // Added to both sides of the live data ratio, so that a thread with few segments does not react to rounding.
 constexpr double kLiveZonePrior = 16;
-// A target with fewer free zones is used only if three failure domains cannot be had otherwise.
-constexpr uint32_t kMinFreeZoneCount = kSurvivorReserveZoneCount + 1;
 
 // Returns a value in (0, 1].
 double draw_uniform(Runtime& runtime) {

@@ -85,8 +85,7 @@ pb::DriveReport DriveStore::make_report() const {
 }
 
 Result<void> DriveStore::check_zone_available(WriteKind kind, bool is_rewrite) const {
-  const uint32_t reserve_zone_count =
-      is_rewrite ? kRewriteReserveZoneCount : get_reserve_zone_count(context_.config, kind);
+  const uint32_t reserve_zone_count = is_rewrite ? 0 : get_reserve_zone_count(context_.config, kind);
   const uint32_t target_free_zone_count = context_.get_space().free_zone_count();
   if (get_free_zone_count() > 0 && target_free_zone_count > reserve_zone_count) return {};
   ZS_PROBE("target.no_space");

@@ -11,12 +11,11 @@ namespace {
 // Beside the segments in its root, an empty range needs those of its few remaining index blocks.
 constexpr size_t kMaxIndexSegmentsPerRange = 4;
 
-// A target does not access a failed drive until it restarts.
-bool is_reported_failed(const Node& node, const SimulatedMedia& media) {
-  if (!node.process.is_running() || !node.target->is_ready()) return false;
+pb::DriveState get_reported_state(const Node& node, const SimulatedMedia& media) {
+  if (!node.process.is_running() || !node.target->is_ready()) return pb::DRIVE_STATE_HEALTHY;
   int index = 0;
   while (&node.drives[index] != &media) ++index;
-  return node.target->make_report().drives(index).state() == pb::DRIVE_STATE_FAILED;
+  return node.target->make_report().drives(index).state();
 }
 
 }  // namespace
@@ -40,7 +39,8 @@ DurabilityChecker::Drive& DurabilityChecker::get_drive(const SimulatedMedia& med
 void DurabilityChecker::declare_zone_damaged(const SimulatedMedia& media, ZoneId zone_id) {
   Drive& drive = get_drive(media);
   parse_header(drive, zone_id);
-  if (Replica* replica = drive.zones[zone_id].replica) replica->is_damaged = true;
+  Replica* replica = drive.zones[zone_id].replica;
+  (replica != nullptr ? replica->is_damaged : drive.has_damaged_superblock) = true;
 }
 
 void DurabilityChecker::replace_drive(const SimulatedMedia& media, const std::function<void()>& replace) {
@@ -122,7 +122,11 @@ size_t DurabilityChecker::count_domains_in_best_segment(const ChunkDigest& chunk
 
 void DurabilityChecker::check_reset(Drive& drive, ZoneId zone_id) {
   Replica* replica = std::exchange(drive.zones[zone_id], {}).replica;
-  if (replica == nullptr || replica->is_damaged || replica->chunks.empty()) return;
+  if (replica == nullptr) return;
+  // A drive that lost its superblock cannot prove that it is current, so that fault destroyed all its replicas.
+  replica->is_damaged |=
+      drive.has_damaged_superblock && get_reported_state(*drive.node, *drive.media) == pb::DRIVE_STATE_STALE;
+  if (replica->is_damaged || replica->chunks.empty()) return;
   replica->is_reset = true;
   Simulator& simulator = cluster_.get_simulator();
   const auto report_reset = [&](std::string_view reason) {
@@ -201,7 +205,9 @@ std::optional<std::string> DurabilityChecker::find_leaked_zone() const {
   size_t index_zone_count = 0;
   for (const Drive& drive : drives_) {
     const std::string& name = drive.node->process.get_name();
-    if (is_reported_failed(*drive.node, *drive.media)) continue;
+    // These drives wait for an operator. One that lost every zone header looks foreign.
+    const pb::DriveState state = get_reported_state(*drive.node, *drive.media);
+    if (state == pb::DRIVE_STATE_FAILED || (state == pb::DRIVE_STATE_FOREIGN && drive.has_damaged_superblock)) continue;
     size_t anonymous_zone_count = 0;
     for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) {
       const ZoneInfo zone = drive.media->get_zone_table().get_zone_info(zone_id);

@@ -57,6 +57,7 @@ class DurabilityChecker {
     const Node* node = nullptr;
     const SimulatedMedia* media = nullptr;
     std::vector<Zone> zones;
+    bool has_damaged_superblock = false;
   };
 
   Drive& get_drive(const SimulatedMedia& media);

@@ -50,6 +50,8 @@ class FaultInjector {
   // Ends every transient fault. Lost data stays lost.
   void stop_faults();
 
+  bool has_lost_target() const { return lost_target_ != nullptr; }
+
   // Node faults.
   void crash_node();
   void pause_node();
