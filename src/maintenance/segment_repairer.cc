@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/probe.h"
+#include "segment/restarted_target.h"
 
 namespace zonestore {
 namespace {
@@ -67,6 +68,11 @@ Task<> SegmentRepairer::take_census() {
         (segment.record_limit() > 0 || context_.range.is_in_root(segment_id))) {
       report.set_under_replicated_segments(report.under_replicated_segments() + 1);
       if (!plan.is_readable) report.set_unreadable_segments(report.unreadable_segments() + 1);
+    } else if (segment.kind() == pb::SEGMENT_KIND_LOG && segment.epoch() == context_.range.get_root().epoch() &&
+               has_restarted_target(context_.view, segment) && context_.range.is_in_root(segment_id)) {
+      // The restarted replica may have a torn tail, and recovery cannot rely on such a replica alone.
+      report.set_under_replicated_segments(report.under_replicated_segments() + 1);
+      context_.range.request_checkpoint();
     }
     if (plan.replaced_indexes.empty() || !is_primary) return;
     if (context_.is_in_use(segment_id)) {

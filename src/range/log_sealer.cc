@@ -12,11 +12,13 @@ constexpr Duration kAttemptTimeout = 6s;
 
 class LogSealer {
  public:
-  LogSealer(SegmentServices& services, const RangeConfig& config, const pb::RangeRoot& root, TimePoint start_time)
+  LogSealer(SegmentServices& services, const RangeConfig& config, const pb::RangeRoot& root, TimePoint start_time,
+            bool is_retry)
       : services_(services), min_lsn_(root.checkpoint_lsn() + 1) {
     const TimePoint now = services.runtime.get_time();
     // A repeated attempt waits longer, in case the previous one failed for lack of a slow replica's reply.
-    running_witness_time_ = now + std::clamp<Duration>(now - start_time, config.witness_timeout, kAttemptTimeout / 2);
+    running_witness_time_ =
+        now + std::clamp<Duration>(is_retry ? now - start_time : 0s, config.witness_timeout, kAttemptTimeout / 2);
     restarted_witness_time_ = std::max(start_time + config.restarted_witness_timeout, running_witness_time_);
     for (const pb::LogSegment& listing : root.log_segments()) segments_.push_back({.listing = listing});
   }
@@ -94,8 +96,8 @@ class LogSealer {
 }  // namespace
 
 Task<Result<std::vector<SealedSegment>>> seal_log_segments(SegmentServices& services, const RangeConfig& config,
-                                                           pb::RangeRoot root, TimePoint start_time) {
-  LogSealer sealer(services, config, root, start_time);
+                                                           pb::RangeRoot root, TimePoint start_time, bool is_retry) {
+  LogSealer sealer(services, config, root, start_time, is_retry);
   co_return co_await sealer.seal_segments();
 }
 

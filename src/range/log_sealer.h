@@ -12,6 +12,6 @@ namespace zonestore {
 // every committed record. The witness timeouts count from `start_time`.
 // Errors: kUnavailable, naming a segment that has no sufficient witness yet.
 Task<Result<std::vector<SealedSegment>>> seal_log_segments(SegmentServices& services, const RangeConfig& config,
-                                                           pb::RangeRoot root, TimePoint start_time);
+                                                           pb::RangeRoot root, TimePoint start_time, bool is_retry);
 
 }  // namespace zonestore

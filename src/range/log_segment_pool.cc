@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "protocol/zone_reserve.h"
 #include "runtime/task_scope.h"
+#include "segment/restarted_target.h"
 #include "segment/target_monitor.h"
 
 namespace zonestore {
@@ -103,7 +104,8 @@ Task<std::vector<AllocatedSegment>> LogSegmentPool::allocate_standbys() {
 void LogSegmentPool::add_listed_segments(const std::vector<AllocatedSegment>& segments) {
   for (const AllocatedSegment& standby : segments) {
     state_.put_segment(standby.segment);
-    writable_.push_back(std::make_shared<WritableSegment>(WritableSegment{.segment = standby.segment}));
+    writable_.push_back(std::make_shared<WritableSegment>(
+        WritableSegment{.segment = standby.segment, .topology_version = services_.view.get_topology_version()}));
     if (writable_.front()->is_full) retire_segment(writable_.front()->segment.segment_id());
   }
 }
@@ -160,7 +162,10 @@ void LogSegmentPool::retire_unusable_segments() {
   for (const auto& writable : std::vector(writable_)) {
     // Segments on a suspected target are kept for its return, up to a bound on the size of the root.
     const bool is_excess = !is_healthy(*writable) && ++unhealthy_count > (2 * minimum_count_) + kMaxCoverageCount;
-    if (is_excess || std::ranges::any_of(writable->segment.replicas(), is_leaving)) {
+    // A view that has not changed since the allocation may be older than the replica.
+    const bool is_sealed = writable->topology_version != services_.view.get_topology_version() &&
+                           has_restarted_target(services_.view, writable->segment);
+    if (is_excess || is_sealed || std::ranges::any_of(writable->segment.replicas(), is_leaving)) {
       retire_segment(writable->segment.segment_id());
     }
   }

@@ -16,6 +16,7 @@ namespace zonestore {
 // A log segment of the current epoch that the root lists.
 struct WritableSegment {
   pb::Segment segment;
+  uint64_t topology_version = 0;  // Of the cluster view when it was listed.
   uint64_t used_bytes = 0;
   uint32_t next_record_number = 0;
   uint64_t highest_lsn = 0;  // Among the records sent to it.

@@ -108,7 +108,8 @@ Task<> Recovery::load_checkpoint() {
 }
 
 Task<Result<Recovery::Tail>> Recovery::recover_tail(TimePoint start_time) {
-  ZS_CO_ASSIGN(auto segments, co_await seal_log_segments(services_, config_, root_store_.get_root(), start_time));
+  ZS_CO_ASSIGN(auto segments, co_await seal_log_segments(services_, config_, root_store_.get_root(), start_time,
+                                                         std::exchange(has_attempted_seal_, true)));
   ZS_PROBE("recovery.sealed");
   segments.push_back(make_inline_segment(root_store_.get_root()));
   Tail tail;

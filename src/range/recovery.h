@@ -37,6 +37,7 @@ class Recovery {
   RangeState& state_;
   LogSegmentPool& pool_;
   Checkpointer& checkpointer_;
+  bool has_attempted_seal_ = false;
   bool has_failed_rewrite_ = false;
   std::string stall_reason_ = "waiting for targets";
 };

@@ -3,20 +3,12 @@
 #include "base/crc.h"
 #include "format/zone_header.h"
 #include "format/zone_scanner.h"
-#include "target/target_node.h"
 
 namespace zonestore::simulation {
 namespace {
 
 // Beside the segments in its root, an empty range needs those of its few remaining index blocks.
 constexpr size_t kMaxIndexSegmentsPerRange = 4;
-
-pb::DriveState get_reported_state(const Node& node, const SimulatedMedia& media) {
-  if (!node.process.is_running() || !node.target->is_ready()) return pb::DRIVE_STATE_HEALTHY;
-  int index = 0;
-  while (&node.drives[index] != &media) ++index;
-  return node.target->make_report().drives(index).state();
-}
 
 }  // namespace
 
@@ -125,7 +117,7 @@ void DurabilityChecker::check_reset(Drive& drive, ZoneId zone_id) {
   if (replica == nullptr) return;
   // A drive that lost its superblock cannot prove that it is current, so that fault destroyed all its replicas.
   replica->is_damaged |=
-      drive.has_damaged_superblock && get_reported_state(*drive.node, *drive.media) == pb::DRIVE_STATE_STALE;
+      drive.has_damaged_superblock && drive.node->get_reported_state(*drive.media) == pb::DRIVE_STATE_STALE;
   if (replica->is_damaged || replica->chunks.empty()) return;
   replica->is_reset = true;
   Simulator& simulator = cluster_.get_simulator();
@@ -206,7 +198,7 @@ std::optional<std::string> DurabilityChecker::find_leaked_zone() const {
   for (const Drive& drive : drives_) {
     const std::string& name = drive.node->process.get_name();
     // These drives wait for an operator. One that lost every zone header looks foreign.
-    const pb::DriveState state = get_reported_state(*drive.node, *drive.media);
+    const pb::DriveState state = drive.node->get_reported_state(*drive.media);
     if (state == pb::DRIVE_STATE_FAILED || (state == pb::DRIVE_STATE_FOREIGN && drive.has_damaged_superblock)) continue;
     size_t anonymous_zone_count = 0;
     for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) {

@@ -30,6 +30,13 @@ struct GatewayProgram {
 
 }  // namespace
 
+pb::DriveState Node::get_reported_state(const SimulatedMedia& media) const {
+  if (!process.is_running() || !target->is_ready()) return pb::DRIVE_STATE_HEALTHY;
+  int index = 0;
+  while (&drives[index] != &media) ++index;
+  return target->make_report().drives(index).state();
+}
+
 SimulatedCluster::SimulatedCluster(Simulator& simulator, const ClusterConfig& config)
     : simulator_(simulator),
       network_(simulator, config.max_network_latency),

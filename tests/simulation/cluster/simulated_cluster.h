@@ -33,6 +33,9 @@ struct GatewayThread {
 struct Node {
   Node(Simulator& simulator, std::string name, Role node_role) : process(simulator, std::move(name)), role(node_role) {}
 
+  // What the target says of one of its drives. Healthy, unless the target serves.
+  pb::DriveState get_reported_state(const SimulatedMedia& media) const;
+
   std::deque<SimulatedMedia> drives;
   Process process;
   Role role;

@@ -1,3 +1,4 @@
+#include "cluster/placeable_space.h"
 #include "simulation/faults/fault_injector.h"
 #include "target/target_node.h"
 
@@ -85,17 +86,26 @@ void FaultInjector::wipe_drives() {
   schedule_restart(target);
 }
 
-// At most one target per run never returns, and only if three failure domains remain.
+// At most one target per run never returns, and only if the others have the capacity to repair its data.
 void FaultInjector::lose_target() {
+  constexpr double kMinRemainingSegmentCount = 44;
   if (lost_target_ != nullptr) return;
   Node& target = draw_damaged_target();
-  std::set<size_t> remaining_domains;
+  std::map<size_t, size_t> remaining_zone_counts;
   for (const Node* other : cluster_.get_nodes(Role::kTarget)) {
-    if (other != &target) remaining_domains.insert(other->failure_domain);
+    if (other == &target) continue;
+    remaining_zone_counts[other->failure_domain] += other->drives.size() * other->drives[0].get_state().zones.size();
   }
-  if (remaining_domains.size() < kReplicaCount) return;
+  if (compute_placeable_space(remaining_zone_counts) < kMinRemainingSegmentCount) return;
   lost_target_ = &target;
   for (SimulatedMedia& drive : target.drives) replace_content(target, drive, std::nullopt);
+  // If a log segment's only undamaged replica has a torn tail, recovery waits for the silent target, because it cannot
+  // know that its data is gone. An operator ends that by replacing the target.
+  pending_undos_.emplace(next_undo_id_++, [this, &target] {
+    if (damaged_targets_.front() == damaged_targets_.back()) return;
+    lost_target_ = nullptr;
+    start_node(target);
+  });
 }
 
 // The image is from before a restart of the target, so the drive's generation exposes it.

@@ -157,7 +157,15 @@ class RandomRun {
   // Shows that the checkpoints, and not only the gateways' memory, are complete and have three copies.
   void restart_and_read() {
     begin_phase("restart");
-    const bool stops_two_targets = config_.cluster.failure_domain_count > kReplicaCount + 2;
+    std::set<size_t> healthy_domains;
+    for (const Node* node : cluster_.get_nodes(Role::kTarget)) {
+      const auto is_healthy = [&](const auto& drive) {
+        return node->get_reported_state(drive) == pb::DRIVE_STATE_HEALTHY;
+      };
+      if (node->process.is_running() && std::ranges::all_of(node->drives, is_healthy))
+        healthy_domains.insert(node->failure_domain);
+    }
+    const bool stops_two_targets = healthy_domains.size() >= kReplicaCount + 2 && random_.draw_boolean(0.7);
     const bool restarts_all = !stops_two_targets && random_.draw_boolean(0.3);
     std::vector<Node*> stopped_nodes;
     const auto stop_node = [&](Node& node) {

@@ -52,8 +52,19 @@ std::vector<SegmentId> plan_locations(const std::vector<SealedSegment>& segments
 }
 
 TEST(RecoveryPlanTest, KeepsTheGapFreePrefixAndRewritesPartialRecords) {
-  const auto segment = make_segment(7, {make_reply({{1}, {2}, {4}}), make_reply({{1}, {4}}), make_reply({{1}, {4}})});
+  auto segment = make_segment(7, {make_reply({{1}, {2}, {4}}), make_reply({{1}, {4}}), make_reply({{1}, {4}})});
+  for (auto& summary : segment.summaries) {
+    if (summary) summary->set_restarted(true);
+  }
   EXPECT_THAT(plan_locations({segment}), ElementsAre(7, kRewritten));
+}
+
+TEST(RecoveryPlanTest, DropsARecordOnlyIfEachOfItsSegmentsHasARunningReplicaWithoutIt) {
+  const auto first =
+      make_segment(7, {make_reply({{1}, {2}, {3}}), make_reply({{1}, {3}}), make_reply({{1}, {2}, {3}})});
+  EXPECT_THAT(plan_locations({first}), ElementsAre(7));
+  const auto second = make_segment(8, {make_reply({{2}}), kSilent, kSilent});
+  EXPECT_THAT(plan_locations({first, second}), ElementsAre(7, kRewritten, 7));
 }
 
 TEST(RecoveryPlanTest, TrustsSilentReplicasOnlyForCommittedRecords) {
