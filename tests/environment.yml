@@ -15,6 +15,6 @@ dependencies:
   - rclone
   - requests
   - ruff=0.16
-  - s3fs
+  - s3fs>=2026  # Otherwise the solver prefers the newest boto3 and takes s3fs 0.4.
   - s5cmd
   - selenium

@@ -10,7 +10,7 @@
 #include "base/result.h"
 
 namespace spdlog::details {
-class thread_pool;
+class thread_pool;  // NOLINT(readability-identifier-naming)
 }  // namespace spdlog::details
 
 namespace zonestore {
