@@ -1,0 +1,76 @@
+"""Searches for an order of one key's attempts that agrees with real time and with the model."""
+
+from collections import defaultdict, deque
+from typing import NamedTuple
+
+from audit.history import Attempt
+from audit.model import State, apply_request
+
+
+class Candidate(NamedTuple):
+    """The result of one possible order. The sets contain indexes of attempts."""
+
+    state: State
+    applied_in_flight: frozenset[int]
+    applied_unknown: frozenset[int]
+
+
+class Search:
+    def __init__(self, attempts: list[Attempt]) -> None:
+        self.attempts = attempts
+        self.candidates = [Candidate(State(), frozenset(), frozenset())]
+        self.in_flight: set[int] = set()
+        # A mutation with an unknown outcome may take effect once, at any time after its start.
+        self.unknown: set[int] = set()
+
+    def start_attempt(self, index: int) -> None:
+        (self.unknown if self.attempts[index].response.is_outcome_unknown else self.in_flight).add(index)
+
+    def end_attempt(self, ended_index: int) -> None:
+        """Extends each candidate in every possible way until it includes the attempt `ended_index`."""
+        queue = deque(sorted(self.candidates, key=lambda candidate: len(candidate.applied_unknown)))
+        visited: defaultdict[tuple[State, frozenset[int]], list[frozenset[int]]] = defaultdict(list)
+        self.candidates = []
+        while queue:
+            state, applied, applied_unknown = queue.popleft()
+            # An equal candidate that has applied fewer unknown mutations permits every future that this one does.
+            if any(other <= applied_unknown for other in visited[state, applied]):
+                continue
+            visited[state, applied].append(applied_unknown)
+            if ended_index in applied:
+                self.candidates.append(Candidate(state, applied - {ended_index}, applied_unknown))
+                continue
+            for index in self.in_flight - applied:
+                if (successor := self.apply_attempt(state, index)) is not None:
+                    queue.appendleft(Candidate(successor, applied | {index}, applied_unknown))
+            for index in self.select_distinct_requests(self.unknown - applied_unknown):
+                if (successor := self.apply_attempt(state, index)) is not None and successor != state:
+                    queue.append(Candidate(successor, applied, applied_unknown | {index}))
+        self.in_flight.remove(ended_index)
+
+    def select_distinct_requests(self, indexes: set[int]) -> list[int]:
+        """Unknown attempts of equal requests are interchangeable, so the search needs only the first."""
+        selected: list[int] = []
+        for index in sorted(indexes):
+            if all(self.attempts[index].request != self.attempts[other].request for other in selected):
+                selected.append(index)
+        return selected
+
+    def apply_attempt(self, state: State, index: int) -> State | None:
+        return apply_request(state, self.attempts[index].request, self.attempts[index].response)
+
+
+def find_impossible_attempt(attempts: list[Attempt]) -> tuple[Attempt, set[State]] | None:
+    """Returns the first attempt whose response no order explains, and the states that were possible before it."""
+    events = [(attempt.start_s, False, index) for index, attempt in enumerate(attempts)]
+    events += [(item.end_s, True, index) for index, item in enumerate(attempts) if not item.response.is_outcome_unknown]
+    search = Search(attempts)
+    for _, is_end, index in sorted(events):
+        if not is_end:
+            search.start_attempt(index)
+            continue
+        previous_candidates = search.candidates
+        search.end_attempt(index)
+        if not search.candidates:
+            return attempts[index], {candidate.state for candidate in previous_candidates}
+    return None

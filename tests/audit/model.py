@@ -1,0 +1,133 @@
+"""The sequential specification of one key, as docs/s3-api.md states it."""
+
+import functools
+import itertools
+import zlib
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from audit.history import Request, Response, get_content
+
+
+class Write(NamedTuple):
+    content_id: int
+    length: int
+    etag: str  # Of the object after this write. An append's ETag is opaque, and empty until a response shows it.
+
+
+class State(NamedTuple):
+    writes: tuple[Write, ...] = ()  # Empty if the key is missing.
+    is_final: bool = False
+
+    @property
+    def size(self) -> int:
+        return sum(write.length for write in self.writes)
+
+
+class Outcome(NamedTuple):
+    """The state after a request, and what its response must contain."""
+
+    state: State
+    status: int
+    size: int | None = None
+    etag_index: int | None = None  # The index of the write whose ETag the response has.
+    offset_error: str = ""
+
+
+def iterate_content(state: State, offset: int, length: int) -> Iterator[memoryview]:
+    for write in state.writes:
+        if offset < write.length and offset + length > 0:
+            yield get_content(write.content_id, write.length)[max(offset, 0) : offset + length]
+        offset -= write.length
+
+
+@functools.lru_cache(maxsize=4096)
+def compute_crc32(state: State, offset: int, length: int) -> int:
+    return functools.reduce(lambda crc, block: zlib.crc32(block, crc), iterate_content(state, offset, length), 0)
+
+
+def find_failed_condition(state: State, request: Request) -> Outcome | None:
+    if not state.writes:
+        return Outcome(state, 404) if request.if_match else None
+    if request.if_none_match or request.if_match not in ("", state.writes[-1].etag):
+        return Outcome(state, 412)
+    return None
+
+
+def predict_append_below_size(state: State, request: Request) -> Outcome:
+    stored = b"".join(iterate_content(state, request.offset, request.length))
+    if stored != bytes(get_content(request.content_id, len(stored))):
+        return Outcome(state, 400, state.size, offset_error="conflict")
+    if len(stored) < request.length:
+        return Outcome(state, 400, state.size, offset_error="overlap")
+    end = request.offset + request.length
+    ends = list(itertools.accumulate(write.length for write in state.writes))
+    return Outcome(state, 200, end, ends.index(end) if end in ends else None)
+
+
+def predict_append(state: State, request: Request) -> Outcome:
+    if request.offset < state.size:
+        return predict_append_below_size(state, request)
+    if failure := find_failed_condition(state, request):
+        return failure
+    if state.is_final:
+        return Outcome(state, 409)
+    if request.offset > state.size:
+        return Outcome(state, 400, state.size, offset_error="gap") if state.writes else Outcome(state, 404)
+    appended = State((*state.writes, Write(request.content_id, request.length, "")), request.is_final)
+    return Outcome(appended, 200, appended.size, len(state.writes))
+
+
+def predict_read(state: State, request: Request) -> Outcome:
+    if not state.writes:
+        return Outcome(state, 404)
+    is_ranged = request.length > 0
+    matching_writes = state.writes if is_ranged else state.writes[-1:]
+    if request.if_match and all(write.etag != request.if_match for write in matching_writes):
+        return Outcome(state, 412)
+    if is_ranged and request.offset >= state.size:
+        return Outcome(state, 416)
+    return Outcome(state, 206 if is_ranged else 200, state.size, len(state.writes) - 1)
+
+
+def predict_outcome(state: State, request: Request) -> Outcome:
+    if request.operation == "append":
+        return predict_append(state, request)
+    if request.operation == "delete":
+        return (find_failed_condition(state, request) if state.writes else None) or Outcome(State(), 204)
+    if request.operation in ("put", "complete_upload"):
+        replaced = State((Write(request.content_id, request.length, request.expected_etag),))
+        return find_failed_condition(state, request) or Outcome(replaced, 200, etag_index=0)
+    return predict_read(state, request)
+
+
+def is_read_correct(state: State, request: Request, response: Response) -> bool:
+    if response.is_final != state.is_final:
+        return False
+    if request.operation == "head":
+        return True
+    expected_length = min(request.length or state.size, state.size - request.offset)
+    if response.body_length != expected_length and not response.is_interrupted:
+        return False
+    return response.body_crc32 == compute_crc32(state, request.offset, response.body_length)
+
+
+def apply_request(state: State, request: Request, response: Response) -> State | None:
+    """Returns the state after `request`, or None if `response` is impossible in `state`."""
+    outcome = predict_outcome(state, request)
+    state = outcome.state
+    if response.is_outcome_unknown:
+        return state
+    if (response.status, response.offset_error) != (outcome.status, outcome.offset_error):
+        return None
+    if outcome.size not in (None, response.size):
+        return None
+    index = outcome.etag_index
+    if index is None:
+        return state
+    if not response.etag or state.writes[index].etag not in ("", response.etag):
+        return None
+    if request.operation in ("get", "head") and not is_read_correct(state, request, response):
+        return None
+    observed = state.writes[index]._replace(etag=response.etag)
+    return state._replace(writes=(*state.writes[:index], observed, *state.writes[index + 1 :]))

@@ -1,0 +1,131 @@
+"""Each check accepts correct histories and rejects a history that violates its promise."""
+
+import zlib
+
+import pytest
+
+from audit import checker
+from audit.history import Attempt, Request, Response, format_attempt, get_content, load_history
+
+KEY = "key"
+FIRST, SECOND = (1000, 10), (2000, 20)  # Content id and length.
+MISSING = Response(404, "NoSuchKey")
+UNKNOWN = Response(503)
+DELETE = Request("delete", KEY), Response(204)
+GET_MISSING = Request("get", KEY), MISSING
+REPLICAS = [("t1", "d1"), ("t2", "d2"), ("t3", "d3")]
+
+
+def make_put(body, etag, response=None, **fields):
+    return Request("put", KEY, *body, expected_etag=etag, **fields), response or Response(200, etag=etag)
+
+
+def make_append(body, offset, etag, response=None, **fields):
+    return Request("append", KEY, *body, offset, **fields), response or Response(200, size=offset + body[1], etag=etag)
+
+
+def make_get(bodies, etag):
+    content = b"".join(get_content(*body) for body in bodies)
+    response = Response(200, size=len(content), etag=etag, body_length=len(content), body_crc32=zlib.crc32(content))
+    return Request("get", KEY), response
+
+
+def make_range_read(offset, returned_body, size, etag, if_match=""):
+    _, response = make_get([returned_body], etag)
+    response.status, response.size = 206, size
+    return Request("get", KEY, offset=offset, length=returned_body[1], if_match=if_match), response
+
+
+def make_list(*entries, is_truncated=False):
+    return Request("list", "", length=10), Response(200, entries=list(entries), is_truncated=is_truncated)
+
+
+def make_locate(replicas):
+    return Request("locate", KEY), Response(200, segments=[replicas])
+
+
+def make_sequential_history(exchanges):
+    return [Attempt(*exchange, start_s=index, end_s=index + 0.5) for index, exchange in enumerate(exchanges)]
+
+
+PUT_FIRST, PUT_SECOND = make_put(FIRST, "a"), make_put(SECOND, "b")
+APPEND_FIRST, APPEND_SECOND = make_append(FIRST, 0, "a"), make_append(SECOND, 10, "b")
+GET_FIRST, GET_SECOND = make_get([FIRST], "a"), make_get([SECOND], "b")
+PUT_UNKNOWN = make_put(SECOND, "b", UNKNOWN)
+CONFLICT = Response(400, "InvalidWriteOffset", offset_error="conflict", size=10)
+
+VALID_HISTORIES = {
+    "retried append": [APPEND_FIRST, APPEND_SECOND, APPEND_FIRST, make_get([FIRST, SECOND], "b")],
+    "conflicting append": [APPEND_FIRST, make_append(SECOND, 0, "", CONFLICT)],
+    "unknown write applied late": [PUT_UNKNOWN, PUT_FIRST, GET_FIRST, GET_SECOND],
+    "unknown write never applied": [PUT_UNKNOWN, GET_MISSING],
+    "range with an earlier ETag": [APPEND_FIRST, APPEND_SECOND, make_range_read(12, (2002, 5), 30, "b", "a")],
+    "key after a truncated page": [PUT_FIRST, make_list(is_truncated=True)],
+}
+INVALID_HISTORIES = {
+    "lost object": [PUT_FIRST, GET_MISSING],
+    "lost append": [APPEND_FIRST, APPEND_SECOND, GET_FIRST],
+    "stale read": [PUT_FIRST, PUT_SECOND, GET_FIRST],
+    "read after delete": [PUT_FIRST, DELETE, GET_FIRST],
+    "wrong bytes": [PUT_FIRST, make_get([(1001, 10)], "a")],
+    "wrong range": [PUT_FIRST, make_range_read(2, (1003, 5), 10, "a")],
+    "reordered appends": [APPEND_FIRST, APPEND_SECOND, make_get([SECOND, FIRST], "b")],
+    "duplicated append": [APPEND_FIRST, APPEND_FIRST, make_get([FIRST, FIRST], "a")],
+    "retry with another ETag": [APPEND_FIRST, make_append(FIRST, 0, "b")],
+    "retry rejected": [APPEND_FIRST, make_append(FIRST, 0, "", CONFLICT)],
+    "append with a gap": [APPEND_FIRST, make_append(SECOND, 11, "b")],
+    "two appends at one offset": [APPEND_FIRST, make_append(SECOND, 0, "b")],
+    "append after the final one": [make_append(FIRST, 0, "a", is_final=True), APPEND_SECOND],
+    "ignored If-Match": [PUT_FIRST, make_put(SECOND, "b", if_match="other")],
+    "ignored If-None-Match": [PUT_FIRST, make_put(SECOND, "b", if_none_match=True)],
+    "refused write applied": [make_put(FIRST, "a", Response(507)), GET_FIRST],
+    "unknown write applied twice": [PUT_UNKNOWN, GET_SECOND, DELETE, GET_SECOND],
+    "unknown write undone": [PUT_FIRST, PUT_UNKNOWN, GET_SECOND, GET_FIRST],
+    "LIST omits a key": [PUT_FIRST, make_list()],
+    "LIST has a stale size": [APPEND_FIRST, APPEND_SECOND, make_list((KEY, 10, "a"))],
+    "LIST has an unwritten key": [make_list((KEY, 10, "a"))],
+}
+
+
+@pytest.mark.parametrize("name", [*VALID_HISTORIES, *INVALID_HISTORIES])
+def test_linearizability(name):
+    history = make_sequential_history((VALID_HISTORIES | INVALID_HISTORIES)[name])
+    assert len(list(checker.check_linearizability(history))) == (name in INVALID_HISTORIES)
+
+
+@pytest.mark.parametrize(("reads", "violation_count"), [([GET_FIRST, GET_SECOND], 0), ([GET_SECOND, GET_FIRST], 1)])
+def test_concurrent_write_takes_effect_at_one_instant(reads, violation_count):
+    history = [*make_sequential_history([PUT_FIRST, *reads]), Attempt(*PUT_SECOND, start_s=0.7, end_s=9)]
+    assert len(list(checker.check_linearizability(history))) == violation_count
+
+
+@pytest.mark.parametrize(
+    ("expected_checks", "exchanges"),
+    [
+        ([], [PUT_FIRST, GET_FIRST, make_locate(REPLICAS)]),
+        (["placement"], [make_locate([*REPLICAS[:2], ("t3", "d2")])]),
+        (["read_back"], [PUT_FIRST]),
+        (["read_back"], [PUT_FIRST, GET_FIRST]),
+        (["read_back"], [PUT_FIRST, (Request("get", KEY), UNKNOWN), make_locate(REPLICAS)]),
+        (["status"], [(Request("get", KEY), Response(500))]),
+        (["status"], [(Request("get", KEY), Response(404, "NoSuchBucket"))]),
+        (["status"], [make_put(FIRST, "a", has_wrong_checksum=True), GET_MISSING]),
+        (["list_page"], [PUT_FIRST, make_list((KEY, 10, "a"), (KEY, 10, "a")), DELETE, GET_MISSING]),
+        (["etag"], [PUT_FIRST, GET_FIRST, make_put(SECOND, "a"), make_get([SECOND], "a"), DELETE, GET_MISSING]),
+    ],
+)
+def test_other_checks(expected_checks, exchanges):
+    violations = checker.check_history(make_sequential_history(exchanges))
+    assert [violation.check for violation in violations] == expected_checks
+
+
+@pytest.mark.parametrize(("outage", "violation_count"), [((80, 89), 1), ((80, 91), 0), ((101, 110), 1)])
+def test_wait_counts_from_the_end_of_an_outage(outage, violation_count):
+    history = [Attempt(*GET_MISSING, start_s=0, end_s=1, end_unix_s=100, wait_s=25)]
+    assert len(checker.check_history(history, [checker.Outage(*outage)])) == violation_count
+
+
+def test_history_file_preserves_attempts(tmp_path):
+    history = make_sequential_history([APPEND_SECOND, GET_FIRST])
+    (tmp_path / "client.jsonl").write_text("\n".join(map(format_attempt, history)))
+    assert load_history(tmp_path) == history
