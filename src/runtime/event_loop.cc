@@ -92,7 +92,13 @@ void EventLoop::run() {
 }
 
 void EventLoop::stop() {
-  post([this] { is_stop_requested_ = true; });
+  // The loop may be destroyed as soon as it stops, so it must not stop before post() has returned.
+  const auto mutex = std::make_shared<std::mutex>();
+  const std::scoped_lock post_lock(*mutex);
+  post([this, mutex] {
+    const std::scoped_lock stop_lock(*mutex);
+    is_stop_requested_ = true;
+  });
 }
 
 void EventLoop::run_task(Task<> task) {

@@ -1,4 +1,4 @@
-"""Lost, replaced and damaged drives under load. After each repair two more targets fail, and nothing may be lost."""
+"""Lost, replaced and damaged drives under load. Killing two more targets proves that a repair was complete."""
 
 import os
 import shutil
@@ -72,7 +72,8 @@ def test_foreign_drives_are_neither_used_nor_erased(cluster, start_cluster):
 
 def test_corrupted_drives_of_two_targets(cluster):
     with run_scenario(cluster) as scenario:
-        for target in scenario.get_witness_targets()[:2]:
+        targets = scenario.get_witness_targets()[:2]
+        for target in targets:
             for path in list_drive_files(cluster, target):
                 with path.open("r+b") as file:
                     for offset in range(MIB, path.stat().st_size - KIB, 37 * KIB):
@@ -81,6 +82,8 @@ def test_corrupted_drives_of_two_targets(cluster):
         scenario.check_witnesses()
         with crash_nodes(cluster, [find_busiest_gateway(cluster)]):
             scenario.load.wait_until_steady()
+        assert all(cluster.sum_metric(target, "zonestore_damaged_replicas_total") for target in targets)
+        wait_until_healthy(cluster)
 
 
 def test_target_lost_for_good_and_then_two_more(cluster):

@@ -30,7 +30,7 @@ void LoadBalancer::release_connection(Connection connection) {
 
 void LoadBalancer::report_failure(size_t endpoint_index) {
   if (!std::exchange(endpoints_[endpoint_index].is_healthy, false)) return;
-  ++unhealthy_count_;
+  endpoints_[endpoint_index].failure_time = loop_.get_time();
   health_checks_.spawn(wait_until_healthy(endpoint_index));
 }
 
@@ -41,9 +41,14 @@ std::optional<size_t> LoadBalancer::find_endpoint(std::string_view address) cons
 }
 
 size_t LoadBalancer::select_endpoint(std::optional<size_t> preferred_index) {
+  // A silent owner makes requests time out on every gateway at once. The others pass their checks promptly.
+  const auto get_preference = [now = loop_.get_time()](const EndpointState& endpoint) {
+    return std::pair(endpoint.is_healthy, endpoint.is_healthy || now < endpoint.failure_time + kHealthCheckInterval);
+  };
+  const auto best_preference = get_preference(*std::ranges::max_element(endpoints_, {}, get_preference));
   for (size_t step = 0;; ++step) {
     const size_t index = (preferred_index ? *preferred_index + step : loop_.generate_random()) % endpoints_.size();
-    if (endpoints_[index].is_healthy || unhealthy_count_ == endpoints_.size()) return index;
+    if (get_preference(endpoints_[index]) == best_preference) return index;
   }
 }
 
@@ -63,7 +68,6 @@ Task<> LoadBalancer::wait_until_healthy(size_t endpoint_index) {
     co_await loop_.sleep_for(kHealthCheckInterval);
   }
   endpoints_[endpoint_index].is_healthy = true;
-  --unhealthy_count_;
 }
 
 }  // namespace zonestore::bench

@@ -21,7 +21,7 @@ class LoadBalancer {
       : loop_(loop), options_(options), endpoints_(options.endpoints.size()) {}
 
   // Returns a connection to the first healthy endpoint from `preferred_index` on, in cyclic order, or to a random
-  // healthy endpoint. If none is healthy, any endpoint qualifies.
+  // healthy endpoint. If none is healthy, those that have only just failed come first.
   Connection acquire_connection(std::optional<size_t> preferred_index = std::nullopt);
   // The same, but the connection is new. It connects at its first request.
   Connection create_connection(std::optional<size_t> preferred_index = std::nullopt);
@@ -33,6 +33,7 @@ class LoadBalancer {
   struct EndpointState {
     std::vector<std::unique_ptr<HttpClient>> idle_connections;
     bool is_healthy = true;
+    TimePoint failure_time;
   };
 
   size_t select_endpoint(std::optional<size_t> preferred_index);
@@ -42,7 +43,6 @@ class LoadBalancer {
   EventLoop& loop_;
   const ClientOptions& options_;
   std::vector<EndpointState> endpoints_;
-  size_t unhealthy_count_ = 0;
   TaskScope health_checks_;
 };
 

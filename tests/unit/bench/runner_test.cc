@@ -70,8 +70,8 @@ TEST_F(RunnerTest, FleetKeepsLiveBytesAndRatios) {
     const PhaseStatistics& warmup = report.phases.at(1);
     const TimelineInterval totals = warmup.get_totals();
     EXPECT_NEAR(totals.written_bytes, 2 * kLiveBytes, 0.1 * kLiveBytes);
-    EXPECT_NEAR(100 * totals.read_bytes / warmup.operations.at("append").bytes, 115, 5);
-    EXPECT_NEAR(100 * warmup.operations.at("put").latency_histogram.get_count() / totals.count, 10, 3);
+    EXPECT_NEAR(static_cast<double>(totals.read_bytes) / warmup.operations.at("append").bytes, 1.15, 0.05);
+    EXPECT_NEAR(warmup.operations.at("put").latency_histogram.get_count(), 0.1 * totals.count, 0.03 * totals.count);
   }
 }
 
