@@ -52,20 +52,17 @@ double SpaceMonitor::get_target_pressure(uint32_t target_id) const {
   if (target == nullptr || !is_writable(*target)) return 0;
   const Watermarks watermarks = get_watermarks(*target);
   const double shortage = watermarks.collect - services_.targets.get_free_zone_count(*target);
-  return std::clamp(shortage / (watermarks.collect - watermarks.throttle), 0.0, 1.0);
+  return std::clamp(shortage / (watermarks.collect - watermarks.reserve), 0.0, 1.0);
 }
 
 double SpaceMonitor::get_segment_pressure(const pb::Segment& segment) {
-  double maximum = 0;
-  double mean = 0;
-  for (const pb::Replica& replica : segment.replicas()) {
-    const double pressure = get_target_pressure(replica.target_id());
-    maximum = std::max(maximum, pressure);
-    mean += pressure / kReplicaCount;
-  }
-  // Placement can avoid a full target, so one alone justifies expensive victims only if it limits the cluster.
+  double pressure = 0;
+  for (const pb::Replica& replica : segment.replicas())
+    pressure = std::max(pressure, get_target_pressure(replica.target_id()));
+  // Writes can avoid a full target, so it justifies expensive victims only as far as it limits the cluster.
   const Headroom& headroom = get_headroom();
-  return headroom.bytes <= headroom.throttle_bytes ? maximum : (maximum + mean) / 2;
+  const double cluster_pressure = std::max(0.0, 1 - (headroom.bytes / std::max(1.0, headroom.collect_bytes)));
+  return std::min(2 * pressure, (pressure + (2 * cluster_pressure)) / 3);
 }
 
 const Headroom& SpaceMonitor::get_headroom() {
@@ -74,6 +71,7 @@ const Headroom& SpaceMonitor::get_headroom() {
   std::map<std::string_view, double> free_bytes;
   std::map<std::string_view, double> throttle_bytes;
   std::map<std::string_view, double> gc_zone_counts;
+  std::map<std::string_view, double> collect_bytes;
   bool needs_collection = false;
   for (const auto& [target_id, target] : services_.view.get_targets()) {
     if (!is_writable(target)) continue;
@@ -83,11 +81,13 @@ const Headroom& SpaceMonitor::get_headroom() {
     const auto zone_bytes = static_cast<double>(target.zone_capacity_bytes);
     free_bytes[target.failure_domain] += std::max(0.0, free_zone_count - watermarks.reserve) * zone_bytes;
     throttle_bytes[target.failure_domain] += (watermarks.throttle - watermarks.reserve) * zone_bytes;
+    collect_bytes[target.failure_domain] += (watermarks.collect - watermarks.reserve) * zone_bytes;
     needs_collection |= free_zone_count < watermarks.collect;
   }
   headroom_ = {.domain_count = free_bytes.size(),
                .bytes = compute_placeable_space(free_bytes),
                .throttle_bytes = compute_placeable_space(throttle_bytes),
+               .collect_bytes = compute_placeable_space(collect_bytes),
                .needs_collection = needs_collection};
   headroom_.gc_segment_count =
       static_cast<size_t>(compute_placeable_space(gc_zone_counts)) / std::max(cluster_space_.range_count(), 1U);

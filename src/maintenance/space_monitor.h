@@ -11,7 +11,7 @@ namespace zonestore {
 // Free zone counts of one target, in ascending order.
 struct Watermarks {
   double reserve = 0;   // Kept for the log, deletes, checkpoints, failover and GC. Writes that add data stop here.
-  double throttle = 0;  // GC accepts any victim, and writes slow down.
+  double throttle = 0;  // Writes slow down sharply, and repair of segments with two copies waits.
   double collect = 0;   // GC starts to copy.
 };
 
@@ -20,6 +20,7 @@ struct Headroom {
   size_t domain_count = 0;
   double bytes = 0;           // Above the reserves, counting one replica.
   double throttle_bytes = 0;  // The value of `bytes` when every target is at its throttle watermark.
+  double collect_bytes = 0;   // The same for the collect watermark.
   bool needs_collection = false;
   size_t gc_segment_count = 0;  // How many new segments each range may fill before it has freed one.
 };
@@ -34,7 +35,7 @@ class SpaceMonitor {
   double get_live_fraction() const;
 
   Watermarks get_watermarks(const TargetInfo& target) const;
-  // Rises from 0 at the target's collect watermark to 1 at its throttle watermark. 0 if it accepts no writes.
+  // Rises from 0 at the target's collect watermark to 1 at its reserve. 0 if it accepts no writes.
   double get_target_pressure(uint32_t target_id) const;
   // In [0, 1]: how much the segment's targets need its zones.
   double get_segment_pressure(const pb::Segment& segment);

@@ -15,7 +15,8 @@ constexpr double kNetworkShare = 0.08;
 // A batch is one CopyRecords request to each target, and one log record.
 constexpr uint64_t kMaxBatchBytes = uint64_t{4} << 20;
 constexpr size_t kMaxBatchMetadataBytes = size_t{32} << 10;
-constexpr size_t kMoveMetadataBytes = 48;  // Without the key.
+constexpr size_t kMoveMetadataBytes = 48;      // Without the key.
+constexpr uint64_t kMaxConcurrentBatches = 2;  // Per victim.
 constexpr Duration kCopyTimeout = 5s;
 constexpr Duration kSuspicionDelay = 30ms;
 
@@ -54,20 +55,40 @@ struct SurvivorWriter::Stream : AllocatedSegment {
   bool is_closed = false;
 };
 
+struct SurvivorWriter::Batch {
+  std::shared_ptr<Stream> stream;
+  pb::Segment destination;  // With the record_limit that follows this batch.
+  pb::CopyRecordsRequest request;
+  std::vector<LiveChunk> chunks;
+};
+
 Task<Result<void>> SurvivorWriter::copy_survivors(pb::Segment victim, std::vector<Survivor> survivors) {
+  Result<void> outcome;
+  Semaphore batch_slots(kMaxConcurrentBatches);
+  TaskScope scope;
   for (std::span remaining(survivors); !remaining.empty();) {
-    ZS_CO_ASSIGN(const auto stream, co_await acquire_stream(make_stream_key(victim), remaining.data()));
-    const std::span batch = select_batch(remaining, stream->get_free_bytes(), stream->segment.block_size());
-    remaining = remaining.subspan(batch.size());
-    ++stream->pending_batch_count;
-    const Result<void> outcome = co_await copy_batch(stream.get(), &victim, batch);
-    if (!outcome) close_stream(stream->segment.segment_id());
-    if (--stream->pending_batch_count == 0 && stream->is_closed) {
-      context_.range.get_allocator().seal_segment(stream->segment);
+    Semaphore::Permit slot = co_await batch_slots.acquire();
+    if (!outcome) break;
+    const auto stream = co_await acquire_stream(make_stream_key(victim), remaining.data());
+    if (!stream) {
+      outcome = std::unexpected(stream.error());
+      break;
     }
-    ZS_CO_TRY(outcome);
+    const std::span selected = select_batch(remaining, (*stream)->get_free_bytes(), (*stream)->segment.block_size());
+    remaining = remaining.subspan(selected.size());
+    scope.spawn(
+        [this, &outcome, batch = prepare_batch(*stream, victim, selected), slot = std::move(slot)]() mutable -> Task<> {
+          if (Result<void> copied = co_await copy_batch(&batch); !copied) {
+            outcome = std::move(copied);
+            close_stream(batch.destination.segment_id());
+          }
+          if (--batch.stream->pending_batch_count == 0 && batch.stream->is_closed) {
+            context_.range.get_allocator().seal_segment(batch.destination);
+          }
+        });
   }
-  co_return {};
+  co_await scope.join_tasks();
+  co_return outcome;
 }
 
 bool SurvivorWriter::is_within_network_budget(const pb::Segment& victim) const {
@@ -156,21 +177,27 @@ Task<Result<std::shared_ptr<SurvivorWriter::Stream>>> SurvivorWriter::acquire_st
   co_return stream;
 }
 
-Task<Result<void>> SurvivorWriter::copy_batch(Stream* stream, const pb::Segment* victim, std::span<Survivor> batch) {
-  pb::CopyRecordsRequest request;
-  *request.add_sources()->mutable_replicas() = victim->replicas();
-  request.set_first_record_number(stream->record_count);
-  request.set_root_sequence(context_.range.get_allocator().get_root_sequence());
-  account_batch(*stream, *victim, batch);
-  pb::Segment destination = stream->segment;
-  destination.set_record_limit(stream->record_count);
-  std::vector<LiveChunk> chunks;
-  for (Survivor& survivor : batch) {
-    request.add_source_indexes(0);
-    request.add_source_record_numbers(survivor.chunk.location.record_number);
-    chunks.push_back(std::move(survivor.chunk));
+// Reserves capacity and record numbers in `stream`.
+SurvivorWriter::Batch SurvivorWriter::prepare_batch(const std::shared_ptr<Stream>& stream, const pb::Segment& victim,
+                                                    std::span<Survivor> survivors) {
+  Batch batch{.stream = stream};
+  *batch.request.add_sources()->mutable_replicas() = victim.replicas();
+  batch.request.set_first_record_number(stream->record_count);
+  batch.request.set_root_sequence(context_.range.get_allocator().get_root_sequence());
+  account_batch(*stream, victim, survivors);
+  ++stream->pending_batch_count;
+  batch.destination = stream->segment;
+  batch.destination.set_record_limit(stream->record_count);
+  for (Survivor& survivor : survivors) {
+    batch.request.add_source_indexes(0);
+    batch.request.add_source_record_numbers(survivor.chunk.location.record_number);
+    batch.chunks.push_back(std::move(survivor.chunk));
   }
+  return batch;
+}
 
+Task<Result<void>> SurvivorWriter::copy_batch(Batch* batch) {
+  auto& [stream, destination, request, chunks] = *batch;
   std::vector<Task<Result<WithPayload<pb::CopyRecordsResponse>>>> calls;
   for (const pb::Replica& replica : destination.replicas()) {
     *request.mutable_destination() = replica;
@@ -178,8 +205,7 @@ Task<Result<void>> SurvivorWriter::copy_batch(Stream* stream, const pb::Segment*
   }
   for (auto& reply : co_await when_all(std::move(calls))) ZS_CO_TRY(std::move(reply));
   ZS_PROBE("gc.survivors_copied");
-  ZS_CO_TRY(
-      co_await context_.range.commit_moves(std::move(destination), request.first_record_number(), std::move(chunks)));
+  ZS_CO_TRY(co_await context_.range.commit_moves(destination, request.first_record_number(), std::move(chunks)));
   ZS_PROBE("gc.moves_committed");
   co_return {};
 }

@@ -48,13 +48,15 @@ class SurvivorWriter {
     auto operator<=>(const StreamKey&) const = default;
   };
   struct Stream;
+  struct Batch;
 
   size_t get_stream_limit() const;
   StreamKey make_stream_key(const pb::Segment& victim) const;
   // Returns null if a new stream may be opened.
   std::shared_ptr<Stream> find_stream(const StreamKey& key) const;
   Task<Result<std::shared_ptr<Stream>>> acquire_stream(StreamKey key, const Survivor* first_survivor);
-  Task<Result<void>> copy_batch(Stream* stream, const pb::Segment* victim, std::span<Survivor> batch);
+  Batch prepare_batch(const std::shared_ptr<Stream>& stream, const pb::Segment& victim, std::span<Survivor> survivors);
+  Task<Result<void>> copy_batch(Batch* batch);
   void account_batch(Stream& stream, const pb::Segment& victim, std::span<const Survivor> batch);
 
   const MaintenanceContext& context_;

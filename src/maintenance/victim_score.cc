@@ -10,7 +10,7 @@ constexpr size_t kTypicalMetadataSize = 128;
 constexpr double kMaxScore = 399;
 constexpr double kMinUtilization = 1.0 / 256;
 // The threshold at a pressure of one half.
-constexpr double kMidpointFraction = 0.01;
+constexpr double kMidpointFraction = 0.005;
 
 }  // namespace
 
@@ -35,7 +35,8 @@ double estimate_utilization(const pb::Segment& segment, SegmentUsage usage,
 double compute_victim_score(VictimPolicy policy, double utilization, int64_t age_ms) {
   const double cost = std::clamp(utilization, kMinUtilization, 1 - kMinUtilization);
   const double age = policy == VictimPolicy::kGreedy ? 1 : std::max(1.0, static_cast<double>(age_ms));
-  return std::clamp(kScorePerDoubling * std::log2((1 - cost) / cost * age / kMinUtilization), 0.0, kMaxScore);
+  return std::clamp(kScorePerDoubling * std::log2((1 - cost) / cost * std::sqrt(age) / kMinUtilization), 0.0,
+                    kMaxScore);
 }
 
 void add_reclaimable_bytes(pb::GcSummary& summary, double score, uint64_t byte_count) {

@@ -1,0 +1,107 @@
+#include <gmock/gmock.h>
+
+#include <span>
+
+#include "base/metrics.h"
+#include "base/probe.h"
+#include "simulation/runner/test_harness.h"
+#include "simulation/workload/workload.h"
+
+namespace zonestore::simulation {
+namespace {
+
+constexpr uint64_t kObjectSize = 32'000;
+constexpr size_t kWriterCount = 8;
+
+ClusterConfig make_config() {
+  ClusterConfig config{
+      .target_count = 8, .failure_domain_count = 8, .geometry{.zone_count = 256, .zone_capacity_bytes = 1 << 20}};
+  config.controller.restart_grace_period = 2s;
+  config.target.scrub_interval = 1h;
+  return config;
+}
+
+double get_copied_bytes(const char* source) {
+  return get_counter("zonestore_gc_copied_bytes_total", "Bytes that GC has asked targets to write.",
+                     {{"source", source}})
+      .Value();
+}
+
+// Eight failure domains that hold equally sized objects.
+class MaintenanceScenarioTest : public testing::Test, public TestHarness {
+ protected:
+  MaintenanceScenarioTest() : TestHarness(7, make_config()) { run_task(create_bucket(kMainBucket)); }
+
+  void TearDown() override {
+    EXPECT_EQ(run_task(read_all_objects(10s)).size(), object_count);
+    check_history();
+    EXPECT_EQ(simulator.get_violation().value_or(""), "");
+  }
+
+  // Every PUT must succeed at its first attempt.
+  Task<> put_objects(double capacity_fraction, bool overwrites) {
+    auto remaining_count =
+        static_cast<int64_t>(capacity_fraction * static_cast<double>(make_config().get_usable_bytes()) / kObjectSize);
+    TaskScope writers;
+    for (size_t count = 0; count < kWriterCount; ++count) {
+      writers.spawn([&]() -> Task<> {
+        while (remaining_count-- > 0) {
+          const uint64_t index = overwrites ? simulator.get_random().draw_integer(0, object_count - 1) : object_count++;
+          const ObjectName name{kMainBucket, fmt::format("{:02}/{}", index % 97, index)};
+          const Request request{.kind = RequestKind::kPut,
+                                .writer_id = client.allocate_id(),
+                                .body = make_body(client.allocate_id(), kObjectSize)};
+          const Response response = co_await client.execute_request(name, request);
+          if (response.error) simulator.report_violation("a PUT failed: " + response.error->message);
+        }
+      });
+    }
+    co_await writers.join_tasks();
+  }
+
+  pb::ClusterStatus get_status() {
+    return run_task(cluster.get_admin_client().get_status()).value_or(pb::ClusterStatus());
+  }
+
+  uint64_t object_count = 0;
+};
+
+TEST_F(MaintenanceScenarioTest, OverwritesAt85PercentAreNeverRefused) {
+  run_task(put_objects(0.85, /*overwrites=*/false));
+  const double local_bytes = get_copied_bytes("local");
+  const double remote_bytes = get_copied_bytes("remote");
+  run_task(put_objects(0.3, /*overwrites=*/true));
+  EXPECT_GT(cluster.read_roots().size(), 1);
+  EXPECT_GT(get_copied_bytes("local") - local_bytes, 9 * (get_copied_bytes("remote") - remote_bytes));
+}
+
+TEST_F(MaintenanceScenarioTest, IngestContinuesAt85PercentAfterLossOfOneDomain) {
+  run_task(put_objects(0.85, /*overwrites=*/false));
+  cluster.cut_power(cluster.draw_node(Role::kTarget));
+  simulator.run_for(20s);
+  run_task(put_objects(0.05, /*overwrites=*/true));
+  EXPECT_GT(get_status().under_replicated_segments(), 0);
+}
+
+TEST_F(MaintenanceScenarioTest, DrainedTargetsCanAllBeStopped) {
+  run_task(put_objects(0.2, /*overwrites=*/false));
+  ASSERT_GT(cluster.read_roots().size(), 1);
+  const std::span drained = std::span(cluster.get_nodes(Role::kTarget)).first(5);
+  for (const Node* target : drained) {
+    ASSERT_TRUE(run_task(cluster.get_admin_client().drain_node(target->process.get_name())));
+  }
+  run_task(retry_until_success("drain five targets", 60s, [&]() -> Task<Problem> {
+    const auto status = (co_await cluster.get_admin_client().get_status()).value_or(pb::ClusterStatus());
+    const bool is_drained =
+        std::ranges::count(status.nodes(), "drained", &pb::ClusterStatus::Node::state) == std::ssize(drained);
+    co_return is_drained ? Problem() : fmt::format("draining_segments={}", status.draining_segments());
+  }));
+  for (Node* target : drained) target->process.crash_process();
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) {
+    gateway->process.crash_process();
+    gateway->process.start_process();
+  }
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
