@@ -126,8 +126,7 @@ Task<> SegmentRepairer::process_queue(bool is_urgent) {
     const std::optional<Replacement> replacement = choose_replacement(*segment, plan);
     if (!replacement) continue;
 
-    const TimePoint resume_time =
-        runtime.get_time() + get_transfer_time(*segment, static_cast<double>(context_.config.repair_bytes_per_second));
+    const TimePoint resume_time = runtime.get_time() + get_repair_interval(*segment);
     active_ids_.insert(segment_id);
     const Result<void> outcome = co_await replace_replica(*segment, *replacement);
     active_ids_.erase(segment_id);
@@ -140,6 +139,18 @@ Task<> SegmentRepairer::process_queue(bool is_urgent) {
     }
     if (!is_urgent || !outcome) co_await runtime.sleep_until(resume_time);
   }
+}
+
+// The cluster's live bytes lag by a census and a heartbeat, so repair slows down as it nears the fill ceiling.
+Duration SegmentRepairer::get_repair_interval(const pb::Segment& segment) const {
+  const pb::ClusterSpace& cluster = context_.space.get_cluster_space();
+  const double remaining_bytes = (context_.config.repair_fill_ceiling - context_.space.get_live_fraction()) *
+                                 static_cast<double>(cluster.capacity_bytes());
+  const double range_bytes =
+      std::max(remaining_bytes / std::max(cluster.range_count(), 1U), static_cast<double>(segment.capacity_bytes()));
+  const Duration lag = context_.config.scan_interval + 1s;
+  return get_transfer_time(
+      segment, std::min(range_bytes / to_seconds(lag), static_cast<double>(context_.config.repair_bytes_per_second)));
 }
 
 std::optional<SegmentRepairer::Replacement> SegmentRepairer::choose_replacement(const pb::Segment& segment,

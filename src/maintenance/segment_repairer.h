@@ -52,6 +52,7 @@ class SegmentRepairer {
   Task<> take_census();
   void count_live_data(const pb::Segment& segment, SegmentCensus& census) const;
   Task<> process_queue(bool is_urgent);
+  Duration get_repair_interval(const pb::Segment& segment) const;
   std::optional<Replacement> choose_replacement(const pb::Segment& segment, const ReplacementPlan& plan);
   Task<Result<void>> replace_replica(pb::Segment segment, Replacement replacement);
 

@@ -60,9 +60,7 @@ double SpaceMonitor::get_segment_pressure(const pb::Segment& segment) {
   for (const pb::Replica& replica : segment.replicas())
     pressure = std::max(pressure, get_target_pressure(replica.target_id()));
   // Writes can avoid a full target, so it justifies expensive victims only as far as it limits the cluster.
-  const Headroom& headroom = get_headroom();
-  const double cluster_pressure = std::max(0.0, 1 - (headroom.bytes / std::max(1.0, headroom.collect_bytes)));
-  return std::min(2 * pressure, (pressure + (2 * cluster_pressure)) / 3);
+  return std::min(2 * pressure, (pressure + get_headroom().get_pressure()) / 2);
 }
 
 const Headroom& SpaceMonitor::get_headroom() {

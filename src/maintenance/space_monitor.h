@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "maintenance/maintenance_config.h"
@@ -17,6 +18,9 @@ struct Watermarks {
 
 // The space for new segments, each of which needs three failure domains.
 struct Headroom {
+  // Rises from 0 at the collect watermarks to 1 at the reserves.
+  double get_pressure() const { return std::max(0.0, 1 - (bytes / std::max(1.0, collect_bytes))); }
+
   size_t domain_count = 0;
   double bytes = 0;           // Above the reserves, counting one replica.
   double throttle_bytes = 0;  // The value of `bytes` when every target is at its throttle watermark.

@@ -9,7 +9,6 @@ namespace {
 // An open segment is half empty on average, so streams cost at most 1/128 of a range's capacity.
 constexpr size_t kSegmentsPerStream = 64;
 constexpr size_t kMaxStreamCount = 6;  // Each holds three active zone slots.
-constexpr uint32_t kMaxGeneration = 2;
 constexpr double kNetworkShare = 0.08;
 
 // A batch is one CopyRecords request to each target, and one log record.
@@ -46,6 +45,13 @@ prometheus::Counter& get_copy_counter(const char* source) {
 
 struct SurvivorWriter::Stream : AllocatedSegment {
   uint64_t get_free_bytes() const { return segment.capacity_bytes() - used_bytes; }
+
+  // The bytes that cross the network if victims on `target_ids` fill this stream.
+  uint64_t count_remote_bytes(const std::vector<uint32_t>& target_ids) const {
+    return get_free_bytes() * std::ranges::count_if(segment.replicas(), [&](const pb::Replica& replica) {
+             return std::ranges::count(target_ids, replica.target_id()) == 0;
+           });
+  }
 
   uint64_t used_bytes = 0;
   uint64_t payload_bytes = 0;
@@ -92,12 +98,11 @@ Task<Result<void>> SurvivorWriter::copy_survivors(pb::Segment victim, std::vecto
 }
 
 bool SurvivorWriter::is_within_network_budget(const pb::Segment& victim) const {
-  const std::shared_ptr<Stream> stream = find_stream(make_stream_key(victim));
-  if (stream == nullptr) return true;
-  const auto remote_count = std::ranges::count_if(
-      stream->segment.replicas(), [&](const pb::Replica& replica) { return !has_target(victim, replica.target_id()); });
-  return static_cast<double>(stream->get_free_bytes() * remote_count) <=
-         network_budget_ * static_cast<double>(stream->segment.capacity_bytes() * kReplicaCount);
+  const StreamKey key = make_stream_key(victim);
+  const std::shared_ptr<Stream> stream = find_stream(key);
+  return stream == nullptr ||
+         static_cast<double>(stream->count_remote_bytes(key)) <=
+             network_budget_ * static_cast<double>(stream->segment.capacity_bytes() * kReplicaCount);
 }
 
 void SurvivorWriter::close_unusable_streams() {
@@ -129,20 +134,18 @@ size_t SurvivorWriter::get_stream_limit() const {
   return std::clamp<size_t>(context_.range.get_segments().size() / kSegmentsPerStream, 1, kMaxStreamCount);
 }
 
-SurvivorWriter::StreamKey SurvivorWriter::make_stream_key(const pb::Segment& victim) const {
-  // Chunks that survive twice get their own streams only if every triple can have one of each generation.
-  const bool has_generations =
-      get_stream_limit() * kReplicaCount >= kMaxGeneration * context_.view.get_targets().size();
-  StreamKey key{.generation = has_generations ? std::min(victim.generation() + 1, kMaxGeneration) : 1};
-  for (const pb::Replica& replica : victim.replicas()) key.target_ids.push_back(replica.target_id());
-  std::ranges::sort(key.target_ids);
+SurvivorWriter::StreamKey SurvivorWriter::make_stream_key(const pb::Segment& victim) {
+  StreamKey key;
+  for (const pb::Replica& replica : victim.replicas()) key.push_back(replica.target_id());
+  std::ranges::sort(key);
   return key;
 }
 
 std::shared_ptr<SurvivorWriter::Stream> SurvivorWriter::find_stream(const StreamKey& key) const {
   if (const auto entry = streams_.find(key); entry != streams_.end()) return entry->second;
   if (streams_.size() < get_stream_limit()) return nullptr;
-  return std::ranges::min_element(streams_, {}, [](const auto& entry) { return entry.second->get_free_bytes(); })
+  return std::ranges::min_element(streams_, {},
+                                  [&](const auto& entry) { return entry.second->count_remote_bytes(key); })
       ->second;
 }
 
@@ -163,11 +166,10 @@ Task<Result<std::shared_ptr<SurvivorWriter::Stream>>> SurvivorWriter::acquire_st
     const TargetInfo* target = context_.view.find_target(target_id);
     return target != nullptr && target->is_up && context_.targets.is_suspected(target_id);
   };
-  if (std::ranges::any_of(key.target_ids, is_probed)) co_await context_.runtime.sleep_for(kSuspicionDelay);
-  const PlacementHint hint{.preferred_targets = key.target_ids};
+  if (std::ranges::any_of(key, is_probed)) co_await context_.runtime.sleep_for(kSuspicionDelay);
+  const PlacementHint hint{.preferred_targets = key};
   ZS_CO_ASSIGN(AllocatedSegment allocated,
                co_await context_.range.get_allocator().allocate_segment(pb::SEGMENT_KIND_SURVIVOR, hint));
-  allocated.segment.set_generation(key.generation);
   const auto stream = std::make_shared<Stream>(Stream{std::move(allocated)});
   if (!has_capacity(*stream)) {
     co_return make_error(ErrorCode::kTooLarge, "a chunk of length={} does not fit in capacity_bytes={}",

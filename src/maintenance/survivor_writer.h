@@ -41,17 +41,12 @@ class SurvivorWriter {
   void close_stream(SegmentId segment_id);
 
  private:
-  struct StreamKey {
-    uint32_t generation = 0;
-    std::vector<uint32_t> target_ids;
-
-    auto operator<=>(const StreamKey&) const = default;
-  };
+  using StreamKey = std::vector<uint32_t>;  // The sorted target ids of the victims.
   struct Stream;
   struct Batch;
 
   size_t get_stream_limit() const;
-  StreamKey make_stream_key(const pb::Segment& victim) const;
+  static StreamKey make_stream_key(const pb::Segment& victim);
   // Returns null if a new stream may be opened.
   std::shared_ptr<Stream> find_stream(const StreamKey& key) const;
   Task<Result<std::shared_ptr<Stream>>> acquire_stream(StreamKey key, const Survivor* first_survivor);

@@ -9,8 +9,13 @@
 namespace zonestore {
 namespace {
 
-// All threads together take at least this long to use the headroom. It exceeds the delay of free zone counts.
-constexpr Duration kHeadroomHorizon = 60ms;
+// The lower bound exceeds the delay of free zone counts.
+constexpr double kMinHorizonSeconds = 0.06;
+constexpr double kMaxHorizonSeconds = 1;
+// While GC limits the write rate, the horizon settles where the pressure has this value. At a higher pressure GC
+// accepts worse victims, which would lower the rate further.
+constexpr double kSaturationPressure = 0.55;
+constexpr double kHorizonGainPerSecond = 8;
 constexpr Duration kBurstDuration = 20ms;
 constexpr Duration kMaxWait = 1s;
 constexpr Duration kMaxSleep = 10ms;
@@ -55,8 +60,10 @@ double WriteThrottle::refill_tokens(size_t range_count) {
   if (headroom.bytes > 0) {
     const double local_count = std::max(1.0, static_cast<double>(range_count));
     const double share = local_count / std::max<double>(local_count, space_.get_cluster_space().range_count());
-    rate =
-        share * headroom.bytes / to_seconds(kHeadroomHorizon) * std::min(1.0, headroom.bytes / headroom.throttle_bytes);
+    const double elapsed_s = to_seconds(std::min(now - refill_time_, kBurstDuration));
+    horizon_s_ *= 1 + (kHorizonGainPerSecond * elapsed_s * (headroom.get_pressure() - kSaturationPressure));
+    horizon_s_ = std::clamp(horizon_s_, kMinHorizonSeconds, kMaxHorizonSeconds);
+    rate = share * headroom.bytes / std::max(horizon_s_, kMinHorizonSeconds * headroom.throttle_bytes / headroom.bytes);
     exhaustion_time_.reset();
   } else if (!exhaustion_time_ || now - refill_time_ > kMaxWait) {
     exhaustion_time_ = now;

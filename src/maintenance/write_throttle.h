@@ -26,6 +26,7 @@ class WriteThrottle {
   SegmentServices& services_;
   SpaceMonitor& space_;
   double token_bytes_ = 0;  // Negative after a write that was larger than the balance.
+  double horizon_s_ = 0;    // All threads together take at least this long to use the headroom.
   TimePoint refill_time_;
   std::optional<TimePoint> exhaustion_time_;  // Since when the headroom has been zero.
   Semaphore queue_lock_{1};

@@ -58,11 +58,11 @@ class ScenarioTest : public testing::Test, public TestHarness {
 
   // Returns the targets that hold the trip's first segment.
   std::vector<Node*> locate_trip() {
-    const Result<ObjectPlacement> placement = run_task(cluster.call_gateway<ObjectPlacement>(
+    const Result<pb::ObjectPlacement> placement = run_task(cluster.call_gateway<pb::ObjectPlacement>(
         [this](GatewayThread thread) { return thread.service.locate_object(trip); }));
     std::vector<Node*> targets;
-    for (const ObjectPlacement::Replica& replica : placement.value().segments.at(0)) {
-      targets.push_back(*std::ranges::find(cluster.get_nodes(Role::kTarget), replica.target,
+    for (const pb::ObjectPlacement::Replica& replica : placement.value().segments(0).replicas()) {
+      targets.push_back(*std::ranges::find(cluster.get_nodes(Role::kTarget), replica.target(),
                                            [](const Node* node) { return node->process.get_name(); }));
     }
     return targets;
