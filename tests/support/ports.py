@@ -19,17 +19,25 @@ def is_port_free(port: int) -> bool:
     return True
 
 
+def try_reserve_port_block(stack: contextlib.ExitStack, base_port: int) -> bool:
+    """Reserves BLOCK_SIZE - 1 ports until `stack` closes. A listener on the block's last port is the reservation."""
+    lock_port = base_port + BLOCK_SIZE - 1
+    try:
+        lock = stack.enter_context(socket.create_server(("127.0.0.1", lock_port)))
+    except OSError:
+        return False
+    if all(is_port_free(port) for port in range(base_port, lock_port)):
+        return True
+    lock.close()
+    return False
+
+
 @contextlib.contextmanager
 def reserve_port_block() -> Iterator[int]:
-    """Yields the first of BLOCK_SIZE - 1 free ports. A listener on the block's last port is the reservation."""
-    for base_port in range(FIRST_PORT, END_PORT - BLOCK_SIZE, BLOCK_SIZE):
-        lock_port = base_port + BLOCK_SIZE - 1
-        try:
-            lock = socket.create_server(("127.0.0.1", lock_port))
-        except OSError:
-            continue
-        with lock:
-            if all(is_port_free(port) for port in range(base_port, lock_port)):
+    """Yields the first of BLOCK_SIZE - 1 free ports."""
+    with contextlib.ExitStack() as stack:
+        for base_port in range(FIRST_PORT, END_PORT - BLOCK_SIZE, BLOCK_SIZE):
+            if try_reserve_port_block(stack, base_port):
                 yield base_port
                 return
     raise RuntimeError(f"no block of {BLOCK_SIZE} ports is free between {FIRST_PORT} and {END_PORT}")

@@ -1,9 +1,10 @@
 """Runs commands and polls for conditions."""
 
+import contextlib
 import os
 import subprocess
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
@@ -17,6 +18,24 @@ def run_command(*arguments: object, environment: Mapping[str, str] | None = None
     if result.returncode != 0:
         raise AssertionError(f"{command} exited with status {result.returncode}\n{result.stdout}\n{result.stderr}")
     return result.stdout
+
+
+def run_failing_command(*arguments: object, environment: Mapping[str, str] | None = None) -> str:
+    """Returns the stderr of a command that must fail without crashing."""
+    command = [str(argument) for argument in arguments]
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120, check=False)
+    assert result.returncode > 0, f"{command} exited with status {result.returncode}\n{result.stdout}\n{result.stderr}"
+    return result.stderr
+
+
+@contextlib.contextmanager
+def run_daemon(log_path: Path, *arguments: object) -> Iterator[subprocess.Popen[bytes]]:
+    """Runs a process with its output in `log_path`, and kills it at the end."""
+    with log_path.open("a") as log, subprocess.Popen(list(map(str, arguments)), stdout=log, stderr=log) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
 
 
 def wait_until(predicate: Callable[[], object], description: str, timeout_s: float = 60) -> None:

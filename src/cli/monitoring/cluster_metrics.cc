@@ -8,23 +8,24 @@ namespace zonestore {
 
 void ClusterMetrics::update_gauges(const pb::ClusterStatus& status) {
   const auto set_gauge = [](const std::string& name, const char* help, auto value, prometheus::Labels labels = {}) {
-    get_gauge("zonestore_cluster_" + name, help, std::move(labels)).Set(static_cast<double>(value));
+    get_gauge(name, help, std::move(labels)).Set(static_cast<double>(value));
   };
   for (const char* state : {"ok", "degraded", "unavailable"}) {
-    set_gauge("health", "1 for the current state.", status.health() == state, {{"state", state}});
+    set_gauge("zonestore_cluster_health", "1 for the current state.", status.health() == state, {{"state", state}});
   }
   for (const pb::ClusterStatus::Problem& problem : status.problems()) problem_codes_.insert(problem.code());
   for (const std::string& code : problem_codes_) {
-    set_gauge("problems", "Problems that the status lists.",
+    set_gauge("zonestore_cluster_problems", "Problems that the status lists.",
               std::ranges::count(status.problems(), code, &pb::ClusterStatus::Problem::code), {{"code", code}});
   }
-  set_gauge("capacity_bytes", "Capacity of the drives.", status.capacity_bytes());
-  set_gauge("live_bytes", "Live data on the drives, replicas included.", status.live_bytes());
-  set_gauge("free_bytes", "Capacity of the empty zones.", status.free_bytes());
-  set_gauge("under_replicated_segments", "Segments with fewer than three replicas.",
+  set_gauge("zonestore_cluster_capacity_bytes", "Capacity of the drives.", status.capacity_bytes());
+  set_gauge("zonestore_cluster_live_bytes", "Live data on the drives, replicas included.", status.live_bytes());
+  set_gauge("zonestore_cluster_free_bytes", "Capacity of the empty zones.", status.free_bytes());
+  set_gauge("zonestore_cluster_under_replicated_segments", "Segments with fewer than three replicas.",
             status.under_replicated_segments());
-  set_gauge("ranges", "Ranges.", status.ranges_size());
-  set_gauge("failovers", "Ranges that failed over during the active controller's term.", status.failover_count());
+  set_gauge("zonestore_cluster_ranges", "Ranges.", status.ranges_size());
+  set_gauge("zonestore_cluster_failovers", "Ranges that failed over during the active controller's term.",
+            status.failover_count());
 }
 
 }  // namespace zonestore

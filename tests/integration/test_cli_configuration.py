@@ -1,0 +1,97 @@
+"""Configuration files and invalid command lines."""
+
+import os
+import re
+import socket
+
+import pytest
+from support.process import BINARY, REPOSITORY_ROOT, run_command, run_failing_command
+
+SAMPLE_PATH = REPOSITORY_ROOT / "packaging/zonestore.toml"
+pytestmark = pytest.mark.sanitized
+
+
+def test_sample_file_has_a_valid_value_for_every_flag(tmp_path):
+    text = re.sub(r"^#(?=\w)", "", SAMPLE_PATH.read_text(), flags=re.MULTILINE)
+    path = tmp_path / "uncommented.toml"
+    path.write_text(text.replace('""', '"sixteen-characters"'))
+    output = run_command(BINARY, "check-config", path)
+    assert "sixteen-characters" not in output
+    keys = set(re.findall(r"(\w+) = ", output))
+    for role in ("controller", "gateway", "target"):
+        flags = re.findall(r"--([\w-]+)", run_command(BINARY, role, "--help"))
+        assert {flag.replace("-", "_") for flag in flags} - keys == {"config", "help"}
+
+
+def test_byte_order_mark_and_crlf_are_accepted(tmp_path):
+    path = tmp_path / "windows.toml"
+    path.write_text(SAMPLE_PATH.read_text(), encoding="utf-8-sig", newline="\r\n")
+    assert run_command(BINARY, "check-config", path) == run_command(BINARY, "check-config", SAMPLE_PATH)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_error"),
+    [
+        ("[gateway]\nthread = 2", "line 2: gateway.thread: unknown key"),
+        ("\n\n[gateways]", "line 3: gateways: unknown table"),
+        ("[gateway]\nthreads = 0", 'line 2: gateway.threads: expected an integer from 1 to 256, but found "0"'),
+        ("[gateway]\nthreads = true", "line 2: gateway.threads: expected"),
+        ('[gateway]\nlisten = "localhost"', "line 2: gateway.listen: expected HOST:PORT"),
+        ('[gateway]\nsmall_body_budget = "1KiB"', "line 2: gateway.small_body_budget: expected at least"),
+        ('[target]\n\ndrive_size = "1,5GiB"', "line 3: target.drive_size: expected a size"),
+        ("[target]\nblock_size = 1000", "line 2: target.block_size: expected 512 or 4096"),
+        ('[target]\ndrives = ["a", "a"]', "line 2: target.drives: expected one or more distinct"),
+        ('etcd_endpoints = ["localhost:2379"]', "line 1: etcd_endpoints: expected a list of http://"),
+        ("etcd_endpoints = []", "line 1: etcd_endpoints: expected one or more"),
+        ('log_level = "info"\nlog_level = "debug"', "line 2: "),
+        ('cluster_secret = "hunter2"', "line 1: cluster_secret: expected at least 16 characters"),
+        ("\ncluster_secret = hunter2", "line 2: "),
+    ],
+)
+def test_configuration_error_names_its_line(tmp_path, text, expected_error):
+    path = tmp_path / "wrong.toml"
+    path.write_text(text)
+    for command in (["check-config"], ["gateway", "--config"]):
+        error = run_failing_command(BINARY, *command, path)
+        assert error.startswith(f"zonestore: {path}: {expected_error}")
+        assert "hunter2" not in error
+
+
+def test_invalid_secret_in_environment_is_named():
+    error = run_failing_command(BINARY, "gateway", environment=os.environ | {"ZONESTORE_CLUSTER_SECRET": "hunter2"})
+    assert error == "zonestore: ZONESTORE_CLUSTER_SECRET: expected at least 16 characters\n"
+
+
+@pytest.mark.parametrize(
+    ("command_line", "expected_error"),
+    [
+        ("", "subcommand is required"),
+        ("cluster up", "--dir is required"),
+        ("cluster up --dir d --targets 2", "--targets"),
+        ("cluster up --dir d --failure-domains 7", "--failure-domains 7 exceeds --targets 6"),
+        ("cluster up --dir d --drive-size large", "expected a size"),
+        ("cluster up --dir d --drive-size 4MiB", "are not usable"),
+        ("cluster up --dir d --backend tape", "--backend"),
+        ("cluster down --dir d", "d has no cluster.json"),
+        ("status", "--dir or --config is required"),
+        ("status --dir d", "d/cluster.toml"),
+        ("check-config .", "found a directory"),
+        ("target --drives a", "requires --failure-domain"),
+        ("gateway", "requires access_key_id"),
+        ("gateway --threads many", "--threads many: expected an integer"),
+        ("gateway --cluster-secret x", "not expected"),
+        ("controller", "cluster_secret is required"),
+    ],
+)
+def test_invalid_command_line_changes_nothing(tmp_path, monkeypatch, command_line, expected_error):
+    monkeypatch.chdir(tmp_path)
+    assert expected_error in run_failing_command(BINARY, *command_line.split())
+    assert not [path for path in tmp_path.rglob("*") if path.is_file()]
+
+
+def test_occupied_port_is_reported(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+        error = run_failing_command(BINARY, "cluster", "up", "--dir", tmp_path, "--base-port", port)
+    assert str(port) in error
+    assert "choose another --base-port" in error

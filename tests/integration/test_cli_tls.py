@@ -1,0 +1,62 @@
+"""TLS for S3, between nodes and to etcd."""
+
+import signal
+import ssl
+
+import pytest
+import requests
+from support.faults import crash_nodes, wait_until_healthy
+from support.operations import SHORT_FLEET_RUN, SMALL_SHAPE, connect_client
+from support.process import run_command, wait_until
+
+pytestmark = pytest.mark.sanitized
+
+
+def fetch_certificate(cluster, address):
+    port = int(address.rpartition(":")[2])
+    return ssl.get_server_certificate(("127.0.0.1", port), ca_certs=cluster.read_description()["ca_file"])
+
+
+def renew_certificate(path):
+    authority = ["-CA", path.with_name("ca.crt"), "-CAkey", path.with_name("ca.key")]
+    certificate = run_command("openssl", "x509", "-in", path, *authority, "-days=2")
+    assert certificate != path.read_text()
+    path.write_text(certificate)
+    return certificate
+
+
+def test_fleet_runs_with_every_connection_encrypted(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE, threads=2, coordinators=3, tls=True, cluster_tls=True)
+    with crash_nodes(cluster, ["etcd-1"]):
+        assert "PASSED" in cluster.run_command(*SHORT_FLEET_RUN)
+    wait_until_healthy(cluster)
+    certificate_path = cluster.directory / "tls/cluster.crt"
+    addresses = [node["address"] for node in cluster.list_nodes() if node["role"] != "etcd"]
+    for address in [*addresses, cluster.get_node("controller-0")["status_url"]]:
+        assert fetch_certificate(cluster, address) == certificate_path.read_text()
+
+    etcd_url = cluster.get_node("etcd-1")["client_url"] + "/version"
+    options = {"verify": cluster.read_description()["ca_file"], "timeout": 60}
+    assert requests.get(etcd_url, cert=(certificate_path, certificate_path.with_suffix(".key")), **options).ok
+    with pytest.raises(requests.ConnectionError):
+        requests.get(etcd_url, **options)
+
+
+@pytest.mark.parametrize(("certificate_name", "address_field"), [("s3", "endpoint"), ("cluster", "address")])
+def test_sighup_reloads_only_a_valid_certificate(start_cluster, certificate_name, address_field):
+    cluster = start_cluster(**SMALL_SHAPE, threads=2, tls=True, cluster_tls=certificate_name == "cluster")
+    address = cluster.get_node("gateway-0")[address_field]
+    client = connect_client(cluster)
+    client.create_bucket(Bucket="trips")
+
+    path = cluster.directory / f"tls/{certificate_name}.crt"
+    certificate = renew_certificate(path)
+    cluster.signal_node("gateway-0", signal.SIGHUP)
+    wait_until(lambda: fetch_certificate(cluster, address) == certificate, "the new certificate is in use")
+
+    path.write_text(certificate[:100])
+    cluster.signal_node("gateway-0", signal.SIGHUP)
+    log_path = cluster.directory / "logs/gateway-0.log"
+    wait_until(lambda: "the previous certificate stays in use" in log_path.read_text(), "the reload fails")
+    assert fetch_certificate(cluster, address) == certificate
+    client.put_object(Bucket="trips", Key="trip", Body=b"footage")
