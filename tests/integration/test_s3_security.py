@@ -1,4 +1,3 @@
-import json
 
 import pytest
 import requests
@@ -85,7 +84,7 @@ def test_revocation_reaches_every_gateway(shared_cluster, bucket):
 
 
 def test_keys_rotate_without_restart(shared_cluster, bucket):
-    key = json.loads(shared_cluster.run_command("key", "add"))
+    key = shared_cluster.run_json_command("key", "add")
     wait_until(lambda: count_accepting_gateways(shared_cluster, key, bucket) == 2, "the key is accepted")
     shared_cluster.run_command("key", "remove", key["access_key_id"])
     wait_until(lambda: count_accepting_gateways(shared_cluster, key, bucket) == 0, "the key is refused")

@@ -86,7 +86,7 @@ class Cluster:
 
     def issue_credentials(self, bucket: str, prefix: str, actions: str) -> JsonObject:
         scope = [f"--bucket={bucket}", f"--prefix={prefix}", f"--actions={actions}", "--expires-in=1h"]
-        return dict(json.loads(self.run_command("credential", "issue", *scope)))
+        return self.run_json_command("credential", "issue", *scope)
 
     def sum_metric(self, node_name: str, metric_name: str, **labels: str) -> float:
         """Returns the sum of the node's series of `metric_name` that have all `labels`."""
