@@ -20,8 +20,13 @@ inline constexpr const char* kDriveGenerationsKeyPrefix = "/zonestore/drive-gene
 // Written by a node that finds etcd older than the zones; the value is the reason. While it exists, nothing is served
 // and no zone is reset.
 inline constexpr const char* kHaltKey = "/zonestore/halt";
+// Written by each rebuild. Drive generations and access keys with a lower revision may be outdated.
+inline constexpr const char* kRebuildKey = "/zonestore/rebuild";
+// Written with every change to the validity of access keys.
+inline constexpr const char* kAccessRevisionKey = "/zonestore/access/revision";
 
 inline std::string make_root_key(uint64_t range_id) { return fmt::format("{}{:016x}", kRootKeyPrefix, range_id); }
+inline std::string make_node_key(uint32_t node_id) { return fmt::format("{}{:08x}", kNodeKeyPrefix, node_id); }
 inline std::string make_bucket_key(std::string_view name) { return fmt::format("{}{}", kBucketKeyPrefix, name); }
 
 }  // namespace zonestore

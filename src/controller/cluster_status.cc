@@ -36,7 +36,7 @@ class StatusBuilder {
     add_totals();
     if (!state_.halt_reason.empty()) {
       add_problem(Health::kUnavailable, "halted", "the cluster is halted: " + state_.halt_reason,
-                  "Stop the gateways and controllers, and run `zonestore rebuild` into an empty etcd.");
+                  "Stop all controllers, gateways and targets, start them again, and run `zonestore rebuild`.");
     }
     if (!coordinator_error.empty()) {
       add_problem(Health::kDegraded, "etcd_unavailable", std::string(coordinator_error),

@@ -17,8 +17,6 @@ constexpr uint32_t kMaxThreadCount = 1024;
 constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kWatermarkCheckInterval = 500ms;
 
-std::string make_node_key(uint32_t node_id) { return fmt::format("{}{:08x}", kNodeKeyPrefix, node_id); }
-
 Result<void> validate_registration(const pb::RegisterNodeRequest& request) {
   const auto is_valid_name = [](const std::string& name) { return !name.empty() && name.size() <= kMaxNameLength; };
   const bool is_target = request.role() == pb::NODE_ROLE_TARGET;
@@ -86,7 +84,6 @@ Task<Result<void>> NodeRegistry::reload_node(uint32_t node_id) {
 
 Task<Result<pb::RegisterNodeResponse>> NodeRegistry::register_node(pb::RegisterNodeRequest request) {
   ZS_CO_TRY(validate_registration(request));
-  if (state_.cluster_id == 0) co_return make_error(ErrorCode::kUnavailable, "halted: {}", state_.halt_reason);
   const uint32_t node_id = compute_node_id(request.name());
   Result<void> stored;
   do {  // The threads of one gateway register concurrently.
@@ -105,7 +102,8 @@ Task<Result<void>> NodeRegistry::store_registration(uint32_t node_id, pb::Regist
   ZS_CO_TRY(co_await reload_node(node_id));
   NodeEntry node = state_.nodes.contains(node_id) ? state_.nodes[node_id] : NodeEntry();
   pb::NodeRecord& record = node.record;
-  if (node.revision != 0) ZS_CO_TRY(check_same_node(record, request));
+  if (node.revision != 0 && record.name() != make_unknown_node_name(node_id))
+    ZS_CO_TRY(check_same_node(record, request));
 
   // A delayed request of a process that has exited must not replace its successor.
   if (!co_await is_process_running(request.address(), request.boot_id())) {

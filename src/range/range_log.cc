@@ -47,6 +47,7 @@ Result<uint64_t> RangeLog::submit_records(std::span<LogWrite> writes, KeyLocks::
     const uint64_t lsn = get_next_lsn();
     Entry& entry = entries_.emplace_back();
     entry.record = std::move(write.record);
+    entry.record.set_epoch(root_store_.get_root().epoch());
     entry.record.set_committed_lsn(committed_lsn_);
     entry.record.set_continues(&write != &writes.back());
     entry.payload = std::move(write.payload);

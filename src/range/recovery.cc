@@ -154,14 +154,9 @@ Task<> Recovery::wait_to_retry(Error error) {
 
 pb::LogRecord make_epoch_start_record(const pb::RangeRoot& root) {
   pb::LogRecord record;
-  pb::RangeRoot& copy = *record.mutable_epoch_start();
-  copy = root;
-  // The zones describe their own segments, and the record must fit in one zone append.
-  for (pb::ManifestReference& reference : *copy.mutable_manifests()) reference.clear_segments();
-  for (pb::LogSegment& listing : *copy.mutable_log_segments()) {
-    listing.mutable_segment()->clear_interval();
-    listing.mutable_segment()->clear_replicas();
-  }
+  pb::EpochStart& start = *record.mutable_epoch_start();
+  start.set_checkpoint_lsn(root.checkpoint_lsn());
+  for (const pb::ManifestReference& reference : root.manifests()) *start.add_manifests() = reference.records(0);
   return record;
 }
 

@@ -67,6 +67,8 @@ class DriveAdmission {
     }
     ZS_CO_ASSIGN(const CoordinatorEntry halt, co_await coordinator_.read_key(kHaltKey));
     is_halted_ = halt.revision != 0;
+    ZS_CO_ASSIGN(const CoordinatorEntry rebuild, co_await coordinator_.read_key(kRebuildKey));
+    rebuild_revision_ = rebuild.revision;
     co_return {};
   }
 
@@ -102,9 +104,10 @@ class DriveAdmission {
     ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(kDriveGenerationsKeyPrefix));
     const bool has_adopted_peer = std::ranges::any_of(entries, [](const CoordinatorEntry& entry) {
       pb::DriveGenerations record;
-      return record.ParseFromString(entry.value) && record.has_adopted_drives();
+      return record.ParseFromString(entry.value) && record.adopted_cluster_id() != 0;
     });
-    is_coordinator_lost_ = is_halted_ || has_adopted_peer || std::ssize(entries) < kReplicaCount;
+    is_coordinator_lost_ =
+        is_halted_ || (rebuild_revision_ == 0 && (has_adopted_peer || std::ssize(entries) < kReplicaCount));
     co_return {};
   }
 
@@ -130,7 +133,10 @@ class DriveAdmission {
     if (inventory.identity->cluster_id() != node_.cluster_id && !is_listed) {
       return is_coordinator_lost_ ? Verdict::kAhead : Verdict::kForeign;
     }
-    if (superblock.confirmed_generation() > record_.generation()) return Verdict::kAhead;
+    if (superblock.confirmed_generation() > record_.generation()) {
+      // A rebuild does not restore this record. It stays outdated until the target's first start afterwards.
+      return entry_.revision < rebuild_revision_ ? Verdict::kCurrent : Verdict::kAhead;
+    }
     if (!is_listed) {
       const bool has_served = superblock.confirmed_generation() > 0 || !inventory.replica_zones.empty();
       return has_served ? Verdict::kStale : Verdict::kEmpty;
@@ -177,7 +183,7 @@ class DriveAdmission {
           store.get_name(), context_.config.name, identity.cluster_id(), candidate.inventory.superblock.generation(),
           node_.cluster_id, record_.generation());
       log_error("{}", halt_reason_);
-      if (identity.cluster_id() != node_.cluster_id) record_.set_has_adopted_drives(true);
+      if (identity.cluster_id() != node_.cluster_id) record_.set_adopted_cluster_id(identity.cluster_id());
     }
   }
 
@@ -259,6 +265,7 @@ class DriveAdmission {
   CoordinatorEntry entry_;
   pb::DriveGenerations record_;
   std::vector<Candidate> candidates_;
+  int64_t rebuild_revision_ = 0;
   bool is_halted_ = false;
   bool is_coordinator_lost_ = false;
   std::string halt_reason_;

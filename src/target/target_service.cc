@@ -77,6 +77,8 @@ Task<Result<pb::AllocateZoneResponse>> TargetService::allocate_zones(pb::Allocat
     co_return make_error(ErrorCode::kUnavailable, "request for target_id={} reached target_id={}", request.target_id(),
                          context_.target_id);
   }
+  // A gateway that has not yet learned of the halt must not start an epoch from an outdated root.
+  if (is_halted_()) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted");
   const auto& draining_drive_ids = membership_.get_directives().draining_drive_ids();
   pb::AllocateZoneResponse response;
   for (const pb::ReplicaHeader& header : request.headers()) {

@@ -1,10 +1,11 @@
 #include "s3/auth/key_registry.h"
 
+#include "cluster/coordinator_keys.h"
+
 namespace zonestore {
 namespace {
 
 constexpr const char* kRegistryPrefix = "/zonestore/access/";
-constexpr const char* kRevisionKey = "/zonestore/access/revision";  // Written with every change.
 constexpr std::string_view kAddedPrefix = "/zonestore/access/added/";
 constexpr std::string_view kRevokedPrefix = "/zonestore/access/revoked/";
 constexpr size_t kMaxWriteCount = 100;
@@ -23,21 +24,23 @@ KeyRegistry::KeyRegistry(Coordinator& coordinator, std::string cluster_secret, s
       configured_keys_(std::move(configured_keys)) {}
 
 Task<Result<int64_t>> KeyRegistry::read_revision() {
-  ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator_.read_key(kRevisionKey));
+  ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator_.read_key(kAccessRevisionKey));
   co_return entry.revision;
 }
 
 Task<Result<KeySet>> KeyRegistry::read_keys() {
   ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(kRegistryPrefix));
+  ZS_CO_ASSIGN(const CoordinatorEntry rebuild, co_await coordinator_.read_key(kRebuildKey));
   KeySet keys;
   for (const CoordinatorEntry& entry : entries) {
     if (entry.key.starts_with(kRevokedPrefix)) keys.revoked_ids.insert(entry.key.substr(kRevokedPrefix.size()));
-    if (entry.key.starts_with(kAddedPrefix) && !cluster_secret_.empty()) {
+    if (entry.key.starts_with(kAddedPrefix) && entry.revision > rebuild.revision && !cluster_secret_.empty()) {
       const std::string id = entry.key.substr(kAddedPrefix.size());
       keys.secrets[id] = derive_stored_key_secret(cluster_secret_, id);
     }
   }
   for (const AccessKey& key : configured_keys_) {
+    if (rebuild.revision != 0 && !keys.secrets.contains(key.access_key_id)) continue;
     if (!keys.revoked_ids.contains(key.access_key_id)) keys.secrets[key.access_key_id] = key.secret_access_key;
   }
   co_return keys;
@@ -51,6 +54,15 @@ Task<Result<AccessKey>> KeyRegistry::add_key() {
   co_return key;
 }
 
+Task<Result<void>> KeyRegistry::enable_key(std::string access_key_id) {
+  ZS_CO_TRY(validate_access_key({access_key_id, derive_stored_key_secret(cluster_secret_, access_key_id)}));
+  const Result<void> result =
+      co_await commit_change({.comparisons = {{.key = make_key(kRevokedPrefix, access_key_id)}},
+                              .writes = {{.key = make_key(kAddedPrefix, access_key_id), .value = "1"}}});
+  if (!has_error(result, ErrorCode::kConflict)) co_return result;
+  co_return make_error(ErrorCode::kInvalidArgument, "access_key_id={} was removed, which is final", access_key_id);
+}
+
 Task<Result<void>> KeyRegistry::remove_key(std::string access_key_id) {
   ZS_CO_ASSIGN(const int64_t revision, co_await read_revision());
   ZS_CO_ASSIGN(const KeySet keys, co_await read_keys());
@@ -62,7 +74,7 @@ Task<Result<void>> KeyRegistry::remove_key(std::string access_key_id) {
                          access_key_id);
   }
   // The revocation also covers a copy of the key in any gateway's configuration file.
-  co_return co_await commit_change({.comparisons = {{.key = kRevisionKey, .revision = revision}},
+  co_return co_await commit_change({.comparisons = {{.key = kAccessRevisionKey, .revision = revision}},
                                     .writes = {{.key = make_key(kAddedPrefix, access_key_id)},
                                                {.key = make_key(kRevokedPrefix, access_key_id), .value = "1"}}});
 }
@@ -85,7 +97,7 @@ Task<Result<void>> KeyRegistry::revoke_credentials(std::string access_key_id, in
 }
 
 Task<Result<void>> KeyRegistry::commit_change(CoordinatorTransaction transaction) {
-  transaction.writes.push_back({.key = kRevisionKey, .value = "1"});
+  transaction.writes.push_back({.key = kAccessRevisionKey, .value = "1"});
   ZS_CO_TRY(co_await coordinator_.commit_transaction(std::move(transaction)));
   co_return {};
 }

@@ -19,6 +19,9 @@ struct KeySet {
 // The access keys and revocations of a cluster: the keys of the configuration file plus the changes that commands have
 // stored in the coordinator. No secret is stored: an added key's secret is derived from its id and the cluster secret.
 // Gateways apply a change within about a second.
+//
+// A rebuild of etcd may lose removals and revocations, so afterwards only keys that are added or enabled again are
+// valid.
 class KeyRegistry {
  public:
   KeyRegistry(Coordinator& coordinator, std::string cluster_secret, std::vector<AccessKey> configured_keys);
@@ -28,6 +31,9 @@ class KeyRegistry {
   Task<Result<KeySet>> read_keys();
 
   Task<Result<AccessKey>> add_key();
+  // Makes a configured or added key valid after a rebuild, with every derived credential that is not revoked again.
+  // Errors: kInvalidArgument for a malformed id or a removed key.
+  Task<Result<void>> enable_key(std::string access_key_id);
   // Invalidates a configured or added key, and all credentials derived from it.
   // Errors: kNotFound; kInvalidArgument for the only valid key.
   Task<Result<void>> remove_key(std::string access_key_id);

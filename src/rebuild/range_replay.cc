@@ -1,0 +1,133 @@
+#include "rebuild/range_replay.h"
+
+#include "range/checkpoint_store.h"
+#include "range/range_state.h"
+#include "range/recovery_plan.h"
+
+namespace zonestore {
+namespace {
+
+class RangeReplay {
+ public:
+  RangeReplay(SegmentServices& services, const FoundRange& found)
+      : found_(found),
+        range_{.root = found.root},
+        allocator_(services, /*range_id=*/0, /*epoch=*/0, found.root.interval()),
+        store_(services, allocator_, [this]() -> RangeState& { return state_; }),
+        state_(services.runtime, store_, found.root.interval(), {}) {}
+
+  Task<Result<RebuiltRange>> replay_range() {
+    ZS_CO_TRY(co_await load_checkpoint());
+    ZS_CO_TRY(replay_log());
+    read_tables();
+    ZS_CO_TRY(co_await find_buckets());
+    co_return std::move(range_);
+  }
+
+ private:
+  // A table entry is better than the zone headers, because it also names the replicas on missing targets.
+  pb::Segment prefer_table_entry(const pb::Segment& segment) const {
+    const auto entry = table_entries_.find(segment.segment_id());
+    return entry == table_entries_.end() ? segment : entry->second;
+  }
+
+  Task<Result<void>> load_checkpoint() {
+    std::vector<IndexSource> sources;
+    for (pb::ManifestReference& reference : *range_.root.mutable_manifests()) {
+      ZS_CO_ASSIGN(const pb::Manifest manifest, co_await store_.read_manifest(reference));
+      for (const pb::Segment& segment : manifest.segments()) table_entries_.try_emplace(segment.segment_id(), segment);
+      for (pb::Segment& segment : *reference.mutable_segments()) segment = prefer_table_entry(segment);
+      state_.load_tables(manifest, reference.interval());
+      sources.push_back({.state = manifest.index_state(), .interval = reference.interval()});
+    }
+    co_return co_await state_.get_index().open_runs(std::move(sources));
+  }
+
+  SealedSegment make_sealed_segment(const FoundSegment& found) const {
+    SealedSegment sealed;
+    *sealed.listing.mutable_segment() = prefer_table_entry(found.make_segment());
+    sealed.listing.set_last_lsn(0);
+    for (int index = 0; index < kReplicaCount; ++index) {
+      const auto summary = found_.log_summaries.find(sealed.listing.segment().replicas(index).replica_id());
+      if (summary == found_.log_summaries.end()) continue;
+      sealed.summaries[index] = summary->second;
+      for (const pb::RecordHeader& record : summary->second.records()) {
+        sealed.listing.set_last_lsn(std::max(sealed.listing.last_lsn(), record.lsn()));
+      }
+    }
+    return sealed;
+  }
+
+  Result<void> replay_log() {
+    pb::RangeRoot& root = range_.root;
+    std::vector<SealedSegment> segments;
+    segments.reserve(found_.log_segments.size());
+    for (const FoundSegment* segment : found_.log_segments) segments.push_back(make_sealed_segment(*segment));
+    root.set_committed_lsn(found_.committed_lsn);
+    ZS_ASSIGN(const std::vector<RecoveredRecord> records, plan_recovery(root, segments));
+    root.set_committed_lsn(root.checkpoint_lsn() + records.size());
+    for (SealedSegment& segment : segments) {
+      segment.listing.set_last_lsn(std::min(segment.listing.last_lsn(), root.committed_lsn()));
+      if (segment.listing.last_lsn() <= root.checkpoint_lsn()) continue;
+      state_.put_segment(segment.listing.segment());
+      *root.add_log_segments() = segment.listing;
+    }
+    for (const RecoveredRecord& record : records) state_.apply_record(record.record, record.location);
+    return {};
+  }
+
+  void add_drives(const pb::Segment& segment) {
+    for (const pb::Replica& replica : segment.replicas()) range_.target_ids[replica.drive_id()] = replica.target_id();
+  }
+
+  void read_tables() {
+    pb::Manifest tables;
+    state_.save_tables(tables);
+    for (const pb::ClosedBucket& bucket : tables.closed_buckets()) {
+      range_.buckets[bucket.bucket_id()].closed_generation = bucket.generation();
+    }
+    for (const pb::ManifestReference& reference : range_.root.manifests())
+      tables.mutable_segments()->MergeFrom(reference.segments());
+    for (const pb::Segment& segment : tables.segments()) {
+      if (segment.record_limit() > 0 && is_primary_range(range_.root, segment)) add_drives(segment);
+    }
+  }
+
+  // Visits the first entries of each bucket, and skips the others.
+  Task<Result<void>> find_buckets() {
+    pb::KeyInterval remainder = range_.root.interval();
+    do {
+      std::string next_key;
+      const auto visit_entry = [&](std::string_view key, const pb::ObjectInfo& object) {
+        BucketContent& bucket = range_.buckets[get_bucket_id(key)];
+        if (get_object_key(key).empty()) {
+          if (!bucket.definition.emplace().ParseFromString(object.attributes())) bucket.definition.reset();
+          next_key = get_key_successor(key);
+        } else {
+          bucket.has_objects = true;
+          next_key = get_prefix_end(key.substr(0, kBucketIdSize));
+        }
+        return false;
+      };
+      ZS_CO_TRY(co_await state_.read_index([&] { return state_.get_index().scan_objects(remainder, visit_entry); }));
+      remainder.set_start(next_key);
+    } while (!remainder.start().empty() && is_before_end(remainder.start(), remainder.end()));
+    co_return {};
+  }
+
+  const FoundRange& found_;
+  RebuiltRange range_;
+  std::map<SegmentId, pb::Segment> table_entries_;
+  SegmentAllocator allocator_;
+  CheckpointStore store_;
+  RangeState state_;
+};
+
+}  // namespace
+
+Task<Result<RebuiltRange>> replay_range(SegmentServices& services, const FoundRange& found) {
+  RangeReplay replay(services, found);
+  co_return co_await replay.replay_range();
+}
+
+}  // namespace zonestore

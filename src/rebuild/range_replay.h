@@ -1,0 +1,25 @@
+#pragma once
+
+#include "protocol/object.pb.h"
+#include "rebuild/root_finder.h"
+
+namespace zonestore {
+
+// What one range holds of one bucket.
+struct BucketContent {
+  std::optional<pb::Bucket> definition;
+  bool has_objects = false;
+  uint64_t closed_generation = 0;
+};
+
+struct RebuiltRange {
+  pb::RangeRoot root;                         // Without range id, epoch and sequence.
+  std::map<uint64_t, BucketContent> buckets;  // By bucket id.
+  std::map<uint64_t, uint32_t> target_ids;    // By the id of each drive that holds a replica of the range's segments.
+};
+
+// Opens the checkpoint and replays the log as the next owner will, without writing anything.
+// Errors: kCorruption or kNotFound if a part of either is missing.
+Task<Result<RebuiltRange>> replay_range(SegmentServices& services, const FoundRange& found);
+
+}  // namespace zonestore

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/node_environment.h"
+
+namespace zonestore {
+
+struct RebuildOptions {
+  // The number of targets that the cluster had. The zones cannot prove that no other target exists.
+  size_t target_count = 0;
+  // How long to wait for all of them before continuing with fewer.
+  Duration target_timeout = 30s;
+  // Halts a cluster that serves, rather than refuse it: for a restored snapshot that the nodes did not detect.
+  bool halts_cluster = false;
+  // Continues with drives missing in three or more failure domains, which may lose acknowledged writes.
+  bool ignores_missing_targets = false;
+};
+
+struct RebuildReport {
+  uint64_t cluster_id = 0;
+  size_t range_count = 0;
+  size_t segment_count = 0;
+  std::vector<std::string> bucket_names;
+  std::vector<std::string> incomplete_domains;  // See TargetCoverage.
+};
+
+// Replaces the cluster id, buckets and roots in the etcd of a halted cluster with those that the zones describe,
+// disables all access keys, and ends the halt. It seals zones, and neither writes nor resets any. It may be cancelled
+// and repeated; of concurrent calls, at most one succeeds. See docs/rebuild.md.
+//
+// Errors: kAlreadyExists if the cluster is not halted; kInvalidArgument if too many targets are missing; kCorruption if
+// the reachable zones lack a checkpoint or committed records.
+Task<Result<RebuildReport>> rebuild_coordinator(NodeEnvironment environment, RebuildOptions options);
+
+}  // namespace zonestore

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/controller.pb.h"
+
+namespace zonestore {
+
+// The targets and drives whose zones a rebuild could not read.
+struct TargetCoverage {
+  // A description of each failure domain with a missing target or drive. A target whose domain is unknown counts as
+  // one.
+  std::vector<std::string> incomplete_domains;
+  // The targets that hold replicas and are not registered in etcd.
+  std::set<uint32_t> unregistered_target_ids;
+};
+
+// `required_drives` maps the id of each drive that a segment table names to its target's id.
+TargetCoverage compute_target_coverage(const pb::ClusterStatus& status, size_t expected_target_count,
+                                       const std::set<uint64_t>& read_drive_ids,
+                                       const std::map<uint64_t, uint32_t>& required_drives);
+
+}  // namespace zonestore

@@ -1,0 +1,107 @@
+#include "rebuild/zone_inventory.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "segment/summary_reader.h"
+#include "segment/zone_report.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kRequestTimeout = 30s;
+constexpr size_t kConcurrency = 64;
+
+Task<Result<ZoneReport>> seal_and_report(TargetMonitor& targets, uint32_t target_id) {
+  ZS_CO_ASSIGN(ZoneReport report, co_await fetch_zone_report(targets, target_id, {}, kRequestTimeout));
+  pb::SealSegmentRequest request;
+  for (const pb::ReportZonesResponse::Entry& entry : report.entries) {
+    if (!entry.sealed()) *request.add_replicas() = entry.replica();
+  }
+  if (request.replicas().empty()) co_return report;
+  ZS_PROBE("rebuild.replicas_sealed");
+  ZS_CO_TRY(co_await targets.call_target(target_id, kSealSegment, request, kRequestTimeout));
+  co_return co_await fetch_zone_report(targets, target_id, {}, kRequestTimeout);
+}
+
+void add_report(ZoneInventory& inventory, ZoneReport report) {
+  inventory.drive_ids.merge(report.healthy_drive_ids);
+  for (pb::ReportZonesResponse::Entry& entry : report.entries) {
+    inventory.highest_epoch = std::max(inventory.highest_epoch, entry.header().creator_epoch());
+    inventory.highest_sequence = std::max(inventory.highest_sequence, entry.header().root_sequence());
+    if (entry.record_limit() == 0) continue;
+    FoundSegment& segment = inventory.segments[entry.header().segment_id()];
+    segment.replicas.push_back(std::move(entry));
+    std::ranges::sort(segment.replicas, {}, [](const pb::ReportZonesResponse::Entry& replica) {
+      return std::tuple(replica.damaged(), ~replica.record_limit(), replica.header().is_repair_copy(),
+                        replica.header().replica_id());
+    });
+  }
+}
+
+}  // namespace
+
+pb::Segment FoundSegment::make_segment() const {
+  pb::Segment segment;
+  segment.set_segment_id(get_header().segment_id());
+  segment.set_kind(get_header().kind());
+  segment.set_epoch(get_header().segment_epoch());
+  *segment.mutable_interval() = get_header().interval();
+  segment.set_capacity_bytes(replicas.front().capacity_bytes());
+  segment.set_block_size(replicas.front().block_size());
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    pb::Replica& replica = *segment.add_replicas() = replicas[index % replicas.size()].replica();
+    if (index >= replicas.size()) replica.set_replica_id(replica.replica_id() + index);
+  }
+  return segment;
+}
+
+Task<Result<ZoneInventory>> seal_and_list_zones(SegmentServices& services) {
+  std::vector<uint32_t> target_ids;
+  for (const auto& [target_id, target] : services.view.get_targets()) target_ids.push_back(target_id);
+  ZoneInventory inventory;
+  const auto add_target = [&](size_t index) -> Task<Result<void>> {
+    ZS_CO_ASSIGN(ZoneReport report, co_await seal_and_report(services.targets, target_ids[index]));
+    add_report(inventory, std::move(report));
+    co_return {};
+  };
+  ZS_CO_TRY(co_await run_concurrently(target_ids.size(), add_target));
+  co_return inventory;
+}
+
+Task<Result<SummaryMap>> read_summaries(SegmentServices& services, std::vector<const FoundSegment*> segments,
+                                        uint64_t min_lsn) {
+  std::vector<const pb::Replica*> replicas;
+  for (const FoundSegment* segment : segments) {
+    for (const pb::ReportZonesResponse::Entry& entry : segment->replicas) replicas.push_back(&entry.replica());
+  }
+  SummaryMap summaries;
+  const auto read_summary = [&](size_t index) -> Task<Result<void>> {
+    pb::ReadSummaryRequest request;
+    *request.mutable_replica() = *replicas[index];
+    request.set_min_lsn(min_lsn);
+    ZS_CO_ASSIGN(summaries[request.replica().replica_id()],
+                 co_await fetch_summary(services.targets, request, kRequestTimeout));
+    co_return {};
+  };
+  ZS_CO_TRY(co_await run_concurrently(replicas.size(), read_summary));
+  co_return summaries;
+}
+
+Task<Result<void>> run_concurrently(size_t count, std::function<Task<Result<void>>(size_t)> start_task) {
+  size_t next_index = 0;
+  Result<void> first_result;
+  TaskScope scope;
+  for (size_t worker_index = 0; worker_index < std::min(count, kConcurrency); ++worker_index) {
+    scope.spawn([&]() -> Task<> {
+      while (first_result && next_index < count) {
+        Result<void> result = co_await start_task(next_index++);
+        if (first_result) first_result = std::move(result);
+      }
+    });
+  }
+  co_await scope.join_tasks();
+  co_return first_result;
+}
+
+}  // namespace zonestore

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "format/record_limits.h"
+#include "segment/segment_services.h"
+
+namespace zonestore {
+
+// The written replicas of one segment. There is at least one, and repair may have left more than three.
+struct FoundSegment {
+  std::vector<pb::ReportZonesResponse::Entry> replicas;
+
+  const pb::ReplicaHeader& get_header() const { return replicas.front().header(); }
+  // Lists the three best replicas. If fewer were found, the others are replicas that their target reports as empty.
+  pb::Segment make_segment() const;
+};
+
+struct ZoneInventory {
+  std::map<SegmentId, FoundSegment> segments;
+  std::set<uint64_t> drive_ids;  // The inventory is complete for these drives.
+  uint64_t highest_epoch = 0;
+  uint64_t highest_sequence = 0;
+};
+
+// Seals every replica on the targets of the view, which fences all earlier owners, and then lists the zones.
+Task<Result<ZoneInventory>> seal_and_list_zones(SegmentServices& services);
+
+// Reads the records from `min_lsn` up in every replica of `segments`. The result is keyed by replica id.
+using SummaryMap = std::map<uint64_t, pb::ReadSummaryResponse>;
+Task<Result<SummaryMap>> read_summaries(SegmentServices& services, std::vector<const FoundSegment*> segments,
+                                        uint64_t min_lsn);
+
+// Runs `start_task(index)` for each index below `count`, a bounded number at a time. Returns the first error.
+Task<Result<void>> run_concurrently(size_t count, std::function<Task<Result<void>>(size_t)> start_task);
+
+}  // namespace zonestore
