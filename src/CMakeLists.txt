@@ -42,7 +42,7 @@ add_module(controller cluster)
 add_module(gateway maintenance)
 add_module(s3 gateway)
 add_module(bench s3)
-add_module(cli bench controller target)
+add_module(cli bench controller rebuild target)
 set_source_files_properties(cli/command_line.cc PROPERTIES COMPILE_DEFINITIONS ZONESTORE_VERSION="${PROJECT_VERSION}")
 
 foreach(extension IN ITEMS css html js)

@@ -11,6 +11,7 @@
 #include "cli/local/launcher.h"
 #include "cli/node_commands.h"
 #include "cli/node_process.h"
+#include "cli/rebuild_command.h"
 
 namespace zonestore {
 namespace {
@@ -133,6 +134,26 @@ void add_membership_command(CLI::App& app, const std::string& name, const std::s
   added->add_option("--drive", "Only this drive of the target")->type_name("ID");
 }
 
+void add_rebuild_command(CLI::App& app) {
+  const auto options = std::make_shared<RebuildOptions>();
+  CLI::App* rebuild = add_admin_command(
+      app, "rebuild", "Reconstruct a lost or restored etcd from the drives",
+      [options](NodeEnvironment environment, const Settings&, const CLI::App& command) -> Task<Result<void>> {
+        if (options->target_count == 0 && command.count("--dir") > 0) {
+          ZS_CO_ASSIGN(auto directory,
+                       ClusterDirectory::open_directory(get_text(command, "--dir"), /*may_create=*/false));
+          options->target_count = directory.list_nodes("target").size();
+        }
+        co_return co_await run_rebuild(environment, *options);
+      });
+  rebuild->add_option("--targets", options->target_count, "How many targets the cluster had. Required with --config")
+      ->check(CLI::Range(3, 100'000));
+  rebuild->add_flag("--halt", options->halts_cluster,
+                    "Halt the cluster if it serves. Use it after restoring a snapshot");
+  rebuild->add_flag("--ignore-missing-targets", options->ignores_missing_targets,
+                    "Continue with three or more incomplete failure domains. This may lose acknowledged writes");
+}
+
 void add_key_commands(CLI::App& app) {
   CLI::App& key = *app.add_subcommand("key", "Manage access keys")->require_subcommand();
   add_admin_command(key, "add", "Create an access key",
@@ -145,6 +166,12 @@ void add_key_commands(CLI::App& app) {
                     [](NodeEnvironment environment, const Settings& settings, const CLI::App&) {
                       return list_access_keys(environment, settings);
                     });
+  add_admin_command(key, "enable", "Make a key valid again after a rebuild",
+                    [](NodeEnvironment environment, const Settings& settings, const CLI::App& command) {
+                      return enable_access_key(environment, settings, get_text(command, "access_key_id"));
+                    })
+      ->add_option("access_key_id")
+      ->required();
   add_admin_command(key, "remove", "Invalidate a key and the credentials derived from it",
                     [](NodeEnvironment environment, const Settings& settings, const CLI::App& command) {
                       return remove_access_key(environment, settings, get_text(command, "access_key_id"));
@@ -219,7 +246,12 @@ void add_cluster_commands(CLI::App& app) {
 
   const auto shape = std::make_shared<ClusterShape>();
   add_cluster_up_options(*up, *shape);
+  up->add_flag("--empty-etcd")->description("Stop every node and erase etcd first. `zonestore rebuild` must follow");
   up->callback([up, shape] {
+    if (up->count("--empty-etcd") > 0) {
+      throw_on_error(restart_with_empty_etcd(get_text(*up, "--dir")));
+      return;
+    }
     std::vector<std::string> given_fields;
     for (const CLI::Option* option : up->parse_order())
       given_fields.push_back(absl::StrReplaceAll(option->get_single_name(), {{"-", "_"}}));
@@ -242,6 +274,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_membership_command(app, "drain", "Move a node's ranges or replicas away", pb::ADMIN_ACTION_DRAIN);
   add_membership_command(app, "undrain", "Use a drained node or drive again", pb::ADMIN_ACTION_UNDRAIN);
   add_membership_command(app, "remove", "Forget a node or drive that is drained or lost", pb::ADMIN_ACTION_REMOVE);
+  add_rebuild_command(app);
   add_key_commands(app);
   add_credential_commands(app);
   add_node_command(app, "gateway", run_gateway);

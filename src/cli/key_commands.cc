@@ -39,6 +39,10 @@ Task<Result<void>> list_access_keys(NodeEnvironment environment, const Settings&
   co_return {};
 }
 
+Task<Result<void>> enable_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
+  co_return co_await open_registry(environment, settings).enable_key(std::move(access_key_id));
+}
+
 Task<Result<void>> remove_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
   co_return co_await open_registry(environment, settings).remove_key(std::move(access_key_id));
 }

@@ -19,6 +19,14 @@ std::unexpected<Error> make_write_error(const Error& error) {
   return make_error(ErrorCode::kUnknownOutcome, "etcd did not confirm the change of the bucket: {}", error.message);
 }
 
+// The etcd of a halted cluster may lack buckets that exist.
+Task<Result<void>> check_not_halted(Coordinator& coordinator) {
+  const Result<CoordinatorEntry> halt = co_await coordinator.read_key(kHaltKey);
+  if (!halt) co_return make_read_error(halt.error());
+  if (halt->revision == 0) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "the cluster is halted: {}", halt->value);
+}
+
 }  // namespace
 
 BucketCatalog::BucketPointer BucketCatalog::find_cached_bucket(std::string_view name) const {
@@ -42,6 +50,7 @@ Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets() {
   const uint64_t read_number = ++read_count_;
   const auto stored = co_await coordinator_.read_prefix(kBucketKeyPrefix);
   if (!stored) co_return make_read_error(stored.error());
+  ZS_CO_TRY(co_await check_not_halted(coordinator_));
   std::vector<pb::Bucket> buckets;
   for (const CoordinatorEntry& stored_entry : *stored) {
     ZS_CO_ASSIGN(const Entry entry, cache_entry(stored_entry, read_number));
@@ -120,6 +129,7 @@ Task<Result<BucketCatalog::Entry>> BucketCatalog::read_entry_in_turn(std::string
   ZS_CO_ASSIGN(const CoordinatorEntry stored, co_await coordinator_.read_key(make_bucket_key(name)));
   if (stored.revision != 0) co_return cache_entry(stored, read_number);
   entries_.erase(name);
+  ZS_CO_TRY(co_await check_not_halted(coordinator_));
   co_return make_error(ErrorCode::kNoSuchBucket, "bucket {} does not exist", name);
 }
 

@@ -1,7 +1,7 @@
 file(GLOB library_sources CONFIGURE_DEPENDS checks/*.cc cluster/*.cc environment/*.cc faults/*.cc runner/*.cc workload/*.cc)
 add_library(zonestore_simulation STATIC ${library_sources})
 target_include_directories(zonestore_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(zonestore_simulation PUBLIC zonestore_controller zonestore_gateway zonestore_target)
+target_link_libraries(zonestore_simulation PUBLIC zonestore_controller zonestore_gateway zonestore_rebuild zonestore_target)
 
 add_executable(zonestore_simulator main.cc)
 target_link_libraries(zonestore_simulator PRIVATE zonestore_simulation absl::failure_signal_handler)

@@ -97,7 +97,8 @@ Result<void> wait_until_serving(ClusterDirectory& directory, std::vector<LocalNo
   return retry_while_unavailable(kStartTimeout, [&]() -> Result<void> {
     ZS_TRY(check_nodes_are_running(directory, directory.list_nodes()));
     const auto halt = loop.run_task(connection.get_environment().coordinator.read_key(kHaltKey));
-    if (halt && halt->revision != 0) return make_error(ErrorCode::kConflict, "the cluster is halted: {}", halt->value);
+    if (halt && halt->revision != 0)
+      return make_error(ErrorCode::kConflict, "the cluster is halted until `zonestore rebuild` runs: {}", halt->value);
     const Result<pb::ClusterStatus> status = loop.run_task(admin.get_status());
     if (!status) return make_error(ErrorCode::kUnavailable, "the cluster does not serve: {}", status.error().message);
     ZS_TRY(check_cluster_serves(*status, directory.get_shape()));
@@ -157,6 +158,21 @@ Result<void> start_cluster(const std::string& path, const ClusterShape& shape,
   ZS_TRY(result);
   if (directory.get_shape().drives > previous_drive_count) ZS_TRY(restart_targets(directory));
   print_client_settings(directory);
+  return {};
+}
+
+Result<void> restart_with_empty_etcd(const std::string& path) {
+  ZS_ASSIGN(ClusterDirectory directory, ClusterDirectory::open_directory(path, /*may_create=*/false));
+  if (directory.get_shape().backend == "memory") {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--empty-etcd restarts the targets, which would erase their memory drives");
+  }
+  ZS_TRY(stop_nodes(directory, directory.list_nodes()));
+  erase_etcd_members(directory);
+  ZS_TRY(start_nodes(directory, directory.list_nodes()));
+  Result<void> result = wait_until_serving(directory, {});
+  if (!has_error(result, ErrorCode::kConflict)) return result;
+  fmt::print(stderr, "The cluster is halted. Continue with `zonestore rebuild --dir {}`.\n", path);
   return {};
 }
 

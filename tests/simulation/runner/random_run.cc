@@ -1,6 +1,7 @@
 #include "simulation/runner/random_run.h"
 
 #include "simulation/faults/fault_injector.h"
+#include "simulation/runner/coordinator_loss.h"
 #include "simulation/runner/test_harness.h"
 #include "simulation/workload/workload.h"
 
@@ -23,6 +24,7 @@ struct RunConfig {
   int round_count = 1;
   double fill_fraction = 0;  // Of the usable capacity. At 1, the cluster is filled until it refuses writes.
   bool restores_coordinator = false;
+  int rebuild_count = 0;
 };
 
 RunConfig draw_run_config(uint64_t seed) {
@@ -38,6 +40,7 @@ RunConfig draw_run_config(uint64_t seed) {
   IndexOptions& index = config.cluster.gateway.range.index;
   index.block_bytes = std::max(index.block_bytes, 8 * config.workload.key_padding_size);
   index.table_bytes = std::max(index.table_bytes, 64 * config.workload.key_padding_size);
+  config.rebuild_count = random.draw_boolean(0.15) ? random.draw_value({1, 1, 2}) : 0;
   return config;
 }
 
@@ -53,7 +56,8 @@ class RandomRun {
     trace_config();
     harness_.run_task(prepare_bucket());
     for (int round = 0; round < config_.round_count; ++round) run_fault_round();
-    if (config_.restores_coordinator) {
+    for (int round = 0; round < config_.rebuild_count; ++round) run_rebuild_round();
+    if (config_.restores_coordinator && config_.rebuild_count == 0) {
       restore_coordinator();
     } else if (!simulator_.get_violation()) {
       restart_and_read();
@@ -128,10 +132,62 @@ class RandomRun {
     harness_.run_task(run_clients_and_recover(faults_stopped));
   }
 
+  // Runs clients and faults until a random time, or until shortly after a protocol step.
+  void run_until_coordinator_loss(TaskScope& clients) {
+    const std::string_view step =
+        random_.draw_value({"", "controller.roots_committed", "controller.range_split", "controller.ranges_merged",
+                            "recovery.root_installed", "recovery.records_rewritten", "checkpoint.manifest_written",
+                            "close.root_written", "gc.release_committed", "orphans.reset"});
+    bool is_step_reached = false;
+    injector_.start_faults();
+    simulator_.on_probe = [&, inject_fault = simulator_.on_probe](Process& process, std::string_view name) {
+      is_step_reached |= name == step && random_.draw_boolean();
+      inject_fault(process, name);
+    };
+    // A bucket change that is not yet acknowledged is visible in etcd, and is lost with it.
+    workload_.disable_action(Action::kBucket);
+    cluster_.get_client_process().deliver_input([&] { clients.spawn(workload_.run_clients(config_.fault_duration)); });
+    simulator_.run_until([&] { return is_step_reached; }, config_.fault_duration);
+    simulator_.run_for(random_.draw_duration(100us, 50ms));
+    injector_.stop_faults();
+  }
+
+  void run_rebuild_round() {
+    if (simulator_.get_violation()) return;
+    begin_phase("lose the coordinator");
+    TaskScope clients;
+    run_until_coordinator_loss(clients);
+    const bool restores_snapshot = random_.draw_boolean(0.3);
+    replace_coordinator(cluster_, restores_snapshot ? coordinator_snapshot_ : CoordinatorStore::Snapshot());
+    // After a restore, the gateways start only once the rebuild has ended.
+    for (Node* gateway : cluster_.get_nodes(Role::kGateway)) {
+      if (restores_snapshot) gateway->process.crash_process();
+    }
+    simulator_.run_for(5s);
+
+    begin_phase("rebuild");
+    // Failed drives and targets of earlier rounds count as missing, although their replicas were repaired.
+    const RebuildOptions options{.target_count = config_.cluster.target_count,
+                                 .target_timeout = 5s,
+                                 .halts_cluster = restores_snapshot,
+                                 .ignores_missing_targets = true};
+    Result<RebuildReport> report = rebuild_.run_command(options, random_.draw_integer(1, 30));
+    if (has_error(report, ErrorCode::kConnectionLost)) report = rebuild_.run_command(options);
+    if (!report) simulator_.report_violation("the rebuild failed: " + report.error().message);
+    for (Node* gateway : cluster_.get_nodes(Role::kGateway)) gateway->process.start_process();
+    harness_.run_task(recover_cluster(clients));
+    cluster_.get_client_process().deliver_input([&] { clients.cancel_tasks(); });
+  }
+
   Task<> run_clients_and_recover(Condition& faults_stopped) {
     TaskScope scope;
     scope.spawn(workload_.run_clients(config_.fault_duration));
     co_await faults_stopped.wait();
+    co_await recover_cluster(scope);
+  }
+
+  // `scope` holds the clients that are still running.
+  Task<> recover_cluster(TaskScope& scope) {
     scope.spawn(delete_object(random_.draw_element(workload_.get_names())));
     auto objects = co_await harness_.read_all_objects(kFailoverTimeout);
     co_await scope.join_tasks();
@@ -238,6 +294,7 @@ class RandomRun {
   Client& client_ = harness_.client;
   Workload workload_;
   FaultInjector injector_;
+  RebuildCommand rebuild_{cluster_};
   CoordinatorStore::Snapshot coordinator_snapshot_;
 };
 

@@ -1,0 +1,24 @@
+#include "cli/rebuild_command.h"
+
+#include <fmt/ranges.h>
+
+namespace zonestore {
+
+Task<Result<void>> run_rebuild(NodeEnvironment environment, RebuildOptions options) {
+  if (options.target_count == 0)
+    co_return make_error(ErrorCode::kInvalidArgument, "--targets is required with --config");
+  ZS_CO_ASSIGN(const RebuildReport report, co_await rebuild_coordinator(environment, options));
+  fmt::print("Rebuilt cluster_id={:016x} with range_count={} from segment_count={}.\n", report.cluster_id,
+             report.range_count, report.segment_count);
+  fmt::print("Buckets: {}\n", fmt::join(report.bucket_names, " "));
+  if (!report.incomplete_domains.empty()) {
+    fmt::print("Missing or incomplete targets: {}\n", fmt::join(report.incomplete_domains, "; "));
+  }
+  fmt::print(
+      "All access keys are disabled, because removals and revocations may have been lost.\n"
+      "First repeat each `zonestore credential revoke` whose credential has not expired.\n"
+      "Then run `zonestore key enable ACCESS_KEY_ID` for each key that should be valid.\n");
+  co_return {};
+}
+
+}  // namespace zonestore

@@ -1,0 +1,139 @@
+#include "cluster/coordinator_keys.h"
+#include "simulation/runner/coordinator_loss.h"
+#include "simulation/tests/scenario_fixture.h"
+
+namespace zonestore::simulation {
+namespace {
+
+class RebuildTest : public ScenarioTest {
+ protected:
+  void lose_coordinator(CoordinatorStore::Snapshot snapshot = {}) {
+    replace_coordinator(cluster, std::move(snapshot));
+    simulator.run_for(5s);
+  }
+
+  RebuildReport expect_rebuild() {
+    const Result<RebuildReport> report = command.run_command(options);
+    EXPECT_TRUE(report) << report.error().message;
+    return report.value_or(RebuildReport());
+  }
+
+  std::string read_value(const std::string& key) { return cluster.get_coordinator_store().read_key(key).value; }
+
+  RebuildCommand command{cluster};
+  RebuildOptions options{.target_count = cluster.get_nodes(Role::kTarget).size()};
+};
+
+TEST_F(RebuildTest, RestoresObjectsBucketSettingsAndClusterId) {
+  append_chunks(100);
+  ASSERT_TRUE(run_task(client.enable_expiry(kMainBucket)));
+  const std::string bucket = read_value(make_bucket_key(kMainBucket));
+  const std::string cluster_record = read_value(kClusterKey);
+  const pb::RangeRoot root = cluster.read_roots().at(0);
+  lose_coordinator();
+  expect_rebuild();
+  EXPECT_EQ(read_value(make_bucket_key(kMainBucket)), bucket);
+  EXPECT_EQ(read_value(kClusterKey), cluster_record);
+  EXPECT_GT(cluster.read_roots().at(0).epoch(), root.epoch());
+  EXPECT_GT(cluster.read_roots().at(0).sequence(), root.sequence());
+  expect_complete_trip();
+  append_chunks(3);
+}
+
+TEST_F(RebuildTest, EmptyCoordinatorGivesNoDefiniteAnswer) {
+  append_chunks(1);
+  lose_coordinator();
+  EXPECT_FALSE(run_task(client.get_object(trip)).is_definite());
+  EXPECT_FALSE(run_task(client.execute_bucket_request(kMainBucket, RequestKind::kPut)).is_definite());
+}
+
+TEST_F(RebuildTest, RefusesClusterThatServes) {
+  append_chunks(1);
+  const uint64_t epoch = cluster.read_roots().at(0).epoch();
+  EXPECT_TRUE(has_error(command.run_command(options), ErrorCode::kAlreadyExists));
+  append_chunks(1);
+  EXPECT_EQ(cluster.read_roots().at(0).epoch(), epoch);
+  EXPECT_EQ(read_value(kRebuildKey), "");
+}
+
+TEST_F(RebuildTest, RepairsRestoredSnapshot) {
+  run_task(create_bucket(kTemporaryBucket));
+  const CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
+  ASSERT_EQ(run_task(client.execute_bucket_request(kTemporaryBucket, RequestKind::kDelete)).outcome,
+            Outcome::kSucceeded);
+  run_task(create_bucket("later"));
+  append_chunks(100);
+  lose_coordinator(snapshot);
+  EXPECT_THAT(expect_rebuild().bucket_names, testing::ElementsAre(kMainBucket, "later"));
+  EXPECT_EQ(read_value(make_bucket_key(kTemporaryBucket)), "");
+  expect_complete_trip();
+}
+
+TEST_F(RebuildTest, DropsDefinitionOfBucketWhoseDeletionWasInterrupted) {
+  run_task(create_bucket(kTemporaryBucket));
+  simulator.on_probe = [](Process& process, std::string_view name) {
+    if (name == "bucket.removed") process.crash_process();
+  };
+  ASSERT_FALSE(run_task(client.execute_bucket_request(kTemporaryBucket, RequestKind::kDelete)).is_definite());
+  lose_coordinator();
+  EXPECT_THAT(expect_rebuild().bucket_names, testing::ElementsAre(kMainBucket));
+}
+
+TEST_F(RebuildTest, RefusesThreeMissingTargetsAndAcceptsTwo) {
+  append_chunks(3);
+  const std::vector<Node*> targets = locate_trip();
+  for (Node* target : targets) target->process.crash_process();
+  lose_coordinator();
+  EXPECT_TRUE(has_error(command.run_command(options), ErrorCode::kInvalidArgument));
+  EXPECT_NE(read_value(kHaltKey), "");
+
+  targets[0]->process.start_process();
+  EXPECT_THAT(expect_rebuild().incomplete_domains, testing::SizeIs(2));
+  expect_complete_trip();
+}
+
+TEST_F(RebuildTest, RepairsReplicasOfMissingTargetAndAdmitsItLater) {
+  append_chunks(40);
+  simulator.run_for(40s);
+  Node& target = *locate_trip().front();
+  target.process.crash_process();
+  lose_coordinator();
+  expect_rebuild();
+  simulator.run_for(10s);
+  run_task(wait_for_redundancy(120s));
+  EXPECT_THAT(locate_trip(), testing::Not(testing::Contains(&target)));
+
+  target.process.start_process();
+  simulator.run_for(10s);
+  EXPECT_EQ(run_task(cluster.get_admin_client().get_status()).value().health(), "ok");
+  expect_complete_trip();
+}
+
+TEST_F(RebuildTest, SucceedsAfterCrashAtEveryStep) {
+  append_chunks(20);
+  lose_coordinator();
+  uint64_t probe_count = 1;
+  while (has_error(command.run_command(options, probe_count), ErrorCode::kConnectionLost))
+    ASSERT_LT(++probe_count, 100);
+  EXPECT_GT(probe_count, 3);
+  expect_complete_trip();
+}
+
+TEST_F(RebuildTest, FencesOwnerThatWasPausedThroughout) {
+  append_chunks(3);
+  Node& previous_owner = get_gateway(/*is_owner=*/true);
+  Node& other = get_gateway(/*is_owner=*/false);
+  for (Node* controller : cluster.get_nodes(Role::kController)) controller->process.crash_process();
+  previous_owner.process.pause_process();
+  ASSERT_TRUE(cluster.get_coordinator_store().commit_transaction({.writes = {{kHaltKey, "test"}}}));
+  for (Node* controller : cluster.get_nodes(Role::kController)) controller->process.start_process();
+  expect_rebuild();
+  expect_complete_trip({.gateway = &other});
+  ASSERT_EQ(append_chunk({.gateway = &other}).outcome, Outcome::kSucceeded);
+
+  simulator.schedule_event(10ms, [&] { previous_owner.process.resume_process(); });
+  expect_complete_trip({.gateway = &previous_owner});
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
