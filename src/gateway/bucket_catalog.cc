@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
 #include "gateway/range_client.h"
+#include "protocol/keys.h"
 #include "runtime/task_scope.h"
 
 namespace zonestore {
@@ -17,14 +18,6 @@ std::unexpected<Error> make_read_error(const Error& error) {
 std::unexpected<Error> make_write_error(const Error& error) {
   if (error.code == ErrorCode::kConflict) return std::unexpected(error);
   return make_error(ErrorCode::kUnknownOutcome, "etcd did not confirm the change of the bucket: {}", error.message);
-}
-
-// The etcd of a halted cluster may lack buckets that exist.
-Task<Result<void>> check_not_halted(Coordinator& coordinator) {
-  const Result<CoordinatorEntry> halt = co_await coordinator.read_key(kHaltKey);
-  if (!halt) co_return make_read_error(halt.error());
-  if (halt->revision == 0) co_return {};
-  co_return make_error(ErrorCode::kUnavailable, "the cluster is halted: {}", halt->value);
 }
 
 }  // namespace
@@ -50,7 +43,7 @@ Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets() {
   const uint64_t read_number = ++read_count_;
   const auto stored = co_await coordinator_.read_prefix(kBucketKeyPrefix);
   if (!stored) co_return make_read_error(stored.error());
-  ZS_CO_TRY(co_await check_not_halted(coordinator_));
+  ZS_CO_TRY(co_await check_catalog_is_complete());
   std::vector<pb::Bucket> buckets;
   for (const CoordinatorEntry& stored_entry : *stored) {
     ZS_CO_ASSIGN(const Entry entry, cache_entry(stored_entry, read_number));
@@ -111,6 +104,40 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::reopen_bucket(BucketPo
   co_return reopened;
 }
 
+bool BucketCatalog::is_recorded(const pb::Bucket& bucket) const {
+  const auto entry = entries_.find(bucket.name());
+  return entry != entries_.end() &&
+         entry->second.recorded_version == std::pair(bucket.bucket_id(), bucket.generation());
+}
+
+Task<Result<void>> BucketCatalog::record_bucket(BucketPointer bucket) {
+  pb::RangeRequest request;
+  request.set_key(make_index_key(bucket->bucket_id(), ""));
+  request.set_bucket_generation(bucket->generation());
+  *request.mutable_record_bucket() = *bucket;
+  ZS_CO_TRY(co_await ranges_.send_request(request, {}));
+  if (const auto entry = entries_.find(bucket->name()); entry != entries_.end()) {
+    entry->second.recorded_version = {bucket->bucket_id(), bucket->generation()};
+  }
+  co_return {};
+}
+
+// An etcd that has replaced a lost one lacks buckets. No range serves from it before the targets halt the cluster.
+Task<Result<void>> BucketCatalog::check_catalog_is_complete() {
+  if (!has_range_served_) {
+    pb::RangeRequest request;
+    request.set_key(make_index_key(/*bucket_id=*/0, "absent"));
+    request.mutable_read();
+    const Result<pb::RangeResponse> response = co_await ranges_.send_request(request, {});
+    if (!has_error(response, ErrorCode::kNoSuchKey)) ZS_CO_TRY(response);
+    has_range_served_ = true;
+  }
+  const Result<CoordinatorEntry> halt = co_await coordinator_.read_key(kHaltKey);
+  if (!halt) co_return make_read_error(halt.error());
+  if (halt->revision == 0) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "the cluster is halted: {}", halt->value);
+}
+
 Task<Result<BucketCatalog::Entry>> BucketCatalog::read_entry(std::string name) {
   Result<Entry> entry = co_await run_with_timeout(runtime_, kRequestHoldTimeout, read_entry_in_turn(std::move(name)));
   if (!entry && entry.error().code != ErrorCode::kNoSuchBucket) co_return make_read_error(entry.error());
@@ -129,7 +156,7 @@ Task<Result<BucketCatalog::Entry>> BucketCatalog::read_entry_in_turn(std::string
   ZS_CO_ASSIGN(const CoordinatorEntry stored, co_await coordinator_.read_key(make_bucket_key(name)));
   if (stored.revision != 0) co_return cache_entry(stored, read_number);
   entries_.erase(name);
-  ZS_CO_TRY(co_await check_not_halted(coordinator_));
+  ZS_CO_TRY(co_await check_catalog_is_complete());
   co_return make_error(ErrorCode::kNoSuchBucket, "bucket {} does not exist", name);
 }
 
@@ -159,7 +186,10 @@ Result<BucketCatalog::Entry> BucketCatalog::cache_entry(const CoordinatorEntry& 
   if (!bucket->ParseFromString(stored.value))
     return make_error(ErrorCode::kCorruption, "the value of etcd key {} is malformed", stored.key);
   Entry entry{.bucket = bucket, .revision = stored.revision, .read_number = read_number};
-  if (Entry& cached = entries_[bucket->name()]; cached.read_number < read_number) cached = entry;
+  if (Entry& cached = entries_[bucket->name()]; cached.read_number < read_number) {
+    entry.recorded_version = cached.recorded_version;
+    cached = entry;
+  }
   return entry;
 }
 

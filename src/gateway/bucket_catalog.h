@@ -12,13 +12,16 @@
 
 namespace zonestore {
 
+class RangeClient;
+
 // The bucket definitions in etcd, and one thread's cache of them. A stale entry is harmless: the ranges of a deleted
 // bucket answer kBucketClosed.
 class BucketCatalog {
  public:
   using BucketPointer = std::shared_ptr<const pb::Bucket>;
 
-  BucketCatalog(Runtime& runtime, Coordinator& coordinator) : runtime_(runtime), coordinator_(coordinator) {}
+  BucketCatalog(Runtime& runtime, Coordinator& coordinator, RangeClient& ranges)
+      : runtime_(runtime), coordinator_(coordinator), ranges_(ranges) {}
 
   // Returns null if the cache has no such bucket.
   BucketPointer find_cached_bucket(std::string_view name) const;
@@ -35,13 +38,20 @@ class BucketCatalog {
   // Called after kBucketClosed. Returns the current definition, first cancelling a deletion that has not finished.
   Task<Result<BucketPointer>> reopen_bucket(BucketPointer closed);
 
+  // Logs the definition in the bucket's first range, from which etcd can be rebuilt.
+  Task<Result<void>> record_bucket(BucketPointer bucket);
+  // True if this thread has done so for the bucket's generation.
+  bool is_recorded(const pb::Bucket& bucket) const;
+
  private:
   struct Entry {
     BucketPointer bucket;
     int64_t revision = 0;
-    uint64_t read_number = 0;  // Of the read that produced it.
+    uint64_t read_number = 0;                        // Of the read that produced it.
+    std::pair<uint64_t, uint64_t> recorded_version;  // The bucket id and generation that record_bucket() has logged.
   };
 
+  Task<Result<void>> check_catalog_is_complete();
   Task<Result<Entry>> read_entry(std::string name);
   Task<Result<Entry>> read_entry_in_turn(std::string name);
   // Stores the result of `modify`, unless it returns false.
@@ -51,6 +61,8 @@ class BucketCatalog {
 
   Runtime& runtime_;
   Coordinator& coordinator_;
+  RangeClient& ranges_;
+  bool has_range_served_ = false;
   std::map<std::string, Entry, std::less<>> entries_;
   uint64_t read_count_ = 0;
   KeyLocks read_locks_;

@@ -51,9 +51,7 @@ Task<> BucketManager::refresh_buckets(Duration interval) {
 }
 
 Task<Result<void>> BucketManager::record_bucket(BucketCatalog::BucketPointer bucket) {
-  pb::RangeRequest request;
-  *request.mutable_record_bucket() = *bucket;
-  const Result<void> result = co_await send_to_all_ranges(bucket, std::move(request));
+  const Result<void> result = co_await catalog_.record_bucket(std::move(bucket));
   if (result || result.error().code == ErrorCode::kBucketClosed) co_return {};
   co_return make_error(ErrorCode::kUnknownOutcome, "the bucket is not yet recorded on the drives: {}",
                        result.error().message);

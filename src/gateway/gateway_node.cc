@@ -26,7 +26,7 @@ struct GatewayNode::Components {
   RangeHost host{segments, environment.coordinator, membership, maintenance, config.range};
 
   RangeClient ranges{environment, membership, host};
-  BucketCatalog catalog{runtime, environment.coordinator};
+  BucketCatalog catalog{runtime, environment.coordinator, ranges};
   BucketManager buckets{environment, membership, catalog, ranges};
   Semaphore read_ahead_bytes{config.read_ahead_bytes};
   GatewayService service{{runtime, reader, read_ahead_bytes}, membership, catalog, buckets, ranges};

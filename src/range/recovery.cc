@@ -14,32 +14,23 @@ namespace {
 constexpr Duration kRetryInterval = 200ms;
 constexpr size_t kReplayStepRecordCount = 512;
 
-constexpr size_t kMaxInlineBytes = size_t{128} << 10;
-
-// Presents the root's inline records as a closed segment with three complete replicas.
-SealedSegment make_inline_segment(const pb::RangeRoot& root) {
-  pb::ReadSummaryResponse summary;
-  for (const pb::InlineRecord& record : root.inline_records()) {
-    pb::RecordHeader& header = *summary.add_records();
-    header.set_lsn(record.lsn());
-    header.set_metadata(record.metadata());
-  }
-  SealedSegment segment;
-  segment.summaries.fill(summary);
-  return segment;
-}
+// The epoch's first record repeats the inline records, and must fit in one zone append.
+constexpr size_t kMaxInlineBytes = size_t{112} << 10;
+constexpr size_t kInlineRecordOverheadBytes = 20;
 
 // Exempts records without a payload from the rewrite, so that a range whose last writes were deletes or GC recovers
 // without a free zone or a third failure domain.
 std::vector<pb::InlineRecord> take_inline_records(const pb::RangeRoot& root, std::span<RecoveredRecord> records) {
   std::vector<pb::InlineRecord> inline_records;
   size_t byte_count = 0;
-  for (const pb::InlineRecord& stored : root.inline_records()) byte_count += stored.metadata().size();
+  for (const pb::InlineRecord& stored : root.inline_records())
+    byte_count += stored.metadata().size() + kInlineRecordOverheadBytes;
   uint64_t lsn = root.checkpoint_lsn();
   for (RecoveredRecord& record : records) {
     ++lsn;
     if (record.rewrite_sources.empty() || record.location.length > 0) continue;
-    byte_count += record.metadata_size;
+    if (record.record.has_epoch_start()) record.record.mutable_epoch_start()->clear_inline_records();
+    byte_count += record.record.ByteSizeLong() + kInlineRecordOverheadBytes;
     if (byte_count > kMaxInlineBytes) break;
     ZS_PROBE("recovery.record_inlined");
     inline_records.emplace_back().set_lsn(lsn);
@@ -76,6 +67,7 @@ Task<Result<uint64_t>> Recovery::recover_range() {
   TaskScope checkpoint_scope;
   checkpoint_scope.spawn(load_checkpoint());
 
+  if (root_store_.get_root().sequence() == 0) co_await wait_for_failure_domains(services_);
   const uint64_t zone_sequence = co_await find_highest_root_sequence(services_, root_store_.get_root().interval());
   if (zone_sequence > root_store_.get_root().sequence()) {
     co_await root_store_.report_newer_zone(zone_sequence);
@@ -156,6 +148,7 @@ pb::LogRecord make_epoch_start_record(const pb::RangeRoot& root) {
   pb::LogRecord record;
   pb::EpochStart& start = *record.mutable_epoch_start();
   start.set_checkpoint_lsn(root.checkpoint_lsn());
+  *start.mutable_inline_records() = root.inline_records();
   for (const pb::ManifestReference& reference : root.manifests()) *start.add_manifests() = reference.records(0);
   return record;
 }

@@ -96,6 +96,18 @@ void choose_location(RecoveredRecord& recovered, std::span<const RecordCopy> cop
 
 }  // namespace
 
+SealedSegment make_inline_segment(const pb::RangeRoot& root) {
+  pb::ReadSummaryResponse summary;
+  for (const pb::InlineRecord& record : root.inline_records()) {
+    pb::RecordHeader& header = *summary.add_records();
+    header.set_lsn(record.lsn());
+    header.set_metadata(record.metadata());
+  }
+  SealedSegment segment;
+  segment.summaries.fill(summary);
+  return segment;
+}
+
 WitnessStrength get_witness_strength(const SealedSegment& segment) {
   int reply_count = 0;
   int undamaged_count = 0;

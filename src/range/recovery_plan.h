@@ -19,6 +19,9 @@ struct SealedSegment {
   std::array<bool, kReplicaCount> is_drive_gone{};  // Its target answered that the drive is failed, stale or replaced.
 };
 
+// Presents the root's inline records as a closed segment with three complete replicas.
+SealedSegment make_inline_segment(const pb::RangeRoot& root);
+
 // How well a segment's summaries prove that they list every record that committed in it.
 enum class WitnessStrength : uint8_t {
   kInsufficient,

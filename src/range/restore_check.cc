@@ -59,4 +59,15 @@ Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInte
   co_return highest_sequence;
 }
 
+Task<> wait_for_failure_domains(SegmentServices& services) {
+  while (true) {
+    std::set<std::string> domains;
+    for (const auto& [target_id, target] : services.view.get_targets()) {
+      if (target.is_up) domains.insert(target.failure_domain);
+    }
+    if (domains.size() >= kReplicaCount) co_return;
+    co_await services.view.get_change_condition().wait();
+  }
+}
+
 }  // namespace zonestore

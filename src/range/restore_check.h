@@ -8,4 +8,8 @@ namespace zonestore {
 // has been replaced. Waits until the targets that have not answered are too few to hide a segment, or are down.
 Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInterval interval);
 
+// Resumes once three failure domains are up. A new root serves only then, because it may
+// belong to an empty etcd that has replaced a lost one.
+Task<> wait_for_failure_domains(SegmentServices& services);
+
 }  // namespace zonestore

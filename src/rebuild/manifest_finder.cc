@@ -35,7 +35,7 @@ struct Candidate {
 using CandidateMap = std::map<uint64_t, Candidate>;  // By manifest id.
 
 void add_parts(CandidateMap& candidates, const FoundSegment& segment, const pb::ReadSummaryResponse& summary,
-               const pb::RecordAddress* first_record) {
+               const ManifestFilter& accept) {
   for (const pb::RecordHeader& record : summary.records()) {
     pb::ManifestPart part;
     if (record.metadata().empty() || !part.ParseFromString(record.metadata())) continue;
@@ -45,8 +45,7 @@ void add_parts(CandidateMap& candidates, const FoundSegment& segment, const pb::
     // A part is repeated in a later segment if its first write failed, so the first copy seen is the replicated one.
     candidate.parts.try_emplace(part.part_index(), &segment, location);
     candidate.last_location = std::max(candidate.last_location, location);
-    candidate.is_requested |= first_record == nullptr || (first_record->segment_id() == location.segment_id &&
-                                                          first_record->record_number() == location.record_number);
+    candidate.is_requested |= part.part_index() == 0 && accept(location);
   }
 }
 
@@ -55,11 +54,11 @@ void add_parts(CandidateMap& candidates, const FoundSegment& segment, const pb::
 // An owner writes one manifest at a time, to segments with ascending ids, so locations order its manifests.
 Task<Result<std::optional<FoundManifest>>> find_manifest(SegmentServices& services,
                                                          std::vector<const FoundSegment*> segments,
-                                                         const pb::RecordAddress* first_record) {
+                                                         ManifestFilter accept) {
   CandidateMap candidates;
   for (; !segments.empty(); segments.pop_back()) {
     ZS_CO_ASSIGN(const SummaryMap summaries, co_await read_summaries(services, {segments.back()}, /*min_lsn=*/0));
-    for (const auto& [replica_id, summary] : summaries) add_parts(candidates, *segments.back(), summary, first_record);
+    for (const auto& [replica_id, summary] : summaries) add_parts(candidates, *segments.back(), summary, accept);
     const Candidate* latest = nullptr;
     for (const auto& [manifest_id, candidate] : candidates) {
       if (!candidate.is_requested || !candidate.is_complete()) continue;

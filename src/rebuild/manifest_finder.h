@@ -13,9 +13,10 @@ struct FoundManifest {
 };
 
 // Searches the checkpoint segments of one epoch of one range, which are in id order. Returns the last manifest that has
-// all its parts, or the one that starts at `first_record` if that is not null.
+// all its parts and whose first record satisfies `accept`.
+using ManifestFilter = std::function<bool(RecordLocation)>;
 Task<Result<std::optional<FoundManifest>>> find_manifest(SegmentServices& services,
                                                          std::vector<const FoundSegment*> segments,
-                                                         const pb::RecordAddress* first_record);
+                                                         ManifestFilter accept);
 
 }  // namespace zonestore

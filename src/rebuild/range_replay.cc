@@ -1,5 +1,6 @@
 #include "rebuild/range_replay.h"
 
+#include "base/probe.h"
 #include "range/checkpoint_store.h"
 #include "range/range_state.h"
 #include "range/recovery_plan.h"
@@ -9,8 +10,9 @@ namespace {
 
 class RangeReplay {
  public:
-  RangeReplay(SegmentServices& services, const FoundRange& found)
-      : found_(found),
+  RangeReplay(SegmentServices& services, const ZoneInventory& inventory, const FoundRange& found)
+      : inventory_(inventory),
+        found_(found),
         range_{.root = found.root},
         allocator_(services, /*range_id=*/0, /*epoch=*/0, found.root.interval()),
         store_(services, allocator_, [this]() -> RangeState& { return state_; }),
@@ -35,6 +37,10 @@ class RangeReplay {
     std::vector<IndexSource> sources;
     for (pb::ManifestReference& reference : *range_.root.mutable_manifests()) {
       ZS_CO_ASSIGN(const pb::Manifest manifest, co_await store_.read_manifest(reference));
+      for (const SegmentId segment_id : manifest.index_segment_ids()) {
+        if (inventory_.segments.contains(segment_id)) continue;
+        co_return make_error(ErrorCode::kNotFound, "no target has the index blocks in segment_id={:016x}", segment_id);
+      }
       for (const pb::Segment& segment : manifest.segments()) table_entries_.try_emplace(segment.segment_id(), segment);
       for (pb::Segment& segment : *reference.mutable_segments()) segment = prefer_table_entry(segment);
       state_.load_tables(manifest, reference.interval());
@@ -63,7 +69,10 @@ class RangeReplay {
     std::vector<SealedSegment> segments;
     segments.reserve(found_.log_segments.size());
     for (const FoundSegment* segment : found_.log_segments) segments.push_back(make_sealed_segment(*segment));
+    segments.push_back(make_inline_segment(root));
     root.set_committed_lsn(found_.committed_lsn);
+    for (const pb::InlineRecord& record : root.inline_records())
+      root.set_committed_lsn(std::max(root.committed_lsn(), record.lsn()));
     ZS_ASSIGN(const std::vector<RecoveredRecord> records, plan_recovery(root, segments));
     root.set_committed_lsn(root.checkpoint_lsn() + records.size());
     for (SealedSegment& segment : segments) {
@@ -115,6 +124,7 @@ class RangeReplay {
     co_return {};
   }
 
+  const ZoneInventory& inventory_;
   const FoundRange& found_;
   RebuiltRange range_;
   std::map<SegmentId, pb::Segment> table_entries_;
@@ -125,9 +135,31 @@ class RangeReplay {
 
 }  // namespace
 
-Task<Result<RebuiltRange>> replay_range(SegmentServices& services, const FoundRange& found) {
-  RangeReplay replay(services, found);
-  co_return co_await replay.replay_range();
+Task<Result<std::vector<RebuiltRange>>> replay_ranges(SegmentServices& services, ZoneInventory& inventory) {
+  std::map<std::string, uint64_t> required_lsns;  // By start key. An earlier manifest and its log must reach it.
+  while (true) {
+    ZS_CO_ASSIGN(std::vector<FoundRange> found, co_await find_ranges(services, inventory));
+    std::vector<RebuiltRange> ranges(found.size());
+    bool has_rejected_manifest = false;
+    const auto replay_range = [&](size_t index) -> Task<Result<void>> {
+      const pb::RangeRoot& root = found[index].root;
+      uint64_t& required_lsn = required_lsns[root.interval().start()];
+      found[index].committed_lsn = std::max(found[index].committed_lsn, required_lsn);
+      RangeReplay replay(services, inventory, found[index]);
+      Result<RebuiltRange> range = co_await replay.replay_range();
+      if (has_error(range, ErrorCode::kNotFound) && root.manifests_size() == 1) {
+        ZS_PROBE("rebuild.manifest_rejected");
+        has_rejected_manifest |= inventory.collected_manifests.insert(to_location(root.manifests(0).records(0))).second;
+        required_lsn = std::max(required_lsn, root.checkpoint_lsn());
+      }
+      ZS_CO_ASSIGN(ranges[index], std::move(range));
+      co_return {};
+    };
+    const Result<void> result = co_await run_concurrently(found.size(), replay_range);
+    if (has_rejected_manifest) continue;
+    ZS_CO_TRY(result);
+    co_return ranges;
+  }
 }
 
 }  // namespace zonestore

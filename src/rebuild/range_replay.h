@@ -18,8 +18,8 @@ struct RebuiltRange {
   std::map<uint64_t, uint32_t> target_ids;    // By the id of each drive that holds a replica of the range's segments.
 };
 
-// Opens the checkpoint and replays the log as the next owner will, without writing anything.
+// Finds the ranges, then opens their checkpoints and replays their logs as the next owners will. It writes nothing.
 // Errors: kCorruption or kNotFound if a part of either is missing.
-Task<Result<RebuiltRange>> replay_range(SegmentServices& services, const FoundRange& found);
+Task<Result<std::vector<RebuiltRange>>> replay_ranges(SegmentServices& services, ZoneInventory& inventory);
 
 }  // namespace zonestore

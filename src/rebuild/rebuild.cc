@@ -106,13 +106,7 @@ class RebuildAttempt {
     ZS_CO_ASSIGN(inventory_, co_await seal_and_list_zones(services));
     ZS_CO_TRY(check_drives_are_listed());
     ZS_CO_TRY(check_coverage());
-    ZS_CO_ASSIGN(const std::vector<FoundRange> found, co_await find_ranges(services, inventory_));
-    ranges_.resize(found.size());
-    const auto replay_one_range = [&](size_t index) -> Task<Result<void>> {
-      ZS_CO_ASSIGN(ranges_[index], co_await replay_range(services, found[index]));
-      co_return {};
-    };
-    ZS_CO_TRY(co_await run_concurrently(found.size(), replay_one_range));
+    ZS_CO_ASSIGN(ranges_, co_await replay_ranges(services, inventory_));
     report_.range_count = ranges_.size();
     report_.segment_count = inventory_.segments.size();
     co_return check_coverage();

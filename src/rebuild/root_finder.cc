@@ -32,7 +32,7 @@ struct EpochSegments {
 };
 
 // Gives each key to the highest epoch that provably installed its root: one with a manifest or a first record. An epoch
-// with neither has acknowledged no write and has reset no zone.
+// with neither has acknowledged no write.
 class RootFinder {
  public:
   RootFinder(SegmentServices& services, const ZoneInventory& inventory) : services_(services), inventory_(inventory) {
@@ -98,12 +98,12 @@ class RootFinder {
     co_return TailSelection::parse_summaries(std::move(summaries));
   }
 
-  // The last manifest of the last epoch is usable even if it was never installed, because only a later manifest or a
-  // later epoch frees its runs.
+  // A manifest is a committed state even if it was never installed.
   Task<Result<std::optional<FoundRange>>> find_checkpoint(EpochId id) {
     FoundRange range;
     *range.root.mutable_interval() = id.get_interval();
-    ZS_CO_ASSIGN(const auto manifest, co_await find_manifest(services_, epochs_[id].checkpoints, nullptr));
+    const auto is_usable = [this](RecordLocation first) { return !inventory_.collected_manifests.contains(first); };
+    ZS_CO_ASSIGN(const auto manifest, co_await find_manifest(services_, epochs_[id].checkpoints, is_usable));
     if (manifest) {
       *range.root.add_manifests() = manifest->reference;
       range.root.set_checkpoint_lsn(manifest->checkpoint_lsn);
@@ -131,7 +131,8 @@ class RootFinder {
     if (const auto first = inventory_.segments.find(address.segment_id()); first != inventory_.segments.end()) {
       segments = epochs_[get_epoch_id(first->second.get_header())].checkpoints;
     }
-    ZS_CO_ASSIGN(std::optional<FoundManifest> manifest, co_await find_manifest(services_, segments, &address));
+    const auto is_inherited = [&](RecordLocation first) { return first == to_location(address); };
+    ZS_CO_ASSIGN(std::optional<FoundManifest> manifest, co_await find_manifest(services_, segments, is_inherited));
     if (!manifest) co_return make_loss_error(interval, "a part of their manifest is missing");
     *manifest->reference.mutable_interval() = intersect_intervals(manifest->reference.interval(), interval);
     co_return manifest->reference;
@@ -146,6 +147,13 @@ class RootFinder {
     ZS_CO_ASSIGN(const TailSelection log, co_await read_log(range.log_segments, range.root.checkpoint_lsn() + 1));
     range.committed_lsn = log.get_committed_lsn();
     SummaryMap summaries = log.select_records(manifest_epoch);
+    std::set<uint64_t> inline_lsns;
+    for (const pb::RecordHeader& header : summaries[kInlineReplicaId].records()) {
+      if (header.lsn() <= range.root.checkpoint_lsn() || !inline_lsns.insert(header.lsn()).second) continue;
+      pb::InlineRecord& record = *range.root.add_inline_records();
+      record.set_lsn(header.lsn());
+      record.set_metadata(header.metadata());
+    }
     // A released segment whose reset is pending may hold duplicates, which must not become the location of a chunk.
     const std::set<SegmentId> released_ids = log.list_released_segments(manifest_epoch);
     std::erase_if(range.log_segments, [&](const FoundSegment* segment) {

@@ -6,7 +6,7 @@ namespace zonestore {
 
 // The latest checkpoint and log of one key interval.
 struct FoundRange {
-  // Has only its interval, manifests and checkpoint_lsn. The segments are as FoundSegment::make_segment() lists them.
+  // Has only its interval, manifests, checkpoint_lsn and inline records.
   pb::RangeRoot root;
   std::vector<const FoundSegment*> log_segments;
   SummaryMap log_summaries;    // Only the records of the range's history after the checkpoint.

@@ -8,19 +8,30 @@ namespace zonestore {
 
 Result<TailSelection> TailSelection::parse_summaries(SummaryMap summaries) {
   TailSelection selection;
-  pb::LogRecord record;
-  for (const auto& [replica_id, summary] : summaries) {
-    for (const pb::RecordHeader& header : summary.records()) {
-      if (!record.ParseFromString(header.metadata())) {
-        return make_error(ErrorCode::kCorruption, "the metadata of lsn={} in replica_id={:016x} is malformed",
-                          header.lsn(), replica_id);
-      }
-      selection.committed_lsn_ = std::max(selection.committed_lsn_, record.committed_lsn());
-      if (record.has_epoch_start()) selection.epoch_starts_[record.epoch()] = {header.lsn(), record.epoch_start()};
+  for (const auto& [replica_id, summary] : summaries) ZS_TRY(selection.parse_summary(summary));
+  pb::ReadSummaryResponse& inline_summary = summaries[kInlineReplicaId];
+  for (const auto& [epoch, start] : selection.epoch_starts_) {
+    for (const pb::InlineRecord& record : start.second.inline_records()) {
+      pb::RecordHeader& header = *inline_summary.add_records();
+      header.set_lsn(record.lsn());
+      header.set_metadata(record.metadata());
     }
   }
+  ZS_TRY(selection.parse_summary(inline_summary));
   selection.summaries_ = std::move(summaries);
   return selection;
+}
+
+Result<void> TailSelection::parse_summary(const pb::ReadSummaryResponse& summary) {
+  pb::LogRecord record;
+  for (const pb::RecordHeader& header : summary.records()) {
+    if (!record.ParseFromString(header.metadata())) {
+      return make_error(ErrorCode::kCorruption, "a log record with lsn={} is malformed", header.lsn());
+    }
+    committed_lsn_ = std::max(committed_lsn_, record.committed_lsn());
+    if (record.has_epoch_start()) epoch_starts_[record.epoch()] = {header.lsn(), record.epoch_start()};
+  }
+  return {};
 }
 
 bool TailSelection::is_selected(const pb::LogRecord& record, uint64_t lsn, uint64_t manifest_epoch) const {

@@ -7,6 +7,9 @@
 
 namespace zonestore {
 
+// The key of the summary that holds the inline records of the epochs' roots.
+inline constexpr uint64_t kInlineReplicaId = 0;
+
 // The records in the log segments of one key interval, from any number of epochs.
 class TailSelection {
  public:
@@ -26,6 +29,7 @@ class TailSelection {
   std::set<SegmentId> list_released_segments(uint64_t manifest_epoch) const;
 
  private:
+  Result<void> parse_summary(const pb::ReadSummaryResponse& summary);
   bool is_selected(const pb::LogRecord& record, uint64_t lsn, uint64_t manifest_epoch) const;
 
   SummaryMap summaries_;

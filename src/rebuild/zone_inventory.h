@@ -19,9 +19,15 @@ struct FoundSegment {
   pb::Segment make_segment() const;
 };
 
+inline RecordLocation to_location(const pb::RecordAddress& address) {
+  return {address.segment_id(), address.record_number(), address.length()};
+}
+
 struct ZoneInventory {
   std::map<SegmentId, FoundSegment> segments;
   std::set<uint64_t> drive_ids;  // The inventory is complete for these drives.
+  // The first records of manifests that were never installed, and whose runs a later epoch has reset.
+  std::set<RecordLocation> collected_manifests;
   uint64_t highest_epoch = 0;
   uint64_t highest_sequence = 0;
 };
