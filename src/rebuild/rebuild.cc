@@ -183,6 +183,8 @@ class RebuildAttempt {
       node.set_failure_domain(node.name());
       node.add_addresses(node.name());  // Without a port, every request to it fails at once.
       const std::string key = make_node_key(target_id);
+      ZS_CO_ASSIGN(const CoordinatorEntry existing, co_await environment_.coordinator.read_key(key));
+      if (existing.revision != 0) continue;
       ZS_CO_TRY(co_await commit_writes({.comparisons = {{key, 0}}, .writes = {{key, node.SerializeAsString()}}}));
       ZS_PROBE("rebuild.missing_target_registered");
     }

@@ -1,0 +1,40 @@
+# Rebuilding etcd from the zones
+
+## Problem
+
+A root says which manifest and which log segments are a range's state. Without etcd, the zones hold that state among older
+manifests, manifests that were never installed, copies made by abandoned recoveries, and records of paused owners.
+
+## Choices made by reasoning, without building the alternative
+
+- **Each log record names its epoch.** An epoch's first record used to be a copy of the root, which grows with the tail. It also
+  did not suffice: once a checkpoint frees that record, an abandoned rewrite of the same epoch cannot be told from the
+  epoch's own log, and both can hold one LSN with different contents. The epoch costs 3 to 6 bytes per record. The first record
+  now names only its manifests.
+- **The rebuild writes no zone.** It could have recovered each range and written closed roots. That needs free zones, and an
+  interrupted run would leave new evidence for the next one to interpret. It writes roots with closed log segments instead, and
+  the usual recovery does the rest.
+- **The operator states the number of targets.** Segment tables name most targets, but the whole state of a young range can be on
+  three targets that nothing else names.
+- **Access keys fail closed.** Logging revocations in a range would make revocation depend on that range and on free space. A
+  rebuild instead disables every key until the operator enables it.
+
+## What the simulator found
+
+Scripted scenarios passed at once. With a rebuild forced into every random seed, 41 of the first 250 seeds failed.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 38 | Between the start of an empty etcd and the halt, gateways answered NoSuchBucket | A gateway reports a missing bucket only after a range has served it and the halt key is absent. A new root waits for three failure domains: in one trace it had served before any target was up |
+| 2 | An object was acknowledged in a bucket whose interrupted creation had not logged the definition. It came back in `recovered-ID` | Each thread logs or confirms the definition before its first write to a bucket generation |
+| 1 | Recovery had moved a payload-free record into the root because no zone could be written, so the log in the zones had a gap | The epoch's first record repeats the root's inline records, which are bounded at 112 KiB |
+
+The next 600 seeds found that a rerun could not register a missing target that an interrupted run had already registered.
+
+## Wrong assumption
+
+I assumed that an epoch resets no zone before its first record commits, which makes the last manifest of the last visible epoch
+always usable. A release can also commit through the root when the log is stalled. The rebuild therefore checks that a manifest's
+index segments exist, and otherwise takes the previous manifest and requires its log to reach the same LSN. One case remains:
+if such an epoch resets a log segment and etcd is lost before the freed zones let its first record commit, inline records, or a
+duplicate chunk that an uninstalled manifest refers to, can be gone. No seed has produced it.
