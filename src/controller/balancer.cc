@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/log.h"
+#include "cluster/placeable_space.h"
 #include "controller/cluster_summary.h"
 #include "protocol/keys.h"
 #include "protocol/range_methods.h"
@@ -11,6 +12,7 @@
 namespace zonestore {
 namespace {
 
+constexpr double kMinFreeSegmentCount = 3;  // And one more per range.
 constexpr int kBurstRoundCount = 5;
 constexpr Duration kSampleTimeout = 300ms;
 constexpr double kSevereOverloadRatio = 2;
@@ -32,11 +34,12 @@ Task<> Balancer::balance_ranges() {
   }
 }
 
-// Closing a range writes a checkpoint, which needs three failure domains.
+// Closing a range writes a checkpoint, and so does opening one. That needs free zones in three failure domains.
 bool Balancer::can_change_ranges(const LoadModel& model) const {
   return state_.halt_reason.empty() && !model.get_threads().empty() &&
          can_own_ranges(state_, state_.members.at(model.get_threads().begin()->first)) &&
-         summarize_cluster(state_).domain_capacity_bytes.size() >= kRequiredFailureDomainCount;
+         compute_placeable_space(summarize_cluster(state_).domain_free_zone_counts) >=
+             kMinFreeSegmentCount + static_cast<double>(state_.ranges.size());
 }
 
 Task<> Balancer::plan_round(BalancePlanner* planner) {

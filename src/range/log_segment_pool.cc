@@ -72,6 +72,7 @@ Task<std::vector<AllocatedSegment>> LogSegmentPool::allocate_standbys() {
     services_.targets.refresh_space(200ms);
     co_return {};
   }
+  allocation_topology_version_ = services_.view.get_topology_version();
   std::vector<Task<Result<AllocatedSegment>>> tasks;
   if (const size_t healthy_count = list_healthy_segments().size(); healthy_count <= minimum_count_) {
     while (healthy_count + tasks.size() < 2 * minimum_count_)
@@ -105,7 +106,7 @@ void LogSegmentPool::add_listed_segments(const std::vector<AllocatedSegment>& se
   for (const AllocatedSegment& standby : segments) {
     state_.put_segment(standby.segment);
     writable_.push_back(std::make_shared<WritableSegment>(
-        WritableSegment{.segment = standby.segment, .topology_version = services_.view.get_topology_version()}));
+        WritableSegment{.segment = standby.segment, .topology_version = allocation_topology_version_}));
     if (writable_.front()->is_full) retire_segment(writable_.front()->segment.segment_id());
   }
 }

@@ -16,7 +16,7 @@ namespace zonestore {
 // A log segment of the current epoch that the root lists.
 struct WritableSegment {
   pb::Segment segment;
-  uint64_t topology_version = 0;  // Of the cluster view when it was listed.
+  uint64_t topology_version = 0;  // Of the cluster view before it was allocated.
   uint64_t used_bytes = 0;
   uint32_t next_record_number = 0;
   uint64_t highest_lsn = 0;  // Among the records sent to it.
@@ -60,6 +60,8 @@ class LogSegmentPool {
   void retire_affected_standbys(const pb::Replica& replica, ErrorCode code);
   void end_round(WritableSegment& segment);
 
+  // Whether three failure domains have a responsive target with that many free zones.
+  bool can_place_segment(uint32_t min_free_zone_count) const;
   bool is_listed(SegmentId segment_id) const;
   size_t get_retired_count() const { return retired_highest_lsns_.size(); }
   // Returns the retired segments that hold no record above `checkpoint_lsn`.
@@ -71,7 +73,7 @@ class LogSegmentPool {
  private:
   uint32_t get_min_free_zone_count(const WritableSegment& segment) const;
   bool has_space(const WritableSegment& segment) const;
-  bool can_place_segment(uint32_t min_free_zone_count) const;
+
   bool is_healthy(const WritableSegment& segment) const;
   void seal_retired_segment(const WritableSegment& segment);
   std::vector<const pb::Segment*> list_healthy_segments() const;
@@ -91,6 +93,7 @@ class LogSegmentPool {
   size_t filled_count_ = 0;  // Since rate_start_time_.
   TimePoint rate_start_time_;
   TimePoint next_coverage_time_;
+  uint64_t allocation_topology_version_ = 0;
   std::string shortage_reason_;
   Condition pool_shrank_;
 };

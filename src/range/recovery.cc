@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "protocol/zone_reserve.h"
 #include "range/log_sealer.h"
 #include "range/record_rewriter.h"
 #include "range/restore_check.h"
@@ -19,8 +20,9 @@ constexpr size_t kMaxInlineBytes = size_t{112} << 10;
 constexpr size_t kInlineRecordOverheadBytes = 20;
 
 // Exempts records without a payload from the rewrite, so that a range whose last writes were deletes or GC recovers
-// without a free zone or a third failure domain.
-std::vector<pb::InlineRecord> take_inline_records(const pb::RangeRoot& root, std::span<RecoveredRecord> records) {
+// without a free zone or a third failure domain. Taking durable records too frees their segments.
+std::vector<pb::InlineRecord> take_inline_records(const pb::RangeRoot& root, std::span<RecoveredRecord> records,
+                                                  bool takes_durable_records) {
   std::vector<pb::InlineRecord> inline_records;
   size_t byte_count = 0;
   for (const pb::InlineRecord& stored : root.inline_records())
@@ -28,7 +30,8 @@ std::vector<pb::InlineRecord> take_inline_records(const pb::RangeRoot& root, std
   uint64_t lsn = root.checkpoint_lsn();
   for (RecoveredRecord& record : records) {
     ++lsn;
-    if (record.rewrite_sources.empty() || record.location.length > 0) continue;
+    const bool is_inline = record.location.segment_id == 0;
+    if (is_inline || record.location.length > 0 || (record.rewrite_sources.empty() && !takes_durable_records)) continue;
     if (record.record.has_epoch_start()) record.record.mutable_epoch_start()->clear_inline_records();
     byte_count += record.record.ByteSizeLong() + kInlineRecordOverheadBytes;
     if (byte_count > kMaxInlineBytes) break;
@@ -103,10 +106,15 @@ Task<Result<Recovery::Tail>> Recovery::recover_tail(TimePoint start_time) {
   ZS_CO_ASSIGN(auto segments, co_await seal_log_segments(services_, config_, root_store_.get_root(), start_time,
                                                          std::exchange(has_attempted_seal_, true)));
   ZS_PROBE("recovery.sealed");
-  segments.push_back(make_inline_segment(root_store_.get_root()));
+  // Among complete locations the first one wins, so no record is inlined twice.
+  segments.insert(segments.begin(), make_inline_segment(root_store_.get_root()));
   Tail tail;
   ZS_CO_ASSIGN(tail.records, plan_recovery(root_store_.get_root(), segments));
-  if (has_failed_rewrite_) tail.inline_records = take_inline_records(root_store_.get_root(), tail.records);
+  const bool lacks_zones = pool_.can_place_segment(0) && !pool_.can_place_segment(kSurvivorReserveZoneCount + 1);
+  if (has_failed_rewrite_ || lacks_zones) {
+    tail.inline_records =
+        take_inline_records(root_store_.get_root(), tail.records, /*takes_durable_records=*/lacks_zones);
+  }
   auto rewrite_segments = co_await rewrite_records(services_, allocator_, tail.records);
   has_failed_rewrite_ |= !rewrite_segments;
   ZS_CO_ASSIGN(tail.rewrite_segments, std::move(rewrite_segments));

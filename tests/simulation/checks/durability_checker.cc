@@ -189,6 +189,21 @@ std::optional<std::string> DurabilityChecker::find_under_replicated_chunk() cons
                          format_operation(*write));
     }
   }
+  // This also covers index blocks, and chunks that a request with an unknown outcome may have removed.
+  for (const auto& [segment_id, replicas] : replicas_by_segment_) {
+    const auto intact = std::ranges::find_if(
+        replicas, [](const Replica* replica) { return !replica->is_damaged && !replica->is_reset; });
+    if (intact == replicas.end() || std::ranges::none_of(replicas, &Replica::is_damaged)) continue;
+    for (const ChunkDigest& chunk : (*intact)->chunks) {
+      const auto copy_count = std::ranges::count_if(replicas, [&](const Replica* replica) {
+        return !replica->header.is_repair_copy() && replica->chunks.contains(chunk);
+      });
+      if (chunk.second > 0 && copy_count >= kReplicaCount && domains[chunk].size() < kReplicaCount) {
+        return fmt::format("a record of segment_id={:x} is intact in domain_count={}", segment_id,
+                           domains[chunk].size());
+      }
+    }
+  }
   return std::nullopt;
 }
 

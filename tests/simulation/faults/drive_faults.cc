@@ -143,6 +143,9 @@ void FaultInjector::corrupt_zones() {
 }
 
 void FaultInjector::disable_zone() {
+  // More would destroy the whole reserve of a full target, which then cannot even log a delete.
+  constexpr int kMaxDisabledZoneCount = 4;
+  if (++disabled_zone_count_ > kMaxDisabledZoneCount) return;
   SimulatedMedia& drive = draw_drive(draw_damaged_target());
   const auto zone_id = draw_written_zone(drive);
   if (!zone_id) return;

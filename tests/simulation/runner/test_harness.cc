@@ -10,7 +10,11 @@ constexpr Duration kTaskTimeout = 30min;
 TestHarness::Problem find_status_problem(const Result<pb::ClusterStatus>& status) {
   if (!status) return status.error().message;
   const bool is_redundant = status->under_replicated_segments() + status->unreadable_segments() == 0;
-  if (is_redundant && status->health() != "unavailable") return std::nullopt;
+  const bool has_stale_drive = std::ranges::any_of(status->nodes(), [](const auto& node) {
+    return node.state() == "up" &&
+           std::ranges::any_of(node.drives(), [](const auto& drive) { return drive.state() == "stale"; });
+  });
+  if (is_redundant && !has_stale_drive && status->health() != "unavailable") return std::nullopt;
   std::string text = fmt::format("health={}", status->health());
   for (const auto& problem : status->problems()) text += "; " + problem.description();
   return text;
