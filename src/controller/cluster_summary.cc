@@ -52,8 +52,9 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
         state.is_serving(range) && state.map.has_current_topology(state.find_owner(range)->reported_version);
     summary.is_complete &= is_current;
     summary.awaits_only_placement &=
-        is_current || (range.has_report() && (range.report.state() == pb::RANGE_STATE_CLOSING ||
-                                              range.report.stall_reason().starts_with(kAllocationFailurePrefix)));
+        (is_current && range.report.unreadable_segments() == 0) ||
+        (range.has_report() && (range.report.state() == pb::RANGE_STATE_CLOSING ||
+                                range.report.stall_reason().starts_with(kAllocationFailurePrefix)));
   }
   return summary;
 }

@@ -33,7 +33,8 @@ struct ClusterSummary {
   uint64_t unreadable_segments = 0;
   uint64_t draining_segments = 0;
   bool is_complete = false;  // Every range serves, and has reported since the last topology change in `map_version`.
-  // The same, except for ranges that are closing, or whose recovery has read its log and cannot allocate a segment.
+  // The same and no segment is unreadable, except for ranges that are closing, or whose recovery has read its log and
+  // cannot allocate a segment.
   bool awaits_only_placement = false;
   pb::MapVersion map_version;
 };
