@@ -25,7 +25,7 @@ struct MaintenanceConfig {
   // Per gateway thread. Segments with one copy left are not limited.
   uint64_t repair_bytes_per_second = uint64_t{64} << 20;
   // Above this ratio of live bytes to capacity, drains and the repair of segments with two copies wait.
-  double repair_fill_ceiling = 0.90;
+  double repair_fill_ceiling = 0.88;
   // Each range compares its segment table with the zone report of one target per interval.
   Duration zone_report_interval = 1s;
 

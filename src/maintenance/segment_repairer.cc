@@ -99,7 +99,8 @@ void SegmentRepairer::count_live_data(const pb::Segment& segment, SegmentCensus&
   if (usage.record_count == 0) return;
   const uint64_t live_bytes = usage.record_count * estimate_record_footprint(segment, usage);
   for (const pb::Replica& replica : segment.replicas()) {
-    if (context_.view.get_replica_state(replica) == ReplicaState::kLost) continue;
+    const ReplicaState state = context_.view.get_replica_state(replica);
+    if (state == ReplicaState::kLost || state == ReplicaState::kUnreachable) continue;
     census.report.set_live_bytes(census.report.live_bytes() + live_bytes);
     census.live_zones[replica.target_id()] +=
         static_cast<double>(live_bytes) / static_cast<double>(segment.capacity_bytes());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <ranges>
 
 #include "cluster/placeable_space.h"
@@ -17,6 +18,10 @@ constexpr double kThrottleFraction = 0.005;
 constexpr double kReservedSegmentsPerRange = 3;
 constexpr double kMinReserveZoneCount = kMinFreeZoneCount - 1;
 constexpr double kMaxReserveFraction = 0.3;
+constexpr double kFullLiveFraction = 0.92;
+// A small cluster is full at a lower live fraction. Ranges report no garbage during a failover, hence the duration.
+constexpr double kFullGarbageFraction = 0.01;
+constexpr Duration kFullDuration = 3s;
 
 }  // namespace
 
@@ -27,6 +32,15 @@ void SpaceMonitor::set_cluster_space(pb::ClusterSpace space) {
     if (is_writable(target)) zone_counts[target.failure_domain] += target.total_zone_count;
   }
   placeable_segment_count_ = compute_placeable_space(zone_counts);
+
+  const auto& garbage = cluster_space_.gc().reclaimable_bytes();
+  const bool has_garbage = std::accumulate(garbage.begin(), garbage.end(), 0.0) >=
+                           kFullGarbageFraction * static_cast<double>(cluster_space_.capacity_bytes());
+  if (has_garbage || get_headroom().get_pressure() == 0) space_seen_time_ = services_.runtime.get_time();
+}
+
+bool SpaceMonitor::is_cluster_full() const {
+  return get_live_fraction() > kFullLiveFraction || services_.runtime.get_time() - space_seen_time_ >= kFullDuration;
 }
 
 double SpaceMonitor::get_live_fraction() const {

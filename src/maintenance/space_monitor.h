@@ -37,6 +37,8 @@ class SpaceMonitor {
   void set_cluster_space(pb::ClusterSpace space);
   const pb::ClusterSpace& get_cluster_space() const { return cluster_space_; }
   double get_live_fraction() const;
+  // True if waiting for GC is pointless: only deletes or more drives can provide space.
+  bool is_cluster_full() const;
 
   Watermarks get_watermarks(const TargetInfo& target) const;
   // Rises from 0 at the target's collect watermark to 1 at its reserve. 0 if it accepts no writes.
@@ -53,6 +55,7 @@ class SpaceMonitor {
   double placeable_segment_count_ = 0;
   Headroom headroom_;
   TimePoint headroom_expiry_time_;
+  TimePoint space_seen_time_ = services_.runtime.get_time();  // When the cluster last had headroom or garbage.
 };
 
 }  // namespace zonestore

@@ -99,6 +99,7 @@ Task<Result<void>> SurvivorWriter::copy_survivors(pb::Segment victim, std::vecto
 
 bool SurvivorWriter::is_within_network_budget(const pb::Segment& victim) const {
   const StreamKey key = make_stream_key(victim);
+  if (has_suspected_target(key)) return false;
   const std::shared_ptr<Stream> stream = find_stream(key);
   return stream == nullptr ||
          static_cast<double>(stream->count_remote_bytes(key)) <=
@@ -127,6 +128,14 @@ void SurvivorWriter::close_stream(SegmentId segment_id) {
                                                std::max(stream.record_count, 1U),
                       .full_bytes = stream.is_full ? std::optional(stream.used_bytes) : std::nullopt});
   streams_.erase(entry);
+}
+
+// Ignores targets that the view has down.
+bool SurvivorWriter::has_suspected_target(const StreamKey& key) const {
+  return std::ranges::any_of(key, [&](uint32_t target_id) {
+    const TargetInfo* target = context_.view.find_target(target_id);
+    return target != nullptr && target->is_up && context_.targets.is_suspected(target_id);
+  });
 }
 
 size_t SurvivorWriter::get_stream_limit() const {
@@ -162,11 +171,7 @@ Task<Result<std::shared_ptr<SurvivorWriter::Stream>>> SurvivorWriter::acquire_st
     close_stream(stream->segment.segment_id());
   }
   // Most suspicions end within milliseconds, and a substitute target would pull every survivor over the network.
-  const auto is_probed = [&](uint32_t target_id) {
-    const TargetInfo* target = context_.view.find_target(target_id);
-    return target != nullptr && target->is_up && context_.targets.is_suspected(target_id);
-  };
-  if (std::ranges::any_of(key, is_probed)) co_await context_.runtime.sleep_for(kSuspicionDelay);
+  if (has_suspected_target(key)) co_await context_.runtime.sleep_for(kSuspicionDelay);
   const PlacementHint hint{.preferred_targets = key};
   ZS_CO_ASSIGN(AllocatedSegment allocated,
                co_await context_.range.get_allocator().allocate_segment(pb::SEGMENT_KIND_SURVIVOR, hint));

@@ -45,6 +45,7 @@ class SurvivorWriter {
   struct Stream;
   struct Batch;
 
+  bool has_suspected_target(const StreamKey& key) const;
   size_t get_stream_limit() const;
   static StreamKey make_stream_key(const pb::Segment& victim);
   // Returns null if a new stream may be opened.

@@ -1,7 +1,6 @@
 #include "maintenance/write_throttle.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/metrics.h"
 #include "base/probe.h"
@@ -21,9 +20,6 @@ constexpr Duration kMaxWait = 1s;
 constexpr Duration kMaxSleep = 10ms;
 constexpr Duration kMaxSpaceAge = 100ms;
 constexpr double kRecordOverheadBytes = 512;
-// Above this live fraction, or below this garbage fraction, a refused write means that the cluster is full.
-constexpr double kFullLiveFraction = 0.92;
-constexpr double kFullGarbageFraction = 0.01;
 
 }  // namespace
 
@@ -40,7 +36,7 @@ Task<Result<void>> WriteThrottle::admit_write(uint64_t payload_bytes, size_t ran
       break;
     services_.targets.refresh_space(kMaxSpaceAge);
     const bool is_exhausted = exhaustion_time_ && runtime.get_time() - *exhaustion_time_ >= kMaxWait;
-    if (runtime.get_time() >= deadline || (is_exhausted && is_cluster_full()))
+    if (runtime.get_time() >= deadline || (is_exhausted && space_.is_cluster_full()))
       co_return std::unexpected(make_refusal());
     ZS_PROBE("admission.write_delayed");
     const double delay_s = std::clamp(rate > 0 ? -token_bytes_ / rate : 1, to_seconds(500us), to_seconds(kMaxSleep));
@@ -73,14 +69,6 @@ double WriteThrottle::refill_tokens(size_t range_count) {
   return rate;
 }
 
-bool WriteThrottle::is_cluster_full() {
-  const pb::ClusterSpace& space = space_.get_cluster_space();
-  const auto& garbage = space.gc().reclaimable_bytes();
-  return space_.get_live_fraction() > kFullLiveFraction ||
-         std::accumulate(garbage.begin(), garbage.end(), 0.0) <
-             kFullGarbageFraction * static_cast<double>(space.capacity_bytes());
-}
-
 Error WriteThrottle::make_refusal() {
   const auto count_refusal = [](const char* reason) {
     get_counter("zonestore_writes_refused_total", "Writes refused before they were logged.", {{"reason", reason}})
@@ -91,7 +79,7 @@ Error WriteThrottle::make_refusal() {
     return {ErrorCode::kUnavailable,
             fmt::format("a write needs {} failure domains, and writable_domain_count={}", kReplicaCount, domain_count)};
   }
-  if (is_cluster_full()) {
+  if (space_.is_cluster_full()) {
     ZS_PROBE("admission.cluster_full");
     count_refusal("full");
     return {ErrorCode::kNoSpace,

@@ -20,7 +20,6 @@ class WriteThrottle {
  private:
   // Returns the current rate limit in bytes per second.
   double refill_tokens(size_t range_count);
-  bool is_cluster_full();
   Error make_refusal();
 
   SegmentServices& services_;

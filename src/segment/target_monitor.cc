@@ -12,7 +12,9 @@ namespace {
 constexpr Duration kFirstProbeDelay = 20ms;
 constexpr Duration kMaxProbeDelay = 250ms;
 constexpr Duration kProbeTimeout = 1s;
-constexpr Duration kMaxSilence = 150ms;
+constexpr Duration kMinSilenceTimeout = 150ms;
+constexpr Duration kMaxSilenceTimeout = 2s;
+constexpr int kSilenceTimeoutFactor = 10;
 constexpr size_t kMaxSpaceRequestCount = 16;
 
 // An allocation of no replicas changes nothing and returns the target's space.
@@ -94,12 +96,16 @@ void TargetMonitor::refresh_space(Duration max_age) {
 
 Result<void> TargetMonitor::check_responsiveness(uint32_t target_id, TimePoint start_time) {
   const Duration silence = runtime_.get_time() - std::max(start_time, get_last_reply_time(target_id));
-  if (silence >= kMaxSilence && is_suspected(target_id)) {
+  // A cluster that is slow everywhere must not cancel, and then repeat, its copies.
+  const Duration timeout =
+      std::clamp(kSilenceTimeoutFactor * mean_supervised_duration_, kMinSilenceTimeout, kMaxSilenceTimeout);
+  if (silence >= timeout && is_suspected(target_id)) {
+    record_supervised_duration(kMinSilenceTimeout);
     return make_error(ErrorCode::kTimeout, "target_id={} has sent no reply for {}s", target_id, to_seconds(silence));
   }
-  if (silence >= 2 * kSupervisionInterval) {
+  if (silence >= timeout - kSupervisionInterval) {
     suspect_target(target_id);
-  } else if (silence >= kSupervisionInterval) {
+  } else if (silence / kSupervisionInterval == 1) {
     notify_target(target_id, kAllocateZone, make_probe_request(target_id));
   }
   return {};

@@ -43,6 +43,7 @@ class TargetMonitor {
       ZS_CO_TRY(check_responsiveness(target_id, start_time));
       co_await ended.wait_for(runtime_, kSupervisionInterval);
     }
+    record_supervised_duration(runtime_.get_time() - start_time);
     co_return *std::move(result);
   }
 
@@ -100,6 +101,9 @@ class TargetMonitor {
     co_return reply;
   }
 
+  void record_supervised_duration(Duration duration) {
+    mean_supervised_duration_ += (duration - mean_supervised_duration_) / 32;
+  }
   Result<void> check_responsiveness(uint32_t target_id, TimePoint start_time);
   const pb::TargetSpace* find_recent_space(uint32_t target_id) const;
   Result<std::string> find_address(uint32_t target_id);
@@ -110,6 +114,7 @@ class TargetMonitor {
   RpcTransport& transport_;
   ClusterView& view_;
   std::map<uint32_t, TargetState> states_;
+  Duration mean_supervised_duration_{};
   TaskScope scope_;
 };
 
