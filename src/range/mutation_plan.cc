@@ -245,7 +245,7 @@ class MutationPlanner {
     object.set_md5(operation.md5());
     object.set_part_count(operation.parts_size());
     *object.mutable_checksum() = operation.checksum();
-    object.set_attributes(uploads.front().attributes());
+    object.set_attributes(uploads.front().attributes() + operation.extra_attributes().SerializeAsString());
     put_object();
     *get_last_record().mutable_remove_upload() = uploads.front().id();
     return {};

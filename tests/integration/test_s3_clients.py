@@ -12,7 +12,17 @@ import pytest
 import s3fs
 from support.process import run_command
 from support.proxy import run_proxy
-from support.s3 import KIB, MIB, REGION, create_client, list_keys, make_client_environment, read_object
+from support.s3 import (
+    KIB,
+    MIB,
+    REGION,
+    append_object,
+    compute_checksum,
+    create_client,
+    list_keys,
+    make_client_environment,
+    read_object,
+)
 
 KEY = "directory/object"
 
@@ -129,6 +139,19 @@ def test_client_transfers_file(s3, transfer, run_client, size):
     assert read_object(s3, transfer.bucket, KEY) == content
     assert list_keys(s3, transfer.bucket) == [KEY]
     s3.delete_object(Bucket=transfer.bucket, Key=KEY)
+
+
+def test_boto3_sends_checksum_trailers_over_tls(start_cluster):
+    cluster = start_cluster(gateways=1, targets=3, drives=1, drive_size="256MiB", backend="memory", tls=True)
+    client = create_client(cluster.endpoints[0], cluster.credentials, verify=cluster.read_description()["ca_file"])
+    client.create_bucket(Bucket="trips")
+    content = random.randbytes(3 * MIB)
+    client.put_object(Bucket="trips", Key=KEY, Body=content)
+    append_object(client, "trips", KEY, len(content), b"end")
+    response = client.get_object(Bucket="trips", Key=KEY)
+    assert response["Body"].read() == content + b"end"
+    assert response["ChecksumCRC32"] == compute_checksum("CRC32", content + b"end")
+    assert "ContentEncoding" not in response
 
 
 def test_aws_cli_appends_lists_and_downloads(transfer):

@@ -110,6 +110,10 @@ def test_object_checksum_follows_from_parts(s3, bucket, algorithm, checksum_type
     assert complete_upload(s3, upload, parts, **{field: expected})[field] == expected
     head = s3.head_object(Bucket=bucket, Key="key", ChecksumMode="ENABLED")
     assert (head[field], head["ChecksumType"]) == (expected, checksum_type)
+    part_checksums = [compute_checksum(algorithm, body) for body in BODIES]
+    assert s3.get_object(Bucket=bucket, Key="key", PartNumber=3)[field] == part_checksums[2]
+    attributes = s3.get_object_attributes(Bucket=bucket, Key="key", ObjectAttributes=["ObjectParts"])
+    assert [part[field] for part in attributes["ObjectParts"]["Parts"]] == part_checksums
 
 
 def test_upload_part_copy(s3, bucket):

@@ -67,7 +67,7 @@ def test_2_gib_put_and_get_need_at_most_32_mib(large_cluster):
 
 
 def test_stalled_clients_do_not_starve_others(start_cluster):
-    cluster = start_cluster(gateways=1, targets=3, backend="memory")
+    cluster = start_cluster(gateways=1, targets=3, drives=1, drive_size="256MiB", backend="memory")
     client = create_client(cluster.endpoints[0], cluster.credentials, retries={"max_attempts": 8})
     raw_client = RawClient(cluster.endpoints[0], cluster.credentials)
     client.create_bucket(Bucket=BUCKET)

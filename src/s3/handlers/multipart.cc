@@ -123,6 +123,11 @@ Task<Result<pb::ObjectInfo>> commit_upload(S3Request& request, pugi::xml_node ro
   ZS_CO_ASSIGN(const auto uploads, co_await request.objects.list_parts(request.name, operation.multipart_id()));
   ZS_CO_ASSIGN(const PartList parts, find_listed_parts(root, operation, std::span(uploads).subspan(1)));
   ZS_CO_ASSIGN(*operation.mutable_checksum(), verify_object(request, uploads.front().checksum(), parts));
+  if (operation.checksum().algorithm() != pb::CHECKSUM_NONE) {
+    pb::ObjectAttributes& attributes = *operation.mutable_extra_attributes();
+    for (const pb::UploadInfo* part : parts) attributes.add_part_checksums(part->checksum().value());
+    if (attributes.ByteSizeLong() > kMaxPartChecksumsSize) attributes.Clear();
+  }
   add_write_conditions(request, *operation.mutable_conditions());
   co_return co_await request.objects.complete_multipart(request.name, std::move(operation));
 }

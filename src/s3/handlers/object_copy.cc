@@ -88,6 +88,7 @@ Result<pb::WriteOperation> make_copy_operation(const S3Request& request, const O
   ZS_ASSIGN(const bool replaces_tags, parse_directive(request, "x-amz-tagging-directive"));
   ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(source));
   ZS_ASSIGN(const pb::ObjectAttributes replacement, parse_object_attributes(request));
+  attributes.clear_part_checksums();
   if (replaces_metadata) *attributes.mutable_headers() = replacement.headers();
   if (replaces_tags) *attributes.mutable_tags() = replacement.tags();
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/etag.h"
+#include "s3/body/checksum.h"
 #include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"
 #include "s3/handlers/object_metadata.h"
@@ -18,10 +19,20 @@ constexpr int kMaxReadAttempts = 4;
 struct Selection {
   std::optional<ByteRange> range;
   uint64_t version = 0;  // If not 0, `range` is a part of this version.
+  uint32_t part_index = 0;
 };
 
 // An append turns a multipart object into a single part.
 uint32_t get_part_count(const pb::ObjectInfo& object) { return object.is_appended() ? 0 : object.part_count(); }
+
+// Returns an empty checksum if the object has none for the part.
+pb::Checksum get_part_checksum(const pb::ObjectInfo& object, const pb::ObjectAttributes& attributes, size_t index) {
+  pb::Checksum checksum;
+  if (get_part_count(object) == 0 || std::cmp_greater_equal(index, attributes.part_checksums_size())) return checksum;
+  checksum.set_algorithm(object.checksum().algorithm());
+  checksum.set_value(attributes.part_checksums(static_cast<int>(index)));
+  return checksum;
+}
 
 Task<Result<Selection>> select_part(S3Request& request) {
   ZS_CO_ASSIGN(const uint32_t part_number, parse_part_number(request));
@@ -39,7 +50,8 @@ Task<Result<Selection>> select_part(S3Request& request) {
   if (object.size() == 0) co_return Selection{.version = object.version()};
   const uint64_t end = std::accumulate(sizes.begin(), sizes.begin() + part_number, uint64_t{0});
   co_return Selection{.range = ByteRange{.start_offset = end - sizes[part_number - 1], .end_offset = end},
-                      .version = object.version()};
+                      .version = object.version(),
+                      .part_index = part_number - 1};
 }
 
 HttpHeaders make_object_headers(const S3Request& request, const pb::ObjectInfo& object) {
@@ -85,9 +97,13 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
   if (selection.version != 0 && get_part_count(object) > 0) {
     head.headers.add_header("x-amz-mp-parts-count", get_part_count(object));
   }
+  if (!equals_ignoring_case(request.find_header("x-amz-checksum-mode").value_or(""), "ENABLED")) return head;
   // SDKs compare the checksum with the bytes that they receive, even those of a partial response.
-  if (head.content_length == object.size() &&
-      equals_ignoring_case(request.find_header("x-amz-checksum-mode").value_or(""), "ENABLED")) {
+  const pb::Checksum part_checksum = get_part_checksum(object, attributes, selection.part_index);
+  if (selection.version != 0 && !part_checksum.value().empty()) {
+    add_checksum_header(part_checksum, head.headers);
+    head.headers.add_header("x-amz-checksum-type", get_checksum_type(object.checksum()));
+  } else if (head.content_length == object.size()) {
     add_object_checksum_headers(object, head.headers);
   }
   return head;
@@ -135,6 +151,7 @@ Task<Result<void>> add_object_parts(S3Request& request, const pb::ObjectInfo& ob
     co_return make_error(S3Error::kInvalidArgument, "x-amz-max-parts and x-amz-part-number-marker must be integers");
   }
   ZS_CO_ASSIGN(const auto sizes, co_await request.objects.list_object_parts(request.name, object.version()));
+  ZS_CO_ASSIGN(const pb::ObjectAttributes attributes, decode_object_attributes(object));
   const size_t end = std::min(sizes.size(), size_t{*marker} + std::min(*max_count, kMaxPageEntryCount));
   xml.open_element("ObjectParts");
   xml.add_number("PartsCount", sizes.size());
@@ -146,6 +163,7 @@ Task<Result<void>> add_object_parts(S3Request& request, const pb::ObjectInfo& ob
     xml.open_element("Part");
     xml.add_number("PartNumber", index + 1);
     xml.add_number("Size", sizes[index]);
+    add_checksum_element(get_part_checksum(object, attributes, index), xml);
     xml.close_element("Part");
   }
   xml.close_element("ObjectParts");
