@@ -10,8 +10,6 @@ namespace zonestore {
 // Returns the ETag without quotes: the MD5, MD5-PARTCOUNT for a multipart object, and for an appended object a value
 // with a `-` that follows from the version and the size.
 std::string format_etag(const pb::ObjectInfo& object);
-// The same without a temporary string, for listings.
-void append_etag(std::string& output, const pb::ObjectInfo& object);
 
 // Returns whether `etag` is the ETag that this version of the object has, or had at an earlier size.
 bool matches_current_or_earlier_etag(const pb::ObjectInfo& object, std::string_view etag);

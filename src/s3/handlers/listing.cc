@@ -111,7 +111,7 @@ class Listing {
     xml.append_markup("</Key><LastModified>");
     append_iso_time(output, object.modified_ms());
     xml.append_markup("</LastModified><ETag>&quot;");
-    append_etag(output, object);
+    xml.append_markup(format_etag(object));
     xml.append_markup("&quot;</ETag><Size>");
     const fmt::format_int size(object.size());
     output.append(size.data(), size.size());
