@@ -183,9 +183,10 @@ const makeRequestColumns = (getStatistics, getOperationName = () => undefined) =
   "5xx": (row) => formatNumber(getStatistics(row).countErrors(getOperationName(row))),
 });
 
-function createDriveBadges({ drives }) {
+function createDriveBadges({ state, drives }) {
+  if (state === "down" || state === "lost") return createBadge("unknown", `${drives.length} unknown`);
   const groups = Object.entries(Object.groupBy(drives, (drive) => drive.state));
-  return groups.map(([state, members]) => createBadge(state, `${members.length} ${state}`));
+  return groups.map(([driveState, members]) => createBadge(driveState, `${members.length} ${driveState}`));
 }
 
 function renderNodes(status, recentIntervals) {

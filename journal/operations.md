@@ -1,0 +1,31 @@
+# Operations tooling
+
+## Build and lint time
+
+The problem: the checks compile the tree three times and run clang-tidy on it, and should end within 15 minutes on 32
+cores. All figures here come from a machine with a load average between 35 and 65.
+
+| Option | Measurement | Decision |
+| --- | --- | --- |
+| A precompiled header with the standard library, fmt, protobuf and Boost | CPU time of six files: 23.4 s without, 14.5 s with | Not used. That is under half a minute per build on 32 cores, and it would hide missing includes and need looser ccache settings |
+| All of clang-tidy's `bugprone` checks but the noisiest | 18 to 29 s per file, mostly in the checks and not in parsing | Nine checks were dropped, among them four of the five slowest. `bugprone-use-after-move`, the slowest, stays |
+
+## Where the status page gets latencies
+
+The controller's status has no latencies or GC rates. Adding histograms to heartbeats would cost every gateway thread
+several times a second, with nobody watching. Scraping `/metrics` would need addresses that the controller does not
+know. So the controller asks each gateway by RPC when a browser polls, and the browser subtracts consecutive snapshots.
+Only this option was built. The first screenshot showed "2 healthy" drives on a target that was down, because the status
+repeats the last report; the page now says "unknown".
+
+## Restarting an etcd member
+
+The launcher first decided whether etcd had a quorum by counting running processes. A paused member counts as running,
+so with one member killed and one paused, it would have waited for a quorum that only the killed member could complete.
+It now asks etcd. The generation of a member's data also advanced only at a start, so a copy made while it ran looked
+current after a clean stop. It now advances at both.
+
+## The stored cluster
+
+The first generator overwrote one object beside a growing trip until GC had copied 1 MiB. That took 5 minutes and gave
+955 KB. Deleting large objects between small appends, and stopping at GC's first copy, takes 22 s and gives 429 KB.

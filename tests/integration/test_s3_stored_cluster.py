@@ -1,0 +1,40 @@
+"""Every version must open the clusters that earlier versions stored."""
+
+import hashlib
+import json
+
+import pytest
+from support.faults import wait_until_healthy
+from support.operations import connect_client
+from support.s3 import append_object, create_client, list_keys, read_object
+from support.stored_cluster import (
+    ARCHIVE_DIRECTORY,
+    BUCKET,
+    OPEN_TRIP,
+    UPLOAD_KEY,
+    describe_bucket,
+    open_stored_cluster,
+)
+
+
+@pytest.mark.parametrize("archive_path", sorted(ARCHIVE_DIRECTORY.iterdir()), ids=lambda path: path.name)
+def test_stored_cluster_is_readable_and_writable(archive_path, tmp_path):
+    with open_stored_cluster(archive_path, tmp_path) as cluster:
+        manifest = json.loads((tmp_path / "manifest.json").read_text())
+        client = connect_client(cluster)
+        digests = {
+            key: hashlib.sha256(read_object(client, BUCKET, key)).hexdigest() for key in list_keys(client, BUCKET)
+        }
+        assert digests == manifest["digests"]
+        assert describe_bucket(client) == manifest["bucket"]
+        wait_until_healthy(cluster)
+
+        vehicle = create_client(cluster.endpoints[1], manifest["vehicle_credentials"])
+        trip = read_object(client, BUCKET, OPEN_TRIP)
+        append_object(vehicle, BUCKET, OPEN_TRIP, len(trip), b"resumed")
+        assert read_object(client, BUCKET, OPEN_TRIP) == trip + b"resumed"
+
+        upload = {"Bucket": BUCKET, "Key": UPLOAD_KEY, "UploadId": manifest["upload_id"]}
+        [part] = client.list_parts(**upload)["Parts"]
+        client.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]})
+        assert read_object(client, BUCKET, UPLOAD_KEY) == b"staged part"
