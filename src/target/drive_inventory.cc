@@ -36,8 +36,17 @@ class InventoryReader {
   }
 
  private:
+  // An error here fails the whole drive until the next restart, which a transient one must not do.
+  Task<Result<Buffer>> read_with_retries(ZoneId zone_id, uint64_t offset, size_t length) {
+    constexpr int kMaxAttemptCount = 20;
+    for (int attempt = 1;; ++attempt) {
+      Result<Buffer> bytes = co_await scheduler_.read_from_zone(zone_id, offset, length, IoPriority::kRead);
+      if (!has_error(bytes, ErrorCode::kIoError) || attempt == kMaxAttemptCount) co_return bytes;
+    }
+  }
+
   Task<Result<void>> read_header(ZoneId zone_id) {
-    const Result<Buffer> bytes = co_await scheduler_.read_from_zone(zone_id, 0, kMaxZoneHeaderSize, IoPriority::kRead);
+    const Result<Buffer> bytes = co_await read_with_retries(zone_id, 0, kMaxZoneHeaderSize);
     if (!bytes && bytes.error().code != ErrorCode::kZoneOffline) co_return std::unexpected(bytes.error());
     Result<pb::ZoneHeader> header = decode_zone_header(bytes ? bytes->view() : "");
     if (has_error(header, ErrorCode::kCorruption)) {
@@ -95,7 +104,7 @@ class InventoryReader {
   Task<Result<ZoneScan>> scan_for_superblocks(const pb::DriveIdentity& identity, ZoneId zone_id, uint64_t max_length) {
     const ZoneInfo zone = drive_.get_zone_info(zone_id);
     const auto read = [this, zone_id](uint64_t offset, size_t length) {
-      return scheduler_.read_from_zone(zone_id, offset, length, IoPriority::kRead);
+      return read_with_retries(zone_id, offset, length);
     };
     return scan_zone(read, {identity.envelope_key(), kSuperblockReplicaId, drive_.get_geometry().block_size},
                      zone.state == ZoneState::kOffline ? 0 : std::min(zone.write_pointer, max_length));

@@ -174,7 +174,7 @@ std::set<DurabilityChecker::ChunkDigest> DurabilityChecker::list_intact_chunks(c
   return chunks;
 }
 
-std::optional<std::string> DurabilityChecker::find_under_replicated_chunk() const {
+std::optional<std::string> DurabilityChecker::find_under_replicated_chunk(bool includes_all_records) const {
   std::map<ChunkDigest, std::set<size_t>> domains;
   for (const Drive& drive : drives_) {
     for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) {
@@ -189,7 +189,7 @@ std::optional<std::string> DurabilityChecker::find_under_replicated_chunk() cons
                          format_operation(*write));
     }
   }
-  // This also covers index blocks, and chunks that a request with an unknown outcome may have removed.
+  if (!includes_all_records) return std::nullopt;
   for (const auto& [segment_id, replicas] : replicas_by_segment_) {
     const auto intact = std::ranges::find_if(
         replicas, [](const Replica* replica) { return !replica->is_damaged && !replica->is_reset; });

@@ -31,8 +31,9 @@ class DurabilityChecker {
   // Call it when the coordinator is restored from a snapshot, whose roots list replicas that may be reset.
   void ignore_roots() { checks_roots_ = false; }
 
-  // Describes a live chunk that is not intact in three failure domains now.
-  std::optional<std::string> find_under_replicated_chunk() const;
+  // Describes a live chunk that is not intact in three failure domains now. `includes_all_records` adds index
+  // blocks and other records that may be live, but may also be dead or uncommitted.
+  std::optional<std::string> find_under_replicated_chunk(bool includes_all_records = false) const;
   // Describes a zone in use that a store without objects and uploads does not need.
   std::optional<std::string> find_leaked_zone() const;
   // Writes a line to the trace for each segment that occupies a zone.

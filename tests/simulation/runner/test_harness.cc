@@ -72,9 +72,11 @@ Task<> TestHarness::create_bucket(std::string bucket) {
 }
 
 Task<> TestHarness::wait_for_redundancy(Duration timeout) {
-  return retry_until_success("restore three copies", timeout, [this]() -> Task<Problem> {
+  // The status shows damage only after a scrub, for which half of the timeout suffices.
+  const Duration scrub_deadline = simulator.get_time() + timeout / 2;
+  return retry_until_success("restore three copies", timeout, [this, scrub_deadline]() -> Task<Problem> {
     const Problem problem = find_status_problem(co_await cluster.get_admin_client().get_status());
-    co_return problem ? problem : durability.find_under_replicated_chunk();
+    co_return problem ? problem : durability.find_under_replicated_chunk(simulator.get_time() < scrub_deadline);
   });
 }
 
