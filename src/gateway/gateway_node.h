@@ -7,6 +7,7 @@
 #include "gateway/object_service.h"
 #include "maintenance/maintenance_config.h"
 #include "range/range_config.h"
+#include "segment/placement.h"
 
 namespace zonestore {
 
@@ -18,6 +19,7 @@ struct GatewayConfig {
 
   uint64_t read_ahead_bytes = uint64_t{256} << 20;  // For all of the thread's readers.
   Duration bucket_refresh_interval = 2s;
+  PlacementPolicy placement_policy = PlacementPolicy::kBoundedTriples;
   RangeConfig range;
   MaintenanceConfig maintenance;
 };

@@ -22,7 +22,7 @@ struct Survivor {
 
 // Copies the live chunks of GC victims into survivor segments. A stream is an open survivor segment on the targets of
 // its victims, so that each target copies from its own replica. Open segments are partly empty, so a range has few
-// streams; without a free one, a victim first fills up the fullest stream over the network.
+// streams; without a free one, a victim first fills up the cheapest stream over the network.
 class SurvivorWriter {
  public:
   using ClosedCallback = std::function<void(SegmentId, const SegmentLayout&)>;

@@ -1,0 +1,26 @@
+# Placement
+
+## Problem
+
+GC copies stay inside targets only if a range has many victims on the same three targets, but repair is fast only if a
+target shares segments with many others. And at 85% fill GC keeps every target's free zones equal, so free space does
+not show which target is overfilled.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Weighted random triples (`PlacementPolicy::kRandom`) | One range on 12 targets used over 200 of the 220 triples. Its GC traffic and repair speed have not been measured |
+| Targets on a circle, with triples a third of a turn apart | Not built: it balances exactly, but one new target moves every arc |
+| **Layers of disjoint triples, one preferred layer per range** | One range on 12 targets uses 4 triples. 320 targets have 3,427 triples in 32 layers, of which removing one target changes 248 |
+
+Within a range, stride scheduling gives each target its share, corrected by the live data of the thread's ranges. If
+every thread is balanced the cluster is, so the controller is not involved.
+
+## What failed
+
+- Six layers could not balance five targets of 500 zones with five of 1,500: at a mean fill of 90%, they ranged from
+  85% to 99.6%. A range now leaves the bounded set at an imbalance of 20 passes, which keeps them within 2%.
+- Eight targets do not divide into triples. In the simulator at 85% fill a range spread over 23 to 50 of the 56 triples,
+  and 22% of GC's bytes were remote. Completing the stream with the fewest remote bytes, rather than the fullest one,
+  gave 14%.
