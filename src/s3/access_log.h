@@ -35,8 +35,8 @@ class AccessLog {
   void write_record(const AccessRecord& record);
 
  private:
-  std::shared_ptr<spdlog::details::thread_pool> thread_pool_;
   std::shared_ptr<spdlog::logger> logger_;
+  std::shared_ptr<spdlog::details::thread_pool> thread_pool_;  // Joined before `logger_` is destroyed.
 };
 
 }  // namespace zonestore
