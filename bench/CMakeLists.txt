@@ -4,3 +4,4 @@ target_link_libraries(relay_benchmark PRIVATE zonestore_http zonestore_protocol)
 add_executable(roofline roofline.cc)
 
 add_subdirectory(index)
+add_subdirectory(large_failover)

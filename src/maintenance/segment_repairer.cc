@@ -97,7 +97,8 @@ Task<> SegmentRepairer::take_census() {
 void SegmentRepairer::count_live_data(const pb::Segment& segment, SegmentCensus& census) const {
   const SegmentUsage usage = context_.range.get_index().get_segment_usage(segment.segment_id());
   if (usage.record_count == 0) return;
-  const uint64_t live_bytes = usage.record_count * estimate_record_footprint(segment, usage);
+  const uint64_t live_bytes =
+      std::min(usage.record_count * estimate_record_footprint(segment, usage), segment.capacity_bytes());
   for (const pb::Replica& replica : segment.replicas()) {
     const ReplicaState state = context_.view.get_replica_state(replica);
     if (state == ReplicaState::kLost || state == ReplicaState::kUnreachable) continue;
