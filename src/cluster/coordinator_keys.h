@@ -20,8 +20,11 @@ inline constexpr const char* kDriveGenerationsKeyPrefix = "/zonestore/drive-gene
 // Written by a node that finds etcd older than the zones; the value is the reason. While it exists, nothing is served
 // and no zone is reset.
 inline constexpr const char* kHaltKey = "/zonestore/halt";
-// Written by each rebuild. Drive generations and access keys with a lower revision may be outdated.
+// Written by each rebuild. Drive generations and access keys with a lower revision may be outdated. The value is the
+// catalog version that the rebuild found, in decimal.
 inline constexpr const char* kRebuildKey = "/zonestore/rebuild";
+// Written with every change to a bucket. The catalog version is its revision plus the value of kRebuildKey.
+inline constexpr const char* kCatalogRevisionKey = "/zonestore/catalog-revision";
 // Written with every change to the validity of access keys.
 inline constexpr const char* kAccessRevisionKey = "/zonestore/access/revision";
 

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
+#include "gateway/catalog_guard.h"
 #include "gateway/range_client.h"
 #include "protocol/keys.h"
 #include "runtime/task_scope.h"
@@ -16,7 +17,6 @@ std::unexpected<Error> make_read_error(const Error& error) {
 }
 
 std::unexpected<Error> make_write_error(const Error& error) {
-  if (error.code == ErrorCode::kConflict) return std::unexpected(error);
   return make_error(ErrorCode::kUnknownOutcome, "etcd did not confirm the change of the bucket: {}", error.message);
 }
 
@@ -34,16 +34,23 @@ std::vector<BucketCatalog::BucketPointer> BucketCatalog::list_cached_buckets() c
   return buckets;
 }
 
-Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::load_bucket(std::string name) {
-  ZS_CO_ASSIGN(const Entry entry, co_await read_entry(std::move(name)));
-  co_return entry.bucket;
+Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::load_bucket(std::string name, bool is_hint) {
+  const Result<Entry> entry = co_await read_entry(std::move(name));
+  if (entry ? !is_hint : entry.error().code == ErrorCode::kNoSuchBucket)
+    ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
+  ZS_CO_TRY(entry);
+  co_return entry->bucket;
 }
 
-Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets() {
+Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets(bool is_refresh) {
   const uint64_t read_number = ++read_count_;
   const auto stored = co_await coordinator_.read_prefix(kBucketKeyPrefix);
   if (!stored) co_return make_read_error(stored.error());
-  ZS_CO_TRY(co_await check_catalog_is_complete());
+  std::vector<int64_t> revisions;
+  for (const CoordinatorEntry& entry : *stored) revisions.push_back(entry.revision);
+  if (!is_refresh || revisions != confirmed_revisions_)
+    ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
+  confirmed_revisions_ = std::move(revisions);
   std::vector<pb::Bucket> buckets;
   for (const CoordinatorEntry& stored_entry : *stored) {
     ZS_CO_ASSIGN(const Entry entry, cache_entry(stored_entry, read_number));
@@ -56,7 +63,7 @@ Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets() {
 Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::create_bucket(std::string name) {
   pb::Bucket bucket;
   bucket.set_name(name);
-  bucket.set_bucket_id(runtime_.generate_random());
+  bucket.set_bucket_id(std::max(runtime_.generate_random(), kCatalogBucketId + 1));
   bucket.set_generation(1);
   bucket.set_created_ms(runtime_.get_unix_time_ms());
   Result<BucketPointer> created = co_await store_bucket(std::move(bucket), /*revision=*/0);
@@ -79,9 +86,7 @@ Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed) {
   if (entry.bucket->bucket_id() != closed->bucket_id() || entry.bucket->generation() != closed->generation()) {
     co_return make_error(ErrorCode::kConflict, "bucket {} was used while it was being deleted", closed->name());
   }
-  const auto revision =
-      co_await coordinator_.compare_and_swap(make_bucket_key(closed->name()), entry.revision, std::nullopt);
-  if (!revision) co_return make_write_error(revision.error());
+  ZS_CO_TRY(co_await commit_change(make_bucket_key(closed->name()), entry.revision, std::nullopt));
   entries_.erase(closed->name());
   co_return {};
 }
@@ -122,20 +127,18 @@ Task<Result<void>> BucketCatalog::record_bucket(BucketPointer bucket) {
   co_return {};
 }
 
-// An etcd that has replaced a lost one lacks buckets. No range serves from it before the targets halt the cluster.
-Task<Result<void>> BucketCatalog::check_catalog_is_complete() {
-  if (!has_range_served_) {
-    pb::RangeRequest request;
-    request.set_key(make_index_key(/*bucket_id=*/0, "absent"));
-    request.mutable_read();
-    const Result<pb::RangeResponse> response = co_await ranges_.send_request(request, {});
-    if (!has_error(response, ErrorCode::kNoSuchKey)) ZS_CO_TRY(response);
-    has_range_served_ = true;
-  }
-  const Result<CoordinatorEntry> halt = co_await coordinator_.read_key(kHaltKey);
-  if (!halt) co_return make_read_error(halt.error());
-  if (halt->revision == 0) co_return {};
-  co_return make_error(ErrorCode::kUnavailable, "the cluster is halted: {}", halt->value);
+Task<Result<int64_t>> BucketCatalog::commit_change(std::string key, int64_t revision,
+                                                   std::optional<std::string> value) {
+  ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
+  const Result<int64_t> new_revision =
+      co_await coordinator_.commit_transaction({.comparisons = {{key, revision}, {kHaltKey, 0}},
+                                                .writes = {{key, std::move(value)}, {kCatalogRevisionKey, "1"}}});
+  if (!new_revision && new_revision.error().code != ErrorCode::kConflict)
+    co_return make_write_error(new_revision.error());
+  const Result<void> confirmed = co_await confirm_catalog_version(coordinator_, ranges_);
+  if (!confirmed && new_revision) co_return make_write_error(confirmed.error());
+  ZS_CO_TRY(confirmed);
+  co_return new_revision;
 }
 
 Task<Result<BucketCatalog::Entry>> BucketCatalog::read_entry(std::string name) {
@@ -156,7 +159,6 @@ Task<Result<BucketCatalog::Entry>> BucketCatalog::read_entry_in_turn(std::string
   ZS_CO_ASSIGN(const CoordinatorEntry stored, co_await coordinator_.read_key(make_bucket_key(name)));
   if (stored.revision != 0) co_return cache_entry(stored, read_number);
   entries_.erase(name);
-  ZS_CO_TRY(co_await check_catalog_is_complete());
   co_return make_error(ErrorCode::kNoSuchBucket, "bucket {} does not exist", name);
 }
 
@@ -174,9 +176,7 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::modify_bucket(std::str
 Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::store_bucket(pb::Bucket bucket, int64_t revision) {
   const uint64_t read_number = ++read_count_;
   CoordinatorEntry stored{.key = make_bucket_key(bucket.name()), .value = bucket.SerializeAsString()};
-  const Result<int64_t> new_revision = co_await coordinator_.compare_and_swap(stored.key, revision, stored.value);
-  if (!new_revision) co_return make_write_error(new_revision.error());
-  stored.revision = *new_revision;
+  ZS_CO_ASSIGN(stored.revision, co_await commit_change(stored.key, revision, stored.value));
   ZS_CO_ASSIGN(const Entry entry, cache_entry(stored, read_number));
   co_return entry.bucket;
 }

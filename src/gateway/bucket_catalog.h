@@ -28,8 +28,9 @@ class BucketCatalog {
   std::vector<BucketPointer> list_cached_buckets() const;
 
   // Both read etcd, and update the cache. Errors: kNoSuchBucket, kUnavailable.
-  Task<Result<BucketPointer>> load_bucket(std::string name);
-  Task<Result<std::vector<pb::Bucket>>> load_all_buckets();
+  // A hint is for a request to a range, which validates it. A refresh answers no client.
+  Task<Result<BucketPointer>> load_bucket(std::string name, bool is_hint = false);
+  Task<Result<std::vector<pb::Bucket>>> load_all_buckets(bool is_refresh = false);
 
   Task<Result<BucketPointer>> create_bucket(std::string name);
   Task<Result<BucketPointer>> update_settings(std::string name, std::function<void(pb::BucketSettings&)> modify);
@@ -51,7 +52,7 @@ class BucketCatalog {
     std::pair<uint64_t, uint64_t> recorded_version;  // The bucket id and generation that record_bucket() has logged.
   };
 
-  Task<Result<void>> check_catalog_is_complete();
+  Task<Result<int64_t>> commit_change(std::string key, int64_t revision, std::optional<std::string> value);
   Task<Result<Entry>> read_entry(std::string name);
   Task<Result<Entry>> read_entry_in_turn(std::string name);
   // Stores the result of `modify`, unless it returns false.
@@ -62,7 +63,7 @@ class BucketCatalog {
   Runtime& runtime_;
   Coordinator& coordinator_;
   RangeClient& ranges_;
-  bool has_range_served_ = false;
+  std::optional<std::vector<int64_t>> confirmed_revisions_;  // Of the buckets, at the last load_all_buckets().
   std::map<std::string, Entry, std::less<>> entries_;
   uint64_t read_count_ = 0;
   KeyLocks read_locks_;

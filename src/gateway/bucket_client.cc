@@ -7,7 +7,7 @@ namespace zonestore {
 Task<Result<pb::RangeResponse>> BucketClient::send_request(std::string_view object_key, pb::RangeRequest& request,
                                                            const BufferChain& payload) {
   if (!bucket_) {
-    ZS_CO_ASSIGN(bucket_, co_await catalog_->load_bucket(name_));
+    ZS_CO_ASSIGN(bucket_, co_await catalog_->load_bucket(name_, /*is_hint=*/true));
   }
   while (true) {
     const BucketCatalog::BucketPointer bucket = bucket_;

@@ -11,6 +11,8 @@ namespace zonestore {
 
 // An index key is a big-endian bucket id followed by the object key.
 inline constexpr size_t kBucketIdSize = sizeof(uint64_t);
+// No bucket has this id. The settings_version of its definition is the version of the whole bucket catalog.
+inline constexpr uint64_t kCatalogBucketId = 0;
 
 inline std::string make_index_key(uint64_t bucket_id, std::string_view object_key) {
   std::string key(kBucketIdSize, '\0');

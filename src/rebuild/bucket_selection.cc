@@ -66,4 +66,12 @@ std::vector<pb::Bucket> select_buckets(std::span<const RebuiltRange> ranges) {
   return buckets;
 }
 
+uint64_t find_catalog_version(std::span<const RebuiltRange> ranges) {
+  for (const RebuiltRange& range : ranges) {
+    const auto content = range.buckets.find(kCatalogBucketId);
+    if (content != range.buckets.end()) return content->second.definition.value_or(pb::Bucket()).settings_version();
+  }
+  return 0;
+}
+
 }  // namespace zonestore

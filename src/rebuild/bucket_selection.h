@@ -12,4 +12,7 @@ namespace zonestore {
 // definition is missing or another bucket has its name, it is named "recovered-" and its id.
 std::vector<pb::Bucket> select_buckets(std::span<const RebuiltRange> ranges);
 
+// Returns the logged version of the bucket catalog, or 0 if there is none.
+uint64_t find_catalog_version(std::span<const RebuiltRange> ranges);
+
 }  // namespace zonestore

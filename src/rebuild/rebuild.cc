@@ -41,7 +41,9 @@ class RebuildAttempt {
     ZS_CO_ASSIGN(old_roots_, co_await environment_.coordinator.read_prefix(kRootKeyPrefix));
     ZS_CO_TRY(co_await read_zones());
     ZS_PROBE("rebuild.zones_read");
-    ZS_CO_TRY(co_await commit_writes({.writes = {{kRebuildKey, "1"}, {kAccessRevisionKey, "1"}}}));
+    ZS_CO_TRY(co_await commit_writes({.writes = {{kRebuildKey, std::to_string(find_catalog_version(ranges_))},
+                                                 {kCatalogRevisionKey, "1"},
+                                                 {kAccessRevisionKey, "1"}}}));
     const TimePoint access_key_time = environment_.runtime.get_time() + kAccessKeyDelay;
     ZS_CO_TRY(co_await replace_buckets());
     ZS_CO_TRY(co_await replace_roots());

@@ -283,8 +283,6 @@ class RandomRun {
       node.process.crash_process();
       node.process.start_process();
     }
-    // A known limit (docs/simulator.md): whether a bucket exists is answered from the restored coordinator alone.
-    workload_.disable_action(Action::kBucket);
     harness_.run_task(workload_.run_clients(15s));
   }
 

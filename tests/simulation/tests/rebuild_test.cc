@@ -69,6 +69,25 @@ TEST_F(RebuildTest, RepairsRestoredSnapshot) {
   expect_complete_trip();
 }
 
+TEST_F(RebuildTest, SnapshotThatLacksOnlyABucketHaltsTheCluster) {
+  append_chunks(1);
+  simulator.run_for(3s);
+  const CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
+  run_task(create_bucket("later"));
+  for (Node& node : cluster.get_nodes()) {
+    if (node.role != Role::kTarget) node.process.crash_process();
+  }
+  // With the current revision, the controllers cannot detect the restore.
+  const int64_t revision = cluster.get_coordinator_store().get_snapshot().revision;
+  cluster.get_coordinator_store().restore_snapshot({snapshot.entries, revision});
+  for (Node& node : cluster.get_nodes()) node.process.start_process();
+  simulator.run_for(5s);
+  EXPECT_FALSE(run_task(client.execute_bucket_request("later", RequestKind::kRead)).is_definite());
+  EXPECT_THAT(read_value(kHaltKey), testing::HasSubstr("its buckets have version"));
+  EXPECT_THAT(expect_rebuild().bucket_names, testing::ElementsAre(kMainBucket, "later"));
+  expect_complete_trip();
+}
+
 TEST_F(RebuildTest, DropsDefinitionOfBucketWhoseDeletionWasInterrupted) {
   run_task(create_bucket(kTemporaryBucket));
   simulator.on_probe = [](Process& process, std::string_view name) {
