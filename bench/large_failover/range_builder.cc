@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "index/encoding.h"
 #include "index/index.pb.h"
 #include "range/checkpoint_store.h"
 #include "range/content_tag.h"
@@ -206,12 +207,14 @@ class RangeBuilder {
       ZS_CO_ASSIGN(const IndexCheckpoint slice,
                    co_await write_slice(vehicle, std::min(vehicle + vehicles_per_slice, end_vehicle)));
       pb::IndexState slice_state;
-      ZS_CHECK(slice_state.ParseFromString(slice.state) && slice_state.runs_size() == 1);
+      ZS_CO_ASSIGN(const std::string_view message, lsm::verify_trailer(slice.state));
+      ZS_CHECK(slice_state.ParseFromString(std::string(message)) && slice_state.runs_size() == 1);
       run.MergeFrom(slice_state.runs(0));
       segment_ids.insert(slice.segment_ids.begin(), slice.segment_ids.end());
     }
     pb::Manifest manifest;
     manifest.set_index_state(state.SerializeAsString());
+    lsm::append_trailer(*manifest.mutable_index_state());
     manifest.mutable_index_segment_ids()->Add(segment_ids.begin(), segment_ids.end());
     co_return manifest;
   }
