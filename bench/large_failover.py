@@ -18,6 +18,8 @@ from support.process import BINARY, run_command, wait_until
 
 PROGRAM = BINARY.with_name("large_failover")
 TIMEOUT_S = 3600
+DRIVE_COUNT = 4
+ZONE_BYTES = 1 << 20
 # 300 million objects correspond to trips of 12,000 chunks.
 OBJECTS_PER_TRIP_CHUNK = 25_000
 RECOVERY_PATTERN = re.compile(r"serves epoch=\d+ after ([\d.]+) s; replayed record_count=(\d+)")
@@ -35,10 +37,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--survivors", type=int, default=3)
     parser.add_argument("--threads", type=int, default=4, help="per gateway")
     parser.add_argument("--targets", type=int, default=12)
-    parser.add_argument("--drive-size", default="1GiB", help="each target has four memory drives")
     parser.add_argument("--loaders", type=int, default=8)
     parser.add_argument("--lose-target", action="store_true", help="also kill a target and wait for the repair first")
     return parser.parse_args()
+
+
+def compute_drive_size(arguments: argparse.Namespace) -> int:
+    """Fits three replicas of the index, the sampled records, and 20 log segments per range and trial."""
+    index_bytes_per_object = 75
+    segment_count = arguments.objects * index_bytes_per_object / ZONE_BYTES
+    segment_count += arguments.ranges * (arguments.segments_per_range + 20 * len(arguments.faults))
+    return max(int(1.3 * 3 * segment_count / (arguments.targets * DRIVE_COUNT)), 32) * ZONE_BYTES
 
 
 def make_dataset_flags(cluster: Cluster, arguments: argparse.Namespace) -> list[str]:
@@ -106,8 +115,9 @@ def main() -> None:
         "gateways": arguments.survivors + 1,
         "threads": arguments.threads,
         "targets": arguments.targets,
-        "drives": 4,
-        "drive_size": arguments.drive_size,
+        "drives": DRIVE_COUNT,
+        "drive_size": compute_drive_size(arguments),
+        "zone_size": ZONE_BYTES,
         "backend": "memory",
     }
     directory = Path(tempfile.mkdtemp(prefix="large-failover-"))

@@ -35,6 +35,16 @@ The next 600 seeds found that a rerun could not register a missing target that a
 
 I assumed that an epoch resets no zone before its first record commits, which makes the last manifest of the last visible epoch
 always usable. A release can also commit through the root when the log is stalled. The rebuild therefore checks that a manifest's
-index segments exist, and otherwise takes the previous manifest and requires its log to reach the same LSN. One case remains:
-if such an epoch resets a log segment and etcd is lost before the freed zones let its first record commit, inline records, or a
-duplicate chunk that an uninstalled manifest refers to, can be gone. No seed has produced it.
+index segments exist, and otherwise takes the previous manifest and requires its log to reach the same LSN.
+
+I then judged the remaining window to be milliseconds, because a reset frees the zones that the first record needs. A seed showed
+otherwise: with fewer than three failure domains up, an epoch inlined a record, reset the zones that held it, and could write
+nothing for ten seconds. Recovery now keeps those segments in the root unless the cluster lacks free zones. The window remains on
+a full cluster, for inline records and for a duplicate chunk that an uninstalled manifest refers to.
+
+## A snapshot that lacks only a bucket
+
+Roots change rarely on an idle cluster, so a snapshot can have every root current and lack a bucket. Comparing each range's
+definitions with etcd would find that, but no bucket answer would be safe until every range had finished. Instead the first range
+logs one catalog version, and each answer from the catalog compares it with etcd's. The cost is one range request and three etcd
+reads per bucket operation or NoSuchBucket answer, and that those need the first range. Object requests do not.

@@ -131,6 +131,7 @@ Task<> FailureDetector::probe_member(MemberId id, uint64_t boot_id, std::string 
 void FailureDetector::set_liveness(Member& member, Liveness liveness, std::string_view reason) {
   if (std::exchange(member.liveness, liveness) == liveness) return;
   member.down_duration = {};
+  if (liveness == Liveness::kUp) member.next_probe_time = state_.uptime;
   log_info("node={} thread_index={} is {}: {}", state_.nodes.at(member.id.node_id).record.name(),
            member.id.thread_index, liveness == Liveness::kUp ? "up" : "down", reason);
   state_.assignment_needed.notify_all();

@@ -44,12 +44,31 @@ std::vector<pb::InlineRecord> take_inline_records(const pb::RangeRoot& root, std
   return inline_records;
 }
 
+// Returns the segments that hold a copy of an inline record.
+std::set<SegmentId> list_inline_sources(uint64_t checkpoint_lsn, std::span<const RecoveredRecord> records,
+                                        std::span<const SealedSegment> segments) {
+  const auto is_inline = [&](const pb::RecordHeader& header) {
+    const uint64_t index = header.lsn() - checkpoint_lsn - 1;
+    return index < records.size() && records[index].location.segment_id == 0;
+  };
+  std::set<SegmentId> segment_ids;
+  for (const SealedSegment& segment : segments) {
+    for (const auto& summary : segment.summaries) {
+      if (summary && std::ranges::any_of(summary->records(), is_inline))
+        segment_ids.insert(segment.listing.segment().segment_id());
+    }
+  }
+  return segment_ids;
+}
+
 // Returns the log segments in which no record of the tail is located. If one holds an earlier record, the manifest's
 // table has it. Removing them keeps repeated failovers from growing the root and from holding zones.
-std::vector<SegmentId> list_unneeded_segments(const pb::RangeRoot& root, std::span<const RecoveredRecord> records) {
+std::vector<SegmentId> list_unneeded_segments(const pb::RangeRoot& root, std::span<const RecoveredRecord> records,
+                                              const std::set<SegmentId>& kept_ids) {
   std::set<SegmentId> segment_ids;
   for (const pb::LogSegment& listing : root.log_segments()) segment_ids.insert(listing.segment().segment_id());
   for (const RecoveredRecord& record : records) segment_ids.erase(record.location.segment_id);
+  for (const SegmentId segment_id : kept_ids) segment_ids.erase(segment_id);
   return {segment_ids.begin(), segment_ids.end()};
 }
 
@@ -115,6 +134,9 @@ Task<Result<Recovery::Tail>> Recovery::recover_tail(TimePoint start_time) {
     tail.inline_records =
         take_inline_records(root_store_.get_root(), tail.records, /*takes_durable_records=*/lacks_zones);
   }
+  // A rebuild of etcd needs a copy in a zone. This epoch's first record supplies one, but only once it can be written.
+  if (!lacks_zones)
+    tail.kept_segment_ids = list_inline_sources(root_store_.get_root().checkpoint_lsn(), tail.records, segments);
   auto rewrite_segments = co_await rewrite_records(services_, allocator_, tail.records);
   has_failed_rewrite_ |= !rewrite_segments;
   ZS_CO_ASSIGN(tail.rewrite_segments, std::move(rewrite_segments));
@@ -125,7 +147,7 @@ Task<Result<void>> Recovery::install_root(const Tail& tail, uint64_t last_lsn) {
   const std::vector<AllocatedSegment> standbys = co_await pool_.allocate_standbys();
   stall_reason_ = "etcd has not confirmed the new root";
   ZS_CO_TRY(co_await root_store_.update_root([&](pb::RangeRoot& root) {
-    remove_log_segments(root, list_unneeded_segments(root, tail.records));
+    remove_log_segments(root, list_unneeded_segments(root, tail.records, tail.kept_segment_ids));
     for (const AllocatedSegment& rewrite : tail.rewrite_segments)
       *root.add_log_segments()->mutable_segment() = rewrite.segment;
     for (pb::LogSegment& listing : *root.mutable_log_segments()) {

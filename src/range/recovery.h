@@ -23,6 +23,7 @@ class Recovery {
     std::vector<RecoveredRecord> records;
     std::vector<AllocatedSegment> rewrite_segments;
     std::vector<pb::InlineRecord> inline_records;
+    std::set<SegmentId> kept_segment_ids;  // They stay in the root although no record is located in them.
   };
 
   Task<> load_checkpoint();

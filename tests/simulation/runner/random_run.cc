@@ -174,6 +174,8 @@ class RandomRun {
     Result<RebuildReport> report = rebuild_.run_command(options, random_.draw_integer(1, 30));
     if (has_error(report, ErrorCode::kConnectionLost)) report = rebuild_.run_command(options);
     if (!report) simulator_.report_violation("the rebuild failed: " + report.error().message);
+    // A snapshot from before a rebuild does not list the drives that were formatted during it.
+    coordinator_snapshot_ = cluster_.get_coordinator_store().get_snapshot();
     for (Node* gateway : cluster_.get_nodes(Role::kGateway)) gateway->process.start_process();
     harness_.run_task(recover_cluster(clients));
     cluster_.get_client_process().deliver_input([&] { clients.cancel_tasks(); });
