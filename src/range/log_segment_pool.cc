@@ -137,7 +137,7 @@ Task<> LogSegmentPool::maintain_standbys(std::function<void()> on_segments_added
     });
     if (!listed) co_return;
     shortage_reason_.clear();
-    for (const SegmentId segment_id : unused_ids) remove_unlisted_segment(segment_id);
+    for (const SegmentId segment_id : unused_ids) release_unused_segment(segment_id);
     add_listed_segments(standbys);
     on_segments_added();
   }
@@ -282,6 +282,19 @@ void LogSegmentPool::seal_retired_segment(const WritableSegment& segment) {
   ZS_PROBE("log.unused_segment_retired");
   unused_ids_.push_back(segment.segment.segment_id());
   pool_shrank_.notify_all();
+}
+
+// GC would do the same, but it does not run while the range is closing, and the log may need these zones to close.
+void LogSegmentPool::release_unused_segment(SegmentId segment_id) {
+  remove_unlisted_segment(segment_id);
+  const Result<const pb::Segment*> segment = state_.find_segment(segment_id);
+  if (!segment) return;
+  for (const pb::Replica& replica : (*segment)->replicas()) {
+    pb::ResetZoneRequest request;
+    *request.add_replicas() = replica;
+    services_.targets.notify_target(replica.target_id(), kResetZone, request);
+  }
+  state_.remove_segment(segment_id);
 }
 
 void LogSegmentPool::end_round(WritableSegment& segment) {

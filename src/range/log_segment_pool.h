@@ -76,6 +76,7 @@ class LogSegmentPool {
 
   bool is_healthy(const WritableSegment& segment) const;
   void seal_retired_segment(const WritableSegment& segment);
+  void release_unused_segment(SegmentId segment_id);
   std::vector<const pb::Segment*> list_healthy_segments() const;
   void update_minimum_count();
   void retire_unusable_segments();

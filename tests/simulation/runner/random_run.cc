@@ -177,6 +177,10 @@ class RandomRun {
     // A snapshot from before a rebuild does not list the drives that were formatted during it.
     coordinator_snapshot_ = cluster_.get_coordinator_store().get_snapshot();
     for (Node* gateway : cluster_.get_nodes(Role::kGateway)) gateway->process.start_process();
+    // The snapshot may be from the time of a drain.
+    for (const Node& node : cluster_.get_nodes()) {
+      if (restores_snapshot && config_.faults.has_type("drain")) cluster_.request_drain(node, false);
+    }
     harness_.run_task(recover_cluster(clients));
     cluster_.get_client_process().deliver_input([&] { clients.cancel_tasks(); });
   }
