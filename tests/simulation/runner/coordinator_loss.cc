@@ -20,8 +20,8 @@ void replace_coordinator(SimulatedCluster& cluster, CoordinatorStore::Snapshot s
     if (node.process.is_running()) stopped_nodes.push_back(&node);
     cluster.cut_power(node);
   }
-  // Delayed transactions end with the etcd that received them.
-  cluster.get_simulator().run_for(CoordinatorFaults().max_apply_delay + 1s);
+  // Delayed transactions and messages end with the processes that they were sent to. This exceeds every injected delay.
+  cluster.get_simulator().run_for(20s);
   cluster.get_coordinator_store().restore_snapshot(std::move(snapshot));
   for (Node* node : stopped_nodes) node->process.start_process();
 }

@@ -183,6 +183,8 @@ class RandomRun {
     }
     harness_.run_task(recover_cluster(clients));
     cluster_.get_client_process().deliver_input([&] { clients.cancel_tasks(); });
+    // A rebuild may change the cluster id, so an earlier snapshot is that of another cluster.
+    coordinator_snapshot_ = cluster_.get_coordinator_store().get_snapshot();
   }
 
   Task<> run_clients_and_recover(Condition& faults_stopped) {
