@@ -169,6 +169,20 @@ Task<Result<std::shared_ptr<const ZoneSummary>>> ReplicaZone::get_summary(IoPrio
   co_return summary;
 }
 
+Task<Result<std::shared_ptr<const ZoneSummary>>> ReplicaZone::get_verified_summary() {
+  ZS_CO_ASSIGN(const auto listed, co_await get_summary(IoPriority::kRead));
+  const uint64_t end = footer_ ? footer_->end_offset : scheduler_.get_drive().get_zone_info(zone_id_).write_pointer;
+  ZS_CO_ASSIGN(const ZoneScan scan, co_await scan_zone(make_read_function(IoPriority::kRead), format_, end));
+  auto verified = std::make_shared<ZoneSummary>(*listed);
+  for (const auto& [record_number, entry] : listed->records) {
+    if (scan.summary.records.contains(record_number)) continue;
+    ZS_PROBE("target.corrupt_record_omitted");
+    verified->records.erase(record_number);
+    verified->is_damaged = true;
+  }
+  co_return verified;
+}
+
 // Requires: the zone is inspected and the caller holds load_mutex_.
 Task<Result<std::shared_ptr<const ZoneSummary>>> ReplicaZone::load_summary(IoPriority priority) {
   if (summary_ || !footer_) co_return summary_;

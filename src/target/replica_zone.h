@@ -39,6 +39,8 @@ class ReplicaZone {
 
   // The summary of an unsealed replica changes when the caller suspends.
   Task<Result<std::shared_ptr<const ZoneSummary>>> get_summary(IoPriority priority);
+  // Omits the records that are no longer intact, and is then marked as damaged. Requires: no append is in flight.
+  Task<Result<std::shared_ptr<const ZoneSummary>>> get_verified_summary();
   Task<Result<std::optional<RecordSpan>>> find_record(uint32_t record_number, IoPriority priority);
   // A media error marks the replica as damaged.
   Task<Result<Buffer>> read_bytes(uint64_t offset, size_t length, IoPriority priority);

@@ -146,7 +146,10 @@ Task<Result<pb::ReadSummaryResponse>> TargetService::read_summary(pb::ReadSummar
     response.set_torn_tail(loss == pb::REPLICA_LOSS_POSSIBLE);
     co_return response;
   }
-  const auto summary = co_await replica->zone->get_summary(IoPriority::kRead);
+  // Recovery, which alone sets min_lsn, must not keep a record that it cannot rewrite.
+  const bool verifies_payloads = request.seal() && request.min_lsn() > 0 && replica->zone->is_damaged();
+  const auto summary = co_await (verifies_payloads ? replica->zone->get_verified_summary()
+                                                   : replica->zone->get_summary(IoPriority::kRead));
   if (summary) {
     fill_summary_page(**summary, request, context_.config.max_page_entry_count, response);
   } else if (has_error(summary, ErrorCode::kZoneOffline)) {

@@ -1,0 +1,70 @@
+# Deterministic simulation
+
+## The problem
+
+The protocol model covers one range's log at small bounds. GC, repair, splits, zone limits and all liveness were only
+reasoned about. The simulator was written alongside the nodes and first ran minutes after they compiled.
+
+## Design choices
+
+| Choice | Alternative | Why |
+| --- | --- | --- |
+| A crash destroys the node object between events. At a probe, later outputs are dropped first | Throwing through the coroutines | Protocol code has no exceptions, and destruction also tests cancellation |
+| Durability is checked by parsing the flushed media | Asking the gateway, or watching RPC replies | Those would pass an acknowledgement before the flush |
+| Each seed enables a random subset of faults | All faults always | With all faults on, the cluster is rarely up long enough to split or collect. A quarter of the seeds still enable all |
+| Faults are injected up to 4 ms after a burst of requests | Independent timing | Requests take about 1 ms and a seed can afford about a thousand, so most faults would find the cluster idle |
+| Seeds run in forked workers | Threads | A failed assertion ends one seed, not the batch |
+
+The linearizability checker first kept every configuration, and the open-loop workload had no bound on concurrent writes
+to a key. 19 of 150 seeds then exceeded 6 CPU-seconds, and the mean was 1.1 s; the six that were traced had reached the
+checker. Trying 4, 32, 256 and 2,048 configurations before the exact search, together with at most three pending writes
+per key, gave 0.21 s. The two changes were not measured separately. The profile is now flat; allocation leads at 15%.
+
+## Bugs found in the product
+
+The first 100 seeds that ran had 63 failures, 22 of them a mistake in the model. No seed so far has lost an acknowledged
+write or returned stale object data. Almost every bug was a permanent loss of progress.
+
+| Bug | Effect | Fix |
+| --- | --- | --- |
+| A target did not answer the controller's probe until it had registered, and registration needs that probe | No cluster started | Answer probes from the start |
+| A log round that failed on one full or slow target took a zone on the other two, and was retried without bound | Every zone of the cluster was used within milliseconds, and the root grew past etcd's 1.5 MiB limit | The log skips segments without space, bounds its open segments, and unlists and resets segments in which nothing committed |
+| Releasing a segment needed a log record, which needed a free zone | A full cluster could never free one | A stalled log falls back to the read barrier |
+| The log could take the last zone, and a checkpoint could not | The same | Reserves by kind, in the order in which they free space |
+| Recovery kept every log segment of earlier epochs | Repeated failovers grew the root and held zones | It unlists those that locate no record |
+| Recovery had to rewrite each partly stored record | No reads on a full cluster, or with two failure domains | It drops provably uncommitted records, and stores payload-free ones in the root if it has no zone |
+| The reserve assumed equal failure domains and 1.5 segments per range, and ranges split on a full cluster | A restart of all gateways used it up | Three segments per range, by placeable capacity. No split without free zones |
+| One 1.1 MiB request was admitted into less headroom than its size | With small zones it used up the reserve | Admission compares the payload with the headroom |
+| Standby segments kept using a target that placement already avoided | It had no reserve when a failure made it indispensable | The log avoids it too |
+| A stale drive was erased only after repair, which needed that drive's domain or capacity | Deadlock with three failure domains | Erase it when only placement blocks recovery and repair |
+| A second error from one allocation attempt hedged the next attempt at once | Three healthy targets were suspected | Only the latest attempt's errors count |
+| Damage in an unproven part of a zone, below its highest record, looked like a torn tail | The replica was never repaired | A torn replica with a gap is reported as damaged |
+| The status showed full redundancy while the root listed a segment with a lost or restarted replica | Two more failures blocked recovery | Such segments count as under-replicated, and are retired at once |
+| The wait for slow replicas included the time of the restore check | A failover with three silent targets took 8 s instead of 5 | The first attempt uses the short wait |
+| A summary listed an uncommitted record whose only copy had a corrupt payload | Recovery retried its rewrite forever | A damaged replica verifies payloads before it answers recovery |
+| One transient read error while mounting failed the drive | It stayed out until the next restart | Retry |
+| An interrupted DeleteBucket left its uploads | Leaked zones | The lifecycle worker aborts them |
+| After etcd was restored, bucket requests were answered from it even during the halt | Stale answers about buckets | They are refused during the halt. The time before the halt remains |
+
+Two of these fixes had bugs that later seeds found: a record could be stored in the root twice, which crashed the next
+recovery, and a restarted replica was missed if the view changed between its allocation and the root update.
+
+A separate reserve for recovery's rewrite (log 2, survivors 3) was tried and removed. It left zones unused while deletes
+were refused, and storing records in the root made it unnecessary.
+
+## Mistakes in the simulator
+
+These changed a check or a schedule, so each is listed with its reason.
+
+| Failure | Change |
+| --- | --- |
+| A conditional DELETE of a missing key succeeded | The model was wrong: ObjectService specifies success |
+| Writes did not resume after deletes | Abandoned multipart uploads held the space. They are now aborted too |
+| Repair did not finish after a target was lost | The remaining targets were too small. A target is lost only if 44 segments still fit, and more is deleted afterwards |
+| Checkpoints filled the cluster | 900-byte keys in 256-byte index blocks, a size that only tests can set. Blocks now hold eight keys |
+| Deletes failed after 33 injections of offline zones on a full cluster | They had destroyed the reserve. A run now has at most four |
+| Recovery waited with one torn replica, one wiped and one on a target lost for good | It cannot tell that from a partition, so waiting is right. The run now replaces the target |
+| A stale drive was erased before repair, after its superblock zone went offline | That fault now counts as the loss of the drive |
+| Zones stayed in use on a failed drive | The leak check skips drives that wait for an operator |
+| Two more targets were stopped while damage was still undetected | The run first waits for heartbeats, for stale drives and for a scrub |
+| A restored etcd brought back a drain, a cluster id from before a rebuild, or met a heartbeat duplicated across the restart | The run undrains, takes a new snapshot, and waits out the delays |
