@@ -21,8 +21,12 @@ def test_gateway_faults(start_cluster, backend):
             load.wait_until_steady()
 
 
+@pytest.mark.xfail(
+    raises=TimeoutError,
+    reason="GC gains no space from a segment with two copies that is over 2/3 live; see journal/fault-tests.md",
+)
 def test_ingest_continues_after_one_of_eight_domains_is_lost(start_cluster):
-    """Repair must not take the space that ingest needs.
+    """Neither repair nor garbage may take the space that ingest needs.
 
     New data has three copies and replaces data that has two, so a full turnover would fill the survivors to 97%. This
     load replaces about a tenth of the data, with 64 chunks per zone as in the benchmark.

@@ -72,7 +72,8 @@ TEST_F(RunnerTest, FleetKeepsLiveBytesAndRatios) {
     EXPECT_NEAR(totals.written_bytes, 2 * kLiveBytes, 0.1 * kLiveBytes);
     EXPECT_NEAR(static_cast<double>(totals.read_bytes) / warmup.operations.at("append").bytes, 1.15, 0.05);
     const double put_ratio = fleet_.put_ratio / (1 - fleet_.overwrite_share);
-    EXPECT_NEAR(warmup.operations.at("put").latency_histogram.get_count(), put_ratio * totals.count, 0.03 * totals.count);
+    EXPECT_NEAR(warmup.operations.at("put").latency_histogram.get_count(), put_ratio * totals.count,
+                0.03 * totals.count);
   }
 }
 
