@@ -19,7 +19,7 @@ from support.operations import (
     list_problem_codes,
 )
 from support.process import BINARY, run_command, run_daemon, run_failing_command, wait_until
-from support.s3 import create_client, expect_error, read_object
+from support.s3 import MIB, create_client, expect_error, read_object
 
 
 @pytest.fixture
@@ -61,10 +61,12 @@ def test_cluster_resumes_with_its_data_and_credentials(cluster):
 
 
 def test_status_and_locate(cluster):
-    wait_until(lambda: sum(entry["object_count"] for entry in cluster.get_status()["ranges"]) == 1, "the object counts")
+    connect_client(cluster).put_object(Bucket="trips", Key="trip", Body=bytes(MIB))
+    wait_until(lambda: cluster.get_status()["live_bytes"] >= 3 * MIB, "the status includes the three replicas")
     wait_until_healthy(cluster)
     status = cluster.get_status()
-    assert 0 < status["live_bytes"] < status["free_bytes"] < status["capacity_bytes"]
+    assert sum(entry["object_count"] for entry in status["ranges"]) == 1
+    assert status["live_bytes"] < status["free_bytes"] < status["capacity_bytes"]
     placement = cluster.locate_object("trips", "trip")
     assert placement["owner"] in {entry["owner"] for entry in status["ranges"] if entry["epoch"] > 0}
     [segment] = placement["segments"]

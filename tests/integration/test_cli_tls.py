@@ -19,7 +19,8 @@ def fetch_certificate(cluster, address):
 
 def renew_certificate(path):
     authority = ["-CA", path.with_name("ca.crt"), "-CAkey", path.with_name("ca.key")]
-    certificate = run_command("openssl", "x509", "-in", path, *authority, "-days=2")
+    subject = ["-key", path.with_suffix(".key"), "-subj=/CN=renewed", "-addext=subjectAltName=IP:127.0.0.1"]
+    certificate = run_command("openssl", "req", "-x509", *subject, *authority)
     assert certificate != path.read_text()
     path.write_text(certificate)
     return certificate

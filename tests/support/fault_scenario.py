@@ -8,7 +8,7 @@ from typing import Any
 from support.cluster import Cluster, JsonObject
 from support.faults import wait_until_healthy
 from support.fleet_load import FleetLoad, run_fleet_load
-from support.s3 import KIB, create_client, read_object
+from support.s3 import KIB, append_object, create_client, read_object
 
 BUCKET = "witnesses"
 CLUSTER_SHAPE = {"gateways": 3, "targets": 6, "drives": 2, "drive_size": "64MiB", "zone_size": "1MiB"}
@@ -38,15 +38,9 @@ class Scenario:
         key = f"trip-{len(self.witnesses)}"
         self.witnesses[key] = b""
 
-        # Debian's boto3 predates the WriteOffsetBytes parameter.
-        def add_offset(params: JsonObject, **_: object) -> None:
-            params["headers"]["x-amz-write-offset-bytes"] = str(len(self.witnesses[key]))
-
-        client = self.create_client(0)
-        client.meta.events.register("before-call.s3.PutObject", add_offset)
         for _ in range(chunk_count):
             chunk = os.urandom(64 * KIB)
-            client.put_object(Bucket=BUCKET, Key=key, Body=chunk)
+            append_object(self.s3, BUCKET, key, len(self.witnesses[key]), chunk)
             self.witnesses[key] += chunk
         self.check_placement(key)
         return key

@@ -37,9 +37,23 @@ def make_client_environment(endpoint: str, credentials: Mapping[str, str]) -> di
     return environment | ISOLATION_VARIABLES | {"AWS_ENDPOINT_URL": endpoint}
 
 
+def add_write_offset_parameter(client: Any) -> None:
+    """Adds WriteOffsetBytes to PutObject. Debian's boto3 predates it."""
+
+    def save_offset(params: dict[str, Any], context: dict[str, Any], **_: object) -> None:
+        context["write_offset"] = params.pop("WriteOffsetBytes", None)
+
+    def add_header(params: dict[str, Any], context: dict[str, Any], **_: object) -> None:
+        if context["write_offset"] is not None:
+            params["headers"]["x-amz-write-offset-bytes"] = str(context["write_offset"])
+
+    client.meta.events.register("provide-client-params.s3.PutObject", save_offset)
+    client.meta.events.register("before-call.s3.PutObject", add_header)
+
+
 def create_client(endpoint: str, credentials: Mapping[str, str], verify: str | None = None, **config: Any) -> Any:
     """Returns a boto3 client. `config` has arguments of botocore's Config."""
-    return boto3.client(
+    client: Any = boto3.client(
         "s3",
         endpoint_url=endpoint,
         region_name=REGION,
@@ -49,6 +63,9 @@ def create_client(endpoint: str, credentials: Mapping[str, str], verify: str | N
         verify=verify,
         config=Config(signature_version="s3v4").merge(Config(**config)),
     )
+    if "WriteOffsetBytes" not in client.meta.service_model.shape_for("PutObjectRequest").members:
+        add_write_offset_parameter(client)
+    return client
 
 
 def read_object(client: Any, bucket: str, key: str, **arguments: Any) -> bytes:
