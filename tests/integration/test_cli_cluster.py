@@ -69,8 +69,8 @@ def test_status_and_locate(cluster):
     assert status["live_bytes"] < status["free_bytes"] < status["capacity_bytes"]
     placement = cluster.locate_object("trips", "trip")
     assert placement["owner"] in {entry["owner"] for entry in status["ranges"] if entry["epoch"] > 0}
-    [segment] = placement["segments"]
-    assert len({replica["failure_domain"] for replica in segment["replicas"]}) == 3
+    domains = [{replica["failure_domain"] for replica in segment["replicas"]} for segment in placement["segments"]]
+    assert set(map(len, domains)) == {3}
     assert "does not exist" in run_failing_command(BINARY, "locate", "trips", "missing", "--dir", cluster.directory)
 
     kill_nodes(cluster, ["target-0"])
