@@ -31,6 +31,11 @@ Scripted scenarios passed at once. With a rebuild forced into every random seed,
 
 The next 600 seeds found that a rerun could not register a missing target that an interrupted run had already registered.
 
+An interrupted DeleteBucket leaves its definition in the index, so I first treated an empty bucket that all its ranges had closed as
+deleted. One seed in 1,000 then lost an empty bucket whose deletions had all been refused; a merge of ranges can make a partly
+closed bucket look closed everywhere. The removal now leaves a tombstone in etcd, and any gateway that would answer from the
+changed catalog first removes the definition. A definition therefore means that the bucket exists.
+
 ## Wrong assumption
 
 I assumed that an epoch resets no zone before its first record commits, which makes the last manifest of the last visible epoch

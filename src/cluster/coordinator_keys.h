@@ -25,6 +25,8 @@ inline constexpr const char* kHaltKey = "/zonestore/halt";
 inline constexpr const char* kRebuildKey = "/zonestore/rebuild";
 // Written with every change to a bucket. The catalog version is its revision plus the value of kRebuildKey.
 inline constexpr const char* kCatalogRevisionKey = "/zonestore/catalog-revision";
+// Followed by the id of a removed bucket; the value is the index key of its definition, which is yet to be removed.
+inline constexpr const char* kBucketTombstoneKeyPrefix = "/zonestore/bucket-tombstones/";
 // Written with every change to the validity of access keys.
 inline constexpr const char* kAccessRevisionKey = "/zonestore/access/revision";
 

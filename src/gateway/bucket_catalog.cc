@@ -86,7 +86,11 @@ Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed) {
   if (entry.bucket->bucket_id() != closed->bucket_id() || entry.bucket->generation() != closed->generation()) {
     co_return make_error(ErrorCode::kConflict, "bucket {} was used while it was being deleted", closed->name());
   }
-  ZS_CO_TRY(co_await commit_change(make_bucket_key(closed->name()), entry.revision, std::nullopt));
+  const std::string key = make_bucket_key(closed->name());
+  const std::string tombstone_key = fmt::format("{}{:016x}", kBucketTombstoneKeyPrefix, closed->bucket_id());
+  ZS_CO_TRY(co_await commit_change(
+      {.comparisons = {{key, entry.revision}},
+       .writes = {{key, std::nullopt}, {tombstone_key, make_index_key(closed->bucket_id(), "")}}}));
   entries_.erase(closed->name());
   co_return {};
 }
@@ -111,8 +115,7 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::reopen_bucket(BucketPo
 
 bool BucketCatalog::is_recorded(const pb::Bucket& bucket) const {
   const auto entry = entries_.find(bucket.name());
-  return entry != entries_.end() &&
-         entry->second.recorded_version == std::pair(bucket.bucket_id(), bucket.generation());
+  return entry != entries_.end() && entry->second.recorded_bucket_id == bucket.bucket_id();
 }
 
 Task<Result<void>> BucketCatalog::record_bucket(BucketPointer bucket) {
@@ -122,17 +125,16 @@ Task<Result<void>> BucketCatalog::record_bucket(BucketPointer bucket) {
   *request.mutable_record_bucket() = *bucket;
   ZS_CO_TRY(co_await ranges_.send_request(request, {}));
   if (const auto entry = entries_.find(bucket->name()); entry != entries_.end()) {
-    entry->second.recorded_version = {bucket->bucket_id(), bucket->generation()};
+    entry->second.recorded_bucket_id = bucket->bucket_id();
   }
   co_return {};
 }
 
-Task<Result<int64_t>> BucketCatalog::commit_change(std::string key, int64_t revision,
-                                                   std::optional<std::string> value) {
+Task<Result<int64_t>> BucketCatalog::commit_change(CoordinatorTransaction transaction) {
+  transaction.comparisons.push_back({kHaltKey, 0});
+  transaction.writes.push_back({kCatalogRevisionKey, "1"});
   ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
-  const Result<int64_t> new_revision =
-      co_await coordinator_.commit_transaction({.comparisons = {{key, revision}, {kHaltKey, 0}},
-                                                .writes = {{key, std::move(value)}, {kCatalogRevisionKey, "1"}}});
+  const Result<int64_t> new_revision = co_await coordinator_.commit_transaction(std::move(transaction));
   if (!new_revision && new_revision.error().code != ErrorCode::kConflict)
     co_return make_write_error(new_revision.error());
   const Result<void> confirmed = co_await confirm_catalog_version(coordinator_, ranges_);
@@ -176,7 +178,8 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::modify_bucket(std::str
 Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::store_bucket(pb::Bucket bucket, int64_t revision) {
   const uint64_t read_number = ++read_count_;
   CoordinatorEntry stored{.key = make_bucket_key(bucket.name()), .value = bucket.SerializeAsString()};
-  ZS_CO_ASSIGN(stored.revision, co_await commit_change(stored.key, revision, stored.value));
+  ZS_CO_ASSIGN(stored.revision, co_await commit_change(
+                                    {.comparisons = {{stored.key, revision}}, .writes = {{stored.key, stored.value}}}));
   ZS_CO_ASSIGN(const Entry entry, cache_entry(stored, read_number));
   co_return entry.bucket;
 }
@@ -187,7 +190,7 @@ Result<BucketCatalog::Entry> BucketCatalog::cache_entry(const CoordinatorEntry& 
     return make_error(ErrorCode::kCorruption, "the value of etcd key {} is malformed", stored.key);
   Entry entry{.bucket = bucket, .revision = stored.revision, .read_number = read_number};
   if (Entry& cached = entries_[bucket->name()]; cached.read_number < read_number) {
-    entry.recorded_version = cached.recorded_version;
+    entry.recorded_bucket_id = cached.recorded_bucket_id;
     cached = entry;
   }
   return entry;

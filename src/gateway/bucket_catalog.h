@@ -41,18 +41,18 @@ class BucketCatalog {
 
   // Logs the definition in the bucket's first range, from which etcd can be rebuilt.
   Task<Result<void>> record_bucket(BucketPointer bucket);
-  // True if this thread has done so for the bucket's generation.
+  // True if this thread has done so.
   bool is_recorded(const pb::Bucket& bucket) const;
 
  private:
   struct Entry {
     BucketPointer bucket;
     int64_t revision = 0;
-    uint64_t read_number = 0;                        // Of the read that produced it.
-    std::pair<uint64_t, uint64_t> recorded_version;  // The bucket id and generation that record_bucket() has logged.
+    uint64_t read_number = 0;         // Of the read that produced it.
+    uint64_t recorded_bucket_id = 0;  // Set by record_bucket().
   };
 
-  Task<Result<int64_t>> commit_change(std::string key, int64_t revision, std::optional<std::string> value);
+  Task<Result<int64_t>> commit_change(CoordinatorTransaction transaction);
   Task<Result<Entry>> read_entry(std::string name);
   Task<Result<Entry>> read_entry_in_turn(std::string name);
   // Stores the result of `modify`, unless it returns false.

@@ -36,14 +36,14 @@ Task<Result<void>> BucketManager::delete_bucket(std::string name) {
 }
 
 Task<> BucketManager::refresh_buckets(Duration interval) {
-  std::set<std::tuple<uint64_t, uint64_t, uint64_t>> recorded_versions;
+  std::set<std::pair<uint64_t, uint64_t>> recorded_versions;
   while (true) {
     co_await catalog_.load_all_buckets(/*is_refresh=*/true);
     const auto previous_versions = std::exchange(recorded_versions, {});
     for (const BucketCatalog::BucketPointer& bucket : catalog_.list_cached_buckets()) {
       const RangeRoute* route = view_.find_route(make_index_key(bucket->bucket_id(), ""));
       if (route == nullptr || route->owner_address != environment_.transport.get_address()) continue;
-      const std::tuple version(bucket->bucket_id(), bucket->settings_version(), bucket->generation());
+      const std::pair version(bucket->bucket_id(), bucket->settings_version());
       if (previous_versions.contains(version) || co_await record_bucket(bucket)) recorded_versions.insert(version);
     }
     co_await environment_.runtime.sleep_for(interval);

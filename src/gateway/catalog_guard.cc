@@ -30,6 +30,19 @@ Task<Result<uint64_t>> read_logged_version(RangeClient& ranges) {
   co_return logged.settings_version();
 }
 
+// No client learns of a removal before this, so a rebuild cannot bring back a bucket that was seen to be gone.
+Task<Result<void>> forget_removed_buckets(Coordinator& coordinator, RangeClient& ranges) {
+  ZS_CO_ASSIGN(const auto tombstones, co_await coordinator.read_prefix(kBucketTombstoneKeyPrefix));
+  for (const CoordinatorEntry& tombstone : tombstones) {
+    pb::RangeRequest request;
+    request.set_key(tombstone.value);
+    request.set_forget_bucket(true);
+    ZS_CO_TRY(co_await ranges.send_request(request, {}));
+    ZS_CO_TRY(co_await coordinator.commit_transaction({.writes = {{.key = tombstone.key}}}));
+  }
+  co_return {};
+}
+
 Task<Result<void>> compare_versions(Coordinator& coordinator, RangeClient& ranges) {
   // In this order, a concurrent change cannot make etcd look older.
   ZS_CO_ASSIGN(const uint64_t logged_version, co_await read_logged_version(ranges));
@@ -51,6 +64,7 @@ Task<Result<void>> compare_versions(Coordinator& coordinator, RangeClient& range
   }
   if (halt.revision != 0) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted: {}", halt.value);
   if (version == logged_version) co_return {};
+  ZS_CO_TRY(co_await forget_removed_buckets(coordinator, ranges));
   pb::RangeRequest request = make_catalog_request();
   request.mutable_record_bucket()->set_settings_version(version);
   ZS_CO_TRY(co_await ranges.send_request(request, {}));

@@ -282,7 +282,7 @@ class MutationPlanner {
   Result<void> plan_record_bucket(const pb::Bucket& bucket) {
     pb::Bucket stored;
     if (current_ && stored.ParseFromString(current_->attributes()) &&
-        stored.settings_version() >= bucket.settings_version() && stored.generation() >= bucket.generation())
+        stored.settings_version() >= bucket.settings_version())
       return {};
     plan_.response.mutable_object()->set_version(lsn_);
     plan_.response.mutable_object()->set_attributes(bucket.SerializeAsString());

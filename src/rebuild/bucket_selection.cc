@@ -13,40 +13,30 @@ struct Candidate {
   bool has_objects = false;
 };
 
-std::optional<Candidate> combine_contents(uint64_t bucket_id, std::span<const RebuiltRange> ranges) {
-  const std::string prefix = make_index_key(bucket_id, "");
-  const pb::KeyInterval keys = make_interval(prefix, get_prefix_end(prefix));
-  Candidate candidate;
-  uint64_t min_closed_generation = UINT64_MAX;
-  uint64_t max_closed_generation = 0;
+std::vector<Candidate> list_candidates(std::span<const RebuiltRange> ranges) {
+  std::map<uint64_t, BucketContent> totals;
   for (const RebuiltRange& range : ranges) {
-    if (!has_overlap(range.root.interval(), keys)) continue;
-    const BucketContent content = range.buckets.contains(bucket_id) ? range.buckets.at(bucket_id) : BucketContent();
-    if (content.definition) candidate.bucket = *content.definition;
-    candidate.has_objects |= content.has_objects;
-    min_closed_generation = std::min(min_closed_generation, content.closed_generation);
-    max_closed_generation = std::max(max_closed_generation, content.closed_generation);
+    for (const auto& [bucket_id, content] : range.buckets) {
+      BucketContent& total = totals[bucket_id];
+      if (content.definition) total.definition = content.definition;
+      total.has_objects |= content.has_objects;
+      total.closed_generation = std::max(total.closed_generation, content.closed_generation);
+    }
   }
-  if (!candidate.has_objects && candidate.bucket.generation() <= min_closed_generation) {
-    if (!candidate.bucket.name().empty()) ZS_PROBE("rebuild.closed_bucket_dropped");
-    return std::nullopt;
+  std::vector<Candidate> candidates;
+  for (const auto& [bucket_id, total] : totals) {
+    pb::Bucket bucket = total.definition.value_or(pb::Bucket());
+    bucket.set_bucket_id(bucket_id);
+    bucket.set_generation(std::max(bucket.generation(), total.closed_generation + 1));
+    candidates.push_back({std::move(bucket), total.has_objects});
   }
-  candidate.bucket.set_bucket_id(bucket_id);
-  candidate.bucket.set_generation(std::max(candidate.bucket.generation(), max_closed_generation + 1));
-  return candidate;
+  return candidates;
 }
 
 }  // namespace
 
 std::vector<pb::Bucket> select_buckets(std::span<const RebuiltRange> ranges) {
-  std::set<uint64_t> bucket_ids;
-  for (const RebuiltRange& range : ranges) {
-    for (const auto& [bucket_id, content] : range.buckets) bucket_ids.insert(bucket_id);
-  }
-  std::vector<Candidate> candidates;
-  for (const uint64_t bucket_id : bucket_ids) {
-    if (auto candidate = combine_contents(bucket_id, ranges)) candidates.push_back(*std::move(candidate));
-  }
+  std::vector<Candidate> candidates = list_candidates(ranges);
   std::ranges::sort(candidates, std::greater(), [](const Candidate& candidate) {
     return std::tuple(candidate.has_objects, candidate.bucket.created_ms(), candidate.bucket.bucket_id());
   });

@@ -8,7 +8,7 @@ namespace zonestore {
 
 // Returns the buckets that exist according to `ranges`, in name order, each with a generation that no range has closed.
 //
-// An empty bucket that all its ranges have closed was deleted. A bucket with objects is never dropped: if its
+// A bucket with objects is never dropped: if its
 // definition is missing or another bucket has its name, it is named "recovered-" and its id.
 std::vector<pb::Bucket> select_buckets(std::span<const RebuiltRange> ranges);
 
