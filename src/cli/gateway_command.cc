@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "cli/address_space_holder.h"
 #include "cli/cluster_connection.h"
 #include "cli/monitoring/gateway_statistics.h"
 #include "cli/node_commands.h"
@@ -167,6 +168,7 @@ Result<void> load_s3_configuration(GatewayProcess& process) {
 
 Result<void> run_gateway(Settings settings) {
   initialize_node_process(settings, "gateway", settings.gateway);
+  ZS_TRY(start_address_space_holder());
   EventLoop loop;
   GatewayProcess process{.settings = settings, .boot_id = loop.generate_random() | 1};
   ZS_TRY(load_s3_configuration(process));
