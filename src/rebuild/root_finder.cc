@@ -57,6 +57,7 @@ class RootFinder {
     }
     for (const auto& [id, committed_lsn] : skipped_epochs_) ZS_CO_TRY(require_lsn(id.get_interval(), committed_lsn));
     std::vector<FoundRange> ranges;
+    ranges.reserve(ranges_.size());
     for (auto& [start_key, range] : ranges_) ranges.push_back(std::move(range));
     co_return ranges;
   }
