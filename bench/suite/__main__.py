@@ -45,14 +45,17 @@ ZONESTORE_ROWS: dict[str, Row] = {
     "file-drives": fleet_rows.measure_file_drives,
     "connections": request_rows.measure_connections,
     "tls-reconnects": request_rows.measure_tls_reconnects,
-    "closed-loop": partial(fleet_rows.measure_closed_loop, shape={}, options={}),
     "tls": partial(fleet_rows.measure_closed_loop, shape={"tls": True}, options={}),
     "signed-payloads": partial(fleet_rows.measure_closed_loop, shape={}, options={"sign_payloads": True}),
     "4k-blocks": partial(fleet_rows.measure_closed_loop, shape={"block_size": 4096}, options={}),
     "large-zones": fleet_rows.measure_large_zones,
 }
-ROWS: dict[str, Row] = ZONESTORE_ROWS | {name: partial(peer_rows.measure_peer, name=name) for name in PEERS}
-GROUPS = {"zonestore": list(ZONESTORE_ROWS), "peers": list(PEERS), "all": list(ROWS)}
+ROWS: dict[str, Row] = {
+    **ZONESTORE_ROWS,
+    "closed-loop": partial(fleet_rows.measure_closed_loop, shape={}, options={}),  # One phase of the row main.
+    **{name: partial(peer_rows.measure_peer, name=name) for name in PEERS},
+}
+GROUPS = {"zonestore": list(ZONESTORE_ROWS), "peers": list(PEERS), "all": [*ZONESTORE_ROWS, *PEERS]}
 BENCHMARK_CAPACITY_MIB = 48 * 1024
 DRIVES_PER_TARGET = 4
 

@@ -91,10 +91,9 @@ def measure_repair(testbed: Testbed) -> list[Figure]:
     ]
 
 
-def count_failovers(cluster: Cluster) -> int:
-    return sum(
-        path.read_text().count("reassigning range_id") for path in cluster.directory.glob("logs/controller*.log")
-    )
+def count_failovers(cluster: Cluster) -> Figure:
+    log = "".join(path.read_text() for path in cluster.directory.glob("logs/controller*.log"))
+    return Figure("range failovers", log.count("reassigning range_id"), maximum=0)
 
 
 def measure_overload(testbed: Testbed) -> list[Figure]:
@@ -103,7 +102,7 @@ def measure_overload(testbed: Testbed) -> list[Figure]:
     rates = join_values([0, *[2 * testbed.peak_rate] * 3])
     with testbed.run_cluster() as cluster:
         report = testbed.run_load(cluster, "fleet", rate=rates, open_trips=count, max_connections=count)
-        failover_count = count_failovers(cluster)
+        failovers = count_failovers(cluster)
     phases = list_phases(report)
     closed_loop, *overloaded = phases
     goodput = sum(phase["rate"] for phase in overloaded) / len(overloaded)
@@ -115,7 +114,7 @@ def measure_overload(testbed: Testbed) -> list[Figure]:
         Figure("goodput / closed loop", 100 * goodput / closed_loop["rate"], "%", minimum=90, detail=rate_detail),
         Figure("gateway memory", max(memory_mib), "MiB", detail=f"by phase {join_values(memory_mib)}"),
         Figure("longest wait", max(phase["longest_wait_ms"] for phase in overloaded), "ms", detail=retry_detail),
-        Figure("range failovers", failover_count, maximum=0),
+        failovers,
     ]
 
 

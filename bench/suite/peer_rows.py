@@ -14,7 +14,7 @@ from suite.results import CPU_US, Figure
 from suite.testbed import Store, Testbed, list_phases, read_cpu_seconds
 
 # The peers load a few thousand objects per second, so they get far fewer objects than ZoneStore.
-OBJECT_COUNT = 16_000
+OBJECT_COUNT = 10_000
 
 
 @contextlib.contextmanager

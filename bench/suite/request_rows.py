@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from support.cluster import JsonObject
 
-from suite.latency_rows import compare_latency
+from suite.latency_rows import compare_latency, count_failovers
 from suite.results import CPU_US, PER_CORE, Figure
 from suite.testbed import Testbed, get_cpu_us, list_phases
 
@@ -86,9 +86,12 @@ def measure_tls_reconnects(testbed: Testbed) -> list[Figure]:
     count = testbed.scale_count(VEHICLE_COUNT)
     options = {"vehicles": count, "connections": count, "attempt_timeout": 30, "duration": 0.1}
     with testbed.run_cluster(tls=True) as cluster:
-        [phase] = list_phases(testbed.run_load(cluster, "vehicles", endpoints=cluster.endpoints[0], **options), "fill")
+        testbed.run_load(cluster, "vehicles", vehicles=count // 30, rate=count / APPEND_INTERVAL_S)  # Splits ranges.
+        [phase] = list_phases(testbed.run_load(cluster, "vehicles", stalled_read_size=1, **options), "fill")
+        failovers = count_failovers(cluster)
     detail = f"median {phase['latency_ms']['p50'] / 1000:.1f} s, {phase['retry_count']:,} retries"
     return [
         Figure(f"{count:,} handshakes and appends", phase["latency_ms"]["max"] / 1000, "s", detail=detail),
         Figure("handshake and append", get_cpu_us(phase), CPU_US),
+        failovers,
     ]

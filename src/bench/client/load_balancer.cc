@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "bench/recorder.h"
+
 namespace zonestore::bench {
 namespace {
 
@@ -54,7 +56,9 @@ size_t LoadBalancer::select_endpoint(std::optional<size_t> preferred_index) {
 
 std::unique_ptr<HttpClient> LoadBalancer::create_client(size_t endpoint_index) {
   const HttpEndpoint& endpoint = options_.endpoints[endpoint_index];
-  return HttpClient::create(loop_, {.address = endpoint.address, .tls = endpoint.is_https ? options_.tls : nullptr});
+  HttpClientOptions options{.address = endpoint.address, .tls = endpoint.is_https ? options_.tls : nullptr};
+  options.connect_timeout = std::max(options.connect_timeout, from_seconds(options_.attempt_timeout_s));
+  return HttpClient::create(loop_, std::move(options));
 }
 
 Task<> LoadBalancer::wait_until_healthy(size_t endpoint_index) {
