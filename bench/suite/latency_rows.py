@@ -67,7 +67,7 @@ def wait_for_repair(cluster: Cluster, timeout_s: float) -> None:
 
 
 def measure_repair(testbed: Testbed) -> list[Figure]:
-    """The surviving drives are 85% full. Draining the killed target starts repair without the grace period."""
+    """Kills and drains one target, which leaves the surviving drives 85% full."""
     phase_count = round(testbed.timeout_s / testbed.duration_s)
     rates = join_values([LOAD_SHARE * testbed.peak_rate] * phase_count)
     with testbed.run_cluster() as cluster:
