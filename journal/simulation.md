@@ -28,9 +28,10 @@ write or returned stale object data. Almost every bug was a permanent loss of pr
 | Bug | Effect | Fix |
 | --- | --- | --- |
 | A target did not answer the controller's probe until it had registered, and registration needs that probe | No cluster started | Answer probes from the start |
-| A log round that failed on one full or slow target took a zone on the other two, and was retried without bound | Every zone of the cluster was used within milliseconds, and the root grew past etcd's 1.5 MiB limit | The log skips segments without space, bounds its open segments, and unlists and resets segments in which nothing committed |
+| A log round that failed on one full or slow target took a zone on the other two, and was retried without bound | Every zone of the cluster was used, and the root grew past etcd's 1.5 MiB limit | The log skips segments without space, bounds its open segments, and unlists and resets segments in which nothing committed |
 | Releasing a segment needed a log record, which needed a free zone | A full cluster could never free one | A stalled log falls back to the read barrier |
 | The log could take the last zone, and a checkpoint could not | The same | Reserves by kind, in the order in which they free space |
+| The log then left the last zone to a checkpoint that had nothing to free | Deletes were refused forever | It takes that zone after 3 s |
 | Recovery kept every log segment of earlier epochs | Repeated failovers grew the root and held zones | It unlists those that locate no record |
 | Recovery had to rewrite each partly stored record | No reads on a full cluster, or with two failure domains | It drops provably uncommitted records, and stores payload-free ones in the root if it has no zone |
 | The reserve assumed equal failure domains and 1.5 segments per range, and ranges split on a full cluster | A restart of all gateways used it up | Three segments per range, by placeable capacity. No split without free zones |
@@ -42,9 +43,9 @@ write or returned stale object data. Almost every bug was a permanent loss of pr
 | The status showed full redundancy while the root listed a segment with a lost or restarted replica | Two more failures blocked recovery | Such segments count as under-replicated, and are retired at once |
 | The wait for slow replicas included the time of the restore check | A failover with three silent targets took 8 s instead of 5 | The first attempt uses the short wait |
 | A summary listed an uncommitted record whose only copy had a corrupt payload | Recovery retried its rewrite forever | A damaged replica verifies payloads before it answers recovery |
-| One transient read error while mounting failed the drive | It stayed out until the next restart | Retry |
+| A transient read or append error, or a jump of the clock, failed a drive that was being mounted | It stayed out until the next restart | Retry, and count the timeout in ticks |
 | An interrupted DeleteBucket left its uploads | Leaked zones | The lifecycle worker aborts them |
-| After etcd was restored, bucket requests were answered from it even during the halt | Stale answers about buckets | They are refused during the halt. The time before the halt remains |
+| After etcd was restored, bucket requests were answered from it even during the halt | Stale answers about buckets | The catalog's version is confirmed with a range first |
 
 Two of these fixes had bugs that later seeds found: a record could be stored in the root twice, which crashed the next
 recovery, and a restarted replica was missed if the view changed between its allocation and the root update.

@@ -62,6 +62,9 @@ class LogSegmentPool {
 
   // Whether three failure domains have a responsive target with that many free zones.
   bool can_place_segment(uint32_t min_free_zone_count) const;
+  // The zones that the log leaves on each target. It is 0 once checkpoints have had time to use them and have freed
+  // nothing, because then only a delete can.
+  uint32_t get_reserve_zone_count() const;
   bool is_listed(SegmentId segment_id) const;
   size_t get_retired_count() const { return retired_highest_lsns_.size(); }
   // Returns the retired segments that hold no record above `checkpoint_lsn`.
@@ -94,6 +97,7 @@ class LogSegmentPool {
   size_t filled_count_ = 0;  // Since rate_start_time_.
   TimePoint rate_start_time_;
   TimePoint next_coverage_time_;
+  std::optional<TimePoint> zone_shortage_start_time_;
   uint64_t allocation_topology_version_ = 0;
   std::string shortage_reason_;
   Condition pool_shrank_;

@@ -74,13 +74,28 @@ class DriveAdmission {
 
   std::string get_key() const { return kDriveGenerationsKeyPrefix + context_.config.name; }
 
+  // The timeout is counted in ticks, so that a pause of the process or a jump of its clock fails no drive.
+  Task<Result<void>> run_step(Step step, Candidate* candidate) {
+    constexpr int kTickCount = 30;
+    const Duration timeout = context_.config.drive_timeout;
+    Result<void> result = make_error(ErrorCode::kTimeout, "no result within timeout={}s", to_seconds(timeout));
+    Condition ended;
+    TaskScope scope;
+    scope.spawn([&]() -> Task<> {
+      result = co_await (this->*step)(*candidate);
+      ended.notify_all();
+    });
+    for (int tick = 0; tick < kTickCount && !scope.empty(); ++tick)
+      co_await ended.wait_for(context_.runtime, timeout / kTickCount);
+    co_return result;
+  }
+
   // A drive whose step fails or times out is failed; the others continue.
   Task<> run_on_drives(Step step) {
     TaskScope scope;
     for (Candidate& candidate : candidates_) {
       scope.spawn([this, step, &candidate]() -> Task<> {
-        const Result<void> result =
-            co_await run_with_timeout(context_.runtime, context_.config.drive_timeout, (this->*step)(candidate));
+        const Result<void> result = co_await run_step(step, &candidate);
         if (!result) candidate.store->get_scheduler().fail_drive(result.error());
       });
     }
@@ -234,7 +249,7 @@ class DriveAdmission {
 
   // A drive with data must serve even if it has no zone for the superblock. It then stays listed at its old generation.
   static Task<Result<void>> write_superblock(const Candidate& candidate) {
-    constexpr int kMaxAttemptCount = 4;
+    constexpr int kMaxAttemptCount = 64;
     Result<void> written;
     for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
       written = co_await candidate.store->get_superblock_log().write_superblock();

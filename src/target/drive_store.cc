@@ -84,8 +84,8 @@ pb::DriveReport DriveStore::make_report() const {
   return report;
 }
 
-Result<void> DriveStore::check_zone_available(WriteKind kind, bool is_rewrite) const {
-  const uint32_t reserve_zone_count = is_rewrite ? 0 : get_reserve_zone_count(context_.config, kind);
+Result<void> DriveStore::check_zone_available(WriteKind kind, bool may_take_last_zone) const {
+  const uint32_t reserve_zone_count = may_take_last_zone ? 0 : get_reserve_zone_count(context_.config, kind);
   const uint32_t target_free_zone_count = context_.get_space().free_zone_count();
   if (get_free_zone_count() > 0 && target_free_zone_count > reserve_zone_count) return {};
   ZS_PROBE("target.no_space");
@@ -193,7 +193,7 @@ Task<Result<void>> DriveStore::wait_for_slot(std::shared_ptr<StoredReplica> repl
   const TimePoint start_time = context_.runtime.get_time();
   while (true) {
     ZS_CO_TRY(check_unsealed(*replica));
-    ZS_CO_TRY(check_zone_available(kind, replica->is_rewrite));
+    ZS_CO_TRY(check_zone_available(kind, replica->may_take_last_zone));
     if (allocator_.get_free_slot_count() >= required_slot_count) co_return {};
     const Duration elapsed = context_.runtime.get_time() - start_time;
     if (elapsed >= kSlotTimeout) {

@@ -19,8 +19,8 @@ struct StoredReplica {
   std::shared_ptr<ReplicaZone> zone;  // Null until the first record.
   bool is_sealed = false;
   bool is_removed = false;
-  bool is_copy_complete = false;  // CopyReplica has succeeded.
-  bool is_rewrite = false;        // A log replica that recovery fills with CopyRecords.
+  bool is_copy_complete = false;    // CopyReplica has succeeded.
+  bool may_take_last_zone = false;  // For recovery's rewrite, and as the log's last resort.
   TimePoint last_append_time;
   uint32_t in_flight_append_count = 0;
   Condition append_ended;
@@ -61,7 +61,7 @@ class DriveStore {
   pb::DriveReport make_report() const;
 
   // Returns kNoSpace if a replica of `kind` may not take a zone now.
-  Result<void> check_zone_available(WriteKind kind, bool is_rewrite = false) const;
+  Result<void> check_zone_available(WriteKind kind, bool may_take_last_zone = false) const;
   // New replicas go to the drive with the highest score.
   using AllocationScore = std::tuple<bool, bool, bool, double>;
   AllocationScore get_allocation_score(WriteKind kind) const;

@@ -48,7 +48,7 @@ void DurabilityChecker::parse_header(Drive& drive, ZoneId zone_id) {
   if (zone.parsed_write_count > 0 || writes.empty()) return;
   zone.parsed_write_count = 1;
   const Result<pb::ZoneHeader> header = decode_zone_header(writes.front().data.view());
-  if (!header || !header->has_replica()) return;
+  if (!header || !header->has_replica() || header->drive().target_name() != drive.node->process.get_name()) return;
   const uint64_t replica_id = header->replica().replica_id();
   const ZoneFormat format{header->drive().envelope_key(), replica_id,
                           drive.media->get_zone_table().get_geometry().block_size};

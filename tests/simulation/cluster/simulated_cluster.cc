@@ -23,8 +23,9 @@ struct NodeThread {
   NodeType node;
 };
 
-struct GatewayProgram {
-  std::deque<NodeThread<GatewayNode>> threads;
+template <typename NodeType>
+struct Program {
+  std::deque<NodeThread<NodeType>> threads;
   TaskScope request_scope;
 };
 
@@ -84,9 +85,10 @@ void SimulatedCluster::add_target(const ClusterConfig& config, size_t index) {
     std::vector<std::unique_ptr<ZonedDrive>> drives;
     drives.reserve(node.drives.size());
     for (SimulatedMedia& media : node.drives) drives.push_back(media.open_drive(node.process));
-    auto thread = std::make_shared<NodeThread<TargetNode>>(*this, node.process, 0, node_config, std::move(drives));
-    node.target = &thread->node;
-    return thread;
+    auto program = std::make_shared<Program<TargetNode>>();
+    node.target = &program->threads.emplace_back(*this, node.process, 0, node_config, std::move(drives)).node;
+    node.request_scope = &program->request_scope;
+    return program;
   });
 }
 
@@ -97,7 +99,7 @@ void SimulatedCluster::add_gateway(const ClusterConfig& config, size_t index) {
     node_config.name = node.process.get_name();
     node_config.endpoint = node_config.name + ":80";
     node_config.boot_id = simulator_.get_random().draw_integer(1, UINT64_MAX);
-    auto program = std::make_shared<GatewayProgram>();
+    auto program = std::make_shared<Program<GatewayNode>>();
     for (GatewayNode*& thread : node.gateway_threads) {
       node_config.thread_index = program->threads.size();
       thread = &program->threads.emplace_back(*this, node.process, node_config.thread_index, node_config).node;
@@ -127,13 +129,14 @@ void SimulatedCluster::cut_power(Node& node) {
   simulator_.write_trace(TraceLevel::kEvents, "power off {}", node.process.get_name());
 }
 
-void SimulatedCluster::shut_down_gateway(Node& node) {
+void SimulatedCluster::shut_down_node(Node& node) {
   simulator_.write_trace(TraceLevel::kEvents, "shut down {}", node.process.get_name());
   node.process.deliver_input([&node] {
     node.request_scope->spawn([&node]() -> Task<> {
       std::vector<Task<Result<void>>> departures;
       departures.reserve(node.gateway_threads.size());
       for (GatewayNode* thread : node.gateway_threads) departures.push_back(thread->leave_cluster());
+      if (node.target != nullptr) departures.push_back(node.target->leave_cluster());
       co_await when_all(std::move(departures));
       node.process.crash_process();
     });

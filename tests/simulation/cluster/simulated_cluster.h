@@ -74,7 +74,7 @@ class SimulatedCluster {
   // Crashes the process without resetting its connections, and loses unflushed writes. Callable from a probe.
   void cut_power(Node& node);
   // Hands the node's work over, as on SIGTERM, and then ends the process.
-  void shut_down_gateway(Node& node);
+  void shut_down_node(Node& node);
   // Sends the administrative request in the background. It may fail, or take effect late.
   void request_drain(const Node& node, bool is_draining);
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fmt/core.h>
+#include <spdlog/fwd.h>
 
 #include <functional>
 #include <memory>
@@ -10,10 +11,6 @@
 #include <vector>
 
 #include "simulation/environment/random.h"
-
-namespace spdlog {
-class logger;
-}
 
 namespace zonestore::simulation {
 

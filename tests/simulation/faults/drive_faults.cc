@@ -132,6 +132,20 @@ void FaultInjector::roll_back_drive_undetectably() {
   });
 }
 
+// A target gets a copy of another target's drive, until the operator wipes it.
+void FaultInjector::insert_foreign_drive() {
+  Node& target = draw_damaged_target();
+  const Node& source = cluster_.draw_node(Role::kTarget);
+  if (std::ranges::count(damaged_targets_, &source) > 0) return;
+  SimulatedMedia& drive = draw_drive(target);
+  replace_content(target, drive, source.drives.front().take_snapshot());
+  start_node(target);
+  schedule_undo([this, &target, &drive] {
+    replace_content(target, drive, std::nullopt);
+    start_node(target);
+  });
+}
+
 void FaultInjector::corrupt_zones() {
   SimulatedMedia& drive = draw_drive(draw_damaged_target());
   for (uint64_t count = random_.draw_log_uniform(1, 8); count > 0; --count) {

@@ -9,7 +9,7 @@ std::span<const FaultType> FaultInjector::get_fault_types() {
       {"crash", &FaultInjector::crash_node},
       {"pause", &FaultInjector::pause_node},
       {"power_loss", &FaultInjector::cut_power},
-      {"graceful_restart", &FaultInjector::restart_gateway_gracefully},
+      {"graceful_restart", &FaultInjector::restart_node_gracefully},
       {"drain", &FaultInjector::drain_node},
       {"clock_jump", &FaultInjector::jump_clock},
       {"wall_clock_jump", &FaultInjector::jump_wall_clock},
@@ -25,6 +25,7 @@ std::span<const FaultType> FaultInjector::get_fault_types() {
       {"wipe", &FaultInjector::wipe_drives},
       {"target_loss", &FaultInjector::lose_target},
       {"rollback", &FaultInjector::roll_back_drive},
+      {"foreign_drive", &FaultInjector::insert_foreign_drive},
       {"bit_rot", &FaultInjector::corrupt_zones},
       {"offline_zone", &FaultInjector::disable_zone},
   });

@@ -56,7 +56,7 @@ class FaultInjector {
   void crash_node();
   void pause_node();
   void cut_power();
-  void restart_gateway_gracefully();
+  void restart_node_gracefully();
   void drain_node();
   void jump_clock();
   void jump_wall_clock();
@@ -79,6 +79,7 @@ class FaultInjector {
   void lose_target();
   void roll_back_drive();
   void roll_back_drive_undetectably();
+  void insert_foreign_drive();
   void corrupt_zones();
   void disable_zone();
 

@@ -39,12 +39,12 @@ void FaultInjector::cut_power() {
   }
 }
 
-void FaultInjector::restart_gateway_gracefully() {
-  Node& node = cluster_.draw_node(Role::kGateway);
-  cluster_.shut_down_gateway(node);
-  schedule_undo([&node, incarnation = node.process.get_incarnation()] {
+void FaultInjector::restart_node_gracefully() {
+  Node& node = cluster_.draw_node(random_.draw_value({Role::kGateway, Role::kGateway, Role::kTarget}));
+  cluster_.shut_down_node(node);
+  schedule_undo([this, &node, incarnation = node.process.get_incarnation()] {
     if (incarnation == node.process.get_incarnation()) node.process.crash_process();
-    node.process.start_process();
+    start_node(node);
   });
 }
 

@@ -59,6 +59,29 @@ TEST_F(ScenarioTest, TwoPausedTargetsDelayAnAppendByAtMost250Milliseconds) {
   expect_complete_trip({.timeout = 250ms});
 }
 
+TEST_F(ScenarioTest, RangeLeavesGatewayThatReachesNoTarget) {
+  append_chunks(1);
+  Node& isolated = get_gateway(/*is_owner=*/true);
+  Node& connected = get_gateway(/*is_owner=*/false);
+  for (const Node* target : cluster.get_nodes(Role::kTarget)) {
+    cluster.get_network().set_link_state(isolated.process, target->process, LinkState::kDropping);
+  }
+  const Response response = run_task(retry_until_definite("delete the trip", 4s, [&] {
+    return client.execute_request(trip, {.kind = RequestKind::kDelete}, {.gateway = &connected});
+  }));
+  EXPECT_EQ(response.outcome, Outcome::kSucceeded);
+}
+
+TEST_F(ScenarioTest, DrainedTargetHoldsNoNeededCopy) {
+  append_chunks(10);
+  Node& target = *locate_trip().front();
+  cluster.request_drain(target, true);
+  simulator.run_for(20s);
+  EXPECT_TRUE(run_task(cluster.get_admin_client().remove_node(target.process.get_name())));
+  destroy_target(target);
+  EXPECT_EQ(durability.find_under_replicated_chunk(), std::nullopt);
+}
+
 TEST_F(ScenarioTest, DataSurvivesLossOfOwnerAndTwoReplicas) {
   append_chunks(2);
   const std::vector<Node*> targets = locate_trip();
