@@ -61,3 +61,15 @@ multiplication. Combining two CRCs at a repeated length takes 48 ns (32 bits) or
 A ping can wait behind megabytes of requests, so a deadline on pings alone would close healthy connections under load.
 The server therefore sends unsolicited pongs while it has work, and the client counts any received byte. The client
 counts silent checks instead of elapsed time, so that its own pause does not close every connection when it resumes.
+
+## Simultaneous TLS handshakes
+
+15,000 vehicles that connected over TLS to one gateway at once failed with 30 s request timeouts. On a busy machine the
+gateway logged missed heartbeats and its ranges changed owner. The HTTP server began every accepted handshake at once,
+so it now starts one per loop iteration. A limit on handshakes in progress was not built, because silent clients could
+hold all of its permits.
+
+The same run still failed afterwards on that machine, with six range failovers, and the generator itself stalled for
+seconds. An earlier run had shown why it can: 15,000 connections and their retries to one address exhaust the ephemeral
+ports. `bench/compare tls-reconnects` therefore spreads the vehicles over all gateways. The gain from pacing alone has
+not been measured.
