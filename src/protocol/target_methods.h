@@ -5,6 +5,9 @@
 
 namespace zonestore {
 
+// A drive whose writes take this long is avoided, if there are faster ones.
+inline constexpr Duration kSlowWriteLatency = 100ms;
+
 // Error::detail of the kUnavailable with which a running target says that a drive is failed, stale or not attached.
 inline constexpr uint64_t kDriveGoneDetail = 1;
 

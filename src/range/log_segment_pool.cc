@@ -162,6 +162,7 @@ void LogSegmentPool::retire_unusable_segments() {
     const ReplicaState state = services_.view.get_replica_state(replica);
     return state == ReplicaState::kLost || state == ReplicaState::kDraining;
   };
+  const auto is_slow = [&](const pb::Replica& replica) { return services_.targets.is_slow(replica.target_id()); };
   size_t unhealthy_count = 0;
   for (const auto& writable : std::vector(writable_)) {
     // Segments on a suspected target are kept for its return, up to a bound on the size of the root.
@@ -169,7 +170,10 @@ void LogSegmentPool::retire_unusable_segments() {
     // A view that has not changed since the allocation may be older than the replica.
     const bool is_sealed = writable->topology_version != services_.view.get_topology_version() &&
                            has_restarted_target(services_.view, writable->segment);
-    if (is_excess || is_sealed || std::ranges::any_of(writable->segment.replicas(), is_leaving)) {
+    // While free zones are scarce, open segments keep select_segment() from opening others.
+    const bool blocks_standbys =
+        writable->occupies_zones() && std::ranges::any_of(writable->segment.replicas(), is_slow);
+    if (is_excess || is_sealed || blocks_standbys || std::ranges::any_of(writable->segment.replicas(), is_leaving)) {
       retire_segment(writable->segment.segment_id());
     }
   }

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 #include <vector>
 
 #include "base/probe.h"
+#include "segment/placement.h"
 
 namespace zonestore {
 namespace {
@@ -15,6 +17,8 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kMinSilenceTimeout = 150ms;
 constexpr Duration kMaxSilenceTimeout = 2s;
 constexpr int kSilenceTimeoutFactor = 10;
+constexpr Duration kLatencyComparisonInterval = 50ms;
+constexpr uint32_t kSlowLatencyRatio = 4;
 constexpr size_t kMaxSpaceRequestCount = 16;
 
 // An allocation of no replicas changes nothing and returns the target's space.
@@ -48,6 +52,36 @@ void TargetMonitor::record_space(uint32_t target_id, const pb::TargetSpace& spac
   TargetState& state = states_[target_id];
   state.space_time = runtime_.get_time();
   state.space = space;
+  if (space.write_latency_ms() * 1ms < kSlowWriteLatency) {
+    state.is_slow = false;
+  } else if (runtime_.get_time() >= state.next_comparison_time) {
+    state.next_comparison_time = runtime_.get_time() + kLatencyComparisonInterval;
+    state.is_slow = has_faster_alternatives(target_id, space.write_latency_ms());
+    if (!state.is_slow) return;
+    ZS_PROBE("target_monitor.target_slow");
+    suspect_target(target_id);
+  }
+}
+
+bool TargetMonitor::is_slow(uint32_t target_id) const {
+  const auto state = states_.find(target_id);
+  return state != states_.end() && state->second.is_slow;
+}
+
+bool TargetMonitor::has_faster_alternatives(uint32_t target_id, uint32_t latency_ms) const {
+  std::set<std::string_view> domains;
+  size_t faster_count = 0;
+  size_t writable_count = 0;
+  for (const auto& [other_id, other] : view_.get_targets()) {
+    if (!is_writable(other)) continue;
+    ++writable_count;
+    if (other_id == target_id || is_suspected(other_id)) continue;
+    const pb::TargetSpace* space = find_recent_space(other_id);
+    if (space != nullptr && space->write_latency_ms() > latency_ms / kSlowLatencyRatio) continue;
+    ++faster_count;
+    if (get_free_zone_count(other) > kLogReserveZoneCount) domains.insert(other.failure_domain);
+  }
+  return 2 * faster_count > writable_count && domains.size() >= kReplicaCount;
 }
 
 const pb::TargetSpace* TargetMonitor::find_recent_space(uint32_t target_id) const {
@@ -95,6 +129,9 @@ void TargetMonitor::refresh_space(Duration max_age) {
 }
 
 Result<void> TargetMonitor::check_responsiveness(uint32_t target_id, TimePoint start_time) {
+  if (is_slow(target_id) && runtime_.get_time() - start_time >= kMinSilenceTimeout) {
+    return make_error(ErrorCode::kTimeout, "the drives of target_id={} are slow", target_id);
+  }
   const Duration silence = runtime_.get_time() - std::max(start_time, get_last_reply_time(target_id));
   // A cluster that is slow everywhere must not cancel, and then repeat, its copies.
   const Duration timeout =
@@ -135,10 +172,11 @@ Task<> TargetMonitor::probe_target(uint32_t target_id) {
     const std::string address = target->address;
     const TimePoint start_time = runtime_.get_time();
     const auto reply = co_await call_target(target_id, kAllocateZone, make_probe_request(target_id), kProbeTimeout);
-    if (reply || has_error(reply, ErrorCode::kNoSpace)) break;
+    if ((reply && !is_slow(target_id)) || has_error(reply, ErrorCode::kNoSpace)) break;
     if (get_last_reply_time(target_id) < start_time) view_.report_unresponsive_peer(address);
   }
   states_[target_id].is_suspected = false;
+  states_[target_id].is_slow = false;
 }
 
 }  // namespace zonestore

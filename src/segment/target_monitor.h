@@ -61,10 +61,12 @@ class TargetMonitor {
     scope_.spawn(discard_reply(call_target(target_id, method, request, kNotificationTimeout)));
   }
 
-  // The target stays suspected until it answers a probe.
+  // The target stays suspected until it answers a probe, and while it is slow.
   void suspect_target(uint32_t target_id);
   // Also true if the target is down in the view, or is not in it.
   bool is_suspected(uint32_t target_id) const;
+  // True if the target's drives write much more slowly than those of most targets, and writes can avoid it.
+  bool is_slow(uint32_t target_id) const;
   TimePoint get_last_reply_time(uint32_t target_id) const;
 
   void record_space(uint32_t target_id, const pb::TargetSpace& space);
@@ -81,6 +83,8 @@ class TargetMonitor {
 
   struct TargetState {
     bool is_suspected = false;
+    bool is_slow = false;
+    TimePoint next_comparison_time;
     TimePoint reply_time;
     TimePoint space_request_time;
     std::optional<TimePoint> space_time;
@@ -104,6 +108,7 @@ class TargetMonitor {
   void record_supervised_duration(Duration duration) {
     mean_supervised_duration_ += (duration - mean_supervised_duration_) / 32;
   }
+  bool has_faster_alternatives(uint32_t target_id, uint32_t latency_ms) const;
   Result<void> check_responsiveness(uint32_t target_id, TimePoint start_time);
   const pb::TargetSpace* find_recent_space(uint32_t target_id) const;
   Result<std::string> find_address(uint32_t target_id);

@@ -40,7 +40,10 @@ Task<Result<uint64_t>> DriveScheduler::append_to_zone(ZoneId zone_id, BufferChai
   const IoPriority priority = is_urgent ? IoPriority::kLog : IoPriority::kBackground;
   const size_t size = data.size();
   co_await admit_bytes(priority, size);
+  const TimePoint start_time = context_.runtime.get_time();
+  write_latency_.start_command(start_time);
   Result<uint64_t> offset = co_await run_command(1, [&] { return drive_.append_to_zone(zone_id, std::move(data)); });
+  write_latency_.end_command(start_time, context_.runtime.get_time());
   release_bytes(priority, size);
   ++change_count_;
   if (offset) context_.metrics.count_written_bytes(kind, size);
@@ -71,7 +74,9 @@ Task<Result<void>> DriveScheduler::flush_writes() {
     }
     ++started_flush_count_;
     const TimePoint start_time = context_.runtime.get_time();
+    write_latency_.start_command(start_time);
     const Result<void> flushed = co_await run_command(1, [&] { return drive_.flush_writes(); });
+    write_latency_.end_command(start_time, context_.runtime.get_time());
     if (!flushed) fail_drive(flushed.error());
     context_.metrics.flush_seconds.Observe(to_seconds(context_.runtime.get_time() - start_time));
     ++completed_flush_count_;

@@ -4,6 +4,7 @@
 
 #include "drive/zoned_drive.h"
 #include "runtime/sync.h"
+#include "target/latency_estimator.h"
 #include "target/target_context.h"
 
 namespace zonestore {
@@ -40,6 +41,8 @@ class DriveScheduler {
   void sample_health(Duration interval);
   // For how long commands have been in flight without any completing.
   Duration get_stall_duration() const { return stall_duration_; }
+  // Of an append or a flush.
+  Duration get_write_latency() const { return write_latency_.get_latency(context_.runtime.get_time()); }
   bool has_recent_error() const { return error_sample_count_ > 0; }
 
  private:
@@ -76,6 +79,7 @@ class DriveScheduler {
   uint32_t in_flight_command_count_ = 0;
   bool is_stalled_since_sample_ = false;
   Duration stall_duration_{};
+  LatencyEstimator write_latency_;
   int error_sample_count_ = 0;  // The samples until the last error is no longer recent.
 };
 

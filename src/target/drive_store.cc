@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "protocol/target_methods.h"
 
 namespace zonestore {
 namespace {
@@ -95,7 +96,8 @@ Result<void> DriveStore::check_zone_available(WriteKind kind, bool may_take_last
 }
 
 DriveStore::AllocationScore DriveStore::get_allocation_score(WriteKind kind) const {
-  const bool is_responsive = scheduler_.get_stall_duration() == Duration::zero() && !scheduler_.has_recent_error();
+  const bool is_responsive = scheduler_.get_stall_duration() == Duration::zero() && !scheduler_.has_recent_error() &&
+                             scheduler_.get_write_latency() < kSlowWriteLatency;
   const bool has_spare_slot = allocator_.get_free_slot_count() + finishing_zone_count_ > 1;
   // A log replica is written after the standbys that precede it. Any other is written at once.
   const double claimed_zone_count = kind == WriteKind::kLog ? pending_replica_count_ : pending_replica_count_ / 8.0;

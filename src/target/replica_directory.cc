@@ -19,6 +19,8 @@ pb::TargetSpace ReplicaDirectory::get_space() const {
   pb::TargetSpace space;
   for (const auto& drive : drives_) {
     if (!drive->is_healthy()) continue;
+    const auto latency_ms = static_cast<uint32_t>(drive->get_scheduler().get_write_latency() / 1ms);
+    if (space.total_zone_count() == 0 || latency_ms < space.write_latency_ms()) space.set_write_latency_ms(latency_ms);
     space.set_free_zone_count(space.free_zone_count() + drive->get_free_zone_count());
     space.set_total_zone_count(space.total_zone_count() + drive->get_total_zone_count());
     if (drive->get_free_zone_count() < kLowDriveZoneCount) {

@@ -42,6 +42,17 @@ TEST_F(DriveSchedulerTest, BackgroundWorkHasAMinimumShare) {
   EXPECT_EQ(measure_append_behind_backlog(WriteKind::kSurvivor, WriteKind::kLog), 1ms);
 }
 
+TEST_F(DriveSchedulerTest, WriteLatencyCoversCommandsInFlightAndExpires) {
+  media.get_faults() = {.min_latency = 800ms, .max_latency = 800ms};
+  scope.spawn(append_data(WriteKind::kLog));
+  runtime.run_for(300ms);
+  EXPECT_EQ(scheduler.get_write_latency(), 300ms);
+  runtime.run_for(1s);
+  EXPECT_GE(scheduler.get_write_latency(), 100ms);
+  runtime.run_for(3s);
+  EXPECT_EQ(scheduler.get_write_latency(), 0ms);
+}
+
 TEST_F(DriveSchedulerTest, CallersThatArriveDuringAFlushShareTheNextOne) {
   int flush_count = 0;
   media.set_flush_observer([&] { ++flush_count; });
