@@ -71,6 +71,14 @@ bool is_provably_uncommitted(std::span<const RecordCopy> copies, std::span<const
   return true;
 }
 
+// Recovery does not wait for a closed segment, although it may hold the only complete location of a rewritten record.
+bool may_have_unseen_location(uint64_t lsn, std::span<const SealedSegment> segments) {
+  return std::ranges::any_of(segments, [&](const SealedSegment& segment) {
+    return lsn <= segment.listing.last_lsn() &&
+           std::ranges::none_of(segment.summaries, [](const auto& summary) { return summary && !summary->damaged(); });
+  });
+}
+
 // `copies` are those of one LSN.
 void choose_location(RecoveredRecord& recovered, std::span<const RecordCopy> copies, bool is_reported_committed,
                      std::span<const SealedSegment> segments) {
@@ -87,7 +95,8 @@ void choose_location(RecoveredRecord& recovered, std::span<const RecordCopy> cop
   // A committed record has three copies at some location. If no other location appears, the silent replicas hold it.
   const size_t reply_count =
       std::ranges::count_if(sealed.summaries, [](const auto& summary) { return summary.has_value(); });
-  if (is_reported_committed && best.size() == copies.size() && best.size() == reply_count) {
+  if (is_reported_committed && best.size() == copies.size() && best.size() == reply_count &&
+      !may_have_unseen_location(best.front().lsn, segments)) {
     ZS_PROBE("recovery.record_kept_with_silent_replica");
     return;
   }

@@ -78,6 +78,14 @@ TEST(RecoveryPlanTest, RewritesAHedgedRecordWhoseCompleteSegmentIsUnknown) {
   EXPECT_THAT(plan_locations({first, second}), ElementsAre(kRewritten, kRewritten));
 }
 
+TEST(RecoveryPlanTest, RewritesARecordWhoseEarlierRewriteMayBeSilent) {
+  const auto partial = make_segment(7, {make_reply({{1}}), kSilent, kSilent});
+  auto rewrite = make_segment(8, {kSilent, kSilent, kSilent});
+  rewrite.listing.set_last_lsn(1);
+  const Reply reply = make_reply({{2, 1}});
+  EXPECT_THAT(plan_locations({partial, rewrite, make_segment(9, {reply, reply, reply})}), ElementsAre(kRewritten, 9));
+}
+
 TEST(RecoveryPlanTest, IgnoresRecordsAboveTheLastLsnOfTheirSegment) {
   const Reply reply = make_reply({{1}, {2}});
   auto segment = make_segment(7, {reply, reply, reply});
