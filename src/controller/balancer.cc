@@ -13,6 +13,10 @@ namespace zonestore {
 namespace {
 
 constexpr double kMinFreeSegmentCount = 3;  // And one more per range.
+// A changed range abandons its partly filled segments, which GC must copy. So load causes no change while the free
+// zones are near the reserve at which writes stop, and fewer changes while they are not ample.
+constexpr double kScarceFreeSegmentsPerRange = 5;
+constexpr double kAmpleFreeSegmentsPerChangedRange = 32;
 constexpr int kBurstRoundCount = 5;
 constexpr Duration kSampleTimeout = 300ms;
 constexpr double kSevereOverloadRatio = 2;
@@ -34,12 +38,15 @@ Task<> Balancer::balance_ranges() {
   }
 }
 
+double Balancer::count_free_segments() const {
+  return compute_placeable_space(summarize_cluster(state_).domain_free_zone_counts);
+}
+
 // Closing a range writes a checkpoint, and so does opening one. That needs free zones in three failure domains.
 bool Balancer::can_change_ranges(const LoadModel& model) const {
   return state_.halt_reason.empty() && !model.get_threads().empty() &&
          can_own_ranges(state_, state_.members.at(model.get_threads().begin()->first)) &&
-         compute_placeable_space(summarize_cluster(state_).domain_free_zone_counts) >=
-             kMinFreeSegmentCount + static_cast<double>(state_.ranges.size());
+         count_free_segments() >= kMinFreeSegmentCount + static_cast<double>(state_.ranges.size());
 }
 
 Task<> Balancer::plan_round(BalancePlanner* planner) {
@@ -50,13 +57,20 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
   }
 
   const std::vector<MemberId> sources = find_overloaded_threads(model);
-  if (rate_limit_time_ <= state_.uptime + (kBurstRoundCount - 1) * config_.rebalance_period) {
+  const double free_segment_count = count_free_segments();
+  if (free_segment_count >= kScarceFreeSegmentsPerRange * static_cast<double>(state_.ranges.size()) &&
+      rate_limit_time_ <= state_.uptime + (kBurstRoundCount - 1) * config_.rebalance_period) {
     for (const MemberId source : sources) {
       if (is_overloaded(model, source) && !planner->plan_load_move(source)) co_await plan_repartition(planner, source);
       overload_start_times_.erase(source);
     }
-    if (!planner->get_changes().empty()) {
-      rate_limit_time_ = std::max(rate_limit_time_, state_.uptime) + config_.rebalance_period;
+    size_t changed_count = 0;
+    for (const RangeChange& change : planner->get_changes()) changed_count += change.range_ids.size();
+    if (changed_count > 0) {
+      const double period_count =
+          std::max(1.0, kAmpleFreeSegmentsPerChangedRange * static_cast<double>(changed_count) / free_segment_count);
+      rate_limit_time_ = std::max(rate_limit_time_, state_.uptime) +
+                         std::chrono::round<Duration>(period_count * config_.rebalance_period);
     }
   }
   planner->plan_size_splits();
