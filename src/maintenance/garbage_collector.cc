@@ -150,9 +150,10 @@ double GarbageCollector::get_utilization(const pb::Segment& segment, const PeerU
   const double utilization =
       estimate_utilization(segment, usage, layout == layouts_.end() ? std::nullopt : std::optional(layout->second));
   if (utilization == 0 || utilization > kMaxUtilization) return utilization;
-  // The survivors need three zones, however many the victim still has.
+  // The survivors need three zones, however many the victim has on targets that writes can use.
   const auto zone_count = std::ranges::count_if(segment.replicas(), [&](const pb::Replica& replica) {
-    return context_.view.get_replica_state(replica) == ReplicaState::kHealthy;
+    return context_.view.get_replica_state(replica) == ReplicaState::kHealthy &&
+           !context_.targets.is_slow(replica.target_id());
   });
   return zone_count == 0 ? 1 : utilization * kReplicaCount / static_cast<double>(zone_count);
 }
