@@ -150,7 +150,7 @@ void add_fleet_options(OptionGroup& group, FleetOptions& fleet, Arguments& argum
                    "Add a phase that deletes this share of the live bytes at once", 0, 1);
   group.add_block_size("--chunk-size", fleet.chunk_bytes, "Bytes per append");
   group.add_number("--open-trips", fleet.open_trip_count, "Open trips; 0 selects 16 to 1024 from the live bytes");
-  group.add_number("--open-share", fleet.open_share, "Share of the live bytes in open trips", 0, 0.5);
+  group.add_number("--open-share", fleet.open_share, "Share of the live bytes in open trips", 0, 0.9);
   group.add_number("--full-size-trips", fleet.full_size_trip_count, "Open trips of 1 to 2 GB, where they fit");
   group.add_number("--fast-share", fleet.fast_share, "Share of the vehicles that are fast", 0, 1);
   group.add_number("--fast-factor", fleet.fast_factor, "Relative append rate of a fast vehicle", 1);
