@@ -10,6 +10,10 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kRetryInterval = 200ms;
+// After a failover, a large index loads only once the other recoveries and the held requests have had the CPU and the
+// network.
+constexpr Duration kIndexLoadDelay = 1s;
+constexpr uint64_t kMinDelayedIndexBytes = uint64_t{4} << 20;
 
 }  // namespace
 
@@ -56,6 +60,10 @@ Task<> Checkpointer::write_due_checkpoints() {
 
 Task<> Checkpointer::maintain_index() {
   ObjectIndex& index = state_.get_index();
+  const pb::RangeRoot& root = root_store_.get_root();
+  if (root.committed_lsn() > root.checkpoint_lsn() && index.get_statistics().memory_bytes >= kMinDelayedIndexBytes) {
+    co_await runtime_.sleep_for(kIndexLoadDelay);
+  }
   while (!co_await index.load_all_blocks()) co_await runtime_.sleep_for(kRetryInterval);
   while (true) {
     if ((co_await index.merge_runs()).value_or(false)) {

@@ -1,0 +1,48 @@
+# Failover time and index size
+
+## Problem
+
+A gateway owns 300 million objects, and all must be served again within 1 s of a kill and 2 s of a pause. docs/large-failover.md has
+the method. All figures below come from one machine at a load average of 45 to 90. Versions were run one after the other, not
+alternately, so only large differences mean anything.
+
+## What depended on size
+
+I expected manifests and block directories to be the part that grows. They were not: a range of 10 million objects and about 1,600
+segments recovered in at most 0.11 s. Two other things grew.
+
+**The kernel frees a killed process's memory before it closes its sockets.** The controller saw the first refused connection 95 ms after
+SIGKILL at 3 million objects, and 459 ms after it at 30 million. At 300 million the 1.2 s heartbeat timeout would have come first. The
+gateway now starts an idle process with `clone(CLONE_VM)`, which outlives it and frees the memory afterwards. Detection at 30 million
+then took 59, 10 and 16 ms. Huge pages would also shorten the teardown, but only by a factor and only where the host grants them; they
+were not tried.
+
+**Background loading competed with recovery.** The faster detection alone gained nothing that clients could see. Ranges that had
+recovered started to load all their blocks while other ranges of the same thread were recovering and held requests were reading blocks
+on demand. An index of 4 MiB or more now waits 1 s after a failover, which delays its GC and repair by as much.
+
+| Version, 30 million objects | Kill, until every range has answered | Pause |
+|---|---|---|
+| First | 1.05 s | 1.84 s |
+| Sockets close first | 1.15, 1.28, 1.95 s | 2.03 s |
+| Also, loading waits 1 s | 0.43, 0.70, 0.99 s | 1.70 s |
+
+## Alternatives
+
+Neither was built. Their times follow from rates measured in the same trials, with 12 surviving threads.
+
+| Recovery | Measured | 30 million objects | 300 million, extrapolated |
+|---|---|---|---|
+| Blocks on demand | | 0.4 to 1.0 s | About the same |
+| Load the whole checkpoint first | Without the delay, 1.7 GB were loaded and counted 3.3 to 8.0 s after a kill | 3.3 to 8.0 s | 30 to 80 s, and at least 15 s on twelve links of 100 MB/s |
+| Scan the zones' summaries | Recovery read and replayed 244,000 records in 0.24 s at best, or 1 million/s with its fixed costs | 80 s for 80 million records | 800 s |
+
+## The bulk loader
+
+Loading through S3 at the 30,000 appends/s that one client thread reached would take over seven hours for 800 million chunks. The loader
+builds slices of 400,000 entries in separate indexes and concatenates their tables into one run, so nothing is merged and its memory
+stays small. One thread builds 10 million objects and 17 million trip chunks in 31 s.
+
+Chunks outside the sample name nonexistent records in real segments. That would make a segment's estimated live bytes many times its
+capacity, and the resulting fill would stop repair, so the estimate is now capped at the capacity. With 30 million objects loaded, a
+killed target's segments had three replicas again after 23 s, of which 20 s is the restart grace period.
