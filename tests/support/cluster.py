@@ -107,14 +107,20 @@ class Cluster:
 
 
 @contextlib.contextmanager
+def run_cluster_at_port(directory: Path, base_port: int, **options: object) -> Iterator[Cluster]:
+    """Starts a cluster with the `options` of Cluster.start, and removes it at the end."""
+    cluster = Cluster(directory, base_port)
+    try:
+        cluster.start(base_port=base_port, **options)
+        yield cluster
+    finally:
+        if (directory / "cluster.json").exists():
+            cluster.stop()
+        cluster.delete_data()
+
+
+@contextlib.contextmanager
 def run_cluster(directory: Path, **options: object) -> Iterator[Cluster]:
-    """Starts a cluster on free ports with the `options` of Cluster.start, and removes it at the end."""
-    with reserve_port_block() as base_port:
-        cluster = Cluster(directory, base_port)
-        try:
-            cluster.start(base_port=base_port, **options)
-            yield cluster
-        finally:
-            if (directory / "cluster.json").exists():
-                cluster.stop()
-            cluster.delete_data()
+    """Calls run_cluster_at_port with a free block of ports."""
+    with reserve_port_block() as base_port, run_cluster_at_port(directory, base_port, **options) as cluster:
+        yield cluster

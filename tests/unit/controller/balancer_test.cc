@@ -13,9 +13,9 @@ class BalancerTest : public ControllerFixture, public testing::WithParamInterfac
         {.gateway_count = 4, .thread_count = 3, .target_count = 12, .drive_count = 4, .zones_per_drive = GetParam()});
   }
 
-  void set_uniform_load(const std::string& prefix) {
+  void set_uniform_load(const std::string& prefix, int key_count = kKeyCount) {
     workload_.keys.clear();
-    for (int index = 0; index < kKeyCount; ++index) workload_.keys[prefix + make_key(index)].request_rate = 10;
+    for (int index = 0; index < key_count; ++index) workload_.keys[prefix + make_key(index)].request_rate = 10;
   }
 
   // Returns the load of the busiest thread divided by the mean.
@@ -30,13 +30,13 @@ class BalancerTest : public ControllerFixture, public testing::WithParamInterfac
     return max_load * static_cast<double>(gateways_.size()) / total_load;
   }
 
-  bool wait_until_balanced() {
+  bool wait_until_balanced(Duration timeout = 15s) {
     const TimePoint start_time = runtime_.get_time();
     const auto is_balanced = [&] {
       runtime_.run_for(200ms);
       return get_load_ratio() <= 1.25;
     };
-    const bool result = wait_until(is_balanced, 15s);
+    const bool result = wait_until(is_balanced, timeout);
     RecordProperty("balance_time_ms", static_cast<int>((runtime_.get_time() - start_time) / 1ms));
     return result;
   }
@@ -119,6 +119,27 @@ TEST_P(BalancerTest, SplitsLargeIndexesAndMergesAfterDeletion) {
   workload_.keys.clear();
   runtime_.run_for(3min);
   EXPECT_EQ(read_roots().size(), 12);
+}
+
+// 64 zones per drive allow 273 ranges for the 96 threads, and 10,000 allow 384.
+class LargeBalancerTest : public BalancerTest {
+ protected:
+  void SetUp() override {
+    start_cluster({.gateway_count = 48,
+                   .thread_count = 2,
+                   .target_count = 320,
+                   .drive_count = 12,
+                   .zones_per_drive = GetParam()});
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(ZonesPerDrive, LargeBalancerTest, testing::Values(64, 10'000));
+
+TEST_P(LargeBalancerTest, SpreadsEachNewDateWithin30Seconds) {
+  for (int day = 10; day < 12; ++day) {
+    set_uniform_load(fmt::format("2027-01-{}/", day), 8000);
+    EXPECT_TRUE(wait_until_balanced(30s)) << "day=" << day;
+  }
 }
 
 }  // namespace
