@@ -11,7 +11,8 @@
 namespace zonestore {
 namespace {
 
-constexpr Duration kHeadroomLifetime = 2ms;
+constexpr Duration kMinHeadroomLifetime = 2ms;
+constexpr Duration kHeadroomLifetimePerTarget = 100us;  // Its computation visits every target.
 constexpr double kReserveFraction = 0.003;
 constexpr double kThrottleFraction = 0.005;
 // After a restart of all gateways, every range needs a new log, checkpoint and survivor segment before GC frees any.
@@ -79,7 +80,8 @@ double SpaceMonitor::get_segment_pressure(const pb::Segment& segment) {
 
 const Headroom& SpaceMonitor::get_headroom() {
   if (services_.runtime.get_time() < headroom_expiry_time_) return headroom_;
-  headroom_expiry_time_ = services_.runtime.get_time() + kHeadroomLifetime;
+  const Duration lifetime = kHeadroomLifetimePerTarget * std::ssize(services_.view.get_targets());
+  headroom_expiry_time_ = services_.runtime.get_time() + std::max(kMinHeadroomLifetime, lifetime);
   std::map<std::string_view, double> free_bytes;
   std::map<std::string_view, double> throttle_bytes;
   std::map<std::string_view, double> gc_zone_counts;

@@ -20,6 +20,8 @@ constexpr int kSilenceTimeoutFactor = 10;
 constexpr Duration kLatencyComparisonInterval = 50ms;
 constexpr uint32_t kSlowLatencyRatio = 4;
 constexpr size_t kMaxSpaceRequestCount = 16;
+// Bounds a thread's mean request rate at any target count. The cluster map supplies the counts that are not recent.
+constexpr Duration kMinSpaceRequestInterval = 8ms;
 
 // An allocation of no replicas changes nothing and returns the target's space.
 pb::AllocateZoneRequest make_probe_request(uint32_t target_id) {
@@ -114,6 +116,7 @@ std::pair<uint32_t, double> TargetMonitor::rank_free_space(const pb::Segment& se
 }
 
 void TargetMonitor::refresh_space(Duration max_age) {
+  max_age = std::max(max_age, kMinSpaceRequestInterval * std::ssize(view_.get_targets()));
   const TimePoint now = runtime_.get_time();
   std::vector<std::pair<TimePoint, uint32_t>> outdated;
   for (const auto& [target_id, target] : view_.get_targets()) {
