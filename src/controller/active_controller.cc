@@ -33,7 +33,7 @@ Task<Result<void>> ActiveController::load_cluster() {
   ZS_CO_ASSIGN(const auto cluster, parse_entry<pb::ClusterRecord>(entry));
   state_.cluster_id = cluster.cluster_id();
   ZS_CO_TRY(co_await state_.load_roots());
-  if (entry.revision == 0) ZS_CO_TRY(co_await create_cluster());
+  if (entry.revision == 0 && state_.halt_reason.empty()) ZS_CO_TRY(co_await create_cluster());
   ZS_CO_TRY(co_await registry_.load_nodes());
   publish_targets(state_);
   update_summary();

@@ -34,6 +34,7 @@ class RebuildAttempt {
 
   Task<Result<RebuildReport>> rebuild_keys() {
     ZS_CO_TRY(co_await claim_halt_key());
+    ZS_CO_TRY(co_await ensure_cluster_key());
     ZS_CO_TRY(co_await wait_for_targets());
     // A target that mounts its drives rewrites the key.
     ZS_CO_TRY(co_await claim_halt_key());
@@ -89,6 +90,15 @@ class RebuildAttempt {
     }
     ZS_CO_TRY(revision);
     co_return {};
+  }
+
+  // A controller creates no cluster in a halted etcd, and registers no target without one. A new term loads the key.
+  Task<Result<void>> ensure_cluster_key() {
+    ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await environment_.coordinator.read_key(kClusterKey));
+    if (entry.revision != 0) co_return {};
+    pb::ClusterRecord cluster;
+    cluster.set_cluster_id(environment_.runtime.generate_random() | 1);
+    co_return co_await commit_writes({.writes = {{kClusterKey, cluster.SerializeAsString()}, {kLeaderKey, ""}}});
   }
 
   Task<Result<void>> wait_for_targets() {

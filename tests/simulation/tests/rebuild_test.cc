@@ -47,6 +47,19 @@ TEST_F(RebuildTest, EmptyCoordinatorGivesNoDefiniteAnswer) {
   EXPECT_FALSE(run_task(client.execute_bucket_request(kMainBucket, RequestKind::kPut)).is_definite());
 }
 
+TEST_F(RebuildTest, RestoresCoordinatorThatWasErasedUnderRunningNodes) {
+  append_chunks(3);
+  const std::string cluster_record = read_value(kClusterKey);
+  cluster.get_coordinator_store().restore_snapshot({});
+  simulator.run_for(5s);
+  ASSERT_NE(read_value(kHaltKey), "");
+  ASSERT_EQ(read_value(kClusterKey), "");
+  lose_coordinator(cluster.get_coordinator_store().get_snapshot());
+  expect_rebuild();
+  EXPECT_EQ(read_value(kClusterKey), cluster_record);
+  expect_complete_trip();
+}
+
 TEST_F(RebuildTest, RefusesClusterThatServes) {
   append_chunks(1);
   const uint64_t epoch = cluster.read_roots().at(0).epoch();
