@@ -25,6 +25,9 @@ so with one member killed and one paused, it would have waited for a quorum that
 It now asks etcd. The generation of a member's data also advanced only at a start, so a copy made while it ran looked
 current after a clean stop. It now advances at both.
 
+The test that executes the runbook's procedure once timed out in `member remove`, probably because the stopped member had
+been the leader. The procedure now waits for a leader first.
+
 ## The stored cluster
 
 The first generator overwrote one object beside a growing trip until GC had copied 1 MiB. That took 5 minutes and gave
