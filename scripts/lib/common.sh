@@ -35,7 +35,7 @@ install_build_packages() {
   install_packages ccache clang-19 cmake etcd-client etcd-server libabsl-dev libboost1.81-dev libclang-rt-19-dev \
     libcli11-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libmimalloc-dev libprotobuf-dev libpugixml-dev \
     libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libxxhash-dev mold ninja-build nlohmann-json3-dev \
-    openssl pkg-config prometheus-cpp-dev protobuf-compiler zlib1g-dev
+    openssl patch pkg-config prometheus-cpp-dev protobuf-compiler zlib1g-dev
 }
 
 # Usage: build_targets PRESET TARGET...

@@ -16,5 +16,7 @@ if(ZONESTORE_SANITIZERS)
 endif()
 add_test(NAME simulation_test COMMAND simulation_test)
 add_test(NAME simulation_sample COMMAND zonestore_simulator --seeds 1:${sample_seed_count})
+add_test(NAME simulation_takeovers COMMAND zonestore_simulator --takeovers --seeds 1:${sample_seed_count})
+add_test(NAME simulation_planted_bugs_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted_bugs/run.py --check)
 add_test(NAME simulation_regressions
   COMMAND zonestore_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)

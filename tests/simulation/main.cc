@@ -9,6 +9,7 @@
 
 #include "simulation/runner/random_run.h"
 #include "simulation/runner/seed_pool.h"
+#include "simulation/runner/takeover_run.h"
 
 namespace zonestore::simulation {
 namespace {
@@ -19,6 +20,7 @@ struct Options {
   std::string seed_file;
   size_t job_count = std::thread::hardware_concurrency();
   int cpu_limit_seconds = 120;
+  bool runs_takeovers = false;
   bool traces_events = false;
   bool traces_messages = false;
   bool prints_probes = false;
@@ -33,6 +35,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--jobs", options.job_count, "Worker processes")->check(CLI::PositiveNumber);
   app.add_option("--cpu-limit", options.cpu_limit_seconds, "CPU seconds after which a seed fails")
       ->check(CLI::PositiveNumber);
+  app.add_flag("--takeovers", options.runs_takeovers, "Run directed takeover schedules instead of random faults");
   app.add_flag("--trace", options.traces_events, "Print faults, operations, probes and logs in virtual time");
   app.add_flag("--trace-messages", options.traces_messages, "Also print RPCs and coordinator writes");
   app.add_flag("--probes", options.prints_probes, "Print the execution count of every probe");
@@ -71,7 +74,7 @@ int run_simulator(int argument_count, char** arguments) {
   if (options.traces_messages) trace_level = TraceLevel::kMessages;
   const PoolResult result =
       run_seed_pool(options.seeds, options.job_count, options.cpu_limit_seconds, [&](uint64_t seed) {
-        const RunResult run = run_seed(seed, trace_level);
+        const RunResult run = (options.runs_takeovers ? run_takeover_seed : run_seed)(seed, trace_level);
         if (run.violation) fmt::print("seed={} FAILED at {}\n", seed, *run.violation);
         if (options.seeds.size() == 1) {
           fmt::print("seed={} trace_hash={:016x} event_count={} virtual_time={:.1f}s\n", seed, run.trace_hash,

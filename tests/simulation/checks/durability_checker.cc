@@ -21,7 +21,8 @@ DurabilityChecker::DurabilityChecker(SimulatedCluster& cluster, History& history
       media.set_reset_observer([this, &drive](ZoneId zone_id) { check_reset(drive, zone_id); });
     }
   }
-  history.on_write_acknowledged = std::bind_front(&DurabilityChecker::check_acknowledgement, this);
+  history.on_write_acknowledged = std::bind_front(&DurabilityChecker::check_visible_write, this, "acknowledged");
+  history.on_write_observed = std::bind_front(&DurabilityChecker::check_visible_write, this, "read");
 }
 
 DurabilityChecker::Drive& DurabilityChecker::get_drive(const SimulatedMedia& media) {
@@ -86,15 +87,15 @@ void DurabilityChecker::parse_records(Replica& replica, std::string_view bytes) 
   }
 }
 
-void DurabilityChecker::check_acknowledgement(const Operation& write) {
+void DurabilityChecker::check_visible_write(std::string_view event, const Operation& write) {
   for (const Buffer& part : write.request.body) {
     for (size_t offset = 0; offset < part.size(); offset += kMaxRecordPayloadSize) {
       const std::string_view payload = part.view().substr(offset, kMaxRecordPayloadSize);
       const ChunkDigest chunk{compute_crc32c(payload), payload.size()};
-      acknowledged_chunks_[chunk] = &write;
+      if (write.outcome == Outcome::kSucceeded) acknowledged_chunks_[chunk] = &write;
       if (const size_t domain_count = count_domains_in_best_segment(chunk); domain_count < kReplicaCount) {
-        cluster_.get_simulator().report_violation(fmt::format(
-            "acknowledged with a chunk flushed in domain_count={}: {}", domain_count, format_operation(write)));
+        cluster_.get_simulator().report_violation(fmt::format("{} with a chunk flushed in domain_count={}: {}", event,
+                                                              domain_count, format_operation(write)));
       }
     }
   }

@@ -14,7 +14,7 @@
 namespace zonestore::simulation {
 
 // Follows what is flushed on each drive by parsing the media, and believes no node. It reports a violation if:
-// - a write is acknowledged before each of its chunks is flushed in three failure domains of one segment;
+// - a write is acknowledged or read before each of its chunks is flushed in three failure domains of one segment;
 // - a reset leaves a chunk that is certainly live in fewer than three failure domains;
 // - a replica that has records is reset while a range root lists it.
 // A copy that a fault destroyed still counts for these checks.
@@ -65,7 +65,7 @@ class DurabilityChecker {
   void parse_header(Drive& drive, ZoneId zone_id);
   void parse_flushed_writes(Drive& drive);
   void parse_records(Replica& replica, std::string_view bytes);
-  void check_acknowledgement(const Operation& write);
+  void check_visible_write(std::string_view event, const Operation& write);
   size_t count_domains_in_best_segment(const ChunkDigest& chunk);
   void check_reset(Drive& drive, ZoneId zone_id);
   std::set<uint64_t> list_root_replica_ids() const;

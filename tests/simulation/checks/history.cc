@@ -19,6 +19,23 @@ void History::complete_operation(Operation& operation, Outcome outcome, Observat
   if (outcome == Outcome::kSucceeded && !operation.request.body.empty() && on_write_acknowledged) {
     on_write_acknowledged(operation);
   }
+  if (!operation.observation.bytes.empty() && on_write_observed) report_observed_writes(operation);
+}
+
+void History::report_observed_writes(const Operation& read) const {
+  constexpr size_t kUniquePrefixSize = sizeof(uint64_t);
+  const Observation& observation = read.observation;
+  for (const Operation& write : keys_.at(read.key)) {
+    const Request& request = write.request;
+    if (write.outcome != Outcome::kUnknown || request.body.size() < kUniquePrefixSize) continue;
+    if (request.append_offset < observation.bytes_offset) continue;
+    const uint64_t offset = request.append_offset - observation.bytes_offset;
+    if (offset + kUniquePrefixSize <= observation.bytes.size() &&
+        observation.bytes.slice(offset, kUniquePrefixSize).to_string() ==
+            request.body.slice(0, kUniquePrefixSize).to_string()) {
+      on_write_observed(write);
+    }
+  }
 }
 
 void History::record_read(const std::string& key, Timestamp invocation, Outcome outcome, Observation observation) {

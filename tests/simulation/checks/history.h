@@ -36,8 +36,12 @@ class History {
 
   // Called at the acknowledgement of each request that has a body.
   std::function<void(const Operation&)> on_write_acknowledged;
+  // Called with each write of unknown outcome whose first bytes a GET has just returned.
+  std::function<void(const Operation&)> on_write_observed;
 
  private:
+  void report_observed_writes(const Operation& read) const;
+
   Simulator& simulator_;
   uint64_t next_index_ = 0;
   std::map<std::string, KeyHistory> keys_;

@@ -40,13 +40,15 @@ void Network::send_request(const std::string& address, const RpcTransport::CallO
   if (endpoint.process != &reply.get_caller()) {
     Random& random = simulator_.get_random();
     if (random.draw_boolean(faults_.reset_probability)) fail_call(reply, ErrorCode::kConnectionLost);
+    // The duplicate may reach a later incarnation of the server.
+    const auto make_duplicate = [&] {
+      return [&endpoint, method_id = options.method_id, request, reply] {
+        if (endpoint.transport != nullptr) endpoint.transport->receive_request(method_id, request, reply);
+      };
+    };
+    if (options.is_idempotent && on_idempotent_request) on_idempotent_request(options.method_id, make_duplicate());
     if (options.is_idempotent && random.draw_boolean(faults_.duplicate_probability)) {
-      // The duplicate may reach a later incarnation of the server.
-      reply.get_caller().emit_output(random.draw_duration(10us, faults_.max_long_delay),
-                                     [&endpoint, method_id = options.method_id, request, reply] {
-                                       if (endpoint.transport == nullptr) return;
-                                       endpoint.transport->receive_request(method_id, request, reply);
-                                     });
+      reply.get_caller().emit_output(random.draw_duration(10us, faults_.max_long_delay), make_duplicate());
     }
   }
   transmit_request(endpoint, options.method_id, std::move(request), reply);

@@ -41,6 +41,9 @@ class Network {
   // Until the process listens again, its host neither refuses nor resets connections. Call it before the crash.
   void power_off_host(const Process& process) { powered_off_hosts_.insert(process.get_name()); }
 
+  // Called with the method id of each idempotent request, and an action that delivers a duplicate of that request.
+  std::function<void(uint16_t, Simulator::Action)> on_idempotent_request;
+
  private:
   friend class SimulatedTransport;
 

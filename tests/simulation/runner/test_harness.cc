@@ -48,6 +48,8 @@ Task<> TestHarness::retry_until_success(std::string goal, Duration timeout, std:
     const Problem problem = co_await attempt();
     if (!problem) co_return;
     if (is_last_attempt) {
+      // Only the first violation is kept, and a lack of progress must not hide an earlier wrong answer.
+      check_history(/*min_expiry_age=*/0s);
       simulator.report_violation(fmt::format("failed to {} within {}s: {}", goal, to_seconds(timeout), *problem));
       co_return;
     }
@@ -106,6 +108,24 @@ void TestHarness::check_history(std::optional<Duration> min_expiry_age) {
       simulator.report_violation(*std::move(violation));
     }
   }
+}
+
+Node& TestHarness::get_gateway(bool is_owner) {
+  const std::string address = cluster.read_roots().at(0).owner().address();
+  return **std::ranges::find_if(cluster.get_nodes(Role::kGateway), [&](const Node* node) {
+    return address.starts_with(node->process.get_name()) == is_owner;
+  });
+}
+
+std::vector<Node*> TestHarness::locate_first_segment(const ObjectName& name) {
+  const Result<pb::ObjectPlacement> placement = run_task(cluster.call_gateway<pb::ObjectPlacement>(
+      [name](GatewayThread thread) { return thread.service.locate_object(name); }));
+  std::vector<Node*> targets;
+  for (const pb::ObjectPlacement::Replica& replica : placement.value().segments(0).replicas()) {
+    targets.push_back(*std::ranges::find(cluster.get_nodes(Role::kTarget), replica.target(),
+                                         [](const Node* node) { return node->process.get_name(); }));
+  }
+  return targets;
 }
 
 }  // namespace zonestore::simulation

@@ -39,6 +39,11 @@ class TestHarness {
   Task<std::vector<std::pair<ObjectName, uint64_t>>> read_all_objects(Duration timeout);
   void check_history(std::optional<Duration> min_expiry_age = {});
 
+  // Returns the owner of the first range, or the first gateway that is not.
+  Node& get_gateway(bool is_owner);
+  // Returns the targets that hold the object's first segment. Requires: the object is readable.
+  std::vector<Node*> locate_first_segment(const ObjectName& name);
+
   Simulator simulator;
   SimulatedCluster cluster;
   History history;

@@ -32,6 +32,13 @@ TEST_F(CheckerTest, ReportsAcknowledgementWithoutFlushedCopies) {
   expected_violation = HasSubstr("acknowledged with a chunk flushed in domain_count=");
 }
 
+TEST_F(CheckerTest, ReportsReadOfWriteWithoutFlushedCopies) {
+  const Buffer body = make_body(client.allocate_id(), kChunkSize);
+  history.begin_operation(make_history_key(trip), {.kind = RequestKind::kPut, .body = body});
+  history.record_read(make_history_key(trip), history.take_timestamp(), Outcome::kSucceeded, {.bytes = body});
+  expected_violation = HasSubstr("read with a chunk flushed in domain_count=0");
+}
+
 TEST_F(CheckerTest, ReportsResetOfListedSegment) {
   append_chunks(1);
   reset_data_zones();

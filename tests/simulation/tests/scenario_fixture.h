@@ -49,24 +49,7 @@ class ScenarioTest : public testing::Test, public TestHarness {
     EXPECT_EQ(response.observation.bytes.size(), trip_size);
   }
 
-  Node& get_gateway(bool is_owner) {
-    const std::string address = cluster.read_roots().at(0).owner().address();
-    return **std::ranges::find_if(cluster.get_nodes(Role::kGateway), [&](const Node* node) {
-      return address.starts_with(node->process.get_name()) == is_owner;
-    });
-  }
-
-  // Returns the targets that hold the trip's first segment.
-  std::vector<Node*> locate_trip() {
-    const Result<pb::ObjectPlacement> placement = run_task(cluster.call_gateway<pb::ObjectPlacement>(
-        [this](GatewayThread thread) { return thread.service.locate_object(trip); }));
-    std::vector<Node*> targets;
-    for (const pb::ObjectPlacement::Replica& replica : placement.value().segments(0).replicas()) {
-      targets.push_back(*std::ranges::find(cluster.get_nodes(Role::kTarget), replica.target(),
-                                           [](const Node* node) { return node->process.get_name(); }));
-    }
-    return targets;
-  }
+  std::vector<Node*> locate_trip() { return locate_first_segment(trip); }
 
   void destroy_target(Node& target) {
     target.process.crash_process();
