@@ -53,6 +53,10 @@ recovery, and a restarted replica was missed if the view changed between its all
 A separate reserve for recovery's rewrite (log 2, survivors 3) was tried and removed. It left zones unused while deletes
 were refused, and storing records in the root made it unnecessary.
 
+After these fixes seeds 1 to 10,000 passed, at 0.23 CPU-seconds each on a loaded machine, and executed 131 of 134 probes.
+Of 12,000 further seeds, three failed through a mistake in the simulator, and two (31189, 38455) are the known failures
+in docs/simulator.md. Freeing dead segments during recovery, before the rewrite, might fix the first; it was not tried.
+
 ## Mistakes in the simulator
 
 These changed a check or a schedule, so each is listed with its reason.
@@ -66,6 +70,7 @@ These changed a check or a schedule, so each is listed with its reason.
 | Deletes failed after 33 injections of offline zones on a full cluster | They had destroyed the reserve. A run now has at most four |
 | Recovery waited with one torn replica, one wiped and one on a target lost for good | It cannot tell that from a partition, so waiting is right. The run now replaces the target |
 | A stale drive was erased before repair, after its superblock zone went offline | That fault now counts as the loss of the drive |
+| A rollback restored the image of a foreign drive, which no operator then wiped | A foreign drive is not rolled back |
 | Zones stayed in use on a failed drive | The leak check skips drives that wait for an operator |
 | Two more targets were stopped while damage was still undetected | The run first waits for heartbeats, for stale drives and for a scrub |
 | A restored etcd brought back a drain, a cluster id from before a rebuild, or met a heartbeat duplicated across the restart | The run undrains, takes a new snapshot, and waits out the delays |

@@ -52,6 +52,9 @@ bool collect_seeds(Options& options) {
 }
 
 void print_summary(const Options& options, const PoolResult& result) {
+  for (const uint64_t seed : result.aborted_seeds) {
+    fmt::print("seed={} FAILED: a signal or the CPU limit ended its process\n", seed);
+  }
   size_t executed_count = 0;
   for (const auto& [name, count] : result.probe_counts) {
     executed_count += count > 0 ? 1 : 0;

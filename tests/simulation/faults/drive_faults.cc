@@ -112,6 +112,7 @@ void FaultInjector::lose_target() {
 void FaultInjector::roll_back_drive() {
   Node& target = draw_damaged_target();
   SimulatedMedia& drive = draw_drive(target);
+  if (foreign_drives_.contains(&drive)) return;
   target.process.crash_process();
   start_node(target);
   schedule_step(random_.draw_duration(100ms, 8s), [this, &target, &drive, image = drive.take_snapshot()]() mutable {
@@ -140,7 +141,9 @@ void FaultInjector::insert_foreign_drive() {
   SimulatedMedia& drive = draw_drive(target);
   replace_content(target, drive, source.drives.front().take_snapshot());
   start_node(target);
+  foreign_drives_.insert(&drive);
   schedule_undo([this, &target, &drive] {
+    foreign_drives_.erase(&drive);
     replace_content(target, drive, std::nullopt);
     start_node(target);
   });

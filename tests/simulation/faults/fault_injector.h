@@ -115,6 +115,7 @@ class FaultInjector {
   std::map<uint64_t, Simulator::Action> pending_undos_;
   std::map<std::string_view, uint64_t> probe_counts_;
   std::vector<Node*> damaged_targets_;
+  std::set<const SimulatedMedia*> foreign_drives_;
   Node* lost_target_ = nullptr;
   int disabled_zone_count_ = 0;
 };

@@ -71,8 +71,7 @@ PoolResult run_seed_pool(std::span<const uint64_t> seeds, size_t job_count, int 
 
   PoolResult result{.cpu_seconds = get_children_cpu_seconds() - start_cpu_seconds};
   for (size_t index = 0; index < seeds.size(); ++index) {
-    if (has_returned[index] == 0)
-      fmt::print("seed={} FAILED: a signal or the CPU limit ended its process\n", seeds[index]);
+    if (has_returned[index] == 0) result.aborted_seeds.push_back(seeds[index]);
     if (has_passed[index] == 0) result.failed_seeds.push_back(seeds[index]);
   }
   size_t probe_index = 0;

@@ -11,6 +11,7 @@ namespace zonestore::simulation {
 
 struct PoolResult {
   std::vector<uint64_t> failed_seeds;
+  std::vector<uint64_t> aborted_seeds;  // The failed seeds that ended their process.
   std::map<std::string_view, uint64_t> probe_counts;
   double cpu_seconds = 0;
 };
