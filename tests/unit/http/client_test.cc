@@ -70,9 +70,9 @@ TEST_P(HttpClientTest, ReconnectsAfterServerClosesIdleConnection) {
 }
 
 TEST(HttpEndpointTest, ParsesSchemeHostAndPort) {
-  EXPECT_THAT(parse_http_endpoint("http://node1:9000/").value(), testing::FieldsAre("node1:9000", false));
+  EXPECT_THAT(parse_http_endpoint("http://store:9000/").value(), testing::FieldsAre("store:9000", false));
   EXPECT_THAT(parse_http_endpoint("https://[::1]").value(), testing::FieldsAre("[::1]:443", true));
-  for (const char* url : {"", "node1:80", "ftp://node1", "http://", "http://node1/path", "http://user@node1"}) {
+  for (const char* url : {"", "store:80", "ftp://store", "http://", "http://store/path", "http://user@store"}) {
     EXPECT_FALSE(parse_http_endpoint(url)) << url;
   }
 }

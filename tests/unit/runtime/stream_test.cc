@@ -30,10 +30,10 @@ class StreamTest : public LoopbackTest {
 };
 
 TEST(SocketAddressTest, ParsesOnlyHostAndPort) {
-  for (const char* address : {"node1:9000", "127.0.0.1:0", "[::1]:65535"}) {
+  for (const char* address : {"store:9000", "127.0.0.1:0", "[::1]:65535"}) {
     EXPECT_EQ(format_host_port(parse_host_port(address).value()), address);
   }
-  for (const char* address : {"", "80", "node1", "node1:", ":80", "::1:80", "node1:65536", "node1:-1", "node1:80x"}) {
+  for (const char* address : {"", "80", "store", "store:", ":80", "::1:80", "store:65536", "store:-1", "store:80x"}) {
     EXPECT_TRUE(has_error(parse_host_port(address), ErrorCode::kInvalidArgument)) << address;
   }
 }
