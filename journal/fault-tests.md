@@ -14,6 +14,17 @@ node has its own group id, and nftables copies that id to the connection's mark.
 | `cluster start` of an etcd member failed | It kept retrying a promotion that had succeeded | It checks whether the member is still a learner |
 | `status --json` was not JSON | A warning went to standard output | Commands log to standard error |
 
+## Two paused targets
+
+`bench/failover.py` gave longest waits of either 60 ms or 400 to 500 ms. The first guess was the busy disk, but memory
+drives gave the same. Every long wait coincided with a planned range change: the closing range's checkpoint waited for
+its full 400 ms append timeout. That append now ends as soon as its target stops answering probes.
+
+| 12 targets, memory drives, 500 appends/s, a busy machine | Trials | Median | Maximum |
+| --- | --- | --- | --- |
+| Before | 10 | 232 ms | 515 ms |
+| After | 12 | 134 ms | 196 ms |
+
 ## Open: losing one of eight domains at 85% fill
 
 New data and GC survivors get three copies, and replace data that has two. At constant user bytes the survivors head for
