@@ -44,6 +44,7 @@ write or returned stale object data. Almost every bug was a permanent loss of pr
 | The wait for slow replicas included the time of the restore check | A failover with three silent targets took 8 s instead of 5 | The first attempt uses the short wait |
 | A summary listed an uncommitted record whose only copy had a corrupt payload | Recovery retried its rewrite forever | A damaged replica verifies payloads before it answers recovery |
 | A transient read or append error, or a jump of the clock, failed a drive that was being mounted | It stayed out until the next restart | Retry, and count the timeout in ticks |
+| A rebuilt root declared a partly stored record committed | It became readable with two copies | Only a later record proves three copies |
 | An interrupted DeleteBucket left its uploads | Leaked zones | The lifecycle worker aborts them |
 | After etcd was restored, bucket requests were answered from it even during the halt | Stale answers about buckets | The catalog's version is confirmed with a range first |
 
@@ -55,7 +56,10 @@ were refused, and storing records in the root made it unnecessary.
 
 After these fixes seeds 1 to 10,000 passed, at 0.23 CPU-seconds each on a loaded machine, and executed 131 of 134 probes.
 Of 12,000 further seeds, three failed through a mistake in the simulator, and two (31189, 38455) are the known failures
-in docs/simulator.md. Freeing dead segments during recovery, before the rewrite, might fix the first; it was not tried.
+in docs/simulator.md. Another 12,000 found the bug in rebuilt roots, four more rewrites without space (50958, 52601,
+54322, 59382), one more full cluster that lost a target (61087), and 56076, where recovery lacked a third failure domain
+for a reason not yet found. Not tried for the rewrites: bounding the segments with uncommitted records while zones are
+scarce, or freeing dead segments before the rewrite.
 
 ## Mistakes in the simulator
 

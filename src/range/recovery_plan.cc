@@ -141,7 +141,7 @@ Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, st
   const std::vector<RecordCopy> copies = list_copies(root.checkpoint_lsn(), segments);
   std::vector<RecoveredRecord> records;
   std::vector<std::span<const RecordCopy>> record_copies;
-  uint64_t committed_lsn = root.committed_lsn();
+  uint64_t replicated_lsn = 0;
   for (std::span<const RecordCopy> remaining = copies; !remaining.empty();) {
     const auto group = take_group(remaining, [](const RecordCopy& copy) { return copy.lsn; });
     const pb::RecordHeader& header = *group.front().header;
@@ -149,7 +149,7 @@ Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, st
     if (!recovered.record.ParseFromString(header.metadata())) {
       return make_error(ErrorCode::kCorruption, "the metadata of lsn={} is malformed", header.lsn());
     }
-    committed_lsn = std::max(committed_lsn, recovered.record.committed_lsn());
+    replicated_lsn = std::max(replicated_lsn, recovered.record.committed_lsn());
     if (header.lsn() == root.checkpoint_lsn() + records.size() + 1) {
       records.push_back(std::move(recovered));
       record_copies.push_back(group);
@@ -157,6 +157,8 @@ Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, st
       ZS_PROBE("recovery.record_after_gap");
     }
   }
+  // The bound in a rebuilt root includes partly stored records, so it does not prove three copies.
+  const uint64_t committed_lsn = std::max(replicated_lsn, root.committed_lsn());
   // Dropping these records avoids a rewrite, for which a full cluster may have no zone. An epoch start has no effects.
   for (size_t index = std::max(committed_lsn, root.checkpoint_lsn()) - root.checkpoint_lsn(); index < records.size();
        ++index) {
@@ -175,7 +177,7 @@ Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, st
                       last_lsn, committed_lsn);
   }
   for (size_t index = 0; index < records.size(); ++index) {
-    choose_location(records[index], record_copies[index], record_copies[index].front().lsn <= committed_lsn, segments);
+    choose_location(records[index], record_copies[index], record_copies[index].front().lsn <= replicated_lsn, segments);
   }
   return records;
 }
