@@ -24,11 +24,6 @@ std::optional<std::string> get_list_start(const ListQuery& query) {
 
 }  // namespace
 
-Task<Result<std::shared_ptr<const pb::Bucket>>> GatewayService::get_bucket(std::string name, bool allow_cached) {
-  if (auto cached = catalog_.find_cached_bucket(name); cached && allow_cached) co_return cached;
-  co_return co_await catalog_.load_bucket(std::move(name));
-}
-
 Task<Result<pb::ObjectInfo>> GatewayService::write_object(ObjectName name, pb::WriteOperation write, BodySource& body) {
   ObjectWriter writer(reads_, make_client(std::move(name.bucket)), std::move(name.key), std::move(write), body);
   Result<pb::ObjectInfo> object = co_await writer.write_object();

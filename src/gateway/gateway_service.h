@@ -17,7 +17,12 @@ class GatewayService final : public ObjectService {
   Task<Result<void>> create_bucket(std::string name) override { return buckets_.create_bucket(std::move(name)); }
   Task<Result<void>> delete_bucket(std::string name) override { return buckets_.delete_bucket(std::move(name)); }
   Task<Result<std::vector<pb::Bucket>>> list_buckets() override { return catalog_.load_all_buckets(); }
-  Task<Result<std::shared_ptr<const pb::Bucket>>> get_bucket(std::string name, bool allow_cached) override;
+  Task<Result<std::shared_ptr<const pb::Bucket>>> get_bucket(std::string name) override {
+    return catalog_.load_bucket(std::move(name));
+  }
+  std::shared_ptr<const pb::Bucket> find_cached_bucket(std::string_view name) const override {
+    return catalog_.find_cached_bucket(name);
+  }
   Task<Result<void>> update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify) override {
     return buckets_.update_bucket(std::move(name), std::move(modify));
   }

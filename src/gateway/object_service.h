@@ -81,8 +81,9 @@ class ObjectService {
   // Errors: kNoSuchBucket (from every operation below), kBucketNotEmpty.
   virtual Task<Result<void>> delete_bucket(std::string name) = 0;
   virtual Task<Result<std::vector<pb::Bucket>>> list_buckets() = 0;
-  // With `allow_cached`, the definition may be a few seconds old.
-  virtual Task<Result<std::shared_ptr<const pb::Bucket>>> get_bucket(std::string name, bool allow_cached) = 0;
+  virtual Task<Result<std::shared_ptr<const pb::Bucket>>> get_bucket(std::string name) = 0;
+  // Returns the definition, or null, as of a few seconds ago. It sends no request, so unsigned requests may use it.
+  virtual std::shared_ptr<const pb::Bucket> find_cached_bucket(std::string_view name) const = 0;
   virtual Task<Result<void>> update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify) = 0;
 
   // PUT, APPEND or UploadPart. The caller sets the `target`, `attributes` and `is_final` of `write`. A retried append

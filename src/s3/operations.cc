@@ -86,6 +86,9 @@ Result<void> check_header_support(std::string_view name, std::string_view value)
     return make_error(is_known ? S3Error::kNotImplemented : S3Error::kInvalidStorageClass,
                       "storage class {} is not supported; use STANDARD", value);
   }
+  if (name.ends_with("-expected-bucket-owner") && value != kAccountId) {
+    return make_error(S3Error::kAccessDenied, "{}={} is not the bucket's owner, {}", name, value, kAccountId);
+  }
   if (name.starts_with("x-amz-server-side-encryption") || name.starts_with("x-amz-copy-source-server-side") ||
       name.starts_with("x-amz-grant-") || name.starts_with("x-amz-object-lock-") ||
       (name == "x-amz-bucket-object-lock-enabled" && !equals_ignoring_case(value, "false")) ||

@@ -128,6 +128,7 @@ Task<Result<void>> S3Request::send_error(const Error& error) {
   const S3Error code = to_s3_error(error);
   HttpHeaders headers = make_headers();
   if (code == S3Error::kSlowDown) headers.add_header("Retry-After", "1");
+  if (code == S3Error::kNoSuchKey) headers.add_header("x-amz-delete-marker", "false");
   if (code == S3Error::kInvalidWriteOffset) {
     constexpr std::array<std::string_view, 3> kOffsetErrors = {"gap", "overlap", "conflict"};
     const size_t index = static_cast<size_t>(error.code) - static_cast<size_t>(ErrorCode::kOffsetGap);

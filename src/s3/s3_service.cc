@@ -97,7 +97,7 @@ class S3RequestProcessor final : public S3Service {
     const bool is_preflight = request.http.method == "OPTIONS";
     if (!is_preflight) {
       if (request.find_header("origin") && is_valid_bucket_name(request.name.bucket)) {
-        co_await s3_handlers::add_cors_headers(request);
+        s3_handlers::add_cors_headers(request);
       }
       if (!authenticator_.has_loaded_keys()) co_await authenticator_.wait_for_keys(kKeyLoadTimeout);
       ZS_CO_TRY(authenticator_.authenticate_request(request));

@@ -93,7 +93,7 @@ void XmlWriter::add_time(std::string_view name, int64_t unix_time_ms) {
 
 void XmlWriter::add_account(std::string_view name) {
   open_element(name);
-  append_markup("<ID>zonestore</ID><DisplayName>zonestore</DisplayName>");
+  output_.append("<ID>").append(kAccountId).append("</ID><DisplayName>").append(kAccountId).append("</DisplayName>");
   close_element(name);
 }
 

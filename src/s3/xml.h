@@ -10,6 +10,9 @@
 
 namespace zonestore {
 
+// The cluster has one account, which owns everything.
+inline constexpr std::string_view kAccountId = "zonestore";
+
 // Appends an XML document to a string. Element names are trusted; text is escaped.
 class XmlWriter {
  public:
@@ -30,7 +33,6 @@ class XmlWriter {
   void add_number(std::string_view name, uint64_t number);
   void add_boolean(std::string_view name, bool value) { add_text(name, value ? "true" : "false"); }
   void add_time(std::string_view name, int64_t unix_time_ms);
-  // The cluster has one account, which owns everything.
   void add_account(std::string_view name);
 
   std::string finish_document();

@@ -128,3 +128,14 @@ def test_upload_part_copy(s3, bucket):
     etag = s3.upload_part_copy(**arguments, CopySourceRange="bytes=2-4")["CopyPartResult"]["ETag"]
     complete_upload(s3, upload, [{"PartNumber": 1, "ETag": etag}])
     assert read_object(s3, bucket, "key") == b"234"
+
+
+def test_last_entry_of_resent_part_applies(s3, bucket):
+    upload = start_upload(s3, bucket, Tagging="a=1")
+    parts = upload_parts(s3, upload, [b"first"]) + upload_parts(s3, upload, [b"second"])
+    with expect_error(400, "InvalidPart"):
+        complete_upload(s3, upload, parts[::-1])
+    etag = complete_upload(s3, upload, parts)["ETag"]
+    response = s3.get_object(Bucket=bucket, Key="key", PartNumber=1)
+    assert (response["Body"].read(), response["ETag"], response["TagCount"]) == (b"second", etag, 1)
+    assert etag.endswith('-1"')

@@ -119,3 +119,25 @@ def test_access_log_names_reader_and_deleter(shared_cluster, bucket):
     path = shared_cluster.directory / "logs" / f"{gateway['name']}-access.log"
     wait_until(lambda: all(line in path.read_text() for line in expected_lines), f"{path} has {expected_lines}")
     assert credentials["secret_access_key"] not in path.read_text()
+
+
+def test_unsigned_requests_need_no_etcd(start_cluster):
+    cluster = start_cluster(gateways=1, targets=3, drives=1, drive_size="256MiB", backend="memory")
+    request_count = 500
+
+    def count_etcd_reads():
+        return cluster.sum_metric("etcd-0", "grpc_server_started_total", grpc_method="Range")
+
+    def send_requests(headers):
+        start_count = count_etcd_reads()
+        with requests.Session() as session:
+            for index in range(request_count):
+                method = "OPTIONS" if index % 2 else "GET"
+                response = session.request(method, f"{cluster.endpoints[0]}/missing-{index}/key", headers=headers)
+                assert response.status_code in (400, 403, 404)
+        return count_etcd_reads() - start_count
+
+    background_count = send_requests({})
+    count = send_requests({"Origin": "https://example.test", "Access-Control-Request-Method": "GET"})
+    assert count_etcd_reads() > 0
+    assert max(count, background_count) < request_count / 2

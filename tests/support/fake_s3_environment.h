@@ -32,7 +32,8 @@ class EmptyObjectService : public ObjectService {
   Task<Result<void>> create_bucket(std::string) override { return NoSuchBucket(); }
   Task<Result<void>> delete_bucket(std::string) override { return NoSuchBucket(); }
   Task<Result<std::vector<pb::Bucket>>> list_buckets() override { return NoSuchBucket(); }
-  Task<Result<std::shared_ptr<const pb::Bucket>>> get_bucket(std::string, bool) override { return NoSuchBucket(); }
+  Task<Result<std::shared_ptr<const pb::Bucket>>> get_bucket(std::string) override { return NoSuchBucket(); }
+  std::shared_ptr<const pb::Bucket> find_cached_bucket(std::string_view) const override { return nullptr; }
   Task<Result<void>> update_bucket(std::string, std::function<void(pb::BucketSettings&)>) override {
     return NoSuchBucket();
   }

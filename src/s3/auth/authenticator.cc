@@ -45,10 +45,10 @@ Result<SignatureFields> parse_authorization_header(std::string_view header) {
 Result<SignatureFields> parse_presigned_query(const S3Request& request) {
   const auto get_parameter = [&](std::string_view name) { return request.find_parameter(name).value_or(""); };
   const auto lifetime_s = parse_integer<int64_t>(get_parameter("X-Amz-Expires"));
-  if (get_parameter("X-Amz-Algorithm") != kSignatureAlgorithm || !lifetime_s || *lifetime_s < 0 ||
+  if (get_parameter("X-Amz-Algorithm") != kSignatureAlgorithm || !lifetime_s ||
       *lifetime_s > kMaxPresignedLifetimeSeconds) {
     return make_error(S3Error::kAuthorizationQueryParametersError,
-                      "X-Amz-Algorithm must be {} and X-Amz-Expires from 0 to {} seconds", kSignatureAlgorithm,
+                      "X-Amz-Algorithm must be {} and X-Amz-Expires at most {} seconds", kSignatureAlgorithm,
                       kMaxPresignedLifetimeSeconds);
   }
   return SignatureFields{.credential = get_parameter("X-Amz-Credential"),
@@ -75,7 +75,7 @@ Result<std::string> check_signing_time(const S3Request& request, const Signature
   if (!time_s) return make_error(S3Error::kAccessDenied, "the request needs a valid x-amz-date or Date header");
   const int64_t age_s = now_s - *time_s;
   if (fields.lifetime_s) {
-    if (age_s > *fields.lifetime_s || *fields.lifetime_s == 0) {
+    if (age_s > *fields.lifetime_s || *fields.lifetime_s <= 0) {
       return make_error(S3Error::kAccessDenied, "Request has expired");
     }
     if (age_s < -kMaxClockSkewSeconds) return make_error(S3Error::kAccessDenied, "Request is not valid yet");

@@ -37,7 +37,8 @@ Result<pb::Checksum> parse_checksum_header(const S3Request& request) {
     // A composite checksum ends in -PARTCOUNT.
     const auto bytes = decode_base64(take_token(value, '-'));
     if (!bytes || bytes->size() != get_checksum_definition(algorithm).size) {
-      return make_error(S3Error::kInvalidRequest, "Value for {} header is invalid.", name);
+      return make_error(S3Error::kBadDigest, "{} is not the base64 encoding of {} bytes", name,
+                        get_checksum_definition(algorithm).size);
     }
     checksum.set_algorithm(algorithm);
     checksum.set_value(*bytes);

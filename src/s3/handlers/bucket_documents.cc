@@ -38,7 +38,7 @@ Task<Result<void>> store_bucket_document(S3Request& request, std::string_view na
 }
 
 Task<Result<void>> send_bucket_document(S3Request& request, std::string_view name, S3Error missing_error) {
-  ZS_CO_ASSIGN(const auto bucket, co_await request.objects.get_bucket(request.name.bucket, /*allow_cached=*/false));
+  ZS_CO_ASSIGN(const auto bucket, co_await request.objects.get_bucket(request.name.bucket));
   const auto document = find_bucket_document(*bucket, name);
   if (!document) co_return make_error(missing_error, "the bucket has no {} configuration", name);
   co_return co_await request.send_xml(std::string(*document));

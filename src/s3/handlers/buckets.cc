@@ -72,7 +72,7 @@ Task<Result<void>> create_bucket(S3Request& request) {
 }
 
 Task<Result<void>> head_bucket(S3Request& request) {
-  ZS_CO_ASSIGN(const auto bucket, co_await request.objects.get_bucket(request.name.bucket, /*allow_cached=*/false));
+  ZS_CO_ASSIGN(const auto bucket, co_await request.objects.get_bucket(request.name.bucket));
   request.common_headers.add_header("x-amz-bucket-region", get_bucket_region(*bucket));
   co_return co_await request.send_status(200);
 }
@@ -83,7 +83,7 @@ Task<Result<void>> delete_bucket(S3Request& request) {
 }
 
 Task<Result<void>> get_bucket_location(S3Request& request) {
-  ZS_CO_ASSIGN(const auto bucket, co_await request.objects.get_bucket(request.name.bucket, /*allow_cached=*/false));
+  ZS_CO_ASSIGN(const auto bucket, co_await request.objects.get_bucket(request.name.bucket));
   XmlWriter xml("LocationConstraint");
   xml.append_text(find_bucket_document(*bucket, kLocationDocument).value_or(""));
   co_return co_await request.send_xml(xml.finish_document());
@@ -91,7 +91,7 @@ Task<Result<void>> get_bucket_location(S3Request& request) {
 
 // An empty configuration means that versioning was never enabled.
 Task<Result<void>> get_bucket_versioning(S3Request& request) {
-  ZS_CO_TRY(co_await request.objects.get_bucket(request.name.bucket, /*allow_cached=*/false));
+  ZS_CO_TRY(co_await request.objects.get_bucket(request.name.bucket));
   co_return co_await request.send_xml(XmlWriter("VersioningConfiguration").finish_document());
 }
 

@@ -65,12 +65,12 @@ void add_list_header(pugi::xml_node rule, const char* element_name, std::string_
 }
 
 // Adds the headers of the first matching rule. Errors: AccessForbidden if there is none.
-Task<Result<void>> apply_rules(S3Request& request, std::string_view method, std::string_view requested_headers) {
-  ZS_CO_ASSIGN(const auto bucket, co_await request.objects.get_bucket(request.name.bucket, /*allow_cached=*/true));
-  const auto text = find_bucket_document(*bucket, kDocumentName);
-  if (!text) co_return make_error(S3Error::kAccessForbidden, "the bucket has no CORS configuration");
+Result<void> apply_rules(S3Request& request, std::string_view method, std::string_view requested_headers) {
+  const auto bucket = request.objects.find_cached_bucket(request.name.bucket);
+  const auto text = bucket ? find_bucket_document(*bucket, kDocumentName) : std::nullopt;
+  if (!text) return make_error(S3Error::kAccessForbidden, "the bucket has no CORS configuration");
   pugi::xml_document document;
-  ZS_CO_ASSIGN(const pugi::xml_node root, parse_xml(document, *text, kRootName));
+  ZS_ASSIGN(const pugi::xml_node root, parse_xml(document, *text, kRootName));
   const std::string_view origin = request.find_header("origin").value_or("");
   HttpHeaders& headers = request.common_headers;
   headers.add_header("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method");
@@ -85,9 +85,9 @@ Task<Result<void>> apply_rules(S3Request& request, std::string_view method, std:
     add_list_header(rule, "AllowedMethod", "Access-Control-Allow-Methods", headers);
     add_list_header(rule, "ExposeHeader", "Access-Control-Expose-Headers", headers);
     add_list_header(rule, "MaxAgeSeconds", "Access-Control-Max-Age", headers);
-    co_return {};
+    return {};
   }
-  co_return make_error(S3Error::kAccessForbidden, "no CORS rule allows this origin, method and headers");
+  return make_error(S3Error::kAccessForbidden, "no CORS rule allows this origin, method and headers");
 }
 
 }  // namespace
@@ -119,14 +119,14 @@ Task<Result<void>> answer_preflight(S3Request& request) {
   if (!method || !request.find_header("origin")) {
     co_return make_error(S3Error::kBadRequest, "OPTIONS needs the headers Origin and Access-Control-Request-Method");
   }
-  ZS_CO_TRY(co_await apply_rules(request, *method, request.find_header("access-control-request-headers").value_or("")));
+  ZS_CO_TRY(apply_rules(request, *method, request.find_header("access-control-request-headers").value_or("")));
   co_return co_await request.send_status(200);
 }
 
-Task<> add_cors_headers(S3Request& request) {
+void add_cors_headers(S3Request& request) {
   const std::string_view method = request.find_header("access-control-request-method").value_or(request.http.method);
   // Without a matching rule the request proceeds, and the browser withholds the response from the page.
-  std::ignore = co_await apply_rules(request, method, "");
+  std::ignore = apply_rules(request, method, "");
 }
 
 }  // namespace zonestore::s3_handlers

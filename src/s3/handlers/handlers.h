@@ -21,14 +21,14 @@ Task<Result<void>> get_bucket_cors(S3Request& request);
 Task<Result<void>> delete_bucket_cors(S3Request& request);
 Task<Result<void>> answer_preflight(S3Request& request);
 // Adds to `request.common_headers` if a CORS rule matches the request's Origin.
-Task<> add_cors_headers(S3Request& request);
+void add_cors_headers(S3Request& request);
 
 // lifecycle.cc
 Task<Result<void>> put_bucket_lifecycle(S3Request& request);
 Task<Result<void>> get_bucket_lifecycle(S3Request& request);
 Task<Result<void>> delete_bucket_lifecycle(S3Request& request);
 // Adds x-amz-expiration if a lifecycle rule will delete `object`.
-Task<> add_expiration_header(S3Request& request, const pb::ObjectInfo& object, HttpHeaders& headers);
+void add_expiration_header(S3Request& request, const pb::ObjectInfo& object, HttpHeaders& headers);
 
 // tagging.cc
 Task<Result<void>> put_bucket_tagging(S3Request& request);

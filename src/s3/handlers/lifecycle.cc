@@ -161,18 +161,18 @@ Task<Result<void>> delete_bucket_lifecycle(S3Request& request) {
   co_return co_await request.send_status(204);
 }
 
-Task<> add_expiration_header(S3Request& request, const pb::ObjectInfo& object, HttpHeaders& headers) {
-  const auto bucket = co_await request.objects.get_bucket(request.name.bucket, /*allow_cached=*/true);
-  if (!bucket) co_return;
+void add_expiration_header(S3Request& request, const pb::ObjectInfo& object, HttpHeaders& headers) {
+  const auto bucket = request.objects.find_cached_bucket(request.name.bucket);
+  if (!bucket) return;
   const pb::LifecycleRule* earliest_rule = nullptr;
   int64_t earliest_time_s = 253402300800;  // The year 10000, which an HTTP date cannot express.
-  for (const pb::LifecycleRule& rule : (*bucket)->settings().lifecycle_rules()) {
+  for (const pb::LifecycleRule& rule : bucket->settings().lifecycle_rules()) {
     const auto time_s = get_expiration_time_s(rule, object);
     if (!time_s || *time_s >= earliest_time_s || !matches_lifecycle_rule(rule, request.name.key, object)) continue;
     earliest_rule = &rule;
     earliest_time_s = *time_s;
   }
-  if (earliest_rule == nullptr) co_return;
+  if (earliest_rule == nullptr) return;
   std::string value = fmt::format(R"(expiry-date="{}", rule-id=")", format_http_time(earliest_time_s));
   append_percent_encoded(value, earliest_rule->id(), /*keep_slashes=*/true);
   headers.add_header("x-amz-expiration", value + '"');

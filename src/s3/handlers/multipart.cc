@@ -35,11 +35,24 @@ Result<pb::Checksum> parse_upload_checksum_type(const S3Request& request) {
   return checksum;
 }
 
+std::optional<uint32_t> parse_listed_part_number(pugi::xml_node element) {
+  return parse_integer<uint32_t>(trim_whitespace(element.child_value("PartNumber")));
+}
+
+// A client that uploads a part twice may list both responses. Like the last upload, the last entry replaces the others.
+void remove_replaced_parts(pugi::xml_node root) {
+  for (pugi::xml_node element = root.child("Part"); !element.empty();) {
+    const pugi::xml_node previous = std::exchange(element, element.next_sibling("Part"));
+    const auto number = parse_listed_part_number(previous);
+    if (number && number == parse_listed_part_number(element)) root.remove_child(previous);
+  }
+}
+
 // Sets the parts and the MD5 of `operation`.
 Result<void> parse_part_list(pugi::xml_node root, pb::CompleteMultipartOperation& operation) {
   BodyHasher hasher(/*needs_md5=*/true, pb::CHECKSUM_NONE);
   for (const pugi::xml_node element : root.children("Part")) {
-    const auto number = parse_integer<uint32_t>(trim_whitespace(element.child_value("PartNumber")));
+    const auto number = parse_listed_part_number(element);
     if (!number || element.child("ETag").empty()) {
       return make_error(S3Error::kMalformedXML, "a Part needs a PartNumber and an ETag");
     }
@@ -181,6 +194,7 @@ Task<Result<void>> complete_multipart_upload(S3Request& request) {
   ZS_CO_ASSIGN(const pugi::xml_node root, parse_xml(document, text, "CompleteMultipartUpload"));
   pb::CompleteMultipartOperation operation;
   operation.set_multipart_id(multipart_id);
+  remove_replaced_parts(root);
   ZS_CO_TRY(parse_part_list(root, operation));
 
   Result<pb::ObjectInfo> object = co_await commit_upload(request, root, operation);

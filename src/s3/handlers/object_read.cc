@@ -138,7 +138,7 @@ Task<Result<void>> send_object(S3Request& request, Selection selection) {
   }
   const pb::ObjectInfo& object = reader ? reader->get_object() : object_without_reader;
   ZS_CO_ASSIGN(ResponseHead head, make_response_head(request, object, selection));
-  co_await add_expiration_header(request, object, head.headers);
+  add_expiration_header(request, object, head.headers);
   if (reader && head.content_length > 0) co_return co_await stream_object(request, *reader, std::move(head));
   request.start_response(head.status, std::move(head.headers), head.content_length);
   co_return {};

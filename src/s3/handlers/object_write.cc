@@ -53,7 +53,7 @@ Task<Result<void>> put_object(S3Request& request) {
   HttpHeaders headers = request.make_headers();
   headers.add_header("ETag", quote_etag(format_etag(object)));
   add_object_checksum_headers(object, headers);
-  co_await add_expiration_header(request, object, headers);
+  add_expiration_header(request, object, headers);
   co_return co_await request.send_response(200, std::move(headers));
 }
 

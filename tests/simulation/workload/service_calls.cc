@@ -193,7 +193,7 @@ Task<Result<Response>> serve_bucket_request(GatewayThread thread, std::string bu
   } else if (kind == RequestKind::kDelete) {
     ZS_CO_TRY(co_await thread.service.delete_bucket(bucket));
   } else {
-    ZS_CO_TRY(co_await thread.service.get_bucket(bucket, /*allow_cached=*/false));
+    ZS_CO_TRY(co_await thread.service.get_bucket(bucket));
   }
   co_return Response{.outcome = Outcome::kSucceeded};
 }
