@@ -28,7 +28,8 @@ next one assigns like any other.
 Validating against uncommitted state needs an overlay on the index, and a rule for answers that depend on it. A FIFO
 lock per key, held until commit, needs neither. The cost is one commit per round trip for a single key. A trip has one
 append in flight anyway. The lock belongs to the log entry, not to the request, so a cancelled request cannot release
-it early. Staged chunks release it at submission, or a large PUT would not pipeline.
+it early. Staged chunks release it at submission, or a large PUT would not pipeline. So do unconditional PUTs
+([s3-front-end.md](s3-front-end.md#overwrites-of-one-key)).
 
 ## Groups instead of uploads for mid-sized bodies
 

@@ -72,6 +72,14 @@ Task<Result<uint64_t>> GatewayService::create_multipart(ObjectName name, pb::Upl
   co_return response.upload().id().version();
 }
 
+Task<Result<pb::UploadInfo>> GatewayService::get_multipart(ObjectName name, uint64_t multipart_id) {
+  pb::RangeRequest request;
+  request.set_list_parts_of_upload(multipart_id);
+  request.set_omits_parts(true);
+  ZS_CO_ASSIGN(const pb::RangeResponse response, co_await send_request(std::move(name), std::move(request)));
+  co_return response.entries(0).upload();
+}
+
 Task<Result<std::vector<pb::UploadInfo>>> GatewayService::list_parts(ObjectName name, uint64_t multipart_id) {
   pb::RangeRequest request;
   request.set_list_parts_of_upload(multipart_id);

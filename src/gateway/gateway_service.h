@@ -38,6 +38,7 @@ class GatewayService final : public ObjectService {
   }
 
   Task<Result<uint64_t>> create_multipart(ObjectName name, pb::UploadInfo upload) override;
+  Task<Result<pb::UploadInfo>> get_multipart(ObjectName name, uint64_t multipart_id) override;
   Task<Result<std::vector<pb::UploadInfo>>> list_parts(ObjectName name, uint64_t multipart_id) override;
   Task<Result<pb::ObjectInfo>> complete_multipart(ObjectName name, pb::CompleteMultipartOperation operation) override;
   Task<Result<void>> abort_multipart(ObjectName name, uint64_t multipart_id) override;

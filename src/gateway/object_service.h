@@ -100,6 +100,7 @@ class ObjectService {
 
   // The caller sets the `attributes` and `checksum` of `upload`. Returns the upload's id.
   virtual Task<Result<uint64_t>> create_multipart(ObjectName name, pb::UploadInfo upload) = 0;
+  virtual Task<Result<pb::UploadInfo>> get_multipart(ObjectName name, uint64_t multipart_id) = 0;
   // Returns the upload, then all its parts by part number.
   virtual Task<Result<std::vector<pb::UploadInfo>>> list_parts(ObjectName name, uint64_t multipart_id) = 0;
   // The object's version is the upload's id, by which the caller recognizes a retry after kNoSuchUpload.

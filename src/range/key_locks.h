@@ -9,13 +9,20 @@
 
 namespace zonestore {
 
+// The last PUT that released a key's lock before its commit.
+struct PipelinedPut {
+  uint64_t last_lsn = 0;
+  uint64_t version = 0;
+};
+
 // FIFO locks by key. A mutation holds its key's lock from validation until commit, so it is validated against
-// committed state alone.
+// committed state alone. Only an unconditional PUT releases it earlier, and leaves a PipelinedPut for the next holder.
 class KeyLocks {
   struct Entry {
     Semaphore semaphore{1};
     std::string_view key;
     size_t user_count = 0;
+    PipelinedPut pipelined_put;
   };
   using Entries = std::map<std::string, Entry, std::less<>>;
 
@@ -36,6 +43,14 @@ class KeyLocks {
     Lock(Lock&&) = default;
     Lock& operator=(Lock&&) = delete;
     ~Lock() = default;
+
+    // Returns a reference that keeps the key's PipelinedPut, but does not lock the key.
+    Lock retain_entry() const {
+      ++user->user_count;
+      Lock reference;
+      reference.user = {user.get(), user.get_deleter()};
+      return reference;
+    }
   };
 
   Task<Lock> lock_key(std::string key) {

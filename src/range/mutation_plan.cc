@@ -19,6 +19,7 @@ class MutationPlanner {
       : index_(context.index),
         lsn_(context.first_lsn),
         now_ms_(context.now_ms),
+        uncommitted_version_(context.uncommitted_version),
         key_(key),
         payload_(payload),
         plan_(plan) {}
@@ -28,6 +29,7 @@ class MutationPlanner {
     if (request.has_create_multipart()) return plan_create_multipart(request.create_multipart());
     if (request.has_abort_upload()) return plan_abort(request.abort_upload());
     ZS_ASSIGN(current_, index_.find_object(key_));
+    if (uncommitted_version_ != 0) current_.emplace().set_version(uncommitted_version_);
     if (request.has_write()) return plan_write(request.write());
     if (request.has_begin_body()) return plan_begin(request.begin_body());
     if (request.has_complete_multipart()) return plan_complete_multipart(request.complete_multipart());
@@ -293,6 +295,7 @@ class MutationPlanner {
   ObjectIndex& index_;
   const uint64_t lsn_;
   const int64_t now_ms_;
+  const uint64_t uncommitted_version_;
   const std::string& key_;
   const BufferChain& payload_;
   MutationPlan& plan_;

@@ -107,10 +107,12 @@ Result<pb::RangeResponse> list_entries(ObjectIndex& index, const pb::KeyInterval
   }
 }
 
-Result<pb::RangeResponse> list_uploaded_parts(ObjectIndex& index, const std::string& key, uint64_t multipart_id) {
-  ZS_ASSIGN(const auto uploads, list_multipart_entries(index, key, multipart_id));
+Result<pb::RangeResponse> list_uploaded_parts(ObjectIndex& index, const pb::RangeRequest& request) {
   pb::RangeResponse response;
-  *response.add_entries()->mutable_upload() = uploads.front();
+  ZS_ASSIGN(*response.add_entries()->mutable_upload(),
+            find_multipart_upload(index, request.key(), request.list_parts_of_upload()));
+  if (request.omits_parts()) return response;
+  ZS_ASSIGN(const auto uploads, list_multipart_entries(index, request.key(), request.list_parts_of_upload()));
   for (pb::UploadInfo& part : select_current_parts(uploads))
     *response.add_entries()->mutable_upload() = std::move(part);
   return response;
@@ -149,8 +151,7 @@ Result<pb::RangeResponse> answer_query(RangeState& state, const pb::KeyInterval&
                                        const pb::RangeRequest& request) {
   if (request.has_read()) return read_object(state, request.key(), request.read());
   if (request.has_list()) return list_entries(state.get_index(), interval, request.key(), request.list());
-  if (request.has_list_parts_of_upload())
-    return list_uploaded_parts(state.get_index(), request.key(), request.list_parts_of_upload());
+  if (request.has_list_parts_of_upload()) return list_uploaded_parts(state.get_index(), request);
   return list_part_sizes(state.get_index(), request.key(), request.list_parts_of_version());
 }
 

@@ -15,6 +15,13 @@ bool is_retryable(ErrorCode code) {
          code == ErrorCode::kUnknownOutcome || code == ErrorCode::kBucketClosed;
 }
 
+// Such a request needs nothing of the current object but its version, so it need not wait for that to commit.
+bool is_unconditional_put(const pb::RangeRequest& request) {
+  const pb::WriteTarget& target = request.write().target();
+  return request.has_write() && !target.has_append_offset() && target.multipart_id() == 0 &&
+         target.conditions().ByteSizeLong() == 0 && !request.write().body().has_upload();
+}
+
 bool adds_data(const pb::RangeRequest& request) {
   return request.has_write() || request.has_begin_body() || request.has_stage_body() || request.has_create_multipart();
 }
@@ -65,9 +72,21 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_mutation(const pb
   if (adds_data(request)) admission = co_await admission_.admit_write(payload.size());
 
   std::optional lock = co_await locks_.lock_key(request.key());
+  const bool is_pipelined = is_unconditional_put(request);
+  const PipelinedPut previous = lock->user->pipelined_put;
+  const auto is_previous_pending = [&] { return previous.last_lsn > log_.get_committed_lsn(); };
+  if (is_previous_pending()) {
+    if (is_pipelined) {
+      ZS_PROBE("write.put_pipelined");
+    } else if (!co_await log_.wait_for_commit(previous.last_lsn)) {
+      co_return make_error(ErrorCode::kNotOwner, "the range has moved to another owner");
+    }
+  }
   ZS_CO_ASSIGN(MutationPlan plan, co_await state_.read_index([&]() -> Result<MutationPlan> {
     ZS_TRY(check_bucket_is_open(request));
-    return plan_mutation({state_.get_index(), log_.get_next_lsn(), runtime_.get_unix_time_ms()}, request, payload);
+    return plan_mutation({state_.get_index(), log_.get_next_lsn(), runtime_.get_unix_time_ms(),
+                          is_previous_pending() ? previous.version : 0},
+                         request, payload);
   }));
   if (plan.writes.empty()) co_return Answer{.response = std::move(plan.response)};
   ZS_CO_TRY(std::move(admission));
@@ -78,7 +97,12 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_mutation(const pb
 
   // No validation reads staged chunks, so the requests of one body need not wait for each other.
   if (request.has_stage_body()) lock.emplace();
-  ZS_CO_ASSIGN(const uint64_t lsn, log_.submit_records({plan.writes.data(), plan.writes.size()}, *std::move(lock)));
+  ZS_CO_ASSIGN(const uint64_t lsn, log_.submit_records({plan.writes.data(), plan.writes.size()},
+                                                       is_pipelined ? lock->retain_entry() : *std::move(lock)));
+  if (is_pipelined) {
+    lock->user->pipelined_put = {.last_lsn = lsn, .version = plan.response.object().version()};
+    lock.reset();
+  }
   ZS_CO_TRY(co_await log_.wait_for_commit(lsn));
   co_return Answer{.response = std::move(plan.response), .has_committed = true};
 }

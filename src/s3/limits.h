@@ -12,6 +12,7 @@ inline constexpr uint64_t kMinPartSize = uint64_t{5} << 20;  // Of every part bu
 inline constexpr uint32_t kMaxPartNumber = 10000;
 inline constexpr size_t kMaxPartChecksumsSize = 8192;  // A completed upload keeps its part checksums if they fit.
 inline constexpr uint32_t kMaxPageEntryCount = 1000;   // Also the number of keys in DeleteObjects.
+inline constexpr size_t kMaxHeaderCount = 512;
 inline constexpr size_t kMaxUserMetadataSize = 2048;
 inline constexpr size_t kMaxStoredHeadersSize = 8192;
 inline constexpr size_t kMaxObjectTagCount = 10;

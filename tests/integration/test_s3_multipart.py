@@ -126,8 +126,10 @@ def test_upload_part_copy(s3, bucket):
     with expect_error(416, "InvalidRange"):
         s3.upload_part_copy(**arguments, CopySourceRange="bytes=0-10")
     etag = s3.upload_part_copy(**arguments, CopySourceRange="bytes=2-4")["CopyPartResult"]["ETag"]
+    assert etag == f'"{hashlib.md5(b"234").hexdigest()}"'
     complete_upload(s3, upload, [{"PartNumber": 1, "ETag": etag}])
     assert read_object(s3, bucket, "key") == b"234"
+    assert s3.copy_object(Bucket=bucket, Key="copy", CopySource=f"{bucket}/key")["CopyObjectResult"]["ETag"] == etag
 
 
 def test_last_entry_of_resent_part_applies(s3, bucket):

@@ -1,10 +1,12 @@
 import hashlib
 import random
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
 import pytest
+from support.process import wait_until
 from support.raw_http import read_response
-from support.s3 import KIB, MIB, compute_checksum, expect_error, list_keys, read_object
+from support.s3 import KIB, MIB, append_object, compute_checksum, create_client, expect_error, list_keys, read_object
 
 
 @pytest.mark.parametrize("size", [0, 1, 96 * KIB, 96 * KIB + 1, 9 * MIB + 3])
@@ -140,6 +142,7 @@ def test_body_without_content_length(s3, raw_client, bucket):
         ("key", {"X-Amz-Content-SHA256": "0" * 64}, (400, "XAmzContentSHA256Mismatch")),
         ("key", {"Content-Length": str(6 << 30)}, (400, "EntityTooLarge")),
         ("key", {"x-amz-meta-a": "b" * 2048}, (400, "MetadataTooLarge")),
+        ("key", {f"header-{index}": "" for index in range(512)}, (400, "RequestHeaderSectionTooLarge")),
         ("key", {"x-amz-tagging": "a=1&a=2"}, (400, "InvalidTag")),
         ("key", {"x-amz-storage-class": "OTHER"}, (400, "InvalidStorageClass")),
         ("key", {"x-amz-acl": "public-read"}, (501, "NotImplemented")),
@@ -198,3 +201,23 @@ def test_delete_objects_reports_each_key(s3, bucket):
     assert [error["Code"] for error in response["Errors"]] == ["PreconditionFailed", "NoSuchVersion"]
     assert "Deleted" not in response
     assert list_keys(s3, bucket) == ["kept"]
+
+
+def test_copy_of_appended_object_has_md5_of_its_content(s3, bucket):
+    s3.put_object(Bucket=bucket, Key="source", Body=b"a")
+    append_object(s3, bucket, "source", 1, b"b")
+    result = s3.copy_object(Bucket=bucket, Key="copy", CopySource=f"{bucket}/source")["CopyObjectResult"]
+    assert result["ETag"] == f'"{hashlib.md5(b"ab").hexdigest()}"'
+
+
+def test_concurrent_overwrites_leave_one_live_version(start_cluster):
+    cluster = start_cluster(gateways=1, targets=3, drives=1, drive_size="256MiB")
+    client = create_client(cluster.endpoints[0], cluster.credentials, max_pool_connections=32)
+    client.create_bucket(Bucket="hot")
+    bodies = [random.randbytes(512 * KIB) for _ in range(128)]
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(lambda body: client.put_object(Bucket="hot", Key="key", Body=body), bodies))
+    assert read_object(client, "hot", "key") in bodies
+    # A report that includes this object also includes the overwrites.
+    client.put_object(Bucket="hot", Key="last", Body=bytes(4 * MIB))
+    wait_until(lambda: 4.5 <= cluster.get_status()["live_bytes"] / (3 * MIB) < 5, "only two objects are live")

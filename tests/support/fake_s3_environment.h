@@ -49,6 +49,7 @@ class EmptyObjectService : public ObjectService {
   Task<Result<void>> set_tags(ObjectName, pb::ObjectAttributes) override { return NoSuchBucket(); }
   Task<Result<ListPage>> list_objects(ListQuery) override { return NoSuchBucket(); }
   Task<Result<uint64_t>> create_multipart(ObjectName, pb::UploadInfo) override { return NoSuchBucket(); }
+  Task<Result<pb::UploadInfo>> get_multipart(ObjectName, uint64_t) override { return NoSuchBucket(); }
   Task<Result<std::vector<pb::UploadInfo>>> list_parts(ObjectName, uint64_t) override { return NoSuchBucket(); }
   Task<Result<pb::ObjectInfo>> complete_multipart(ObjectName, pb::CompleteMultipartOperation) override {
     return NoSuchBucket();

@@ -12,7 +12,7 @@ namespace {
 class CopyBody final : public BodySource {
  public:
   CopyBody(ObjectReader& reader, pb::ChecksumAlgorithm algorithm)
-      : reader_(reader), hasher_(/*needs_md5=*/true, algorithm) {}
+      : reader_(reader), hasher_(/*needs_md5=*/!has_source_md5(), algorithm) {}
 
   uint64_t get_size() const override { return reader_.get_end_offset() - reader_.get_start_offset(); }
 
@@ -28,12 +28,20 @@ class CopyBody final : public BodySource {
 
   Task<Result<BodyDigests>> finish_body() override {
     digests_ = hasher_.finish_digests();
+    if (has_source_md5()) digests_.md5 = reader_.get_object().md5();
     co_return digests_;
   }
 
   const BodyDigests& get_digests() const { return digests_; }
 
  private:
+  // MD5 would take most of a copy's time, and the reader verifies every chunk's CRC.
+  bool has_source_md5() const {
+    const pb::ObjectInfo& source = reader_.get_object();
+    return !source.is_appended() && source.part_count() == 0 && reader_.get_start_offset() == 0 &&
+           reader_.get_end_offset() == source.size();
+  }
+
   ObjectReader& reader_;
   BodyHasher hasher_;
   BufferChain pending_;
@@ -138,13 +146,13 @@ Task<Result<void>> upload_part_copy(S3Request& request) {
   ZS_CO_ASSIGN(*write.mutable_target(), parse_part_target(request));
   ZS_CO_ASSIGN(const ObjectName source_name, parse_copy_source(request));
   ZS_CO_ASSIGN(const std::optional<ByteRange> range, parse_copy_range(request));
-  ZS_CO_ASSIGN(const auto uploads, co_await request.objects.list_parts(request.name, write.target().multipart_id()));
+  ZS_CO_ASSIGN(const auto upload, co_await request.objects.get_multipart(request.name, write.target().multipart_id()));
   ZS_CO_ASSIGN(const auto reader, co_await open_copy_source(request, source_name, range.value_or(ByteRange())));
   if (range && range->end_offset > reader->get_object().size()) {
     co_return make_error(S3Error::kInvalidRange, "x-amz-copy-source-range is outside the source's {} bytes",
                          reader->get_object().size());
   }
-  CopyBody body(*reader, uploads.front().checksum().algorithm());
+  CopyBody body(*reader, upload.checksum().algorithm());
   ZS_CO_TRY(co_await request.objects.write_object(request.name, std::move(write), body));
   request.log_access("CopySource", source_name, 200);
   XmlWriter xml("CopyPartResult");
