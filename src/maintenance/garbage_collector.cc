@@ -23,6 +23,9 @@ constexpr double kMaxUtilization = 0.95;
 constexpr double kMaxCheckpointUtilization = 0.5;
 // A victim that would exceed the network budget is ranked as if this many times as much space were in better victims.
 constexpr double kNetworkPenalty = 8;
+// A victim joins a group if its score is at most this far below that of the group's leader: a factor of three.
+constexpr double kGroupScoreRange = 1.6 * kScorePerDoubling;
+constexpr uint64_t kMaxGroupRecordCount = 65536;  // Bounds the memory of an evacuation.
 
 }  // namespace
 
@@ -85,10 +88,15 @@ Task<> GarbageCollector::survey_segments() {
   std::erase_if(layouts_, [&](const auto& entry) {
     return context_.find_segment(entry.first) == nullptr && !context_.is_in_use(entry.first);
   });
+  std::erase_if(failed_ids_, [&](SegmentId segment_id) { return context_.find_segment(segment_id) == nullptr; });
   Survey survey;
   co_await context_.scan_segments([&](const pb::Segment& segment) { survey_segment(segment, survey); });
 
   summary_ = std::move(survey.summary);
+  candidates_by_triple_.clear();
+  for (const Candidate& candidate : survey.candidates) {
+    if (candidate.triple) candidates_by_triple_[*candidate.triple].push_back(candidate);
+  }
   candidates_.resize(std::min(survey.candidates.size(), kMaxCandidateCount));
   std::ranges::partial_sort_copy(survey.candidates, candidates_, std::greater(), &Candidate::score, &Candidate::score);
   const pb::ClusterSpace& cluster = context_.space.get_cluster_space();
@@ -138,7 +146,11 @@ void GarbageCollector::survey_segment(const pb::Segment& segment, Survey& survey
   survey.reclaimable_count += 1 - utilization;
   if (!is_delayed && context_.space.get_headroom().needs_collection &&
       context_.space.get_segment_pressure(segment) > 0) {
-    survey.candidates.push_back({.segment_id = segment_id, .score = score});
+    survey.candidates.push_back({.segment_id = segment_id, .score = score, .utilization = utilization});
+    if (segment.kind() != pb::SEGMENT_KIND_CHECKPOINT && !context_.is_shared(segment) &&
+        !failed_ids_.contains(segment_id)) {
+      survey.candidates.back().triple = get_target_triple(segment);
+    }
   }
 }
 
@@ -161,23 +173,33 @@ double GarbageCollector::get_utilization(const pb::Segment& segment, const PeerU
 void GarbageCollector::start_evacuations() {
   // Each evacuation may take a segment from the reserve before it frees one.
   const size_t limit =
-      std::clamp<size_t>(context_.space.get_headroom().gc_segment_count, 1, context_.config.max_concurrent_victims);
-  const auto start_evacuation = [&](SegmentId segment_id) {
-    if (active_ids_.insert(segment_id).second) scope_.spawn(collect_segment(segment_id));
+      std::clamp<size_t>(context_.space.get_headroom().gc_segment_count, 1, context_.config.max_concurrent_evacuations);
+  const auto start_evacuation = [&](std::vector<SegmentId> segment_ids) {
+    ++evacuation_count_;
+    active_ids_.insert(segment_ids.begin(), segment_ids.end());
+    std::erase_if(candidates_, [&](const Candidate& candidate) { return active_ids_.contains(candidate.segment_id); });
+    scope_.spawn(collect_segments(std::move(segment_ids)));
   };
   // Requests get one more slot, because this range's own victims may be waiting for other ranges.
-  while (!requested_ids_.empty() && active_ids_.size() <= limit) {
-    start_evacuation(requested_ids_.extract(requested_ids_.begin()).value());
+  while (!requested_ids_.empty() && evacuation_count_ <= limit) {
+    const SegmentId segment_id = requested_ids_.extract(requested_ids_.begin()).value();
+    if (!active_ids_.contains(segment_id)) start_evacuation({segment_id});
   }
-  while (active_ids_.size() < limit && context_.view.get_halt_reason().empty()) {
-    const std::optional<SegmentId> victim_id = choose_victim();
-    if (!victim_id) break;
-    start_evacuation(*victim_id);
+  while (evacuation_count_ < limit && context_.view.get_halt_reason().empty()) {
+    const std::optional<Candidate> leader = choose_victim();
+    if (!leader) break;
+    start_evacuation(choose_group(*leader));
   }
 }
 
+// False if the candidate has been chosen or released since the survey.
+bool GarbageCollector::is_available(SegmentId segment_id) const {
+  return !active_ids_.contains(segment_id) && !retry_times_.contains(segment_id) &&
+         context_.find_segment(segment_id) != nullptr;
+}
+
 // Removes and returns the candidate that is furthest below the threshold of its targets, if any is below it.
-std::optional<SegmentId> GarbageCollector::choose_victim() {
+std::optional<GarbageCollector::Candidate> GarbageCollector::choose_victim() {
   // Victims in progress count as better ones. Every range has them, hence the division by this range's size.
   const double pending_fraction = (0.1 + (0.3 * static_cast<double>(active_ids_.size()))) /
                                   static_cast<double>(context_.range.get_segments().size() + 1);
@@ -186,7 +208,7 @@ std::optional<SegmentId> GarbageCollector::choose_victim() {
   for (auto candidate = candidates_.begin(); candidate != candidates_.end(); ++candidate) {
     const pb::Segment* segment = context_.find_segment(candidate->segment_id);
     const double pressure = segment == nullptr ? 0 : context_.space.get_segment_pressure(*segment);
-    if (pressure == 0) continue;
+    if (pressure == 0 || !is_available(candidate->segment_id)) continue;
     double ratio = (candidate->better_fraction + pending_fraction) / get_threshold_fraction(pressure);
     if (ratio < best_ratio && segment->kind() != pb::SEGMENT_KIND_CHECKPOINT &&
         !writer_.is_within_network_budget(*segment)) {
@@ -198,56 +220,112 @@ std::optional<SegmentId> GarbageCollector::choose_victim() {
     }
   }
   if (best == candidates_.end()) return std::nullopt;
-  const SegmentId segment_id = best->segment_id;
+  const Candidate chosen = *best;
   candidates_.erase(best);
-  return segment_id;
+  return chosen;
 }
 
-Task<> GarbageCollector::collect_segment(SegmentId segment_id) {
-  if (const pb::Segment* entry = context_.find_segment(segment_id)) {
-    const pb::Segment victim = *entry;
-    TaskScope peer_scope;
-    if (context_.range.is_primary(victim) && context_.is_shared(victim)) {
-      peer_scope.spawn(shared_.poll_peers({victim}, /*evacuate=*/true));
+// Returns `leader` and the best other victims on its targets. Sorting their survivors together separates the data by
+// lifetime, but no victim is free before the end, so the spare zones limit the group.
+std::vector<SegmentId> GarbageCollector::choose_group(const Candidate& leader) {
+  std::vector segment_ids{leader.segment_id};
+  if (!leader.triple) return segment_ids;
+  std::vector<Candidate>& candidates = candidates_by_triple_[*leader.triple];
+  std::ranges::sort(candidates, std::greater(), &Candidate::score);
+  // Other ranges use the same spare zones.
+  const double max_zone_count = context_.space.count_spare_zones(*context_.find_segment(leader.segment_id)) / 2;
+  double zone_count = leader.utilization;
+  uint64_t record_count = context_.find_segment(leader.segment_id)->record_limit();
+  for (const Candidate& candidate : candidates) {
+    if (candidate.segment_id == leader.segment_id || !is_available(candidate.segment_id)) continue;
+    zone_count += candidate.utilization;
+    record_count += context_.find_segment(candidate.segment_id)->record_limit();
+    if (segment_ids.size() >= context_.config.max_group_size || candidate.score < leader.score - kGroupScoreRange ||
+        zone_count > max_zone_count || record_count > kMaxGroupRecordCount) {
+      break;
     }
-    if (victim.kind() == pb::SEGMENT_KIND_CHECKPOINT) {
-      ZS_PROBE("gc.checkpoint_segment_evicted");
-      context_.range.get_index().request_block_relocation(segment_id);
-      context_.range.evict_segment(segment_id);
-    } else if (const Result<void> outcome = co_await evacuate_chunks(victim); !outcome) {
-      ZS_PROBE("gc.evacuation_failed");
-      get_counter("zonestore_gc_failures_total", "Evacuations that failed and will be repeated.").Increment();
-      log_debug("GC of segment_id={:016x} failed: {}", segment_id, outcome.error().message);
-    }
-    co_await peer_scope.join_tasks();
-    if (context_.range.is_primary(victim) && is_dead(victim)) releaser_.request_release(segment_id);
-    retry_times_[segment_id] = context_.runtime.get_time() + kRetryDelay;
+    ZS_PROBE("gc.victim_grouped");
+    segment_ids.push_back(candidate.segment_id);
   }
-  active_ids_.erase(segment_id);
+  return segment_ids;
+}
+
+Task<> GarbageCollector::collect_segments(std::vector<SegmentId> segment_ids) {
+  std::vector<pb::Segment> victims;
+  for (const SegmentId segment_id : segment_ids) {
+    if (const pb::Segment* entry = context_.find_segment(segment_id)) victims.push_back(*entry);
+  }
+  if (const Result<void> outcome = co_await evacuate_victims(victims); !outcome) {
+    ZS_PROBE("gc.evacuation_failed");
+    get_counter("zonestore_gc_failures_total", "Evacuations that failed and will be repeated.").Increment();
+    log_debug("GC of segment_id={:016x} failed: {}", segment_ids.front(), outcome.error().message);
+    failed_ids_.insert(segment_ids.begin(), segment_ids.end());
+  }
+  for (const pb::Segment& victim : victims) {
+    const bool is_empty = context_.range.is_primary(victim) && is_dead(victim);
+    if (is_empty) releaser_.request_release(victim.segment_id());
+    // The other victims of an incomplete group are now the cheapest way to free a zone.
+    if (is_empty || &victim == &victims.front()) {
+      retry_times_[victim.segment_id()] = context_.runtime.get_time() + kRetryDelay;
+    }
+  }
+  for (const SegmentId segment_id : segment_ids) active_ids_.erase(segment_id);
+  --evacuation_count_;
   work_available_.notify_all();
   evacuation_ended_.notify_all();
 }
 
-Task<Result<void>> GarbageCollector::evacuate_chunks(pb::Segment victim) {
-  // Replicas are tried in order, here and by the targets.
-  std::partition(victim.mutable_replicas()->pointer_begin(), victim.mutable_replicas()->pointer_end(),
-                 [&](const pb::Replica* replica) { return !context_.targets.is_suspected(replica->target_id()); });
-  ZS_CO_ASSIGN(std::vector<Survivor> survivors, co_await find_survivors(&victim));
-  if (survivors.empty()) co_return {};
+// A shared segment or a checkpoint segment is the only element of `victims`.
+Task<Result<void>> GarbageCollector::evacuate_victims(std::vector<pb::Segment> victims) {
+  if (victims.empty()) co_return {};
+  const pb::Segment& leader = victims.front();
+  TaskScope peer_scope;
+  if (context_.range.is_primary(leader) && context_.is_shared(leader)) {
+    peer_scope.spawn(shared_.poll_peers({leader}, /*evacuate=*/true));
+  }
+  Result<void> outcome;
+  if (leader.kind() == pb::SEGMENT_KIND_CHECKPOINT) {
+    ZS_PROBE("gc.checkpoint_segment_evicted");
+    context_.range.get_index().request_block_relocation(leader.segment_id());
+    context_.range.evict_segment(leader.segment_id());
+  } else {
+    outcome = co_await evacuate_chunks(std::move(victims));
+  }
+  co_await peer_scope.join_tasks();
+  co_return outcome;
+}
 
+Task<Result<void>> GarbageCollector::evacuate_chunks(std::vector<pb::Segment> victims) {
+  std::vector<Task<Result<std::vector<Survivor>>>> searches;
+  for (pb::Segment& victim : victims) {
+    // Replicas are tried in order, here and by the targets.
+    std::partition(victim.mutable_replicas()->pointer_begin(), victim.mutable_replicas()->pointer_end(),
+                   [&](const pb::Replica* replica) { return !context_.targets.is_suspected(replica->target_id()); });
+    searches.push_back(find_survivors(&victim));
+  }
+  auto results = co_await when_all(std::move(searches));
+  std::vector<Survivor> merged;
+  for (size_t index = 0; index < victims.size(); ++index) {
+    ZS_CO_ASSIGN(std::vector<Survivor> survivors, std::move(results[index]));
+    if (survivors.empty()) continue;
+    measure_layout(victims[index], survivors);
+    if (!context_.is_shared(victims[index]) && get_utilization(victims[index], {}) > kMaxUtilization) continue;
+    thread_local auto& victim_counter =
+        get_counter("zonestore_gc_victims_total", "Segments whose survivors GC has copied.");
+    victim_counter.Increment();
+    std::ranges::merge(std::exchange(merged, {}), survivors, std::back_inserter(merged), std::less());
+    co_await context_.runtime.yield();
+  }
+  co_return co_await writer_.copy_survivors(std::move(victims), std::move(merged));
+}
+
+void GarbageCollector::measure_layout(const pb::Segment& victim, std::span<const Survivor> survivors) {
   uint64_t overhead_bytes = 0;
   for (const Survivor& survivor : survivors) {
     overhead_bytes += survivor.get_footprint(victim.block_size()) - survivor.chunk.location.length;
   }
   layouts_[victim.segment_id()].record_overhead_bytes =
       static_cast<double>(overhead_bytes) / static_cast<double>(survivors.size());
-  if (!context_.is_shared(victim) && get_utilization(victim, {}) > kMaxUtilization) co_return {};
-
-  thread_local auto& victim_counter =
-      get_counter("zonestore_gc_victims_total", "Segments whose survivors GC has copied.");
-  victim_counter.Increment();
-  std::ranges::sort(survivors, {}, &Survivor::chunk);
-  co_return co_await writer_.copy_survivors(std::move(victim), std::move(survivors));
 }
 
 // Reads summaries until they account for every chunk that the index locates in `victim`, or no replica is left.
@@ -270,12 +348,16 @@ Task<Result<std::vector<Survivor>>> GarbageCollector::find_survivors(const pb::S
     for (const pb::RecordHeader& record : summary->records()) {
       if (record.payload_length() == 0 || !record_numbers.insert(record.record_number()).second) continue;
       ZS_CO_ASSIGN(std::optional<LiveChunk> chunk, context_.range.find_live_chunk(segment_id, record));
-      if (chunk) survivors.push_back({*std::move(chunk), record.metadata().size()});
+      if (chunk) {
+        ZS_CO_ASSIGN(const auto object, context_.range.get_index().find_object(chunk->key));
+        survivors.push_back({*std::move(chunk), record.metadata().size(), object ? object->modified_ms() : INT64_MAX});
+      }
       if (record_numbers.size() % kLookupsPerStep == 0) co_await context_.runtime.yield();
     }
   }
   if (survivors.empty() && !is_complete())
     co_return make_error(ErrorCode::kUnavailable, "no summary lists a live chunk");
+  std::sort(survivors.begin(), survivors.end());
   co_return survivors;
 }
 

@@ -40,7 +40,9 @@ class GarbageCollector {
   struct Candidate {
     SegmentId segment_id = 0;
     double score = 0;
-    double better_fraction = 0;  // The fraction of the cluster's capacity that better victims would free.
+    double utilization = 0;
+    std::optional<TargetTriple> triple;  // Set if it may be evacuated together with other victims on these targets.
+    double better_fraction = 0;          // The fraction of the cluster's capacity that better victims would free.
   };
   struct Survey;
 
@@ -48,9 +50,13 @@ class GarbageCollector {
   void survey_segment(const pb::Segment& segment, Survey& survey);
   double get_utilization(const pb::Segment& segment, const PeerUsage& peers) const;
   void start_evacuations();
-  std::optional<SegmentId> choose_victim();
-  Task<> collect_segment(SegmentId segment_id);
-  Task<Result<void>> evacuate_chunks(pb::Segment victim);
+  bool is_available(SegmentId segment_id) const;
+  std::optional<Candidate> choose_victim();
+  std::vector<SegmentId> choose_group(const Candidate& leader);
+  Task<> collect_segments(std::vector<SegmentId> segment_ids);
+  Task<Result<void>> evacuate_victims(std::vector<pb::Segment> victims);
+  Task<Result<void>> evacuate_chunks(std::vector<pb::Segment> victims);
+  void measure_layout(const pb::Segment& victim, std::span<const Survivor> survivors);
   Task<Result<std::vector<Survivor>>> find_survivors(const pb::Segment* victim);
 
   const MaintenanceContext& context_;
@@ -61,9 +67,12 @@ class GarbageCollector {
   SurvivorWriter writer_;
 
   pb::GcSummary summary_;
-  std::vector<Candidate> candidates_;
+  std::vector<Candidate> candidates_;  // The best ones.
+  std::map<TargetTriple, std::vector<Candidate>> candidates_by_triple_;
   std::set<SegmentId> requested_ids_;
   std::set<SegmentId> active_ids_;
+  size_t evacuation_count_ = 0;
+  std::set<SegmentId> failed_ids_;              // Evacuated alone, so that an unreadable victim does not block others.
   std::map<SegmentId, TimePoint> retry_times_;  // Victims that are not chosen again before a time.
   uint64_t evicted_tail_garbage_ = 0;           // The dead records in the log's tail when it was last evicted.
   TimePoint next_eviction_time_;

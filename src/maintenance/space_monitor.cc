@@ -78,6 +78,16 @@ double SpaceMonitor::get_segment_pressure(const pb::Segment& segment) {
   return std::min(2 * pressure, (pressure + get_headroom().get_pressure()) / 2);
 }
 
+double SpaceMonitor::count_spare_zones(const pb::Segment& segment) const {
+  return std::ranges::min(segment.replicas() | std::views::transform([&](const pb::Replica& replica) {
+                            const TargetInfo* target = services_.view.find_target(replica.target_id());
+                            if (target == nullptr || !is_writable(*target)) return 0.0;
+                            const double kept_count =
+                                std::max<double>(kMinFreeZoneCount, get_watermarks(*target).reserve / 2);
+                            return std::max(0.0, services_.targets.get_free_zone_count(*target) - kept_count);
+                          }));
+}
+
 const Headroom& SpaceMonitor::get_headroom() {
   if (services_.runtime.get_time() < headroom_expiry_time_) return headroom_;
   const Duration lifetime = kHeadroomLifetimePerTarget * std::ssize(services_.view.get_targets());

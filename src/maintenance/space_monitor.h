@@ -45,6 +45,8 @@ class SpaceMonitor {
   double get_target_pressure(uint32_t target_id) const;
   // In [0, 1]: how much the segment's targets need its zones.
   double get_segment_pressure(const pb::Segment& segment);
+  // How many zones GC may fill on each of the segment's targets before it frees one. 0 if one accepts no writes.
+  double count_spare_zones(const pb::Segment& segment) const;
   // At most a few milliseconds old.
   const Headroom& get_headroom();
 

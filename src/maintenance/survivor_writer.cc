@@ -1,5 +1,7 @@
 #include "maintenance/survivor_writer.h"
 
+#include <ranges>
+
 #include "base/metrics.h"
 #include "base/probe.h"
 
@@ -43,11 +45,18 @@ prometheus::Counter& get_copy_counter(const char* source) {
 
 }  // namespace
 
+TargetTriple get_target_triple(const pb::Segment& segment) {
+  TargetTriple triple{};
+  std::ranges::transform(segment.replicas() | std::views::take(kReplicaCount), triple.begin(), &pb::Replica::target_id);
+  std::ranges::sort(triple);
+  return triple;
+}
+
 struct SurvivorWriter::Stream : AllocatedSegment {
   uint64_t get_free_bytes() const { return segment.capacity_bytes() - used_bytes; }
 
   // The bytes that cross the network if victims on `target_ids` fill this stream.
-  uint64_t count_remote_bytes(const std::vector<uint32_t>& target_ids) const {
+  uint64_t count_remote_bytes(const TargetTriple& target_ids) const {
     return get_free_bytes() * std::ranges::count_if(segment.replicas(), [&](const pb::Replica& replica) {
              return std::ranges::count(target_ids, replica.target_id()) == 0;
            });
@@ -68,37 +77,46 @@ struct SurvivorWriter::Batch {
   std::vector<LiveChunk> chunks;
 };
 
-Task<Result<void>> SurvivorWriter::copy_survivors(pb::Segment victim, std::vector<Survivor> survivors) {
+Task<Result<void>> SurvivorWriter::copy_survivors(std::vector<pb::Segment> victims, std::vector<Survivor> survivors) {
   Result<void> outcome;
   Semaphore batch_slots(kMaxConcurrentBatches);
   TaskScope scope;
   for (std::span remaining(survivors); !remaining.empty();) {
     Semaphore::Permit slot = co_await batch_slots.acquire();
     if (!outcome) break;
-    const auto stream = co_await acquire_stream(make_stream_key(victim), remaining.data());
+    if (victims.size() > 1 && context_.space.count_spare_zones(victims.front()) == 0) {
+      ZS_PROBE("gc.group_abandoned");
+      victims.resize(1);
+      const auto removed = std::ranges::remove_if(remaining, [&](const Survivor& survivor) {
+        return survivor.chunk.location.segment_id != victims.front().segment_id();
+      });
+      remaining = remaining.first(remaining.size() - removed.size());
+      continue;
+    }
+    const auto stream = co_await acquire_stream(get_target_triple(victims.front()), remaining.data());
     if (!stream) {
       outcome = std::unexpected(stream.error());
       break;
     }
     const std::span selected = select_batch(remaining, (*stream)->get_free_bytes(), (*stream)->segment.block_size());
     remaining = remaining.subspan(selected.size());
-    scope.spawn(
-        [this, &outcome, batch = prepare_batch(*stream, victim, selected), slot = std::move(slot)]() mutable -> Task<> {
-          if (Result<void> copied = co_await copy_batch(&batch); !copied) {
-            outcome = std::move(copied);
-            close_stream(batch.destination.segment_id());
-          }
-          if (--batch.stream->pending_batch_count == 0 && batch.stream->is_closed) {
-            context_.range.get_allocator().seal_segment(batch.destination);
-          }
-        });
+    scope.spawn([this, &outcome, batch = prepare_batch(*stream, victims, selected),
+                 slot = std::move(slot)]() mutable -> Task<> {
+      if (Result<void> copied = co_await copy_batch(&batch); !copied) {
+        outcome = std::move(copied);
+        close_stream(batch.destination.segment_id());
+      }
+      if (--batch.stream->pending_batch_count == 0 && batch.stream->is_closed) {
+        context_.range.get_allocator().seal_segment(batch.destination);
+      }
+    });
   }
   co_await scope.join_tasks();
   co_return outcome;
 }
 
 bool SurvivorWriter::is_within_network_budget(const pb::Segment& victim) const {
-  const StreamKey key = make_stream_key(victim);
+  const StreamKey key = get_target_triple(victim);
   if (has_suspected_target(key)) return false;
   const std::shared_ptr<Stream> stream = find_stream(key);
   return stream == nullptr ||
@@ -143,13 +161,6 @@ size_t SurvivorWriter::get_stream_limit() const {
   return std::clamp<size_t>(context_.range.get_segments().size() / kSegmentsPerStream, 1, kMaxStreamCount);
 }
 
-SurvivorWriter::StreamKey SurvivorWriter::make_stream_key(const pb::Segment& victim) {
-  StreamKey key;
-  for (const pb::Replica& replica : victim.replicas()) key.push_back(replica.target_id());
-  std::ranges::sort(key);
-  return key;
-}
-
 std::shared_ptr<SurvivorWriter::Stream> SurvivorWriter::find_stream(const StreamKey& key) const {
   if (const auto entry = streams_.find(key); entry != streams_.end()) return entry->second;
   if (streams_.size() < get_stream_limit()) return nullptr;
@@ -172,7 +183,7 @@ Task<Result<std::shared_ptr<SurvivorWriter::Stream>>> SurvivorWriter::acquire_st
   }
   // Most suspicions end within milliseconds, and a substitute target would pull every survivor over the network.
   if (has_suspected_target(key)) co_await context_.runtime.sleep_for(kSuspicionDelay);
-  const PlacementHint hint{.preferred_targets = key};
+  const PlacementHint hint{.preferred_targets = {key.begin(), key.end()}};
   ZS_CO_ASSIGN(AllocatedSegment allocated,
                co_await context_.range.get_allocator().allocate_segment(pb::SEGMENT_KIND_SURVIVOR, hint));
   const auto stream = std::make_shared<Stream>(Stream{std::move(allocated)});
@@ -180,26 +191,28 @@ Task<Result<std::shared_ptr<SurvivorWriter::Stream>>> SurvivorWriter::acquire_st
     co_return make_error(ErrorCode::kTooLarge, "a chunk of length={} does not fit in capacity_bytes={}",
                          first_survivor->chunk.location.length, stream->segment.capacity_bytes());
   }
-  streams_.emplace(std::move(key), stream);
+  streams_.emplace(key, stream);
   co_return stream;
 }
 
 // Reserves capacity and record numbers in `stream`.
-SurvivorWriter::Batch SurvivorWriter::prepare_batch(const std::shared_ptr<Stream>& stream, const pb::Segment& victim,
+SurvivorWriter::Batch SurvivorWriter::prepare_batch(const std::shared_ptr<Stream>& stream,
+                                                    std::span<const pb::Segment> victims,
                                                     std::span<Survivor> survivors) {
   Batch batch{.stream = stream};
-  *batch.request.add_sources()->mutable_replicas() = victim.replicas();
+  for (const pb::Segment& victim : victims) *batch.request.add_sources()->mutable_replicas() = victim.replicas();
   batch.request.set_first_record_number(stream->record_count);
   batch.request.set_root_sequence(context_.range.get_allocator().get_root_sequence());
-  account_batch(*stream, victim, survivors);
-  ++stream->pending_batch_count;
-  batch.destination = stream->segment;
-  batch.destination.set_record_limit(stream->record_count);
   for (Survivor& survivor : survivors) {
-    batch.request.add_source_indexes(0);
+    const auto victim = std::ranges::find(victims, survivor.chunk.location.segment_id, &pb::Segment::segment_id);
+    account_survivor(*stream, *victim, survivor);
+    batch.request.add_source_indexes(victim - victims.begin());
     batch.request.add_source_record_numbers(survivor.chunk.location.record_number);
     batch.chunks.push_back(std::move(survivor.chunk));
   }
+  ++stream->pending_batch_count;
+  batch.destination = stream->segment;
+  batch.destination.set_record_limit(stream->record_count);
   return batch;
 }
 
@@ -217,25 +230,23 @@ Task<Result<void>> SurvivorWriter::copy_batch(Batch* batch) {
   co_return {};
 }
 
-void SurvivorWriter::account_batch(Stream& stream, const pb::Segment& victim, std::span<const Survivor> batch) {
+void SurvivorWriter::account_survivor(Stream& stream, const pb::Segment& victim, const Survivor& survivor) {
   pb::Segment& segment = stream.segment;
-  const uint64_t previous_bytes = stream.used_bytes;
-  for (const Survivor& survivor : batch) {
-    stream.used_bytes += survivor.get_footprint(segment.block_size());
-    stream.payload_bytes += survivor.chunk.location.length;
-    ++stream.record_count;
-  }
-  const auto batch_bytes = static_cast<double>(stream.used_bytes - previous_bytes);
+  const uint64_t footprint = survivor.get_footprint(segment.block_size());
+  stream.used_bytes += footprint;
+  stream.payload_bytes += survivor.chunk.location.length;
+  ++stream.record_count;
+  const auto copied_bytes = static_cast<double>(footprint);
   const auto time_difference_ms = static_cast<double>(victim.data_time_ms() - segment.data_time_ms());
-  segment.set_data_time_ms(segment.data_time_ms() + static_cast<int64_t>(time_difference_ms * batch_bytes /
+  segment.set_data_time_ms(segment.data_time_ms() + static_cast<int64_t>(time_difference_ms * copied_bytes /
                                                                          static_cast<double>(stream.used_bytes)));
 
   thread_local auto& local_counter = get_copy_counter("local");
   thread_local auto& remote_counter = get_copy_counter("remote");
-  const double replica_share = batch_bytes / static_cast<double>(segment.capacity_bytes() * kReplicaCount);
+  const double replica_share = copied_bytes / static_cast<double>(segment.capacity_bytes() * kReplicaCount);
   for (const pb::Replica& replica : segment.replicas()) {
     const bool is_local = has_target(victim, replica.target_id());
-    (is_local ? local_counter : remote_counter).Increment(batch_bytes);
+    (is_local ? local_counter : remote_counter).Increment(copied_bytes);
     network_budget_ = std::clamp(network_budget_ + (replica_share * (is_local ? kNetworkShare : -1)), 0.0, 2.0);
   }
 }

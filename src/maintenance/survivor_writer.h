@@ -14,11 +14,20 @@ namespace zonestore {
 struct Survivor {
   LiveChunk chunk;
   size_t metadata_size = 0;
+  int64_t modified_ms = 0;  // Of its object.
+
+  // Objects that were last modified at about the same time tend to be deleted at about the same time.
+  bool operator<(const Survivor& other) const {
+    return std::tie(modified_ms, chunk) < std::tie(other.modified_ms, other.chunk);
+  }
 
   uint64_t get_footprint(uint32_t block_size) const {
     return get_record_footprint(metadata_size, chunk.location.length, block_size);
   }
 };
+
+// Returns the segment's target ids in ascending order.
+TargetTriple get_target_triple(const pb::Segment& segment);
 
 // Copies the live chunks of GC victims into survivor segments. A stream is an open survivor segment on the targets of
 // its victims, so that each target copies from its own replica. Open segments are partly empty, so a range has few
@@ -31,7 +40,8 @@ class SurvivorWriter {
       : context_(context), on_segment_closed_(std::move(on_segment_closed)) {}
 
   // Copies `survivors` in order, in small batches, and commits the moves of each batch. Calls may be concurrent.
-  Task<Result<void>> copy_survivors(pb::Segment victim, std::vector<Survivor> survivors);
+  // They go to the targets of the first victim. If those run out of spare zones, only that victim is completed.
+  Task<Result<void>> copy_survivors(std::vector<pb::Segment> victims, std::vector<Survivor> survivors);
 
   // False if collecting `victim` now would exceed the share of GC bytes that may cross the network.
   bool is_within_network_budget(const pb::Segment& victim) const;
@@ -41,19 +51,20 @@ class SurvivorWriter {
   void close_stream(SegmentId segment_id);
 
  private:
-  using StreamKey = std::vector<uint32_t>;  // The sorted target ids of the victims.
+  using StreamKey = TargetTriple;  // Of the victims.
   struct Stream;
   struct Batch;
 
   bool has_suspected_target(const StreamKey& key) const;
   size_t get_stream_limit() const;
-  static StreamKey make_stream_key(const pb::Segment& victim);
+
   // Returns null if a new stream may be opened.
   std::shared_ptr<Stream> find_stream(const StreamKey& key) const;
   Task<Result<std::shared_ptr<Stream>>> acquire_stream(StreamKey key, const Survivor* first_survivor);
-  Batch prepare_batch(const std::shared_ptr<Stream>& stream, const pb::Segment& victim, std::span<Survivor> survivors);
+  Batch prepare_batch(const std::shared_ptr<Stream>& stream, std::span<const pb::Segment> victims,
+                      std::span<Survivor> survivors);
   Task<Result<void>> copy_batch(Batch* batch);
-  void account_batch(Stream& stream, const pb::Segment& victim, std::span<const Survivor> batch);
+  void account_survivor(Stream& stream, const pb::Segment& victim, const Survivor& survivor);
 
   const MaintenanceContext& context_;
   ClosedCallback on_segment_closed_;

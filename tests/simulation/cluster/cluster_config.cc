@@ -32,7 +32,7 @@ GatewayConfig draw_gateway_config(Random& random) {
   maintenance.victim_policy = random.draw_value({VictimPolicy::kCostBenefit, VictimPolicy::kGreedy});
   // A high fraction makes GC copy long before the cluster is full.
   maintenance.gc_free_fraction = random.draw_value({0.015, 0.5, 1.0, 8.0});
-  maintenance.max_concurrent_victims = random.draw_integer(1, 4);
+  maintenance.max_concurrent_evacuations = random.draw_integer(1, 4);
   maintenance.scan_interval = random.draw_duration(250ms, 1s);
   maintenance.zone_report_interval = random.draw_duration(250ms, 1s);
   maintenance.lifecycle_interval = random.draw_duration(500ms, 4s);
