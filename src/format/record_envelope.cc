@@ -63,7 +63,8 @@ std::optional<RecordView> decode_record(std::string_view bytes, const ZoneFormat
 
 AppendBuilder::Position AppendBuilder::add_record(const RecordFields& fields, std::string_view metadata,
                                                   BufferChain payload, uint32_t write_index, uint8_t flags) {
-  const bool starts_append = appends_.empty() || appends_.back().size() + fields.get_record_size() > kMaxRecordSize;
+  const uint64_t indivisible_size = layout_ == RecordLayout::kPacked ? 1 : fields.get_record_size();
+  const bool starts_append = appends_.empty() || appends_.back().size() + indivisible_size > kMaxRecordSize;
   complete_last_record(starts_append);
   if (starts_append) appends_.emplace_back();
   const Position position{static_cast<uint32_t>(appends_.size() - 1), static_cast<uint32_t>(appends_.back().size())};
@@ -79,6 +80,10 @@ AppendBuilder::Position AppendBuilder::add_record(const RecordFields& fields, st
   metadata.copy(last_envelope_bytes_ + kRecordEnvelopeSize, metadata.size());
   appends_.back().append(std::move(prefix));
   appends_.back().append(std::move(payload));
+  if (appends_.back().size() > kMaxRecordSize) {
+    BufferChain full_append = appends_.back().take_prefix(kMaxRecordSize);
+    appends_.insert(appends_.end() - 1, std::move(full_append));
+  }
   return position;
 }
 

@@ -74,7 +74,12 @@ struct RecordView {
 // metadata. The payload is not verified.
 std::optional<RecordView> decode_record(std::string_view bytes, const ZoneFormat& format);
 
-// Packs records, in order, into zone appends of at most kMaxRecordSize. Payloads are not copied.
+enum class RecordLayout : uint8_t {
+  kPadded,  // No record spans two appends, so they may be written concurrently.
+  kPacked,  // Only the last append has padding, so they must be contiguous in the zone.
+};
+
+// Puts records, in order, into zone appends of at most kMaxRecordSize. Payloads are not copied.
 class AppendBuilder {
  public:
   struct Position {
@@ -82,7 +87,8 @@ class AppendBuilder {
     uint32_t offset = 0;  // From the start of that append.
   };
 
-  AppendBuilder(const ZoneFormat& format, uint32_t durable_count) : format_(format), durable_count_(durable_count) {}
+  AppendBuilder(const ZoneFormat& format, uint32_t durable_count, RecordLayout layout = RecordLayout::kPadded)
+      : format_(format), durable_count_(durable_count), layout_(layout) {}
 
   // Requires: `fields` describes `metadata` and `payload`, and the record size is at most kMaxRecordSize.
   Position add_record(const RecordFields& fields, std::string_view metadata, BufferChain payload, uint32_t write_index,
@@ -94,6 +100,7 @@ class AppendBuilder {
 
   ZoneFormat format_;
   uint32_t durable_count_;
+  RecordLayout layout_;
   std::vector<BufferChain> appends_;
   // The last envelope is stored once it is known whether its record ends an append.
   RecordEnvelope last_envelope_;

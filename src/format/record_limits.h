@@ -23,6 +23,15 @@ constexpr uint64_t get_record_footprint(size_t metadata_size, size_t payload_siz
   return (block_count * block_size) + kSummaryEntrySize + metadata_size;
 }
 
+// GC and repair write packed runs: records with no padding between them. Each run but the last of a request has at
+// least this many records.
+inline constexpr size_t kMinPackedRunLength = 8;
+
+// Like get_record_footprint(), for a record in a packed run. Each request may use one more block.
+constexpr uint64_t get_packed_footprint(size_t metadata_size, size_t payload_size, uint32_t block_size) {
+  return get_record_footprint(metadata_size, payload_size, /*block_size=*/1) + (block_size / kMinPackedRunLength);
+}
+
 // A record and the length of its payload. It is the same on every replica.
 struct RecordLocation {
   SegmentId segment_id = 0;

@@ -10,7 +10,7 @@
 namespace zonestore {
 namespace {
 
-// No append is longer than a window, so every window that lies within the written data has a block-aligned envelope.
+// No record is longer than a window, so an envelope starts in every window that lies within the written data.
 constexpr uint64_t kWindowSize = kMaxRecordSize;
 // A crash can move the write pointer back, which leaves records of the replica after the footer that is written later.
 constexpr uint64_t kMaxWindowsAfterFooter = 16;
@@ -54,16 +54,25 @@ struct WindowContent {
   std::optional<FooterInfo> footer;
 };
 
+bool contains_envelope(std::string_view bytes, const ZoneFormat& format) {
+  const std::string_view magic(kEnvelopeMagic);
+  for (size_t offset = bytes.find(magic); offset != std::string_view::npos; offset = bytes.find(magic, offset + 1)) {
+    const std::optional<RecordEnvelope> envelope = decode_envelope(bytes.substr(offset), format.envelope_key);
+    if (envelope && envelope->replica_id == format.replica_id) return true;
+  }
+  return false;
+}
+
 Task<Result<WindowContent>> inspect_window(const ZoneReadFunction& read, ZoneFormat format, uint64_t window_index,
                                            uint64_t write_pointer) {
   const uint64_t start = window_index * kWindowSize;
   ZS_CO_ASSIGN(const Buffer window, co_await read(start, std::min(kWindowSize, write_pointer - start)));
-  WindowContent content;
+  WindowContent content{.has_envelope = contains_envelope(window.view(), format)};
   for (size_t offset = window.size(); offset > 0 && !content.footer;) {
     offset -= format.block_size;
     const std::optional<RecordEnvelope> envelope = decode_envelope(window.view().substr(offset), format.envelope_key);
     if (!envelope || envelope->replica_id != format.replica_id) continue;
-    content = {.has_envelope = true, .footer = decode_footer_info(*envelope, start + offset, format.block_size)};
+    content.footer = decode_footer_info(*envelope, start + offset, format.block_size);
   }
   co_return content;
 }

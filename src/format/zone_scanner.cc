@@ -48,7 +48,14 @@ class ZoneScanner {
   void consume_record(const RecordEnvelope& envelope, std::string_view bytes) {
     scan_.durable_count = std::max(scan_.durable_count, envelope.durable_count);
     if (!envelope.has_flag(RecordEnvelope::kFooterPart)) {
-      add_summary_entry(decode_record(bytes, format_));
+      const std::optional<RecordView> record = decode_record(bytes, format_);
+      if (!record || !record->has_intact_payload()) {
+        // A packed run may have been cut off within this record, and other appends may follow.
+        has_unreadable_bytes_ = true;
+        position_ += kRecordEnvelopeSize;
+        return;
+      }
+      add_summary_entry(*record);
     } else if (const auto footer = decode_footer_info(envelope, position_, format_.block_size)) {
       scan_.footer = footer;
       has_clean_footer_ = !footer->has_torn_tail;
@@ -57,15 +64,11 @@ class ZoneScanner {
     if (envelope.has_flag(RecordEnvelope::kEndsAppend)) position_ = align_up(position_, format_.block_size);
   }
 
-  void add_summary_entry(const std::optional<RecordView>& record) {
-    if (!record || !record->has_intact_payload()) {
-      has_unreadable_bytes_ = true;
-      return;
-    }
-    const RecordFields& fields = record->envelope.fields;
-    SummaryEntry entry{fields, static_cast<uint32_t>(position_), std::string(record->metadata)};
+  void add_summary_entry(const RecordView& record) {
+    const RecordFields& fields = record.envelope.fields;
+    SummaryEntry entry{fields, static_cast<uint32_t>(position_), std::string(record.metadata)};
     if (scan_.summary.records.try_emplace(fields.record_number, std::move(entry)).second) {
-      write_indexes_.push_back(record->envelope.write_index);
+      write_indexes_.push_back(record.envelope.write_index);
     }
   }
 

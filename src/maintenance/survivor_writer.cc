@@ -53,7 +53,10 @@ TargetTriple get_target_triple(const pb::Segment& segment) {
 }
 
 struct SurvivorWriter::Stream : AllocatedSegment {
-  uint64_t get_free_bytes() const { return segment.capacity_bytes() - used_bytes; }
+  // Excludes the block that the next batch may need for padding.
+  uint64_t get_free_bytes() const {
+    return segment.capacity_bytes() - std::min(segment.capacity_bytes(), used_bytes + segment.block_size());
+  }
 
   // The bytes that cross the network if victims on `target_ids` fill this stream.
   uint64_t count_remote_bytes(const TargetTriple& target_ids) const {
@@ -210,6 +213,7 @@ SurvivorWriter::Batch SurvivorWriter::prepare_batch(const std::shared_ptr<Stream
     batch.request.add_source_record_numbers(survivor.chunk.location.record_number);
     batch.chunks.push_back(std::move(survivor.chunk));
   }
+  stream->used_bytes += stream->segment.block_size();
   ++stream->pending_batch_count;
   batch.destination = stream->segment;
   batch.destination.set_record_limit(stream->record_count);

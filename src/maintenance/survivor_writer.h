@@ -22,7 +22,7 @@ struct Survivor {
   }
 
   uint64_t get_footprint(uint32_t block_size) const {
-    return get_record_footprint(metadata_size, chunk.location.length, block_size);
+    return get_packed_footprint(metadata_size, chunk.location.length, block_size);
   }
 };
 

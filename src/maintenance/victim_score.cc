@@ -15,8 +15,7 @@ constexpr double kMidpointFraction = 0.005;
 }  // namespace
 
 uint64_t estimate_record_footprint(const pb::Segment& segment, SegmentUsage usage) {
-  return get_record_footprint(kTypicalMetadataSize, usage.payload_bytes / usage.record_count,
-                              std::max(segment.block_size(), 1U));
+  return get_packed_footprint(kTypicalMetadataSize, usage.payload_bytes / usage.record_count, segment.block_size());
 }
 
 double estimate_utilization(const pb::Segment& segment, SegmentUsage usage,

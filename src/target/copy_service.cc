@@ -11,7 +11,6 @@ namespace {
 constexpr int kWorkerCount = 3;
 // Record sizes are unknown until they are read, so each batch is sized from the previous one.
 constexpr size_t kBatchBytes = size_t{1} << 20;
-constexpr size_t kMinBatchRecordCount = 8;
 constexpr size_t kMaxBatchRecordCount = 128;
 
 }  // namespace
@@ -103,7 +102,7 @@ Task<Result<void>> CopyService::run_job(CopyJob& job) {
 }
 
 Task<Result<void>> CopyService::copy_batches(CopyJob& job) {
-  size_t batch_record_count = kMinBatchRecordCount;
+  size_t batch_record_count = kMinPackedRunLength;
   while (job.status && job.next_index < job.item_count) {
     std::vector<CopyItem> items;
     while (items.size() < batch_record_count && job.next_index < job.item_count) {
@@ -125,7 +124,7 @@ Task<Result<void>> CopyService::copy_batches(CopyJob& job) {
       }
     }
     ZS_CO_TRY(co_await job.destination.drive->append_records(job.destination.replica, records));
-    batch_record_count = std::clamp(kBatchBytes * items.size() / size, kMinBatchRecordCount, kMaxBatchRecordCount);
+    batch_record_count = std::clamp(kBatchBytes * items.size() / size, kMinPackedRunLength, kMaxBatchRecordCount);
   }
   co_return {};
 }

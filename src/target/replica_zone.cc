@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "format/binary_layout.h"
 #include "format/zone_scanner.h"
 #include "runtime/task_scope.h"
 
@@ -22,9 +23,11 @@ ReplicaZone::ReplicaZone(TargetContext& context, DriveScheduler& scheduler, Zone
       cached_summary_(context.summary_cache) {}
 
 Task<Result<void>> ReplicaZone::write_records(std::span<ZoneRecord> records, WriteKind kind) {
-  ZS_CO_TRY(reserve_capacity(records));
+  const bool is_packed = kind == WriteKind::kSurvivor || kind == WriteKind::kRepair;
+  const RecordLayout layout = is_packed ? RecordLayout::kPacked : RecordLayout::kPadded;
+  ZS_CO_TRY(reserve_capacity(records, layout));
   const uint32_t first_write_index = next_write_index_;
-  AppendBuilder builder(format_, get_durable_count());
+  AppendBuilder builder(format_, get_durable_count(), layout);
   boost::container::small_vector<std::pair<const ZoneRecord*, AppendBuilder::Position>, 4> batch;
   for (ZoneRecord& record : records) {
     if (has_record(record.fields.record_number)) continue;
@@ -34,7 +37,8 @@ Task<Result<void>> ReplicaZone::write_records(std::span<ZoneRecord> records, Wri
   }
   if (!batch.empty()) {
     unsettled_write_indexes_.insert(first_write_index);
-    const Result<std::vector<uint64_t>> offsets = co_await write_appends(builder.take_appends(), kind);
+    const Result<std::vector<uint64_t>> offsets = co_await (is_packed ? write_packed_run(builder.take_appends(), kind)
+                                                                      : write_appends(builder.take_appends(), kind));
     for (const auto& [record, position] : batch) in_flight_record_numbers_.erase(record->fields.record_number);
     batch_ended_.notify_all();
     if (!offsets) {
@@ -52,12 +56,16 @@ Task<Result<void>> ReplicaZone::write_records(std::span<ZoneRecord> records, Wri
   co_return {};
 }
 
-Result<void> ReplicaZone::reserve_capacity(std::span<const ZoneRecord> records) {
+Result<void> ReplicaZone::reserve_capacity(std::span<const ZoneRecord> records, RecordLayout layout) {
+  const uint32_t record_alignment = layout == RecordLayout::kPacked ? 1 : format_.block_size;
   uint64_t used_bytes = used_capacity_bytes_;
+  uint64_t run_bytes = 0;
   for (const ZoneRecord& record : records) {
     if (has_record(record.fields.record_number)) continue;
-    used_bytes += get_record_footprint(record.fields.metadata_length, record.fields.payload_length, format_.block_size);
+    used_bytes += get_record_footprint(record.fields.metadata_length, record.fields.payload_length, record_alignment);
+    run_bytes += align_up(record.fields.get_record_size(), record_alignment);
   }
+  used_bytes += align_up(run_bytes, format_.block_size) - run_bytes;
   const uint64_t capacity = get_replica_capacity(scheduler_.get_geometry().zone_capacity_bytes, format_.block_size);
   if (used_bytes > capacity) {
     return make_error(ErrorCode::kZoneFull, "replica_id={:016x} would use {} bytes of capacity_bytes={}",
@@ -90,6 +98,23 @@ Task<Result<std::vector<uint64_t>>> ReplicaZone::write_appends(std::vector<Buffe
     }
   }
   ZS_PROBE("target.records_written");
+  ZS_CO_TRY(co_await scheduler_.flush_writes());
+  co_return offsets;
+}
+
+// The drive picks each offset, so appends are contiguous only if no other is in flight in the zone.
+Task<Result<std::vector<uint64_t>>> ReplicaZone::write_packed_run(std::vector<BufferChain> appends, WriteKind kind) {
+  Semaphore::Permit permit = co_await packed_run_mutex_.acquire();
+  std::vector<uint64_t> offsets;
+  for (BufferChain& append : appends) {
+    ZS_CO_ASSIGN(const uint64_t offset, co_await scheduler_.append_to_zone(zone_id_, std::move(append), kind));
+    if (!offsets.empty() && offset != offsets.back() + kMaxAppendSize) {
+      co_return make_error(ErrorCode::kIoError, "offset={} does not follow previous_offset={}", offset, offsets.back());
+    }
+    offsets.push_back(offset);
+    ZS_PROBE("target.packed_append_written");
+  }
+  permit.reset();
   ZS_CO_TRY(co_await scheduler_.flush_writes());
   co_return offsets;
 }

@@ -26,7 +26,8 @@ class ReplicaZone {
 
   // Returns once every record is durable. A record that is stored or in flight is not written again.
   // Errors: kZoneFull and kInvalidArgument (a record number has other content), which change nothing stored; kIoError.
-  // Requires: the origin is kNew, write_footer() was not called, and the payload checksums are verified.
+  // Requires: the origin is kNew, write_footer() was not called, the payload checksums are verified, and
+  // `kind` is the same in every call.
   Task<Result<void>> write_records(std::span<ZoneRecord> records, WriteKind kind);
   // Does nothing if the zone has a footer. Requires: no write is in flight.
   Task<Result<void>> write_footer();
@@ -55,10 +56,11 @@ class ReplicaZone {
   void mark_removed() { is_removed_ = true; }
 
  private:
-  Result<void> reserve_capacity(std::span<const ZoneRecord> records);
+  Result<void> reserve_capacity(std::span<const ZoneRecord> records, RecordLayout layout);
   bool has_record(uint32_t record_number) const;
   uint32_t get_durable_count() const;
   Task<Result<std::vector<uint64_t>>> write_appends(std::vector<BufferChain> appends, WriteKind kind);
+  Task<Result<std::vector<uint64_t>>> write_packed_run(std::vector<BufferChain> appends, WriteKind kind);
   Task<Result<void>> verify_duplicates(std::span<const ZoneRecord> records);
 
   Result<void> check_not_removed() const;
@@ -81,6 +83,7 @@ class ReplicaZone {
   LruCache<ZoneSummary>::Slot cached_summary_;
   Semaphore load_mutex_{1};
 
+  Semaphore packed_run_mutex_{1};
   uint64_t used_capacity_bytes_ = 0;
   uint32_t next_write_index_ = 0;
   absl::btree_set<uint32_t> unsettled_write_indexes_;  // The first of each batch that is in flight or has failed.

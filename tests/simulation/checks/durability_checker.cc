@@ -71,20 +71,25 @@ void DurabilityChecker::parse_flushed_writes(Drive& drive) {
       } else if (index == 0) {
         parse_header(drive, zone_id);
       } else {
-        if (zone.replica != nullptr) parse_records(*zone.replica, writes[index].data.view());
+        if (zone.replica != nullptr) parse_records(zone, writes[index].data.view());
         if (index == zone.parsed_write_count) ++zone.parsed_write_count;
       }
     }
   }
 }
 
-void DurabilityChecker::parse_records(Replica& replica, std::string_view bytes) {
+void DurabilityChecker::parse_records(Zone& zone, std::string_view bytes) {
+  Replica& replica = *zone.replica;
+  const bool may_be_continued = bytes.size() == kMaxAppendSize;
+  std::string joined = std::exchange(zone.partial_record, {});
+  if (!decode_envelope(bytes, replica.format.envelope_key)) bytes = joined.append(bytes);
   while (const std::optional<RecordView> record = decode_record(bytes, replica.format)) {
     if (record->envelope.has_flag(RecordEnvelope::kFooterPart)) break;
     const ChunkDigest chunk{record->envelope.fields.payload_crc32c, record->envelope.fields.payload_length};
     if (replica.chunks.insert(chunk).second) replicas_by_chunk_[chunk].push_back(&replica);
     bytes.remove_prefix(record->envelope.fields.get_record_size());
   }
+  if (may_be_continued) zone.partial_record = bytes;
 }
 
 void DurabilityChecker::check_visible_write(std::string_view event, const Operation& write) {

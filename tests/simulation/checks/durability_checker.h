@@ -52,6 +52,7 @@ class DurabilityChecker {
   };
   struct Zone {
     Replica* replica = nullptr;
+    std::string partial_record;  // The end of the last parsed write, which a packed run continues.
     size_t parsed_write_count = 0;
   };
   struct Drive {
@@ -64,8 +65,8 @@ class DurabilityChecker {
   Drive& get_drive(const SimulatedMedia& media);
   void parse_header(Drive& drive, ZoneId zone_id);
   void parse_flushed_writes(Drive& drive);
-  void parse_records(Replica& replica, std::string_view bytes);
   void check_visible_write(std::string_view event, const Operation& write);
+  void parse_records(Zone& zone, std::string_view bytes);
   size_t count_domains_in_best_segment(const ChunkDigest& chunk);
   void check_reset(Drive& drive, ZoneId zone_id);
   std::set<uint64_t> list_root_replica_ids() const;

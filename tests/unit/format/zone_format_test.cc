@@ -39,14 +39,18 @@ class ZoneFormatTest : public testing::TestWithParam<uint32_t> {
 
   // Appends one batch, whose envelopes state that all earlier batches are durable.
   void append_batch(const std::vector<std::string>& payloads) {
-    AppendBuilder builder(format, summary.get_record_limit());
+    AppendBuilder builder(format, summary.get_record_limit(), RecordLayout::kPacked);
     for (const std::string& payload : payloads) {
       const RecordFields fields = make_fields(summary.get_record_limit(), payload);
       const auto position = builder.add_record(fields, "meta", Buffer::copy_from(payload), fields.record_number);
-      ASSERT_EQ(position.append_index, 0);
-      summary.records[fields.record_number] = {fields, static_cast<uint32_t>(zone.size() + position.offset), "meta"};
+      const size_t offset = zone.size() + (position.append_index * kMaxRecordSize) + position.offset;
+      summary.records[fields.record_number] = {fields, static_cast<uint32_t>(offset), "meta"};
     }
-    zone += builder.take_appends().front().to_string();
+    for (const BufferChain& append : builder.take_appends()) {
+      EXPECT_LE(append.size(), kMaxRecordSize);
+      EXPECT_EQ(append.size() % format.block_size, 0);
+      zone += append.to_string();
+    }
   }
 
   void append_footer() {
@@ -104,6 +108,25 @@ TEST_P(ZoneFormatTest, DistinguishesANewerVersionFromCorruption) {
   const uint32_t crc32c = compute_crc32c(zone.substr(0, 16) + message);
   std::memcpy(&zone[16], &crc32c, sizeof(crc32c));
   EXPECT_TRUE(has_error(decode_zone_header(zone), ErrorCode::kNotImplemented));
+}
+
+TEST_P(ZoneFormatTest, FindsTheFooterAfterAPackedRunInAFullZone) {
+  constexpr size_t kRecordCount = 60;
+  const size_t header_size = zone.size();
+  append_batch(std::vector(kRecordCount, std::string(65536, 'x')));
+  EXPECT_LT(zone.size() - header_size, (kRecordCount * (kRecordEnvelopeSize + 4 + 65536)) + format.block_size);
+  expect_every_record(run_scan().summary);
+  append_footer();
+  zone.resize(size_t{16} << 20);
+  expect_every_record(load_footer().value());
+}
+
+TEST_P(ZoneFormatTest, ScansTheRecordsAfterATruncatedPackedRun) {
+  const size_t header_size = zone.size();
+  append_batch(std::vector(2, std::string(90'000, 'x')));
+  zone.resize(header_size + kMaxRecordSize);
+  append_batch({"next"});
+  EXPECT_THAT(run_scan().summary.records, ElementsAre(Key(0), Key(2)));
 }
 
 TEST_P(ZoneFormatTest, ScansRecordsOfEverySizeAcrossReads) {
