@@ -76,8 +76,9 @@ Task<std::vector<AllocatedSegment>> LogSegmentPool::allocate_standbys() {
     co_return {};
   }
   allocation_topology_version_ = services_.view.get_topology_version();
+  spare_ids_.clear();
   std::vector<Task<Result<AllocatedSegment>>> tasks;
-  if (const size_t healthy_count = list_healthy_segments().size(); healthy_count <= minimum_count_) {
+  if (const size_t healthy_count = count_regular_segments(); healthy_count <= minimum_count_) {
     while (healthy_count + tasks.size() < 2 * minimum_count_)
       tasks.push_back(allocator_.allocate_segment(pb::SEGMENT_KIND_LOG));
   }
@@ -98,6 +99,7 @@ Task<std::vector<AllocatedSegment>> LogSegmentPool::allocate_standbys() {
     if (targets.empty()) co_return allocated;
     auto extra = co_await allocator_.allocate_segment(pb::SEGMENT_KIND_LOG, {.avoided_targets = targets});
     if (!extra || has_target(extra->segment, targets[0]) || has_target(extra->segment, targets[1])) break;
+    spare_ids_.push_back(extra->segment.segment_id());
     allocated.push_back(*std::move(extra));
   }
   // The cluster is too small for it.
@@ -109,7 +111,9 @@ void LogSegmentPool::add_listed_segments(const std::vector<AllocatedSegment>& se
   for (const AllocatedSegment& standby : segments) {
     state_.put_segment(standby.segment);
     writable_.push_back(std::make_shared<WritableSegment>(
-        WritableSegment{.segment = standby.segment, .topology_version = allocation_topology_version_}));
+        WritableSegment{.segment = standby.segment,
+                        .topology_version = allocation_topology_version_,
+                        .is_spare = std::ranges::count(spare_ids_, standby.segment.segment_id()) > 0}));
     if (writable_.front()->is_full) retire_segment(writable_.front()->segment.segment_id());
   }
 }
@@ -126,7 +130,7 @@ Task<> LogSegmentPool::maintain_standbys(std::function<void()> on_segments_added
     const std::vector<AllocatedSegment> standbys = co_await allocate_standbys();
     const std::vector<SegmentId> unused_ids = std::exchange(unused_ids_, {});
     if (standbys.empty() && unused_ids.empty()) {
-      const bool is_short = list_healthy_segments().size() <= minimum_count_;
+      const bool is_short = count_regular_segments() <= minimum_count_;
       co_await pool_shrank_.wait_for(services_.runtime, is_short ? 50ms : 1000ms);
       // A suspicion may have ended, or zones may have been freed.
       if (!list_healthy_segments().empty()) on_segments_added();
@@ -220,6 +224,11 @@ std::vector<const pb::Segment*> LogSegmentPool::list_healthy_segments() const {
   return segments;
 }
 
+size_t LogSegmentPool::count_regular_segments() const {
+  return std::ranges::count_if(writable_,
+                               [&](const auto& segment) { return !segment->is_spare && is_healthy(*segment); });
+}
+
 std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records) {
   const auto can_use = [&](const WritableSegment& segment) {
     if (segment.is_slow) return false;
@@ -234,9 +243,12 @@ std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records
       writable_, [&](const auto& segment) { return segment->occupies_zones() && is_healthy(*segment); });
   if (selected != writable_.end()) return *selected;
   // Standbys outnumber the free zones of a nearly full cluster, so each waits until GC has freed zones on its drives.
+  const auto get_rank = [&](const WritableSegment& standby) {
+    const auto space_rank = services_.targets.rank_free_space(standby.segment);
+    return std::pair(space_rank.first > 0 && !standby.is_spare, space_rank);
+  };
   for (auto standby = writable_.begin(); standby != writable_.end(); ++standby) {
-    const bool is_better = selected == writable_.end() || services_.targets.rank_free_space((*standby)->segment) >
-                                                              services_.targets.rank_free_space((*selected)->segment);
+    const bool is_better = selected == writable_.end() || get_rank(**standby) > get_rank(**selected);
     if (is_better && is_healthy(**standby) && can_use(**standby)) selected = standby;
   }
   if (selected == writable_.end()) {

@@ -25,6 +25,7 @@ struct WritableSegment {
   bool is_slow = false;  // It passed the hedge delay, and is not used until its rounds have ended.
   bool is_full = false;  // It serves read barriers only.
   bool is_retired = false;
+  bool is_spare = false;             // It exists to survive two failures, and is used only if no other standby can be.
   bool has_durable_records = false;  // A round with records has succeeded.
 
   // A replica takes its zone with its first record.
@@ -81,6 +82,7 @@ class LogSegmentPool {
   void seal_retired_segment(const WritableSegment& segment);
   void release_unused_segment(SegmentId segment_id);
   std::vector<const pb::Segment*> list_healthy_segments() const;
+  size_t count_regular_segments() const;
   void update_minimum_count();
   void retire_unusable_segments();
 
@@ -93,6 +95,7 @@ class LogSegmentPool {
   std::map<SegmentId, uint64_t> retired_highest_lsns_;
   // Retired segments in which no record can commit. They leave the root without a checkpoint.
   std::vector<SegmentId> unused_ids_;
+  std::vector<SegmentId> spare_ids_;  // Among the latest result of allocate_standbys().
   size_t minimum_count_;
   size_t filled_count_ = 0;  // Since rate_start_time_.
   TimePoint rate_start_time_;

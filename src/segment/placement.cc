@@ -11,11 +11,11 @@ namespace zonestore {
 namespace {
 
 // Bounds the number of consecutive segments that a target receives after it was unusable.
-constexpr double kMaxPassLag = 6;
-// The imbalance, in passes, that a range accepts before it uses a second layer of triples.
+constexpr double kMaxPassLag = 8;
+// Half of the imbalance, in passes, that a range accepts before it uses a second layer of triples.
 constexpr double kLayerPenalty = 3;
 // The imbalance at which it leaves the bounded set, which may be unable to balance targets of unequal sizes.
-constexpr double kUnboundedPenalty = 20;
+constexpr double kUnboundedPenalty = 23;
 // A target that is 1% emptier than the mean receives 4% more segments, within bounds that prevent a hot spot.
 constexpr double kFillGain = 4;
 constexpr double kMinWeightFactor = 0.1;
@@ -153,9 +153,10 @@ void Placement::refresh_members() {
   layers_.assign(get_layer_count(members_.size()), {});
 }
 
-const TargetTriple& Placement::get_triple(uint32_t layer_index, uint32_t member_index) {
+const std::vector<TargetTriple>& Placement::get_layer(uint64_t layer_seed) {
+  const uint32_t layer_index = layer_seed % layers_.size();
   if (layers_[layer_index].empty()) layers_[layer_index] = build_triple_layer(members_, layer_index);
-  return layers_[layer_index][member_index];
+  return layers_[layer_index];
 }
 
 Placement::Candidates Placement::list_candidates(PlacementState& state) {
@@ -211,7 +212,7 @@ void Placement::assign_strides(Candidates& candidates) const {
   for (Candidate& candidate : candidates) candidate.stride *= total_weight / static_cast<double>(candidates.size());
 }
 
-// Returns the cheapest triple of the target with the lowest pass.
+// Returns the cheapest among the triples of the range's layer, and those of the target with the lowest pass.
 Placement::Candidates Placement::choose_bounded_triple(const Candidates& candidates, uint64_t layer_seed) {
   Candidates best;
   complete_triple(best, candidates);
@@ -219,20 +220,24 @@ Placement::Candidates Placement::choose_bounded_triple(const Candidates& candida
   double min_pass_sum = 0;
   for (const Candidate& candidate : best) min_pass_sum += candidate.pass;
   double best_cost = min_pass_sum + kUnboundedPenalty;
-  for (size_t rank = 0; rank < layers_.size(); ++rank) {
-    double cost = kLayerPenalty * std::sqrt(rank);
-    if (cost + min_pass_sum >= best_cost) break;
-    Candidates triple;
-    for (const uint32_t target_id : get_triple((layer_seed + rank) % layers_.size(), member_index)) {
+  Candidates members;
+  const auto consider_triple = [&](const TargetTriple& triple, double cost) {
+    members.clear();
+    for (const uint32_t target_id : triple) {
       const Candidate* candidate = find_candidate(candidates, target_id);
-      if (candidate == nullptr) break;
-      triple.push_back(*candidate);
+      if (candidate == nullptr) return;
+      members.push_back(*candidate);
       cost += candidate->pass;
     }
-    if (triple.size() == kReplicaCount && cost < best_cost) {
-      best = std::move(triple);
-      best_cost = cost;
-    }
+    if (cost >= best_cost) return;
+    best = members;
+    best_cost = cost;
+  };
+  for (const TargetTriple& triple : get_layer(layer_seed)) consider_triple(triple, 0);
+  for (size_t rank = 1; rank < layers_.size(); ++rank) {
+    const double penalty = kLayerPenalty * (1 + std::sqrt(rank));
+    if (penalty + min_pass_sum >= best_cost) break;
+    consider_triple(get_layer(layer_seed + rank)[member_index], penalty);
   }
   return best;
 }

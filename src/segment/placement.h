@@ -84,7 +84,7 @@ class Placement {
   using Candidates = std::vector<Candidate>;  // Ordered by target_id.
 
   void refresh_members();
-  const TargetTriple& get_triple(uint32_t layer_index, uint32_t member_index);
+  const std::vector<TargetTriple>& get_layer(uint64_t layer_seed);
   Candidates list_candidates(PlacementState& state);
   void assign_strides(Candidates& candidates) const;
   Candidates choose_bounded_triple(const Candidates& candidates, uint64_t layer_seed);

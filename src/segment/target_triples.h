@@ -24,7 +24,8 @@ struct TripleMember {
 uint32_t get_layer_count(size_t target_count);
 
 // Returns the triple of each element of `members` in one layer: a partition into disjoint triples, except that members
-// left over share their partners. The result depends only on the arguments, and adding or removing one member changes
+// left over share their partners. Further triples follow, with which they can share them evenly.
+// The result depends only on the arguments, and adding or removing one member changes
 // few triples. Requires: `members` spans three failure domains.
 std::vector<TargetTriple> build_triple_layer(std::span<const TripleMember> members, uint32_t layer_index);
 

@@ -54,6 +54,12 @@ TEST_F(PlacementTest, RangeUsesDisjointTriplesOfEqualTargets) {
   expect_even_fill(0.5, 0.002);
 }
 
+TEST_F(PlacementTest, RangeUsesFiveTriplesOfEightTargets) {
+  add_domains(std::vector<size_t>(8, 1));
+  EXPECT_EQ(place_segments(2000, placement).size(), 5);
+  expect_even_fill(0.75, 0.005);
+}
+
 TEST_F(PlacementTest, RandomPolicyUsesMostTriples) {
   add_domains(std::vector<size_t>(12, 1));
   Placement random_placement(runtime, view, monitor, PlacementPolicy::kRandom);
