@@ -93,9 +93,9 @@ Task<> GarbageCollector::survey_segments() {
   co_await context_.scan_segments([&](const pb::Segment& segment) { survey_segment(segment, survey); });
 
   summary_ = std::move(survey.summary);
-  candidates_by_triple_.clear();
+  group_candidates_.clear();
   for (const Candidate& candidate : survey.candidates) {
-    if (candidate.triple) candidates_by_triple_[*candidate.triple].push_back(candidate);
+    if (candidate.group_key) group_candidates_[*candidate.group_key].push_back(candidate);
   }
   candidates_.resize(std::min(survey.candidates.size(), kMaxCandidateCount));
   std::ranges::partial_sort_copy(survey.candidates, candidates_, std::greater(), &Candidate::score, &Candidate::score);
@@ -149,7 +149,7 @@ void GarbageCollector::survey_segment(const pb::Segment& segment, Survey& survey
     survey.candidates.push_back({.segment_id = segment_id, .score = score, .utilization = utilization});
     if (segment.kind() != pb::SEGMENT_KIND_CHECKPOINT && !context_.is_shared(segment) &&
         !failed_ids_.contains(segment_id)) {
-      survey.candidates.back().triple = get_target_triple(segment);
+      survey.candidates.back().group_key = make_stream_key(context_, segment);
     }
   }
 }
@@ -162,12 +162,14 @@ double GarbageCollector::get_utilization(const pb::Segment& segment, const PeerU
   const double utilization =
       estimate_utilization(segment, usage, layout == layouts_.end() ? std::nullopt : std::optional(layout->second));
   if (utilization == 0 || utilization > kMaxUtilization) return utilization;
-  // The survivors need three zones, however many the victim has on targets that writes can use.
+  // The survivors need a zone per copy, however many the victim has on targets that writes can use.
   const auto zone_count = std::ranges::count_if(segment.replicas(), [&](const pb::Replica& replica) {
     return context_.view.get_replica_state(replica) == ReplicaState::kHealthy &&
            !context_.targets.is_slow(replica.target_id());
   });
-  return zone_count == 0 ? 1 : utilization * kReplicaCount / static_cast<double>(zone_count);
+  if (zone_count == kReplicaCount) return utilization;
+  const int copy_count = kReplicaCount - (make_stream_key(context_, segment).lost_target_id ? 1 : 0);
+  return zone_count == 0 ? 1 : utilization * copy_count / static_cast<double>(zone_count);
 }
 
 void GarbageCollector::start_evacuations() {
@@ -229,8 +231,8 @@ std::optional<GarbageCollector::Candidate> GarbageCollector::choose_victim() {
 // lifetime, but no victim is free before the end, so the spare zones limit the group.
 std::vector<SegmentId> GarbageCollector::choose_group(const Candidate& leader) {
   std::vector segment_ids{leader.segment_id};
-  if (!leader.triple) return segment_ids;
-  std::vector<Candidate>& candidates = candidates_by_triple_[*leader.triple];
+  if (!leader.group_key) return segment_ids;
+  std::vector<Candidate>& candidates = group_candidates_[*leader.group_key];
   std::ranges::sort(candidates, std::greater(), &Candidate::score);
   // Other ranges use the same spare zones.
   const double max_zone_count = context_.space.count_spare_zones(*context_.find_segment(leader.segment_id)) / 2;

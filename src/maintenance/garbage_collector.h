@@ -32,6 +32,8 @@ class GarbageCollector {
   // Stops writing to the segment if it is an open survivor segment.
   void close_segment(SegmentId segment_id) { writer_.close_stream(segment_id); }
 
+  bool is_two_copy_stream(SegmentId segment_id) const { return writer_.is_two_copy_stream(segment_id); }
+
   // True if no range refers to the segment. Requires: this range is its primary.
   bool is_dead(const pb::Segment& segment) const;
   const pb::GcSummary& get_summary() const { return summary_; }
@@ -41,7 +43,7 @@ class GarbageCollector {
     SegmentId segment_id = 0;
     double score = 0;
     double utilization = 0;
-    std::optional<TargetTriple> triple;  // Set if it may be evacuated together with other victims on these targets.
+    std::optional<StreamKey> group_key;  // Set if it may be evacuated together with other victims that have this key.
     double better_fraction = 0;          // The fraction of the cluster's capacity that better victims would free.
   };
   struct Survey;
@@ -69,7 +71,7 @@ class GarbageCollector {
 
   pb::GcSummary summary_;
   std::vector<Candidate> candidates_;  // The best ones.
-  std::map<TargetTriple, std::vector<Candidate>> candidates_by_triple_;
+  std::map<StreamKey, std::vector<Candidate>> group_candidates_;
   std::set<SegmentId> requested_ids_;
   std::set<SegmentId> active_ids_;
   size_t evacuation_count_ = 0;

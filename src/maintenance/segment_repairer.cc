@@ -76,6 +76,7 @@ Task<> SegmentRepairer::take_census() {
     }
     if (plan.replaced_indexes.empty() || !is_primary) return;
     if (context_.is_in_use(segment_id)) {
+      if (!plan.is_urgent() && collector_.is_two_copy_stream(segment_id) && context_.space.lacks_repair_space()) return;
       // The log replaces its unused standby segments by itself.
       if (segment.record_limit() > 0) evicted_ids.push_back(segment_id);
     } else {

@@ -44,6 +44,13 @@ bool SpaceMonitor::is_cluster_full() const {
   return get_live_fraction() > kFullLiveFraction || services_.runtime.get_time() - space_seen_time_ >= kFullDuration;
 }
 
+bool SpaceMonitor::lacks_repair_space() {
+  // Garbage in segments with two copies may exhaust the free zones below the ceiling.
+  constexpr double kStrandedGarbageFraction = 0.05;
+  const bool is_throttled = get_headroom().bytes < get_headroom().throttle_bytes;
+  return get_live_fraction() >= config_.repair_fill_ceiling - (is_throttled ? kStrandedGarbageFraction : 0);
+}
+
 double SpaceMonitor::get_live_fraction() const {
   if (cluster_space_.capacity_bytes() == 0) return 0;
   return static_cast<double>(cluster_space_.live_bytes()) / static_cast<double>(cluster_space_.capacity_bytes());

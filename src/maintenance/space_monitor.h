@@ -39,6 +39,8 @@ class SpaceMonitor {
   double get_live_fraction() const;
   // True if waiting for GC is pointless: only deletes or more drives can provide space.
   bool is_cluster_full() const;
+  // True if the cluster cannot afford the third copy of data that has lost one.
+  bool lacks_repair_space();
 
   Watermarks get_watermarks(const TargetInfo& target) const;
   // Rises from 0 at the target's collect watermark to 1 at its reserve. 0 if it accepts no writes.

@@ -21,6 +21,9 @@ constexpr uint64_t kMaxConcurrentBatches = 2;  // Per victim.
 constexpr Duration kCopyTimeout = 5s;
 constexpr Duration kSuspicionDelay = 30ms;
 
+// See PlacementHint::lost_target_id.
+bool is_omitted(const pb::Replica& replica) { return replica.drive_id() == 0; }
+
 bool has_target(const pb::Segment& segment, uint32_t target_id) {
   return std::ranges::count(segment.replicas(), target_id, &pb::Replica::target_id) > 0;
 }
@@ -45,11 +48,17 @@ prometheus::Counter& get_copy_counter(const char* source) {
 
 }  // namespace
 
-TargetTriple get_target_triple(const pb::Segment& segment) {
-  TargetTriple triple{};
-  std::ranges::transform(segment.replicas() | std::views::take(kReplicaCount), triple.begin(), &pb::Replica::target_id);
-  std::ranges::sort(triple);
-  return triple;
+StreamKey make_stream_key(const MaintenanceContext& context, const pb::Segment& victim) {
+  StreamKey key;
+  std::ranges::transform(victim.replicas() | std::views::take(kReplicaCount), key.target_ids.begin(),
+                         &pb::Replica::target_id);
+  std::ranges::sort(key.target_ids);
+  if (!context.space.lacks_repair_space() || count_healthy_replicas(context.view, victim) != kReplicaCount - 1)
+    return key;
+  for (const pb::Replica& replica : victim.replicas()) {
+    if (context.view.get_replica_state(replica) == ReplicaState::kLost) key.lost_target_id = replica.target_id();
+  }
+  return key;
 }
 
 struct SurvivorWriter::Stream : AllocatedSegment {
@@ -58,10 +67,10 @@ struct SurvivorWriter::Stream : AllocatedSegment {
     return segment.capacity_bytes() - std::min(segment.capacity_bytes(), used_bytes + segment.block_size());
   }
 
-  // The bytes that cross the network if victims on `target_ids` fill this stream.
-  uint64_t count_remote_bytes(const TargetTriple& target_ids) const {
+  // The bytes that cross the network if victims with `key` fill this stream.
+  uint64_t count_remote_bytes(const StreamKey& key) const {
     return get_free_bytes() * std::ranges::count_if(segment.replicas(), [&](const pb::Replica& replica) {
-             return std::ranges::count(target_ids, replica.target_id()) == 0;
+             return std::ranges::count(key.target_ids, replica.target_id()) == 0;
            });
   }
 
@@ -96,7 +105,11 @@ Task<Result<void>> SurvivorWriter::copy_survivors(std::vector<pb::Segment> victi
       remaining = remaining.first(remaining.size() - removed.size());
       continue;
     }
-    const auto stream = co_await acquire_stream(get_target_triple(victims.front()), remaining.data());
+    StreamKey key = make_stream_key(context_, victims.front());
+    if (std::ranges::any_of(victims, [&](const auto& victim) { return make_stream_key(context_, victim) != key; })) {
+      key.lost_target_id.reset();
+    }
+    const auto stream = co_await acquire_stream(key, remaining.data());
     if (!stream) {
       outcome = std::unexpected(stream.error());
       break;
@@ -119,7 +132,7 @@ Task<Result<void>> SurvivorWriter::copy_survivors(std::vector<pb::Segment> victi
 }
 
 bool SurvivorWriter::is_within_network_budget(const pb::Segment& victim) const {
-  const StreamKey key = get_target_triple(victim);
+  const StreamKey key = make_stream_key(context_, victim);
   if (has_suspected_target(key)) return false;
   const std::shared_ptr<Stream> stream = find_stream(key);
   return stream == nullptr ||
@@ -133,7 +146,8 @@ void SurvivorWriter::close_unusable_streams() {
     const bool is_sparse =
         stream->pending_batch_count == 0 &&
         2 * context_.range.get_index().get_segment_usage(segment_id).record_count <= stream->record_count;
-    if (is_sparse || !has_healthy_replicas(context_.view, stream->segment)) close_stream(segment_id);
+    const int copy_count = kReplicaCount - (key.lost_target_id ? 1 : 0);
+    if (is_sparse || count_healthy_replicas(context_.view, stream->segment) < copy_count) close_stream(segment_id);
   }
 }
 
@@ -151,9 +165,15 @@ void SurvivorWriter::close_stream(SegmentId segment_id) {
   streams_.erase(entry);
 }
 
+bool SurvivorWriter::is_two_copy_stream(SegmentId segment_id) const {
+  return std::ranges::any_of(streams_, [&](const auto& entry) {
+    return entry.first.lost_target_id && entry.second->segment.segment_id() == segment_id;
+  });
+}
+
 // Ignores targets that the view has down.
 bool SurvivorWriter::has_suspected_target(const StreamKey& key) const {
-  return std::ranges::any_of(key, [&](uint32_t target_id) {
+  return std::ranges::any_of(key.target_ids, [&](uint32_t target_id) {
     const TargetInfo* target = context_.view.find_target(target_id);
     return target != nullptr && target->is_up && context_.targets.is_suspected(target_id);
   });
@@ -166,8 +186,12 @@ size_t SurvivorWriter::get_stream_limit() const {
 
 std::shared_ptr<SurvivorWriter::Stream> SurvivorWriter::find_stream(const StreamKey& key) const {
   if (const auto entry = streams_.find(key); entry != streams_.end()) return entry->second;
-  if (streams_.size() < get_stream_limit()) return nullptr;
-  return std::ranges::min_element(streams_, {},
+  // Streams with two copies and with three are never mixed.
+  auto eligible = streams_ | std::views::filter([&](const auto& entry) {
+                    return entry.first.lost_target_id.has_value() == key.lost_target_id.has_value();
+                  });
+  if (streams_.size() < get_stream_limit() || eligible.empty()) return nullptr;
+  return std::ranges::min_element(eligible, {},
                                   [&](const auto& entry) { return entry.second->count_remote_bytes(key); })
       ->second;
 }
@@ -186,7 +210,8 @@ Task<Result<std::shared_ptr<SurvivorWriter::Stream>>> SurvivorWriter::acquire_st
   }
   // Most suspicions end within milliseconds, and a substitute target would pull every survivor over the network.
   if (has_suspected_target(key)) co_await context_.runtime.sleep_for(kSuspicionDelay);
-  const PlacementHint hint{.preferred_targets = {key.begin(), key.end()}};
+  PlacementHint hint{.lost_target_id = key.lost_target_id};
+  std::ranges::remove_copy(key.target_ids, std::back_inserter(hint.preferred_targets), key.lost_target_id);
   ZS_CO_ASSIGN(AllocatedSegment allocated,
                co_await context_.range.get_allocator().allocate_segment(pb::SEGMENT_KIND_SURVIVOR, hint));
   const auto stream = std::make_shared<Stream>(Stream{std::move(allocated)});
@@ -269,6 +294,7 @@ Task<Result<void>> SurvivorWriter::copy_batch(Batch* batch) {
   auto& [stream, destination, request, chunks] = *batch;
   std::vector<Task<Result<WithPayload<pb::CopyRecordsResponse>>>> calls;
   for (const pb::Replica& replica : destination.replicas()) {
+    if (is_omitted(replica)) continue;
     *request.mutable_destination() = replica;
     calls.push_back(context_.targets.call_responsive_target(replica.target_id(), kCopyRecords, request, kCopyTimeout));
   }
@@ -294,6 +320,7 @@ void SurvivorWriter::account_survivor(Stream& stream, const pb::Segment& victim,
   thread_local auto& remote_counter = get_copy_counter("remote");
   const double replica_share = copied_bytes / static_cast<double>(segment.capacity_bytes() * kReplicaCount);
   for (const pb::Replica& replica : segment.replicas()) {
+    if (is_omitted(replica)) continue;
     const bool is_local = has_target(victim, replica.target_id());
     (is_local ? local_counter : remote_counter).Increment(copied_bytes);
     network_budget_ = std::clamp(network_budget_ + (replica_share * (is_local ? kNetworkShare : -1)), 0.0, 2.0);

@@ -26,8 +26,16 @@ struct Survivor {
   }
 };
 
-// Returns the segment's target ids in ascending order.
-TargetTriple get_target_triple(const pb::Segment& segment);
+// Where the survivors of a victim belong.
+struct StreamKey {
+  TargetTriple target_ids{};  // Of the victim, in ascending order.
+  // Set if the survivors get two copies: the victim has only two, and there is no space to repair it.
+  std::optional<uint32_t> lost_target_id;
+
+  auto operator<=>(const StreamKey&) const = default;
+};
+
+StreamKey make_stream_key(const MaintenanceContext& context, const pb::Segment& victim);
 
 // Copies the live chunks of GC victims into survivor segments. A stream is an open survivor segment on the targets of
 // its victims, so that each target copies from its own replica. Open segments are partly empty, so a range has few
@@ -46,12 +54,12 @@ class SurvivorWriter {
   // False if collecting `victim` now would exceed the share of GC bytes that may cross the network.
   bool is_within_network_budget(const pb::Segment& victim) const;
 
-  // Closes the streams that are mostly dead or have an unhealthy replica.
+  // Closes the streams that are mostly dead or have lost the health of a replica.
   void close_unusable_streams();
   void close_stream(SegmentId segment_id);
+  bool is_two_copy_stream(SegmentId segment_id) const;
 
  private:
-  using StreamKey = TargetTriple;  // Of the victims.
   struct Stream;
   struct Batch;
 

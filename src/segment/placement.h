@@ -18,8 +18,8 @@ inline bool is_writable(const TargetInfo& target) {
   return target.is_up && !target.is_draining && target.total_zone_count > 0;
 }
 
-inline bool has_healthy_replicas(const ClusterView& view, const pb::Segment& segment) {
-  return std::ranges::all_of(segment.replicas(), [&](const pb::Replica& replica) {
+inline std::ptrdiff_t count_healthy_replicas(const ClusterView& view, const pb::Segment& segment) {
+  return std::ranges::count_if(segment.replicas(), [&](const pb::Replica& replica) {
     return view.get_replica_state(replica) == ReplicaState::kHealthy;
   });
 }
@@ -29,6 +29,8 @@ struct PlacementHint {
   std::vector<uint32_t> avoided_targets;
   // Each is used if it is usable, not avoided, and in a failure domain that no earlier one is in.
   std::vector<uint32_t> preferred_targets;
+  // The segment may have only two replicas, and list a lost one on this target in place of the third.
+  std::optional<uint32_t> lost_target_id;
 };
 
 enum class PlacementPolicy : uint8_t {

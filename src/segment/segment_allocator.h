@@ -47,7 +47,8 @@ class SegmentAllocator {
   struct Attempt;
   using Allocation = pb::AllocateZoneResponse::Allocation;
 
-  void start_attempt(Attempt& attempt, pb::SegmentKind kind, const TargetTriple& triple, Condition& progress);
+  void start_attempt(Attempt& attempt, pb::SegmentKind kind, const TargetTriple& triple,
+                     std::optional<uint32_t> lost_target_id, Condition& progress);
   Task<Result<Allocation>> allocate_replica(const pb::Segment& segment, uint32_t target_id, bool is_repair_copy);
 
   SegmentServices& services_;

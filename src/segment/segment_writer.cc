@@ -111,7 +111,8 @@ Task<Result<void>> SegmentWriter::write_batch(Call* call, size_t first_index, si
 Task<Result<std::shared_ptr<SegmentWriter::OpenSegment>>> SegmentWriter::open_segment(const RecordData* first_record) {
   const Semaphore::Permit lock = co_await allocation_lock_.acquire();
   if (open_ != nullptr) {
-    if (has_healthy_replicas(services_.view, open_->segment) && open_->has_capacity(*first_record)) co_return open_;
+    if (count_healthy_replicas(services_.view, open_->segment) == kReplicaCount && open_->has_capacity(*first_record))
+      co_return open_;
     retire_segment(open_->segment.segment_id());
   }
   const PlacementHint hint{.avoided_targets = failed_targets_};

@@ -70,17 +70,17 @@ TEST_F(MaintenanceScenarioTest, OverwritesAt85PercentAreNeverRefused) {
   run_task(put_objects(0.85, /*overwrites=*/false));
   const double local_bytes = get_copied_bytes("local");
   const double remote_bytes = get_copied_bytes("remote");
-  run_task(put_objects(0.15, /*overwrites=*/true));
+  run_task(put_objects(0.3, /*overwrites=*/true));
   EXPECT_GT(cluster.read_roots().size(), 1);
-  // Random destinations would make 5/8 of the copies remote. Eight targets do not divide into disjoint triples.
-  EXPECT_GT(get_copied_bytes("local") - local_bytes, 4 * (get_copied_bytes("remote") - remote_bytes));
+  // Random destinations would make 5/8 of the copies remote.
+  EXPECT_GT(get_copied_bytes("local") - local_bytes, 9 * (get_copied_bytes("remote") - remote_bytes));
 }
 
 TEST_F(MaintenanceScenarioTest, IngestContinuesAt85PercentAfterLossOfOneDomain) {
   run_task(put_objects(0.85, /*overwrites=*/false));
   cluster.cut_power(cluster.draw_node(Role::kTarget));
   simulator.run_for(20s);
-  run_task(put_objects(0.05, /*overwrites=*/true));
+  run_task(put_objects(0.3, /*overwrites=*/true));
   EXPECT_GT(get_status().under_replicated_segments(), 0);
 }
 
