@@ -1,5 +1,7 @@
 #include "maintenance/garbage_collector.h"
 
+#include <cmath>
+
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/probe.h"
@@ -25,6 +27,9 @@ constexpr double kMaxCheckpointUtilization = 0.5;
 constexpr double kNetworkPenalty = 8;
 // A victim joins a group if its score is at most this far below that of the group's leader: a factor of three.
 constexpr double kGroupScoreRange = 1.6 * kScorePerDoubling;
+// A group prefers to end near the end of a survivor segment: leaving one empty costs as much as this many victims gain.
+constexpr double kOpenSpacePenalty = 6;
+constexpr double kUtilizationError = 0.04;
 constexpr uint64_t kMaxGroupRecordCount = 65536;  // Bounds the memory of an evacuation.
 
 }  // namespace
@@ -238,6 +243,14 @@ std::vector<SegmentId> GarbageCollector::choose_group(const Candidate& leader) {
   const double max_zone_count = context_.space.count_spare_zones(*context_.find_segment(leader.segment_id)) / 2;
   double zone_count = leader.utilization;
   uint64_t record_count = context_.find_segment(leader.segment_id)->record_limit();
+  const double free_fraction = writer_.get_free_fraction(*leader.group_key);
+  const auto rate_group = [&] {
+    const double end_position = zone_count + kUtilizationError - free_fraction;
+    return std::pair(
+        static_cast<double>(segment_ids.size()) - (kOpenSpacePenalty * (std::ceil(end_position) - end_position)),
+        segment_ids.size());
+  };
+  auto best_rating = rate_group();
   for (const Candidate& candidate : candidates) {
     if (candidate.segment_id == leader.segment_id || !is_available(candidate.segment_id)) continue;
     zone_count += candidate.utilization;
@@ -248,7 +261,9 @@ std::vector<SegmentId> GarbageCollector::choose_group(const Candidate& leader) {
     }
     ZS_PROBE("gc.victim_grouped");
     segment_ids.push_back(candidate.segment_id);
+    best_rating = std::max(best_rating, rate_group());
   }
+  segment_ids.resize(best_rating.second);
   return segment_ids;
 }
 

@@ -140,6 +140,12 @@ bool SurvivorWriter::is_within_network_budget(const pb::Segment& victim) const {
              network_budget_ * static_cast<double>(stream->segment.capacity_bytes() * kReplicaCount);
 }
 
+double SurvivorWriter::get_free_fraction(const StreamKey& key) const {
+  const std::shared_ptr<Stream> stream = find_stream(key);
+  if (stream == nullptr) return 0;
+  return static_cast<double>(stream->get_free_bytes()) / static_cast<double>(stream->segment.capacity_bytes());
+}
+
 void SurvivorWriter::close_unusable_streams() {
   for (const auto& [key, stream] : std::map(streams_)) {
     const SegmentId segment_id = stream->segment.segment_id();

@@ -54,6 +54,9 @@ class SurvivorWriter {
   // False if collecting `victim` now would exceed the share of GC bytes that may cross the network.
   bool is_within_network_budget(const pb::Segment& victim) const;
 
+  // Returns the free fraction of the stream that victims with `key` would fill first, or 0 if they would open one.
+  double get_free_fraction(const StreamKey& key) const;
+
   // Closes the streams that are mostly dead or have lost the health of a replica.
   void close_unusable_streams();
   void close_stream(SegmentId segment_id);
