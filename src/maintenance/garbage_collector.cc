@@ -333,35 +333,7 @@ Task<Result<void>> GarbageCollector::evacuate_chunks(std::vector<pb::Segment> vi
     std::ranges::merge(std::exchange(merged, {}), survivors, std::back_inserter(merged), std::less());
     co_await context_.runtime.yield();
   }
-  if (context_.config.whole_trips_per_evacuation > 0) ZS_CO_TRY(add_whole_trips(victims, merged));
   co_return co_await writer_.copy_survivors(std::move(victims), std::move(merged));
-}
-
-// For closed trips that have a survivor in a log segment, adds their chunks in other segments.
-Result<void> GarbageCollector::add_whole_trips(std::vector<pb::Segment>& sources, std::vector<Survivor>& survivors) {
-  ObjectIndex& index = context_.range.get_index();
-  std::set<std::string> keys;
-  for (Survivor survivor : std::vector(survivors)) {
-    if (keys.size() == context_.config.whole_trips_per_evacuation) break;
-    const pb::Segment* victim = context_.find_segment(survivor.chunk.location.segment_id);
-    if (victim == nullptr || victim->kind() != pb::SEGMENT_KIND_LOG) continue;
-    ZS_ASSIGN(const auto object, index.find_object(survivor.chunk.key));
-    if (!object || !object->is_final() || !keys.insert(survivor.chunk.key).second) continue;
-    ZS_ASSIGN(const auto chunks,
-              index.list_chunks(survivor.chunk.key, object->version(), 0, object->size(), kMaxGroupRecordCount));
-    for (const ObjectChunk& chunk : chunks) {
-      const SegmentId segment_id = chunk.location.segment_id;
-      if (!is_available(segment_id) || context_.is_in_use(segment_id)) continue;
-      if (!std::ranges::count(sources, segment_id, &pb::Segment::segment_id))
-        sources.push_back(*context_.find_segment(segment_id));
-      survivor.chunk.id = {object->version(), chunk.stream};
-      survivor.chunk.offset = chunk.stream_offset;
-      survivor.chunk.location = chunk.location;
-      survivors.push_back(survivor);
-    }
-  }
-  std::sort(survivors.begin(), survivors.end());
-  return {};
 }
 
 void GarbageCollector::measure_layout(const pb::Segment& victim, std::span<const Survivor> survivors) {

@@ -58,7 +58,6 @@ class GarbageCollector {
   Task<> collect_segments(std::vector<SegmentId> segment_ids);
   Task<Result<void>> evacuate_victims(std::vector<pb::Segment> victims);
   Task<Result<void>> evacuate_chunks(std::vector<pb::Segment> victims);
-  Result<void> add_whole_trips(std::vector<pb::Segment>& sources, std::vector<Survivor>& survivors);
   void measure_layout(const pb::Segment& victim, std::span<const Survivor> survivors);
   Task<Result<std::vector<Survivor>>> find_survivors(const pb::Segment* victim);
 

@@ -21,9 +21,6 @@ struct MaintenanceConfig {
   size_t max_concurrent_evacuations = 4;  // Per range.
   // One evacuation sorts the survivors of up to this many victims together.
   size_t max_group_size = 8;
-  // Alternatives under evaluation (journal/garbage-collection.md).
-  bool copies_through_gateway = false;
-  size_t whole_trips_per_evacuation = 0;
   // The period of the scans of a range's segment table while nothing is urgent.
   Duration scan_interval = 1s;
 

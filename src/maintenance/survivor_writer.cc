@@ -251,52 +251,7 @@ SurvivorWriter::Batch SurvivorWriter::prepare_batch(const std::shared_ptr<Stream
   return batch;
 }
 
-// Reads the records into the gateway and appends them to the three replicas.
-Task<Result<void>> SurvivorWriter::relay_batch(Batch* batch) {
-  constexpr int kRecordsPerRequest = 16;
-  auto& [stream, destination, request, chunks] = *batch;
-  const auto get_source = [&](int index) -> const pb::Replica& {
-    return *std::ranges::min_element(
-        request.sources(static_cast<int>(request.source_indexes(index))).replicas(), {},
-        [&](const pb::Replica& replica) { return replica.target_id() * destination.replicas(0).replica_id(); });
-  };
-  for (int index = 0; index < request.source_indexes_size();) {
-    const uint32_t target_id = get_source(index).target_id();
-    uint32_t record_number = request.first_record_number() + index;
-    pb::ReadExtentsRequest read;
-    read.set_is_background(true);
-    read.set_include_metadata(true);
-    for (; index < request.source_indexes_size() && read.extents_size() < kRecordsPerRequest &&
-           get_source(index).target_id() == target_id;
-         ++index) {
-      pb::ReadExtentsRequest::Extent& extent = *read.add_extents();
-      extent.set_replica_id(get_source(index).replica_id());
-      extent.set_drive_id(get_source(index).drive_id());
-      extent.set_first_record_number(request.source_record_numbers(index));
-      extent.set_record_count(1);
-    }
-    ZS_CO_ASSIGN(auto records,
-                 co_await context_.targets.call_responsive_target(target_id, kReadExtents, read, kCopyTimeout));
-    if (std::ranges::count(records.message.presences(), pb::PRESENCE_PRESENT) != read.extents_size()) {
-      co_return make_error(ErrorCode::kUnavailable, "target_id={} lacks a survivor", target_id);
-    }
-    pb::AppendRecordsRequest append;
-    append.set_root_sequence(request.root_sequence());
-    append.mutable_records()->Swap(records.message.mutable_records());
-    for (pb::RecordHeader& record : *append.mutable_records()) record.set_record_number(record_number++);
-    std::vector<Task<Result<WithPayload<pb::AppendRecordsResponse>>>> calls;
-    for (const pb::Replica& replica : destination.replicas()) {
-      *append.mutable_replica() = replica;
-      calls.push_back(
-          context_.targets.call_target(replica.target_id(), kAppendRecords, append, kCopyTimeout, records.payload));
-    }
-    for (auto& reply : co_await when_all(std::move(calls))) ZS_CO_TRY(std::move(reply));
-  }
-  co_return co_await context_.range.commit_moves(destination, request.first_record_number(), std::move(chunks));
-}
-
 Task<Result<void>> SurvivorWriter::copy_batch(Batch* batch) {
-  if (context_.config.copies_through_gateway) co_return co_await relay_batch(batch);
   auto& [stream, destination, request, chunks] = *batch;
   std::vector<Task<Result<WithPayload<pb::CopyRecordsResponse>>>> calls;
   for (const pb::Replica& replica : destination.replicas()) {

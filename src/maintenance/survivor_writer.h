@@ -75,7 +75,6 @@ class SurvivorWriter {
   Batch prepare_batch(const std::shared_ptr<Stream>& stream, std::span<const pb::Segment> victims,
                       std::span<Survivor> survivors);
   Task<Result<void>> copy_batch(Batch* batch);
-  Task<Result<void>> relay_batch(Batch* batch);
   void account_survivor(Stream& stream, const pb::Segment& victim, const Survivor& survivor);
 
   const MaintenanceContext& context_;
