@@ -30,6 +30,7 @@ constexpr double kGroupScoreRange = 1.6 * kScorePerDoubling;
 // A group prefers to end near the end of a survivor segment: leaving one empty costs as much as this many victims gain.
 constexpr double kOpenSpacePenalty = 6;
 constexpr double kUtilizationError = 0.04;
+constexpr double kGroupSpareZoneShare = 0.67;     // Other ranges use the same spare zones.
 constexpr uint64_t kMaxGroupRecordCount = 65536;  // Bounds the memory of an evacuation.
 
 }  // namespace
@@ -239,8 +240,9 @@ std::vector<SegmentId> GarbageCollector::choose_group(const Candidate& leader) {
   if (!leader.group_key) return segment_ids;
   std::vector<Candidate>& candidates = group_candidates_[*leader.group_key];
   std::ranges::sort(candidates, std::greater(), &Candidate::score);
-  // Other ranges use the same spare zones.
-  const double max_zone_count = context_.space.count_spare_zones(*context_.find_segment(leader.segment_id)) / 2;
+
+  const double max_zone_count =
+      kGroupSpareZoneShare * context_.space.count_spare_zones(*context_.find_segment(leader.segment_id));
   double zone_count = leader.utilization;
   uint64_t record_count = context_.find_segment(leader.segment_id)->record_limit();
   const double free_fraction = writer_.get_free_fraction(*leader.group_key);

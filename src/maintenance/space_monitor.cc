@@ -65,7 +65,9 @@ Watermarks SpaceMonitor::get_watermarks(const TargetInfo& target) const {
   watermarks.reserve = std::round(std::min(
       std::max(kMinReserveZoneCount + range_reserve, kReserveFraction * zone_count), kMaxReserveFraction * zone_count));
   watermarks.throttle = watermarks.reserve + std::max(1.0, kThrottleFraction * zone_count);
-  watermarks.collect = watermarks.throttle + std::max(3.0, config_.gc_free_fraction * zone_count);
+  // A group of victims needs several zones, even on a small target.
+  const double min_gc_zone_count = std::clamp(0.02 * zone_count, 3.0, 6.0);
+  watermarks.collect = watermarks.throttle + std::max(min_gc_zone_count, config_.gc_free_fraction * zone_count);
   return watermarks;
 }
 
@@ -90,7 +92,7 @@ double SpaceMonitor::count_spare_zones(const pb::Segment& segment) const {
                             const TargetInfo* target = services_.view.find_target(replica.target_id());
                             if (target == nullptr || !is_writable(*target)) return 0.0;
                             const double kept_count =
-                                std::max<double>(kMinFreeZoneCount, get_watermarks(*target).reserve / 2);
+                                std::max<double>(kMinFreeZoneCount + 1, get_watermarks(*target).reserve / 2);
                             return std::max(0.0, services_.targets.get_free_zone_count(*target) - kept_count);
                           }));
 }

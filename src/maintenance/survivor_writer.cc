@@ -14,10 +14,12 @@ constexpr size_t kMaxStreamCount = 6;  // Each holds three active zone slots.
 constexpr double kNetworkShare = 0.08;
 
 // A batch is one CopyRecords request to each target, and one log record.
-constexpr uint64_t kMaxBatchBytes = uint64_t{4} << 20;
+constexpr uint64_t kMaxBatchBytes = uint64_t{2} << 20;
 constexpr size_t kMaxBatchMetadataBytes = size_t{32} << 10;
-constexpr size_t kMoveMetadataBytes = 48;      // Without the key.
-constexpr uint64_t kMaxConcurrentBatches = 2;  // Per victim.
+constexpr size_t kMoveMetadataBytes = 48;  // Without the key.
+// Per evacuation. Concurrent batches delay log appends, so they are used only while GC is behind.
+constexpr uint64_t kMaxConcurrentBatches = 3;
+constexpr double kConcurrentBatchPressure = 0.6;
 constexpr Duration kCopyTimeout = 5s;
 constexpr Duration kSuspicionDelay = 30ms;
 
@@ -91,7 +93,8 @@ struct SurvivorWriter::Batch {
 
 Task<Result<void>> SurvivorWriter::copy_survivors(std::vector<pb::Segment> victims, std::vector<Survivor> survivors) {
   Result<void> outcome;
-  Semaphore batch_slots(kMaxConcurrentBatches);
+  const bool is_behind = context_.space.get_segment_pressure(victims.front()) > kConcurrentBatchPressure;
+  Semaphore batch_slots(is_behind ? kMaxConcurrentBatches : 1);
   TaskScope scope;
   for (std::span remaining(survivors); !remaining.empty();) {
     Semaphore::Permit slot = co_await batch_slots.acquire();

@@ -10,7 +10,7 @@ namespace {
 // One worker reads while the others write and flush.
 constexpr int kWorkerCount = 3;
 // Record sizes are unknown until they are read, so each batch is sized from the previous one.
-constexpr size_t kBatchBytes = size_t{1} << 20;
+constexpr size_t kBatchBytes = size_t{512} << 10;
 constexpr size_t kMaxBatchRecordCount = 128;
 
 }  // namespace
