@@ -84,6 +84,18 @@ TEST_F(MaintenanceScenarioTest, IngestContinuesAt85PercentAfterLossOfOneDomain) 
   EXPECT_GT(get_status().under_replicated_segments(), 0);
 }
 
+TEST_F(MaintenanceScenarioTest, LostDomainReturnsAndSurvivorsRegainThreeCopies) {
+  run_task(put_objects(0.85, /*overwrites=*/false));
+  Node& target = cluster.draw_node(Role::kTarget);
+  cluster.cut_power(target);
+  simulator.run_for(20s);
+  run_task(put_objects(0.05, /*overwrites=*/true));
+  target.process.start_process();
+  simulator.run_for(2s);
+  EXPECT_GT(get_status().under_replicated_segments(), 0);
+  run_task(wait_for_redundancy(120s));
+}
+
 TEST_F(MaintenanceScenarioTest, DrainedTargetsCanAllBeStopped) {
   run_task(put_objects(0.2, /*overwrites=*/false));
   ASSERT_GT(cluster.read_roots().size(), 1);
