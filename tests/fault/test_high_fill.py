@@ -21,10 +21,6 @@ def test_gateway_faults(start_cluster, backend):
             load.wait_until_steady()
 
 
-@pytest.mark.xfail(
-    raises=TimeoutError,
-    reason="GC gains no space from a segment with two copies that is over 2/3 live; see journal/fault-tests.md",
-)
 def test_ingest_continues_after_one_of_eight_domains_is_lost(start_cluster):
     """Neither repair nor garbage may take the space that ingest needs.
 
