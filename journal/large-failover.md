@@ -46,3 +46,20 @@ stays small. One thread builds 10 million objects and 17 million trip chunks in 
 Chunks outside the sample name nonexistent records in real segments. That would make a segment's estimated live bytes many times its
 capacity, and the resulting fill would stop repair, so the estimate is now capped at the capacity. With 30 million objects loaded, a
 killed target's segments had three replicas again after 23 s, of which 20 s is the restart grace period.
+
+## On 64 machines
+
+One 8-core owner, 12 three-core survivors, 50 one-core targets with file drives, 2 ms round trips; commits df534b9 (3 million) and
+396fbd8. Loading 300 million objects took 65 s on 32 machines. One trial each:
+
+| Objects | Fault | Every range has answered | Longest append | Every index loaded | Median tail |
+|---|---|---|---|---|---|
+| 3 million | Kill | 0.62 s | 0.67 s | 0.8 s | about 7,550 |
+| | Pause | 1.49 s | 1.62 s | 1.8 s | about 7,550 |
+| 30 million | Pause | 1.66 s | 1.71 s | 4.3 s | not read |
+| 300 million | Kill | 0.69 s | 0.70 s | 20.1 s | about 1,050 |
+| | Pause | 1.53 s | 1.68 s | 19.8 s | about 5,000 |
+
+The output of the kill at 30 million was lost. The owner had 18.6 to 19.3 GB resident at 300 million. The tails there were below the
+bound because the balancer kept moving 500 MB ranges between the owner's threads, every 2 to 4 s, and each move checkpoints and
+reloads a range.
