@@ -2,16 +2,16 @@
 
 #include <spdlog/fwd.h>
 
+#include <condition_variable>
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <string_view>
+#include <thread>
 
+#include "base/metrics.h"
 #include "base/result.h"
-
-namespace spdlog::details {
-class thread_pool;  // NOLINT(readability-identifier-naming)
-}  // namespace spdlog::details
 
 namespace zonestore {
 
@@ -28,15 +28,22 @@ struct AccessRecord {
 };
 
 // A rotating file of one line per request, written by a background thread. Thread-safe. If the disk falls behind,
-// the oldest queued lines are dropped and counted.
+// new lines are dropped and counted.
 class AccessLog {
  public:
   static Result<std::shared_ptr<AccessLog>> open_file(const std::string& path);
+  explicit AccessLog(std::shared_ptr<spdlog::logger> logger);
+
   void write_record(const AccessRecord& record);
 
  private:
+  void write_pending_lines(const std::stop_token& stop_token);
+
   std::shared_ptr<spdlog::logger> logger_;
-  std::shared_ptr<spdlog::details::thread_pool> thread_pool_;  // Joined before `logger_` is destroyed.
+  prometheus::Gauge& dropped_lines_;
+  std::mutex mutex_;  // Guards pending_lines_.
+  std::string pending_lines_;
+  std::jthread writer_;
 };
 
 }  // namespace zonestore
