@@ -7,7 +7,7 @@
 
 namespace zonestore {
 
-Buffer Buffer::allocate(size_t size) { return {std::shared_ptr<char[]>(new char[size]), size}; }
+Buffer Buffer::allocate(size_t size) { return {std::make_shared_for_overwrite<char[]>(size), size}; }
 
 Buffer Buffer::allocate_aligned(size_t size, size_t alignment) {
   const Buffer padded = allocate(size + alignment - 1);
@@ -28,10 +28,15 @@ Buffer Buffer::slice(size_t offset, size_t length) const {
 Buffer Buffer::take_prefix(size_t length) {
   if (length == size_) return std::exchange(*this, {});
   Buffer prefix = slice(0, length);
-  char* const remainder = data_.get() + length;
-  data_ = std::shared_ptr<char[]>(std::move(data_), remainder);
-  size_ -= length;
+  remove_prefix(length);
   return prefix;
+}
+
+void Buffer::remove_prefix(size_t length) {
+  ZS_CHECK(length <= size_, "length={} size={}", length, size_);
+  size_ -= length;
+  char* const remainder = data_.get() + length;
+  data_ = empty() ? nullptr : std::shared_ptr<char[]>(std::move(data_), remainder);
 }
 
 BufferChain& BufferChain::operator=(BufferChain&& other) noexcept {
@@ -64,16 +69,26 @@ Buffer BufferChain::take_first_buffer(size_t max_length) {
   Buffer& first = buffers_[first_index_];
   Buffer prefix = first.take_prefix(std::min(max_length, first.size()));
   size_ -= prefix.size();
-  if (first.empty()) ++first_index_;
-  if (first_index_ * 2 >= buffers_.size()) {
-    buffers_.erase(buffers_.begin(), begin());
-    first_index_ = 0;
-  }
+  if (first.empty()) skip_first_buffer();
   return prefix;
+}
+
+void BufferChain::remove_from_first_buffer(size_t length) {
+  Buffer& first = buffers_[first_index_];
+  first.remove_prefix(length);
+  size_ -= length;
+  if (first.empty()) skip_first_buffer();
+}
+
+void BufferChain::skip_first_buffer() {
+  if (++first_index_ * 2 < buffers_.size()) return;
+  buffers_.erase(buffers_.begin(), begin());
+  first_index_ = 0;
 }
 
 BufferChain BufferChain::take_prefix(size_t length) {
   ZS_CHECK(length <= size_, "length={} size={}", length, size_);
+  if (length == size_) return std::move(*this);
   BufferChain prefix;
   while (prefix.size() < length) prefix.append(take_first_buffer(length - prefix.size()));
   return prefix;
@@ -81,12 +96,26 @@ BufferChain BufferChain::take_prefix(size_t length) {
 
 void BufferChain::remove_prefix(size_t length) {
   ZS_CHECK(length <= size_, "length={} size={}", length, size_);
-  while (length > 0) length -= take_first_buffer(length).size();
+  while (length > 0) {
+    const size_t removed_bytes = std::min(length, begin()->size());
+    remove_from_first_buffer(removed_bytes);
+    length -= removed_bytes;
+  }
+}
+
+void BufferChain::move_prefix_to(char* destination, size_t length) {
+  ZS_CHECK(length <= size_, "length={} size={}", length, size_);
+  while (length > 0) {
+    const size_t copied_bytes = begin()->view().copy(destination, length);
+    remove_from_first_buffer(copied_bytes);
+    destination += copied_bytes;
+    length -= copied_bytes;
+  }
 }
 
 BufferChain BufferChain::slice(size_t offset, size_t length) const {
   BufferChain remainder = *this;
-  remainder.take_prefix(offset);
+  remainder.remove_prefix(offset);
   return remainder.take_prefix(length);
 }
 

@@ -32,6 +32,7 @@ class Buffer {
   Buffer slice(size_t offset, size_t length) const;
   // Removes and returns the first `length` bytes. A buffer that becomes empty releases its memory.
   Buffer take_prefix(size_t length);
+  void remove_prefix(size_t length);
 
  private:
   std::shared_ptr<char[]> data_;
@@ -63,6 +64,8 @@ class BufferChain {
   // Removes and returns the first `length` bytes, in time proportional to the buffers removed.
   BufferChain take_prefix(size_t length);
   void remove_prefix(size_t length);
+  // Copies the first `length` bytes to `destination`, and removes them.
+  void move_prefix_to(char* destination, size_t length);
   BufferChain slice(size_t offset, size_t length) const;
 
   void copy_to(char* destination) const;
@@ -73,6 +76,8 @@ class BufferChain {
  private:
   // Removes and returns at most `max_length` bytes of the first buffer.
   Buffer take_first_buffer(size_t max_length);
+  void remove_from_first_buffer(size_t length);
+  void skip_first_buffer();
 
   std::vector<Buffer> buffers_;  // No inline storage: a chain is moved far more often than it is built.
   size_t first_index_ = 0;

@@ -29,7 +29,7 @@ Task<Result<HttpHead>> MessageReader::read_head(HttpMessageType type, TimePoint 
   while (bytes.empty()) {
     if (input_.empty()) ZS_CO_TRY(co_await wait_for_input(deadline));
     // RFC 9112, section 2.2: empty lines may precede a request.
-    if (partial_text_.empty()) input_.take_prefix(std::min(input_.size(), input_.view().find_first_not_of(kLineEnd)));
+    if (partial_text_.empty()) input_.remove_prefix(std::min(input_.size(), input_.view().find_first_not_of(kLineEnd)));
     ZS_CO_ASSIGN(bytes, take_through(kHeadEnd, limits_.max_header_bytes));
     const std::string_view text = bytes.empty() ? partial_text_ : bytes.view();
     if (!text.empty() && (!absl::ascii_isalpha(text.front()) || text.ends_with("\n\n"))) {
@@ -55,7 +55,7 @@ Result<Buffer> MessageReader::take_through(std::string_view delimiter, size_t ma
     return Buffer();
   }
   Buffer bytes = Buffer::copy_from(text.substr(0, index + delimiter.size()));
-  input_.take_prefix(bytes.size() - previous_size);
+  input_.remove_prefix(bytes.size() - previous_size);
   std::string().swap(partial_text_);
   return bytes;
 }

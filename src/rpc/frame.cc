@@ -100,7 +100,7 @@ Result<void> FrameDecoder::add_input(Result<Buffer> bytes) {
 
 Result<FrameDecoder::PartialFrame> FrameDecoder::take_frame_prefix(size_t max_message_bytes) {
   FramePrefix prefix{.type = FrameType::kPing};
-  input_.take_prefix(sizeof(prefix)).copy_to(reinterpret_cast<char*>(&prefix));
+  input_.move_prefix_to(reinterpret_cast<char*>(&prefix), sizeof(prefix));
   if (prefix.prefix_crc != compute_prefix_crc(prefix)) {
     return make_error(ErrorCode::kCorruption, "RPC frame prefix has a wrong checksum; check the port and TLS settings");
   }
@@ -122,7 +122,8 @@ Result<std::optional<Frame>> FrameDecoder::take_frame(size_t max_message_bytes) 
   }
   if (input_.size() < partial_frame_->header_bytes + partial_frame_->payload_bytes) return std::nullopt;
   Frame frame = std::move(partial_frame_->frame);
-  frame.message.header = input_.take_prefix(partial_frame_->header_bytes).to_string();
+  frame.message.header.resize(partial_frame_->header_bytes);
+  input_.move_prefix_to(frame.message.header.data(), partial_frame_->header_bytes);
   frame.message.payload = input_.take_prefix(partial_frame_->payload_bytes);
   if (compute_crc32c(frame.message.header) != partial_frame_->header_crc) {
     return make_error(ErrorCode::kCorruption, "RPC header of call_id={} has a wrong checksum", frame.call_id);

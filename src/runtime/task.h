@@ -9,7 +9,8 @@ namespace zonestore {
 
 template <typename T>
 struct TaskValue {
-  void return_value(T result) { value.emplace(std::move(result)); }
+  void return_value(T&& result) { value.emplace(std::move(result)); }
+  void return_value(const T& result) { value.emplace(result); }
   T take_value() { return *std::move(value); }  // NOLINT(bugprone-unchecked-optional-access)
   std::optional<T> value;
 };
