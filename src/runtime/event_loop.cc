@@ -18,6 +18,7 @@ namespace zonestore {
 namespace {
 
 constexpr int kMaxEventsPerPoll = 256;
+constexpr Duration kMinUnsortedTimeout = 20ms;
 
 std::mt19937_64 create_random_engine() {
   std::random_device device;
@@ -119,12 +120,30 @@ void EventLoop::run_until(const std::function<bool()>& is_done) {
     poll_events();
     read_clocks();
     post_queue_->run_functions();
-    timers_.expire_timers(now_);
+    expire_timers();
   }
 }
 
+void EventLoop::add_timer(Timer& timer) {
+  // No sorted timer is added at or after sort_time_, so equal deadlines keep their order.
+  if (timer.deadline < std::min(now_ + kMinUnsortedTimeout, sort_time_)) {
+    timers_.add_timer(timer);
+  } else if (timer.deadline != TimePoint::max()) {
+    unsorted_timers_.push_back(timer);
+    sort_time_ = std::min(sort_time_, timer.deadline);
+  }
+}
+
+void EventLoop::expire_timers() {
+  if (sort_time_ <= now_) {
+    unsorted_timers_.clear_and_dispose([this](Timer* timer) { timers_.add_timer(*timer); });
+    sort_time_ = TimePoint::max();
+  }
+  timers_.expire_timers(now_);
+}
+
 void EventLoop::poll_events() {
-  const TimePoint deadline = timers_.get_next_deadline().value_or(TimePoint::max());
+  const TimePoint deadline = std::min(timers_.get_next_deadline().value_or(sort_time_), sort_time_);
   Duration timeout{};
   if (deadline > now_) timeout = std::clamp<Duration>(deadline - std::chrono::steady_clock::now(), 0s, 1h);
   if (timeout > 0s && !post_queue_->try_mark_asleep()) timeout = 0s;

@@ -49,7 +49,7 @@ class EventLoop final : public Runtime {
   TimePoint get_time() const override { return now_; }
   int64_t get_unix_time_ms() const override { return unix_time_ms_; }
   uint64_t generate_random() override { return random_(); }
-  void add_timer(Timer& timer) override { timers_.add_timer(timer); }
+  void add_timer(Timer& timer) override;
 
   // Runs the thread's tasks until stop() is called. A stop() that precedes run() makes it return at once.
   void run();
@@ -93,6 +93,7 @@ class EventLoop final : public Runtime {
   void run_until(const std::function<bool()>& is_done);
   void poll_events();
   void read_clocks();
+  void expire_timers();
 
   FileDescriptor epoll_;
   const std::shared_ptr<PostQueue> post_queue_ = std::make_shared<PostQueue>();
@@ -100,6 +101,12 @@ class EventLoop final : public Runtime {
   int64_t unix_time_ms_ = 0;
   std::mt19937_64 random_;
   TimerQueue timers_;
+  // Nearly all timeouts are cancelled long before they expire, so they are sorted only when the first one is due.
+  boost::intrusive::list<Timer,
+                         boost::intrusive::member_hook<Timer, decltype(Timer::unsorted_hook), &Timer::unsorted_hook>,
+                         boost::intrusive::constant_time_size<false>>
+      unsorted_timers_;
+  TimePoint sort_time_ = TimePoint::max();
   Condition flush_;
   bool is_stop_requested_ = false;
 };

@@ -18,9 +18,14 @@ inline double to_seconds(Duration duration) { return std::chrono::duration<doubl
 // Schedules `waiter` at `deadline`. Destruction cancels it.
 struct Timer : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   bool operator<(const Timer& other) const { return deadline < other.deadline; }
+  void cancel() {
+    unlink();
+    unsorted_hook.unlink();
+  }
 
   TimePoint deadline;
   Waiter waiter;
+  boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> unsorted_hook;
 };
 
 // The pending timers of one Runtime. Timers with equal deadlines expire in insertion order.

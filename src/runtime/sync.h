@@ -20,7 +20,7 @@ class Condition {
       condition.waiters_.push_back(timer.waiter);
       if (runtime != nullptr) runtime->add_timer(timer);
     }
-    void await_resume() { timer.unlink(); }
+    void await_resume() { timer.cancel(); }
 
     Condition& condition;
     Runtime* runtime;
