@@ -77,16 +77,14 @@ Task<Result<pb::UploadInfo>> GatewayService::get_multipart(ObjectName name, uint
   request.set_list_parts_of_upload(multipart_id);
   request.set_omits_parts(true);
   ZS_CO_ASSIGN(const pb::RangeResponse response, co_await send_request(std::move(name), std::move(request)));
-  co_return response.entries(0).upload();
+  co_return response.uploads(0);
 }
 
 Task<Result<std::vector<pb::UploadInfo>>> GatewayService::list_parts(ObjectName name, uint64_t multipart_id) {
   pb::RangeRequest request;
   request.set_list_parts_of_upload(multipart_id);
   ZS_CO_ASSIGN(pb::RangeResponse response, co_await send_request(std::move(name), std::move(request)));
-  std::vector<pb::UploadInfo> uploads;
-  for (pb::ListEntry& entry : *response.mutable_entries()) uploads.push_back(std::move(*entry.mutable_upload()));
-  co_return uploads;
+  co_return std::vector(response.uploads().begin(), response.uploads().end());
 }
 
 Task<Result<pb::ObjectInfo>> GatewayService::complete_multipart(ObjectName name,
@@ -173,10 +171,9 @@ Task<Result<ListPage>> GatewayService::list_entries(ListQuery query, bool lists_
     // One more entry than the page holds tells whether it is truncated.
     list.set_max_count(query.max_count + 1 - page.entries.size());
     ZS_CO_ASSIGN(pb::RangeResponse response, co_await client.send_request(*start, request));
-    if (page.entries.empty()) page.entries.Swap(response.mutable_entries());
-    for (pb::ListEntry& entry : *response.mutable_entries()) page.entries.Add(std::move(entry));
+    page.entries.add_entries(std::move(*response.mutable_entries()));
     page.is_truncated = static_cast<uint32_t>(page.entries.size()) > query.max_count;
-    if (page.is_truncated) page.entries.RemoveLast();
+    if (page.is_truncated) page.entries.remove_last_entry();
     if (page.is_truncated || !response.has_next_key()) co_return page;
     start = get_object_key(response.next_key());
     list.clear_first_upload_id();

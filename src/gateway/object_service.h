@@ -9,6 +9,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "protocol/list_entries.h"
 #include "protocol/range.pb.h"
 #include "runtime/task.h"
 
@@ -63,7 +64,7 @@ struct ListQuery {
 };
 
 struct ListPage {
-  google::protobuf::RepeatedPtrField<pb::ListEntry> entries;  // A common prefix has no value.
+  ListEntries entries;  // A common prefix has no value.
   bool is_truncated = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "protocol/list_entries.h"
 #include "range/content_tag.h"
 #include "range/write_rules.h"
 
@@ -62,59 +63,58 @@ Result<pb::RangeResponse> list_entries(ObjectIndex& index, const pb::KeyInterval
   const std::string end_key = get_prefix_end(std::string_view(start).substr(0, list.prefix_length()));
   pb::KeyInterval interval = narrow_to_range(range, start, end_key, response);
   std::string next_start;  // Set after a common prefix, to skip its keys.
-  const auto has_room = [&] { return static_cast<uint32_t>(response.entries_size()) < list.max_count(); };
-  // Returns null if it added a common prefix instead of the key.
-  const auto add_entry = [&](std::string_view key) -> pb::ListEntry* {
+  ListEntries entries;
+  pb::ListEntry entry;
+  const auto has_room = [&] { return static_cast<uint32_t>(entries.size()) < list.max_count(); };
+  // Adds `entry` with `key`, or the common prefix of `key`. Returns whether the scan continues.
+  const auto add_entry = [&](std::string_view key) {
     const size_t position =
         list.delimiter().empty() ? std::string::npos : key.find(list.delimiter(), list.prefix_length());
     if (position != std::string::npos) {
       key = key.substr(0, position + list.delimiter().size());
       next_start = get_prefix_end(key);
+      entry.clear_value();
     }
-    pb::ListEntry* entry = response.add_entries();
-    entry->mutable_key()->assign(get_object_key(key));
-    return next_start.empty() ? entry : nullptr;
+    entry.mutable_key()->assign(get_object_key(key));
+    entries.add_entry(entry);
+    return next_start.empty() && has_room();
   };
   const auto visit_object = [&](std::string_view key, const pb::ObjectInfo& object) {
     if (get_object_key(key).empty()) return true;
-    pb::ListEntry* entry = add_entry(key);
-    if (entry == nullptr) return false;
-    *entry->mutable_object() = object;
-    entry->mutable_object()->clear_attributes();
-    return has_room();
+    *entry.mutable_object() = object;
+    entry.mutable_object()->clear_attributes();
+    return add_entry(key);
   };
   const auto visit_upload = [&](std::string_view key, const pb::UploadInfo& upload) {
     if (upload.kind() != pb::UPLOAD_KIND_MULTIPART || (key == start && upload.id().version() < list.first_upload_id()))
       return true;
-    pb::ListEntry* entry = add_entry(key);
-    if (entry == nullptr) return false;
-    *entry->mutable_upload() = upload;
-    entry->mutable_upload()->clear_attributes();
-    return has_room();
+    *entry.mutable_upload() = upload;
+    entry.mutable_upload()->clear_attributes();
+    return add_entry(key);
   };
 
   while (true) {
     ZS_TRY(list.lists_uploads() ? index.scan_uploads(interval, visit_upload)
                                 : index.scan_objects(interval, visit_object));
-    if (next_start.empty() || !has_room()) return response;
+    if (next_start.empty() || !has_room()) break;
     if (!contains_key(interval, next_start)) {
       // The common prefix extends beyond this range.
       response.clear_next_key();
       if (is_before_end(next_start, end_key)) response.set_next_key(next_start);
-      return response;
+      break;
     }
     interval.set_start(std::exchange(next_start, {}));
   }
+  *response.mutable_entries() = entries.take_message();
+  return response;
 }
 
 Result<pb::RangeResponse> list_uploaded_parts(ObjectIndex& index, const pb::RangeRequest& request) {
   pb::RangeResponse response;
-  ZS_ASSIGN(*response.add_entries()->mutable_upload(),
-            find_multipart_upload(index, request.key(), request.list_parts_of_upload()));
+  ZS_ASSIGN(*response.add_uploads(), find_multipart_upload(index, request.key(), request.list_parts_of_upload()));
   if (request.omits_parts()) return response;
   ZS_ASSIGN(const auto uploads, list_multipart_entries(index, request.key(), request.list_parts_of_upload()));
-  for (pb::UploadInfo& part : select_current_parts(uploads))
-    *response.add_entries()->mutable_upload() = std::move(part);
+  for (pb::UploadInfo& part : select_current_parts(uploads)) *response.add_uploads() = std::move(part);
   return response;
 }
 

@@ -56,9 +56,9 @@ class Listing {
     return {};
   }
 
-  // Returns the entry after which the next page starts, or null.
-  const pb::ListEntry* find_next_marker() const {
-    return page.is_truncated && !page.entries.empty() ? &*page.entries.rbegin() : nullptr;
+  // Returns the entry after which the next page starts, if any.
+  std::optional<pb::ListEntry> find_next_marker() const {
+    return page.is_truncated && !page.entries.empty() ? std::optional(page.entries.get_last_entry()) : std::nullopt;
   }
 
   void add_key(std::string_view element_name, std::string_view key) {
@@ -67,26 +67,35 @@ class Listing {
     xml.close_element(element_name);
   }
 
+  // Calls `visitor` with each object or upload, and keeps the common prefixes for send_result().
+  void visit_entries(const auto& visitor) {
+    for (const pb::ListEntry& entry : page.entries) {
+      if (entry.value_case() == pb::ListEntry::VALUE_NOT_SET) {
+        common_prefixes_.push_back(entry.key());
+      } else {
+        visitor(entry);
+      }
+    }
+  }
+
   // `extra_markup` is added to each object's element.
   void add_objects(std::string_view element_name, std::string_view extra_markup, bool has_owner) {
     const std::string start_markup = fmt::format("<{}><Key>", element_name);
     const std::string end_markup =
         fmt::format("<StorageClass>STANDARD</StorageClass>{}</{}>", extra_markup, element_name);
-    for (const pb::ListEntry& entry : page.entries) {
-      if (!entry.has_object()) continue;
+    visit_entries([&](const pb::ListEntry& entry) {
       xml.append_markup(start_markup);
       append_key(entry.key());
       append_object_fields(entry.object());
       if (has_owner) xml.add_account("Owner");
       xml.append_markup(end_markup);
-    }
+    });
   }
 
   Task<Result<void>> send_result() {
-    for (const pb::ListEntry& entry : page.entries) {
-      if (entry.value_case() != pb::ListEntry::VALUE_NOT_SET) continue;
+    for (const std::string& prefix : common_prefixes_) {
       xml.open_element("CommonPrefixes");
-      add_key("Prefix", entry.key());
+      add_key("Prefix", prefix);
       xml.close_element("CommonPrefixes");
     }
     return request_.send_listing(xml.finish_document());
@@ -126,6 +135,7 @@ class Listing {
 
   S3Request& request_;
   bool is_url_encoded_ = false;
+  std::vector<std::string> common_prefixes_;
 };
 
 // Returns whether `text` is valid in XML and unchanged by URL decoding.
@@ -148,8 +158,8 @@ Task<Result<void>> list_objects(S3Request& request) {
     listing.add_key("Prefix", prefix);
   }
   listing.add_key("Marker", marker);
-  const pb::ListEntry* next = listing.find_next_marker();
-  if (next != nullptr && !listing.get_parameter("delimiter").empty()) listing.add_key("NextMarker", next->key());
+  const std::optional next = listing.find_next_marker();
+  if (next && !listing.get_parameter("delimiter").empty()) listing.add_key("NextMarker", next->key());
   listing.add_objects("Contents", "", /*has_owner=*/true);
   co_return co_await listing.send_result();
 }
@@ -171,7 +181,7 @@ Task<Result<void>> list_objects_v2(S3Request& request) {
   listing.xml.add_number("KeyCount", listing.page.entries.size());
   if (!start_after.empty()) listing.add_key("StartAfter", start_after);
   if (token) listing.xml.add_text("ContinuationToken", *token);
-  if (const pb::ListEntry* next = listing.find_next_marker()) {
+  if (const std::optional next = listing.find_next_marker()) {
     listing.xml.add_text("NextContinuationToken", encode_base64(std::string(kTokenPrefix) + next->key()));
   }
   listing.add_objects("Contents", "", equals_ignoring_case(listing.get_parameter("fetch-owner"), "true"));
@@ -189,7 +199,7 @@ Task<Result<void>> list_object_versions(S3Request& request) {
   listing.add_key("Prefix", listing.get_parameter("prefix"));
   listing.add_key("KeyMarker", marker);
   listing.xml.add_text("VersionIdMarker", version_marker);
-  if (const pb::ListEntry* next = listing.find_next_marker()) {
+  if (const std::optional next = listing.find_next_marker()) {
     listing.add_key("NextKeyMarker", next->key());
     listing.xml.add_text("NextVersionIdMarker", "null");
   }
@@ -214,18 +224,17 @@ Task<Result<void>> list_multipart_uploads(S3Request& request) {
   listing.add_key("Prefix", listing.get_parameter("prefix"));
   listing.add_key("KeyMarker", marker);
   xml.add_text("UploadIdMarker", upload_marker);
-  if (const pb::ListEntry* next = listing.find_next_marker()) {
+  if (const std::optional next = listing.find_next_marker()) {
     listing.add_key("NextKeyMarker", next->key());
     xml.add_text("NextUploadIdMarker", next->has_upload() ? format_upload_id(next->upload().id().version()) : "");
   }
-  for (const pb::ListEntry& entry : listing.page.entries) {
-    if (!entry.has_upload()) continue;
+  listing.visit_entries([&](const pb::ListEntry& entry) {
     xml.open_element("Upload");
     listing.add_key("Key", entry.key());
     add_upload_elements(entry.upload(), xml);
     xml.add_time("Initiated", entry.upload().created_ms());
     xml.close_element("Upload");
-  }
+  });
   co_return co_await listing.send_result();
 }
 

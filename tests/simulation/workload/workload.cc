@@ -154,7 +154,7 @@ Task<> Workload::list_pages(ObjectName name) {
   for (int page_index = 0; page_index < 3; ++page_index) {
     const Result<ListPage> page = co_await client_.list_objects(query, draw_call_options());
     if (!page || !page->is_truncated || page->entries.empty()) break;
-    query.start_after = page->entries.rbegin()->key();
+    query.start_after = page->entries.get_last_entry().key();
   }
 }
 
