@@ -51,5 +51,5 @@ foreach(extension IN ITEMS css html js)
 endforeach()
 configure_file(cli/monitoring/web_assets.h.in ${generated_directory}/cli/monitoring/web_assets.h @ONLY)
 
-add_executable(zonestore main.cc)
+add_executable(zonestore main.cc allocator.cc)
 target_link_libraries(zonestore PRIVATE zonestore_cli)
