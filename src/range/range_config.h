@@ -14,6 +14,9 @@ struct RangeConfig {
   size_t max_tail_segments = 48;
   Duration max_tail_age = 30s;
 
+  // The longest time that a request waits for others to share its round. 0 disables the wait.
+  Duration max_round_interval = 3ms;
+
   // The log moves to a standby segment after this long without progress, or longer while rounds are slow.
   Duration min_hedge_delay = 25ms;
   // How long recovery waits for all three replicas of a segment before it accepts one that has not restarted, and

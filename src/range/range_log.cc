@@ -43,7 +43,9 @@ Result<uint64_t> RangeLog::submit_records(std::span<LogWrite> writes, KeyLocks::
   if (!is_accepting_) return make_error(ErrorCode::kNotOwner, "the range is moving to another owner");
   const size_t previous_count = entries_.size();
   if (previous_count == 0) last_commit_time_ = services_.runtime.get_time();
+  uint64_t payload_bytes = 0;
   for (LogWrite& write : writes) {
+    payload_bytes += write.payload.size();
     const uint64_t lsn = get_next_lsn();
     Entry& entry = entries_.emplace_back();
     entry.record = std::move(write.record);
@@ -68,6 +70,7 @@ Result<uint64_t> RangeLog::submit_records(std::span<LogWrite> writes, KeyLocks::
     }
   }
   entries_.back().lock.emplace(std::move(lock));
+  pacer_.add_request(payload_bytes);
   work_arrived_.notify_all();
   return get_next_lsn() - 1;
 }
@@ -90,6 +93,7 @@ Task<Result<void>> RangeLog::confirm_ownership() {
   const uint64_t round_id = last_round_id_ + 1;
   const TimePoint deadline = services_.runtime.get_time() + kBarrierTimeout;
   required_round_id_ = round_id;
+  pacer_.add_request(0);
   work_arrived_.notify_all();
   while (confirmed_round_id_ < round_id) {
     if (is_stopped_) co_return make_error(ErrorCode::kNotOwner, "the range has moved to another owner");
@@ -104,9 +108,12 @@ Task<Result<void>> RangeLog::confirm_ownership() {
 Task<> RangeLog::send_rounds() {
   TaskScope scope;
   while (!is_stopped_) {
-    while (is_round_due(has_unsent_records()) && start_round(scope)) {
+    const TimePoint send_time = pacer_.get_send_time(config_.max_round_interval);
+    const bool is_delayed = services_.runtime.get_time() < send_time;
+    while (!is_delayed && is_round_due(has_unsent_records()) && start_round(scope)) {
     }
-    const std::optional<TimePoint> deadline = get_hedge_deadline();
+    std::optional<TimePoint> deadline = get_hedge_deadline();
+    if (is_delayed) deadline = std::min(deadline.value_or(send_time), send_time);
     if (!deadline) {
       co_await work_arrived_.wait();
     } else if (services_.runtime.get_time() < *deadline) {
@@ -152,6 +159,7 @@ bool RangeLog::start_round(TaskScope& scope) {
   const bool is_full = !segment.is_full && add_unsent_records(round, request, payload);
   if (!is_full || !round.lsns.empty()) {
     round.round_id = ++last_round_id_;
+    round.request_count = pacer_.start_round(round.start_time);
     if (segment.pending_round_count++ == 0) segment.last_progress_time = round.start_time;
     const auto position = rounds_.insert(rounds_.end(), std::move(round));
     request.set_may_take_last_zone(pool_.get_reserve_zone_count() == 0);
@@ -214,6 +222,7 @@ Task<> RangeLog::await_replica(std::list<Round>::iterator round, int replica_ind
   round->has_reply[replica_index] = true;
   if (!std::ranges::all_of(round->has_reply, std::identity())) co_return;
   if (!round->has_failed) complete_round(*round);
+  pacer_.end_round(round->request_count, services_.runtime.get_time() - round->start_time);
   pool_.end_round(segment);
   rounds_.erase(round);
   work_arrived_.notify_all();

@@ -11,6 +11,7 @@
 #include "range/key_locks.h"
 #include "range/log_segment_pool.h"
 #include "range/range_config.h"
+#include "range/round_pacer.h"
 #include "runtime/task_scope.h"
 
 namespace zonestore {
@@ -78,6 +79,7 @@ class RangeLog {
     uint32_t first_record_number = 0;
     std::vector<uint64_t> lsns;
     uint64_t byte_count = 0;
+    uint64_t request_count = 0;
     TimePoint start_time;
     std::array<bool, kReplicaCount> has_reply{};
     bool has_failed = false;
@@ -120,6 +122,7 @@ class RangeLog {
   bool is_confirming_through_root_ = false;
   Condition round_confirmed_;
 
+  RoundPacer pacer_;
   Duration mean_latency_{};
   Duration latency_deviation_{};
   int consecutive_hedge_count_ = 0;

@@ -1,0 +1,40 @@
+#include "range/round_pacer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace zonestore {
+namespace {
+
+// A larger round saves little more per byte, and its payloads leave the cache.
+constexpr uint64_t kEfficientRoundBytes = uint64_t{256} << 10;
+constexpr int kIntervalPerLatency = 4;
+constexpr Duration kMaxLatencySample = 10ms;
+
+}  // namespace
+
+void RoundPacer::add_request(uint64_t payload_bytes) {
+  ++queued_count_;
+  queued_bytes_ += payload_bytes;
+}
+
+uint64_t RoundPacer::start_round(TimePoint now) {
+  last_start_time_ = now;
+  in_flight_count_ += queued_count_;
+  queued_bytes_ = 0;
+  return std::exchange(queued_count_, 0);
+}
+
+void RoundPacer::end_round(uint64_t request_count, Duration latency) {
+  const uint64_t concurrent_count = in_flight_count_ + queued_count_;
+  expected_count_ = std::max(concurrent_count, (concurrent_count + (3 * expected_count_)) / 4);
+  in_flight_count_ -= request_count;
+  mean_latency_ += (std::min(latency, kMaxLatencySample) - mean_latency_) / 16;
+}
+
+TimePoint RoundPacer::get_send_time(Duration max_interval) const {
+  if (queued_count_ == 0 || queued_count_ >= expected_count_ || queued_bytes_ >= kEfficientRoundBytes) return {};
+  return last_start_time_ + std::min(kIntervalPerLatency * mean_latency_, max_interval);
+}
+
+}  // namespace zonestore

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+
+#include "runtime/runtime.h"
+
+namespace zonestore {
+
+// Group commit: delays a round so that more requests share its six messages (journal/hot-path.md).
+//
+// A round waits only until as many requests are queued as were recently concurrent, so a sequential client never
+// waits. The wait is also proportional to the latency of rounds, so it is short unless processors or drives are busy.
+class RoundPacer {
+ public:
+  // Counts a write or a read barrier that needs a round.
+  void add_request(uint64_t payload_bytes);
+  // Returns the number of requests that the round takes from the queue. Pass it to end_round().
+  uint64_t start_round(TimePoint now);
+  void end_round(uint64_t request_count, Duration latency);
+
+  // Returns the earliest start of the next round, which is at most `max_interval` after that of the previous one.
+  TimePoint get_send_time(Duration max_interval) const;
+
+ private:
+  uint64_t queued_count_ = 0;
+  uint64_t queued_bytes_ = 0;
+  uint64_t in_flight_count_ = 0;
+  uint64_t expected_count_ = 0;
+  TimePoint last_start_time_;
+  Duration mean_latency_{};
+};
+
+}  // namespace zonestore
