@@ -20,7 +20,8 @@ struct LogWrite {
   pb::LogRecord record;
   BufferChain payload;
   uint32_t payload_crc32c = 0;
-  SegmentPin pin;  // Of a segment that the record refers to. It is held until the commit.
+  std::optional<pb::PayloadSource> source;  // If set, `payload` has only the right size.
+  SegmentPin pin;                           // Of a segment that the record refers to. It is held until the commit.
 };
 
 // The totally ordered, replicated log of a range.
