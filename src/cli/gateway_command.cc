@@ -12,7 +12,6 @@
 #include "gateway/gateway_node.h"
 #include "runtime/task_scope.h"
 #include "s3/s3_service.h"
-#include "s3/text.h"
 
 namespace zonestore {
 namespace {
@@ -33,24 +32,6 @@ std::string make_address(const std::string& address, const std::string& host, ui
   const size_t colon = address.rfind(':');
   const uint64_t port = std::stoul(address.substr(colon + 1));
   return fmt::format("{}:{}", host.empty() ? address.substr(0, colon) : host, port == 0 ? 0 : port + port_offset);
-}
-
-// Moves a connection to the thread that owns its request's key, which saves the reply's hand-off. It is off by default
-// because it is no faster (journal/hot-path.md). The choice is a hint, so the path is not decoded.
-void enable_connection_moves(HttpServerOptions& options, EventLoop& loop, const ObjectService& objects,
-                             const std::string& rpc_address) {
-  static std::mutex mutex;
-  static std::map<std::string, std::shared_ptr<Mailbox<MovedConnection>>> mailboxes;
-  options.select_server = [&objects, rpc_address](std::string_view bytes) {
-    take_token(bytes, '/');
-    std::string_view path = take_token(bytes, ' ');
-    const std::string_view bucket = take_token(path, '/');
-    const std::string owner = objects.find_owner_address({std::string(bucket), std::string(path)});
-    const std::scoped_lock lock(mutex);
-    return owner == rpc_address ? nullptr : mailboxes[owner];
-  };
-  const std::scoped_lock lock(mutex);
-  mailboxes[rpc_address] = options.moved_connections = std::make_shared<Mailbox<MovedConnection>>(loop);
 }
 
 // One event loop with its own ranges, connections and S3 server. Destruction stops and joins the thread.
@@ -106,14 +87,10 @@ class GatewayThread {
     register_statistics_handler(node.get_dispatcher());
     const auto s3 =
         S3Service::create(loop, connection.get_environment().coordinator, node.get_object_service(), process.s3_config);
-    HttpServerOptions server_options{.listen_address = settings.s3_listen,
-                                     .reuse_port = settings.thread_count > 1,
-                                     .tls = process.s3_tls,
-                                     .max_connections = settings.max_connections};
-    if (secure_getenv("ZONESTORE_MOVE_CONNECTIONS") != nullptr) {
-      enable_connection_moves(server_options, loop, node.get_object_service(),
-                              connection.get_environment().transport.get_address());
-    }
+    const HttpServerOptions server_options{.listen_address = settings.s3_listen,
+                                           .reuse_port = settings.thread_count > 1,
+                                           .tls = process.s3_tls,
+                                           .max_connections = settings.max_connections};
     ZS_ASSIGN(const auto server, HttpServer::create(loop, server_options, [&](HttpExchange& exchange) {
                 return s3->handle_request(exchange);
               }));

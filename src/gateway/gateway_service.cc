@@ -130,12 +130,6 @@ Task<Result<pb::ObjectPlacement>> GatewayService::locate_object(ObjectName name)
   co_return placement;
 }
 
-std::string GatewayService::find_owner_address(const ObjectName& name) const {
-  const auto bucket = catalog_.find_cached_bucket(name.bucket);
-  const RangeRoute* route = bucket ? view_.find_route(make_index_key(bucket->bucket_id(), name.key)) : nullptr;
-  return route == nullptr ? std::string() : route->owner_address;
-}
-
 std::string_view GatewayService::find_owner_endpoint(const ObjectName& name) const {
   const auto bucket = catalog_.find_cached_bucket(name.bucket);
   const RangeRoute* route = bucket ? view_.find_route(make_index_key(bucket->bucket_id(), name.key)) : nullptr;

@@ -47,7 +47,6 @@ class GatewayService final : public ObjectService {
   }
 
   Task<Result<pb::ObjectPlacement>> locate_object(ObjectName name) override;
-  std::string find_owner_address(const ObjectName& name) const override;
   std::string_view find_owner_endpoint(const ObjectName& name) const override;
   std::optional<std::string> get_unready_reason() const override;
 

@@ -77,9 +77,6 @@ class ObjectService {
  public:
   virtual ~ObjectService() = default;
 
-  // The RPC address of the thread that owns the key, or an empty string.
-  virtual std::string find_owner_address(const ObjectName& /*name*/) const { return {}; }
-
   // Errors: kAlreadyExists.
   virtual Task<Result<void>> create_bucket(std::string name) = 0;
   // Errors: kNoSuchBucket (from every operation below), kBucketNotEmpty.

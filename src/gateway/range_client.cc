@@ -1,7 +1,5 @@
 #include "gateway/range_client.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/probe.h"
 #include "gateway/range_host.h"
 #include "protocol/range_methods.h"
@@ -52,20 +50,6 @@ Task<Result<pb::RangeResponse>> RangeClient::forward_request(const pb::RangeRequ
   std::optional<Result<WithPayload<pb::RangeResponse>>> reply;
   Condition replied;
   const auto call_owner = [&]() -> Task<> {
-    // The payload goes from this gateway straight to the targets, which saves one transfer. Only for measurements
-    // (journal/hot-path.md): if this gateway fails before the commit, the owner's log stalls until it fails over.
-    static const bool kSendsDirectly = secure_getenv("ZONESTORE_DIRECT_PAYLOADS") != nullptr;
-    if (kSendsDirectly && request.has_write() && !payload.empty() && payload.size() <= kMaxRecordPayloadSize) {
-      pb::RangeRequest reference = request;
-      pb::PayloadSource& source = *reference.mutable_write()->mutable_body()->mutable_source();
-      source.set_address(environment_.transport.get_address());
-      source.set_payload_id(environment_.runtime.generate_random());
-      source.set_size(payload.size());
-      host_.get_offered_payloads()[source.payload_id()] = payload;
-      const absl::Cleanup withdraw_offer = [&] { host_.get_offered_payloads().erase(source.payload_id()); };
-      reply.emplace(co_await call_rpc(environment_.transport, address, kExecuteRequest, reference, kForwardTimeout));
-      co_return replied.notify_all();
-    }
     reply.emplace(
         co_await call_rpc(environment_.transport, address, kExecuteRequest, request, kForwardTimeout, payload));
     replied.notify_all();

@@ -31,17 +31,8 @@ void RangeHost::register_handlers(RpcDispatcher& dispatcher) {
   dispatcher.register_handler(
       kExecuteRequest,
       [this](pb::RangeRequest request, BufferChain payload) -> Task<Result<WithPayload<pb::RangeResponse>>> {
-        if (request.write().body().has_source())
-          payload = placeholder_.slice(0, request.write().body().source().size());
         ZS_CO_ASSIGN(pb::RangeResponse response, co_await execute_request(request, payload));
         co_return WithPayload{std::move(response)};
-      });
-  dispatcher.register_handler(
-      kFetchPayload, [this](pb::PayloadSource source, BufferChain) -> Task<Result<WithPayload<pb::PayloadSource>>> {
-        const auto offer = offered_payloads_.find(source.payload_id());
-        if (offer == offered_payloads_.end())
-          co_return make_error(ErrorCode::kNotFound, "the payload's request has ended");
-        co_return WithPayload<pb::PayloadSource>{.payload = offer->second};
       });
   dispatcher.register_handler(kOpenRange, [this](pb::OpenRangeRequest request) -> Task<Result<pb::OpenRangeResponse>> {
     ZS_CO_TRY(open_range(request));

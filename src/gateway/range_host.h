@@ -5,7 +5,6 @@
 #include <memory>
 
 #include "cluster/membership.h"
-#include "format/record_limits.h"
 #include "range/range.h"
 #include "segment/segment_services.h"
 
@@ -20,7 +19,6 @@ class RangeHost {
   RangeHost(SegmentServices& segments, Coordinator& coordinator, Membership& membership,
             MaintenanceServices& maintenance, const RangeConfig& config);
 
-  std::map<uint64_t, BufferChain>& get_offered_payloads() { return offered_payloads_; }
   void register_handlers(RpcDispatcher& dispatcher);
   // Waits briefly for a range that is recovering. Errors: kNotOwner, and those of the request.
   Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload);
@@ -47,8 +45,6 @@ class RangeHost {
   std::list<HostedRange> ranges_;
   // By range id. Recovery assumes that no epoch is opened twice.
   std::map<uint64_t, uint64_t> highest_opened_epochs_;
-  std::map<uint64_t, BufferChain> offered_payloads_;
-  const Buffer placeholder_ = Buffer::allocate(kMaxRecordPayloadSize);
   TaskScope scope_;
 };
 

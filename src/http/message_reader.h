@@ -22,8 +22,6 @@ class MessageReader {
 
   MessageReader(EventLoop& loop, Stream& stream, Limits limits) : loop_(loop), stream_(stream), limits_(limits) {}
 
-  Buffer& get_input() { return input_; }
-
   // Succeeds once a byte is buffered. The end of the stream is kConnectionLost.
   Task<Result<void>> wait_for_input(TimePoint deadline);
   // Errors: kTooLarge, and those of parse_http_head() and wait_for_input().

@@ -4,7 +4,6 @@
 
 #include "http/server_exchange.h"
 #include "runtime/listener.h"
-#include "runtime/tcp_stream.h"
 
 namespace zonestore {
 namespace {
@@ -39,7 +38,6 @@ class HttpServerImpl final : public HttpServer {
     const HttpServerOptions& options = context_.options;
     ZS_ASSIGN(listener_, Listener::listen(context_.loop, options.listen_address, options.reuse_port, accept));
     address_ = listener_->get_address();
-    if (options.moved_connections) scope_.spawn(adopt_connections());
     return {};
   }
 
@@ -68,23 +66,7 @@ class HttpServerImpl final : public HttpServer {
 
   TimePoint get_deadline(Duration timeout) const { return context_.loop.get_time() + timeout; }
 
-  Task<> adopt_connections() {
-    while (true) {
-      for (MovedConnection& moved : co_await context_.options.moved_connections->receive_messages()) {
-        scope_.spawn(track_connection(std::make_unique<TcpStream>(context_.loop, std::move(moved.socket)),
-                                      std::move(moved.input)));
-      }
-    }
-  }
-
-  bool try_move_connection(const Stream& stream, const Buffer& input) const {
-    const auto mailbox = context_.options.select_server ? context_.options.select_server(input.view()) : nullptr;
-    if (!mailbox) return false;
-    FileDescriptor socket = stream.duplicate_socket();
-    return socket.is_open() && mailbox->send_message({std::move(socket), input});
-  }
-
-  Task<> track_connection(std::unique_ptr<Stream> stream, Buffer input = {}) {
+  Task<> track_connection(std::unique_ptr<Stream> stream) {
     Connection connection;
     connection.is_admitted = admitted_count_ < context_.options.max_connections;
     if (!connection.is_admitted && refused_count_ == kMaxRefusedConnections) co_return;
@@ -92,7 +74,7 @@ class HttpServerImpl final : public HttpServer {
     ++count;
     const absl::Cleanup decrement_count = [&] { --count; };
     connections_.push_back(connection);
-    connection.scope.spawn(serve_connection(connection, std::move(stream), std::move(input)));
+    connection.scope.spawn(serve_connection(connection, std::move(stream)));
     co_await connection.scope.join_tasks();
     connection_closed_.notify_all();
   }
@@ -104,7 +86,7 @@ class HttpServerImpl final : public HttpServer {
     co_await context_.loop.yield();
   }
 
-  Task<> serve_connection(Connection& connection, std::unique_ptr<Stream> stream, Buffer input) {
+  Task<> serve_connection(Connection& connection, std::unique_ptr<Stream> stream) {
     const HttpServerOptions& options = context_.options;
     if (options.tls) {
       co_await throttle_handshake();
@@ -116,14 +98,11 @@ class HttpServerImpl final : public HttpServer {
                          {.max_header_bytes = options.max_header_bytes,
                           .stall_timeout = options.stall_timeout,
                           .min_progress_bytes = kMinBodyProgressBytes});
-    bool has_moved = !input.empty();
-    reader.get_input() = std::move(input);
     const Duration idle_timeout = connection.is_admitted ? options.idle_timeout : kLingerSilenceTimeout;
     for (bool keep_alive = true; keep_alive;) {
       connection.is_idle = true;
       if (context_.is_draining || !co_await reader.wait_for_input(get_deadline(idle_timeout))) co_return;
       connection.is_idle = false;
-      if (!std::exchange(has_moved, false) && try_move_connection(*stream, reader.get_input())) co_return;
       keep_alive = co_await serve_request(connection, *stream, reader);
     }
     co_await close_gracefully(*stream);

@@ -6,7 +6,6 @@
 
 #include "http/message.h"
 #include "runtime/event_loop.h"
-#include "runtime/mailbox.h"
 #include "runtime/tls.h"
 
 namespace zonestore {
@@ -34,15 +33,7 @@ class HttpExchange : public HttpBodyReader {
 // A handler that returns without a response produces status 500. A client's disconnection does not cancel it.
 using HttpHandler = std::function<Task<>(HttpExchange&)>;
 
-struct MovedConnection {
-  FileDescriptor socket;
-  Buffer input;
-};
-
 struct HttpServerOptions {
-  // If set, returns the mailbox of the server to which the connection of a request moves, or null to keep it.
-  std::function<std::shared_ptr<Mailbox<MovedConnection>>(std::string_view request_bytes)> select_server;
-  std::shared_ptr<Mailbox<MovedConnection>> moved_connections;
   // HOST:PORT; port 0 selects a free port.
   std::string listen_address = "127.0.0.1:0";
   // Lets one server per thread share `listen_address`. Connections are spread evenly among them.

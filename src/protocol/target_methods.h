@@ -18,7 +18,6 @@ inline constexpr uint64_t kMaxReadExtentsBytes = uint64_t{64} << 20;
 // Method ids: 100 to 199 for targets, 200 to 299 for gateways, 300 to 399 for controllers.
 inline constexpr RpcMethod<pb::AllocateZoneRequest, pb::AllocateZoneResponse> kAllocateZone{100, RpcLane::kAppend};
 inline constexpr RpcMethod<pb::AppendRecordsRequest, pb::AppendRecordsResponse> kAppendRecords{101, RpcLane::kAppend};
-inline constexpr RpcMethod<pb::PayloadSource, pb::PayloadSource> kFetchPayload{299, RpcLane::kAppend};
 // The same operation at background priority, for checkpoints.
 inline constexpr RpcMethod<pb::AppendRecordsRequest, pb::AppendRecordsResponse> kAppendBulkRecords{102, RpcLane::kBulk};
 inline constexpr RpcMethod<pb::ReadExtentsRequest, pb::ReadExtentsResponse> kReadExtents{103, RpcLane::kBulk};

@@ -63,7 +63,6 @@ class MutationPlanner {
       LogWrite& write = plan_.writes.back();
       write.payload = remainder.take_prefix(std::min(remainder.size(), kMaxRecordPayloadSize));
       write.payload_crc32c = crc;
-      if (body.has_source()) write.source = body.source();
       offset += write.payload.size();
     }
     return {};

@@ -55,7 +55,6 @@ Result<uint64_t> RangeLog::submit_records(std::span<LogWrite> writes, KeyLocks::
     entry.payload = std::move(write.payload);
     entry.pin = std::move(write.pin);
     entry.header.set_lsn(lsn);
-    if (write.source) *entry.header.mutable_source() = *write.source;
     entry.header.set_payload_length(entry.payload.size());
     entry.header.set_payload_crc32c(write.payload_crc32c);
     entry.record.SerializeToString(entry.header.mutable_metadata());
@@ -190,7 +189,7 @@ bool RangeLog::add_unsent_records(Round& round, pb::AppendRecordsRequest& reques
     entry.sent_segment_id = segment.segment.segment_id();
     entry.header.set_record_number(segment.next_record_number++);
     *request.add_records() = entry.header;
-    if (!entry.header.has_source()) payload.append(entry.payload);
+    payload.append(entry.payload);
     round.lsns.push_back(next_send_lsn_);
     round.byte_count += footprint;
   }

@@ -20,8 +20,7 @@ struct LogWrite {
   pb::LogRecord record;
   BufferChain payload;
   uint32_t payload_crc32c = 0;
-  std::optional<pb::PayloadSource> source;  // If set, `payload` has only the right size.
-  SegmentPin pin;                           // Of a segment that the record refers to. It is held until the commit.
+  SegmentPin pin;  // Of a segment that the record refers to. It is held until the commit.
 };
 
 // The totally ordered, replicated log of a range.

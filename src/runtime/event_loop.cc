@@ -13,7 +13,6 @@
 
 #include "base/log.h"
 #include "runtime/mailbox.h"
-#include "runtime/uring_stream.h"
 
 namespace zonestore {
 namespace {
@@ -86,7 +85,6 @@ void PostQueue::run_functions() {
 EventLoop::EventLoop() : epoll_(epoll_create1(EPOLL_CLOEXEC)), random_(create_random_engine()) {
   ZS_CHECK(epoll_.is_open(), "epoll_create1: {}", describe_errno());
   add_to_epoll(epoll_.get(), post_queue_->wakeup_event_.get(), EPOLLIN, nullptr);
-  if (secure_getenv("ZONESTORE_IO_URING") != nullptr) socket_ring_ = std::make_shared<SocketRing>(epoll_.get());
   read_clocks();
 }
 
@@ -151,10 +149,6 @@ void EventLoop::poll_events() {
   if (timeout > 0s && !post_queue_->try_mark_asleep()) timeout = 0s;
 
   timespec wait_time{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-  if (socket_ring_) {
-    if (!socket_ring_->poll_completions(timeout)) return;
-    wait_time = {};
-  }
   std::array<epoll_event, kMaxEventsPerPoll> events;
   int event_count = 0;
   while ((event_count = epoll_pwait2(epoll_.get(), events.data(), kMaxEventsPerPoll, &wait_time, nullptr)) < 0) {

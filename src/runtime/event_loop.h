@@ -14,8 +14,6 @@
 
 namespace zonestore {
 
-class SocketRing;
-
 // The functions that other threads post to an EventLoop. It may outlive the loop; its functions then never run.
 class PostQueue {
  public:
@@ -71,9 +69,6 @@ class EventLoop final : public Runtime {
   void post(PostQueue::Function function) { get_post_queue()->post(std::move(function)); }
   std::shared_ptr<PostQueue> get_post_queue() const { return post_queue_; }
 
-  // Null if streams use epoll.
-  SocketRing* get_socket_ring() const { return socket_ring_.get(); }
-
   // Resumes in this iteration, after every ready task has run. Writers await it to coalesce their output.
   Condition::Awaiter wait_for_flush() { return flush_.wait(); }
 
@@ -101,7 +96,6 @@ class EventLoop final : public Runtime {
   void expire_timers();
 
   FileDescriptor epoll_;
-  std::shared_ptr<SocketRing> socket_ring_;
   const std::shared_ptr<PostQueue> post_queue_ = std::make_shared<PostQueue>();
   TimePoint now_;
   int64_t unix_time_ms_ = 0;

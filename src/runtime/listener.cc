@@ -5,7 +5,6 @@
 
 #include "base/log.h"
 #include "runtime/tcp_stream.h"
-#include "runtime/uring_stream.h"
 
 namespace zonestore {
 namespace {
@@ -95,8 +94,7 @@ Task<> Listener::accept_connections() {
 Task<> Listener::deliver_connections() {
   while (true) {
     for (FileDescriptor& socket : co_await mailbox_->receive_messages()) {
-      on_connection_(loop_.get_socket_ring() != nullptr ? create_uring_stream(loop_, std::move(socket))
-                                                        : std::make_unique<TcpStream>(loop_, std::move(socket)));
+      on_connection_(std::make_unique<TcpStream>(loop_, std::move(socket)));
     }
   }
 }

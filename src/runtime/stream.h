@@ -29,9 +29,6 @@ class Stream {
   // Sends the end of the stream. Reading remains possible.
   virtual Task<> shutdown_write() = 0;
 
-  // Returns another descriptor of the socket, or a closed one if the stream has state of its own.
-  virtual FileDescriptor duplicate_socket() const { return {}; }
-
   // The numeric HOST:PORT of the other end, or an empty string after a reset.
   virtual std::string get_peer_address() const = 0;
 };

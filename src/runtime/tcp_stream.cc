@@ -8,7 +8,6 @@
 
 #include "runtime/receive_buffer.h"
 #include "runtime/tls.h"
-#include "runtime/uring_stream.h"
 
 namespace zonestore {
 namespace {
@@ -73,8 +72,6 @@ Task<Result<std::unique_ptr<Stream>>> TcpStream::connect(EventLoop& loop, Socket
   // A socket connects to itself if nothing listens on a local port and the kernel draws that port as the source.
   if (get_local_address(stream->socket_.get()).to_string() == address.to_string()) error_number = ECONNREFUSED;
   if (error_number != 0) co_return make_error(ErrorCode::kUnreachable, "{}", describe_errno(error_number));
-  if (loop.get_socket_ring() != nullptr)
-    co_return create_uring_stream(loop, FileDescriptor(dup(stream->socket_.get())));
   co_return stream;
 }
 

@@ -19,7 +19,6 @@ class TcpStream final : public Stream {
   Task<Result<Buffer>> read_some(TimePoint deadline) override;
   Task<Result<void>> write_all(BufferChain bytes, Duration stall_timeout) override;
   Task<> shutdown_write() override;
-  FileDescriptor duplicate_socket() const override { return FileDescriptor(dup(socket_.get())); }
   std::string get_peer_address() const override;
 
  private:

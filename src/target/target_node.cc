@@ -34,7 +34,7 @@ class TargetNode::Implementation {
                                   .role = pb::NODE_ROLE_TARGET,
                                   .boot_id = context_.boot_id,
                                   .failure_domain = context_.config.failure_domain}),
-        service_(context_, directory_, membership_, environment.transport,
+        service_(context_, directory_, membership_,
                  [this] { return is_halted_since_start_ || !membership_.get_halt_reason().empty(); }),
         copy_service_(context_, directory_, environment.transport, membership_) {
     scope_.spawn([this]() -> Task<> {

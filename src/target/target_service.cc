@@ -90,32 +90,8 @@ Task<Result<pb::AllocateZoneResponse>> TargetService::allocate_zones(pb::Allocat
   co_return response;
 }
 
-Task<Result<BufferChain>> TargetService::fetch_payloads(const pb::AppendRecordsRequest& request,
-                                                        BufferChain inline_payloads) {
-  std::vector<Task<Result<WithPayload<pb::PayloadSource>>>> calls;
-  for (const pb::RecordHeader& header : request.records()) {
-    if (header.has_source())
-      calls.push_back(call_rpc(transport_, header.source().address(), kFetchPayload, header.source(), 1s));
-  }
-  auto replies = co_await when_all(std::move(calls));
-  auto next_reply = replies.begin();
-  BufferChain payloads;
-  for (const pb::RecordHeader& header : request.records()) {
-    if (header.has_source()) {
-      ZS_CO_ASSIGN(auto reply, std::move(*next_reply++));
-      payloads.append(std::move(reply.payload));
-    } else {
-      payloads.append(inline_payloads.take_prefix(std::min<size_t>(header.payload_length(), inline_payloads.size())));
-    }
-  }
-  co_return payloads;
-}
-
 Task<Result<WithPayload<pb::AppendRecordsResponse>>> TargetService::append_records(pb::AppendRecordsRequest request,
                                                                                    BufferChain payload) {
-  if (std::ranges::any_of(request.records(), &pb::RecordHeader::has_source)) {
-    ZS_CO_ASSIGN(payload, co_await fetch_payloads(request, std::move(payload)));
-  }
   ZS_CO_ASSIGN(const auto entry, directory_.find_writable_replica(request.replica(), request.root_sequence()));
   entry.replica->may_take_last_zone = request.may_take_last_zone();
   ZS_CO_ASSIGN(std::vector<ZoneRecord> records, parse_records(request, std::move(payload)));

@@ -12,12 +12,8 @@ namespace zonestore {
 class TargetService {
  public:
   TargetService(TargetContext& context, ReplicaDirectory& directory, const Membership& membership,
-                RpcTransport& transport, std::function<bool()> is_halted)
-      : context_(context),
-        directory_(directory),
-        membership_(membership),
-        transport_(transport),
-        is_halted_(std::move(is_halted)) {}
+                std::function<bool()> is_halted)
+      : context_(context), directory_(directory), membership_(membership), is_halted_(std::move(is_halted)) {}
 
   void register_handlers(RpcDispatcher& dispatcher);
 
@@ -33,13 +29,11 @@ class TargetService {
   Task<Result<pb::VerifyRecordResponse>> verify_record(pb::VerifyRecordRequest request);
   Task<Result<pb::GetRootSequenceResponse>> get_root_sequence(pb::GetRootSequenceRequest request);
 
-  Task<Result<BufferChain>> fetch_payloads(const pb::AppendRecordsRequest& request, BufferChain inline_payloads);
   void seal_replica(const pb::Replica& name);
 
   TargetContext& context_;
   ReplicaDirectory& directory_;
   const Membership& membership_;
-  RpcTransport& transport_;
   std::function<bool()> is_halted_;
 };
 
