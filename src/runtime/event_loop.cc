@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/signalfd.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <array>
@@ -38,7 +39,7 @@ void mark_ready(DescriptorWatcher::Readiness& readiness) {
 
 void dispatch_event(const epoll_event& event) {
   auto* watcher = static_cast<DescriptorWatcher*>(event.data.ptr);
-  if (watcher == nullptr) return;  // The wakeup event.
+  if (watcher == nullptr) return;  // The wakeup event or timer.
   if ((event.events & (EPOLLERR | EPOLLHUP | EPOLLRDHUP)) != 0) watcher->has_hangup = true;
   if ((event.events & EPOLLIN) != 0 || watcher->has_hangup) mark_ready(watcher->readable);
   if ((event.events & (EPOLLOUT | EPOLLERR | EPOLLHUP)) != 0) mark_ready(watcher->writable);
@@ -82,9 +83,13 @@ void PostQueue::run_functions() {
   running_functions_.clear();
 }
 
-EventLoop::EventLoop() : epoll_(epoll_create1(EPOLL_CLOEXEC)), random_(create_random_engine()) {
+EventLoop::EventLoop()
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      wakeup_timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)),
+      random_(create_random_engine()) {
   ZS_CHECK(epoll_.is_open(), "epoll_create1: {}", describe_errno());
   add_to_epoll(epoll_.get(), post_queue_->wakeup_event_.get(), EPOLLIN, nullptr);
+  add_to_epoll(epoll_.get(), wakeup_timer_.get(), EPOLLIN, nullptr);
   read_clocks();
 }
 
@@ -144,19 +149,25 @@ void EventLoop::expire_timers() {
 
 void EventLoop::poll_events() {
   const TimePoint deadline = std::min(timers_.get_next_deadline().value_or(sort_time_), sort_time_);
-  Duration timeout{};
-  if (deadline > now_) timeout = std::clamp<Duration>(deadline - std::chrono::steady_clock::now(), 0s, 1h);
-  if (timeout > 0s && !post_queue_->try_mark_asleep()) timeout = 0s;
+  const bool should_sleep = deadline > now_ && post_queue_->try_mark_asleep();
+  if (should_sleep) request_wakeup(deadline);
 
-  timespec wait_time{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
   std::array<epoll_event, kMaxEventsPerPoll> events;
   int event_count = 0;
-  while ((event_count = epoll_pwait2(epoll_.get(), events.data(), kMaxEventsPerPoll, &wait_time, nullptr)) < 0) {
+  while ((event_count = epoll_wait(epoll_.get(), events.data(), kMaxEventsPerPoll, should_sleep ? -1 : 0)) < 0) {
     // SIGCONT interrupts the wait. Poll again, so that input that arrived during the pause precedes the timeouts.
-    ZS_CHECK(errno == EINTR, "epoll_pwait2 (requires Linux 5.11): {}", describe_errno());
-    wait_time = {};
+    ZS_CHECK(errno == EINTR, "epoll_wait: {}", describe_errno());
   }
   std::ranges::for_each(std::span(events).first(event_count), dispatch_event);
+}
+
+// A timeout of epoll_wait() would start and cancel a hardware timer at every sleep.
+void EventLoop::request_wakeup(TimePoint deadline) {
+  if (now_ < wakeup_time_ && wakeup_time_ <= deadline) return;
+  wakeup_time_ = deadline;
+  const Duration time = deadline.time_since_epoch();
+  const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
+  ZS_CHECK(timerfd_settime(wakeup_timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0, "{}", describe_errno());
 }
 
 void EventLoop::read_clocks() {

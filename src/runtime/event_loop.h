@@ -92,10 +92,13 @@ class EventLoop final : public Runtime {
   Task<> run_on_worker_thread(std::move_only_function<void()> function);
   void run_until(const std::function<bool()>& is_done);
   void poll_events();
+  void request_wakeup(TimePoint deadline);
   void read_clocks();
   void expire_timers();
 
   FileDescriptor epoll_;
+  FileDescriptor wakeup_timer_;
+  TimePoint wakeup_time_;
   const std::shared_ptr<PostQueue> post_queue_ = std::make_shared<PostQueue>();
   TimePoint now_;
   int64_t unix_time_ms_ = 0;
