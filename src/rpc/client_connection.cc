@@ -1,5 +1,7 @@
 #include "rpc/client_connection.h"
 
+#include <list>
+
 #include "base/log.h"
 #include "rpc/handshake.h"
 #include "runtime/when_any.h"
@@ -8,6 +10,10 @@ namespace zonestore {
 namespace {
 
 constexpr int kChecksPerSilenceTimeout = 4;
+// Referring to a page costs about as much as copying a short buffer.
+constexpr size_t kMinZeroCopyMeanBufferBytes = size_t{12} << 10;
+
+constexpr size_t kMaxRetainedBatchCount = 16;
 
 void fail_calls(IntrusiveList<CallTable::Call>& calls, const Error& error) {
   while (!calls.empty()) calls.front().set_reply(std::unexpected(error));
@@ -23,6 +29,14 @@ ClientConnection::ClientConnection(EventLoop& loop, const TcpTransportOptions& o
       address_(std::move(address)),
       queue_bytes_(options.max_queued_bytes),
       call_slots_(options.max_concurrent_calls) {}
+
+// The peer can read these bytes even after this process has exited, so their memory is never reused.
+ClientConnection::~ClientConnection() {
+  static std::mutex mutex;
+  static auto& unread_batches = *new std::list<RetainedBatch>();
+  const std::scoped_lock lock(mutex);
+  std::ranges::move(retained_batches_, std::back_inserter(unread_batches));
+}
 
 Result<void> ClientConnection::enqueue_call(CallTable::Call& call) {
   if (loop_.get_time() < backoff_deadline_) return std::unexpected(connect_error_);
@@ -44,7 +58,7 @@ Result<void> ClientConnection::enqueue_call(CallTable::Call& call) {
 Task<> ClientConnection::run_sessions() {
   while (!unsent_calls_.empty()) {
     FrameDecoder decoder;
-    const auto stream = co_await open_session(decoder);
+    auto stream = co_await open_session(decoder);
     if (!stream) {
       if (stream.error().message != connect_error_.message) log_warning("RPC: {}", stream.error().message);
       connect_error_ = stream.error();
@@ -57,7 +71,34 @@ Task<> ClientConnection::run_sessions() {
     const std::string message = fmt::format("lost the connection to address={}: {}", address_, result.error().message);
     log_info("RPC: {}", message);
     fail_calls(sent_calls_, {.code = ErrorCode::kConnectionLost, .message = message});
+    if (drain_scope_.empty() && !retained_batches_.empty())
+      drain_scope_.spawn(drain_abandoned_stream(*std::move(stream)));
   }
+}
+
+// A paused peer reads the abandoned requests when it resumes, so they stay intact until it closes the connection.
+Task<> ClientConnection::drain_abandoned_stream(std::unique_ptr<Stream> stream) {
+  co_await stream->shutdown_write();
+  while (!(co_await stream->read_some(TimePoint::max())).value_or(Buffer()).empty()) {
+  }
+  retained_batches_.clear();
+}
+
+void ClientConnection::release_batches(uint64_t replied_call_id) {
+  while (drain_scope_.empty() && !retained_batches_.empty() &&
+         retained_batches_.front().last_call_id <= replied_call_id) {
+    retained_batches_.pop_front();
+  }
+}
+
+Task<Result<void>> ClientConnection::write_batch(Stream& stream, BufferChain bytes, uint64_t last_call_id) {
+  const bool has_large_buffers = bytes.size() >= kMinZeroCopyMeanBufferBytes * (bytes.end() - bytes.begin());
+  if (!has_large_buffers || !options_.use_zero_copy_requests || options_.tls || !drain_scope_.empty() ||
+      retained_batches_.size() >= kMaxRetainedBatchCount) {
+    return stream.write_all(std::move(bytes), options_.stall_timeout);
+  }
+  retained_batches_.push_back({last_call_id, bytes});
+  return stream.write_all_by_reference(std::move(bytes), options_.stall_timeout);
 }
 
 Task<Result<std::unique_ptr<Stream>>> ClientConnection::open_session(FrameDecoder& decoder) {
@@ -77,6 +118,7 @@ Task<Result<void>> ClientConnection::read_replies(Stream& stream, FrameDecoder& 
       ZS_CO_TRY(decoder.add_input(co_await stream.read_some(TimePoint::max())));
     } else if (frame->type == FrameType::kReply || frame->type == FrameType::kError) {
       const uint64_t call_id = frame->call_id;
+      release_batches(call_id);
       calls_.send_reply(call_id, parse_reply_frame(*std::move(frame)));
     } else if (frame->type != FrameType::kPong) {
       co_return make_error(ErrorCode::kCorruption, "server sent frame type={}", std::to_underlying(frame->type));
@@ -86,6 +128,7 @@ Task<Result<void>> ClientConnection::read_replies(Stream& stream, FrameDecoder& 
 
 Task<Result<void>> ClientConnection::write_requests(Stream& stream) {
   FrameBatch batch;
+  uint64_t last_call_id = 0;
   TimePoint ping_time = loop_.get_time() + options_.keepalive_interval;
   while (true) {
     if (unsent_calls_.empty()) {
@@ -100,11 +143,12 @@ Task<Result<void>> ClientConnection::write_requests(Stream& stream) {
       CallTable::Call& call = unsent_calls_.front();
       sent_calls_.splice(sent_calls_.end(), unsent_calls_, unsent_calls_.begin());
       call.queue_space.reset();
+      last_call_id = call.id;
       batch.add_frame(std::move(call.request));
     }
     has_unanswered_frame_ = true;
     ping_time = loop_.get_time() + options_.keepalive_interval;
-    ZS_CO_TRY(co_await stream.write_all(batch.take_bytes(), options_.stall_timeout));
+    ZS_CO_TRY(co_await write_batch(stream, batch.take_bytes(), last_call_id));
   }
 }
 

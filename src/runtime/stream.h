@@ -26,6 +26,12 @@ class Stream {
   // Errors: kTimeout (the peer accepted nothing for `stall_timeout`), kConnectionLost.
   virtual Task<Result<void>> write_all(BufferChain bytes, Duration stall_timeout) = 0;
 
+  // Like write_all(), but the kernel may refer to the memory of `bytes`. The caller keeps a reference to it until the
+  // peer has read the bytes or closed the connection. Requires: SIGPIPE is blocked or ignored.
+  virtual Task<Result<void>> write_all_by_reference(BufferChain bytes, Duration stall_timeout) {
+    return write_all(std::move(bytes), stall_timeout);
+  }
+
   // Sends the end of the stream. Reading remains possible.
   virtual Task<> shutdown_write() = 0;
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <climits>
 
+#include "runtime/page_splicer.h"
 #include "runtime/receive_buffer.h"
 #include "runtime/tls.h"
 
@@ -98,7 +99,7 @@ Task<Result<Buffer>> TcpStream::read_some(TimePoint deadline) {
   }
 }
 
-Task<Result<void>> TcpStream::write_all(BufferChain bytes, Duration stall_timeout) {
+Task<Result<void>> TcpStream::write_bytes(BufferChain bytes, Duration stall_timeout, bool by_reference) {
   while (!bytes.empty()) {
     if (std::exchange(write_burst_time_, loop_.get_time()) != loop_.get_time()) write_burst_bytes_ = 0;
     if (!watcher_.writable.is_ready) {
@@ -109,7 +110,7 @@ Task<Result<void>> TcpStream::write_all(BufferChain bytes, Duration stall_timeou
     // An edge requires a third of the socket buffer to be free, so only a write tells a slow peer from a stalled one.
     const bool has_timed_out = !watcher_.writable.is_ready;
     const size_t previous_size = bytes.size();
-    ZS_CO_TRY(write_some(bytes));
+    ZS_CO_TRY(write_some(bytes, by_reference));
     if (has_timed_out && bytes.size() == previous_size) {
       co_return make_error(ErrorCode::kTimeout, "peer accepted no bytes for {}s", to_seconds(stall_timeout));
     }
@@ -117,7 +118,7 @@ Task<Result<void>> TcpStream::write_all(BufferChain bytes, Duration stall_timeou
   co_return {};
 }
 
-Result<void> TcpStream::write_some(BufferChain& bytes) {
+Result<void> TcpStream::write_some(BufferChain& bytes, bool by_reference) {
   std::array<iovec, IOV_MAX> vectors;
   msghdr message{.msg_iov = vectors.data()};
   size_t offered_bytes = 0;
@@ -126,9 +127,10 @@ Result<void> TcpStream::write_some(BufferChain& bytes) {
     vectors[message.msg_iovlen++] = {.iov_base = const_cast<char*>(buffer.data()), .iov_len = buffer.size()};
     offered_bytes += buffer.size();
   }
-  const ssize_t size = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
-  if (size < 0 && errno != EAGAIN) return make_error(ErrorCode::kConnectionLost, "sendmsg: {}", describe_errno());
-  watcher_.writable.is_ready = std::cmp_equal(size, offered_bytes);
+  const ssize_t size = by_reference ? splice_pages(socket_.get(), {vectors.data(), message.msg_iovlen})
+                                    : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  if (size < 0 && errno != EAGAIN) return make_error(ErrorCode::kConnectionLost, "send: {}", describe_errno());
+  watcher_.writable.is_ready = by_reference ? size > 0 : std::cmp_equal(size, offered_bytes);
   if (size > 0) {
     bytes.remove_prefix(size);
     write_burst_bytes_ += size;

@@ -17,13 +17,19 @@ class TcpStream final : public Stream {
   static Task<Result<std::unique_ptr<Stream>>> connect(EventLoop& loop, SocketAddress address, TimePoint deadline);
 
   Task<Result<Buffer>> read_some(TimePoint deadline) override;
-  Task<Result<void>> write_all(BufferChain bytes, Duration stall_timeout) override;
+  Task<Result<void>> write_all(BufferChain bytes, Duration stall_timeout) override {
+    return write_bytes(std::move(bytes), stall_timeout, /*by_reference=*/false);
+  }
+  Task<Result<void>> write_all_by_reference(BufferChain bytes, Duration stall_timeout) override {
+    return write_bytes(std::move(bytes), stall_timeout, /*by_reference=*/true);
+  }
   Task<> shutdown_write() override;
   std::string get_peer_address() const override;
 
  private:
-  // Makes one system call and removes what it wrote from `bytes`.
-  Result<void> write_some(BufferChain& bytes);
+  Task<Result<void>> write_bytes(BufferChain bytes, Duration stall_timeout, bool by_reference);
+  // Makes one attempt and removes what it wrote from `bytes`.
+  Result<void> write_some(BufferChain& bytes, bool by_reference);
 
   EventLoop& loop_;
   FileDescriptor socket_;
