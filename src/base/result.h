@@ -71,7 +71,8 @@ template <typename T>
 using Result = std::expected<T, Error>;
 
 template <typename... Args>
-std::unexpected<Error> make_error(ErrorCode code, fmt::format_string<Args...> format, Args&&... args) {
+[[gnu::cold, gnu::noinline]] std::unexpected<Error> make_error(ErrorCode code, fmt::format_string<Args...> format,
+                                                               Args&&... args) {
   return std::unexpected(Error{.code = code, .message = fmt::format(format, std::forward<Args>(args)...)});
 }
 
