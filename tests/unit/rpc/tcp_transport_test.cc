@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <thread>
 
 #include "rpc/handshake.h"
@@ -43,6 +44,11 @@ class TransportTest : public LoopbackTest {
       co_return WithPayload<TextMessage>{.message = request, .payload = std::move(payload)};
     };
     dispatcher->register_handler(RpcMethod<TextMessage, TextMessage>(), echo);
+  }
+
+  void enable_zero_copy() {
+    block_signals({SIGPIPE});
+    options.use_zero_copy_requests = true;
   }
 
   void stop_server() {
@@ -99,13 +105,15 @@ class TransportRouteTest : public TransportTest, public testing::WithParamInterf
  protected:
   TransportRouteTest() {
     options.use_in_process_calls = GetParam() == "InProcess";
+    if (GetParam() == "ZeroCopy") enable_zero_copy();
     if (GetParam() == "Tls") options.tls = TestCertificate().create_context();
     start_server();
     if (GetParam() == "OwnAddress") client = server;
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Routes, TransportRouteTest, testing::Values("Tcp", "Tls", "InProcess", "OwnAddress"),
+INSTANTIATE_TEST_SUITE_P(Routes, TransportRouteTest,
+                         testing::Values("Tcp", "ZeroCopy", "Tls", "InProcess", "OwnAddress"),
                          [](const auto& route) { return route.param; });
 
 TEST_P(TransportRouteTest, EchoesConcurrentCalls) {
@@ -216,6 +224,28 @@ TEST_F(TransportTest, PingsIdleConnectionAndClosesItWithoutPong) {
   EXPECT_EQ(await_error(send_request("", {}, 1ms)).code, ErrorCode::kTimeout);
   ASSERT_TRUE(decoder.add_input(Buffer::copy_from(read_text(*accept_as_paused_server()))));
   EXPECT_THAT(decoder.take_frame(0).value(), testing::Optional(testing::Field(&Frame::type, FrameType::kPing)));
+}
+
+TEST_F(TransportTest, RetainsAbandonedPayloadUntilPausedServerCloses) {
+  enable_zero_copy();
+  options.silence_timeout = 40ms;
+  address = start_listener();
+  spawn_failing_call(ErrorCode::kConnectionLost, send_request("", mebibyte));
+  auto stream = accept_as_paused_server();
+  loop.run_task(scope.join_tasks());
+  run_for(10ms);
+  EXPECT_TRUE(mebibyte.is_shared());
+
+  stream.reset();
+  for (const TimePoint deadline = get_deadline(); mebibyte.is_shared() && loop.get_time() < deadline;) run_for(1ms);
+  EXPECT_FALSE(mebibyte.is_shared());
+}
+
+TEST_F(TransportTest, ReleasesZeroCopyPayloadAtReply) {
+  enable_zero_copy();
+  start_server();
+  EXPECT_EQ(await_value(send_request("", mebibyte)).payload.size(), mebibyte.size());
+  EXPECT_FALSE(mebibyte.is_shared());
 }
 
 TEST_F(TransportTest, KeepsConnectionDuringSlowHandler) {

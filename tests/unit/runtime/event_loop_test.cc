@@ -97,6 +97,20 @@ TEST_F(EventLoopTest, ReceivesBlockedSignal) {
   EXPECT_EQ(loop.run_task(wait_for_signal(loop, {SIGUSR1})), SIGUSR1);
 }
 
+TEST_F(EventLoopTest, ExpiresNearAndDistantTimersInDeadlineOrder) {
+  std::vector<int> expired_delays_ms;
+  TaskScope sleepers;
+  for (const int delay_ms : {60, 1, 30, 45, 10}) {
+    sleepers.spawn([&, deadline = loop.get_time() + (delay_ms * 1ms), delay_ms]() -> Task<> {
+      co_await loop.sleep_until(deadline);
+      EXPECT_GE(loop.get_time(), deadline);
+      expired_delays_ms.push_back(delay_ms);
+    });
+  }
+  loop.run_task(sleepers.join_tasks());
+  EXPECT_EQ(expired_delays_ms, (std::vector{1, 10, 30, 45, 60}));
+}
+
 TEST_F(EventLoopTest, WhenAnyReturnsFirstValue) {
   const auto return_after = [&](Duration delay, int value) -> Task<int> {
     co_await loop.sleep_for(delay);
