@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "protocol/keys.h"
 #include "range/object_queries.h"
 #include "range/write_rules.h"
 
@@ -11,6 +12,7 @@ namespace zonestore {
 namespace {
 
 constexpr int kMaxStreamsPerRecord = 2000;
+constexpr int kVersionOffsetBitCount = 34;
 constexpr int64_t kUploadRefreshIntervalMs = 10'000;
 
 class MutationPlanner {
@@ -91,11 +93,15 @@ class MutationPlanner {
     return true;
   }
 
-  // Returns the stream in which a body for `target` is stored, if it is staged from the LSN `first_lsn`.
-  pb::StreamId choose_stream(const pb::WriteTarget& target, uint64_t first_lsn) const {
-    if (target.multipart_id() != 0) return make_stream_id(target.multipart_id(), first_lsn);
-    if (target.has_append_offset() && current_) return make_stream_id(current_->version(), first_lsn);
-    return make_stream_id(first_lsn);
+  // A recreated bucket may be in a range with lower LSNs. An offset from its random id keeps the upload ids and ETags
+  // of the deleted bucket from matching its own.
+  uint64_t make_version() const { return (get_bucket_id(key_) >> (64 - kVersionOffsetBitCount)) + lsn_; }
+
+  // Returns the stream in which a new body for `target` is stored.
+  pb::StreamId choose_stream(const pb::WriteTarget& target) const {
+    if (target.multipart_id() != 0) return make_stream_id(target.multipart_id(), lsn_);
+    if (target.has_append_offset() && current_) return make_stream_id(current_->version(), lsn_);
+    return make_stream_id(make_version());
   }
 
   Result<pb::UploadInfo> find_staged_body(const pb::StreamId& id) {
@@ -127,7 +133,7 @@ class MutationPlanner {
 
   Result<void> plan_begin(const pb::WriteTarget& target) {
     ZS_ASSIGN(const bool is_new, check_target(target));
-    if (is_new) put_upload(pb::UPLOAD_KIND_BODY, choose_stream(target, lsn_));
+    if (is_new) put_upload(pb::UPLOAD_KIND_BODY, choose_stream(target));
     return {};
   }
 
@@ -145,7 +151,7 @@ class MutationPlanner {
     ZS_ASSIGN(const bool is_new, check_target(target));
     if (!is_new) return {};
 
-    pb::StreamId id = choose_stream(target, lsn_);
+    pb::StreamId id = choose_stream(target);
     if (body.has_upload()) {
       ZS_TRY(find_staged_body(body.upload()));
       if ((id.stream() == 0) != (body.upload().stream() == 0)) {
@@ -211,7 +217,7 @@ class MutationPlanner {
   }
 
   Result<void> plan_create_multipart(const pb::UploadInfo& requested) {
-    pb::UploadInfo& upload = put_upload(pb::UPLOAD_KIND_MULTIPART, make_stream_id(lsn_));
+    pb::UploadInfo& upload = put_upload(pb::UPLOAD_KIND_MULTIPART, make_stream_id(make_version()));
     upload.set_attributes(requested.attributes());
     *upload.mutable_checksum() = requested.checksum();
     return {};
@@ -286,7 +292,7 @@ class MutationPlanner {
     if (current_ && stored.ParseFromString(current_->attributes()) &&
         stored.settings_version() >= bucket.settings_version())
       return {};
-    plan_.response.mutable_object()->set_version(lsn_);
+    plan_.response.mutable_object()->set_version(make_version());
     plan_.response.mutable_object()->set_attributes(bucket.SerializeAsString());
     put_object();
     return {};
