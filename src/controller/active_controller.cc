@@ -118,7 +118,7 @@ void ActiveController::update_summary() {
     repair_progress_time_ = state_.uptime;
   // Repair, and recovery's rewrites, may need the very failure domain or capacity that the stale drives occupy.
   const bool is_repair_blocked = compute_placeable_space(summary_.domain_free_zone_counts) < 1
-                                     ? summary_.awaits_only_placement && !summary_.has_down_target
+                                     ? summary_.awaits_only_placement
                                      : state_.uptime - repair_progress_time_ >= kBlockedRepairTimeout;
   if (!has_same_topology || (!summary_.is_fully_replicated() && !is_repair_blocked)) {
     stale_drives_needed_time_ = state_.uptime;
