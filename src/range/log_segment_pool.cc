@@ -47,6 +47,10 @@ std::vector<uint32_t> find_covering_targets(std::span<const pb::Segment* const> 
   return {};
 }
 
+void add_log_segments(pb::RangeRoot& root, std::span<const AllocatedSegment> segments) {
+  for (const AllocatedSegment& allocated : segments) *root.add_log_segments()->mutable_segment() = allocated.segment;
+}
+
 void remove_log_segments(pb::RangeRoot& root, std::span<const SegmentId> segment_ids) {
   auto& listings = *root.mutable_log_segments();
   const auto is_removed = [&](const pb::LogSegment& listing) {
@@ -140,7 +144,7 @@ Task<> LogSegmentPool::maintain_standbys(std::function<void()> on_segments_added
     shortage_reason_ = "etcd has not confirmed new log segments";
     const Result<void> listed = co_await root_store_.update_root([&](pb::RangeRoot& root) {
       remove_log_segments(root, unused_ids);
-      for (const AllocatedSegment& standby : standbys) *root.add_log_segments()->mutable_segment() = standby.segment;
+      add_log_segments(root, standbys);
     });
     if (!listed) co_return;
     shortage_reason_.clear();
@@ -235,7 +239,8 @@ std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records
     if (!has_records || segment.occupies_zones()) return true;
     const size_t open_count = std::ranges::count_if(writable_, &WritableSegment::occupies_zones);
     const uint32_t free_zone_count = get_min_free_zone_count(segment);
-    if (!is_healthy(segment)) return open_count < kUsualOpenCount && free_zone_count >= kAmpleFreeZoneCount;
+    if (!is_healthy(segment))
+      return open_count + failed_ids_.size() < kUsualOpenCount && free_zone_count >= kAmpleFreeZoneCount;
     return open_count == 0 || free_zone_count >= kAmpleFreeZoneCount ||
            (open_count < kUsualOpenCount && free_zone_count > kSurvivorReserveZoneCount + 2);
   };
@@ -275,6 +280,7 @@ void LogSegmentPool::retire_segment(SegmentId segment_id) {
   if (entry == writable_.end()) return;
   WritableSegment& segment = **entry;
   segment.is_retired = true;
+  if (segment.is_slow && segment.occupies_zones() && !segment.has_durable_records) failed_ids_.insert(segment_id);
   retired_highest_lsns_[segment_id] = segment.highest_lsn;
   if (segment.used_bytes * 2 > segment.segment.capacity_bytes()) ++filled_count_;
   if (segment.pending_round_count == 0) seal_retired_segment(segment);
@@ -314,6 +320,11 @@ void LogSegmentPool::release_unused_segment(SegmentId segment_id) {
     services_.targets.notify_target(replica.target_id(), kResetZone, request);
   }
   state_.remove_segment(segment_id);
+}
+
+void LogSegmentPool::remove_unlisted_segment(SegmentId segment_id) {
+  retired_highest_lsns_.erase(segment_id);
+  failed_ids_.erase(segment_id);
 }
 
 void LogSegmentPool::end_round(WritableSegment& segment) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -35,6 +36,7 @@ struct WritableSegment {
 // Returns two targets that together hold a replica of each of `segments`, or nothing if no two do.
 std::vector<uint32_t> find_covering_targets(std::span<const pb::Segment* const> segments);
 
+void add_log_segments(pb::RangeRoot& root, std::span<const AllocatedSegment> segments);
 void remove_log_segments(pb::RangeRoot& root, std::span<const SegmentId> segment_ids);
 
 // Keeps standby segments listed in the root ahead of the log's need.
@@ -70,7 +72,7 @@ class LogSegmentPool {
   size_t get_retired_count() const { return retired_highest_lsns_.size(); }
   // Returns the retired segments that hold no record above `checkpoint_lsn`.
   std::vector<SegmentId> list_removable_segments(uint64_t checkpoint_lsn) const;
-  void remove_unlisted_segment(SegmentId segment_id) { retired_highest_lsns_.erase(segment_id); }
+  void remove_unlisted_segment(SegmentId segment_id);
   // Why the pool may be empty.
   const std::string& get_shortage_reason() const { return shortage_reason_; }
 
@@ -96,6 +98,7 @@ class LogSegmentPool {
   // Retired segments in which no record can commit. They leave the root without a checkpoint.
   std::vector<SegmentId> unused_ids_;
   std::vector<SegmentId> spare_ids_;  // Among the latest result of allocate_standbys().
+  std::set<SegmentId> failed_ids_;    // Retired segments whose zones hold only failed rounds, and are not yet reset.
   size_t minimum_count_;
   size_t filled_count_ = 0;  // Since rate_start_time_.
   TimePoint rate_start_time_;
