@@ -3,19 +3,24 @@
 #include <span>
 #include <vector>
 
+#include "range/range_state.h"
 #include "range/recovery_plan.h"
 #include "segment/segment_allocator.h"
 
 namespace zonestore {
 
-// Copies each record that has rewrite_sources to new log segments, inside the targets, and updates its location.
-// The segments are sealed, and are garbage unless the caller lists them in the root.
-Task<Result<std::vector<AllocatedSegment>>> rewrite_records(SegmentServices& services, SegmentAllocator& allocator,
-                                                            std::span<RecoveredRecord> records);
+// Copies each record that has rewrite_sources to new log segments, inside the targets, updates its location and clears
+// its sources. Appends the segments to `segments`. They are sealed, and are garbage unless the caller lists them in the
+// root. After an error, all this holds for the records that were copied.
+Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& allocator,
+                                   std::span<RecoveredRecord> records, std::vector<AllocatedSegment>& segments);
 
-// Resets the zones written by recoveries of this range that never updated the root, the caller's earlier attempts
-// included, so that repeated failures cannot use up a full cluster's reserve.
-// Requires: the caller has not yet sent its own root update, and holds no segment that it will list.
-Task<> reset_abandoned_rewrites(SegmentServices& services, pb::RangeRoot root);
+// Whether the checkpoint that `state` has loaded may locate a chunk in the log segment.
+bool has_checkpointed_records(const RangeState& state, SegmentId segment_id);
+
+// Resets the range's log segments that neither `root` nor its checkpoint needs, so that failed rounds and failed
+// rewrites cannot use up a full cluster's reserve.
+// Requires: `state` holds exactly the checkpoint, and the caller holds no segment that it will list.
+Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const RangeState& state);
 
 }  // namespace zonestore

@@ -30,8 +30,8 @@ std::vector<pb::InlineRecord> take_inline_records(const pb::RangeRoot& root, std
   uint64_t lsn = root.checkpoint_lsn();
   for (RecoveredRecord& record : records) {
     ++lsn;
-    const bool is_inline = record.location.segment_id == 0;
-    if (is_inline || record.location.length > 0 || (record.rewrite_sources.empty() && !takes_durable_records)) continue;
+    if (record.is_inline() || record.location.length > 0 || (record.rewrite_sources.empty() && !takes_durable_records))
+      continue;
     if (record.record.has_epoch_start()) record.record.mutable_epoch_start()->clear_inline_records();
     byte_count += record.record.ByteSizeLong() + kInlineRecordOverheadBytes;
     if (byte_count > kMaxInlineBytes) break;
@@ -47,16 +47,10 @@ std::vector<pb::InlineRecord> take_inline_records(const pb::RangeRoot& root, std
 // Returns the segments that hold a copy of an inline record.
 std::set<SegmentId> list_inline_sources(uint64_t checkpoint_lsn, std::span<const RecoveredRecord> records,
                                         std::span<const SealedSegment> segments) {
-  const auto is_inline = [&](const pb::RecordHeader& header) {
-    const uint64_t index = header.lsn() - checkpoint_lsn - 1;
-    return index < records.size() && records[index].location.segment_id == 0;
-  };
   std::set<SegmentId> segment_ids;
   for (const SealedSegment& segment : segments) {
-    for (const auto& summary : segment.summaries) {
-      if (summary && std::ranges::any_of(summary->records(), is_inline))
-        segment_ids.insert(segment.listing.segment().segment_id());
-    }
+    if (contains_record(segment, checkpoint_lsn, records, std::mem_fn(&RecoveredRecord::is_inline)))
+      segment_ids.insert(segment.listing.segment().segment_id());
   }
   return segment_ids;
 }
@@ -96,11 +90,10 @@ Task<Result<uint64_t>> Recovery::recover_range() {
     co_return make_error(ErrorCode::kNotOwner, "a zone names root sequence={}", zone_sequence);
   }
 
-  Result<Tail> tail = co_await recover_tail(start_time);
+  Result<Tail> tail = co_await recover_tail(start_time, checkpoint_scope);
   while (!tail) {
     co_await wait_to_retry(tail.error());
-    co_await reset_abandoned_rewrites(services_, root_store_.get_root());
-    tail = co_await recover_tail(start_time);
+    tail = co_await recover_tail(start_time, checkpoint_scope);
   }
   co_await checkpoint_scope.join_tasks();
 
@@ -121,7 +114,7 @@ Task<> Recovery::load_checkpoint() {
   }
 }
 
-Task<Result<Recovery::Tail>> Recovery::recover_tail(TimePoint start_time) {
+Task<Result<Recovery::Tail>> Recovery::recover_tail(TimePoint start_time, TaskScope& checkpoint_scope) {
   ZS_CO_ASSIGN(auto segments, co_await seal_log_segments(services_, config_, root_store_.get_root(), start_time,
                                                          std::exchange(has_attempted_seal_, true)));
   ZS_PROBE("recovery.sealed");
@@ -130,17 +123,49 @@ Task<Result<Recovery::Tail>> Recovery::recover_tail(TimePoint start_time) {
   Tail tail;
   ZS_CO_ASSIGN(tail.records, plan_recovery(root_store_.get_root(), segments));
   const bool lacks_zones = pool_.can_place_segment(0) && !pool_.can_place_segment(kSurvivorReserveZoneCount + 1);
-  if (has_failed_rewrite_ || lacks_zones) {
+  const bool rewrites_payloads = std::ranges::any_of(tail.records, [](const RecoveredRecord& record) {
+    return record.location.length > 0 && !record.rewrite_sources.empty();
+  });
+  if (!rewrites_payloads && (has_failed_rewrite_ || lacks_zones)) {
     tail.inline_records =
         take_inline_records(root_store_.get_root(), tail.records, /*takes_durable_records=*/lacks_zones);
   }
   // A rebuild of etcd needs a copy in a zone. This epoch's first record supplies one, but only once it can be written.
   if (!lacks_zones)
     tail.kept_segment_ids = list_inline_sources(root_store_.get_root().checkpoint_lsn(), tail.records, segments);
-  auto rewrite_segments = co_await rewrite_records(services_, allocator_, tail.records);
-  has_failed_rewrite_ |= !rewrite_segments;
-  ZS_CO_ASSIGN(tail.rewrite_segments, std::move(rewrite_segments));
+  ZS_CO_TRY(co_await rewrite_tail(tail, std::move(segments), checkpoint_scope));
   co_return tail;
+}
+
+// If the free zones do not suffice, it proceeds in steps. Each replaces segments in the root by the copies made so far,
+// and resets them. The end of the log stays open, because the remaining records may still be lost.
+Task<Result<void>> Recovery::rewrite_tail(Tail& tail, std::vector<SealedSegment> segments,
+                                          TaskScope& checkpoint_scope) {
+  while (true) {
+    const Result<void> outcome = co_await rewrite_records(services_, allocator_, tail.records, tail.rewrite_segments);
+    if (outcome) co_return {};
+    has_failed_rewrite_ = true;
+    co_await checkpoint_scope.join_tasks();
+    std::vector<SegmentId> superseded_ids;
+    std::erase_if(segments, [&](const SealedSegment& segment) {
+      const SegmentId segment_id = segment.listing.segment().segment_id();
+      if (segment_id == 0 || has_checkpointed_records(state_, segment_id) ||
+          !is_superseded(segment, root_store_.get_root().checkpoint_lsn(), tail.records)) {
+        return false;
+      }
+      superseded_ids.push_back(segment_id);
+      return true;
+    });
+    if (!superseded_ids.empty()) {
+      ZS_CO_TRY(co_await root_store_.update_root([&](pb::RangeRoot& root) {
+        remove_log_segments(root, superseded_ids);
+        add_log_segments(root, tail.rewrite_segments);
+      }));
+      if (!std::exchange(tail.rewrite_segments, {}).empty()) ZS_PROBE("recovery.partial_rewrite_listed");
+    }
+    co_await reset_unlisted_segments(services_, root_store_.get_root(), state_);
+    if (superseded_ids.empty()) co_return outcome;
+  }
 }
 
 Task<Result<void>> Recovery::install_root(const Tail& tail, uint64_t last_lsn) {
@@ -148,12 +173,11 @@ Task<Result<void>> Recovery::install_root(const Tail& tail, uint64_t last_lsn) {
   stall_reason_ = "etcd has not confirmed the new root";
   ZS_CO_TRY(co_await root_store_.update_root([&](pb::RangeRoot& root) {
     remove_log_segments(root, list_unneeded_segments(root, tail.records, tail.kept_segment_ids));
-    for (const AllocatedSegment& rewrite : tail.rewrite_segments)
-      *root.add_log_segments()->mutable_segment() = rewrite.segment;
+    add_log_segments(root, tail.rewrite_segments);
     for (pb::LogSegment& listing : *root.mutable_log_segments()) {
       if (!listing.has_last_lsn()) listing.set_last_lsn(last_lsn);
     }
-    for (const AllocatedSegment& standby : standbys) *root.add_log_segments()->mutable_segment() = standby.segment;
+    add_log_segments(root, standbys);
     root.mutable_inline_records()->Add(tail.inline_records.begin(), tail.inline_records.end());
     root.set_committed_lsn(last_lsn);
     root.set_recovered_epoch(root.epoch());

@@ -27,7 +27,8 @@ class Recovery {
   };
 
   Task<> load_checkpoint();
-  Task<Result<Tail>> recover_tail(TimePoint start_time);
+  Task<Result<Tail>> recover_tail(TimePoint start_time, TaskScope& checkpoint_scope);
+  Task<Result<void>> rewrite_tail(Tail& tail, std::vector<SealedSegment> segments, TaskScope& checkpoint_scope);
   Task<Result<void>> install_root(const Tail& tail, uint64_t last_lsn);
   Task<> wait_to_retry(Error error);
 

@@ -182,4 +182,24 @@ Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, st
   return records;
 }
 
+bool is_superseded(const SealedSegment& segment, uint64_t checkpoint_lsn, std::span<const RecoveredRecord> records) {
+  // Recovery does not wait for the summaries of a closed segment.
+  if (segment.listing.has_last_lsn() && get_witness_strength(segment) != WitnessStrength::kComplete) return false;
+  return !contains_record(segment, checkpoint_lsn, records, [&](const RecoveredRecord& record) {
+    return !record.rewrite_sources.empty() || record.is_inline() ||
+           record.location.segment_id == segment.listing.segment().segment_id();
+  });
+}
+
+bool contains_record(const SealedSegment& segment, uint64_t checkpoint_lsn, std::span<const RecoveredRecord> records,
+                     absl::FunctionRef<bool(const RecoveredRecord&)> matches) {
+  const auto is_match = [&](const pb::RecordHeader& header) {
+    const uint64_t index = header.lsn() - checkpoint_lsn - 1;
+    return index < records.size() && matches(records[index]);
+  };
+  return std::ranges::any_of(segment.summaries, [&](const auto& summary) {
+    return summary && std::ranges::any_of(summary->records(), is_match);
+  });
+}
+
 }  // namespace zonestore

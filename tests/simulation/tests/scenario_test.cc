@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "cluster/coordinator_keys.h"
 #include "simulation/runner/random_run.h"
 #include "simulation/tests/scenario_fixture.h"
@@ -149,6 +150,37 @@ TEST_F(ScenarioTest, FullClusterFailsOverAndAcceptsWritesAfterDelete) {
   trip_size = 0;
   simulator.run_for(5s);
   append_chunks(10);
+}
+
+TEST_F(ScenarioTest, RecoveryRewritesMoreSegmentsThanAreFree) {
+  append_chunks(282);
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.crash_process();
+  for (Node* target : std::span(cluster.get_nodes(Role::kTarget)).first(2)) {
+    SimulatedMedia& drive = target->drives.front();
+    for (ZoneId zone_id = 0; zone_id < ClusterConfig().geometry.zone_count; ++zone_id) {
+      if (drive.get_zone_table().get_zone_info(zone_id).state != ZoneState::kFull) continue;
+      durability.declare_zone_damaged(drive, zone_id);
+      for (int count = 0; count < 12; ++count) drive.inject_bit_rot(zone_id);
+    }
+  }
+  simulator.run_for(3 * ClusterConfig().target.scrub_interval);
+
+  const auto& step_count = get_probe_counts().at("recovery.partial_rewrite_listed");
+  const uint64_t previous_step_count = step_count;
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.start_process();
+  expect_complete_trip();
+  EXPECT_GT(step_count, previous_step_count);
+}
+
+// A recreated bucket may be in a range that repeats the LSNs of its predecessor's range, as a second cluster does.
+TEST(VersionTest, EqualLsnsInTwoBucketsGiveDistinctUploadIds) {
+  const auto create_first_upload = [](uint64_t seed) {
+    TestHarness harness(seed, {});
+    harness.run_task(harness.create_bucket(kMainBucket));
+    return harness.run_task(harness.client.create_multipart({kMainBucket, "trip"}, {})).value();
+  };
+  const auto [low_id, high_id] = std::minmax({create_first_upload(1), create_first_upload(2)});
+  EXPECT_GT(high_id - low_id, 1000);
 }
 
 }  // namespace

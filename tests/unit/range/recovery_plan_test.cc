@@ -67,6 +67,19 @@ TEST(RecoveryPlanTest, DropsARecordOnlyIfEachOfItsSegmentsHasARunningReplicaWith
   EXPECT_THAT(plan_locations({first, second}), ElementsAre(7, kRewritten, 7));
 }
 
+TEST(RecoveryPlanTest, SegmentIsSupersededOnlyOnceEachOfItsRecordsIsRewritten) {
+  std::vector segments{make_segment(7, {make_reply({{1}, {2}}), make_reply({{1}, {2}}), kSilent}),
+                       make_segment(8, {make_reply({{1}}), kSilent, kSilent})};
+  std::vector<RecoveredRecord> records = plan_recovery({}, segments).value();
+  EXPECT_FALSE(is_superseded(segments[1], /*checkpoint_lsn=*/0, records));
+
+  records[0] = {.location{.segment_id = 9}};
+  EXPECT_FALSE(is_superseded(segments[0], /*checkpoint_lsn=*/0, records));
+  EXPECT_TRUE(is_superseded(segments[1], /*checkpoint_lsn=*/0, records));
+  segments[1].listing.set_last_lsn(2);
+  EXPECT_FALSE(is_superseded(segments[1], /*checkpoint_lsn=*/0, records));
+}
+
 TEST(RecoveryPlanTest, TrustsSilentReplicasOnlyForCommittedRecords) {
   EXPECT_THAT(plan_locations({make_segment(7, {make_reply({{1}, {2, 1}}), kSilent, kSilent})}),
               ElementsAre(7, kRewritten));
