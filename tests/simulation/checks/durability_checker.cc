@@ -217,6 +217,10 @@ std::optional<std::string> DurabilityChecker::find_under_replicated_chunk(bool i
     }
   }
   if (!includes_all_records) return std::nullopt;
+  for (const uint64_t replica_id : list_root_replica_ids()) {
+    if (const auto entry = replicas_.find(replica_id); entry != replicas_.end() && entry->second.is_damaged)
+      return fmt::format("a root lists a damaged replica of segment_id={:x}", entry->second.header.segment_id());
+  }
   for (const auto& [segment_id, replicas] : replicas_by_segment_) {
     const auto intact = std::ranges::find_if(
         replicas, [](const Replica* replica) { return !replica->is_damaged && !replica->is_reset; });

@@ -32,7 +32,7 @@ class DurabilityChecker {
   void ignore_roots() { checks_roots_ = false; }
 
   // Describes a live chunk that is not intact in three failure domains now. `includes_all_records` adds index
-  // blocks and other records that may be live, but may also be dead or uncommitted.
+  // blocks and other records that may be live, but may also be dead or uncommitted, and damaged replicas in a root.
   std::optional<std::string> find_under_replicated_chunk(bool includes_all_records = false) const;
   // Describes a zone in use that a store without objects and uploads does not need.
   std::optional<std::string> find_leaked_zone() const;

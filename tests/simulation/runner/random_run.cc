@@ -204,6 +204,9 @@ class RandomRun {
 
     // Repair stops at a fill ceiling, so it needs free space.
     begin_phase("repair");
+    // A body that completed after its key was read may occupy a quarter of the cluster.
+    if (config_.workload.max_body_size > kMaxRecordPayloadSize)
+      objects = co_await harness_.read_all_objects(kFailoverTimeout);
     uint64_t kept_bytes = 0;
     for (auto& [name, size] : objects) {
       kept_bytes += size;
