@@ -23,6 +23,7 @@ constexpr Duration kCoverageRetryInterval = 30s;
 // More are opened only with ample free zones, so that hedging does not use up GC's reserve.
 constexpr size_t kUsualOpenCount = 3;
 constexpr uint32_t kAmpleFreeZoneCount = 12;
+constexpr Duration kIdleHedgeTimeout = 5s;
 
 bool has_target(const pb::Segment& segment, uint32_t target_id) {
   return std::ranges::any_of(segment.replicas(), [&](const auto& replica) { return replica.target_id() == target_id; });
@@ -172,6 +173,7 @@ void LogSegmentPool::retire_unusable_segments() {
   };
   const auto is_slow = [&](const pb::Replica& replica) { return services_.targets.is_slow(replica.target_id()); };
   size_t unhealthy_count = 0;
+  size_t open_count = 0;
   for (const auto& writable : std::vector(writable_)) {
     // Segments on a suspected target are kept for its return, up to a bound on the size of the root.
     const bool is_excess = !is_healthy(*writable) && ++unhealthy_count > (2 * minimum_count_) + kMaxCoverageCount;
@@ -181,7 +183,11 @@ void LogSegmentPool::retire_unusable_segments() {
     // While free zones are scarce, open segments keep select_segment() from opening others.
     const bool blocks_standbys =
         writable->occupies_zones() && std::ranges::any_of(writable->segment.replicas(), is_slow);
-    if (is_excess || is_sealed || blocks_standbys || std::ranges::any_of(writable->segment.replicas(), is_leaving)) {
+    // Rounds return to the first open segment, so the zones that a hedge took would stay nearly empty.
+    const bool is_idle = writable->occupies_zones() && is_healthy(*writable) && ++open_count > 1 &&
+                         services_.runtime.get_time() - writable->last_progress_time > kIdleHedgeTimeout;
+    if (is_excess || is_sealed || blocks_standbys || is_idle ||
+        std::ranges::any_of(writable->segment.replicas(), is_leaving)) {
       retire_segment(writable->segment.segment_id());
     }
   }
