@@ -153,9 +153,13 @@ TEST_F(ScenarioTest, FullClusterFailsOverAndAcceptsWritesAfterDelete) {
 }
 
 TEST_F(ScenarioTest, RecoveryRewritesMoreSegmentsThanAreFree) {
-  append_chunks(282);
+  append_chunks(285);
+  // Two targets of different triples hold a replica of most segments.
+  const std::vector<Node*> triple = locate_trip();
+  Node* const other = *std::ranges::find_if(cluster.get_nodes(Role::kTarget),
+                                            [&](Node* target) { return std::ranges::count(triple, target) == 0; });
   for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.crash_process();
-  for (Node* target : std::span(cluster.get_nodes(Role::kTarget)).first(2)) {
+  for (Node* target : {triple.front(), other}) {
     SimulatedMedia& drive = target->drives.front();
     for (ZoneId zone_id = 0; zone_id < ClusterConfig().geometry.zone_count; ++zone_id) {
       if (drive.get_zone_table().get_zone_info(zone_id).state != ZoneState::kFull) continue;
