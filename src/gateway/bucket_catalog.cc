@@ -44,6 +44,8 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::load_bucket(std::strin
 
 Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets(bool is_refresh) {
   const uint64_t read_number = ++read_count_;
+  // A creation with a lower read_number may commit after this read, so only these entries can be found deleted.
+  const std::vector<BucketPointer> earlier_buckets = list_cached_buckets();
   const auto stored = co_await coordinator_.read_prefix(kBucketKeyPrefix);
   if (!stored) co_return make_read_error(stored.error());
   std::vector<int64_t> revisions;
@@ -56,7 +58,10 @@ Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets(bool is_re
     ZS_CO_ASSIGN(const Entry entry, cache_entry(stored_entry, read_number));
     buckets.push_back(*entry.bucket);
   }
-  std::erase_if(entries_, [&](const auto& entry) { return entry.second.read_number < read_number; });
+  for (const BucketPointer& bucket : earlier_buckets) {
+    const auto entry = entries_.find(bucket->name());
+    if (entry != entries_.end() && entry->second.read_number < read_number) entries_.erase(entry);
+  }
   co_return buckets;
 }
 
