@@ -158,9 +158,13 @@ Duration SegmentRepairer::get_repair_interval(const pb::Segment& segment) const 
 
 std::optional<SegmentRepairer::Replacement> SegmentRepairer::choose_replacement(const pb::Segment& segment,
                                                                                 const ReplacementPlan& plan) {
+  // Without writes, GC may settle at the throttle watermark. Taking one more zone raises its pressure.
+  constexpr Duration kMaxPlacementDelay = 5s;
+  const TimePoint now = context_.runtime.get_time();
+  const bool is_overdue = plan.is_urgent() || now - placement_failure_time_.value_or(now) >= kMaxPlacementDelay;
   const auto has_space = [&](const TargetInfo& target) {
     const Watermarks watermarks = context_.space.get_watermarks(target);
-    return context_.targets.get_free_zone_count(target) > (plan.is_urgent() ? watermarks.reserve : watermarks.throttle);
+    return context_.targets.get_free_zone_count(target) > (is_overdue ? watermarks.reserve : watermarks.throttle);
   };
   for (const int replica_index : plan.replaced_indexes) {
     // Replacing a defective replica frees its zone, so the fill ceiling does not apply.
@@ -178,8 +182,10 @@ std::optional<SegmentRepairer::Replacement> SegmentRepairer::choose_replacement(
     }
     PlacementState& state = context_.range.get_allocator().get_placement_state();
     if (const auto target_id = context_.placement.choose_replacement(state, kept_targets, has_space)) {
+      placement_failure_time_.reset();
       return Replacement{replica_index, *target_id};
     }
+    if (!placement_failure_time_) placement_failure_time_ = now;
   }
   return std::nullopt;
 }

@@ -65,6 +65,7 @@ class SegmentRepairer {
   RepairQueue urgent_queue_;
   RepairQueue paced_queue_;
   std::set<SegmentId> active_ids_;
+  std::optional<TimePoint> placement_failure_time_;  // Of the first failure since the last success.
   Condition queues_filled_;
 };
 
