@@ -43,6 +43,7 @@ void DurabilityChecker::replace_drive(const SimulatedMedia& media, const std::fu
   for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) declare_zone_damaged(media, zone_id);
   replace();
   std::ranges::fill(drive.zones, Zone());
+  drive.has_damaged_superblock = false;
 }
 
 void DurabilityChecker::parse_header(Drive& drive, ZoneId zone_id) {
@@ -243,9 +244,9 @@ std::optional<std::string> DurabilityChecker::find_leaked_zone() const {
   size_t index_zone_count = 0;
   for (const Drive& drive : drives_) {
     const std::string& name = drive.node->process.get_name();
-    // These drives wait for an operator. One that lost every zone header looks foreign.
+    // A drive that lost every zone header looks foreign, and waits for an operator.
     const pb::DriveState state = drive.node->get_reported_state(*drive.media);
-    if (state == pb::DRIVE_STATE_FAILED || (state == pb::DRIVE_STATE_FOREIGN && drive.has_damaged_superblock)) continue;
+    if (state == pb::DRIVE_STATE_FOREIGN && drive.has_damaged_superblock) continue;
     size_t anonymous_zone_count = 0;
     for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) {
       const ZoneInfo zone = drive.media->get_zone_table().get_zone_info(zone_id);

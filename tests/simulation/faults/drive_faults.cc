@@ -99,13 +99,24 @@ void FaultInjector::lose_target() {
   if (compute_placeable_space(remaining_zone_counts) < kMinRemainingSegmentCount) return;
   lost_target_ = &target;
   for (SimulatedMedia& drive : target.drives) replace_content(target, drive, std::nullopt);
-  // If a log segment's only undamaged replica has a torn tail, recovery waits for the silent target, because it cannot
-  // know that its data is gone. An operator ends that by replacing the target.
-  pending_undos_.emplace(next_undo_id_++, [this, &target] {
-    if (damaged_targets_.front() == damaged_targets_.back()) return;
-    lost_target_ = nullptr;
-    start_node(target);
-  });
+  pending_undos_.emplace(next_undo_id_++, [this] { replace_lost_target_if_stalled(0s); });
+}
+
+// If a log segment's only undamaged replica has a torn tail, recovery waits for the silent target, because it cannot
+// know that its data is gone. An operator ends that by replacing the target, within the 10 s that the run allows.
+void FaultInjector::replace_lost_target_if_stalled(Duration stall_duration) {
+  constexpr Duration kOperatorDelay = 7s;
+  constexpr Duration kPollInterval = 1s;
+  const auto is_recovering = [](const pb::RangeRoot& root) { return root.recovered_epoch() != root.epoch(); };
+  const auto is_other_target = [&](const Node* target) { return target != lost_target_; };
+  const bool is_stalled = std::ranges::any_of(damaged_targets_, is_other_target) &&
+                          std::ranges::any_of(cluster_.read_roots(), is_recovering);
+  if (is_stalled && stall_duration >= kOperatorDelay) {
+    start_node(*std::exchange(lost_target_, nullptr));
+    return;
+  }
+  simulator_.schedule_event(
+      kPollInterval, [=, this] { replace_lost_target_if_stalled(is_stalled ? stall_duration + kPollInterval : 0s); });
 }
 
 // The image is from before a restart of the target, so the drive's generation exposes it.

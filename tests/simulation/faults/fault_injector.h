@@ -50,8 +50,6 @@ class FaultInjector {
   // Ends every transient fault. Lost data stays lost.
   void stop_faults();
 
-  bool has_lost_target() const { return lost_target_ != nullptr; }
-
   // Node faults.
   void crash_node();
   void pause_node();
@@ -102,6 +100,7 @@ class FaultInjector {
   std::optional<ZoneId> draw_written_zone(const SimulatedMedia& drive);
   // Returns a target whose data may be destroyed.
   Node& draw_damaged_target();
+  void replace_lost_target_if_stalled(Duration stall_duration);
   void replace_content(Node& target, SimulatedMedia& drive, std::optional<SimulatedMedia::Snapshot> image);
 
   SimulatedCluster& cluster_;

@@ -210,8 +210,7 @@ class RandomRun {
     uint64_t kept_bytes = 0;
     for (auto& [name, size] : objects) {
       kept_bytes += size;
-      if (kept_bytes > config_.cluster.get_usable_bytes() / (injector_.has_lost_target() ? 16 : 5))
-        scope.spawn(delete_object(std::move(name)));
+      if (kept_bytes > config_.cluster.get_usable_bytes() / 5) scope.spawn(delete_object(std::move(name)));
     }
     co_await scope.join_tasks();
     if (config_.workload.max_body_size > kMaxRecordPayloadSize || config_.fill_fraction > 0) {
