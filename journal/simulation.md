@@ -63,7 +63,7 @@ scarce, or freeing dead segments before the rewrite.
 
 ## Mistakes in the simulator
 
-These changed a check or a schedule, so each is listed with its reason.
+These changed a check or a schedule, so each is listed with its reason. [A review](fault-test-review.md) reverted some.
 
 | Failure | Change |
 | --- | --- |

@@ -20,7 +20,7 @@ foreach(shard_index RANGE 7)
     ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard_index}")
 endforeach()
 add_test(NAME simulation_sample COMMAND zonestore_simulator --seeds 1:${sample_seed_count})
-add_test(NAME simulation_takeovers COMMAND zonestore_simulator --takeovers --seeds 1:${sample_seed_count})
+add_test(NAME simulation_takeovers COMMAND zonestore_simulator --takeovers --seeds 1:${sample_seed_count} --seed 612)
 add_test(NAME simulation_planted_bugs_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted_bugs/run.py --check)
 add_test(NAME simulation_regressions
   COMMAND zonestore_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)

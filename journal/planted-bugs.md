@@ -1,0 +1,48 @@
+# Planted bugs
+
+## The problem
+
+Thousands of seeds had passed without a lost write or a stale read. That shows either a correct protocol or a weak
+simulator. To tell which, each failing case of the protocol's model checker, and six other bugs, became a patch.
+
+## Random faults missed most fencing bugs
+
+Twelve of the 20 bugs were detected within 100 random seeds. The other eight were given 300 random seeds each, with any
+safety violation counting. Only `hedged_location` was detected, by seed 35.
+
+The other seven need three to five faults on specific nodes. `barrier_quorum`, for example, needs an owner that is cut off
+from the controller and etcd but not from its targets, and a successor that reaches exactly one replica of its open segment.
+
+| Option | Result |
+| --- | --- |
+| More random seeds | Not tried beyond 300. Each costs 0.2 CPU-seconds |
+| One scripted test per bug | Rejected: detection depends on placement and reply order, which any change to the code shifts |
+| Eight directed schedules, with seeded placement and latencies (`--takeovers`) | Chosen. 0.006 CPU-seconds per seed, and each of the eight bugs is detected within 50 seeds |
+
+Two schedules were wrong at first:
+
+- `allocate_after_restart` took 233 seeds. The targets restarted during recovery, and the new owner then reset the old
+  standbys, which forbids their ids. The targets now restart after that reset, and it takes three seeds.
+- `ignore_last_lsn` was not detected with one chunk in the log. The schedule now appends a second one, so that recovery
+  keeps the segment in the root.
+
+## Two gaps in the checks
+
+| Gap | Change |
+| --- | --- |
+| Only acknowledged writes needed three copies. A write that recovery keeps is never acknowledged, but can be read | Data that a GET returns needs three copies too. That detects `no_rewrite` |
+| The history was checked last, so `ignore_last_lsn` lost an acknowledged append but was reported as a timeout | The history is checked before a lack of progress is reported |
+
+## Bugs that differ from the model
+
+| Bug | Difference |
+| --- | --- |
+| `no_rewrite_loss` | The root stores the committed LSN, so the second takeover would wait instead of losing the record. The patch removes that check too |
+| `reset_before_release` | Resetting dead segments and orphans before their release record commits failed none of 300 seeds. The records that made them dead have committed already, so it is probably harmless. The patch resets one step earlier, before the survivors' new locations commit |
+| `old_disk_witness` | The product accepts a restarted witness after 5 s, so the schedule's partition lasts 2.5 s. A longer one is outside the failure model |
+
+## Found in the product
+
+Takeover seed 612 of 5,000: a refresh of the bucket cache read etcd before a concurrent CreateBucket committed, and then
+evicted the new bucket. The gateway could not serve it while etcd was unreachable. A refresh now evicts only entries that
+were cached when it began. Takeover seeds 1 to 10,000 then passed.
