@@ -1,7 +1,7 @@
 # Review of changes to the fault tests
 
 A failing fault test may be changed only if the test is wrong, and its replacement must be as strict. This review, by an
-author of none of the changes, covers the history of `tests/simulation` and `tests/fault` up to 0a2408e, and the changes that
+author of none of the changes, covers the history of `tests/simulation` and `tests/fault` up to 0c7917e, and the changes that
 [simulation.md](simulation.md) and [fault-tests.md](fault-tests.md) describe. Where a seed count is given, the change was
 reverted and those seeds were run. The other verdicts come from reading the code.
 
@@ -19,8 +19,9 @@ reverted and those seeds were run. The other verdicts come from reading the code
 
 | Change | Finding |
 | --- | --- |
-| That scenario allows 20% of GC's bytes to cross the network instead of 10% | Not recorded in the journal. The share is 16%, so the 10% target is missed in this geometry |
-| The test of a lost domain at 85% writes a tenth of the data instead of half, and is an expected failure | The test was right: ingest stopped. Only a product fix resolves it; see [fault-tests.md](fault-tests.md) |
+| That scenario allows 20% of GC's bytes to cross the network instead of 10% | Not recorded in the journal. The share was 16%, so it hid a missed target. d02ae39 restored the limit |
+| The test of a lost domain at 85% writes a tenth of the data instead of half | The test was right: ingest stopped. d02ae39 changed the product, and the test is no longer an expected failure. It still writes only a tenth; the simulated scenario writes 30% of the capacity |
+| A reset may leave two copies of a chunk that GC moved while a target was lost | If that target returns, its intact copy is reset before repair has made a third. The checker also believes the log's record of such a move, even after repair |
 | Gateway faults at 85% use a closed loop instead of 200 appends/s | A rate above the machine's capacity was wrong. But a closed loop builds no backlog, so it cannot show the known waits beyond 10 s |
 | Recovery waits with one torn replica, one wiped and one on a lost target | Waiting is right: the tear could be bit rot, and the silence a partition. But two failures and a power loss then need an operator, which docs/promises.md now states |
 | At most four zones go offline per run | Without the bound, none of 1,500 seeds failed for that reason. The failure that prompted it is real but rare: a full cluster that loses a reserve refuses deletes. Now in docs/promises.md |
@@ -50,3 +51,14 @@ most 90 s, until no root lists a damaged replica.
 
 `regression_seeds.txt` is weaker than it looks: a change to the code changes a seed's schedule. Seed 2827 passed a few
 commits later without its fix, so the fix was verified at the commit where it failed.
+
+## A wrong answer found by the reruns
+
+Seed 2697 was not linearizable. A client began a multipart upload, and the bucket was deleted and recreated in a range with
+lower LSNs. Another client's upload of the same key got the same id, and the first client completed it with its own parts.
+ETags of appended objects could repeat in the same way.
+
+Versions and upload ids now add 32 random bits of the bucket id to the LSN. Translating ids in the gateway was rejected,
+because the range compares ETags itself. The cost was not measured: versions take five bytes in log records, and with
+several buckets in a range the index's version bound skips fewer runs. The fix changes the seed's schedule, so a scenario
+tests it instead.

@@ -22,8 +22,8 @@ per key, gave 0.21 s. The two changes were not measured separately. The profile 
 
 ## Bugs found in the product
 
-The first 100 seeds that ran had 63 failures, 22 of them a mistake in the model. No seed so far has lost an acknowledged
-write or returned stale object data. Almost every bug was a permanent loss of progress.
+The first 100 seeds that ran had 63 failures, 22 of them a mistake in the model. No seed had lost an acknowledged
+write or returned stale object data when this was written; [one later did give a wrong answer](fault-test-review.md). Almost every bug was a permanent loss of progress.
 
 | Bug | Effect | Fix |
 | --- | --- | --- |
