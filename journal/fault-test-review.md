@@ -1,7 +1,7 @@
 # Review of changes to the fault tests
 
 A failing fault test may be changed only if the test is wrong, and its replacement must be as strict. This review, by an
-author of none of the changes, covers the history of `tests/simulation` and `tests/fault` up to 0c7917e, and the changes that
+author of none of the changes, covers the history of `tests/simulation` and `tests/fault` up to e25b310, and the changes that
 [simulation.md](simulation.md) and [fault-tests.md](fault-tests.md) describe. Where a seed count is given, the change was
 reverted and those seeds were run. The other verdicts come from reading the code.
 
@@ -40,14 +40,16 @@ reverted and those seeds were run. The other verdicts come from reading the code
 | Records that may be dead need three copies only during the first 90 s of the wait | Enforced, it fails 2 of 4,000 seeds. The checker cannot tell whether those records are live, and neither did this review. Live chunks are always enforced |
 | The run waits 20 s before it replaces etcd | A TCP request of a stopped process cannot reach a later one |
 | The run undrains after restoring a snapshot; a foreign drive is not rolled back | The schedule had undone the operator's action |
+| The run waits until no root lists a damaged replica | Seed 503 stopped two targets 2 s after a scrub had found bit rot in the third replica: three failures |
+| Objects are read again before the deletes that make space for repair | The limit on the kept bytes is unchanged |
 | Zones on a foreign drive count as no copy | Stricter |
 | Bucket requests were disabled after a restore | It hid a bug, and was reverted with the fix in 493238b |
 
 ## Changed by this review, and not yet checked by another author
 
-Seed 503 stopped two targets 2 s after a scrub had found bit rot in the third replica of a log segment. The status did not
-show it yet, and the wait ignored records without a payload. That is three failures at once. The run now also waits, for at
-most 90 s, until no root lists a damaged replica.
+In seed 548, GC moved a chunk from two intact copies to two others. The checker counts the destroyed third copy, but that
+one shared a failure domain with a new copy, so the reset was reported. Two copies now suffice if GC omitted a replica and a
+fault had damaged one of the victim's.
 
 `regression_seeds.txt` is weaker than it looks: a change to the code changes a seed's schedule. Seed 2827 passed a few
 commits later without its fix, so the fix was verified at the commit where it failed.
@@ -56,9 +58,4 @@ commits later without its fix, so the fix was verified at the commit where it fa
 
 Seed 2697 was not linearizable. A client began a multipart upload, and the bucket was deleted and recreated in a range with
 lower LSNs. Another client's upload of the same key got the same id, and the first client completed it with its own parts.
-ETags of appended objects could repeat in the same way.
-
-Versions and upload ids now add 32 random bits of the bucket id to the LSN. Translating ids in the gateway was rejected,
-because the range compares ETags itself. The cost was not measured: versions take five bytes in log records, and with
-several buckets in a range the index's version bound skips fewer runs. The fix changes the seed's schedule, so a scenario
-tests it instead.
+ETags of appended objects could repeat in the same way. 20762d9 fixes both, by an offset from the bucket id.

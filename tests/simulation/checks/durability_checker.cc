@@ -150,6 +150,9 @@ void DurabilityChecker::check_reset(Drive& drive, ZoneId zone_id) {
                         replica->header.segment_id());
   if (checks_roots_ && list_root_replica_ids().contains(replica->header.replica_id()))
     report_reset("which a root lists");
+  const SegmentId segment_id = replica->header.segment_id();
+  const bool had_two_copies = omitted_target_ids_.contains(segment_id) ||
+                              std::ranges::any_of(replicas_by_segment_[segment_id], &Replica::is_damaged);
   for (const ChunkDigest& chunk : replica->chunks) {
     const auto write = acknowledged_chunks_.find(chunk);
     if (write == acknowledged_chunks_.end()) continue;
@@ -159,8 +162,8 @@ void DurabilityChecker::check_reset(Drive& drive, ZoneId zone_id) {
       if (other->is_reset) continue;
       // Two copies suffice if GC gave up this one while its target was lost, or if it moved data that had only two.
       const auto omitted = omitted_target_ids_.find(other->header.segment_id());
-      if (omitted != omitted_target_ids_.end() && (omitted->second == compute_node_id(drive.node->process.get_name()) ||
-                                                   omitted_target_ids_.contains(replica->header.segment_id()))) {
+      if (omitted != omitted_target_ids_.end() &&
+          (omitted->second == compute_node_id(drive.node->process.get_name()) || had_two_copies)) {
         required_count = kReplicaCount - 1;
       }
       domains.insert(other->failure_domain);
