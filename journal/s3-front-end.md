@@ -44,3 +44,75 @@ a0947ca removed it. Not tried: a packed page, or an arena, instead of several pr
 
 45 to 60 s per fuzzer under ASan and UBSan, 0.5 to 6 million inputs each, found no memory error and one inconsistency:
 an HTTP head whose first byte is not a letter was accepted in one read and refused in several.
+
+## Conformance
+
+ceph/s3-tests was read, not run: about 300 cases of the supported operations were compared with the handlers, and the
+doubtful ones were tried with boto3 (`test_s3_compatibility.py`). Six cases differed and were fixed: a malformed
+checksum (three), a negative presigned lifetime, a part listed twice, and `x-amz-delete-marker` on 404. These follow the
+suite; Amazon S3's own answers were not checked. These still differ:
+
+| Cases | Why |
+| --- | --- |
+| Two that read or set a private ACL; those for CORS and presigned GETs, whose setup is `public-read`; form uploads | Not implemented: 501 |
+| Anonymous ListBuckets | Every request needs a signature |
+| Two lifecycle filters with several conditions and no `And`; five for Ceph's unordered listing and usage | The suite marks them as failing on Amazon S3 |
+| Non-ASCII metadata; a key with a C1 control character | Both are stored as sent. The suite marks them as failing on Ceph |
+| Two that expect a part's ETag from GET with `partNumber` | Later versions of the suite reportedly expect the object's ETag |
+
+## Work before authentication
+
+| Unsigned or wrongly signed request | Before | After |
+| --- | --- | --- |
+| `Origin` header and an unknown bucket | 4 etcd reads | None: CORS uses only the cache |
+| 4,000 signed header names and 2,600 headers | 24.6 ms of CPU | 0.2 ms: at most 512 of each |
+| 7,900 query parameters | 1.4 ms | Unchanged |
+
+## Operations outside the main job
+
+`bench/s3_features.py` gave these with boto3, two gateways and memory drives, at a load average of 25 to 60 on 32 cores.
+Each is one run. Latency includes the client, and gateway CPU includes background work.
+
+| Operation | Median latency | Gateway CPU |
+| --- | --- | --- |
+| Append of 1 byte, 1 MiB, 100 MiB | 2.4, 7.2, 293 ms | 0.39, 2.8, 227 ms |
+| 100,000 appends of 1 KiB to one object, by fifths | 2.7, 2.8, 3.0, 2.7, 2.3 ms | 0.42, 0.42, 0.44, 0.41, 0.34 ms |
+| DeleteObjects of 1,000 keys | 35 ms | 27 ms |
+| LIST of a million keys with a delimiter | 13 ms | 6 ms |
+| LIST after deleting them | 7 ms | 5 ms |
+| 3,000 CreateBucket, then DeleteBucket, 8 clients | 21 and 74 ms (337 and 105 per second) | 1.6 and 3.4 ms |
+
+Completing 10,000 parts took 380 ms and 120 ms of CPU, in a build without the minimum part size. Every gateway thread
+rereads all buckets every 2 s; with 3,000 buckets an idle thread uses 1% of a core.
+
+UploadPartCopy listed all parts to find the checksum algorithm: 21 ms of CPU near part 10,000, now 0.85 ms.
+CopyObject recomputed an MD5 that the source already had. Reusing it cut the CPU for 1 GiB from 3.6, 3.7 and 3.5 s to 2.0,
+1.4 and 1.8 s in alternating runs. Latency did not clearly change: 2.8, 2.8 and 4.5 s against 3.2, 2.5 and 3.0 s.
+
+### Overwrites of one key
+
+A key's lock was held until commit, so one key took one PUT per log round. An unconditional PUT needs only the version
+that it replaces, so it now releases the lock at submission and leaves that version for the next holder. Any other
+mutation first waits for the commit. PUTs of 4 KiB per second from 64 clients, in alternating runs on a busy shared disk:
+
+| Drives | Lock held until commit | Pipelined |
+| --- | --- | --- |
+| File | 210, 210, 240 | 3,200, 3,200, 4,100 |
+| Memory | 2,800, 3,100, 3,000 | 3,900, 2,900, 3,800 |
+
+With a quieter disk, one run of the old code reached 880. The Python client probably limits the higher figures.
+Acknowledging superseded PUTs without writing them was not built: an acknowledgement would no longer mean three copies.
+Omitting the wait fails 23 of 100 simulator seeds, and omitting the uncommitted version fails 13.
+
+### LIST after deleting trips
+
+The first measurement deleted plain objects and showed nothing. A deleted trip stays in the index for a day, and a LIST
+over a million of them blocked the owner's thread. It now continues in a new request after 4,096. One run each:
+
+| Version | Median LIST | Slowest concurrent health check |
+| --- | --- | --- |
+| One scan per range | 61 to 83 ms | 55 ms |
+| Bounded scans (chosen) | 150 ms | 7 ms |
+
+The LIST is still linear in the day's deletions, and so is DeleteBucket's check, which is not bounded. Keeping deletion
+times in an index section of their own would remove both; that was not built.

@@ -140,13 +140,17 @@ std::vector<StreamLink> Lookup::list_links(std::string_view name, uint64_t versi
 }
 
 void Lookup::scan_objects(const pb::KeyInterval& interval,
-                          absl::FunctionRef<bool(std::string_view, const pb::ObjectInfo&)> visit) {
+                          absl::FunctionRef<bool(std::string_view, const pb::ObjectInfo&)> visit,
+                          absl::FunctionRef<bool(std::string_view)> visit_skipped) {
   missing_.readahead_count = kScanReadaheadBlocks;
   MergingCursor cursor(layers_, kContentSection, missing_);
   pb::ObjectInfo object;
   for (cursor.seek_entry({.name = interval.start()}); const Entry* entry = cursor.get_entry(); cursor.skip_name()) {
     if (!missing_.blocks.empty() || !is_before_end(entry->key.name, interval.end())) return;
-    if (entry->value.type != ValueType::kObject) continue;
+    if (entry->value.type != ValueType::kObject) {
+      if (!visit_skipped(entry->key.name)) return;
+      continue;
+    }
     object.Clear();
     fill_object_info(entry->value, object);
     if (!visit(entry->key.name, object)) return;

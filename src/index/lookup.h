@@ -31,7 +31,8 @@ class Lookup {
                                        uint64_t end_offset, size_t max_count);
   std::vector<StreamLink> list_links(std::string_view name, uint64_t version);
   void scan_objects(const pb::KeyInterval& interval,
-                    absl::FunctionRef<bool(std::string_view, const pb::ObjectInfo&)> visit);
+                    absl::FunctionRef<bool(std::string_view, const pb::ObjectInfo&)> visit,
+                    absl::FunctionRef<bool(std::string_view)> visit_skipped);
   Result<void> scan_uploads(const pb::KeyInterval& interval,
                             absl::FunctionRef<bool(std::string_view, const pb::UploadInfo&)> visit);
 

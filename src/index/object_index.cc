@@ -191,8 +191,9 @@ Result<std::vector<StreamLink>> ObjectIndex::list_links(std::string_view key, ui
 }
 
 Result<void> ObjectIndex::scan_objects(const pb::KeyInterval& interval,
-                                       absl::FunctionRef<bool(std::string_view, const pb::ObjectInfo&)> visit) {
-  implementation_->begin_lookup().scan_objects(interval, visit);
+                                       absl::FunctionRef<bool(std::string_view, const pb::ObjectInfo&)> visit,
+                                       absl::FunctionRef<bool(std::string_view)> visit_skipped) {
+  implementation_->begin_lookup().scan_objects(interval, visit, visit_skipped);
   return implementation_->finish_lookup<void>({});
 }
 

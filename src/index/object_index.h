@@ -124,8 +124,10 @@ class ObjectIndex {
   Result<std::vector<StreamLink>> list_links(std::string_view key, uint64_t version);
   // Both visit entries in order (uploads by key, then id) until `visit` returns false. `visit` must not use the index.
   // kUnavailable may follow some visits; the repeated scan visits those entries again.
-  Result<void> scan_objects(const pb::KeyInterval& interval,
-                            absl::FunctionRef<bool(std::string_view, const pb::ObjectInfo&)> visit);
+  // `visit_skipped` gets the keys that have entries but no object, such as deleted ones, and can also end the scan.
+  Result<void> scan_objects(
+      const pb::KeyInterval& interval, absl::FunctionRef<bool(std::string_view, const pb::ObjectInfo&)> visit,
+      absl::FunctionRef<bool(std::string_view)> visit_skipped = [](std::string_view) { return true; });
   Result<void> scan_uploads(const pb::KeyInterval& interval,
                             absl::FunctionRef<bool(std::string_view, const pb::UploadInfo&)> visit);
 

@@ -11,6 +11,8 @@ namespace {
 // A short first page keeps the time to the first byte independent of the object's size.
 constexpr size_t kFirstPageChunkCount = 128;
 constexpr size_t kPageChunkCount = 512;
+// Deleted trips stay in the index for a day. After this many, about 0.3 ms, a listing continues in another request.
+constexpr size_t kMaxSkippedKeyCount = 4096;
 
 Result<pb::ObjectInfo> find_version(ObjectIndex& index, const std::string& key, uint64_t version) {
   ZS_ASSIGN(std::optional<pb::ObjectInfo> object, index.find_object(key));
@@ -83,6 +85,12 @@ Result<pb::RangeResponse> list_entries(ObjectIndex& index, const pb::KeyInterval
     entry->mutable_object()->clear_attributes();
     return has_room();
   };
+  size_t skipped_count = 0;
+  const auto visit_skipped = [&](std::string_view key) {
+    if (++skipped_count <= kMaxSkippedKeyCount) return true;
+    response.mutable_next_key()->assign(key);
+    return false;
+  };
   const auto visit_upload = [&](std::string_view key, const pb::UploadInfo& upload) {
     if (upload.kind() != pb::UPLOAD_KIND_MULTIPART || (key == start && upload.id().version() < list.first_upload_id()))
       return true;
@@ -95,7 +103,7 @@ Result<pb::RangeResponse> list_entries(ObjectIndex& index, const pb::KeyInterval
 
   while (true) {
     ZS_TRY(list.lists_uploads() ? index.scan_uploads(interval, visit_upload)
-                                : index.scan_objects(interval, visit_object));
+                                : index.scan_objects(interval, visit_object, visit_skipped));
     if (next_start.empty() || !has_room()) return response;
     if (!contains_key(interval, next_start)) {
       // The common prefix extends beyond this range.

@@ -2,7 +2,7 @@ import itertools
 import math
 
 import pytest
-from support.s3 import expect_error, list_keys
+from support.s3 import append_object, expect_error, list_keys
 
 KEYS = ["a", "a+b/c", "a/", "a/b", "a/b/c", "a/b/d", "a/c d", "a0", "b/%41", "b/é", "c"]
 
@@ -66,3 +66,16 @@ def test_uploads_of_one_key_span_pages(s3, bucket):
     ids = [s3.create_multipart_upload(Bucket=bucket, Key="key")["UploadId"] for _ in range(3)]
     pages = s3.get_paginator("list_multipart_uploads").paginate(Bucket=bucket, PaginationConfig={"PageSize": 2})
     assert list(pages.search("Uploads[].UploadId")) == ids
+
+
+def test_listing_continues_after_many_deleted_trips(s3, bucket):
+    # More than the owner skips in one request.
+    deleted = [{"Key": f"b/{index:04}"} for index in range(4200)]
+    kept_keys = ["a", "b/4095-kept", "b/4096-kept", "c/d"]
+    for key in [entry["Key"] for entry in deleted] + kept_keys:
+        append_object(s3, bucket, key, 0, b"a")
+    for start in range(0, len(deleted), 1000):
+        s3.delete_objects(Bucket=bucket, Delete={"Objects": deleted[start : start + 1000]})
+    assert list_keys(s3, bucket) == kept_keys
+    s3.delete_object(Bucket=bucket, Key="b/4095-kept")
+    assert s3.list_objects_v2(Bucket=bucket, Delimiter="/")["CommonPrefixes"] == [{"Prefix": "b/"}, {"Prefix": "c/"}]
