@@ -209,6 +209,9 @@ class RandomizedIndexTest : public testing::TestWithParam<uint64_t> {
         if (stream.upload) uploads.emplace_back(key, serialize_optional(stream.upload));
       }
     }
+    const auto scan_objects = [](ObjectIndex& index, const auto&... arguments) {
+      return index.scan_objects(arguments...);
+    };
     const auto collect_listing = [&](auto scan) -> Result<Listing> {
       Listing listing;
       ZS_TRY(std::invoke(scan, *range.index, interval, [&](std::string_view key, const auto& message) {
@@ -218,7 +221,7 @@ class RandomizedIndexTest : public testing::TestWithParam<uint64_t> {
       return listing;
     };
     EXPECT_EQ(co_await run_lookup(*range.index, [&] { return collect_listing(&ObjectIndex::scan_uploads); }), uploads);
-    EXPECT_EQ(co_await run_lookup(*range.index, [&] { return collect_listing(&ObjectIndex::scan_objects); }), objects);
+    EXPECT_EQ(co_await run_lookup(*range.index, [&] { return collect_listing(scan_objects); }), objects);
   }
 
   void verify_usage(const Range& range, const IndexModel& model) {
