@@ -195,9 +195,12 @@ size_t SurvivorWriter::get_stream_limit() const {
 
 std::shared_ptr<SurvivorWriter::Stream> SurvivorWriter::find_stream(const StreamKey& key) const {
   if (const auto entry = streams_.find(key); entry != streams_.end()) return entry->second;
-  // Streams with two copies and with three are never mixed.
+  // A stream with two copies takes only survivors whose lost replica is in the failure domain that it omits.
+  const auto get_lost_domain = [&](const StreamKey& other) {
+    return other.lost_target_id.transform([&](uint32_t id) { return get_failure_domain(context_.view, id); });
+  };
   auto eligible = streams_ | std::views::filter([&](const auto& entry) {
-                    return entry.first.lost_target_id.has_value() == key.lost_target_id.has_value();
+                    return get_lost_domain(entry.first) == get_lost_domain(key);
                   });
   if (streams_.size() < get_stream_limit() || eligible.empty()) return nullptr;
   return std::ranges::min_element(eligible, {},

@@ -18,6 +18,12 @@ inline bool is_writable(const TargetInfo& target) {
   return target.is_up && !target.is_draining && target.total_zone_count > 0;
 }
 
+// Empty for a target that was removed from the cluster.
+inline std::string_view get_failure_domain(const ClusterView& view, uint32_t target_id) {
+  const TargetInfo* target = view.find_target(target_id);
+  return target == nullptr ? std::string_view() : target->failure_domain;
+}
+
 inline std::ptrdiff_t count_healthy_replicas(const ClusterView& view, const pb::Segment& segment) {
   return std::ranges::count_if(segment.replicas(), [&](const pb::Replica& replica) {
     return view.get_replica_state(replica) == ReplicaState::kHealthy;

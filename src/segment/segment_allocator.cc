@@ -116,7 +116,11 @@ void SegmentAllocator::start_attempt(Attempt& attempt, pb::SegmentKind kind, con
   segment.set_data_time_ms(services_.runtime.get_unix_time_ms());
   attempt.allocated.pin = pin_segment(segment.segment_id());
   std::span<const uint32_t> target_ids = triple;
-  if (lost_target_id && std::ranges::count(target_ids.first(kReplicaCount - 1), *lost_target_id) == 0) {
+  const auto is_in_lost_domain = [&](uint32_t target_id) {
+    return lost_target_id &&
+           get_failure_domain(services_.view, target_id) == get_failure_domain(services_.view, *lost_target_id);
+  };
+  if (lost_target_id && std::ranges::none_of(target_ids.first(kReplicaCount - 1), is_in_lost_domain)) {
     ZS_PROBE("allocator.replica_omitted");
     target_ids = target_ids.first(kReplicaCount - 1);
     // It names no drive, so it counts as lost even if its target returns.
