@@ -27,7 +27,7 @@ class MaintenanceServices final : public WriteAdmission {
   void fill_report(pb::NodeReport& report) const;
   void apply_directives(const pb::Directives& directives);
 
-  Task<Result<void>> admit_write(uint64_t payload_bytes) override {
+  Task<Result<Semaphore::Permit>> admit_write(uint64_t payload_bytes) override {
     return throttle_.admit_write(payload_bytes, ranges_.size());
   }
 

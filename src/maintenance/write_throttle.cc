@@ -23,16 +23,18 @@ constexpr double kRecordOverheadBytes = 512;
 
 }  // namespace
 
-Task<Result<void>> WriteThrottle::admit_write(uint64_t payload_bytes, size_t range_count) {
+Task<Result<Semaphore::Permit>> WriteThrottle::admit_write(uint64_t payload_bytes, size_t range_count) {
   Runtime& runtime = services_.runtime;
   const TimePoint deadline = runtime.get_time() + kMaxWait;
   Semaphore::Permit lock = queue_lock_.try_acquire();
   if (!lock) lock = co_await queue_lock_.acquire();
   while (true) {
     const double rate = refill_tokens(range_count);
-    // With small zones, one large payload could use up the reserve.
+    // With small zones, large payloads could use up the reserve.
     const Headroom& headroom = space_.get_headroom();
-    if (token_bytes_ > 0 && headroom.bytes >= std::min(static_cast<double>(payload_bytes), 2 * headroom.throttle_bytes))
+    const double free_bytes =
+        headroom.bytes - static_cast<double>(UINT64_MAX - uncommitted_bytes_.get_available_units());
+    if (token_bytes_ > 0 && free_bytes >= std::min(static_cast<double>(payload_bytes), 2 * headroom.throttle_bytes))
       break;
     services_.targets.refresh_space(kMaxSpaceAge);
     const bool is_exhausted = exhaustion_time_ && runtime.get_time() - *exhaustion_time_ >= kMaxWait;
@@ -46,7 +48,7 @@ Task<Result<void>> WriteThrottle::admit_write(uint64_t payload_bytes, size_t ran
     co_await runtime.sleep_for(std::chrono::ceil<Duration>(delay_s * 1s));
   }
   token_bytes_ -= static_cast<double>(payload_bytes) + kRecordOverheadBytes;
-  co_return {};
+  co_return uncommitted_bytes_.try_acquire(payload_bytes);
 }
 
 double WriteThrottle::refill_tokens(size_t range_count) {

@@ -15,7 +15,7 @@ class WriteThrottle {
 
   // See WriteAdmission::admit_write(). Also fails with kUnavailable if fewer than three failure domains are up.
   // `range_count` is the number of ranges on this thread.
-  Task<Result<void>> admit_write(uint64_t payload_bytes, size_t range_count);
+  Task<Result<Semaphore::Permit>> admit_write(uint64_t payload_bytes, size_t range_count);
 
  private:
   // Returns the current rate limit in bytes per second.
@@ -29,6 +29,7 @@ class WriteThrottle {
   TimePoint refill_time_;
   std::optional<TimePoint> exhaustion_time_;  // Since when the headroom has been zero.
   Semaphore queue_lock_{1};
+  Semaphore uncommitted_bytes_{UINT64_MAX};  // Only counts them.
 };
 
 }  // namespace zonestore

@@ -68,7 +68,7 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_query(const pb::R
 Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_mutation(const pb::RangeRequest& request,
                                                                         const BufferChain& payload) {
   // A refusal matters only if the request turns out to write: a retried append succeeds on a full cluster.
-  Result<void> admission;
+  Result<Semaphore::Permit> admission;
   if (adds_data(request)) admission = co_await admission_.admit_write(payload.size());
 
   std::optional lock = co_await locks_.lock_key(request.key());
@@ -89,7 +89,7 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_mutation(const pb
                          request, payload);
   }));
   if (plan.writes.empty()) co_return Answer{.response = std::move(plan.response)};
-  ZS_CO_TRY(std::move(admission));
+  if (!admission) co_return std::unexpected(std::move(admission).error());
   if (log_.get_stall_duration() > kMaxLogStall) {
     ZS_PROBE("write.refused_by_stalled_log");
     co_return make_error(ErrorCode::kUnavailable, "writes are refused: {}", log_.get_stall_reason());

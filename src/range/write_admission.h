@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/result.h"
+#include "runtime/sync.h"
 #include "runtime/task.h"
 
 namespace zonestore {
@@ -12,7 +13,8 @@ class WriteAdmission {
  public:
   virtual ~WriteAdmission() = default;
   // Waits for at most about a second. Errors: kNoSpace (the cluster is full), kOverloaded (GC is behind).
-  virtual Task<Result<void>> admit_write(uint64_t payload_bytes) = 0;
+  // The payload counts as occupied space until the permit is released, by when the targets have reported it.
+  virtual Task<Result<Semaphore::Permit>> admit_write(uint64_t payload_bytes) = 0;
 };
 
 }  // namespace zonestore

@@ -37,7 +37,7 @@ class WriteThrottleTest : public testing::Test, protected SegmentServicesFixture
     runtime.run_for(10ms);
   }
 
-  Result<void> admit_write() { return runtime.run_task(throttle.admit_write(65536, /*range_count=*/1)); }
+  Result<Semaphore::Permit> admit_write() { return runtime.run_task(throttle.admit_write(65536, /*range_count=*/1)); }
 
   size_t count_writes_in(Duration duration) {
     size_t write_count = 0;
@@ -61,6 +61,16 @@ TEST_F(WriteThrottleTest, RateFallsWithFreeZones) {
     previous_count = write_count;
   }
   EXPECT_GT(previous_count, 1);
+}
+
+TEST_F(WriteThrottleTest, UncommittedPayloadsCountAsOccupiedSpace) {
+  set_zones_above_reserve(1);
+  std::vector<Result<Semaphore::Permit>> admissions;
+  const auto expected_count = static_cast<size_t>(space.get_headroom().bytes) / 65536;
+  while (admissions.size() < expected_count) ASSERT_TRUE(admissions.emplace_back(admit_write()));
+  EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded));
+  admissions.pop_back();
+  EXPECT_TRUE(admit_write());
 }
 
 TEST_F(WriteThrottleTest, ExhaustionWithGarbageIsOverloadNotNoSpace) {
