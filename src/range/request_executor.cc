@@ -97,11 +97,15 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_mutation(const pb
 
   // No validation reads staged chunks, so the requests of one body need not wait for each other.
   if (request.has_stage_body()) lock.emplace();
-  ZS_CO_ASSIGN(const uint64_t lsn, log_.submit_records({plan.writes.data(), plan.writes.size()},
-                                                       is_pipelined ? lock->retain_entry() : *std::move(lock)));
+  std::optional<KeyLocks::Lock> submission_lock;
   if (is_pipelined) {
-    lock->user->pipelined_put = {.last_lsn = lsn, .version = plan.response.object().version()};
-    lock.reset();
+    submission_lock.emplace(std::move(*lock));
+    lock.emplace(submission_lock->retain_entry());
+  }
+  ZS_CO_ASSIGN(const uint64_t lsn, log_.submit_records({plan.writes.data(), plan.writes.size()}, *std::move(lock)));
+  if (submission_lock) {
+    submission_lock->user->pipelined_put = {.last_lsn = lsn, .version = plan.response.object().version()};
+    submission_lock.reset();
   }
   ZS_CO_TRY(co_await log_.wait_for_commit(lsn));
   co_return Answer{.response = std::move(plan.response), .has_committed = true};
