@@ -343,7 +343,9 @@ void LogSegmentPool::end_round(WritableSegment& segment) {
 uint32_t LogSegmentPool::get_reserve_zone_count() const {
   constexpr Duration kCheckpointPriorityTime = 3s;
   const auto& start_time = zone_shortage_start_time_;
-  return start_time && services_.runtime.get_time() - *start_time >= kCheckpointPriorityTime ? 0 : kLogReserveZoneCount;
+  if (!start_time || services_.runtime.get_time() - *start_time < kCheckpointPriorityTime) return kLogReserveZoneCount;
+  ZS_PROBE("log.last_zone_allowed");
+  return 0;
 }
 
 bool LogSegmentPool::is_listed(SegmentId segment_id) const {
