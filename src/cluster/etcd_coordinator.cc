@@ -89,8 +89,9 @@ Result<std::unique_ptr<EtcdCoordinator>> EtcdCoordinator::create(EventLoop& loop
     if (endpoint.is_https && !options.tls) {
       return make_error(ErrorCode::kInvalidArgument, "etcd endpoint={} requires a TLS configuration", url);
     }
-    members.push_back(
-        {.client_options = {.address = endpoint.address, .tls = endpoint.is_https ? options.tls : nullptr}});
+    members.push_back({.client_options = {.address = endpoint.address,
+                                          .tls = endpoint.is_https ? options.tls : nullptr,
+                                          .priority = StreamPriority::kHigh}});
   }
   std::unique_ptr<EtcdCoordinator> coordinator(new EtcdCoordinator(loop, std::move(options)));
   coordinator->current_member_index_ = loop.generate_random() % members.size();

@@ -81,7 +81,8 @@ class HttpClientImpl final : public HttpClient {
   Task<Result<void>> open_connection() {
     reader_.reset();
     stream_.reset();
-    ZS_CO_ASSIGN(stream_, co_await connect_stream(loop_, options_.address, options_.connect_timeout, options_.tls));
+    ZS_CO_ASSIGN(stream_, co_await connect_stream(loop_, options_.address, options_.connect_timeout, options_.tls,
+                                                  options_.priority));
     const MessageReader::Limits limits{.max_header_bytes = kMaxResponseHeaderBytes,
                                        .stall_timeout = options_.stall_timeout};
     reader_ = std::make_unique<MessageReader>(loop_, *stream_, limits);

@@ -23,6 +23,7 @@ struct HttpClientOptions {
   Duration connect_timeout = 5s;
   // The longest wait for a response head, for more of its body, or for the server to accept more of a request.
   Duration stall_timeout = 60s;
+  StreamPriority priority = StreamPriority::kNormal;
 };
 
 struct HttpClientRequest {

@@ -53,8 +53,12 @@ class TcpTransportImpl final : public TcpTransport {
   }
 
   Result<void> start_listener() {
-    const auto accept = [this](std::unique_ptr<Stream> stream) { scope_.spawn(serve_connection(std::move(stream))); };
+    const auto accept = [this](std::unique_ptr<Stream> stream) {
+      stream->prioritize_events();
+      scope_.spawn(serve_connection(std::move(stream)));
+    };
     ZS_ASSIGN(listener_, Listener::listen(loop_, options_.listen_address, /*reuse_port=*/false, accept));
+    listener_->prioritize_events();
     ZS_ASSIGN(HostPort advertised, parse_host_port(listener_->get_address()));
     if (!options_.advertised_host.empty()) advertised.host = options_.advertised_host;
     if (advertised.host == "0.0.0.0" || advertised.host == "::") {

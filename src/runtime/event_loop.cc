@@ -17,7 +17,8 @@
 namespace zonestore {
 namespace {
 
-constexpr int kMaxEventsPerPoll = 256;
+// Bounds the duration of an iteration, and thus the delay of timers and prioritized descriptors.
+constexpr int kMaxEventsPerPoll = 64;
 
 std::mt19937_64 create_random_engine() {
   std::random_device device;
@@ -83,6 +84,8 @@ void PostQueue::run_functions() {
 
 EventLoop::EventLoop() : epoll_(epoll_create1(EPOLL_CLOEXEC)), random_(create_random_engine()) {
   ZS_CHECK(epoll_.is_open(), "epoll_create1: {}", describe_errno());
+  priority_epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
+  ZS_CHECK(priority_epoll_.is_open(), "epoll_create1: {}", describe_errno());
   add_to_epoll(epoll_.get(), post_queue_->wakeup_event_.get(), EPOLLIN, nullptr);
   read_clocks();
 }
@@ -138,6 +141,14 @@ void EventLoop::poll_events() {
     wait_time = {};
   }
   std::ranges::for_each(std::span(events).first(event_count), dispatch_event);
+  if (event_count == kMaxEventsPerPoll) poll_prioritized_events();
+}
+
+// epoll returns descriptors in FIFO order, so with thousands of ready clients each would wait for seconds.
+void EventLoop::poll_prioritized_events() {
+  std::array<epoll_event, kMaxEventsPerPoll> events;
+  const int event_count = epoll_wait(priority_epoll_.get(), events.data(), kMaxEventsPerPoll, 0);
+  std::ranges::for_each(std::span(events).first(std::max(event_count, 0)), dispatch_event);
 }
 
 void EventLoop::read_clocks() {
@@ -155,13 +166,20 @@ Task<> EventLoop::run_on_worker_thread(std::move_only_function<void()> function)
 }
 
 DescriptorWatcher::DescriptorWatcher(EventLoop& loop, int descriptor, Interest interest)
-    : loop_(loop), descriptor_(descriptor) {
-  const uint32_t read_events = EPOLLIN | EPOLLRDHUP;
-  add_to_epoll(loop_.epoll_.get(), descriptor, interest == Interest::kRead ? read_events : read_events | EPOLLOUT,
-               this);
+    : loop_(loop), descriptor_(descriptor), event_mask_(EPOLLIN | EPOLLRDHUP) {
+  if (interest == Interest::kReadWrite) event_mask_ |= EPOLLOUT;
+  add_to_epoll(loop_.epoll_.get(), descriptor, event_mask_, this);
 }
 
-DescriptorWatcher::~DescriptorWatcher() { epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr); }
+DescriptorWatcher::~DescriptorWatcher() {
+  epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr);
+  if (is_prioritized_) epoll_ctl(loop_.priority_epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr);
+}
+
+void DescriptorWatcher::prioritize_events() {
+  is_prioritized_ = true;
+  add_to_epoll(loop_.priority_epoll_.get(), descriptor_, event_mask_, this);
+}
 
 Task<> DescriptorWatcher::wait_until_readable() {
   while (!std::exchange(readable.is_ready, false)) co_await readable.changed.wait();

@@ -92,6 +92,7 @@ class EventLoop final : public Runtime {
   Task<> run_on_worker_thread(std::move_only_function<void()> function);
   void run_until(const std::function<bool()>& is_done);
   void poll_events();
+  void poll_prioritized_events();
   void read_clocks();
 
   FileDescriptor epoll_;
@@ -102,6 +103,7 @@ class EventLoop final : public Runtime {
   TimerQueue timers_;
   Condition flush_;
   bool is_stop_requested_ = false;
+  FileDescriptor priority_epoll_;  // The prioritized descriptors, which are also in epoll_.
 };
 
 // Reports the readiness of a non-blocking descriptor, such as an eventfd. Destroy it before closing the descriptor.
@@ -123,6 +125,9 @@ class DescriptorWatcher {
   // write to an eventfd is an edge, so an eventfd does not have to be read.
   Task<> wait_until_readable();
 
+  // Its events no longer queue behind those of other descriptors. Call it at most once.
+  void prioritize_events();
+
   Readiness readable;
   Readiness writable;
   bool has_hangup = false;  // The peer closed its side or the descriptor failed. No further edge follows.
@@ -130,6 +135,8 @@ class DescriptorWatcher {
  private:
   EventLoop& loop_;
   int descriptor_;
+  uint32_t event_mask_;
+  bool is_prioritized_ = false;
 };
 
 // Blocks `signals` in the calling thread and in the threads that it starts later. Call it first in main().

@@ -22,6 +22,8 @@ class Listener {
 
   // The numeric HOST:PORT that is bound.
   const std::string& get_address() const { return address_; }
+  // See Stream::prioritize_events(). It does not apply to the accepted streams.
+  void prioritize_events() { watcher_.prioritize_events(); }
 
  private:
   Listener(EventLoop& loop, FileDescriptor socket, ConnectionCallback on_connection);

@@ -31,11 +31,19 @@ class Stream {
 
   // The numeric HOST:PORT of the other end, or an empty string after a reset.
   virtual std::string get_peer_address() const = 0;
+
+  // An overloaded event loop then serves this stream in every iteration. For connections within the cluster, so that a
+  // backlog of clients delays neither heartbeats nor requests in progress. Call it at most once.
+  virtual void prioritize_events() {}
 };
+
+// kHigh calls Stream::prioritize_events() before the connection is established.
+enum class StreamPriority : uint8_t { kNormal, kHigh };
 
 // Connects to HOST:PORT, where HOST is a name, an IPv4 address or a bracketed IPv6 address. With `tls`, it also
 // verifies that the peer's certificate names HOST. Every failure is kUnreachable.
 Task<Result<std::unique_ptr<Stream>>> connect_stream(EventLoop& loop, std::string address, Duration timeout,
-                                                     std::shared_ptr<TlsContext> tls = nullptr);
+                                                     std::shared_ptr<TlsContext> tls = nullptr,
+                                                     StreamPriority priority = StreamPriority::kNormal);
 
 }  // namespace zonestore

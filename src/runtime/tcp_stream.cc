@@ -16,14 +16,14 @@ namespace {
 constexpr size_t kMaxBurstBytes = size_t{2} << 20;
 
 Task<Result<std::unique_ptr<Stream>>> resolve_and_connect(EventLoop& loop, std::string address, TimePoint deadline,
-                                                          std::shared_ptr<TlsContext> tls) {
+                                                          std::shared_ptr<TlsContext> tls, StreamPriority priority) {
   ZS_CO_ASSIGN(const HostPort host_port, parse_host_port(address));
   const auto resolve = [host_port] { return resolve_address(host_port); };
   ZS_CO_ASSIGN(const auto candidates, is_ip_address(host_port.host) ? resolve() : co_await loop.run_blocking(resolve));
   Result<std::unique_ptr<Stream>> stream;
   for (auto candidate = candidates.begin(); candidate != candidates.end(); ++candidate) {
     const Duration timeout = (deadline - loop.get_time()) / (candidates.end() - candidate);
-    stream = co_await TcpStream::connect(loop, *candidate, loop.get_time() + timeout);
+    stream = co_await TcpStream::connect(loop, *candidate, loop.get_time() + timeout, priority);
     if (stream) break;
   }
   if (!stream || !tls) co_return stream;
@@ -33,9 +33,9 @@ Task<Result<std::unique_ptr<Stream>>> resolve_and_connect(EventLoop& loop, std::
 }  // namespace
 
 Task<Result<std::unique_ptr<Stream>>> connect_stream(EventLoop& loop, std::string address, Duration timeout,
-                                                     std::shared_ptr<TlsContext> tls) {
+                                                     std::shared_ptr<TlsContext> tls, StreamPriority priority) {
   auto stream = co_await run_with_timeout(
-      loop, timeout, resolve_and_connect(loop, address, loop.get_time() + timeout, std::move(tls)));
+      loop, timeout, resolve_and_connect(loop, address, loop.get_time() + timeout, std::move(tls), priority));
   if (stream) co_return stream;
   co_return make_error(ErrorCode::kUnreachable, "cannot connect to address={}: {}", address, stream.error().message);
 }
@@ -57,12 +57,14 @@ Result<FileDescriptor> open_tcp_socket(const SocketAddress& address) {
 TcpStream::TcpStream(EventLoop& loop, FileDescriptor socket)
     : loop_(loop), socket_(std::move(socket)), watcher_(loop, socket_.get(), DescriptorWatcher::Interest::kReadWrite) {}
 
-Task<Result<std::unique_ptr<Stream>>> TcpStream::connect(EventLoop& loop, SocketAddress address, TimePoint deadline) {
+Task<Result<std::unique_ptr<Stream>>> TcpStream::connect(EventLoop& loop, SocketAddress address, TimePoint deadline,
+                                                         StreamPriority priority) {
   ZS_CO_ASSIGN(FileDescriptor socket, open_tcp_socket(address));
   if (::connect(socket.get(), address.get_pointer(), address.size) != 0 && errno != EINPROGRESS) {
     co_return make_error(ErrorCode::kUnreachable, "{}", describe_errno());
   }
   auto stream = std::make_unique<TcpStream>(loop, std::move(socket));
+  if (priority == StreamPriority::kHigh) stream->prioritize_events();
   co_await stream->watcher_.writable.changed.wait_until(loop, deadline);
   int error_number = ETIMEDOUT;
   if (stream->watcher_.writable.is_ready) {

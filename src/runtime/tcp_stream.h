@@ -14,12 +14,14 @@ class TcpStream final : public Stream {
  public:
   TcpStream(EventLoop& loop, FileDescriptor socket);
 
-  static Task<Result<std::unique_ptr<Stream>>> connect(EventLoop& loop, SocketAddress address, TimePoint deadline);
+  static Task<Result<std::unique_ptr<Stream>>> connect(EventLoop& loop, SocketAddress address, TimePoint deadline,
+                                                       StreamPriority priority);
 
   Task<Result<Buffer>> read_some(TimePoint deadline) override;
   Task<Result<void>> write_all(BufferChain bytes, Duration stall_timeout) override;
   Task<> shutdown_write() override;
   std::string get_peer_address() const override;
+  void prioritize_events() override { watcher_.prioritize_events(); }
 
  private:
   // Makes one system call and removes what it wrote from `bytes`.

@@ -39,6 +39,7 @@ class TlsStream final : public Stream {
 
   SSL* get_ssl() { return ssl_.get(); }
   std::string get_peer_address() const override { return transport_->get_peer_address(); }
+  void prioritize_events() override { transport_->prioritize_events(); }
 
   Task<Result<void>> perform_handshake(TimePoint deadline) {
     while (true) {

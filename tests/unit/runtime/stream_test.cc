@@ -38,6 +38,32 @@ TEST(SocketAddressTest, ParsesOnlyHostAndPort) {
   }
 }
 
+TEST_F(StreamTest, PrioritizedStreamOvertakesBacklog) {
+  constexpr size_t kStreamCount = 400;
+  std::vector<std::unique_ptr<Stream>> senders;
+  std::vector<std::unique_ptr<Stream>> receivers;
+  while (senders.size() < kStreamCount) {
+    senders.push_back(open_stream(address));
+    receivers.push_back(accept_stream());
+  }
+  receivers.back()->prioritize_events();
+  std::vector<const Stream*> read_order;
+  TaskScope scope;
+  for (const auto& receiver : receivers) {
+    scope.spawn([&]() -> Task<> {
+      require_value(co_await receiver->read_some(get_deadline()));
+      read_order.push_back(receiver.get());
+    });
+  }
+  run_for(1ms);
+  scope.spawn([&]() -> Task<> {
+    for (const auto& sender : senders) require_value(co_await sender->write_all(Buffer::copy_from("x"), kTestTimeout));
+  });
+  loop.run_task(scope.join_tasks());
+  read_order.resize(kStreamCount / 2);
+  EXPECT_THAT(read_order, testing::Contains(receivers.back().get()));
+}
+
 TEST_F(StreamTest, ResolvesHostAndTransfersInBothDirections) {
   const auto outgoing = open_stream(named_address);
   const auto incoming = accept_stream();
