@@ -9,6 +9,8 @@ namespace zonestore {
 namespace {
 
 constexpr uint64_t kMaxStagingRequestCount = 4;
+constexpr Duration kPieceTimeout = 10s;
+constexpr Duration kPieceRetryDelay = 20ms;
 
 void add_chunk_checksums(const BufferChain& payload, pb::BodyChunks& body) {
   size_t chunk_remaining = 0;
@@ -70,10 +72,7 @@ Task<Result<pb::ObjectInfo>> ObjectWriter::write_staged_body(pb::StreamId upload
     *request.mutable_stage_body()->mutable_upload() = upload;
     request.mutable_stage_body()->set_offset(offset);
     add_chunk_checksums(payload, *request.mutable_stage_body());
-    Result<pb::RangeResponse> response = co_await client_.send_request(key_, request, payload);
-    // Staging a piece twice stores the same bytes at the same offsets, so the upload can survive a failover.
-    if (!response && response.error().is_outcome_unknown())
-      response = co_await client_.send_request(key_, request, payload);
+    const Result<pb::RangeResponse> response = co_await send_piece(request, payload);
     if (!response && staging_result) staging_result = make_staging_error(response.error());
   };
 
@@ -100,6 +99,22 @@ Task<Result<pb::ObjectInfo>> ObjectWriter::write_staged_body(pb::StreamId upload
   co_return response.object();
 }
 
+// Repeats a refused piece of a staged body, because the client could only repeat the whole body.
+Task<Result<pb::RangeResponse>> ObjectWriter::send_piece(pb::RangeRequest& request, const BufferChain& payload) {
+  Runtime& runtime = services_.runtime;
+  const TimePoint deadline = runtime.get_time() + kPieceTimeout;
+  while (true) {
+    Result<pb::RangeResponse> response = co_await client_.send_request(key_, request, payload);
+    // Staging a piece twice stores the same bytes at the same offsets, so the upload can survive a failover.
+    const bool is_repeatable = has_error(response, ErrorCode::kOverloaded) ||
+                               has_error(response, ErrorCode::kUnavailable) ||
+                               (!response && response.error().is_outcome_unknown() && request.has_stage_body());
+    if (!is_repeatable || runtime.get_time() >= deadline) co_return response;
+    ZS_PROBE("write.piece_repeated");
+    co_await runtime.sleep_for(kPieceRetryDelay);
+  }
+}
+
 Task<Result<pb::RangeResponse>> ObjectWriter::commit_body(size_t last_size) {
   if (last_size > 0) {
     ZS_CO_ASSIGN(last_payload_, co_await body_.read_bytes(last_size));
@@ -110,6 +125,7 @@ Task<Result<pb::RangeResponse>> ObjectWriter::commit_body(size_t last_size) {
   if (!digests.md5.empty()) write.set_md5(std::move(digests.md5));
   *write.mutable_checksum() = std::move(digests.checksum);
   add_chunk_checksums(last_payload_, *write.mutable_body());
+  if (write.body().has_upload()) co_return co_await send_piece(commit_request_, last_payload_);
   co_return co_await client_.send_request(key_, commit_request_, last_payload_);
 }
 

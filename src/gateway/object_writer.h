@@ -15,6 +15,7 @@ class ObjectWriter {
 
  private:
   Task<Result<pb::ObjectInfo>> write_staged_body(pb::StreamId upload);
+  Task<Result<pb::RangeResponse>> send_piece(pb::RangeRequest& request, const BufferChain& payload);
   Task<Result<pb::RangeResponse>> commit_body(size_t last_size);
   Task<Result<pb::ObjectInfo>> resolve_possible_retry(pb::ObjectInfo object);
   Task<Result<BufferChain>> read_body(size_t length);
