@@ -197,8 +197,10 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
   response.set_term(state_.term);
   *response.mutable_map() = state_.map.make_delta(request.map_version(), member.role);
   *response.mutable_directives() = make_directives(member);
-  if (member.role == pb::NODE_ROLE_GATEWAY && request.has_report() && !summary_.has_unknown_target) {
-    *response.mutable_directives()->mutable_space() = space_;
+  if (member.role == pb::NODE_ROLE_GATEWAY && request.has_report()) {
+    pb::ClusterSpace& space = *response.mutable_directives()->mutable_space();
+    if (!summary_.has_unknown_target) space = space_;
+    space.set_range_count(state_.ranges.size());
   }
   response.set_halt_reason(state_.halt_reason);
   response.set_may_exit(member.is_departing && may_exit(member));

@@ -170,8 +170,7 @@ double GarbageCollector::get_utilization(const pb::Segment& segment, const PeerU
   if (utilization == 0 || utilization > kMaxUtilization) return utilization;
   // The survivors need a zone per copy, however many the victim has on targets that writes can use.
   const auto zone_count = std::ranges::count_if(segment.replicas(), [&](const pb::Replica& replica) {
-    return context_.view.get_replica_state(replica) == ReplicaState::kHealthy &&
-           !context_.targets.is_slow(replica.target_id());
+    return context_.view.get_replica_state(replica) == ReplicaState::kHealthy && !context_.targets.is_slow(replica);
   });
   if (zone_count == kReplicaCount) return utilization;
   const int copy_count = kReplicaCount - (make_stream_key(context_, segment).lost_target_id ? 1 : 0);
@@ -317,9 +316,9 @@ Task<Result<void>> GarbageCollector::evacuate_victims(std::vector<pb::Segment> v
 Task<Result<void>> GarbageCollector::evacuate_chunks(std::vector<pb::Segment> victims) {
   std::vector<Task<Result<std::vector<Survivor>>>> searches;
   for (pb::Segment& victim : victims) {
-    // Replicas are tried in order, here and by the targets.
+    // Summaries are requested in this order.
     std::partition(victim.mutable_replicas()->pointer_begin(), victim.mutable_replicas()->pointer_end(),
-                   [&](const pb::Replica* replica) { return !context_.targets.is_suspected(replica->target_id()); });
+                   [&](const pb::Replica* replica) { return !context_.targets.is_suspected(*replica); });
     searches.push_back(find_survivors(&victim));
   }
   auto results = co_await when_all(std::move(searches));
@@ -361,8 +360,8 @@ Task<Result<std::vector<Survivor>>> GarbageCollector::find_survivors(const pb::S
     if (is_complete()) break;
     pb::ReadSummaryRequest request;
     *request.mutable_replica() = replica;
-    const auto summary = co_await context_.targets.supervise_call(
-        replica.target_id(), fetch_summary(context_.targets, request, kSummaryTimeout));
+    const auto summary =
+        co_await context_.targets.supervise_call(replica, fetch_summary(context_.targets, request, kSummaryTimeout));
     if (!summary) continue;
     for (const pb::RecordHeader& record : summary->records()) {
       if (record.payload_length() == 0 || !record_numbers.insert(record.record_number()).second) continue;

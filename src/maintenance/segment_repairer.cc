@@ -201,7 +201,7 @@ Task<Result<void>> SegmentRepairer::replace_replica(pb::Segment segment, Replace
   request.set_record_limit(segment.record_limit());
   const Duration timeout = kMinCopyTimeout + get_transfer_time(segment, kSlowestCopyBytesPerSecond);
   const auto reply =
-      co_await context_.targets.call_responsive_target(replacement.target_id, kCopyReplica, request, timeout);
+      co_await context_.targets.call_responsive_target(request.destination(), kCopyReplica, request, timeout);
   if (!reply) {
     // The destination is an orphan, and a source may be defective.
     reconciler_.request_report(replacement.target_id);

@@ -27,7 +27,9 @@ constexpr Duration kFullDuration = 3s;
 }  // namespace
 
 void SpaceMonitor::set_cluster_space(pb::ClusterSpace space) {
-  cluster_space_ = std::move(space);
+  cluster_space_.set_range_count(space.range_count());
+  cluster_space_.set_is_provisional(true);
+  if (space.capacity_bytes() > 0) cluster_space_ = std::move(space);
   std::map<std::string_view, double> zone_counts;
   for (const auto& [target_id, target] : services_.view.get_targets()) {
     if (is_writable(target)) zone_counts[target.failure_domain] += target.total_zone_count;
@@ -37,10 +39,13 @@ void SpaceMonitor::set_cluster_space(pb::ClusterSpace space) {
   const auto& garbage = cluster_space_.gc().reclaimable_bytes();
   const bool has_garbage = std::accumulate(garbage.begin(), garbage.end(), 0.0) >=
                            kFullGarbageFraction * static_cast<double>(cluster_space_.capacity_bytes());
-  if (has_garbage || get_headroom().get_pressure() == 0) space_seen_time_ = services_.runtime.get_time();
+  if (has_garbage || cluster_space_.is_provisional() || get_headroom().get_pressure() == 0) {
+    space_seen_time_ = services_.runtime.get_time();
+  }
 }
 
 bool SpaceMonitor::is_cluster_full() const {
+  if (cluster_space_.is_provisional()) return false;
   return get_live_fraction() > kFullLiveFraction || services_.runtime.get_time() - space_seen_time_ >= kFullDuration;
 }
 
@@ -73,9 +78,9 @@ Watermarks SpaceMonitor::get_watermarks(const TargetInfo& target) const {
 
 double SpaceMonitor::get_target_pressure(uint32_t target_id) const {
   const TargetInfo* target = services_.view.find_target(target_id);
-  if (target == nullptr || !is_writable(*target)) return 0;
+  if (target == nullptr || !is_writable(*target) || services_.targets.is_slow(target_id)) return 0;
   const Watermarks watermarks = get_watermarks(*target);
-  const double shortage = watermarks.collect - services_.targets.get_free_zone_count(*target);
+  const double shortage = watermarks.collect - services_.targets.get_usable_zone_count(*target);
   return std::clamp(shortage / (watermarks.collect - watermarks.reserve), 0.0, 1.0);
 }
 
@@ -93,7 +98,7 @@ double SpaceMonitor::count_spare_zones(const pb::Segment& segment) const {
                             if (target == nullptr || !is_writable(*target)) return 0.0;
                             const double kept_count =
                                 std::max<double>(kMinFreeZoneCount + 1, get_watermarks(*target).reserve / 2);
-                            return std::max(0.0, services_.targets.get_free_zone_count(*target) - kept_count);
+                            return std::max(0.0, services_.targets.get_usable_zone_count(*target) - kept_count);
                           }));
 }
 
@@ -107,9 +112,9 @@ const Headroom& SpaceMonitor::get_headroom() {
   std::map<std::string_view, double> collect_bytes;
   bool needs_collection = false;
   for (const auto& [target_id, target] : services_.view.get_targets()) {
-    if (!is_writable(target)) continue;
+    if (!is_writable(target) || services_.targets.is_slow(target_id)) continue;
     const Watermarks watermarks = get_watermarks(target);
-    const double free_zone_count = services_.targets.get_free_zone_count(target);
+    const double free_zone_count = services_.targets.get_usable_zone_count(target);
     gc_zone_counts[target.failure_domain] += std::max(0.0, free_zone_count - (watermarks.reserve / 2));
     const auto zone_bytes = static_cast<double>(target.zone_capacity_bytes);
     free_bytes[target.failure_domain] += std::max(0.0, free_zone_count - watermarks.reserve) * zone_bytes;

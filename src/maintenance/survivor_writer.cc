@@ -43,6 +43,16 @@ std::span<Survivor> select_batch(std::span<Survivor> survivors, uint64_t free_by
   return survivors.first(count);
 }
 
+// A target waits for seconds for a silent source, and prefers its own replica even on a slow drive.
+google::protobuf::RepeatedPtrField<pb::Replica> select_sources(const TargetMonitor& targets,
+                                                               const pb::Segment& victim) {
+  google::protobuf::RepeatedPtrField<pb::Replica> sources;
+  for (const pb::Replica& replica : victim.replicas()) {
+    if (!targets.is_suspected(replica)) *sources.Add() = replica;
+  }
+  return sources.empty() ? victim.replicas() : sources;
+}
+
 prometheus::Counter& get_copy_counter(const char* source) {
   return get_counter("zonestore_gc_copied_bytes_total", "Bytes that GC has asked targets to write.",
                      {{"source", source}});
@@ -156,7 +166,10 @@ void SurvivorWriter::close_unusable_streams() {
         stream->pending_batch_count == 0 &&
         2 * context_.range.get_index().get_segment_usage(segment_id).record_count <= stream->record_count;
     const int copy_count = kReplicaCount - (key.lost_target_id ? 1 : 0);
-    if (is_sparse || count_healthy_replicas(context_.view, stream->segment) < copy_count) close_stream(segment_id);
+    const bool is_slow = std::ranges::any_of(
+        stream->segment.replicas(), [&](const pb::Replica& replica) { return context_.targets.is_slow(replica); });
+    if (is_sparse || is_slow || count_healthy_replicas(context_.view, stream->segment) < copy_count)
+      close_stream(segment_id);
   }
 }
 
@@ -240,7 +253,8 @@ SurvivorWriter::Batch SurvivorWriter::prepare_batch(const std::shared_ptr<Stream
                                                     std::span<const pb::Segment> victims,
                                                     std::span<Survivor> survivors) {
   Batch batch{.stream = stream};
-  for (const pb::Segment& victim : victims) *batch.request.add_sources()->mutable_replicas() = victim.replicas();
+  for (const pb::Segment& victim : victims)
+    *batch.request.add_sources()->mutable_replicas() = select_sources(context_.targets, victim);
   batch.request.set_first_record_number(stream->record_count);
   batch.request.set_root_sequence(context_.range.get_allocator().get_root_sequence());
   for (Survivor& survivor : survivors) {
@@ -263,7 +277,7 @@ Task<Result<void>> SurvivorWriter::copy_batch(Batch* batch) {
   for (const pb::Replica& replica : destination.replicas()) {
     if (is_omitted(replica)) continue;
     *request.mutable_destination() = replica;
-    calls.push_back(context_.targets.call_responsive_target(replica.target_id(), kCopyRecords, request, kCopyTimeout));
+    calls.push_back(context_.targets.call_responsive_target(replica, kCopyRecords, request, kCopyTimeout));
   }
   for (auto& reply : co_await when_all(std::move(calls))) ZS_CO_TRY(std::move(reply));
   ZS_PROBE("gc.survivors_copied");

@@ -23,19 +23,18 @@ constexpr double kRecordOverheadBytes = 512;
 
 }  // namespace
 
-Task<Result<Semaphore::Permit>> WriteThrottle::admit_write(uint64_t payload_bytes, size_t range_count) {
+Task<Result<Semaphore::Permit>> WriteThrottle::admit_write(uint64_t payload_bytes, bool continues_body,
+                                                           size_t range_count) {
   Runtime& runtime = services_.runtime;
-  const TimePoint deadline = runtime.get_time() + kMaxWait;
+  // Under overload a write reaches the head of the queue at about kMaxWait. A continuation then stays there.
+  const TimePoint deadline = runtime.get_time() + (continues_body ? 2 : 1) * kMaxWait;
   Semaphore::Permit lock = queue_lock_.try_acquire();
   if (!lock) lock = co_await queue_lock_.acquire();
   while (true) {
-    const double rate = refill_tokens(range_count);
-    // With small zones, large payloads could use up the reserve.
-    const Headroom& headroom = space_.get_headroom();
-    const double free_bytes =
-        headroom.bytes - static_cast<double>(UINT64_MAX - uncommitted_bytes_.get_available_units());
-    if (token_bytes_ > 0 && free_bytes >= std::min(static_cast<double>(payload_bytes), 2 * headroom.throttle_bytes))
-      break;
+    const double local_count = std::max(1.0, static_cast<double>(range_count));
+    const double share = local_count / std::max<double>(local_count, space_.get_cluster_space().range_count());
+    const double rate = refill_tokens(share);
+    if (token_bytes_ > 0 && has_headroom(payload_bytes, share)) break;
     services_.targets.refresh_space(kMaxSpaceAge);
     const bool is_exhausted = exhaustion_time_ && runtime.get_time() - *exhaustion_time_ >= kMaxWait;
     if (runtime.get_time() >= deadline || (is_exhausted && space_.is_cluster_full()))
@@ -51,13 +50,20 @@ Task<Result<Semaphore::Permit>> WriteThrottle::admit_write(uint64_t payload_byte
   co_return uncommitted_bytes_.try_acquire(payload_bytes);
 }
 
-double WriteThrottle::refill_tokens(size_t range_count) {
+bool WriteThrottle::has_headroom(uint64_t payload_bytes, double share) {
+  const Headroom& headroom = space_.get_headroom();
+  // Other threads have uncommitted writes too. Those that queue behind stalled logs take their zones all at once.
+  const double uncommitted_bytes = static_cast<double>(UINT64_MAX - uncommitted_bytes_.get_available_units()) / share;
+  // With small zones, large payloads could use up the reserve.
+  return headroom.bytes - uncommitted_bytes >=
+         std::min(static_cast<double>(payload_bytes), 2 * headroom.throttle_bytes);
+}
+
+double WriteThrottle::refill_tokens(double share) {
   const TimePoint now = services_.runtime.get_time();
   const Headroom& headroom = space_.get_headroom();
   double rate = 0;
   if (headroom.bytes > 0) {
-    const double local_count = std::max(1.0, static_cast<double>(range_count));
-    const double share = local_count / std::max<double>(local_count, space_.get_cluster_space().range_count());
     const double elapsed_s = to_seconds(std::min(now - refill_time_, kBurstDuration));
     horizon_s_ *= 1 + (kHorizonGainPerSecond * elapsed_s * (headroom.get_pressure() - kSaturationPressure));
     horizon_s_ = std::clamp(horizon_s_, kMinHorizonSeconds, kMaxHorizonSeconds);

@@ -15,11 +15,12 @@ class WriteThrottle {
 
   // See WriteAdmission::admit_write(). Also fails with kUnavailable if fewer than three failure domains are up.
   // `range_count` is the number of ranges on this thread.
-  Task<Result<Semaphore::Permit>> admit_write(uint64_t payload_bytes, size_t range_count);
+  Task<Result<Semaphore::Permit>> admit_write(uint64_t payload_bytes, bool continues_body, size_t range_count);
 
  private:
-  // Returns the current rate limit in bytes per second.
-  double refill_tokens(size_t range_count);
+  // Returns the current rate limit in bytes per second. `share` is this thread's fraction of the headroom.
+  double refill_tokens(double share);
+  bool has_headroom(uint64_t payload_bytes, double share);
   Error make_refusal();
 
   SegmentServices& services_;

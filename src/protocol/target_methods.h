@@ -7,6 +7,8 @@ namespace zonestore {
 
 // A drive whose writes take this long is avoided, if there are faster ones.
 inline constexpr Duration kSlowWriteLatency = 100ms;
+// A drive or target is slow only if its alternatives are faster by this factor.
+inline constexpr uint32_t kSlowLatencyRatio = 4;
 
 // Error::detail of the kUnavailable with which a running target says that a drive is failed, stale or not attached.
 inline constexpr uint64_t kDriveGoneDetail = 1;

@@ -171,7 +171,7 @@ void LogSegmentPool::retire_unusable_segments() {
     const ReplicaState state = services_.view.get_replica_state(replica);
     return state == ReplicaState::kLost || state == ReplicaState::kDraining;
   };
-  const auto is_slow = [&](const pb::Replica& replica) { return services_.targets.is_slow(replica.target_id()); };
+  const auto is_slow = [&](const pb::Replica& replica) { return services_.targets.is_slow(replica); };
   size_t unhealthy_count = 0;
   size_t open_count = 0;
   for (const auto& writable : std::vector(writable_)) {
@@ -197,7 +197,7 @@ uint32_t LogSegmentPool::get_min_free_zone_count(const WritableSegment& segment)
   uint32_t count = UINT32_MAX;
   for (const pb::Replica& replica : segment.segment.replicas()) {
     const TargetInfo* target = services_.view.find_target(replica.target_id());
-    count = std::min(count, target == nullptr ? 0 : services_.targets.get_free_zone_count(*target));
+    count = std::min(count, target == nullptr ? 0 : services_.targets.get_usable_zone_count(*target));
   }
   return count;
 }
@@ -212,16 +212,14 @@ bool LogSegmentPool::can_place_segment(uint32_t min_free_zone_count) const {
   std::set<std::string_view> domains;
   for (const auto& [target_id, target] : services_.view.get_targets()) {
     if (!is_writable(target) || services_.targets.is_suspected(target_id)) continue;
-    if (services_.targets.get_free_zone_count(target) >= min_free_zone_count) domains.insert(target.failure_domain);
+    if (services_.targets.get_usable_zone_count(target) >= min_free_zone_count) domains.insert(target.failure_domain);
     if (domains.size() == kReplicaCount) return true;
   }
   return false;
 }
 
 bool LogSegmentPool::is_healthy(const WritableSegment& segment) const {
-  const auto is_suspected = [&](const pb::Replica& replica) {
-    return services_.targets.is_suspected(replica.target_id());
-  };
+  const auto is_suspected = [&](const pb::Replica& replica) { return services_.targets.is_suspected(replica); };
   return !segment.is_slow && !segment.is_full && has_space(segment) &&
          std::ranges::none_of(segment.segment.replicas(), is_suspected);
 }

@@ -26,6 +26,10 @@ bool adds_data(const pb::RangeRequest& request) {
   return request.has_write() || request.has_begin_body() || request.has_stage_body() || request.has_create_multipart();
 }
 
+bool continues_body(const pb::RangeRequest& request) {
+  return request.has_stage_body() || request.write().body().has_upload();
+}
+
 }  // namespace
 
 RequestExecutor::RequestExecutor(Runtime& runtime, pb::KeyInterval interval, WriteAdmission& admission,
@@ -69,7 +73,7 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_mutation(const pb
                                                                         const BufferChain& payload) {
   // A refusal matters only if the request turns out to write: a retried append succeeds on a full cluster.
   Result<Semaphore::Permit> admission;
-  if (adds_data(request)) admission = co_await admission_.admit_write(payload.size());
+  if (adds_data(request)) admission = co_await admission_.admit_write(payload.size(), continues_body(request));
 
   std::optional lock = co_await locks_.lock_key(request.key());
   const bool is_pipelined = is_unconditional_put(request);

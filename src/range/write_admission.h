@@ -12,9 +12,10 @@ namespace zonestore {
 class WriteAdmission {
  public:
   virtual ~WriteAdmission() = default;
-  // Waits for at most about a second. Errors: kNoSpace (the cluster is full), kOverloaded (GC is behind).
+  // Waits for about a second, or for two if the write continues a staged body.
+  // Errors: kNoSpace (the cluster is full), kOverloaded (GC is behind).
   // The payload counts as occupied space until the permit is released, by when the targets have reported it.
-  virtual Task<Result<Semaphore::Permit>> admit_write(uint64_t payload_bytes) = 0;
+  virtual Task<Result<Semaphore::Permit>> admit_write(uint64_t payload_bytes, bool continues_body) = 0;
 };
 
 }  // namespace zonestore

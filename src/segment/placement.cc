@@ -171,7 +171,7 @@ Placement::Candidates Placement::list_candidates(PlacementState& state) {
       candidates.push_back({.target_id = target_id,
                             .member_index = member_index,
                             .domain_index = members_[member_index].domain_index,
-                            .free_zone_count = targets_.get_free_zone_count(target),
+                            .free_zone_count = targets_.get_usable_zone_count(target),
                             .total_zone_count = target.total_zone_count,
                             .pass = pass->second});
     }

@@ -18,7 +18,6 @@ constexpr Duration kMinSilenceTimeout = 150ms;
 constexpr Duration kMaxSilenceTimeout = 2s;
 constexpr int kSilenceTimeoutFactor = 10;
 constexpr Duration kLatencyComparisonInterval = 50ms;
-constexpr uint32_t kSlowLatencyRatio = 4;
 constexpr size_t kMaxSpaceRequestCount = 16;
 // Bounds a thread's mean request rate at any target count. The cluster map supplies the counts that are not recent.
 constexpr Duration kMinSpaceRequestInterval = 8ms;
@@ -70,6 +69,13 @@ bool TargetMonitor::is_slow(uint32_t target_id) const {
   return state != states_.end() && state->second.is_slow;
 }
 
+bool TargetMonitor::is_slow(const pb::Replica& replica) const {
+  const auto entry = states_.find(replica.target_id());
+  if (entry == states_.end()) return false;
+  return entry->second.is_slow || (std::ranges::count(entry->second.space.slow_drive_ids(), replica.drive_id()) > 0 &&
+                                   find_recent_space(replica.target_id()) != nullptr);
+}
+
 bool TargetMonitor::has_faster_alternatives(uint32_t target_id, uint32_t latency_ms) const {
   std::set<std::string_view> domains;
   size_t faster_count = 0;
@@ -97,6 +103,13 @@ const pb::TargetSpace* TargetMonitor::find_recent_space(uint32_t target_id) cons
 uint32_t TargetMonitor::get_free_zone_count(const TargetInfo& target) const {
   const pb::TargetSpace* space = find_recent_space(target.target_id);
   return space == nullptr ? target.free_zone_count : std::min(space->free_zone_count(), target.total_zone_count);
+}
+
+uint32_t TargetMonitor::get_usable_zone_count(const TargetInfo& target) const {
+  if (is_slow(target.target_id)) return 0;
+  const pb::TargetSpace* space = find_recent_space(target.target_id);
+  const uint32_t zone_count = get_free_zone_count(target);
+  return space == nullptr ? zone_count : zone_count - std::min(zone_count, space->slow_free_zone_count());
 }
 
 std::pair<uint32_t, double> TargetMonitor::rank_free_space(const pb::Segment& segment) const {
@@ -131,9 +144,10 @@ void TargetMonitor::refresh_space(Duration max_age) {
   }
 }
 
-Result<void> TargetMonitor::check_responsiveness(uint32_t target_id, TimePoint start_time) {
-  if (is_slow(target_id) && runtime_.get_time() - start_time >= kMinSilenceTimeout) {
-    return make_error(ErrorCode::kTimeout, "the drives of target_id={} are slow", target_id);
+Result<void> TargetMonitor::check_responsiveness(const pb::Replica& replica, TimePoint start_time) {
+  const uint32_t target_id = replica.target_id();
+  if (is_slow(replica) && runtime_.get_time() - start_time >= kMinSilenceTimeout) {
+    return make_error(ErrorCode::kTimeout, "drive_id={:016x} of target_id={} is slow", replica.drive_id(), target_id);
   }
   const Duration silence = runtime_.get_time() - std::max(start_time, get_last_reply_time(target_id));
   // A cluster that is slow everywhere must not cancel, and then repeat, its copies.

@@ -27,9 +27,9 @@ class TargetMonitor {
   }
 
   // Runs `call`, which may take long on a healthy target. Cancels it with kTimeout if the target stops answering
-  // probes.
+  // probes, or if it or the drive of `replica` is slow.
   template <typename T>
-  Task<Result<T>> supervise_call(uint32_t target_id, Task<Result<T>> call) {
+  Task<Result<T>> supervise_call(pb::Replica replica, Task<Result<T>> call) {
     std::optional<Result<T>> result;
     Condition ended;
     TaskScope scope;
@@ -40,7 +40,7 @@ class TargetMonitor {
     });
     const TimePoint start_time = runtime_.get_time();
     while (!result) {
-      ZS_CO_TRY(check_responsiveness(target_id, start_time));
+      ZS_CO_TRY(check_responsiveness(replica, start_time));
       co_await ended.wait_for(runtime_, kSupervisionInterval);
     }
     record_supervised_duration(runtime_.get_time() - start_time);
@@ -49,9 +49,10 @@ class TargetMonitor {
 
   // call_target() within supervise_call().
   template <typename Request, typename Response>
-  Task<Result<WithPayload<Response>>> call_responsive_target(uint32_t target_id, RpcMethod<Request, Response> method,
+  Task<Result<WithPayload<Response>>> call_responsive_target(const pb::Replica& replica,
+                                                             RpcMethod<Request, Response> method,
                                                              const Request& request, Duration timeout) {
-    return supervise_call(target_id, call_target(target_id, method, request, timeout));
+    return supervise_call(replica, call_target(replica.target_id(), method, request, timeout));
   }
 
   // Sends `request` once, in the background, and ignores the outcome.
@@ -67,11 +68,16 @@ class TargetMonitor {
   bool is_suspected(uint32_t target_id) const;
   // True if the target's drives write much more slowly than those of most targets, and writes can avoid it.
   bool is_slow(uint32_t target_id) const;
+  // Also true if only the replica's drive is slow.
+  bool is_slow(const pb::Replica& replica) const;
+  bool is_suspected(const pb::Replica& replica) const { return is_suspected(replica.target_id()) || is_slow(replica); }
   TimePoint get_last_reply_time(uint32_t target_id) const;
 
   void record_space(uint32_t target_id, const pb::TargetSpace& space);
   // Returns the count in a recent reply, or else the count in the view.
   uint32_t get_free_zone_count(const TargetInfo& target) const;
+  // The same without the zones of slow drives.
+  uint32_t get_usable_zone_count(const TargetInfo& target) const;
   // Lower if the fullest drive or target of the segment is closer to having no free zone. Equal if all have many.
   std::pair<uint32_t, double> rank_free_space(const pb::Segment& segment) const;
   // Requests, in the background, the space of a few of the targets whose last report is older than `max_age`.
@@ -109,7 +115,7 @@ class TargetMonitor {
     mean_supervised_duration_ += (duration - mean_supervised_duration_) / 32;
   }
   bool has_faster_alternatives(uint32_t target_id, uint32_t latency_ms) const;
-  Result<void> check_responsiveness(uint32_t target_id, TimePoint start_time);
+  Result<void> check_responsiveness(const pb::Replica& replica, TimePoint start_time);
   const pb::TargetSpace* find_recent_space(uint32_t target_id) const;
   Result<std::string> find_address(uint32_t target_id);
   void record_outcome(uint32_t target_id, const Result<RpcMessage>& reply);

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "format/zone_header.h"
+#include "protocol/target_methods.h"
 
 namespace zonestore {
 namespace {
@@ -27,6 +28,13 @@ pb::TargetSpace ReplicaDirectory::get_space() const {
       space.add_low_drive_ids(drive->get_drive_id());
       space.add_low_drive_zone_counts(drive->get_free_zone_count());
     }
+  }
+  const Duration slow_latency =
+      std::max<Duration>(kSlowWriteLatency, kSlowLatencyRatio * 1ms * space.write_latency_ms());
+  for (const auto& drive : drives_) {
+    if (!drive->is_healthy() || drive->get_scheduler().get_write_latency() < slow_latency) continue;
+    space.add_slow_drive_ids(drive->get_drive_id());
+    space.set_slow_free_zone_count(space.slow_free_zone_count() + drive->get_free_zone_count());
   }
   return space;
 }

@@ -18,13 +18,14 @@ class WriteThrottleTest : public testing::Test, protected SegmentServicesFixture
   }
 
   // The rest of the capacity is garbage.
-  void set_live_percent(uint64_t live_percent) {
+  void set_live_percent(uint64_t live_percent, bool is_provisional = false) {
     pb::ClusterSpace cluster;
     cluster.set_total_zone_count(uint64_t{kTargetCount} * kZoneCount);
     cluster.set_capacity_bytes(cluster.total_zone_count() * StaticClusterView::kZoneCapacityBytes);
     cluster.set_live_bytes(cluster.capacity_bytes() * live_percent / 100);
     cluster.mutable_gc()->add_reclaimable_bytes(cluster.capacity_bytes() - cluster.live_bytes());
     cluster.set_range_count(1);
+    cluster.set_is_provisional(is_provisional);
     space.set_cluster_space(cluster);
   }
 
@@ -37,7 +38,9 @@ class WriteThrottleTest : public testing::Test, protected SegmentServicesFixture
     runtime.run_for(10ms);
   }
 
-  Result<Semaphore::Permit> admit_write() { return runtime.run_task(throttle.admit_write(65536, /*range_count=*/1)); }
+  Result<Semaphore::Permit> admit_write() {
+    return runtime.run_task(throttle.admit_write(65536, /*continues_body=*/false, /*range_count=*/1));
+  }
 
   size_t count_writes_in(Duration duration) {
     size_t write_count = 0;
@@ -87,6 +90,12 @@ TEST_F(WriteThrottleTest, FullClusterRefusesPromptlyAndResumes) {
   EXPECT_EQ(runtime.get_time(), start_time);
   set_zones_above_reserve(5);
   EXPECT_TRUE(admit_write());
+}
+
+TEST_F(WriteThrottleTest, ProvisionalTotalsNeverMeanFull) {
+  set_live_percent(97, /*is_provisional=*/true);
+  set_zones_above_reserve(0);
+  EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded));
 }
 
 TEST_F(WriteThrottleTest, NeedsFreeZonesInThreeDomains) {

@@ -96,8 +96,10 @@ TEST_F(SegmentIoTest, SegmentIsPinnedUntilLastPinIsDestroyed) {
 TEST_F(SegmentIoTest, SupervisedCallEndsEarlyOnSilentTarget) {
   pause_target(1);
   const TimePoint start_time = runtime.get_time();
+  pb::Replica replica;
+  replica.set_target_id(1);
   EXPECT_TRUE(
-      has_error(runtime.run_task(monitor.call_responsive_target(1, kReportZones, {}, 60s)), ErrorCode::kTimeout));
+      has_error(runtime.run_task(monitor.call_responsive_target(replica, kReportZones, {}, 60s)), ErrorCode::kTimeout));
   EXPECT_LT(runtime.get_time() - start_time, 1s);
 }
 
