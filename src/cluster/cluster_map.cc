@@ -20,7 +20,11 @@ bool ClusterMap::apply_delta(const pb::MapDelta& delta) {
   for (const pb::MapEntry& entry : delta.entries()) {
     if (!entry.has_free_space()) continue;
     const auto target = targets_.find(entry.free_space().target_id());
-    if (target != targets_.end()) target->second.free_zone_count = entry.free_space().free_zone_count();
+    if (target == targets_.end()) continue;
+    const pb::MapEntry::FreeSpace& space = entry.free_space();
+    target->second.free_zone_count = space.free_zone_count();
+    target->second.donor_drive_ids.assign(space.donor_drive_ids().begin(), space.donor_drive_ids().end());
+    target->second.missing_zone_count = space.missing_zone_count();
   }
   version_ = delta.version();
   return has_route || topology_version_ != previous_topology_version;
@@ -61,7 +65,9 @@ void ClusterMap::apply_target(const pb::MapEntry::Target& entry) {
             .is_draining = entry.is_draining(),
             .total_zone_count = entry.total_zone_count(),
             .free_zone_count = target.free_zone_count,
-            .zone_capacity_bytes = entry.zone_capacity_bytes()};
+            .zone_capacity_bytes = entry.zone_capacity_bytes(),
+            .donor_drive_ids = target.donor_drive_ids,
+            .missing_zone_count = target.missing_zone_count};
   ++topology_version_;
 }
 

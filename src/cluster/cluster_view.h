@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "protocol/segment.pb.h"
 #include "runtime/sync.h"
@@ -22,6 +23,9 @@ struct TargetInfo {
   uint32_t total_zone_count = 0;
   uint32_t free_zone_count = 0;
   uint64_t zone_capacity_bytes = 0;
+  // While drives are unevenly filled: those that should give up replicas, and how many the others should receive.
+  std::vector<uint64_t> donor_drive_ids;
+  uint32_t missing_zone_count = 0;
 };
 
 enum class ReplicaState : uint8_t {

@@ -7,6 +7,7 @@
 #include "cluster/coordinator_keys.h"
 #include "cluster/placeable_space.h"
 #include "controller/cluster_status.h"
+#include "controller/fill_balance.h"
 #include "controller/target_map.h"
 
 namespace zonestore {
@@ -114,6 +115,7 @@ void ActiveController::update_summary() {
   const uint64_t previous_repair_count = summary_.under_replicated_segments;
   summary_ = summarize_cluster(state_);
   space_ = make_cluster_space(state_, summary_);
+  plan_fill_balance(state_, summary_);
   if (!summary_.is_fully_readable() || summary_.under_replicated_segments != previous_repair_count)
     repair_progress_time_ = state_.uptime;
   // Repair, and recovery's rewrites, may need the very failure domain or capacity that the stale drives occupy.

@@ -58,7 +58,10 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
 
   const std::vector<MemberId> sources = find_overloaded_threads(model);
   const double free_segment_count = count_free_segments();
-  if (free_segment_count >= kScarceFreeSegmentsPerRange * static_cast<double>(state_.ranges.size()) &&
+  // While a target is down, GC gains nothing from its segments, and may be unable to replace the zones of a change.
+  const double required_count_per_range =
+      summarize_cluster(state_).has_down_target ? kAmpleFreeSegmentsPerChangedRange : kScarceFreeSegmentsPerRange;
+  if (free_segment_count >= required_count_per_range * static_cast<double>(state_.ranges.size()) &&
       rate_limit_time_ <= state_.uptime + (kBurstRoundCount - 1) * config_.rebalance_period) {
     for (const MemberId source : sources) {
       if (is_overloaded(model, source) && !planner->plan_load_move(source)) co_await plan_repartition(planner, source);

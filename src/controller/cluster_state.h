@@ -47,6 +47,12 @@ struct Member {
   pb::MapVersion reported_version;  // The map whose topology its last report reflects.
 };
 
+// ClusterState::uptime and written_bytes when a drive's fill began to deviate from that of the others.
+struct DeviationStart {
+  Duration uptime{};
+  uint64_t written_bytes = 0;
+};
+
 struct NodeEntry {
   bool is_target() const { return record.role() == pb::NODE_ROLE_TARGET; }
   bool is_drive_draining(uint64_t drive_id) const;
@@ -60,6 +66,10 @@ struct NodeEntry {
   std::map<uint64_t, pb::DriveReport> drive_watermarks;  // See NodeRecord.drives.
   bool has_unsaved_watermarks = false;
   uint32_t published_free_zone_count = 0;
+  std::map<uint64_t, DeviationStart> deviation_starts;  // By drive id.
+  // See TargetInfo.
+  std::vector<uint64_t> donor_drive_ids;
+  uint32_t missing_zone_count = 0;
 };
 
 // An exponentially weighted average of a range's load. See BalancerConfig for the unit.
@@ -126,6 +136,7 @@ struct ClusterState {
   // The age of the term, without the time for which this process did not run. All timeouts use it, so a pause or a
   // clock jump expires none.
   Duration uptime{};
+  uint64_t written_bytes = 0;  // By clients, during this term.
 
   uint64_t term = 0;
   uint64_t cluster_id = 0;

@@ -60,6 +60,9 @@ struct ControllerConfig {
   // Drive write counts are stored in etcd at this interval, and when their target goes down.
   Duration drive_persist_interval = 30s;
 
+  // How long turnover has to even out a drive's fill before replicas are moved.
+  Duration fill_balance_delay = 30s;
+
   BalancerConfig balancer;
 };
 

@@ -62,6 +62,9 @@ void RangeAssigner::record_report(const Member& owner, const pb::RangeReport& re
   RangeEntry* range = find_value(state_.ranges, report.range_id());
   if (range == nullptr || range->root.epoch() != report.epoch() || state_.find_owner(*range) != &owner) return;
   if (report.state() == pb::RANGE_STATE_SERVING) {
+    if (range->has_report() && report.written_bytes() > range->report.written_bytes()) {
+      state_.written_bytes += report.written_bytes() - range->report.written_bytes();
+    }
     range->report = report;
     range->meter.add_report(report, state_.environment.runtime.get_time());
     if (range->meter.get_measured_time() - report.stalled_ms() * 1ms >= kStableServingTime) {

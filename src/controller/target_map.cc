@@ -1,6 +1,7 @@
 #include "controller/target_map.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace zonestore {
 namespace {
@@ -14,11 +15,12 @@ void publish_free_space(MapLog& map, uint32_t target_id, NodeEntry& node) {
     if (node.is_drive_writable(drive)) free_zone_count += drive.free_zone_count();
   }
   const auto [lower, higher] = std::minmax(free_zone_count, node.published_free_zone_count);
-  if (higher - lower <= lower / kFreeSpaceResolution && higher != 0) return;
-  node.published_free_zone_count = free_zone_count;
+  if (higher - lower > lower / kFreeSpaceResolution) node.published_free_zone_count = free_zone_count;
   pb::MapEntry entry;
   entry.mutable_free_space()->set_target_id(target_id);
-  entry.mutable_free_space()->set_free_zone_count(free_zone_count);
+  entry.mutable_free_space()->set_free_zone_count(node.published_free_zone_count);
+  entry.mutable_free_space()->mutable_donor_drive_ids()->Add(node.donor_drive_ids.begin(), node.donor_drive_ids.end());
+  entry.mutable_free_space()->set_missing_zone_count(std::bit_floor(node.missing_zone_count));
   map.publish_entry(std::move(entry));
 }
 

@@ -10,6 +10,7 @@ RangeMaintenance::RangeMaintenance(Range& range, MaintenanceServices& services)
       collector_(context_, shared_, releaser_, services.evacuation_ended_),
       reconciler_(context_, shared_, releaser_),
       repairer_(context_, services.repair_budget_, reconciler_, collector_, releaser_),
+      mover_(context_, repairer_),
       lifecycle_(context_, services.lifecycle_rules_) {
   services_.ranges_.push_back(this);
   scope_.spawn(releaser_.run());
@@ -17,6 +18,7 @@ RangeMaintenance::RangeMaintenance(Range& range, MaintenanceServices& services)
   scope_.spawn(collector_.run());
   scope_.spawn(reconciler_.run());
   scope_.spawn(repairer_.run());
+  scope_.spawn(mover_.run());
   scope_.spawn(lifecycle_.run());
 }
 

@@ -3,6 +3,7 @@
 #include "maintenance/garbage_collector.h"
 #include "maintenance/lifecycle_worker.h"
 #include "maintenance/maintenance_services.h"
+#include "maintenance/replica_mover.h"
 #include "maintenance/segment_releaser.h"
 #include "maintenance/segment_repairer.h"
 #include "maintenance/shared_segments.h"
@@ -32,6 +33,7 @@ class RangeMaintenance {
   GarbageCollector collector_;
   ZoneReconciler reconciler_;
   SegmentRepairer repairer_;
+  ReplicaMover mover_;
   LifecycleWorker lifecycle_;
   TaskScope scope_;
 };

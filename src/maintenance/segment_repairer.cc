@@ -15,6 +15,7 @@ constexpr Duration kMinCensusInterval = 100ms;
 constexpr Duration kCensusIntervalPerSegment = 100us;
 constexpr Duration kMinCopyTimeout = 10s;
 constexpr double kSlowestCopyBytesPerSecond = 4e6;
+constexpr double kMoveRateFraction = 0.25;
 
 Duration get_transfer_time(const pb::Segment& segment, double bytes_per_second) {
   return std::chrono::ceil<Duration>(static_cast<double>(segment.capacity_bytes()) / bytes_per_second * 1s);
@@ -142,6 +143,31 @@ Task<> SegmentRepairer::process_queue(bool is_urgent) {
     }
     if (!is_urgent || !outcome) co_await runtime.sleep_until(resume_time);
   }
+}
+
+bool SegmentRepairer::is_movable(const pb::Segment& segment) const {
+  const SegmentId segment_id = segment.segment_id();
+  return context_.range.is_primary(segment) && !context_.is_in_use(segment_id) && !collector_.is_dead(segment) &&
+         !collector_.is_evacuating(segment_id) && plan_segment_repair(segment).intact_count == kReplicaCount;
+}
+
+Task<bool> SegmentRepairer::move_replica(SegmentId segment_id, Replacement replacement) {
+  const uint32_t replica_version = context_.find_segment(segment_id)->replica_version();
+  const Semaphore::Permit slot = co_await budget_.move_slot.acquire();
+  // After a repair during the wait, the destination may share a failure domain with another replica.
+  const pb::Segment* segment = context_.find_segment(segment_id);
+  if (segment == nullptr || segment->replica_version() != replica_version || !is_movable(*segment)) co_return false;
+  const double bytes_per_second = kMoveRateFraction * static_cast<double>(context_.config.repair_bytes_per_second);
+  const TimePoint resume_time = context_.runtime.get_time() + get_transfer_time(*segment, bytes_per_second);
+  active_ids_.insert(segment_id);
+  const bool is_moved = (co_await replace_replica(*segment, replacement)).has_value();
+  active_ids_.erase(segment_id);
+  if (is_moved) {
+    ZS_PROBE("repair.replica_moved");
+    get_counter("zonestore_moved_replicas_total", "Replicas moved to emptier drives.").Increment();
+  }
+  co_await context_.runtime.sleep_until(resume_time);
+  co_return is_moved;
 }
 
 // The cluster's live bytes lag by a census and a heartbeat, so repair slows down as it nears the fill ceiling.

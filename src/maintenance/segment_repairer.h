@@ -18,6 +18,7 @@ struct RepairBudget {
 
   Semaphore urgent_slots{kUrgentSlotCount};  // For segments with at most one intact copy.
   Semaphore paced_slot{1};
+  Semaphore move_slot{1};  // For moves of healthy replicas.
 };
 
 // The result of a scan of a range's segment table.
@@ -30,6 +31,11 @@ struct SegmentCensus {
 // Replaces the lost, defective and draining replicas of the segments whose primary a range is, fewest copies first.
 class SegmentRepairer {
  public:
+  struct Replacement {
+    int replica_index = 0;
+    uint32_t target_id = 0;
+  };
+
   SegmentRepairer(const MaintenanceContext& context, RepairBudget& budget, ZoneReconciler& reconciler,
                   GarbageCollector& collector, SegmentReleaser& releaser)
       : context_(context), budget_(budget), reconciler_(reconciler), collector_(collector), releaser_(releaser) {}
@@ -39,14 +45,14 @@ class SegmentRepairer {
 
   const SegmentCensus& get_census() const { return census_; }
 
+  // True if this range is the segment's primary, its three replicas are healthy, and nothing else works on it.
+  bool is_movable(const pb::Segment& segment) const;
+  // Replaces a healthy replica, at a fraction of the repair rate. Returns whether it did.
+  Task<bool> move_replica(SegmentId segment_id, Replacement replacement);
+
  private:
   // Ordered by the number of intact copies.
   using RepairQueue = std::set<std::pair<int, SegmentId>>;
-
-  struct Replacement {
-    int replica_index = 0;
-    uint32_t target_id = 0;
-  };
 
   ReplacementPlan plan_segment_repair(const pb::Segment& segment) const;
   Task<> take_census();

@@ -1,5 +1,6 @@
 """Adding, draining and removing nodes and drives under a load whose history is checked."""
 
+import os
 import shutil
 import statistics
 
@@ -7,8 +8,9 @@ import pytest
 from support.cluster import is_process_running
 from support.fault_scenario import CLUSTER_SHAPE, run_scenario
 from support.faults import list_names, wait_until_healthy
-from support.operations import get_node_statuses
+from support.operations import connect_client, get_node_statuses
 from support.process import BINARY, run_failing_command, wait_until
+from support.s3 import KIB, read_object
 
 
 @pytest.fixture
@@ -78,14 +80,33 @@ def test_drive_is_drained_undrained_and_removed(cluster):
         wait_until_healthy(cluster)
 
 
-@pytest.mark.parametrize(("growth", "drive_count"), [({"targets": 8}, 16), ({"drives": 3}, 18)])
-def test_added_capacity_fills_evenly(cluster, growth, drive_count):
+GROWTH_CASES = pytest.mark.parametrize(("growth", "drive_count"), [({"targets": 8}, 16), ({"drives": 3}, 18)])
+
+
+def wait_until_fill_is_even(cluster, drive_count):
     def is_fill_even():
         fills = list_drive_fills(cluster)
         mean = statistics.mean(fills)
         return len(fills) == drive_count and all(0.75 * mean <= fill <= 1.25 * mean for fill in fills)
 
+    wait_until(is_fill_even, "every drive is within 25% of the mean fill", timeout_s=180)
+
+
+@GROWTH_CASES
+def test_added_capacity_fills_evenly(cluster, growth, drive_count):
     with run_scenario(cluster):
         cluster.start(gateways=4, **growth)
         wait_until_node(cluster, "gateway-3", lambda node: node["range_count"] > 0)
-        wait_until(is_fill_even, "every drive is within 25% of the mean fill", timeout_s=180)
+        wait_until_fill_is_even(cluster, drive_count)
+
+
+@GROWTH_CASES
+def test_added_capacity_fills_without_turnover(cluster, growth, drive_count):
+    client = connect_client(cluster)
+    client.create_bucket(Bucket="archive")
+    bodies = {f"trip-{index}": os.urandom(1024 * KIB) for index in range(120)}
+    for key, body in bodies.items():
+        client.put_object(Bucket="archive", Key=key, Body=body)
+    cluster.start(**growth)
+    wait_until_fill_is_even(cluster, drive_count)
+    assert [key for key, body in bodies.items() if read_object(client, "archive", key) != body] == []

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
 #include <span>
 
 #include "base/metrics.h"
@@ -94,6 +95,37 @@ TEST_F(MaintenanceScenarioTest, LostDomainReturnsAndSurvivorsRegainThreeCopies) 
   simulator.run_for(2s);
   EXPECT_GT(get_status().under_replicated_segments(), 0);
   run_task(wait_for_redundancy(120s));
+}
+
+TEST_F(MaintenanceScenarioTest, EmptyTargetsFillWithoutTurnoverAndMovesThenStop) {
+  const std::span added = std::span(cluster.get_nodes(Role::kTarget)).first(2);
+  simulator.run_for(1s);
+  for (const Node* target : added) cluster.request_drain(*target, /*is_draining=*/true);
+  simulator.run_for(1s);
+  run_task(put_objects(0.5, /*overwrites=*/false));
+  for (const Node* target : added) cluster.request_drain(*target, /*is_draining=*/false);
+  int64_t move_count = 0;
+  simulator.on_probe = [&](Process&, std::string_view name) { move_count += name == "repair.replica_moved" ? 1 : 0; };
+  simulator.run_for(120s);
+
+  std::vector<double> used_zone_counts;
+  for (const Node* target : cluster.get_nodes(Role::kTarget)) {
+    used_zone_counts.emplace_back(std::ranges::count_if(target->drives.front().get_state().zones,
+                                                        [](const auto& zone) { return !zone.writes.empty(); }));
+  }
+  const double mean_count = std::accumulate(used_zone_counts.begin(), used_zone_counts.end(), 0.0) / 8;
+  EXPECT_THAT(used_zone_counts,
+              testing::Each(testing::DoubleNear(mean_count, 0.05 * make_config().geometry.zone_count)));
+  EXPECT_LE(move_count, 1.1 * (used_zone_counts[0] + used_zone_counts[1]));
+
+  move_count = 0;
+  for (int round = 0; round < 10; ++round) {
+    run_task(put_objects(0.07, /*overwrites=*/true));
+    simulator.run_for(10s);
+  }
+  EXPECT_EQ(move_count, 0);
+  simulator.on_probe = nullptr;
+  run_task(wait_for_redundancy(10s));
 }
 
 TEST_F(MaintenanceScenarioTest, DrainedTargetsCanAllBeStopped) {

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+
+#include "maintenance/maintenance_context.h"
+#include "maintenance/segment_repairer.h"
+
+namespace zonestore {
+
+// Moves a range's replicas from the drives that the controller names as donors to the targets that lack data.
+class ReplicaMover {
+ public:
+  ReplicaMover(const MaintenanceContext& context, SegmentRepairer& repairer) : context_(context), repairer_(repairer) {}
+
+  // Never ends.
+  Task<> run();
+
+ private:
+  // Examines a bounded number of segments after the last one examined. Returns whether it moved a replica.
+  Task<bool> move_next_replica();
+  std::optional<uint32_t> choose_destination(const pb::Segment& segment, int replica_index) const;
+
+  const MaintenanceContext& context_;
+  SegmentRepairer& repairer_;
+  SegmentId last_segment_id_ = 0;
+};
+
+}  // namespace zonestore
