@@ -161,9 +161,11 @@ void DurabilityChecker::check_reset(Drive& drive, ZoneId zone_id) {
     for (const Replica* other : replicas_by_chunk_[chunk]) {
       if (other->is_reset) continue;
       // Two copies suffice if GC gave up this one while its target was lost, or if it moved data that had only two.
+      // A reset in a survivor's own failure domain removes no domain, even if it follows the lost target's reset.
       const auto omitted = omitted_target_ids_.find(other->header.segment_id());
       if (omitted != omitted_target_ids_.end() &&
-          (omitted->second == compute_node_id(drive.node->process.get_name()) || had_two_copies)) {
+          (omitted->second == compute_node_id(drive.node->process.get_name()) || had_two_copies ||
+           other->failure_domain == replica->failure_domain)) {
         required_count = kReplicaCount - 1;
       }
       domains.insert(other->failure_domain);
