@@ -131,6 +131,7 @@ void LogSegmentPool::add_closed_segment(const pb::LogSegment& segment) {
 Task<> LogSegmentPool::maintain_standbys(std::function<void()> on_segments_added) {
   while (true) {
     update_minimum_count();
+    update_space_scarcity();
     retire_unusable_segments();
     const std::vector<AllocatedSegment> standbys = co_await allocate_standbys();
     const std::vector<SegmentId> unused_ids = std::exchange(unused_ids_, {});
@@ -166,6 +167,17 @@ void LogSegmentPool::update_minimum_count() {
   rate_start_time_ = now;
 }
 
+void LogSegmentPool::update_space_scarcity() {
+  uint64_t free_count = 0;
+  uint64_t total_count = 0;
+  for (const auto& [target_id, target] : services_.view.get_targets()) {
+    if (!is_writable(target)) continue;
+    free_count += services_.targets.get_free_zone_count(target);
+    total_count += target.total_zone_count;
+  }
+  is_space_scarce_ = 4 * free_count < total_count;
+}
+
 void LogSegmentPool::retire_unusable_segments() {
   const auto is_leaving = [&](const pb::Replica& replica) {
     const ReplicaState state = services_.view.get_replica_state(replica);
@@ -173,7 +185,7 @@ void LogSegmentPool::retire_unusable_segments() {
   };
   const auto is_slow = [&](const pb::Replica& replica) { return services_.targets.is_slow(replica); };
   size_t unhealthy_count = 0;
-  size_t open_count = 0;
+  std::set<bool> open_classes;
   for (const auto& writable : std::vector(writable_)) {
     // Segments on a suspected target are kept for its return, up to a bound on the size of the root.
     const bool is_excess = !is_healthy(*writable) && ++unhealthy_count > (2 * minimum_count_) + kMaxCoverageCount;
@@ -183,8 +195,9 @@ void LogSegmentPool::retire_unusable_segments() {
     // While free zones are scarce, open segments keep select_segment() from opening others.
     const bool blocks_standbys =
         writable->occupies_zones() && std::ranges::any_of(writable->segment.replicas(), is_slow);
-    // Rounds return to the first open segment, so the zones that a hedge took would stay nearly empty.
-    const bool is_idle = writable->occupies_zones() && is_healthy(*writable) && ++open_count > 1 &&
+    // Rounds return to the first open segment of their age class, so a hedge's zones would stay nearly empty.
+    const bool is_idle = writable->occupies_zones() && is_healthy(*writable) &&
+                         !open_classes.insert(writable->age_class == AgeClass::kOld).second &&
                          services_.runtime.get_time() - writable->last_progress_time > kIdleHedgeTimeout;
     if (is_excess || is_sealed || blocks_standbys || is_idle ||
         std::ranges::any_of(writable->segment.replicas(), is_leaving)) {
@@ -237,7 +250,7 @@ size_t LogSegmentPool::count_regular_segments() const {
                                [&](const auto& segment) { return !segment->is_spare && is_healthy(*segment); });
 }
 
-std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records) {
+std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records, AgeClass age_class) {
   const auto can_use = [&](const WritableSegment& segment) {
     if (segment.is_slow) return false;
     if (!has_records || segment.occupies_zones()) return true;
@@ -248,8 +261,11 @@ std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records
     return open_count == 0 || free_zone_count >= kAmpleFreeZoneCount ||
            (open_count < kUsualOpenCount && free_zone_count > kSurvivorReserveZoneCount + 2);
   };
-  auto selected = std::ranges::find_if(
-      writable_, [&](const auto& segment) { return segment->occupies_zones() && is_healthy(*segment); });
+  const auto is_open = [&](const auto& segment) { return segment->occupies_zones() && is_healthy(*segment); };
+  auto selected = std::ranges::find_if(writable_, [&](const auto& segment) {
+    return (age_class == AgeClass::kAny || segment->age_class == AgeClass::kAny || segment->age_class == age_class) &&
+           is_open(segment);
+  });
   if (selected != writable_.end()) return *selected;
   // Standbys outnumber the free zones of a nearly full cluster, so each waits until GC has freed zones on its drives.
   const auto get_rank = [&](const WritableSegment& standby) {
@@ -259,6 +275,9 @@ std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records
   for (auto standby = writable_.begin(); standby != writable_.end(); ++standby) {
     const bool is_better = selected == writable_.end() || get_rank(**standby) > get_rank(**selected);
     if (is_better && is_healthy(**standby) && can_use(**standby)) selected = standby;
+  }
+  if (selected == writable_.end() || (*selected)->is_spare) {
+    if (const auto open = std::ranges::find_if(writable_, is_open); open != writable_.end()) return *open;
   }
   if (selected == writable_.end()) {
     selected = std::ranges::find_if(writable_, [&](const auto& segment) { return can_use(*segment); });

@@ -14,6 +14,9 @@
 
 namespace zonestore {
 
+// Which records a log segment is meant for. Any segment may hold any record.
+enum class AgeClass : uint8_t { kAny, kYoung, kOld };
+
 // A log segment of the current epoch that the root lists.
 struct WritableSegment {
   pb::Segment segment;
@@ -26,6 +29,7 @@ struct WritableSegment {
   bool is_slow = false;  // It passed the hedge delay, and is not used until its rounds have ended.
   bool is_full = false;  // It serves read barriers only.
   bool is_retired = false;
+  AgeClass age_class = AgeClass::kAny;
   bool is_spare = false;             // It exists to survive two failures, and is used only if no other standby can be.
   bool has_durable_records = false;  // A round with records has succeeded.
 
@@ -53,7 +57,7 @@ class LogSegmentPool {
   Task<> maintain_standbys(std::function<void()> on_segments_added);
 
   // Returns the segment for the next round, or null.
-  std::shared_ptr<WritableSegment> select_segment(bool has_records);
+  std::shared_ptr<WritableSegment> select_segment(bool has_records, AgeClass age_class);
   void mark_slow(WritableSegment& segment);
   // Retires the segment. The last one stays until there are new standbys, so that reads do not depend on etcd.
   void mark_full(WritableSegment& segment);
@@ -68,6 +72,8 @@ class LogSegmentPool {
   // The zones that the log leaves on each target. It is 0 once checkpoints have had time to use them and have freed
   // nothing, because then only a delete can.
   uint32_t get_reserve_zone_count() const;
+  // Whether fewer than a quarter of the cluster's zones are free. It may be a second old.
+  bool is_space_scarce() const { return is_space_scarce_; }
   bool is_listed(SegmentId segment_id) const;
   size_t get_retired_count() const { return retired_highest_lsns_.size(); }
   // Returns the retired segments that hold no record above `checkpoint_lsn`.
@@ -86,6 +92,7 @@ class LogSegmentPool {
   std::vector<const pb::Segment*> list_healthy_segments() const;
   size_t count_regular_segments() const;
   void update_minimum_count();
+  void update_space_scarcity();
   void retire_unusable_segments();
 
   SegmentServices& services_;
@@ -100,6 +107,7 @@ class LogSegmentPool {
   std::vector<SegmentId> spare_ids_;  // Among the latest result of allocate_standbys().
   std::set<SegmentId> failed_ids_;    // Retired segments whose zones hold only failed rounds, and are not yet reset.
   size_t minimum_count_;
+  bool is_space_scarce_ = false;
   size_t filled_count_ = 0;  // Since rate_start_time_.
   TimePoint rate_start_time_;
   TimePoint next_coverage_time_;

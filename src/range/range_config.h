@@ -21,6 +21,10 @@ struct RangeConfig {
   Duration witness_timeout = 100ms;
   Duration restarted_witness_timeout = 5s;
 
+  // Appends to young and to old trips go to separate segments, whose data then expires at more similar times.
+  // It costs an open segment and smaller rounds, so it needs a range of this size and a cluster that is 75% full.
+  size_t min_segments_to_separate_ages = 200;
+
   IndexOptions index;
 };
 

@@ -57,6 +57,9 @@ Result<uint64_t> RangeLog::submit_records(std::span<LogWrite> writes, KeyLocks::
     entry.header.set_payload_crc32c(write.payload_crc32c);
     entry.record.SerializeToString(entry.header.mutable_metadata());
     if (entry.record.has_chunk()) {
+      if (pool_.is_space_scarce() && state_.get_segments().size() >= config_.min_segments_to_separate_ages) {
+        entry.age_class = classify_chunk(entry.record);
+      }
       const pb::ChunkId& chunk = entry.record.chunk();
       entry.header.set_content_tag(
           compute_content_tag(entry.record.key(), chunk.id().version(), chunk.id().stream(), chunk.offset()));
@@ -119,6 +122,15 @@ Task<> RangeLog::send_rounds() {
   }
 }
 
+// An old trip is closed sooner than a young one, and a PUT is closed already.
+AgeClass RangeLog::classify_chunk(const pb::LogRecord& record) {
+  constexpr double kMedianStep = 1.005;
+  if (!record.has_update_object() && !record.put_object().is_appended()) return AgeClass::kOld;
+  const bool is_old = static_cast<double>(record.chunk().offset()) > median_append_offset_;
+  median_append_offset_ = std::max(1.0, median_append_offset_ * (is_old ? kMedianStep : 1 / kMedianStep));
+  return is_old ? AgeClass::kOld : AgeClass::kYoung;
+}
+
 bool RangeLog::has_unsent_records() {
   for (next_send_lsn_ = std::max(next_send_lsn_, committed_lsn_ + 1); next_send_lsn_ < get_next_lsn();
        ++next_send_lsn_) {
@@ -137,7 +149,9 @@ bool RangeLog::is_round_due(bool has_records) const {
 }
 
 bool RangeLog::start_round(TaskScope& scope) {
-  Round round{.segment = pool_.select_segment(has_unsent_records()), .start_time = services_.runtime.get_time()};
+  const bool has_records = has_unsent_records();
+  const AgeClass age_class = has_records ? find_entry(next_send_lsn_)->age_class : AgeClass::kAny;
+  Round round{.segment = pool_.select_segment(has_records, age_class), .start_time = services_.runtime.get_time()};
   if (!round.segment) {
     ZS_PROBE("log.no_segment");
     if (confirmed_round_id_ < required_round_id_ && !std::exchange(is_confirming_through_root_, true)) {
@@ -146,6 +160,7 @@ bool RangeLog::start_round(TaskScope& scope) {
     return false;
   }
   WritableSegment& segment = *round.segment;
+  if (segment.age_class == AgeClass::kAny) segment.age_class = age_class;
   if (segment.is_full && !is_round_due(/*has_records=*/false)) return false;
   pb::AppendRecordsRequest request;
   BufferChain payload;
@@ -171,18 +186,20 @@ bool RangeLog::start_round(TaskScope& scope) {
 bool RangeLog::add_unsent_records(Round& round, pb::AppendRecordsRequest& request, BufferChain& payload) {
   WritableSegment& segment = *round.segment;
   round.first_record_number = segment.next_record_number;
-  while (round.byte_count < kMaxRoundBytes && has_unsent_records()) {
-    Entry& entry = *find_entry(next_send_lsn_);
+  for (uint64_t lsn = next_send_lsn_; round.byte_count < kMaxRoundBytes && lsn < get_next_lsn(); ++lsn) {
+    Entry& entry = *find_entry(lsn);
+    const bool is_other_class = entry.age_class != AgeClass::kAny && entry.age_class != segment.age_class;
+    if (entry.sent_segment_id || entry.durable_location || (is_other_class && lsn != next_send_lsn_)) continue;
     const uint64_t footprint =
         get_record_footprint(entry.header.metadata().size(), entry.payload.size(), segment.segment.block_size());
     if (segment.used_bytes + footprint > segment.segment.capacity_bytes()) return true;
     segment.used_bytes += footprint;
-    segment.highest_lsn = std::max(segment.highest_lsn, next_send_lsn_);
+    segment.highest_lsn = std::max(segment.highest_lsn, lsn);
     entry.sent_segment_id = segment.segment.segment_id();
     entry.header.set_record_number(segment.next_record_number++);
     *request.add_records() = entry.header;
     payload.append(entry.payload);
-    round.lsns.push_back(next_send_lsn_);
+    round.lsns.push_back(lsn);
     round.byte_count += footprint;
   }
   return false;

@@ -69,6 +69,7 @@ class RangeLog {
     SegmentPin pin;
     std::optional<SegmentId> sent_segment_id;  // Of its latest round, unless that round failed or is slow.
     std::optional<RecordLocation> durable_location;
+    AgeClass age_class = AgeClass::kAny;
     Condition committed;
   };
 
@@ -84,6 +85,7 @@ class RangeLog {
   };
 
   Entry* find_entry(uint64_t lsn) { return lsn <= committed_lsn_ ? nullptr : &entries_[lsn - committed_lsn_ - 1]; }
+  AgeClass classify_chunk(const pb::LogRecord& record);
   bool has_unsent_records();
   bool is_round_due(bool has_records) const;
   bool start_round(TaskScope& scope);
@@ -112,6 +114,7 @@ class RangeLog {
   std::deque<Entry> entries_;   // From committed_lsn_ + 1.
   std::list<Round> rounds_;
   TimePoint last_commit_time_;
+  double median_append_offset_ = kMaxRecordPayloadSize;
   Condition work_arrived_;
 
   uint64_t last_round_id_ = 0;

@@ -23,6 +23,7 @@ GatewayConfig draw_gateway_config(Random& random) {
   GatewayConfig config;
   config.range.max_tail_records = random.draw_log_uniform(8, 1024);
   config.range.max_tail_segments = random.draw_log_uniform(2, 48);
+  config.range.min_segments_to_separate_ages = config.range.max_tail_segments;
   config.range.max_tail_age = random.draw_duration(1s, 16s);
   config.range.min_hedge_delay = random.draw_value<Duration>({500us, 25ms, 25ms});
   config.range.index = {.block_bytes = random.draw_log_uniform(256, 32 << 10),
