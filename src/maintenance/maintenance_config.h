@@ -17,8 +17,8 @@ enum class VictimPolicy : uint8_t {
 struct MaintenanceConfig {
   VictimPolicy victim_policy = VictimPolicy::kCostBenefit;
   // GC copies while a target has less than this fraction of its zones free above the level at which writes slow down.
-  double gc_free_fraction = 0.01;
-  size_t max_concurrent_evacuations = 3;  // Per range.
+  double gc_free_fraction = 0.015;
+  size_t max_concurrent_evacuations = 2;  // Per range.
   // One evacuation sorts the survivors of up to this many victims together.
   size_t max_group_size = 8;
   // The period of the scans of a range's segment table while nothing is urgent.

@@ -18,8 +18,8 @@ constexpr uint64_t kMaxBatchBytes = uint64_t{2} << 20;
 constexpr size_t kMaxBatchMetadataBytes = size_t{32} << 10;
 constexpr size_t kMoveMetadataBytes = 48;  // Without the key.
 // Per evacuation. Concurrent batches delay log appends, so they are used only while GC is behind.
-constexpr uint64_t kMaxConcurrentBatches = 3;
-constexpr double kConcurrentBatchPressure = 0.6;
+constexpr uint64_t kMaxConcurrentBatches = 2;
+constexpr double kConcurrentBatchPressure = 0.7;
 constexpr Duration kCopyTimeout = 5s;
 constexpr Duration kSuspicionDelay = 30ms;
 
