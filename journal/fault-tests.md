@@ -25,7 +25,7 @@ its full 400 ms append timeout. That append now ends as soon as its target stops
 | Before | 10 | 232 ms | 515 ms |
 | After | 12 | 134 ms | 196 ms |
 
-## Open: losing one of eight domains at 85% fill
+## Losing one of eight domains at 85% fill
 
 New data and GC survivors get three copies, and replace data that has two. At constant user bytes the survivors head for
 97%. Well before that, GC runs out of victims: three eighths of the segments have two copies, and collecting one gains
@@ -40,11 +40,10 @@ nothing until it is a third dead.
 A wrong guess: the second case stalls after 20 s, which is also when repair starts, so repair seemed to take the space.
 Lowering the repair ceiling by the reserves changed nothing (a stall after 18 s, against 21 s).
 
-Not tried: writing the survivors of a two-copy victim with two copies. It would reclaim that garbage, but breaks the rule
-that GC makes three durable copies before it releases a segment.
+The fix writes the survivors of a two-copy victim with two copies: see [garbage-collection.md](garbage-collection.md).
 
-The test first used the first row and wrote about half of the live bytes. It now uses the second row and writes a tenth,
-which is less strict. It still fails, and is marked as an expected failure.
+The test first used the first row and wrote about half of the live bytes. That cannot pass: 15 chunks fill a zone, so the
+live data alone would need 97% of the zones. It now uses the second row and writes a sixth, which is less strict.
 
 The test of gateway faults at 85% first offered 200 appends/s. File drives on a busy disk sustained less than that in this
 geometry, so it measured the machine. It now uses a closed loop, which saturates GC everywhere.

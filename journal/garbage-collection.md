@@ -57,7 +57,70 @@ Model with the generator's 1,024 open trips and fast vehicles:
 8% to 9% of GC's bytes crossed the network. With 12 targets, 6 ranges and 2 MiB zones, WA was 5.0 and the share 10%.
 The model at 4% explains only part of the real figure; imbalance between targets is an untested guess for the rest.
 Most of the unavailable space is per range (three reserved segments, up to six streams), so it shrinks with larger
-ranges. Not tried: a smaller `gc_free_fraction`, fewer streams, copying closed trips whole.
+ranges.
+
+## Sorting data by lifetime
+
+Trimming the reserves looked like the next step, but a second model (4,096 segments, 12 ranges with 4 triples each, 3%
+free) showed that the order of the data matters more. Each row changes the first:
+
+| Model | expiry | mixed | random |
+| --- | --- | --- | --- |
+| One victim at a time | 1.44 | 2.87 | 4.04 |
+| 1% free | 1.32 | 2.46 | 3.49 |
+| Greedy | 1.43 | 3.05 | 3.85 |
+| A second stream for objects past the usual lifetime | 1.43 | 2.61 | 4.13 |
+| With each log victim, copy one closed trip's chunks on that triple | 1.91 | 3.73 | 4.50 |
+| The same for all its closed trips | 3.27 | 4.33 | 4.63 |
+| Groups of exactly 8 victims, sorted by modification time | 1.61 | 2.17 | 3.62 |
+| Groups of up to 8 with similar scores, sorted by trip | 1.42 | 2.40 | 3.59 |
+| The same, sorted by modification time | 1.40 | 2.19 | 3.58 |
+| Separate log segments for young and old trips | 1.24 | 2.75 | 3.78 |
+| **The last two together** | 1.23 | 2.12 | 3.40 |
+
+Real runs on the benchmark shape at 85%, on a quiet machine. Each variant ran once, not alternately, for one closed loop
+and two windows of 4 s at 7,000 appends/s; ranges are over those. At 30% fill, p99 was 3.5 to 3.9 ms.
+
+| Variant | Deletion | WA | Remote | p99 at 7,000/s, ms |
+| --- | --- | --- | --- | --- |
+| One victim at a time, with packed records and fewer triples | mixed | 3.13 to 3.47 | 1% | 13, 34 |
+| Groups (c120a71, 3807d57); the host was contended | mixed | 2.19 to 2.64 | 1 to 5% | 11, 348 |
+| Groups; one batch of 2 MiB at a time, not two of 4; a stronger placement gain | mixed | 2.32 to 2.54 | 2 to 5% | 4.7, 4.7 |
+| Small batches, `gc_free_fraction` 1%, more concurrency (e161447, undone in c801b56) | mixed | 2.49 to 2.86 | 3 to 6% | 5.1, 29 |
+| The same | random | 4.43 to 5.15 | 8 to 9% | 33, 22 |
+| Groups | expiry | 1.41 to 1.46 | 0% | 4.4, 4.7 |
+| e161447, with young and old trips logged apart (ca1df50) | expiry | 1.22 to 1.28 | 0% | 4.6, 4.4 |
+
+Wrong guess: that fewer free zones would lower WA, as in the model. A group needs free zones before it frees any, so
+groups shrank. With `random` deletion the cluster saturates at 9,800 appends/s, against 14,300, and tails are not flat.
+At e161447, p99 was 5.3 ms while 5% of the data was deleted at once, and 4.2 ms during repair against 4.0 before it
+(after a shorter warm-up).
+
+The default small cluster has too few free zones for full groups. In closed loops on the loaded machine, `mixed` gave
+4.40 before these changes, 4.18 with packed records, 3.51 with groups too, and 3.09 to 3.64 with later variants; `expiry`
+gave 1.63 to 1.87. Doubling `gc_free_fraction` and throttling earlier gave 3.88 and 2.45.
+
+## Designs that lost
+
+| Design | Result | Code |
+| --- | --- | --- |
+| Copies through the gateway | Closed loop: 1,287 us of CPU per append, against 1,099 inside targets with the same batches. Every byte crosses the network four times | Added in 829ca67, removed in 0c03447 |
+| Copying one closed trip whole per group | Small cluster, `mixed`: WA 3.42 against 3.24, and 7% remote against 5%. It leaves garbage in many segments that are not yet worth collecting | The same commits |
+| Greedy, with groups | Small cluster: 3.62 against 3.55 for `mixed`, and 5.05 against 5.36 for `random` | Stays as `VictimPolicy::kGreedy` |
+
+## A lost failure domain
+
+After one of eight domains is lost at 85%, three eighths of the segments have two copies. Giving their survivors a third
+gains space only below two thirds live, so ingest stalled after 6% to 16% of a turnover. Near the repair ceiling those
+survivors now get two copies (d02ae39). The cost: if the lost target returns, its old copy is useless, and the data has
+two copies until repair ends.
+
+| 8 targets, 1 MiB zones, 16 KiB chunks | Live bytes replaced at the full rate | Afterwards |
+| --- | --- | --- |
+| 256 zones each | 28% (before: 6%) | About 40% of the rate at 51% replaced, 91% live |
+| 1,024 zones each | 46% | A fifth of the rate at 56% replaced, 94% live |
+
+A full turnover needs 97% plus 2% of record overhead, which no policy fits beside the reserves.
 
 ## Admission
 

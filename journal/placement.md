@@ -10,7 +10,7 @@ not show which target is overfilled.
 
 | Option | Result |
 | --- | --- |
-| Weighted random triples (`PlacementPolicy::kRandom`) | One range on 12 targets used over 200 of the 220 triples. Its GC traffic and repair speed have not been measured |
+| Weighted random triples (`PlacementPolicy::kRandom`) | One range on 12 targets used over 200 of the 220 triples. See the comparison below |
 | Targets on a circle, with triples a third of a turn apart | Not built: it balances exactly, but one new target moves every arc |
 | **Layers of disjoint triples, one preferred layer per range** | One range on 12 targets uses 4 triples. 320 targets have 3,427 triples in 32 layers, of which removing one target changes 248 |
 
@@ -24,3 +24,22 @@ every thread is balanced the cluster is, so the controller is not involved.
 - Eight targets do not divide into triples. In the simulator at 85% fill a range spread over 23 to 50 of the 56 triples,
   and 22% of GC's bytes were remote. Completing the stream with the fewest remote bytes, rather than the fullest one,
   gave 14%.
+- On six real targets each range still used all 20 triples: the log consumed the standbys that exist only to cover two
+  failures, and brief suspicions moved it to other layers. Those standbys now stay unused, and leftover targets rotate
+  over one triple (d579cb2). That gave 7 to 18 triples, and under 10% remote bytes on eight simulated targets. An eight
+  times stronger reaction to free zones added triples and did not lower write amplification.
+
+## Random against bounded triples
+
+One run each on the benchmark shape, with 7,000 appends/s offered, while one of 12 targets was killed and drained:
+
+| | Bounded | Random |
+| --- | --- | --- |
+| Appends/s | 6,900 to 7,000 | 400 to 2,200 |
+| GC bytes over the network | 3% to 8% | 32% to 43% |
+| Time to three copies | 22 s | 34 s |
+| Copied by repair; GC and deletes did the rest | 1.1 GB | 3.3 GB |
+| Sets of three failed targets that lose data (calculated) | 24 of 220, plus substitutes | Nearly all 220 |
+
+Random placement fell behind before the kill, and the cause was not profiled. Repair is paced per gateway thread, and
+this run does not show whether more sources would speed it up.

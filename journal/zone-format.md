@@ -47,3 +47,17 @@ the write to etcd. The drive therefore stores both a proposed and a confirmed ge
 
 `PowerLossTest` cuts power 2,000 times per block size, during appends, seals, resets and start-up. It checks that no
 acknowledged record is lost, no replica is reported as damaged, no drive becomes stale and no zone leaks.
+
+## Padded against packed records
+
+On 4 KiB blocks a 64 KiB chunk and its envelope take 68 KiB, which turns 85% fill into 90%. Records can span appends only
+if a zone has one append in flight, which the log cannot afford but GC and repair can. They write packed runs since
+ee1b285; its parent pads every record. Single `mixed` runs at 85% on the default small cluster:
+
+| Write amplification, one victim at a time | 512-byte blocks | 4 KiB blocks |
+| --- | --- | --- |
+| Padded | 4.40 | 15.5 |
+| Packed survivors | 4.18 | 7.4 |
+
+With groups of victims the last figure was 6.1, against 3.2 on 512-byte blocks, because log segments are still padded.
+A run can end within a record, so a scan no longer skips the stated length of a damaged record.

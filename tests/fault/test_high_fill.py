@@ -25,10 +25,10 @@ def test_ingest_continues_after_one_of_eight_domains_is_lost(start_cluster):
     """Neither repair nor garbage may take the space that ingest needs.
 
     New data has three copies and replaces data that has two, so a full turnover would fill the survivors to 97%. This
-    load replaces about a tenth of the data, with 64 chunks per zone as in the benchmark.
+    load replaces about a sixth of the data, with 64 chunks per zone as in the benchmark.
     """
     cluster = start_cluster(**CLUSTER_SHAPE, backend="memory")
-    arguments = [*LOAD_ARGUMENTS, "--rate=100", "--chunk-size=16KiB", "--max-object-size=16KiB"]
+    arguments = [*LOAD_ARGUMENTS, "--rate=150", "--chunk-size=16KiB", "--max-object-size=16KiB"]
     with run_fleet_load(cluster, arguments) as load:
         kill_nodes(cluster, ["target-0"])
         wait_until(lambda: "capacity_missing" in str(cluster.get_status()["problems"]), "status reports the capacity")
