@@ -208,7 +208,8 @@ Task<Result<void>> RangeAssigner::change_ranges(RangeChange change) {
 Task<Result<void>> RangeAssigner::close_and_replace(RangeChange change) {
   std::vector<Task<Result<pb::CloseRangeResponse>>> closes;
   closes.reserve(change.range_ids.size());
-  for (const uint64_t range_id : change.range_ids) closes.push_back(close_range(range_id));
+  const size_t added_count = change.children.size() - std::min(change.children.size(), change.range_ids.size());
+  for (const uint64_t range_id : change.range_ids) closes.push_back(close_range(range_id, added_count));
   const auto replies = co_await when_all(std::move(closes));
 
   const bool is_move = change.range_ids.size() == 1 && change.children.size() == 1;
@@ -248,7 +249,7 @@ Task<Result<void>> RangeAssigner::close_and_replace(RangeChange change) {
   co_return {};
 }
 
-Task<Result<pb::CloseRangeResponse>> RangeAssigner::close_range(uint64_t range_id) {
+Task<Result<pb::CloseRangeResponse>> RangeAssigner::close_range(uint64_t range_id, size_t added_range_count) {
   const RangeEntry* range = find_value(state_.ranges, range_id);
   if (range == nullptr || !range->root.has_owner()) {
     co_return make_error(ErrorCode::kUnavailable, "range_id={:016x} has no owner", range_id);
@@ -256,6 +257,7 @@ Task<Result<pb::CloseRangeResponse>> RangeAssigner::close_range(uint64_t range_i
   pb::CloseRangeRequest request;
   request.set_range_id(range_id);
   request.set_epoch(range->root.epoch());
+  request.set_added_range_count(added_range_count);
   ZS_CO_ASSIGN(auto reply, co_await call_rpc(state_.environment.transport, range->root.owner().address(), kCloseRange,
                                              request, kCloseTimeout));
   state_.install_root(reply.message.root(), reply.message.revision());

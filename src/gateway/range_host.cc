@@ -45,6 +45,7 @@ void RangeHost::register_handlers(RpcDispatcher& dispatcher) {
           co_return make_error(ErrorCode::kNotOwner, "epoch={} of range={:016x} is not serving here", request.epoch(),
                                request.range_id());
         }
+        ZS_CO_TRY(maintenance_.admit_ranges(request.added_range_count()));
         co_return co_await range->close();
       });
   dispatcher.register_handler(kSampleKeys,

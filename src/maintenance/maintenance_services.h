@@ -30,6 +30,7 @@ class MaintenanceServices final : public WriteAdmission {
   Task<Result<Semaphore::Permit>> admit_write(uint64_t payload_bytes, bool continues_body) override {
     return throttle_.admit_write(payload_bytes, continues_body, ranges_.size());
   }
+  Result<void> admit_ranges(uint32_t added_count) { return space_.admit_ranges(added_count); }
 
  private:
   friend class RangeMaintenance;

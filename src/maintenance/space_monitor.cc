@@ -56,6 +56,19 @@ bool SpaceMonitor::lacks_repair_space() {
   return get_live_fraction() >= config_.repair_fill_ceiling - (is_throttled ? kStrandedGarbageFraction : 0);
 }
 
+Result<void> SpaceMonitor::admit_ranges(uint32_t added_count) {
+  constexpr double kSegmentsPerAddedRange = 2 * kReservedSegmentsPerRange;
+  // GC keeps little headroom, so a cluster with many ranges lends a part of their reserve.
+  constexpr double kLentSegmentsPerRange = 0.5;
+  const double zone_bytes = std::max<double>(1, static_cast<double>(cluster_space_.capacity_bytes())) /
+                            std::max<double>(1, static_cast<double>(cluster_space_.total_zone_count()));
+  const double segment_count =
+      (get_headroom().bytes / zone_bytes) + (kLentSegmentsPerRange * cluster_space_.range_count());
+  if (segment_count >= kSegmentsPerAddedRange * added_count) return {};
+  return make_error(ErrorCode::kNoSpace, "spare_segment_count={:.0f} is too low for added_range_count={}",
+                    segment_count, added_count);
+}
+
 double SpaceMonitor::get_live_fraction() const {
   if (cluster_space_.capacity_bytes() == 0) return 0;
   return static_cast<double>(cluster_space_.live_bytes()) / static_cast<double>(cluster_space_.capacity_bytes());

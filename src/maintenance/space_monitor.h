@@ -41,6 +41,8 @@ class SpaceMonitor {
   bool is_cluster_full() const;
   // True if the cluster cannot afford the third copy of data that has lost one.
   bool lacks_repair_space();
+  // Errors: kNoSpace, if the free zones cannot supply the first segments and the reserve of that many more ranges.
+  Result<void> admit_ranges(uint32_t added_count);
 
   Watermarks get_watermarks(const TargetInfo& target) const;
   // Rises from 0 at the target's collect watermark to 1 at its reserve. 0 if it accepts no writes.
