@@ -119,8 +119,10 @@ void ActiveController::update_summary() {
   if (!summary_.is_fully_readable() || summary_.under_replicated_segments != previous_repair_count)
     repair_progress_time_ = state_.uptime;
   // Repair, and recovery's rewrites, may need the very failure domain or capacity that the stale drives occupy.
+  const bool should_await_target =
+      summary_.has_down_target && summary_.free_or_stale_domains.size() < kRequiredFailureDomainCount;
   const bool is_repair_blocked = compute_placeable_space(summary_.domain_free_zone_counts) < 1
-                                     ? summary_.awaits_only_placement
+                                     ? summary_.awaits_only_placement && !should_await_target
                                      : state_.uptime - repair_progress_time_ >= kBlockedRepairTimeout;
   if (!has_same_topology || (!summary_.is_fully_replicated() && !is_repair_blocked)) {
     stale_drives_needed_time_ = state_.uptime;

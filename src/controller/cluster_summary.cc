@@ -18,9 +18,12 @@ void add_target(ClusterSummary& summary, const NodeEntry& node) {
     summary.free_zone_count += drive.free_zone_count();
     summary.active_zone_limit += drive.max_active_zones() == 0 ? drive.total_zone_count() : drive.max_active_zones();
   }
-  summary.domain_free_zone_counts[node.record.failure_domain()] +=
+  const uint64_t free_zone_count =
       std::max<uint64_t>(summary.free_zone_count - previous_free_zone_count, kSurvivorReserveZoneCount) -
       kSurvivorReserveZoneCount;
+  summary.domain_free_zone_counts[node.record.failure_domain()] += free_zone_count;
+  if (free_zone_count > 0 || std::ranges::count(node.drives, pb::DRIVE_STATE_STALE, &pb::DriveReport::state) > 0)
+    summary.free_or_stale_domains.insert(node.record.failure_domain());
 }
 
 void add_gc_summary(pb::GcSummary& total, const pb::GcSummary& gc) {
