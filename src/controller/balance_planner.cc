@@ -30,6 +30,12 @@ BalancePlanner::BalancePlanner(const ClusterState& state)
     limit =
         std::min(limit, summary.active_zone_limit / kRequiredFailureDomainCount / config_.active_segments_per_range);
   }
+  // Each range costs about six segments, open or reserved. A very small cluster cannot afford that for idle ranges.
+  constexpr double kMinSegmentsPerIdleRange = 32;
+  const double segment_count = compute_placeable_space(summary.domain_capacity_bytes) *
+                               static_cast<double>(summary.zone_count) /
+                               std::max(1.0, static_cast<double>(summary.capacity_bytes));
+  idle_range_count_ = std::min(thread_count, static_cast<size_t>(segment_count / kMinSegmentsPerIdleRange));
   // A full cluster cannot build up the reserve of free zones that each additional range needs.
   constexpr double kFreeSegmentsPerRange = 4;
   const auto space_limit =
@@ -61,7 +67,8 @@ void BalancePlanner::plan_size_splits() {
   }
 }
 
-void BalancePlanner::plan_merges(size_t min_range_count) {
+void BalancePlanner::plan_merges(bool keeps_range_per_thread) {
+  const size_t min_range_count = keeps_range_per_thread ? idle_range_count_ : 1;
   const RangeEntry* left = nullptr;
   for (const auto& [start_key, range_id] : state_.range_ids) {
     const RangeEntry& right = state_.ranges.at(range_id);

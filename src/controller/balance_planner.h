@@ -21,8 +21,8 @@ class BalancePlanner {
   // Moves the ranges of draining and departing gateways.
   void plan_evacuations();
   void plan_size_splits();
-  // Merges small cold neighbours while more than `min_range_count` ranges exist.
-  void plan_merges(size_t min_range_count);
+  // Merges small cold neighbours. `keeps_range_per_thread` applies as far as the capacity allows.
+  void plan_merges(bool keeps_range_per_thread);
   // Moves one range to a thread that has none, or away from the gateway whose indexes use the most memory.
   void plan_memory_move();
 
@@ -53,6 +53,7 @@ class BalancePlanner {
   const BalancerConfig& config_;
   LoadModel model_;
   size_t range_count_;
+  size_t idle_range_count_ = 0;
   size_t capacity_range_limit_ = 0;
   size_t load_range_limit_ = 0;
   std::set<uint64_t> planned_range_ids_;

@@ -77,7 +77,7 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
     }
   }
   planner->plan_size_splits();
-  planner->plan_merges(sources.empty() ? model.get_threads().size() : 1);
+  planner->plan_merges(/*keeps_range_per_thread=*/sources.empty());
   if (planner->get_changes().empty()) planner->plan_memory_move();
 }
 
