@@ -56,8 +56,11 @@ void DurabilityChecker::parse_header(Drive& drive, ZoneId zone_id) {
   const uint64_t replica_id = header->replica().replica_id();
   const ZoneFormat format{header->drive().envelope_key(), replica_id,
                           drive.media->get_zone_table().get_geometry().block_size};
-  const auto [entry, is_new] = replicas_.try_emplace(
-      replica_id, Replica{.header = header->replica(), .format = format, .failure_domain = drive.node->failure_domain});
+  const auto [entry, is_new] =
+      replicas_.try_emplace(replica_id, Replica{.header = header->replica(),
+                                                .format = format,
+                                                .failure_domain = drive.node->failure_domain,
+                                                .target_id = compute_node_id(drive.node->process.get_name())});
   zone.replica = &entry->second;
   if (is_new) replicas_by_segment_[header->replica().segment_id()].push_back(zone.replica);
 }
@@ -160,12 +163,12 @@ void DurabilityChecker::check_reset(Drive& drive, ZoneId zone_id) {
     size_t required_count = kReplicaCount;
     for (const Replica* other : replicas_by_chunk_[chunk]) {
       if (other->is_reset) continue;
-      // Two copies suffice if GC gave up this one while its target was lost, or if it moved data that had only two.
-      // A reset in a survivor's own failure domain removes no domain, even if it follows the lost target's reset.
+      // Two copies suffice if GC gave up this segment's replica on a lost target, or if it moved data that had only
+      // two.
       const auto omitted = omitted_target_ids_.find(other->header.segment_id());
       if (omitted != omitted_target_ids_.end() &&
-          (omitted->second == compute_node_id(drive.node->process.get_name()) || had_two_copies ||
-           other->failure_domain == replica->failure_domain)) {
+          (std::ranges::count(replicas_by_segment_[segment_id], omitted->second, &Replica::target_id) > 0 ||
+           had_two_copies)) {
         required_count = kReplicaCount - 1;
       }
       domains.insert(other->failure_domain);

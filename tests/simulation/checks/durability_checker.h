@@ -46,6 +46,7 @@ class DurabilityChecker {
     pb::ReplicaHeader header;
     ZoneFormat format;
     size_t failure_domain = 0;
+    uint32_t target_id = 0;
     std::set<ChunkDigest> chunks;
     bool is_damaged = false;
     bool is_reset = false;
