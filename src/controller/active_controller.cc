@@ -7,6 +7,7 @@
 #include "cluster/coordinator_keys.h"
 #include "cluster/placeable_space.h"
 #include "controller/cluster_status.h"
+#include "controller/fill_balance.h"
 #include "controller/target_map.h"
 
 namespace zonestore {
@@ -114,11 +115,14 @@ void ActiveController::update_summary() {
   const uint64_t previous_repair_count = summary_.under_replicated_segments;
   summary_ = summarize_cluster(state_);
   space_ = make_cluster_space(state_, summary_);
+  plan_fill_balance(state_, summary_);
   if (!summary_.is_fully_readable() || summary_.under_replicated_segments != previous_repair_count)
     repair_progress_time_ = state_.uptime;
   // Repair, and recovery's rewrites, may need the very failure domain or capacity that the stale drives occupy.
+  const bool should_await_target =
+      summary_.has_down_target && summary_.free_or_stale_domains.size() < kRequiredFailureDomainCount;
   const bool is_repair_blocked = compute_placeable_space(summary_.domain_free_zone_counts) < 1
-                                     ? summary_.awaits_only_placement && !summary_.has_down_target
+                                     ? summary_.awaits_only_placement && !should_await_target
                                      : state_.uptime - repair_progress_time_ >= kBlockedRepairTimeout;
   if (!has_same_topology || (!summary_.is_fully_replicated() && !is_repair_blocked)) {
     stale_drives_needed_time_ = state_.uptime;
@@ -197,8 +201,10 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
   response.set_term(state_.term);
   *response.mutable_map() = state_.map.make_delta(request.map_version(), member.role);
   *response.mutable_directives() = make_directives(member);
-  if (member.role == pb::NODE_ROLE_GATEWAY && request.has_report() && !summary_.has_unknown_target) {
-    *response.mutable_directives()->mutable_space() = space_;
+  if (member.role == pb::NODE_ROLE_GATEWAY && request.has_report()) {
+    pb::ClusterSpace& space = *response.mutable_directives()->mutable_space();
+    if (!summary_.has_unknown_target) space = space_;
+    space.set_range_count(state_.ranges.size());
   }
   response.set_halt_reason(state_.halt_reason);
   response.set_may_exit(member.is_departing && may_exit(member));

@@ -15,6 +15,7 @@ constexpr Duration kMinCensusInterval = 100ms;
 constexpr Duration kCensusIntervalPerSegment = 100us;
 constexpr Duration kMinCopyTimeout = 10s;
 constexpr double kSlowestCopyBytesPerSecond = 4e6;
+constexpr double kMoveRateFraction = 0.25;
 
 Duration get_transfer_time(const pb::Segment& segment, double bytes_per_second) {
   return std::chrono::ceil<Duration>(static_cast<double>(segment.capacity_bytes()) / bytes_per_second * 1s);
@@ -144,6 +145,31 @@ Task<> SegmentRepairer::process_queue(bool is_urgent) {
   }
 }
 
+bool SegmentRepairer::is_movable(const pb::Segment& segment) const {
+  const SegmentId segment_id = segment.segment_id();
+  return context_.range.is_primary(segment) && !context_.is_in_use(segment_id) && !collector_.is_dead(segment) &&
+         !collector_.is_evacuating(segment_id) && plan_segment_repair(segment).intact_count == kReplicaCount;
+}
+
+Task<bool> SegmentRepairer::move_replica(SegmentId segment_id, Replacement replacement) {
+  const uint32_t replica_version = context_.find_segment(segment_id)->replica_version();
+  const Semaphore::Permit slot = co_await budget_.move_slot.acquire();
+  // After a repair during the wait, the destination may share a failure domain with another replica.
+  const pb::Segment* segment = context_.find_segment(segment_id);
+  if (segment == nullptr || segment->replica_version() != replica_version || !is_movable(*segment)) co_return false;
+  const double bytes_per_second = kMoveRateFraction * static_cast<double>(context_.config.repair_bytes_per_second);
+  const TimePoint resume_time = context_.runtime.get_time() + get_transfer_time(*segment, bytes_per_second);
+  active_ids_.insert(segment_id);
+  const bool is_moved = (co_await replace_replica(*segment, replacement)).has_value();
+  active_ids_.erase(segment_id);
+  if (is_moved) {
+    ZS_PROBE("repair.replica_moved");
+    get_counter("zonestore_moved_replicas_total", "Replicas moved to emptier drives.").Increment();
+  }
+  co_await context_.runtime.sleep_until(resume_time);
+  co_return is_moved;
+}
+
 // The cluster's live bytes lag by a census and a heartbeat, so repair slows down as it nears the fill ceiling.
 Duration SegmentRepairer::get_repair_interval(const pb::Segment& segment) const {
   const pb::ClusterSpace& cluster = context_.space.get_cluster_space();
@@ -158,9 +184,13 @@ Duration SegmentRepairer::get_repair_interval(const pb::Segment& segment) const 
 
 std::optional<SegmentRepairer::Replacement> SegmentRepairer::choose_replacement(const pb::Segment& segment,
                                                                                 const ReplacementPlan& plan) {
+  // Without writes, GC may settle at the throttle watermark. Taking one more zone raises its pressure.
+  constexpr Duration kMaxPlacementDelay = 5s;
+  const TimePoint now = context_.runtime.get_time();
+  const bool is_overdue = plan.is_urgent() || now - placement_failure_time_.value_or(now) >= kMaxPlacementDelay;
   const auto has_space = [&](const TargetInfo& target) {
     const Watermarks watermarks = context_.space.get_watermarks(target);
-    return context_.targets.get_free_zone_count(target) > (plan.is_urgent() ? watermarks.reserve : watermarks.throttle);
+    return context_.targets.get_free_zone_count(target) > (is_overdue ? watermarks.reserve : watermarks.throttle);
   };
   for (const int replica_index : plan.replaced_indexes) {
     // Replacing a defective replica frees its zone, so the fill ceiling does not apply.
@@ -178,8 +208,10 @@ std::optional<SegmentRepairer::Replacement> SegmentRepairer::choose_replacement(
     }
     PlacementState& state = context_.range.get_allocator().get_placement_state();
     if (const auto target_id = context_.placement.choose_replacement(state, kept_targets, has_space)) {
+      placement_failure_time_.reset();
       return Replacement{replica_index, *target_id};
     }
+    if (!placement_failure_time_) placement_failure_time_ = now;
   }
   return std::nullopt;
 }
@@ -195,7 +227,7 @@ Task<Result<void>> SegmentRepairer::replace_replica(pb::Segment segment, Replace
   request.set_record_limit(segment.record_limit());
   const Duration timeout = kMinCopyTimeout + get_transfer_time(segment, kSlowestCopyBytesPerSecond);
   const auto reply =
-      co_await context_.targets.call_responsive_target(replacement.target_id, kCopyReplica, request, timeout);
+      co_await context_.targets.call_responsive_target(request.destination(), kCopyReplica, request, timeout);
   if (!reply) {
     // The destination is an orphan, and a source may be defective.
     reconciler_.request_report(replacement.target_id);

@@ -23,6 +23,7 @@ constexpr Duration kCoverageRetryInterval = 30s;
 // More are opened only with ample free zones, so that hedging does not use up GC's reserve.
 constexpr size_t kUsualOpenCount = 3;
 constexpr uint32_t kAmpleFreeZoneCount = 12;
+constexpr Duration kIdleHedgeTimeout = 5s;
 
 bool has_target(const pb::Segment& segment, uint32_t target_id) {
   return std::ranges::any_of(segment.replicas(), [&](const auto& replica) { return replica.target_id() == target_id; });
@@ -45,6 +46,10 @@ std::vector<uint32_t> find_covering_targets(std::span<const pb::Segment* const> 
     }
   }
   return {};
+}
+
+void add_log_segments(pb::RangeRoot& root, std::span<const AllocatedSegment> segments) {
+  for (const AllocatedSegment& allocated : segments) *root.add_log_segments()->mutable_segment() = allocated.segment;
 }
 
 void remove_log_segments(pb::RangeRoot& root, std::span<const SegmentId> segment_ids) {
@@ -126,6 +131,7 @@ void LogSegmentPool::add_closed_segment(const pb::LogSegment& segment) {
 Task<> LogSegmentPool::maintain_standbys(std::function<void()> on_segments_added) {
   while (true) {
     update_minimum_count();
+    update_space_scarcity();
     retire_unusable_segments();
     const std::vector<AllocatedSegment> standbys = co_await allocate_standbys();
     const std::vector<SegmentId> unused_ids = std::exchange(unused_ids_, {});
@@ -140,7 +146,7 @@ Task<> LogSegmentPool::maintain_standbys(std::function<void()> on_segments_added
     shortage_reason_ = "etcd has not confirmed new log segments";
     const Result<void> listed = co_await root_store_.update_root([&](pb::RangeRoot& root) {
       remove_log_segments(root, unused_ids);
-      for (const AllocatedSegment& standby : standbys) *root.add_log_segments()->mutable_segment() = standby.segment;
+      add_log_segments(root, standbys);
     });
     if (!listed) co_return;
     shortage_reason_.clear();
@@ -161,13 +167,25 @@ void LogSegmentPool::update_minimum_count() {
   rate_start_time_ = now;
 }
 
+void LogSegmentPool::update_space_scarcity() {
+  uint64_t free_count = 0;
+  uint64_t total_count = 0;
+  for (const auto& [target_id, target] : services_.view.get_targets()) {
+    if (!is_writable(target)) continue;
+    free_count += services_.targets.get_free_zone_count(target);
+    total_count += target.total_zone_count;
+  }
+  is_space_scarce_ = 4 * free_count < total_count;
+}
+
 void LogSegmentPool::retire_unusable_segments() {
   const auto is_leaving = [&](const pb::Replica& replica) {
     const ReplicaState state = services_.view.get_replica_state(replica);
     return state == ReplicaState::kLost || state == ReplicaState::kDraining;
   };
-  const auto is_slow = [&](const pb::Replica& replica) { return services_.targets.is_slow(replica.target_id()); };
+  const auto is_slow = [&](const pb::Replica& replica) { return services_.targets.is_slow(replica); };
   size_t unhealthy_count = 0;
+  std::set<bool> open_classes;
   for (const auto& writable : std::vector(writable_)) {
     // Segments on a suspected target are kept for its return, up to a bound on the size of the root.
     const bool is_excess = !is_healthy(*writable) && ++unhealthy_count > (2 * minimum_count_) + kMaxCoverageCount;
@@ -177,7 +195,12 @@ void LogSegmentPool::retire_unusable_segments() {
     // While free zones are scarce, open segments keep select_segment() from opening others.
     const bool blocks_standbys =
         writable->occupies_zones() && std::ranges::any_of(writable->segment.replicas(), is_slow);
-    if (is_excess || is_sealed || blocks_standbys || std::ranges::any_of(writable->segment.replicas(), is_leaving)) {
+    // Rounds return to the first open segment of their age class, so a hedge's zones would stay nearly empty.
+    const bool is_idle = writable->occupies_zones() && is_healthy(*writable) &&
+                         !open_classes.insert(writable->age_class == AgeClass::kOld).second &&
+                         services_.runtime.get_time() - writable->last_progress_time > kIdleHedgeTimeout;
+    if (is_excess || is_sealed || blocks_standbys || is_idle ||
+        std::ranges::any_of(writable->segment.replicas(), is_leaving)) {
       retire_segment(writable->segment.segment_id());
     }
   }
@@ -187,7 +210,7 @@ uint32_t LogSegmentPool::get_min_free_zone_count(const WritableSegment& segment)
   uint32_t count = UINT32_MAX;
   for (const pb::Replica& replica : segment.segment.replicas()) {
     const TargetInfo* target = services_.view.find_target(replica.target_id());
-    count = std::min(count, target == nullptr ? 0 : services_.targets.get_free_zone_count(*target));
+    count = std::min(count, target == nullptr ? 0 : services_.targets.get_usable_zone_count(*target));
   }
   return count;
 }
@@ -202,16 +225,14 @@ bool LogSegmentPool::can_place_segment(uint32_t min_free_zone_count) const {
   std::set<std::string_view> domains;
   for (const auto& [target_id, target] : services_.view.get_targets()) {
     if (!is_writable(target) || services_.targets.is_suspected(target_id)) continue;
-    if (services_.targets.get_free_zone_count(target) >= min_free_zone_count) domains.insert(target.failure_domain);
+    if (services_.targets.get_usable_zone_count(target) >= min_free_zone_count) domains.insert(target.failure_domain);
     if (domains.size() == kReplicaCount) return true;
   }
   return false;
 }
 
 bool LogSegmentPool::is_healthy(const WritableSegment& segment) const {
-  const auto is_suspected = [&](const pb::Replica& replica) {
-    return services_.targets.is_suspected(replica.target_id());
-  };
+  const auto is_suspected = [&](const pb::Replica& replica) { return services_.targets.is_suspected(replica); };
   return !segment.is_slow && !segment.is_full && has_space(segment) &&
          std::ranges::none_of(segment.segment.replicas(), is_suspected);
 }
@@ -229,18 +250,22 @@ size_t LogSegmentPool::count_regular_segments() const {
                                [&](const auto& segment) { return !segment->is_spare && is_healthy(*segment); });
 }
 
-std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records) {
+std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records, AgeClass age_class) {
   const auto can_use = [&](const WritableSegment& segment) {
     if (segment.is_slow) return false;
     if (!has_records || segment.occupies_zones()) return true;
     const size_t open_count = std::ranges::count_if(writable_, &WritableSegment::occupies_zones);
     const uint32_t free_zone_count = get_min_free_zone_count(segment);
-    if (!is_healthy(segment)) return open_count < kUsualOpenCount && free_zone_count >= kAmpleFreeZoneCount;
+    if (!is_healthy(segment))
+      return open_count + failed_ids_.size() < kUsualOpenCount && free_zone_count >= kAmpleFreeZoneCount;
     return open_count == 0 || free_zone_count >= kAmpleFreeZoneCount ||
            (open_count < kUsualOpenCount && free_zone_count > kSurvivorReserveZoneCount + 2);
   };
-  auto selected = std::ranges::find_if(
-      writable_, [&](const auto& segment) { return segment->occupies_zones() && is_healthy(*segment); });
+  const auto is_open = [&](const auto& segment) { return segment->occupies_zones() && is_healthy(*segment); };
+  auto selected = std::ranges::find_if(writable_, [&](const auto& segment) {
+    return (age_class == AgeClass::kAny || segment->age_class == AgeClass::kAny || segment->age_class == age_class) &&
+           is_open(segment);
+  });
   if (selected != writable_.end()) return *selected;
   // Standbys outnumber the free zones of a nearly full cluster, so each waits until GC has freed zones on its drives.
   const auto get_rank = [&](const WritableSegment& standby) {
@@ -250,6 +275,9 @@ std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records
   for (auto standby = writable_.begin(); standby != writable_.end(); ++standby) {
     const bool is_better = selected == writable_.end() || get_rank(**standby) > get_rank(**selected);
     if (is_better && is_healthy(**standby) && can_use(**standby)) selected = standby;
+  }
+  if (selected == writable_.end() || (*selected)->is_spare) {
+    if (const auto open = std::ranges::find_if(writable_, is_open); open != writable_.end()) return *open;
   }
   if (selected == writable_.end()) {
     selected = std::ranges::find_if(writable_, [&](const auto& segment) { return can_use(*segment); });
@@ -275,6 +303,7 @@ void LogSegmentPool::retire_segment(SegmentId segment_id) {
   if (entry == writable_.end()) return;
   WritableSegment& segment = **entry;
   segment.is_retired = true;
+  if (segment.is_slow && segment.occupies_zones() && !segment.has_durable_records) failed_ids_.insert(segment_id);
   retired_highest_lsns_[segment_id] = segment.highest_lsn;
   if (segment.used_bytes * 2 > segment.segment.capacity_bytes()) ++filled_count_;
   if (segment.pending_round_count == 0) seal_retired_segment(segment);
@@ -316,6 +345,11 @@ void LogSegmentPool::release_unused_segment(SegmentId segment_id) {
   state_.remove_segment(segment_id);
 }
 
+void LogSegmentPool::remove_unlisted_segment(SegmentId segment_id) {
+  retired_highest_lsns_.erase(segment_id);
+  failed_ids_.erase(segment_id);
+}
+
 void LogSegmentPool::end_round(WritableSegment& segment) {
   segment.last_progress_time = services_.runtime.get_time();
   if (--segment.pending_round_count > 0) return;
@@ -326,7 +360,9 @@ void LogSegmentPool::end_round(WritableSegment& segment) {
 uint32_t LogSegmentPool::get_reserve_zone_count() const {
   constexpr Duration kCheckpointPriorityTime = 3s;
   const auto& start_time = zone_shortage_start_time_;
-  return start_time && services_.runtime.get_time() - *start_time >= kCheckpointPriorityTime ? 0 : kLogReserveZoneCount;
+  if (!start_time || services_.runtime.get_time() - *start_time < kCheckpointPriorityTime) return kLogReserveZoneCount;
+  ZS_PROBE("log.last_zone_allowed");
+  return 0;
 }
 
 bool LogSegmentPool::is_listed(SegmentId segment_id) const {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -12,6 +13,9 @@
 #include "segment/segment_services.h"
 
 namespace zonestore {
+
+// Which records a log segment is meant for. Any segment may hold any record.
+enum class AgeClass : uint8_t { kAny, kYoung, kOld };
 
 // A log segment of the current epoch that the root lists.
 struct WritableSegment {
@@ -25,6 +29,7 @@ struct WritableSegment {
   bool is_slow = false;  // It passed the hedge delay, and is not used until its rounds have ended.
   bool is_full = false;  // It serves read barriers only.
   bool is_retired = false;
+  AgeClass age_class = AgeClass::kAny;
   bool is_spare = false;             // It exists to survive two failures, and is used only if no other standby can be.
   bool has_durable_records = false;  // A round with records has succeeded.
 
@@ -35,6 +40,7 @@ struct WritableSegment {
 // Returns two targets that together hold a replica of each of `segments`, or nothing if no two do.
 std::vector<uint32_t> find_covering_targets(std::span<const pb::Segment* const> segments);
 
+void add_log_segments(pb::RangeRoot& root, std::span<const AllocatedSegment> segments);
 void remove_log_segments(pb::RangeRoot& root, std::span<const SegmentId> segment_ids);
 
 // Keeps standby segments listed in the root ahead of the log's need.
@@ -51,7 +57,7 @@ class LogSegmentPool {
   Task<> maintain_standbys(std::function<void()> on_segments_added);
 
   // Returns the segment for the next round, or null.
-  std::shared_ptr<WritableSegment> select_segment(bool has_records);
+  std::shared_ptr<WritableSegment> select_segment(bool has_records, AgeClass age_class);
   void mark_slow(WritableSegment& segment);
   // Retires the segment. The last one stays until there are new standbys, so that reads do not depend on etcd.
   void mark_full(WritableSegment& segment);
@@ -66,11 +72,13 @@ class LogSegmentPool {
   // The zones that the log leaves on each target. It is 0 once checkpoints have had time to use them and have freed
   // nothing, because then only a delete can.
   uint32_t get_reserve_zone_count() const;
+  // Whether fewer than a quarter of the cluster's zones are free. It may be a second old.
+  bool is_space_scarce() const { return is_space_scarce_; }
   bool is_listed(SegmentId segment_id) const;
   size_t get_retired_count() const { return retired_highest_lsns_.size(); }
   // Returns the retired segments that hold no record above `checkpoint_lsn`.
   std::vector<SegmentId> list_removable_segments(uint64_t checkpoint_lsn) const;
-  void remove_unlisted_segment(SegmentId segment_id) { retired_highest_lsns_.erase(segment_id); }
+  void remove_unlisted_segment(SegmentId segment_id);
   // Why the pool may be empty.
   const std::string& get_shortage_reason() const { return shortage_reason_; }
 
@@ -84,6 +92,7 @@ class LogSegmentPool {
   std::vector<const pb::Segment*> list_healthy_segments() const;
   size_t count_regular_segments() const;
   void update_minimum_count();
+  void update_space_scarcity();
   void retire_unusable_segments();
 
   SegmentServices& services_;
@@ -96,7 +105,9 @@ class LogSegmentPool {
   // Retired segments in which no record can commit. They leave the root without a checkpoint.
   std::vector<SegmentId> unused_ids_;
   std::vector<SegmentId> spare_ids_;  // Among the latest result of allocate_standbys().
+  std::set<SegmentId> failed_ids_;    // Retired segments whose zones hold only failed rounds, and are not yet reset.
   size_t minimum_count_;
+  bool is_space_scarce_ = false;
   size_t filled_count_ = 0;  // Since rate_start_time_.
   TimePoint rate_start_time_;
   TimePoint next_coverage_time_;

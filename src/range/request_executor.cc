@@ -26,6 +26,10 @@ bool adds_data(const pb::RangeRequest& request) {
   return request.has_write() || request.has_begin_body() || request.has_stage_body() || request.has_create_multipart();
 }
 
+bool continues_body(const pb::RangeRequest& request) {
+  return request.has_stage_body() || request.write().body().has_upload();
+}
+
 }  // namespace
 
 RequestExecutor::RequestExecutor(Runtime& runtime, pb::KeyInterval interval, WriteAdmission& admission,
@@ -68,8 +72,8 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_query(const pb::R
 Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_mutation(const pb::RangeRequest& request,
                                                                         const BufferChain& payload) {
   // A refusal matters only if the request turns out to write: a retried append succeeds on a full cluster.
-  Result<void> admission;
-  if (adds_data(request)) admission = co_await admission_.admit_write(payload.size());
+  Result<Semaphore::Permit> admission;
+  if (adds_data(request)) admission = co_await admission_.admit_write(payload.size(), continues_body(request));
 
   std::optional lock = co_await locks_.lock_key(request.key());
   const bool is_pipelined = is_unconditional_put(request);
@@ -89,7 +93,7 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_mutation(const pb
                          request, payload);
   }));
   if (plan.writes.empty()) co_return Answer{.response = std::move(plan.response)};
-  ZS_CO_TRY(std::move(admission));
+  if (!admission) co_return std::unexpected(std::move(admission).error());
   if (log_.get_stall_duration() > kMaxLogStall) {
     ZS_PROBE("write.refused_by_stalled_log");
     co_return make_error(ErrorCode::kUnavailable, "writes are refused: {}", log_.get_stall_reason());
@@ -97,11 +101,15 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_mutation(const pb
 
   // No validation reads staged chunks, so the requests of one body need not wait for each other.
   if (request.has_stage_body()) lock.emplace();
-  ZS_CO_ASSIGN(const uint64_t lsn, log_.submit_records({plan.writes.data(), plan.writes.size()},
-                                                       is_pipelined ? lock->retain_entry() : *std::move(lock)));
+  std::optional<KeyLocks::Lock> submission_lock;
   if (is_pipelined) {
-    lock->user->pipelined_put = {.last_lsn = lsn, .version = plan.response.object().version()};
-    lock.reset();
+    submission_lock.emplace(std::move(*lock));
+    lock.emplace(submission_lock->retain_entry());
+  }
+  ZS_CO_ASSIGN(const uint64_t lsn, log_.submit_records({plan.writes.data(), plan.writes.size()}, *std::move(lock)));
+  if (submission_lock) {
+    submission_lock->user->pipelined_put = {.last_lsn = lsn, .version = plan.response.object().version()};
+    submission_lock.reset();
   }
   ZS_CO_TRY(co_await log_.wait_for_commit(lsn));
   co_return Answer{.response = std::move(plan.response), .has_committed = true};

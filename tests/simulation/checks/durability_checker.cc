@@ -43,6 +43,7 @@ void DurabilityChecker::replace_drive(const SimulatedMedia& media, const std::fu
   for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) declare_zone_damaged(media, zone_id);
   replace();
   std::ranges::fill(drive.zones, Zone());
+  drive.has_damaged_superblock = false;
 }
 
 void DurabilityChecker::parse_header(Drive& drive, ZoneId zone_id) {
@@ -55,8 +56,11 @@ void DurabilityChecker::parse_header(Drive& drive, ZoneId zone_id) {
   const uint64_t replica_id = header->replica().replica_id();
   const ZoneFormat format{header->drive().envelope_key(), replica_id,
                           drive.media->get_zone_table().get_geometry().block_size};
-  const auto [entry, is_new] = replicas_.try_emplace(
-      replica_id, Replica{.header = header->replica(), .format = format, .failure_domain = drive.node->failure_domain});
+  const auto [entry, is_new] =
+      replicas_.try_emplace(replica_id, Replica{.header = header->replica(),
+                                                .format = format,
+                                                .failure_domain = drive.node->failure_domain,
+                                                .target_id = compute_node_id(drive.node->process.get_name())});
   zone.replica = &entry->second;
   if (is_new) replicas_by_segment_[header->replica().segment_id()].push_back(zone.replica);
 }
@@ -149,6 +153,9 @@ void DurabilityChecker::check_reset(Drive& drive, ZoneId zone_id) {
                         replica->header.segment_id());
   if (checks_roots_ && list_root_replica_ids().contains(replica->header.replica_id()))
     report_reset("which a root lists");
+  const SegmentId segment_id = replica->header.segment_id();
+  const bool had_two_copies = omitted_target_ids_.contains(segment_id) ||
+                              std::ranges::any_of(replicas_by_segment_[segment_id], &Replica::is_damaged);
   for (const ChunkDigest& chunk : replica->chunks) {
     const auto write = acknowledged_chunks_.find(chunk);
     if (write == acknowledged_chunks_.end()) continue;
@@ -156,10 +163,12 @@ void DurabilityChecker::check_reset(Drive& drive, ZoneId zone_id) {
     size_t required_count = kReplicaCount;
     for (const Replica* other : replicas_by_chunk_[chunk]) {
       if (other->is_reset) continue;
-      // Two copies suffice if GC gave up this one while its target was lost, or if it moved data that had only two.
+      // Two copies suffice if GC gave up this segment's replica on a lost target, or if it moved data that had only
+      // two.
       const auto omitted = omitted_target_ids_.find(other->header.segment_id());
-      if (omitted != omitted_target_ids_.end() && (omitted->second == compute_node_id(drive.node->process.get_name()) ||
-                                                   omitted_target_ids_.contains(replica->header.segment_id()))) {
+      if (omitted != omitted_target_ids_.end() &&
+          (std::ranges::count(replicas_by_segment_[segment_id], omitted->second, &Replica::target_id) > 0 ||
+           had_two_copies)) {
         required_count = kReplicaCount - 1;
       }
       domains.insert(other->failure_domain);
@@ -217,6 +226,10 @@ std::optional<std::string> DurabilityChecker::find_under_replicated_chunk(bool i
     }
   }
   if (!includes_all_records) return std::nullopt;
+  for (const uint64_t replica_id : list_root_replica_ids()) {
+    if (const auto entry = replicas_.find(replica_id); entry != replicas_.end() && entry->second.is_damaged)
+      return fmt::format("a root lists a damaged replica of segment_id={:x}", entry->second.header.segment_id());
+  }
   for (const auto& [segment_id, replicas] : replicas_by_segment_) {
     const auto intact = std::ranges::find_if(
         replicas, [](const Replica* replica) { return !replica->is_damaged && !replica->is_reset; });
@@ -239,9 +252,9 @@ std::optional<std::string> DurabilityChecker::find_leaked_zone() const {
   size_t index_zone_count = 0;
   for (const Drive& drive : drives_) {
     const std::string& name = drive.node->process.get_name();
-    // These drives wait for an operator. One that lost every zone header looks foreign.
+    // A drive that lost every zone header looks foreign, and waits for an operator.
     const pb::DriveState state = drive.node->get_reported_state(*drive.media);
-    if (state == pb::DRIVE_STATE_FAILED || (state == pb::DRIVE_STATE_FOREIGN && drive.has_damaged_superblock)) continue;
+    if (state == pb::DRIVE_STATE_FOREIGN && drive.has_damaged_superblock) continue;
     size_t anonymous_zone_count = 0;
     for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) {
       const ZoneInfo zone = drive.media->get_zone_table().get_zone_info(zone_id);

@@ -23,6 +23,7 @@ GatewayConfig draw_gateway_config(Random& random) {
   GatewayConfig config;
   config.range.max_tail_records = random.draw_log_uniform(8, 1024);
   config.range.max_tail_segments = random.draw_log_uniform(2, 48);
+  config.range.min_segments_to_separate_ages = config.range.max_tail_segments;
   config.range.max_tail_age = random.draw_duration(1s, 16s);
   config.range.min_hedge_delay = random.draw_value<Duration>({500us, 25ms, 25ms});
   config.range.index = {.block_bytes = random.draw_log_uniform(256, 32 << 10),
@@ -79,6 +80,7 @@ ClusterConfig draw_cluster_config(Random& random, bool has_minimal_capacity) {
       config.target_count * config.drive_count >= 8 ? random.draw_value({6, 14}) : 14;
   config.controller.restart_grace_period = random.draw_duration(1s, 20s);
   config.controller.drive_persist_interval = random.draw_duration(2s, 30s);
+  config.controller.fill_balance_delay = config.controller.restart_grace_period / 8;
   config.controller.balancer = draw_balancer_config(random, segment_count);
   return config;
 }

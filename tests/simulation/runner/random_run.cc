@@ -204,11 +204,13 @@ class RandomRun {
 
     // Repair stops at a fill ceiling, so it needs free space.
     begin_phase("repair");
+    // A body that completed after its key was read may occupy a quarter of the cluster.
+    if (config_.workload.max_body_size > kMaxRecordPayloadSize)
+      objects = co_await harness_.read_all_objects(kFailoverTimeout);
     uint64_t kept_bytes = 0;
     for (auto& [name, size] : objects) {
       kept_bytes += size;
-      if (kept_bytes > config_.cluster.get_usable_bytes() / (injector_.has_lost_target() ? 16 : 5))
-        scope.spawn(delete_object(std::move(name)));
+      if (kept_bytes > config_.cluster.get_usable_bytes() / 5) scope.spawn(delete_object(std::move(name)));
     }
     co_await scope.join_tasks();
     if (config_.workload.max_body_size > kMaxRecordPayloadSize || config_.fill_fraction > 0) {
