@@ -9,7 +9,9 @@ namespace {
 // A larger round saves little more per byte, and its payloads leave the cache.
 constexpr uint64_t kEfficientRoundBytes = uint64_t{256} << 10;
 constexpr int kIntervalPerLatency = 4;
-constexpr Duration kMaxLatencySample = 10ms;
+// Faster rounds show that processors are idle, so a wait would cost more throughput than it saves.
+constexpr Duration kMinPacedLatency = 600us;
+constexpr Duration kMaxLatencySample = 3ms;
 
 }  // namespace
 
@@ -33,6 +35,7 @@ void RoundPacer::end_round(uint64_t request_count, Duration latency) {
 }
 
 TimePoint RoundPacer::get_send_time(Duration max_interval) const {
+  if (mean_latency_ < kMinPacedLatency) return {};
   if (queued_count_ == 0 || queued_count_ >= expected_count_ || queued_bytes_ >= kEfficientRoundBytes) return {};
   return last_start_time_ + std::min(kIntervalPerLatency * mean_latency_, max_interval);
 }

@@ -9,7 +9,7 @@ namespace zonestore {
 // Group commit: delays a round so that more requests share its six messages (journal/hot-path.md).
 //
 // A round waits only until as many requests are queued as were recently concurrent, so a sequential client never
-// waits. The wait is also proportional to the latency of rounds, so it is short unless processors or drives are busy.
+// waits. Nor does any round wait unless recent ones were slow, as they are when processors or drives are busy.
 class RoundPacer {
  public:
   // Counts a write or a read barrier that needs a round.

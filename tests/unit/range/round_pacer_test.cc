@@ -39,10 +39,10 @@ TEST_F(RoundPacerTest, DelaysRoundUntilUsualConcurrencyIsQueued) {
   EXPECT_EQ(get_delay(), 0ms);
 }
 
-TEST_F(RoundPacerTest, ShortensDelayWhenRoundsAreFast) {
+TEST_F(RoundPacerTest, DoesNotDelayWhenRoundsAreFast) {
   run_rounds(4, 100us);
   add_requests(1);
-  EXPECT_LE(get_delay(), 400us);
+  EXPECT_EQ(get_delay(), 0ms);
 }
 
 TEST_F(RoundPacerTest, DoesNotDelayLargePayload) {
