@@ -25,6 +25,8 @@ constexpr double kMaxUtilization = 0.95;
 constexpr double kMaxCheckpointUtilization = 0.5;
 // A victim that would exceed the network budget is ranked as if this many times as much space were in better victims.
 constexpr double kNetworkPenalty = 8;
+// Below the pressure at which WriteThrottle lowers its rate, so that writes never wait for a cheaper victim.
+constexpr double kMaxNetworkPenaltyPressure = 0.5;
 // A victim joins a group if its score is at most this far below that of the group's leader: a factor of three.
 constexpr double kGroupScoreRange = 1.6 * kScorePerDoubling;
 // A group prefers to end near the end of a survivor segment: leaving one empty costs as much as this many victims gain.
@@ -210,6 +212,7 @@ std::optional<GarbageCollector::Candidate> GarbageCollector::choose_victim() {
   // Victims in progress count as better ones. Every range has them, hence the division by this range's size.
   const double pending_fraction = (0.1 + (0.3 * static_cast<double>(active_ids_.size()))) /
                                   static_cast<double>(context_.range.get_segments().size() + 1);
+  const bool can_wait = context_.space.get_headroom().get_pressure() < kMaxNetworkPenaltyPressure;
   auto best = candidates_.end();
   double best_ratio = 1;
   for (auto candidate = candidates_.begin(); candidate != candidates_.end(); ++candidate) {
@@ -217,7 +220,7 @@ std::optional<GarbageCollector::Candidate> GarbageCollector::choose_victim() {
     const double pressure = segment == nullptr ? 0 : context_.space.get_segment_pressure(*segment);
     if (pressure == 0 || !is_available(candidate->segment_id)) continue;
     double ratio = (candidate->better_fraction + pending_fraction) / get_threshold_fraction(pressure);
-    if (ratio < best_ratio && segment->kind() != pb::SEGMENT_KIND_CHECKPOINT &&
+    if (ratio < best_ratio && can_wait && segment->kind() != pb::SEGMENT_KIND_CHECKPOINT &&
         !writer_.is_within_network_budget(*segment)) {
       ratio *= kNetworkPenalty;
     }
