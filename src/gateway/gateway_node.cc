@@ -19,7 +19,7 @@ struct GatewayNode::Components {
                          .thread_index = config.thread_index,
                          .endpoint = config.endpoint}};
   TargetMonitor targets{runtime, environment.transport, membership};
-  Placement placement{runtime, membership, targets, config.placement_policy};
+  Placement placement{runtime, membership, targets};
   RecordReader reader{runtime, membership, targets};
   SegmentServices segments{runtime, membership, targets, placement, reader};
   MaintenanceServices maintenance{environment, segments, config.maintenance};

@@ -19,7 +19,6 @@ struct GatewayConfig {
 
   uint64_t read_ahead_bytes = uint64_t{256} << 20;  // For all of the thread's readers.
   Duration bucket_refresh_interval = 2s;
-  PlacementPolicy placement_policy = PlacementPolicy::kBoundedTriples;
   RangeConfig range;
   MaintenanceConfig maintenance;
 };

@@ -94,7 +94,7 @@ Result<TargetTriple> Placement::choose_targets(PlacementState& state, const Plac
   }
   // A preferred target receives data that it already holds, which does not count toward its share.
   const size_t preferred_count = chosen.size();
-  if (chosen.empty() && policy_ == PlacementPolicy::kBoundedTriples) {
+  if (chosen.empty()) {
     chosen = choose_bounded_triple(candidates, state.layer_seed);
   }
   complete_triple(chosen, candidates);
@@ -178,9 +178,6 @@ Placement::Candidates Placement::list_candidates(PlacementState& state) {
     ++member_index;
   }
   assign_strides(candidates);
-  if (policy_ == PlacementPolicy::kRandom) {
-    for (Candidate& candidate : candidates) candidate.pass = -std::log(draw_uniform(runtime_)) * candidate.stride;
-  }
   return candidates;
 }
 

@@ -39,13 +39,6 @@ struct PlacementHint {
   std::optional<uint32_t> lost_target_id;
 };
 
-enum class PlacementPolicy : uint8_t {
-  kBoundedTriples,
-  // Gives a lost target the most repair sources. Not the default, because GC copies then cross the network and almost
-  // any three failures lose a segment. Use it if repair time matters most (journal/placement.md).
-  kRandom,
-};
-
 // What Placement remembers about one range.
 struct PlacementState {
   uint64_t layer_seed = 0;  // Selects the layer of triples that the range uses when it can.
@@ -60,9 +53,8 @@ struct PlacementState {
 // targets are never chosen.
 class Placement {
  public:
-  Placement(Runtime& runtime, ClusterView& view, TargetMonitor& targets,
-            PlacementPolicy policy = PlacementPolicy::kBoundedTriples)
-      : runtime_(runtime), view_(view), targets_(targets), policy_(policy) {}
+  Placement(Runtime& runtime, ClusterView& view, TargetMonitor& targets)
+      : runtime_(runtime), view_(view), targets_(targets) {}
 
   // Errors: kUnavailable if fewer than three failure domains are usable.
   Result<TargetTriple> choose_targets(PlacementState& state, const PlacementHint& hint = {});
@@ -100,7 +92,6 @@ class Placement {
   Runtime& runtime_;
   ClusterView& view_;
   TargetMonitor& targets_;
-  PlacementPolicy policy_;
   std::optional<uint64_t> topology_version_;
   std::vector<TripleMember> members_;              // Every target in the view, up or down.
   std::vector<std::vector<TargetTriple>> layers_;  // Each is built on first use.

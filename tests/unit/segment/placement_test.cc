@@ -60,13 +60,6 @@ TEST_F(PlacementTest, RangeUsesFiveTriplesOfEightTargets) {
   expect_even_fill(0.75, 0.005);
 }
 
-TEST_F(PlacementTest, RandomPolicyUsesMostTriples) {
-  add_domains(std::vector<size_t>(12, 1));
-  Placement random_placement(runtime, view, monitor, PlacementPolicy::kRandom);
-  EXPECT_GT(place_segments(2000, random_placement).size(), 200);
-  expect_even_fill(0.5, 0.05);
-}
-
 TEST_F(PlacementTest, FillsUnequalDomainsEvenly) {
   add_domains({5, 4, 3, 2, 1, 1});
   place_segments(4800, placement);
