@@ -98,7 +98,8 @@ At e161447, p99 was 5.3 ms while 5% of the data was deleted at once, and 4.2 ms 
 
 The default small cluster has too few free zones for full groups. In closed loops on the loaded machine, `mixed` gave
 4.40 before these changes, 4.18 with packed records, 3.51 with groups too, and 3.09 to 3.64 with later variants; `expiry`
-gave 1.63 to 1.87. Doubling `gc_free_fraction` and throttling earlier gave 3.88 and 2.45.
+gave 1.63 to 1.87. Doubling `gc_free_fraction` and throttling earlier gave 3.88 and 2.45. The final settings gave 3.31
+and 1.53 at 2,500 appends/s; they were not run together on the benchmark shape.
 
 ## Designs that lost
 

@@ -10,7 +10,7 @@ not show which target is overfilled.
 
 | Option | Result |
 | --- | --- |
-| Weighted random triples (`PlacementPolicy::kRandom`) | One range on 12 targets used over 200 of the 220 triples. See the comparison below |
+| Weighted random triples (added in 612382f, removed in c020f3c) | One range on 12 targets used over 200 of the 220 triples. See the comparison below |
 | Targets on a circle, with triples a third of a turn apart | Not built: it balances exactly, but one new target moves every arc |
 | **Layers of disjoint triples, one preferred layer per range** | One range on 12 targets uses 4 triples. 320 targets have 3,427 triples in 32 layers, of which removing one target changes 248 |
 
@@ -41,5 +41,11 @@ One run each on the benchmark shape, with 7,000 appends/s offered, while one of 
 | Copied by repair; GC and deletes did the rest | 1.1 GB | 3.3 GB |
 | Sets of three failed targets that lose data (calculated) | 24 of 220, plus substitutes | Nearly all 220 |
 
-Random placement fell behind before the kill, and the cause was not profiled. Repair is paced per gateway thread, and
-this run does not show whether more sources would speed it up.
+Repair is paced per gateway thread, so this run does not show whether more sources would speed it up.
+
+The low rate exposed a bug: GC postponed victims that exceeded its network budget until writes were already throttled.
+It hit bounded triples too. On 48 targets of 256 zones, the fix (0697e9e) raised a closed loop from 1,570 to 4,120
+appends/s, and the remote share from 28% to 35%. With it, on 12 targets and a loaded machine, both placements reached
+3,200 appends/s; random had 32% remote bytes against 5%, and 359 us of target CPU per append against 312.
+
+Open: a range with many more triples than open survivor segments, as on those 48 targets, misses the 10% budget.
