@@ -55,11 +55,37 @@ A separate reserve for recovery's rewrite (log 2, survivors 3) was tried and rem
 were refused, and storing records in the root made it unnecessary.
 
 After these fixes seeds 1 to 10,000 passed, at 0.23 CPU-seconds each on a loaded machine, and executed 131 of 134 probes.
-Of 12,000 further seeds, three failed through a mistake in the simulator, and two (31189, 38455) are the known failures
-in docs/simulator.md. Another 12,000 found the bug in rebuilt roots, four more rewrites without space (50958, 52601,
+Of 12,000 further seeds, three failed through a mistake in the simulator, and two (31189, 38455) ran out of zones. Another 12,000 found the bug in rebuilt roots, four more rewrites without space (50958, 52601,
 54322, 59382), one more full cluster that lost a target (61087), and 56076, where recovery lacked a third failure domain
-for a reason not yet found. Not tried for the rewrites: bounding the segments with uncommitted records while zones are
-scarce, or freeing dead segments before the rewrite.
+for a reason that the next section gives.
+
+## The last failures: running out of zones
+
+Each known class turned out to have a cause well before the step that failed.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Recovery's rewrite had no zones (52601, 59382) | After a target crashed, each failed segment stopped counting as open. The log tried every standby on that target: 84 and 124 failed appends, up to 50 segments | Failed segments count against the bound until they are reset |
+| The same, for any long tail with damaged replicas | The rewrite needed all its zones before it freed one | It lists its copies in the root and resets their sources in steps |
+| The reserve was gone before any fault (3709) | Probably a burst of 1.1 MiB requests, admitted against one reading of the free zones | Uncommitted payloads count as occupied |
+| A full cluster lost a target, and deletes timed out (2930, 4915, 13048, 46476) | The controller's counts lag by a heartbeat. It split one range into three or four just as the cluster became full | The owner, whose counts are current, refuses the split |
+| Recovery lacked a third domain (56076) | A new controller restarted the grace period of a lost target, and a down target forbade erasing a stale drive | Erase it if that yields three domains |
+| Writes refused at 12% full (13965) | Four ranges each kept three nearly empty log segments from hedges | Retire them after 5 s |
+| Repair or writes did not resume on 45 remaining segments (8714, 37961) | The open and reserved segments of four idle ranges took over half | Idle ranges merge down to one per 32 segments |
+| A reset left two domains (2290) | GC wrote two copies, one in the very domain that it omitted | Two-copy streams exclude that domain |
+
+Failures were too rare to compare fixes by, so a near miss was counted instead: the probe `log.last_zone_allowed`, which
+runs after 3 s without a free zone. Of the seeds up to 27,000 that fill the cluster to 85% or more, about 145 reached it
+before owners refused splits, and 22 after. The other fixes were not measured separately.
+
+Options that were considered and not built:
+
+- Serving without the rewrite, and leaving the record to repair. A GET would return data with fewer than three copies, and
+  later acknowledged records would depend on that part of the log.
+- Committing deletes to the root when no zone is free. A rebuild after the loss of etcd would bring those objects back.
+- A higher floor for GC. Below it, a cluster whose segments all hold some live data could never free one.
+
+The first fix for 56076 ignored down targets altogether. A unit test showed that it erased a drive to no purpose.
 
 ## Mistakes in the simulator
 
@@ -77,4 +103,7 @@ These changed a check or a schedule, so each is listed with its reason. [A revie
 | A rollback restored the image of a foreign drive, which no operator then wiped | A foreign drive is not rolled back |
 | Zones stayed in use on a failed drive | The leak check skips drives that wait for an operator |
 | Two more targets were stopped while damage was still undetected | The run first waits for heartbeats, for stale drives and for a scrub |
+| Two targets were stopped while a root's segment had bit rot that the status did not yet show | The run waits until no root lists a damaged replica |
+| Repair had no space: a 2.4 MB append completed after the run had chosen what to delete | It reads the sizes again once the clients have ended |
+| The exemption for two-copy survivors depended on the order of a victim's three resets | It applies to the whole victim |
 | A restored etcd brought back a drain, a cluster id from before a rebuild, or met a heartbeat duplicated across the restart | The run undrains, takes a new snapshot, and waits out the delays |
