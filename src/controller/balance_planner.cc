@@ -18,6 +18,9 @@ constexpr double kTargetLoadRatio = 1.04;
 // A change must bring every thread that it affects below this share of the source's load.
 constexpr double kRequiredLoadRatio = 0.93;
 constexpr double kMaxMemoryRatio = 1.25;
+// Each change loads the index again. This bounds the mean rate at which a range does so because of its load.
+constexpr double kMaxReloadBytesPerSecond = 8e6;
+constexpr double kUrgentRangeLoadRatio = 2;
 
 }  // namespace
 
@@ -119,7 +122,7 @@ bool BalancePlanner::plan_load_move(MemberId source) {
   const double source_load = threads.at(source).load;
   double best_peak = kRequiredLoadRatio * source_load;
   const RangeEntry* best = nullptr;
-  for (const RangeEntry* range : get_measured_ranges(source)) {
+  for (const RangeEntry* range : get_rebalanceable_ranges(source)) {
     const double destination_load = usage.load + range->meter.get_load();
     const double peak = std::max(source_load - range->meter.get_load(), destination_load);
     if (peak < best_peak && destination_load <= config_.overload_ratio * model_.get_mean().load) {
@@ -132,7 +135,7 @@ bool BalancePlanner::plan_load_move(MemberId source) {
 }
 
 std::vector<uint64_t> BalancePlanner::choose_window(MemberId source) const {
-  const std::vector<const RangeEntry*> ranges = get_measured_ranges(source);
+  const std::vector<const RangeEntry*> ranges = get_rebalanceable_ranges(source);
   if (ranges.empty()) return {};
   const RangeEntry* busiest = std::ranges::max(ranges, {}, [](const auto* range) { return range->meter.get_load(); });
   std::vector<uint64_t> window = {busiest->root.range_id()};
@@ -141,8 +144,8 @@ std::vector<uint64_t> BalancePlanner::choose_window(MemberId source) const {
   const auto get_load = [&](auto position) { return state_.ranges.at(position->second).meter.get_load(); };
   while (window.size() < kMaxWindowSize &&
          choose_destinations(window, kMaxChildCount).level > kTargetLoadRatio * model_.get_mean().load) {
-    const bool has_left = first != state_.range_ids.begin() && is_measured(std::prev(first)->second);
-    const bool has_right = end != state_.range_ids.end() && is_measured(end->second);
+    const bool has_left = first != state_.range_ids.begin() && is_rebalanceable(std::prev(first)->second);
+    const bool has_right = end != state_.range_ids.end() && is_rebalanceable(end->second);
     if ((!has_left && !has_right) || range_count_ + kMaxChildCount <= load_range_limit_) break;
     if (has_left && (!has_right || get_load(std::prev(first)) < get_load(end))) {
       window.insert(window.begin(), (--first)->second);
@@ -213,10 +216,18 @@ bool BalancePlanner::is_measured(uint64_t range_id) const {
          model_.get_threads().contains(range.get_owner_id());
 }
 
-std::vector<const RangeEntry*> BalancePlanner::get_measured_ranges(MemberId owner) const {
+bool BalancePlanner::is_rebalanceable(uint64_t range_id) const {
+  if (!is_measured(range_id)) return false;
+  const RangeEntry& range = state_.ranges.at(range_id);
+  const ResourceUsage usage = get_range_usage(range);
+  return usage.index_bytes <= kMaxReloadBytesPerSecond * to_seconds(range.meter.get_measured_time()) ||
+         usage.load >= kUrgentRangeLoadRatio * model_.get_mean().load;
+}
+
+std::vector<const RangeEntry*> BalancePlanner::get_rebalanceable_ranges(MemberId owner) const {
   std::vector<const RangeEntry*> ranges;
   for (const auto& [range_id, range] : state_.ranges) {
-    if (range.get_owner_id() == owner && is_measured(range_id)) ranges.push_back(&range);
+    if (range.get_owner_id() == owner && is_rebalanceable(range_id)) ranges.push_back(&range);
   }
   return ranges;
 }

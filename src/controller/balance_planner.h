@@ -44,7 +44,8 @@ class BalancePlanner {
 
   bool is_changeable(uint64_t range_id) const;
   bool is_measured(uint64_t range_id) const;
-  std::vector<const RangeEntry*> get_measured_ranges(MemberId owner) const;
+  bool is_rebalanceable(uint64_t range_id) const;
+  std::vector<const RangeEntry*> get_rebalanceable_ranges(MemberId owner) const;
   Destinations choose_destinations(const std::vector<uint64_t>& window, size_t max_count) const;
   void add_move(const RangeEntry& range, MemberId destination);
   void add_change(RangeChange change);

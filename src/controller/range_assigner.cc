@@ -206,11 +206,8 @@ Task<Result<void>> RangeAssigner::change_ranges(RangeChange change) {
 }
 
 Task<Result<void>> RangeAssigner::close_and_replace(RangeChange change) {
-  std::vector<Task<Result<pb::CloseRangeResponse>>> closes;
-  closes.reserve(change.range_ids.size());
   const size_t added_count = change.children.size() - std::min(change.children.size(), change.range_ids.size());
-  for (const uint64_t range_id : change.range_ids) closes.push_back(close_range(range_id, added_count));
-  const auto replies = co_await when_all(std::move(closes));
+  const auto replies = co_await close_ranges(change.range_ids, added_count);
 
   const bool is_move = change.range_ids.size() == 1 && change.children.size() == 1;
   CoordinatorTransaction transaction;
@@ -247,6 +244,33 @@ Task<Result<void>> RangeAssigner::close_and_replace(RangeChange change) {
     if (range != nullptr) range->meter = LoadMeter(change.children[index].load);
   }
   co_return {};
+}
+
+// A range with most of the load closes before the others. Its thread may be saturated, and a closed range that waited
+// for it would be assigned again, which fails the change.
+Task<std::vector<Result<pb::CloseRangeResponse>>> RangeAssigner::close_ranges(std::vector<uint64_t> range_ids,
+                                                                              size_t added_range_count) {
+  constexpr double kDominantLoadShare = 0.75;
+  const auto get_load = [&](uint64_t range_id) {
+    const RangeEntry* range = find_value(state_.ranges, range_id);
+    return range == nullptr ? 0 : range->meter.get_load();
+  };
+  double total_load = 0;
+  for (const uint64_t range_id : range_ids) total_load += get_load(range_id);
+  const uint64_t busiest_id = std::ranges::max(range_ids, {}, get_load);
+  std::optional<Result<pb::CloseRangeResponse>> busiest_reply;
+  if (get_load(busiest_id) > kDominantLoadShare * total_load) {
+    busiest_reply = co_await close_range(busiest_id, added_range_count);
+    if (!*busiest_reply) co_return {*busiest_reply};
+  }
+  const auto close_once = [&](uint64_t range_id) -> Task<Result<pb::CloseRangeResponse>> {
+    if (busiest_reply && range_id == busiest_id) co_return *busiest_reply;
+    co_return co_await close_range(range_id, added_range_count);
+  };
+  std::vector<Task<Result<pb::CloseRangeResponse>>> closes;
+  closes.reserve(range_ids.size());
+  for (const uint64_t range_id : range_ids) closes.push_back(close_once(range_id));
+  co_return co_await when_all(std::move(closes));
 }
 
 Task<Result<pb::CloseRangeResponse>> RangeAssigner::close_range(uint64_t range_id, size_t added_range_count) {

@@ -47,6 +47,8 @@ class RangeAssigner {
   Task<> assign_batch(std::vector<Assignment> batch);
   Task<Result<void>> commit_assignments(std::vector<Assignment> batch);
   Task<Result<void>> close_and_replace(RangeChange change);
+  Task<std::vector<Result<pb::CloseRangeResponse>>> close_ranges(std::vector<uint64_t> range_ids,
+                                                                 size_t added_range_count);
   Task<Result<pb::CloseRangeResponse>> close_range(uint64_t range_id, size_t added_range_count);
   Task<Result<void>> commit_roots(CoordinatorTransaction transaction, std::vector<pb::RangeRoot> roots);
   Task<> open_range(pb::OpenRangeRequest request);
