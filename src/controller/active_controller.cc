@@ -205,6 +205,7 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
     pb::ClusterSpace& space = *response.mutable_directives()->mutable_space();
     if (!summary_.has_unknown_target) space = space_;
     space.set_range_count(state_.ranges.size());
+    space.set_gateway_thread_count(space_.gateway_thread_count());
   }
   response.set_halt_reason(state_.halt_reason);
   response.set_may_exit(member.is_departing && may_exit(member));

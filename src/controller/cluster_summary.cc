@@ -70,6 +70,8 @@ pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSumm
   space.set_free_bytes(summary.free_bytes);
   space.set_live_bytes(summary.live_bytes);
   space.set_range_count(state.ranges.size());
+  space.set_gateway_thread_count(std::ranges::count_if(
+      state.members, [](const auto& entry) { return entry.second.role == pb::NODE_ROLE_GATEWAY; }));
   space.set_is_provisional(summary.has_down_target || !summary.awaits_only_placement);
   for (const auto& [id, member] : state.members) {
     if (member.liveness == Liveness::kUp) add_gc_summary(*space.mutable_gc(), member.gc);

@@ -55,7 +55,10 @@ struct GatewayNode::Components {
     joined.notify_all();
     if (!identity) co_return;
     membership.start_heartbeats([this] { return make_report(); },
-                                [this](const pb::Directives& directives) { maintenance.apply_directives(directives); });
+                                [this](const pb::Directives& directives) {
+                                  maintenance.apply_directives(directives);
+                                  ranges.set_gateway_thread_count(directives.space().gateway_thread_count());
+                                });
     co_await buckets.refresh_buckets(config.bucket_refresh_interval);
   }
 };

@@ -11,6 +11,11 @@ namespace {
 constexpr Duration kForwardTimeout = 5s;
 constexpr Duration kOwnerCheckInterval = 100ms;
 constexpr Duration kMaxRetryDelay = 100ms;
+// The payload bytes that all threads together may have in flight to one owner. Each gets an equal share, and at least
+// kMinWindowBytes. Otherwise a hot range saturates its owner's link, and then can neither commit nor split.
+constexpr uint64_t kOwnerWindowBytes = uint64_t{24} << 20;
+constexpr uint64_t kMinWindowBytes = uint64_t{64} << 10;
+constexpr uint64_t kMinRequestBytes = uint64_t{16} << 10;  // A smaller request counts as this size.
 
 }  // namespace
 
@@ -49,7 +54,15 @@ Task<Result<pb::RangeResponse>> RangeClient::forward_request(const pb::RangeRequ
                                                              const BufferChain& payload, std::string address) {
   std::optional<Result<WithPayload<pb::RangeResponse>>> reply;
   Condition replied;
+  auto& windows = payload.empty() ? metadata_windows_ : payload_windows_;
+  Semaphore& window = windows.try_emplace(address, kOwnerWindowBytes).first->second;
+  const uint64_t share_count = std::min<uint64_t>(gateway_thread_count_, kOwnerWindowBytes / kMinWindowBytes);
+  const uint64_t window_bytes = std::min(std::max(payload.size(), kMinRequestBytes) * share_count, kOwnerWindowBytes);
+  bool is_sent = false;
   const auto call_owner = [&]() -> Task<> {
+    Semaphore::Permit permit = window.try_acquire(window_bytes);
+    if (!permit) permit = co_await window.acquire(window_bytes);
+    is_sent = true;
     reply.emplace(
         co_await call_rpc(environment_.transport, address, kExecuteRequest, request, kForwardTimeout, payload));
     replied.notify_all();
@@ -62,6 +75,7 @@ Task<Result<pb::RangeResponse>> RangeClient::forward_request(const pb::RangeRequ
   while (true) {
     co_await replied.wait_for(environment_.runtime, kOwnerCheckInterval);
     if (reply) break;
+    if (!is_sent) co_return make_error(ErrorCode::kUnavailable, "its owner has a backlog of forwarded requests");
     if (has_moved) {
       ZS_PROBE("gateway.forward_abandoned");
       co_return make_error(ErrorCode::kUnknownOutcome, "the key's range failed over while its owner had the request");

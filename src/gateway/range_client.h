@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "cluster/cluster_view.h"
 #include "cluster/node_environment.h"
 #include "protocol/range.pb.h"
@@ -20,6 +22,8 @@ class RangeClient {
   // Follows the range to a new owner. A mutation is sent again only if it provably did not execute.
   Task<Result<pb::RangeResponse>> send_request(const pb::RangeRequest& request, const BufferChain& payload);
 
+  void set_gateway_thread_count(uint32_t count) { gateway_thread_count_ = std::max(count, 1U); }
+
  private:
   Task<Result<pb::RangeResponse>> send_to_owner(const pb::RangeRequest& request, const BufferChain& payload);
   Task<Result<pb::RangeResponse>> forward_request(const pb::RangeRequest& request, const BufferChain& payload,
@@ -28,6 +32,10 @@ class RangeClient {
   NodeEnvironment environment_;
   ClusterView& view_;
   RangeHost& host_;
+  uint32_t gateway_thread_count_ = 1;
+  // By owner address. Requests without a payload have their own window, because writes may wait for free zones.
+  std::map<std::string, Semaphore> payload_windows_;
+  std::map<std::string, Semaphore> metadata_windows_;
 };
 
 }  // namespace zonestore
