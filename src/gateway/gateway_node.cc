@@ -19,7 +19,7 @@ struct GatewayNode::Components {
                          .thread_index = config.thread_index,
                          .endpoint = config.endpoint}};
   TargetMonitor targets{runtime, environment.transport, membership};
-  Placement placement{runtime, membership, targets, config.placement_policy};
+  Placement placement{runtime, membership, targets};
   RecordReader reader{runtime, membership, targets};
   SegmentServices segments{runtime, membership, targets, placement, reader};
   MaintenanceServices maintenance{environment, segments, config.maintenance};
@@ -55,7 +55,10 @@ struct GatewayNode::Components {
     joined.notify_all();
     if (!identity) co_return;
     membership.start_heartbeats([this] { return make_report(); },
-                                [this](const pb::Directives& directives) { maintenance.apply_directives(directives); });
+                                [this](const pb::Directives& directives) {
+                                  maintenance.apply_directives(directives);
+                                  ranges.set_gateway_thread_count(directives.space().gateway_thread_count());
+                                });
     co_await buckets.refresh_buckets(config.bucket_refresh_interval);
   }
 };
