@@ -16,6 +16,21 @@ are at 60%.
 The profile of appends, early on: socket copies 21%, wake-ups and context switches 10%, `operator new` 7%, copies in
 user space 5%, CRCs 4%. No other function reached 1%.
 
+## Result
+
+be5c1f6 with and without all the changes, in three alternating runs on new clusters. R was 208 to 232 µs. Both append
+targets and the main job's are missed. The main job was measured for 6 s after half of the usual warm-up, at a write
+amplification of 2.3 to 2.4.
+
+| Workload | Before | After | Median in R |
+| --- | --- | --- | --- |
+| Appends, random gateway | 523, 506, 544 | 406, 396, 433 | 1.8 |
+| Appends, owner | 465, 458, 456 | 347, 356, 360 | 1.6 |
+| Main job, 85% full | 976, 1,016, 1,007 | 841, 829, 871 | 3.8 |
+| HEAD, 512 in flight on 60,000 objects | 106, 106, 108 | 83, 74, 71 | |
+| 4 KiB GET, the same | 172, 164, 189 | 155, 143, 135 | |
+| LIST of 1,000, the same | 2,631, 1,638, 2,441 | 1,633, 1,780, 1,511 | |
+
 ## Kept
 
 Each cell removes one change from a build that has the others. The host was contended during the first column.
