@@ -14,6 +14,7 @@ inline uint64_t derive_id(uint64_t seed, uint64_t index) {
   return XXH3_64bits_withSeed(&index, sizeof(index), seed) | 1;
 }
 
+// A seeded source of the distributions that workloads draw from. Not thread-safe.
 class Random {
  public:
   explicit Random(uint64_t seed) : engine_(seed) {}

@@ -39,7 +39,7 @@ Result<ClusterFile> read_cluster_file(const std::string& directory) {
   }
 }
 
-Result<pb::ClusterStatus> fetch_status(const std::string& directory) {
+Result<pb::ClusterStatus> fetch_local_cluster_status(const std::string& directory) {
   Settings settings;
   ZS_TRY(load_settings_file(directory + "/cluster.toml", settings));
   EventLoop loop;
@@ -108,7 +108,7 @@ Result<WorkloadDefinition> define_fleet_for_cluster(FleetOptions options, const 
     if (arguments.directory.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "--fill needs --dir or --capacity; or pass --live-bytes");
     }
-    ZS_ASSIGN(const pb::ClusterStatus status, fetch_status(arguments.directory));
+    ZS_ASSIGN(const pb::ClusterStatus status, fetch_local_cluster_status(arguments.directory));
     capacity_bytes = static_cast<double>(status.capacity_bytes());
     used_bytes = static_cast<double>(status.live_bytes());
   }

@@ -10,6 +10,7 @@
 #include <cstdlib>
 
 #include "http/client.h"
+#include "s3/auth/credentials.h"
 #include "s3/text.h"
 
 namespace zonestore {
@@ -17,8 +18,6 @@ namespace {
 
 using Values = std::vector<std::string>;
 using Kind = SettingDefinition::Kind;
-
-constexpr size_t kMinSecretLength = 16;
 
 auto assign_text(std::string& field) {
   return [&field](const Values& values) -> Result<void> {

@@ -11,7 +11,7 @@
 namespace zonestore {
 
 // Verifies a suspicion about a peer with probes on the control lane. An overloaded peer still answers those, so
-// overload alone causes no complaint to the controller.
+// overload alone causes no report to the controller.
 class PeerMonitor {
  public:
   // `on_failure` is called when a peer becomes unresponsive.

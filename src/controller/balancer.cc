@@ -14,9 +14,9 @@ namespace {
 
 constexpr double kMinFreeSegmentCount = 3;  // And one more per range.
 // A changed range abandons its partly filled segments, which GC must copy. So load causes no change while the free
-// zones are near the reserve at which writes stop, and fewer changes while they are not ample.
+// zones are near the reserve at which writes stop, and fewer changes below the higher threshold.
 constexpr double kScarceFreeSegmentsPerRange = 5;
-constexpr double kAmpleFreeSegmentsPerChangedRange = 32;
+constexpr double kSufficientFreeSegmentsPerChangedRange = 32;
 constexpr int kBurstRoundCount = 5;
 constexpr Duration kSampleTimeout = 300ms;
 constexpr double kSevereOverloadRatio = 2;
@@ -60,7 +60,7 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
   const double free_segment_count = count_free_segments();
   // While a target is down, GC gains nothing from its segments, and may be unable to replace the zones of a change.
   const double required_count_per_range =
-      summarize_cluster(state_).has_down_target ? kAmpleFreeSegmentsPerChangedRange : kScarceFreeSegmentsPerRange;
+      summarize_cluster(state_).has_down_target ? kSufficientFreeSegmentsPerChangedRange : kScarceFreeSegmentsPerRange;
   if (free_segment_count >= required_count_per_range * static_cast<double>(state_.ranges.size()) &&
       rate_limit_time_ <= state_.uptime + (kBurstRoundCount - 1) * config_.rebalance_period) {
     for (const MemberId source : sources) {
@@ -70,8 +70,8 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
     size_t changed_count = 0;
     for (const RangeChange& change : planner->get_changes()) changed_count += change.range_ids.size();
     if (changed_count > 0) {
-      const double period_count =
-          std::max(1.0, kAmpleFreeSegmentsPerChangedRange * static_cast<double>(changed_count) / free_segment_count);
+      const double period_count = std::max(
+          1.0, kSufficientFreeSegmentsPerChangedRange * static_cast<double>(changed_count) / free_segment_count);
       rate_limit_time_ = std::max(rate_limit_time_, state_.uptime) +
                          std::chrono::round<Duration>(period_count * config_.rebalance_period);
     }

@@ -5,10 +5,11 @@
 #include <string>
 
 #include "controller/cluster_state.h"
+#include "format/record_limits.h"
 
 namespace zonestore {
 
-inline constexpr size_t kRequiredFailureDomainCount = 3;
+inline constexpr size_t kRequiredFailureDomainCount = kReplicaCount;
 
 // Totals over the latest reports.
 struct ClusterSummary {

@@ -10,8 +10,8 @@ namespace {
 constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kDownMemberProbeInterval = 2s;
 constexpr size_t kMaxSuspectCount = 16;
-// Peers need this long to withdraw their complaints about a member that was paused or restarted.
-constexpr Duration kComplaintWithdrawalTime = 600ms;
+// Peers need this long to clear their suspicion of a member that was paused or restarted.
+constexpr Duration kPeerSuspicionGracePeriod = 600ms;
 
 bool is_voter(const Member& member) {
   return member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_partitioned;
@@ -56,13 +56,13 @@ void FailureDetector::check_members(Duration elapsed) {
 // Nodes that have been down for long, or that announced their departure, say nothing about this controller's network.
 bool FailureDetector::hears_most_nodes() const {
   std::set<uint32_t> expected_nodes;
-  std::set<uint32_t> heard_nodes;
+  std::set<uint32_t> responsive_nodes;
   for (const auto& [id, member] : state_.members) {
     if (member.is_departing || member.down_duration >= state_.config.restart_grace_period) continue;
     expected_nodes.insert(id.node_id);
-    if (!state_.is_overdue(member)) heard_nodes.insert(id.node_id);
+    if (!state_.is_overdue(member)) responsive_nodes.insert(id.node_id);
   }
-  return 2 * heard_nodes.size() >= expected_nodes.size();
+  return 2 * responsive_nodes.size() >= expected_nodes.size();
 }
 
 // Each gateway process has one vote, and none about its own threads.
@@ -85,7 +85,7 @@ void FailureDetector::detect_partitioned_members() {
       continue;
     }
     if (state_.is_overdue(member)) continue;  // The failure timeout decides.
-    if (!member.is_partitioned && state_.uptime - member.resumption_time < kComplaintWithdrawalTime) continue;
+    if (!member.is_partitioned && state_.uptime - member.resumption_time < kPeerSuspicionGracePeriod) continue;
     if (suspect_addresses_.size() < kMaxSuspectCount) suspect_addresses_.push_back(member.address);
     const size_t vote_count = std::ranges::count_if(*accusers, [&](uint32_t node) { return voters.contains(node); });
     const bool is_partitioned = 2 * vote_count > voters.size() - voters.count(id.node_id);

@@ -82,9 +82,11 @@ Task<> ChunkReader::schedule_batches() {
     }
     const uint64_t returned_bytes = position_ - start_offset_;
     const uint64_t batch_bytes = std::clamp(returned_bytes, kMinBatchBytes, kMaxBatchBytes);
-    const bool has_room = batches_.size() < std::min(3 + (returned_bytes / (4 * kMaxBatchBytes)), kMaxBatchCount);
+    const bool is_below_batch_limit =
+        batches_.size() < std::min(3 + (returned_bytes / (4 * kMaxBatchBytes)), kMaxBatchCount);
     Semaphore::Permit memory;
-    if (has_room) memory = services_.read_ahead_bytes.try_acquire(std::min(batch_bytes, end_offset_ - offset));
+    if (is_below_batch_limit)
+      memory = services_.read_ahead_bytes.try_acquire(std::min(batch_bytes, end_offset_ - offset));
     if (!memory && !batches_.empty()) {
       co_await batch_returned_.wait();
       continue;

@@ -13,8 +13,8 @@ namespace {
 constexpr Duration kIdlePollInterval = 100ms;
 constexpr Duration kBusyPollInterval = 10ms;
 constexpr Duration kBusyDuration = 200ms;  // After the start of an evacuation.
-constexpr Duration kMinSurveyInterval = 20ms;
-constexpr Duration kSurveyIntervalPerSegment = 200us;
+constexpr Duration kMinScanInterval = 20ms;
+constexpr Duration kScanIntervalPerSegment = 200us;
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kMaxSpaceAge = 1s;
 constexpr size_t kMaxCandidateCount = 48;
@@ -37,7 +37,7 @@ constexpr uint64_t kMaxGroupRecordCount = 65536;  // Bounds the memory of an eva
 
 }  // namespace
 
-struct GarbageCollector::Survey {
+struct GarbageCollector::ScanResult {
   pb::GcSummary summary;
   std::vector<Candidate> candidates;
   uint64_t tail_garbage = 0;          // The dead records of the log segments in the root.
@@ -56,19 +56,19 @@ GarbageCollector::GarbageCollector(const MaintenanceContext& context, SharedSegm
 Task<> GarbageCollector::run() {
   Runtime& runtime = context_.runtime;
   while (!context_.range.get_index().has_exact_usage()) co_await runtime.sleep_for(kIdlePollInterval);
-  TimePoint survey_time;
+  TimePoint scan_time;
   TimePoint busy_time;
   while (true) {
     const bool needs_collection = context_.space.get_headroom().needs_collection;
-    const Duration interval = needs_collection ? kMinSurveyInterval : context_.config.scan_interval;
+    const Duration interval = needs_collection ? kMinScanInterval : context_.config.scan_interval;
     const bool is_busy = runtime.get_time() < busy_time + kBusyDuration;
-    // A range with a large table surveys sooner if it has used up its candidates.
+    // A range with a large table scans sooner if it has used up its candidates.
     const Duration per_segment =
-        is_busy && candidates_.empty() ? kSurveyIntervalPerSegment / 20 : kSurveyIntervalPerSegment;
-    if (runtime.get_time() >= survey_time + context_.scale_interval(interval, per_segment)) {
+        is_busy && candidates_.empty() ? kScanIntervalPerSegment / 20 : kScanIntervalPerSegment;
+    if (runtime.get_time() >= scan_time + context_.scale_interval(interval, per_segment)) {
       if (needs_collection) context_.targets.refresh_space(kMaxSpaceAge);
-      co_await survey_segments();
-      survey_time = runtime.get_time();
+      co_await refresh_candidates();
+      scan_time = runtime.get_time();
     }
     start_evacuations();
     if (!active_ids_.empty()) busy_time = runtime.get_time();
@@ -89,7 +89,7 @@ bool GarbageCollector::is_dead(const pb::Segment& segment) const {
   return peers && !peers->is_referenced && !context_.range.is_referenced(segment.segment_id());
 }
 
-Task<> GarbageCollector::survey_segments() {
+Task<> GarbageCollector::refresh_candidates() {
   const TimePoint now = context_.runtime.get_time();
   writer_.close_unusable_streams();
   std::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= now; });
@@ -97,16 +97,16 @@ Task<> GarbageCollector::survey_segments() {
     return context_.find_segment(entry.first) == nullptr && !context_.is_in_use(entry.first);
   });
   std::erase_if(failed_ids_, [&](SegmentId segment_id) { return context_.find_segment(segment_id) == nullptr; });
-  Survey survey;
-  co_await context_.scan_segments([&](const pb::Segment& segment) { survey_segment(segment, survey); });
+  ScanResult scan;
+  co_await context_.scan_segments([&](const pb::Segment& segment) { evaluate_segment(segment, scan); });
 
-  summary_ = std::move(survey.summary);
+  summary_ = std::move(scan.summary);
   group_candidates_.clear();
-  for (const Candidate& candidate : survey.candidates) {
+  for (const Candidate& candidate : scan.candidates) {
     if (candidate.group_key) group_candidates_[*candidate.group_key].push_back(candidate);
   }
-  candidates_.resize(std::min(survey.candidates.size(), kMaxCandidateCount));
-  std::ranges::partial_sort_copy(survey.candidates, candidates_, std::greater(), &Candidate::score, &Candidate::score);
+  candidates_.resize(std::min(scan.candidates.size(), kMaxCandidateCount));
+  std::ranges::partial_sort_copy(scan.candidates, candidates_, std::greater(), &Candidate::score, &Candidate::score);
   const pb::ClusterSpace& cluster = context_.space.get_cluster_space();
   for (Candidate& candidate : candidates_) {
     candidate.better_fraction = count_better_bytes(cluster.gc(), candidate.score) /
@@ -115,17 +115,17 @@ Task<> GarbageCollector::survey_segments() {
 
   // In a small cluster most garbage may be in the log's tail, which only a checkpoint makes collectable.
   const Headroom& headroom = context_.space.get_headroom();
-  const bool is_exhausted = headroom.bytes == 0 && candidates_.empty() && survey.tail_garbage > 0;
-  const bool is_tail_sparse = headroom.needs_collection && survey.tail_reclaimable_count > 1 + survey.reclaimable_count;
-  if ((is_exhausted || is_tail_sparse) && survey.tail_garbage != evicted_tail_garbage_ && now >= next_eviction_time_) {
+  const bool is_exhausted = headroom.bytes == 0 && candidates_.empty() && scan.tail_garbage > 0;
+  const bool is_tail_sparse = headroom.needs_collection && scan.tail_reclaimable_count > 1 + scan.reclaimable_count;
+  if ((is_exhausted || is_tail_sparse) && scan.tail_garbage != evicted_tail_garbage_ && now >= next_eviction_time_) {
     ZS_PROBE("gc.checkpoint_requested");
     context_.range.request_checkpoint();
-    evicted_tail_garbage_ = survey.tail_garbage;
+    evicted_tail_garbage_ = scan.tail_garbage;
     next_eviction_time_ = now + kIdlePollInterval;
   }
 }
 
-void GarbageCollector::survey_segment(const pb::Segment& segment, Survey& survey) {
+void GarbageCollector::evaluate_segment(const pb::Segment& segment, ScanResult& scan) {
   const SegmentId segment_id = segment.segment_id();
   if (!context_.range.is_primary(segment)) return;
   const std::optional<PeerUsage> peers = shared_.get_peer_usage(segment);
@@ -135,9 +135,8 @@ void GarbageCollector::survey_segment(const pb::Segment& segment, Survey& survey
     return;
   if (context_.is_in_use(segment_id)) {
     if (segment.kind() != pb::SEGMENT_KIND_LOG || segment.record_limit() == 0) return;
-    survey.tail_garbage +=
-        segment.record_limit() - context_.range.get_index().get_segment_usage(segment_id).record_count;
-    survey.tail_reclaimable_count += 1 - utilization;
+    scan.tail_garbage += segment.record_limit() - context_.range.get_index().get_segment_usage(segment_id).record_count;
+    scan.tail_reclaimable_count += 1 - utilization;
     return;
   }
   if (utilization == 0 && is_dead(segment)) {
@@ -150,14 +149,14 @@ void GarbageCollector::survey_segment(const pb::Segment& segment, Survey& survey
                                   : compute_victim_score(context_.config.victim_policy, utilization,
                                                          context_.runtime.get_unix_time_ms() - segment.data_time_ms());
   const double reclaimable_bytes = (1 - utilization) * static_cast<double>(segment.capacity_bytes() * kReplicaCount);
-  add_reclaimable_bytes(survey.summary, score, static_cast<uint64_t>(reclaimable_bytes));
-  survey.reclaimable_count += 1 - utilization;
+  add_reclaimable_bytes(scan.summary, score, static_cast<uint64_t>(reclaimable_bytes));
+  scan.reclaimable_count += 1 - utilization;
   if (!is_delayed && context_.space.get_headroom().needs_collection &&
       context_.space.get_segment_pressure(segment) > 0) {
-    survey.candidates.push_back({.segment_id = segment_id, .score = score, .utilization = utilization});
+    scan.candidates.push_back({.segment_id = segment_id, .score = score, .utilization = utilization});
     if (segment.kind() != pb::SEGMENT_KIND_CHECKPOINT && !context_.is_shared(segment) &&
         !failed_ids_.contains(segment_id)) {
-      survey.candidates.back().group_key = make_stream_key(context_, segment);
+      scan.candidates.back().group_key = make_stream_key(context_, segment);
     }
   }
 }
@@ -201,7 +200,7 @@ void GarbageCollector::start_evacuations() {
   }
 }
 
-// False if the candidate has been chosen or released since the survey.
+// False if the candidate has been chosen or released since the scan.
 bool GarbageCollector::is_available(SegmentId segment_id) const {
   return !active_ids_.contains(segment_id) && !retry_times_.contains(segment_id) &&
          context_.find_segment(segment_id) != nullptr;

@@ -46,10 +46,10 @@ class GarbageCollector {
     std::optional<StreamKey> group_key;  // Set if it may be evacuated together with other victims that have this key.
     double better_fraction = 0;          // The fraction of the cluster's capacity that better victims would free.
   };
-  struct Survey;
+  struct ScanResult;
 
-  Task<> survey_segments();
-  void survey_segment(const pb::Segment& segment, Survey& survey);
+  Task<> refresh_candidates();
+  void evaluate_segment(const pb::Segment& segment, ScanResult& scan);
   double get_utilization(const pb::Segment& segment, const PeerUsage& peers) const;
   void start_evacuations();
   bool is_available(SegmentId segment_id) const;

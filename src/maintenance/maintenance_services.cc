@@ -26,7 +26,8 @@ void MaintenanceServices::register_handlers(RpcDispatcher& dispatcher) {
 void MaintenanceServices::fill_report(pb::NodeReport& report) const {
   report.set_topology_version(segments_.view.get_topology_version());
   for (const RangeMaintenance* range : ranges_) {
-    report.set_topology_version(std::min(report.topology_version(), range->repairer_.get_census().topology_version));
+    report.set_topology_version(
+        std::min(report.topology_version(), range->repairer_.get_statistics().topology_version));
     const pb::GcSummary& summary = range->collector_.get_summary();
     for (int score = summary.reclaimable_bytes_size() - 1; score >= 0; --score) {
       add_reclaimable_bytes(*report.mutable_gc(), score, summary.reclaimable_bytes(score));
@@ -38,7 +39,7 @@ void MaintenanceServices::apply_directives(const pb::Directives& directives) {
   if (directives.has_space()) space_.set_cluster_space(directives.space());
   std::map<uint32_t, double> live_zones;
   for (const RangeMaintenance* range : ranges_) {
-    for (const auto& [target_id, zone_count] : range->repairer_.get_census().live_zones)
+    for (const auto& [target_id, zone_count] : range->repairer_.get_statistics().live_zones)
       live_zones[target_id] += zone_count;
   }
   segments_.placement.set_live_zones(std::move(live_zones));

@@ -21,7 +21,7 @@ class RangeMaintenance {
   ~RangeMaintenance();
 
   // Sets the fields about segments, as of the last scan of the segment table.
-  void fill_report(pb::RangeReport& report) const { report.MergeFrom(repairer_.get_census().report); }
+  void fill_report(pb::RangeReport& report) const { report.MergeFrom(repairer_.get_statistics().report); }
 
  private:
   friend class MaintenanceServices;

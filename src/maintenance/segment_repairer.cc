@@ -11,8 +11,8 @@
 namespace zonestore {
 namespace {
 
-constexpr Duration kMinCensusInterval = 100ms;
-constexpr Duration kCensusIntervalPerSegment = 100us;
+constexpr Duration kMinScanInterval = 100ms;
+constexpr Duration kScanIntervalPerSegment = 100us;
 constexpr Duration kMinCopyTimeout = 10s;
 constexpr double kSlowestCopyBytesPerSecond = 4e6;
 constexpr double kMoveRateFraction = 0.25;
@@ -31,10 +31,10 @@ Task<> SegmentRepairer::run() {
     workers.spawn(process_queue(/*is_urgent=*/true));
   while (true) {
     const bool is_exact = context_.range.get_index().has_exact_usage();
-    co_await take_census();
+    co_await scan_segment_table();
     const TimePoint deadline = runtime.get_time() + (is_exact ? context_.config.scan_interval : Duration());
-    co_await runtime.sleep_for(context_.scale_interval(kMinCensusInterval, kCensusIntervalPerSegment));
-    while (runtime.get_time() < deadline && census_.topology_version == context_.view.get_topology_version()) {
+    co_await runtime.sleep_for(context_.scale_interval(kMinScanInterval, kScanIntervalPerSegment));
+    while (runtime.get_time() < deadline && statistics_.topology_version == context_.view.get_topology_version()) {
       co_await context_.view.get_change_condition().wait_until(runtime, deadline);
     }
   }
@@ -48,16 +48,16 @@ ReplacementPlan SegmentRepairer::plan_segment_repair(const pb::Segment& segment)
   return plan_replacements({conditions.data(), conditions.size()});
 }
 
-Task<> SegmentRepairer::take_census() {
-  SegmentCensus census{.topology_version = context_.view.get_topology_version()};
-  pb::RangeReport& report = census.report;
+Task<> SegmentRepairer::scan_segment_table() {
+  SegmentStatistics statistics{.topology_version = context_.view.get_topology_version()};
+  pb::RangeReport& report = statistics.report;
   RepairQueue urgent_queue;
   RepairQueue paced_queue;
   std::vector<SegmentId> evicted_ids;
   co_await context_.scan_segments([&](const pb::Segment& segment) {
     const SegmentId segment_id = segment.segment_id();
     const bool is_primary = context_.range.is_primary(segment);
-    count_live_data(segment, census);
+    count_live_data(segment, statistics);
     if (is_primary) report.set_segment_count(report.segment_count() + 1);
     const ReplacementPlan plan = plan_segment_repair(segment);
     // A drain is complete only when no range reads from the drive.
@@ -90,13 +90,13 @@ Task<> SegmentRepairer::take_census() {
     collector_.close_segment(segment_id);
     if (context_.is_in_use(segment_id)) context_.range.evict_segment(segment_id);
   }
-  census_ = std::move(census);
+  statistics_ = std::move(statistics);
   urgent_queue_ = std::move(urgent_queue);
   paced_queue_ = std::move(paced_queue);
   if (!urgent_queue_.empty() || !paced_queue_.empty()) queues_filled_.notify_all();
 }
 
-void SegmentRepairer::count_live_data(const pb::Segment& segment, SegmentCensus& census) const {
+void SegmentRepairer::count_live_data(const pb::Segment& segment, SegmentStatistics& statistics) const {
   const SegmentUsage usage = context_.range.get_index().get_segment_usage(segment.segment_id());
   if (usage.record_count == 0) return;
   const uint64_t live_bytes =
@@ -104,8 +104,8 @@ void SegmentRepairer::count_live_data(const pb::Segment& segment, SegmentCensus&
   for (const pb::Replica& replica : segment.replicas()) {
     const ReplicaState state = context_.view.get_replica_state(replica);
     if (state == ReplicaState::kLost || state == ReplicaState::kUnreachable) continue;
-    census.report.set_live_bytes(census.report.live_bytes() + live_bytes);
-    census.live_zones[replica.target_id()] +=
+    statistics.report.set_live_bytes(statistics.report.live_bytes() + live_bytes);
+    statistics.live_zones[replica.target_id()] +=
         static_cast<double>(live_bytes) / static_cast<double>(segment.capacity_bytes());
   }
 }
@@ -170,7 +170,7 @@ Task<bool> SegmentRepairer::move_replica(SegmentId segment_id, Replacement repla
   co_return is_moved;
 }
 
-// The cluster's live bytes lag by a census and a heartbeat, so repair slows down as it nears the fill ceiling.
+// The cluster's live bytes lag by a scan and a heartbeat, so repair slows down as it nears the fill ceiling.
 Duration SegmentRepairer::get_repair_interval(const pb::Segment& segment) const {
   const pb::ClusterSpace& cluster = context_.space.get_cluster_space();
   const double remaining_bytes = (context_.config.repair_fill_ceiling - context_.space.get_live_fraction()) *

@@ -22,7 +22,7 @@ struct RepairBudget {
 };
 
 // The result of a scan of a range's segment table.
-struct SegmentCensus {
+struct SegmentStatistics {
   uint64_t topology_version = 0;
   pb::RangeReport report;                 // Only the fields about segments.
   std::map<uint32_t, double> live_zones;  // By target id.
@@ -43,7 +43,7 @@ class SegmentRepairer {
   // Never ends.
   Task<> run();
 
-  const SegmentCensus& get_census() const { return census_; }
+  const SegmentStatistics& get_statistics() const { return statistics_; }
 
   // True if this range is the segment's primary, its three replicas are healthy, and nothing else works on it.
   bool is_movable(const pb::Segment& segment) const;
@@ -55,8 +55,8 @@ class SegmentRepairer {
   using RepairQueue = std::set<std::pair<int, SegmentId>>;
 
   ReplacementPlan plan_segment_repair(const pb::Segment& segment) const;
-  Task<> take_census();
-  void count_live_data(const pb::Segment& segment, SegmentCensus& census) const;
+  Task<> scan_segment_table();
+  void count_live_data(const pb::Segment& segment, SegmentStatistics& statistics) const;
   Task<> process_queue(bool is_urgent);
   Duration get_repair_interval(const pb::Segment& segment) const;
   std::optional<Replacement> choose_replacement(const pb::Segment& segment, const ReplacementPlan& plan);
@@ -67,7 +67,7 @@ class SegmentRepairer {
   ZoneReconciler& reconciler_;
   GarbageCollector& collector_;
   SegmentReleaser& releaser_;
-  SegmentCensus census_;
+  SegmentStatistics statistics_;
   RepairQueue urgent_queue_;
   RepairQueue paced_queue_;
   std::set<SegmentId> active_ids_;

@@ -51,9 +51,9 @@ bool SpaceMonitor::is_cluster_full() const {
 
 bool SpaceMonitor::lacks_repair_space() {
   // Garbage in segments with two copies may exhaust the free zones below the ceiling.
-  constexpr double kStrandedGarbageFraction = 0.05;
+  constexpr double kUnreclaimableGarbageFraction = 0.05;
   const bool is_throttled = get_headroom().bytes < get_headroom().throttle_bytes;
-  return get_live_fraction() >= config_.repair_fill_ceiling - (is_throttled ? kStrandedGarbageFraction : 0);
+  return get_live_fraction() >= config_.repair_fill_ceiling - (is_throttled ? kUnreclaimableGarbageFraction : 0);
 }
 
 Result<void> SpaceMonitor::admit_ranges(uint32_t added_count) {

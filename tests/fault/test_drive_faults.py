@@ -86,7 +86,7 @@ def test_corrupted_drives_of_two_targets(cluster):
         wait_until_healthy(cluster)
 
 
-def test_target_lost_for_good_and_then_two_more(cluster):
+def test_target_lost_permanently_and_then_two_more(cluster):
     with run_scenario(cluster) as scenario:
         target, *others = scenario.get_witness_targets()
         kill_nodes(cluster, [target])

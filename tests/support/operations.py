@@ -1,4 +1,4 @@
-"""Helpers for the tests of commands and operating procedures."""
+"""Shared functions for the tests of commands and operating procedures."""
 
 from typing import Any
 

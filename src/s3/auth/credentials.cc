@@ -21,7 +21,6 @@ constexpr size_t kExpirationDigitCount = 10;
 constexpr size_t kScopedRandomSize = 10;
 constexpr int64_t kMaxExpiration = (int64_t{1} << (4 * kExpirationDigitCount)) - 1;
 constexpr size_t kSecretSize = 20;
-constexpr size_t kMinSecretLength = 16;
 constexpr size_t kMaxKeyIdLength = 128;
 
 std::string generate_random_hex(size_t byte_count) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -8,6 +9,9 @@
 #include "base/result.h"
 
 namespace zonestore {
+
+// In characters, for every configured secret.
+inline constexpr size_t kMinSecretLength = 16;
 
 // A long-lived key with access to every bucket.
 struct AccessKey {

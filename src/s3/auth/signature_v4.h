@@ -17,6 +17,7 @@ inline constexpr std::string_view kEmptyPayloadHash =
 // `scope` is DATE/REGION/SERVICE/aws4_request.
 HmacKey derive_signing_key(std::string_view secret_access_key, std::string_view scope);
 
+// Builds and hashes the canonical request of SigV4. Each header name must stay valid until the next call.
 class CanonicalRequest {
  public:
   // `path` is percent-decoded. The parameter X-Amz-Signature is skipped.

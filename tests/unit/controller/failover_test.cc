@@ -18,7 +18,7 @@ TEST_F(FailoverTest, SpreadsRangesOfKilledGatewayOverSurvivors) {
   EXPECT_THAT(get_problem_codes(), Contains("gateway_down"));
 }
 
-TEST_F(FailoverTest, PeerComplaintDetectsKilledGatewayBeforeHeartbeatIsOverdue) {
+TEST_F(FailoverTest, PeerSuspicionDetectsKilledGatewayBeforeHeartbeatIsOverdue) {
   start_cluster({.range_count = 3});
   kill_node("gateway-1");
   get_view().report_unresponsive_peer("gateway-1:0");
@@ -42,7 +42,7 @@ TEST_F(FailoverTest, FirstOfManyRestartedGatewaysDoesNotReceiveAllRanges) {
   EXPECT_TRUE(wait_until([&] { return count_ranges("gateway-0") == 60; }, 3s));
 }
 
-TEST_F(FailoverTest, IgnoresComplaintsThatPredateRestart) {
+TEST_F(FailoverTest, IgnoresSuspicionsThatPredateRestart) {
   start_cluster({.range_count = 3});
   kill_node("gateway-1");
   for (const auto& [address, gateway] : gateways_) gateway->get_membership().report_unresponsive_peer("gateway-1:0");
@@ -60,7 +60,7 @@ TEST_F(FailoverTest, IsolatedOwnerThatUpdatesItsRootsLosesThem) {
   EXPECT_GT(get_probe_counts()["controller.assignment_retried"], retry_count);
 }
 
-TEST_F(FailoverTest, ToleratesShortOutageAndUnfoundedComplaints) {
+TEST_F(FailoverTest, ToleratesShortOutageAndFalseSuspicions) {
   start_cluster({.range_count = 3});
   const auto epochs = read_epochs();
   partition_nodes("gateway-1");
