@@ -21,6 +21,7 @@ constexpr double kMaxMemoryRatio = 1.25;
 // Each change loads the index again. This bounds the mean rate at which a range does so because of its load.
 constexpr double kMaxReloadBytesPerSecond = 8e6;
 constexpr double kUrgentRangeLoadRatio = 2;
+constexpr int kUrgentMergeFactor = 15;
 
 }  // namespace
 
@@ -72,10 +73,14 @@ void BalancePlanner::plan_size_splits() {
 
 void BalancePlanner::plan_merges(bool keeps_range_per_thread) {
   const size_t min_range_count = keeps_range_per_thread ? idle_range_count_ : 1;
+  // An overloaded thread cannot split its ranges while cold ones keep the count near its limit.
+  const bool is_urgent =
+      !keeps_range_per_thread && range_count_ + (model_.get_threads().size() / 2) > load_range_limit_;
+  const Duration merge_delay = config_.merge_delay / (is_urgent ? kUrgentMergeFactor : 1);
   const RangeEntry* left = nullptr;
   for (const auto& [start_key, range_id] : state_.range_ids) {
     const RangeEntry& right = state_.ranges.at(range_id);
-    if (!is_measured(range_id) || state_.uptime - right.last_warm_time < config_.merge_delay) {
+    if (!is_measured(range_id) || state_.uptime - right.last_warm_time < merge_delay) {
       left = nullptr;
     } else if (left == nullptr || range_count_ <= min_range_count ||
                left->report.index_bytes() + right.report.index_bytes() >= config_.merge_index_bytes) {

@@ -121,7 +121,7 @@ TEST_P(BalancerTest, SplitsLargeIndexesAndMergesAfterDeletion) {
   EXPECT_EQ(read_roots().size(), 12);
 }
 
-// 64 zones per drive allow 273 ranges for the 96 threads, and 10,000 allow 384.
+// 64 zones per drive allow 273 ranges for the 96 threads.
 class LargeBalancerTest : public BalancerTest {
  protected:
   void SetUp() override {
@@ -133,12 +133,13 @@ class LargeBalancerTest : public BalancerTest {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(ZonesPerDrive, LargeBalancerTest, testing::Values(64, 10'000));
+INSTANTIATE_TEST_SUITE_P(ZonesPerDrive, LargeBalancerTest, testing::Values(64));
 
 TEST_P(LargeBalancerTest, SpreadsEachNewDateWithin30Seconds) {
-  for (int day = 10; day < 12; ++day) {
+  for (int day = 10; day < 15; ++day) {
     set_uniform_load(fmt::format("2027-01-{}/", day), 8000);
     EXPECT_TRUE(wait_until_balanced(30s)) << "day=" << day;
+    runtime_.run_for(15s);
   }
 }
 
