@@ -5,7 +5,7 @@ import os
 import socket
 import subprocess
 
-from support.ports import reserve_port_block
+from support.ports import is_listening, reserve_port_block
 from support.process import REPOSITORY_ROOT, run_command, wait_until
 
 from suite.testbed import read_cpu_seconds
@@ -17,11 +17,7 @@ DURATION_S = 2
 
 
 def wait_for_listener(port: int) -> None:
-    def is_listening() -> bool:
-        with socket.socket() as connection:
-            return connection.connect_ex(("127.0.0.1", port)) == 0
-
-    wait_until(is_listening, f"the roofline listens on port {port}")
+    wait_until(lambda: is_listening(port), f"the roofline listens on port {port}")
 
 
 def measure_roofline_us(congestion_control: str | None = None) -> float:

@@ -113,8 +113,8 @@ uint32_t TargetMonitor::get_usable_zone_count(const TargetInfo& target) const {
 }
 
 std::pair<uint32_t, double> TargetMonitor::rank_free_space(const pb::Segment& segment) const {
-  constexpr double kAmpleFreeFraction = 0.05;
-  double free_fraction = kAmpleFreeFraction;
+  constexpr double kSufficientFreeFraction = 0.05;
+  double free_fraction = kSufficientFreeFraction;
   uint32_t zone_count = kLowDriveZoneCount;
   for (const pb::Replica& replica : segment.replicas()) {
     const pb::TargetSpace* space = find_recent_space(replica.target_id());

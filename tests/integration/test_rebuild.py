@@ -15,7 +15,7 @@ SHAPE = {"gateways": 2, "targets": 5, "drives": 1, "drive_size": "64MiB", "zone_
 LIFECYCLE = {"Rules": [{"ID": "expiry", "Status": "Enabled", "Filter": {"Prefix": "a"}, "Expiration": {"Days": 30}}]}
 
 
-def connect(cluster, credentials=None):
+def create_gateway_client(cluster, credentials=None):
     return create_client(cluster.endpoints[0], credentials or cluster.credentials)
 
 
@@ -29,7 +29,7 @@ def can_list(client):
 
 def enable_key(cluster, credentials):
     cluster.run_command("key", "enable", credentials["access_key_id"])
-    client = connect(cluster, credentials)
+    client = create_gateway_client(cluster, credentials)
     wait_until(lambda: can_list(client), "the key is valid")
     return client
 
@@ -49,12 +49,12 @@ def assert_contents(client, expected):
 @pytest.fixture
 def cluster(start_cluster):
     started = start_cluster(**SHAPE)
-    connect(started).create_bucket(Bucket=BUCKET)
+    create_gateway_client(started).create_bucket(Bucket=BUCKET)
     return started
 
 
 def test_objects_and_settings_return_after_splits_gc_and_deletes(cluster):
-    client = connect(cluster)
+    client = create_gateway_client(cluster)
     client.put_bucket_lifecycle_configuration(Bucket=BUCKET, LifecycleConfiguration=LIFECYCLE)
     client.create_bucket(Bucket="empty")
     client.create_bucket(Bucket="deleted")
@@ -103,11 +103,11 @@ def test_objects_and_settings_return_after_splits_gc_and_deletes(cluster):
 def test_cluster_that_serves_is_refused(cluster):
     with pytest.raises(AssertionError, match="the cluster is not halted"):
         cluster.run_command("rebuild")
-    assert can_list(connect(cluster))
+    assert can_list(create_gateway_client(cluster))
 
 
 def test_three_missing_targets_are_refused_until_they_return(cluster):
-    connect(cluster).put_object(Bucket=BUCKET, Key="object", Body=b"content")
+    create_gateway_client(cluster).put_object(Bucket=BUCKET, Key="object", Body=b"content")
     lose_etcd(cluster)
     names = [node["name"] for node in cluster.list_nodes("target")[:3]]
     for name in names:
@@ -121,7 +121,7 @@ def test_three_missing_targets_are_refused_until_they_return(cluster):
 
 
 def test_restored_etcd_neither_loses_writes_nor_revives_keys(cluster, tmp_path):
-    client = connect(cluster)
+    client = create_gateway_client(cluster)
     client.put_object(Bucket=BUCKET, Key="deleted", Body=b"old")
     kept_key = cluster.run_json_command("key", "add")
     removed_key = cluster.run_json_command("key", "add")
@@ -130,8 +130,8 @@ def test_restored_etcd_neither_loses_writes_nor_revives_keys(cluster, tmp_path):
     cluster.stop()
     shutil.copytree(etcd_data, tmp_path / "backup")
     cluster.start()
-    assert can_list(connect(cluster, removed_key))
-    assert can_list(connect(cluster, revoked))
+    assert can_list(create_gateway_client(cluster, removed_key))
+    assert can_list(create_gateway_client(cluster, revoked))
     client.delete_object(Bucket=BUCKET, Key="deleted")
     client.put_object(Bucket=BUCKET, Key="later", Body=b"new")
     cluster.run_command("key", "remove", removed_key["access_key_id"])
@@ -147,4 +147,4 @@ def test_restored_etcd_neither_loses_writes_nor_revives_keys(cluster, tmp_path):
     assert_contents(enable_key(cluster, kept_key), {"later": b"new"})
     for credentials in (removed_key, revoked, cluster.credentials):
         with expect_error(403, "InvalidAccessKeyId"):
-            list_keys(connect(cluster, credentials), BUCKET, Prefix="vehicle/")
+            list_keys(create_gateway_client(cluster, credentials), BUCKET, Prefix="vehicle/")

@@ -15,12 +15,12 @@ from support.s3 import MIB, REGION, create_client, expect_error, list_keys, read
 
 @pytest.fixture
 def create_client_with_headers(shared_cluster):
-    def create(headers):
+    def create_custom_client(headers):
         client = create_client(shared_cluster.endpoints[0], shared_cluster.credentials, retries={"max_attempts": 0})
         client.meta.events.register("before-call.s3", lambda params, **_: params["headers"].update(headers))
         return client
 
-    return create
+    return create_custom_client
 
 
 @pytest.mark.parametrize(

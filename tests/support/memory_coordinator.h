@@ -1,23 +1,16 @@
 #pragma once
 
-#include <map>
 #include <string>
 
-#include "base/log.h"
 #include "cluster/coordinator.h"
 #include "runtime/runtime.h"
+#include "support/coordinator_state.h"
 
 namespace zonestore {
 
 // A Coordinator in memory, for unit tests. Several nodes may share one.
 class MemoryCoordinator : public Coordinator {
  public:
-  // Copy it to take a snapshot, and assign it to restore one.
-  struct State {
-    std::map<std::string, CoordinatorEntry> entries;
-    int64_t revision = 1;
-  };
-
   // Each call takes effect after `latency`.
   explicit MemoryCoordinator(Runtime& runtime, Duration latency = 1ms) : runtime_(runtime), latency_(latency) {}
 
@@ -28,35 +21,17 @@ class MemoryCoordinator : public Coordinator {
 
   Task<Result<std::vector<CoordinatorEntry>>> read_prefix(std::string prefix) override {
     ZS_CO_TRY(co_await wait_for_quorum());
-    std::vector<CoordinatorEntry> entries;
-    for (auto entry = state_.entries.lower_bound(prefix);
-         entry != state_.entries.end() && entry->first.starts_with(prefix); ++entry) {
-      entries.push_back(entry->second);
-    }
-    co_return entries;
+    co_return state_.read_prefix(prefix);
   }
 
   Task<Result<int64_t>> commit_transaction(CoordinatorTransaction transaction) override {
-    ZS_CHECK(transaction.comparisons.size() <= 128 && transaction.writes.size() <= 128);
+    CoordinatorState::check_etcd_limits(transaction);  // Also without a quorum.
     ZS_CO_TRY(co_await wait_for_quorum());
-    for (const auto& [key, revision] : transaction.comparisons) {
-      if (get_entry(key).revision != revision) {
-        co_return make_error(ErrorCode::kConflict, "key={} is not at revision={}", key, revision);
-      }
-    }
-    if (!transaction.writes.empty()) ++state_.revision;
-    for (const auto& [key, value] : transaction.writes) {
-      state_.entries.erase(key);
-      if (value) state_.entries[key] = {key, *value, state_.revision};
-    }
-    co_return state_.revision;
+    co_return state_.commit_transaction(transaction);
   }
 
-  CoordinatorEntry get_entry(const std::string& key) const {
-    const auto entry = state_.entries.find(key);
-    return entry == state_.entries.end() ? CoordinatorEntry{.key = key} : entry->second;
-  }
-  State& get_state() { return state_; }
+  CoordinatorEntry get_entry(const std::string& key) const { return state_.read_key(key); }
+  CoordinatorState& get_state() { return state_; }
   void set_available(bool is_available) { is_available_ = is_available; }
 
  private:
@@ -68,7 +43,7 @@ class MemoryCoordinator : public Coordinator {
 
   Runtime& runtime_;
   Duration latency_;
-  State state_;
+  CoordinatorState state_;
   bool is_available_ = true;
 };
 

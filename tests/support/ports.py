@@ -19,6 +19,11 @@ def is_port_free(port: int) -> bool:
     return True
 
 
+def is_listening(port: int) -> bool:
+    with socket.socket() as connection:
+        return connection.connect_ex(("127.0.0.1", port)) == 0
+
+
 def try_reserve_port_block(stack: contextlib.ExitStack, base_port: int) -> bool:
     """Reserves BLOCK_SIZE - 1 ports until `stack` closes. A listener on the block's last port is the reservation."""
     lock_port = base_port + BLOCK_SIZE - 1

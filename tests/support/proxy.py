@@ -2,13 +2,12 @@
 
 import contextlib
 import os
-import socket
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from support.ports import reserve_port_block
+from support.ports import is_listening, reserve_port_block
 from support.process import wait_until
 
 
@@ -60,11 +59,6 @@ def configure_haproxy(directory: Path, port: int, addresses: list[str]) -> list[
           {servers}
 """)
     return ["haproxy", "-f", str(path)]
-
-
-def is_listening(port: int) -> bool:
-    with socket.socket() as connection:
-        return connection.connect_ex(("127.0.0.1", port)) == 0
 
 
 @contextlib.contextmanager

@@ -1,25 +1,9 @@
 #include "simulation/environment/simulated_coordinator.h"
 
-#include "base/log.h"
 #include "simulation/environment/pending_reply.h"
 
 namespace zonestore::simulation {
 namespace {
-
-// The defaults of etcd's --max-txn-ops and --max-request-bytes.
-constexpr size_t kMaxOperationCount = 128;
-constexpr size_t kMaxRequestSize = size_t{1536} * 1024;
-
-void check_etcd_limits(const CoordinatorTransaction& transaction) {
-  ZS_CHECK(std::max(transaction.comparisons.size(), transaction.writes.size()) <= kMaxOperationCount);
-  std::set<std::string_view> keys;
-  size_t request_size = 0;
-  for (const auto& [key, value] : transaction.writes) {
-    ZS_CHECK(keys.insert(key).second, "transaction writes key={} twice", key);
-    request_size += key.size() + (value ? value->size() : 0);
-  }
-  ZS_CHECK(request_size <= kMaxRequestSize, "request_size={}", request_size);
-}
 
 Duration draw_latency(Simulator& simulator, const CoordinatorStore& store) {
   Random& random = simulator.get_random();
@@ -38,36 +22,6 @@ void run_with_quorum(Simulator& simulator, const CoordinatorStore& store, Simula
 }
 
 }  // namespace
-
-CoordinatorEntry CoordinatorStore::read_key(const std::string& key) const {
-  const auto entry = state_.entries.find(key);
-  return entry == state_.entries.end() ? CoordinatorEntry{.key = key} : entry->second;
-}
-
-std::vector<CoordinatorEntry> CoordinatorStore::read_prefix(const std::string& prefix) const {
-  std::vector<CoordinatorEntry> entries;
-  for (auto entry = state_.entries.lower_bound(prefix);
-       entry != state_.entries.end() && entry->first.starts_with(prefix); ++entry) {
-    entries.push_back(entry->second);
-  }
-  return entries;
-}
-
-Result<int64_t> CoordinatorStore::commit_transaction(const CoordinatorTransaction& transaction) {
-  check_etcd_limits(transaction);
-  for (const auto& [key, revision] : transaction.comparisons) {
-    if (read_key(key).revision != revision) {
-      return make_error(ErrorCode::kConflict, "key={} is not at revision={}", key, revision);
-    }
-  }
-  // etcd advances its revision only if a key changes.
-  const int64_t next_revision = state_.revision + 1;
-  for (const auto& [key, value] : transaction.writes) {
-    if (value) state_.entries[key] = {key, *value, next_revision};
-    if (value || state_.entries.erase(key) > 0) state_.revision = next_revision;
-  }
-  return state_.revision;
-}
 
 template <typename T>
 Task<Result<T>> SimulatedCoordinator::send_request(std::function<Result<T>(CoordinatorStore&)> execute) {

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <map>
 #include <set>
 #include <string>
 
 #include "cluster/coordinator.h"
 #include "simulation/environment/process.h"
+#include "support/coordinator_state.h"
 
 namespace zonestore::simulation {
 
@@ -19,14 +19,13 @@ struct CoordinatorFaults {
 // The state of the simulated etcd cluster.
 class CoordinatorStore {
  public:
-  struct Snapshot {
-    std::map<std::string, CoordinatorEntry> entries;
-    int64_t revision = 1;
-  };
+  using Snapshot = CoordinatorState;
 
-  CoordinatorEntry read_key(const std::string& key) const;
-  std::vector<CoordinatorEntry> read_prefix(const std::string& prefix) const;
-  Result<int64_t> commit_transaction(const CoordinatorTransaction& transaction);
+  CoordinatorEntry read_key(const std::string& key) const { return state_.read_key(key); }
+  std::vector<CoordinatorEntry> read_prefix(const std::string& prefix) const { return state_.read_prefix(prefix); }
+  Result<int64_t> commit_transaction(const CoordinatorTransaction& transaction) {
+    return state_.commit_transaction(transaction);
+  }
 
   const Snapshot& get_snapshot() const { return state_; }
   // As with `etcdctl snapshot restore`, later writes reuse the revisions that were lost.

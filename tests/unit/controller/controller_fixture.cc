@@ -50,7 +50,7 @@ void ControllerFixture::start_cluster(Shape shape) {
 
 // Replaces the first root as another controller would, which the active one notices when its range disappears.
 void ControllerFixture::create_roots() {
-  MemoryCoordinator::State& state = coordinator_.get_state();
+  CoordinatorState& state = coordinator_.get_state();
   state.entries.erase(make_root_key(read_roots().at(0).range_id()));
   ++state.revision;
   for (int index = 0; index < shape_.range_count; ++index) {

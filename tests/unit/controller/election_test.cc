@@ -91,7 +91,7 @@ TEST_F(ElectionTest, FailsOverWhenMostNodesReallyStop) {
 
 TEST_F(ElectionTest, HaltsWhenEtcdIsRestoredFromSnapshot) {
   start_cluster({.range_count = 3});
-  const MemoryCoordinator::State snapshot = coordinator_.get_state();
+  const CoordinatorState snapshot = coordinator_.get_state();
   runtime_.run_for(10s);
   kill_node("controller-0");
   kill_node("gateway-1");

@@ -13,7 +13,7 @@ class DriveAdmissionTest : public TargetFixture {
     start_target(0);
   }
 
-  void restore_coordinator(const MemoryCoordinator::State& state) {
+  void restore_coordinator(const CoordinatorState& state) {
     for (auto& target : targets) target.reset();
     coordinator.get_state() = state;
     start_controller();
@@ -123,7 +123,7 @@ TEST_F(DriveAdmissionTest, RefusesADriveWithUnknownData) {
 }
 
 TEST_F(DriveAdmissionTest, HaltsIfEtcdWasRestored) {
-  const MemoryCoordinator::State snapshot = coordinator.get_state();
+  const CoordinatorState snapshot = coordinator.get_state();
   start_target(0);
   const pb::Replica replica = create_replica(0, {0});
   restore_coordinator(snapshot);
