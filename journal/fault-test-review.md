@@ -1,7 +1,7 @@
 # Review of changes to the fault tests
 
-A failing fault test may be changed only if the test is wrong, and its replacement must be as strict. This review, by an
-author of none of the changes, covers the history of `tests/simulation` and `tests/fault` up to e25b310, and the changes that
+A failing fault test may be changed only if the test is wrong, and its replacement must be as strict. This review, made
+independently of the changes, covers the history of `tests/simulation` and `tests/fault` up to e25b310, and the changes that
 [simulation.md](simulation.md) and [fault-tests.md](fault-tests.md) describe. Where a seed count is given, the change was
 reverted and those seeds were run. The other verdicts come from reading the code.
 
@@ -45,7 +45,7 @@ reverted and those seeds were run. The other verdicts come from reading the code
 | Zones on a foreign drive count as no copy | Stricter |
 | Bucket requests were disabled after a restore | It hid a bug, and was reverted with the fix in 493238b |
 
-## Changed by this review, and not yet checked by another author
+## Changed by this review, and not yet checked independently
 
 In seed 548, GC moved a chunk from two intact copies to two others. The checker counts the destroyed third copy, but that
 one shared a failure domain with a new copy, so the reset was reported. Two copies now suffice if GC omitted a replica and a

@@ -3,8 +3,8 @@
 ## Problem
 
 The simulator and the load generator were written alongside the product and may share its assumptions. `tests/audit`
-is a third recorder and checker with no code in common. Its author wrote none of the product before this check, but
-read the write validation code before writing the model.
+is a third recorder and checker with no code in common. It was written separately from the product, but
+its model was written after a reading of the write validation code.
 
 ## Setup
 

@@ -18,7 +18,7 @@ class SegmentReleaser {
   void request_release(SegmentId segment_id);
 
   // Resets zones in the background, unless resets are blocked. Orphan collection repeats a reset that is lost.
-  // Requires: the range has committed a log record since it found that nothing lists the replicas.
+  // Requires: Range::commit_release() has succeeded since the caller found that nothing lists the replicas.
   void reset_replicas(std::span<const pb::Replica> replicas) const;
   // Resets are blocked while any target has a zone whose root_sequence is ahead of the root, or the cluster is halted.
   void set_target_ahead(uint32_t target_id, bool is_ahead);

@@ -1,0 +1,26 @@
+# Journal
+
+Each file records design decisions: the problem, the options, the measurements and the wrong guesses. Its figures and
+open problems are those of the commits that it describes. [docs/](../docs) describes the current product.
+
+| Area | File | Subject |
+| --- | --- | --- |
+| Protocol | [range-protocol.md](range-protocol.md) | Standbys, key locks, splits, shared segments and bucket deletion |
+| | [failure-detection.md](failure-detection.md) | Fast failover without false suspicions under load |
+| | [range-balancing.md](range-balancing.md) | Balancing load with few ranges |
+| | [large-failover.md](large-failover.md) | Failover time against index size |
+| | [etcd-rebuild.md](etcd-rebuild.md) | Reconstructing etcd from the zones |
+| Storage | [zone-format.md](zone-format.md) | Torn writes, footers, superblocks and packed records |
+| | [drive-write-path.md](drive-write-path.md) | The cost of a write to a memory or file drive |
+| | [index-layout.md](index-layout.md) | Index bytes and time per object |
+| | [placement.md](placement.md) | Bounded against random target triples |
+| | [garbage-collection.md](garbage-collection.md) | Write amplification and admission at 85% fill |
+| Requests | [io-layer.md](io-layer.md) | The event loop, sockets and TLS |
+| | [s3-front-end.md](s3-front-end.md) | Slow clients, credentials, conformance and pipelined PUTs |
+| Testing | [simulation.md](simulation.md) | The simulator, and the bugs that it found |
+| | [planted-bugs.md](planted-bugs.md) | Whether the simulator detects known bugs |
+| | [fault-tests.md](fault-tests.md) | Faults on real processes |
+| | [fault-test-review.md](fault-test-review.md) | Which changes made a fault test less strict |
+| | [independent-check.md](independent-check.md) | An audit of the promises on separate machines |
+| Tools | [load-generator.md](load-generator.md) | Verified load and history checking |
+| | [operations.md](operations.md) | Build time, the status page and etcd restarts |
