@@ -68,7 +68,9 @@ StreamKey make_stream_key(const MaintenanceContext& context, const pb::Segment& 
   if (!context.space.lacks_repair_space() || count_healthy_replicas(context.view, victim) != kReplicaCount - 1)
     return key;
   for (const pb::Replica& replica : victim.replicas()) {
-    if (context.view.get_replica_state(replica) == ReplicaState::kLost) key.lost_target_id = replica.target_id();
+    if (context.view.get_replica_state(replica) == ReplicaState::kLost &&
+        !context.space.may_return(replica.target_id()))
+      key.lost_target_id = replica.target_id();
   }
   return key;
 }

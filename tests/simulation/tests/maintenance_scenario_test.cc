@@ -18,6 +18,7 @@ ClusterConfig make_config() {
   ClusterConfig config{
       .target_count = 8, .failure_domain_count = 8, .geometry{.zone_count = 256, .zone_capacity_bytes = 1 << 20}};
   config.controller.restart_grace_period = 2s;
+  config.gateway.maintenance.two_copy_delay = 3s;
   config.target.scrub_interval = 1h;
   return config;
 }
