@@ -15,7 +15,10 @@ constexpr double kMidpointFraction = 0.005;
 }  // namespace
 
 uint64_t estimate_record_footprint(const pb::Segment& segment, SegmentUsage usage) {
-  return get_packed_footprint(kTypicalMetadataSize, usage.payload_bytes / usage.record_count, segment.block_size());
+  const uint64_t payload_size = usage.payload_bytes / usage.record_count;
+  // Index blocks stay padded when they are relocated.
+  if (segment.kind() == pb::SEGMENT_KIND_CHECKPOINT) return get_record_footprint(0, payload_size, segment.block_size());
+  return get_packed_footprint(kTypicalMetadataSize, payload_size, segment.block_size());
 }
 
 double estimate_utilization(const pb::Segment& segment, SegmentUsage usage,

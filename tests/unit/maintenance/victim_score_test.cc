@@ -26,6 +26,14 @@ TEST(VictimScoreTest, ClockJumpsKeepScoreInBounds) {
   EXPECT_LT(compute_victim_score(VictimPolicy::kCostBenefit, 0, INT64_MAX), 400);
 }
 
+TEST(VictimScoreTest, CheckpointSegmentFullOfPaddedBlocksIsFullyUtilized) {
+  pb::Segment segment;
+  segment.set_kind(pb::SEGMENT_KIND_CHECKPOINT);
+  segment.set_block_size(4096);
+  segment.set_capacity_bytes(60 * get_record_footprint(0, 300, 4096));
+  EXPECT_EQ(estimate_utilization(segment, {.record_count = 60, .payload_bytes = 18'000}, std::nullopt), 1);
+}
+
 TEST(VictimScoreTest, CountsBytesOfBetterVictims) {
   pb::GcSummary summary;
   add_reclaimable_bytes(summary, 10.2, 100);
