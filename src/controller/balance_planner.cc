@@ -34,17 +34,20 @@ BalancePlanner::BalancePlanner(const ClusterState& state)
     limit =
         std::min(limit, summary.active_zone_limit / kRequiredFailureDomainCount / config_.active_segments_per_range);
   }
-  // Each range costs about six segments, open or reserved. A very small cluster cannot afford that for idle ranges.
+  // Each range costs about six segments, open or reserved. A very small cluster cannot afford one per thread.
+  constexpr double kMinSegmentsPerRange = 16;
   constexpr double kMinSegmentsPerIdleRange = 32;
   const double segment_count = compute_placeable_space(summary.domain_capacity_bytes) *
                                static_cast<double>(summary.zone_count) /
                                std::max(1.0, static_cast<double>(summary.capacity_bytes));
   idle_range_count_ = std::min(thread_count, static_cast<size_t>(segment_count / kMinSegmentsPerIdleRange));
+  affordable_range_count_ = std::max<size_t>(1, static_cast<size_t>(segment_count / kMinSegmentsPerRange));
   // A full cluster cannot build up the reserve of free zones that each additional range needs.
   constexpr double kFreeSegmentsPerRange = 4;
   const auto space_limit =
       static_cast<size_t>(compute_placeable_space(summary.domain_free_zone_counts) / kFreeSegmentsPerRange);
-  capacity_range_limit_ = std::min(std::max(limit, thread_count), std::max(space_limit, range_count_));
+  capacity_range_limit_ =
+      std::min({std::max(limit, thread_count), std::max(space_limit, range_count_), affordable_range_count_});
   const size_t size_range_count = 2 * summary.index_bytes / std::max<uint64_t>(config_.split_index_bytes, 1);
   load_range_limit_ =
       std::min(capacity_range_limit_, (config_.max_ranges_per_thread * thread_count) + size_range_count);
@@ -80,7 +83,8 @@ void BalancePlanner::plan_merges(bool keeps_range_per_thread) {
   const RangeEntry* left = nullptr;
   for (const auto& [start_key, range_id] : state_.range_ids) {
     const RangeEntry& right = state_.ranges.at(range_id);
-    if (!is_measured(range_id) || state_.uptime - right.last_warm_time < merge_delay) {
+    const bool is_warm = state_.uptime - right.last_warm_time < merge_delay;
+    if (!is_measured(range_id) || (is_warm && range_count_ <= affordable_range_count_)) {
       left = nullptr;
     } else if (left == nullptr || range_count_ <= min_range_count ||
                left->report.index_bytes() + right.report.index_bytes() >= config_.merge_index_bytes) {

@@ -55,6 +55,7 @@ class BalancePlanner {
   LoadModel model_;
   size_t range_count_;
   size_t idle_range_count_ = 0;
+  size_t affordable_range_count_ = 0;
   size_t capacity_range_limit_ = 0;
   size_t load_range_limit_ = 0;
   std::set<uint64_t> planned_range_ids_;
