@@ -14,6 +14,8 @@ namespace {
 
 // A request to a target that sends no reply of any kind for this long is hedged. Two such targets cost twice this.
 constexpr Duration kSilenceTimeout = 60ms;
+// Among many targets each has about one request, so a queue on this node's link would make all of them seem silent.
+constexpr int kSilenceLatencyFactor = 3;
 // A request to a target that does reply is hedged at this multiple of the mean latency, so overload is not amplified.
 constexpr int kHedgeLatencyFactor = 5;
 constexpr Duration kBackgroundHedgeDelay = 500ms;
@@ -138,7 +140,8 @@ class RecordReader::BatchRead {
   // Marks the records of overdue requests as unsent, and returns the time at which the next request becomes overdue.
   TimePoint hedge_overdue_requests() {
     const TimePoint now = reader_.runtime_.get_time();
-    const Duration silence_timeout = batch_.is_background ? kBackgroundHedgeDelay : kSilenceTimeout;
+    const Duration silence_timeout = std::max(batch_.is_background ? kBackgroundHedgeDelay : kSilenceTimeout,
+                                              kSilenceLatencyFactor * reader_.mean_latency_);
     const Duration hedge_delay = std::max(silence_timeout, kHedgeLatencyFactor * reader_.mean_latency_);
     TimePoint next_time = now + kReadTimeout;
     for (Request& request : requests_) {

@@ -83,6 +83,15 @@ TEST_F(SegmentIoTest, AllocationSucceedsIfEveryTargetIsSlow) {
   EXPECT_TRUE(runtime.run_task(allocator.allocate_segment(pb::SEGMENT_KIND_LOG)));
 }
 
+TEST_F(SegmentIoTest, ReadsAreNotHedgedIfEveryTargetIsSlow) {
+  const RecordBatch batch = runtime.run_task(write_records(1));
+  for (const auto& [target_id, target] : view.get_targets()) network.set_extra_delay(target.address, 200ms);
+  for (int count = 0; count < 32; ++count) expect_readable(batch);
+  destinations.clear();
+  expect_readable(batch);
+  EXPECT_EQ(destinations[kReadExtents.id].size(), 1);
+}
+
 TEST_F(SegmentIoTest, SegmentIsPinnedUntilLastPinIsDestroyed) {
   AllocatedSegment allocated = runtime.run_task(allocator.allocate_segment(pb::SEGMENT_KIND_LOG)).value();
   const SegmentId segment_id = allocated.segment.segment_id();
