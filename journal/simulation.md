@@ -92,7 +92,9 @@ Options that were considered and not built:
 - Committing deletes to the root when no zone is free. A rebuild after the loss of etcd would bring those objects back.
 - A higher floor for GC. Below it, a cluster whose segments all hold some live data could never free one.
 
-The first fix for 56076 ignored down targets altogether. A unit test showed that it erased a drive to no purpose.
+The first fix for 56076 ignored down targets altogether. A unit test showed that it erased a drive to no purpose. The
+second counted only domains with free zones, and failed seed 138602. Keeping GC from moving survivors onto a fuller target
+was tried for that seed too, and dropped: 14 near misses against 16 in 18,000 seeds.
 
 ## Mistakes in the simulator
 

@@ -120,7 +120,7 @@ void ActiveController::update_summary() {
     repair_progress_time_ = state_.uptime;
   // Repair, and recovery's rewrites, may need the very failure domain or capacity that the stale drives occupy.
   const bool should_await_target =
-      summary_.has_down_target && summary_.free_or_stale_domains.size() < kRequiredFailureDomainCount;
+      summary_.has_down_target && summary_.writable_or_stale_domains.size() < kRequiredFailureDomainCount;
   const bool is_repair_blocked = compute_placeable_space(summary_.domain_free_zone_counts) < 1
                                      ? summary_.awaits_only_placement && !should_await_target
                                      : state_.uptime - repair_progress_time_ >= kBlockedRepairTimeout;

@@ -9,6 +9,8 @@ namespace {
 void add_target(ClusterSummary& summary, const NodeEntry& node) {
   const uint64_t previous_free_zone_count = summary.free_zone_count;
   for (const pb::DriveReport& drive : node.drives) {
+    if (node.is_drive_writable(drive) || drive.state() == pb::DRIVE_STATE_STALE)
+      summary.writable_or_stale_domains.insert(node.record.failure_domain());
     if (!node.is_drive_writable(drive)) continue;
     const uint64_t capacity_bytes = drive.total_zone_count() * drive.zone_capacity_bytes();
     summary.capacity_bytes += capacity_bytes;
@@ -18,12 +20,9 @@ void add_target(ClusterSummary& summary, const NodeEntry& node) {
     summary.free_zone_count += drive.free_zone_count();
     summary.active_zone_limit += drive.max_active_zones() == 0 ? drive.total_zone_count() : drive.max_active_zones();
   }
-  const uint64_t free_zone_count =
+  summary.domain_free_zone_counts[node.record.failure_domain()] +=
       std::max<uint64_t>(summary.free_zone_count - previous_free_zone_count, kSurvivorReserveZoneCount) -
       kSurvivorReserveZoneCount;
-  summary.domain_free_zone_counts[node.record.failure_domain()] += free_zone_count;
-  if (free_zone_count > 0 || std::ranges::count(node.drives, pb::DRIVE_STATE_STALE, &pb::DriveReport::state) > 0)
-    summary.free_or_stale_domains.insert(node.record.failure_domain());
 }
 
 void add_gc_summary(pb::GcSummary& total, const pb::GcSummary& gc) {

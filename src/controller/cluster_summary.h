@@ -26,7 +26,7 @@ struct ClusterSummary {
   uint64_t active_zone_limit = 0;
   std::map<std::string, uint64_t> domain_capacity_bytes;
   std::map<std::string, uint64_t> domain_free_zone_counts;  // Without the zones that targets refuse to GC.
-  std::set<std::string> free_or_stale_domains;              // They have such zones, or a stale drive.
+  std::set<std::string> writable_or_stale_domains;          // Stale drives count too.
   bool has_unknown_target = false;
   bool has_down_target = false;  // Within its restart grace period, so its replicas may yet be lost.
 
