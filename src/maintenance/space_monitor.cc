@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 #include <ranges>
+#include <set>
 
 #include "cluster/placeable_space.h"
 #include "protocol/zone_reserve.h"
@@ -32,15 +33,20 @@ void SpaceMonitor::set_cluster_space(pb::ClusterSpace space) {
   cluster_space_.set_is_provisional(true);
   if (space.capacity_bytes() > 0) cluster_space_ = std::move(space);
   std::map<std::string_view, double> zone_counts;
+  std::set<std::string_view> survivor_domains;
   for (const auto& [target_id, target] : services_.view.get_targets()) {
-    if (is_writable(target)) zone_counts[target.failure_domain] += target.total_zone_count;
+    if (!is_writable(target)) continue;
+    zone_counts[target.failure_domain] += target.total_zone_count;
+    if (services_.targets.get_free_zone_count(target) > kSurvivorReserveZoneCount)
+      survivor_domains.insert(target.failure_domain);
   }
   placeable_segment_count_ = compute_placeable_space(zone_counts);
 
   const auto& garbage = cluster_space_.gc().reclaimable_bytes();
   const bool has_garbage = std::accumulate(garbage.begin(), garbage.end(), 0.0) >=
                            kFullGarbageFraction * static_cast<double>(cluster_space_.capacity_bytes());
-  if (has_garbage || cluster_space_.is_provisional() || get_headroom().get_pressure() == 0) {
+  const bool can_collect = has_garbage && survivor_domains.size() >= kReplicaCount;
+  if (can_collect || cluster_space_.is_provisional() || get_headroom().get_pressure() == 0) {
     space_seen_time_ = services_.runtime.get_time();
   }
 }
@@ -103,6 +109,8 @@ Watermarks SpaceMonitor::get_watermarks(const TargetInfo& target) const {
   Watermarks watermarks;
   watermarks.reserve = std::round(std::min(
       std::max(kMinReserveZoneCount + range_reserve, kReserveFraction * zone_count), kMaxReserveFraction * zone_count));
+  // A target with very few zones still keeps one that survivors may take.
+  watermarks.reserve = std::max<double>(watermarks.reserve, kSurvivorReserveZoneCount + 1);
   watermarks.throttle = watermarks.reserve + std::max(1.0, kThrottleFraction * zone_count);
   // A group of victims needs several zones, even on a small target.
   const double min_gc_zone_count = std::clamp(0.02 * zone_count, 3.0, 6.0);

@@ -98,6 +98,18 @@ TEST_F(WriteThrottleTest, ProvisionalTotalsNeverMeanFull) {
   EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded));
 }
 
+TEST_F(WriteThrottleTest, GarbageWithoutZonesForSurvivorsIsNoSpace) {
+  for (uint32_t target_id = 1; target_id <= kTargetCount; ++target_id)
+    view.edit_target(target_id).free_zone_count = kSurvivorReserveZoneCount;
+  runtime.run_for(5s);
+  set_live_percent(85);
+  EXPECT_TRUE(has_error(admit_write(), ErrorCode::kNoSpace));
+}
+
+TEST_F(WriteThrottleTest, SmallestTargetReservesZoneForSurvivors) {
+  EXPECT_GT(space.get_watermarks({.total_zone_count = 8}).reserve, kSurvivorReserveZoneCount);
+}
+
 TEST_F(WriteThrottleTest, NeedsFreeZonesInThreeDomains) {
   set_zones_above_reserve(0, /*target_count=*/3);
   EXPECT_TRUE(admit_write());
