@@ -60,6 +60,8 @@ longest wait from fixes 1, 3 and 4, and run 2, before them, was the best.
 
 ## Open
 
+[stalls-under-faults.md](stalls-under-faults.md) follows up on the first two.
+
 - The free zones above the reserve were about 60 MB of user data, or two seconds of this load. Any longer pause of GC
   stops writes, and the retried backlog then takes 10 to 40 s to drain. Untried: a collect watermark that follows the
   ingest rate, and the same schedule on larger drives.

@@ -73,3 +73,17 @@ The same run still failed afterwards on that machine, with six range failovers, 
 seconds. An earlier run had shown why it can: 15,000 connections and their retries to one address exhaust the ephemeral
 ports. `bench/compare tls-reconnects` therefore spreads the vehicles over all gateways. The gain from pacing alone has
 not been measured.
+
+Pacing does not help if the ClientHellos arrive after the connections. epoll returns ready sockets in FIFO order, so a
+heartbeat reply then waits for every client. RPC and etcd sockets are now also in a second epoll set, which is read
+whenever the first returns a full batch, and the batch is 64 events instead of 256. The two were not measured apart, nor
+was their cost per request. Single runs, at load averages of 60 to 120 on 32 cores:
+
+| Load on one gateway | Before | After |
+| --- | --- | --- |
+| 15,000 prepared ClientHellos (`test_overload.py`) | The test fails at an S3 request | It passes |
+| `bench vehicles`, 15,000 connections | One failover | None, but 9,030 appends timed out |
+| 60,000 appends/s offered on 8,192 connections; the closed loop reaches 7,150/s | Not run | 8,100/s, no failover, 162 MB in all gateways, waits of up to 4.2 s |
+
+In a repetition of the second row the generator was busy throughout and got about one core, which is the likely cause of
+its timeouts. The third row had no 503: the backlog stays in the kernel, where request admission does not see it.

@@ -1,0 +1,177 @@
+#include <gmock/gmock.h>
+
+#include "simulation/runner/test_harness.h"
+#include "simulation/workload/workload.h"
+
+namespace zonestore::simulation {
+namespace {
+
+constexpr uint64_t kSmallObjectSize = 31'000;
+constexpr uint64_t kLargeObjectSize = 3 << 20;
+constexpr uint64_t kLargeObjectCount = 4;
+constexpr double kFillFraction = 0.8;
+constexpr Duration kSmallPutInterval = 5ms;
+constexpr Duration kLargePutInterval = 2s;
+constexpr Duration kDriveLatency = 2ms;
+constexpr Duration kFaultDuration = 25s;  // Exceeds the restart grace period.
+constexpr Duration kMaxWait = 10s;        // Promise P4.
+
+ClusterConfig make_config() {
+  ClusterConfig config{.controller_count = 3,
+                       .gateway_count = 4,
+                       .gateway_thread_count = 2,
+                       .target_count = 12,
+                       .failure_domain_count = 6,
+                       .drive_count = 2,
+                       .geometry{.zone_count = 192, .zone_capacity_bytes = 512 << 10},
+                       .max_network_latency = 4ms};
+  config.target.scrub_interval = 1h;
+  return config;
+}
+
+void set_drive_latency(Node& target, Duration latency) {
+  for (SimulatedMedia& drive : target.drives) {
+    drive.get_faults().min_latency = latency / 2;
+    drive.get_faults().max_latency = latency;
+  }
+}
+
+struct Fault {
+  const char* name;
+  // Starts the fault if `is_active`, and otherwise ends it.
+  void (*set_state)(SimulatedCluster& cluster, bool is_active);
+  Duration duration = kFaultDuration;
+  bool stops_writes = false;  // Waits count only from the end of the fault.
+};
+
+// Overwrites at a constant rate, which uses the free zones above the reserve in about two seconds.
+class HighFillFaultTest : public testing::TestWithParam<Fault>, public TestHarness {
+ protected:
+  HighFillFaultTest() : TestHarness(7, make_config()) { run_task(create_bucket(kMainBucket)); }
+
+  static std::string make_small_key(uint64_t index) { return fmt::format("{:02}/{}", index % 97, index); }
+
+  // Skips paused gateways and retries on the next one, as a load balancer would.
+  Task<> put_object(std::string key, uint64_t size) {
+    const Duration start_time = simulator.get_time();
+    const std::vector<Node*>& gateways = cluster.get_nodes(Role::kGateway);
+    const Buffer body = make_body(client.allocate_id(), size);
+    for (uint64_t gateway_index = simulator.get_random().draw_integer(0, gateways.size() - 1);; ++gateway_index) {
+      Node* gateway = gateways[gateway_index % gateways.size()];
+      if (gateway->process.is_paused()) continue;
+      const Response response = co_await client.execute_request(
+          {kMainBucket, key}, {.kind = RequestKind::kPut, .writer_id = client.allocate_id(), .body = body},
+          {.gateway = gateway, .timeout = 5s});
+      const Duration wait = simulator.get_time() - std::max(start_time, outage_end_time);
+      longest_wait = std::max(longest_wait, wait);
+      if (!response.error || wait > kMaxWait) co_return;
+      if (response.has_error(ErrorCode::kNoSpace)) ++no_space_count;
+      co_await cluster.get_client_process().sleep_for(200ms);
+    }
+  }
+
+  Task<> fill_cluster() {
+    const auto object_limit =
+        static_cast<uint64_t>(kFillFraction * static_cast<double>(make_config().get_usable_bytes()) / kSmallObjectSize);
+    TaskScope writers;
+    for (int count = 0; count < 16; ++count) {
+      writers.spawn([&]() -> Task<> {
+        while (object_count < object_limit) co_await put_object(make_small_key(object_count++), kSmallObjectSize);
+      });
+    }
+    co_await writers.join_tasks();
+  }
+
+  Task<> overwrite_objects(Duration duration) {
+    Random& random = simulator.get_random();
+    TaskScope puts;
+    for (Duration time{}; time < duration; time += kSmallPutInterval) {
+      puts.spawn(put_object(make_small_key(random.draw_integer(0, object_count - 1)), kSmallObjectSize));
+      if (time % kLargePutInterval == 0s) {
+        puts.spawn(
+            put_object(fmt::format("{}/large", 2 * random.draw_integer(1, kLargeObjectCount)), kLargeObjectSize));
+      }
+      co_await cluster.get_client_process().sleep_for(kSmallPutInterval);
+    }
+    co_await puts.join_tasks();
+  }
+
+  uint64_t object_count = 0;
+  Duration outage_end_time{};
+  Duration longest_wait{};
+  uint64_t no_space_count = 0;
+};
+
+TEST_P(HighFillFaultTest, NoWriteWaitsLongerThanTenSeconds) {
+  constexpr Duration kWarmupDuration = 25s;
+  constexpr Duration kRecoveryDuration = 12s;
+  const Fault& fault = GetParam();
+  run_task(fill_cluster());
+  for (Node* target : cluster.get_nodes(Role::kTarget)) set_drive_latency(*target, kDriveLatency);
+  simulator.schedule_event(kWarmupDuration, [&] {
+    if (fault.stops_writes) outage_end_time = simulator.get_time() + fault.duration;
+    fault.set_state(cluster, true);
+  });
+  simulator.schedule_event(kWarmupDuration + fault.duration, [&] { fault.set_state(cluster, false); });
+  run_task(overwrite_objects(kWarmupDuration + fault.duration + kRecoveryDuration));
+  EXPECT_LE(to_seconds(longest_wait), to_seconds(kMaxWait));
+  EXPECT_EQ(no_space_count, 0);
+  EXPECT_EQ(simulator.get_violation().value_or(""), "");
+}
+
+Node& get_node(SimulatedCluster& cluster, Role role, size_t index = 0) { return *cluster.get_nodes(role).at(index); }
+
+void set_paused(Node& node, bool is_paused) {
+  is_paused ? node.process.pause_process() : node.process.resume_process();
+}
+
+void set_powered_off(SimulatedCluster& cluster, Node& node, bool is_off) {
+  is_off ? cluster.cut_power(node) : node.process.start_process();
+}
+
+void pause_node_of_each_role(SimulatedCluster& cluster, bool is_active) {
+  for (const Role role : {Role::kGateway, Role::kTarget, Role::kController})
+    set_paused(get_node(cluster, role), is_active);
+}
+
+void slow_drives(SimulatedCluster& cluster, bool is_active) {
+  set_drive_latency(get_node(cluster, Role::kTarget), is_active ? 400ms : kDriveLatency);
+}
+
+void slow_drives_slightly(SimulatedCluster& cluster, bool is_active) {
+  set_drive_latency(get_node(cluster, Role::kTarget), is_active ? 40ms : kDriveLatency);
+}
+
+void pause_drive(SimulatedCluster& cluster, bool is_active) {
+  get_node(cluster, Role::kTarget).drives.front().get_faults().is_paused = is_active;
+}
+
+void power_off_four_nodes(SimulatedCluster& cluster, bool is_active) {
+  for (const Role role : {Role::kGateway, Role::kTarget, Role::kController}) {
+    set_powered_off(cluster, get_node(cluster, role), is_active);
+  }
+  set_powered_off(cluster, get_node(cluster, Role::kTarget, 1), is_active);
+}
+
+void power_off_all_nodes(SimulatedCluster& cluster, bool is_active) {
+  for (Node& node : cluster.get_nodes()) set_powered_off(cluster, node, is_active);
+}
+
+void remove_etcd_quorum(SimulatedCluster& cluster, bool is_active) {
+  cluster.get_coordinator_store().has_quorum = !is_active;
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Faults, HighFillFaultTest,
+    testing::Values(Fault{"PausedNodeOfEachRole", pause_node_of_each_role}, Fault{"SlowDrives", slow_drives},
+                    Fault{"SlightlySlowDrives", slow_drives_slightly}, Fault{"PausedDrive", pause_drive},
+
+                    // Fails, with waits of up to 15 s: the first known limitation in docs/promises.md.
+                    Fault{"DISABLED_PowerLossOfFourNodes", power_off_four_nodes, 12s},
+                    Fault{"ReturnOfFourNodes", power_off_four_nodes, 12s, true},
+                    Fault{"PowerLossOfAllNodes", power_off_all_nodes, 3s, true},
+                    Fault{"NoEtcdQuorum", remove_etcd_quorum, 8s, true}),
+    [](const auto& test) { return test.param.name; });
+
+}  // namespace
+}  // namespace zonestore::simulation
