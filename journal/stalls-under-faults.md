@@ -22,14 +22,17 @@ A gateway now also repeats a refused piece of a staged body for 10 s. Its gain a
 Wrong guesses: that a paused target, the failover of a range that shares segments, or the size of the margin was the
 cause. A paused target cost 0.4 s even before, and the margin is unchanged.
 
+The third row gave 9 to 21 s over later seeds and commits. Another wrong guess was that all of this was a limit of
+capacity, and the test was disabled for one commit. A trace then showed the free zones falling with no writes: until the
+map had the targets down, GC chose their segments, and took 2.4 zones to free two. It now discounts replicas on silent
+targets. Load also causes no range changes until 10 s after a target's return, because retries distort it. Together these
+took one seed from 21.3 s to 7.3 s; two others gave 8.8 s and 10.7 s.
+
 ## Open
 
-- **Two targets down.** The third row gave 9 to 15 s over later seeds and commits, also after range changes for load were
-  suspended during the fault. About 45% of the segments have a replica there. Their survivors would need three zones to
-  free two, the other segments' garbage lasts for about 4 s, and urgent repair takes part of it. Survivors with two copies
-  would give up a replica that is likely to return. The strict test is disabled; `ReturnOfFourNodes` checks only that
-  there is no 507 and that waits end within 10 s of the return.
-- **83% fill**, one other seed: a paused target, gateway and controller gave 16.8 s, for the same reason. A target with
+- **Two targets down.** About 45% of the segments have a replica there, the garbage of the others lasts for about 5 s, and
+  urgent repair takes part of it. Survivors with two copies would give up a replica that is likely to return.
+- **83% fill**, one other seed, before the last two fixes: a paused target, gateway and controller gave 16.8 s. A target with
   20 to 40 ms per command gave over 20 s (2 to 7 s at 80%): the log hedges around it, but GC does not. A lower threshold
   for slowness was not tried, because it would make that target's garbage uncollectable too. Four other faults stayed
   below 9 s.

@@ -17,6 +17,7 @@ constexpr double kMinFreeSegmentCount = 3;  // And one more per range.
 // zones are near the reserve at which writes stop, and fewer changes below the higher threshold.
 constexpr double kScarceFreeSegmentsPerRange = 5;
 constexpr double kSufficientFreeSegmentsPerChangedRange = 32;
+constexpr Duration kBacklogDuration = 10s;
 constexpr int kBurstRoundCount = 5;
 constexpr Duration kSampleTimeout = 300ms;
 constexpr double kSevereOverloadRatio = 2;
@@ -30,6 +31,7 @@ Task<> Balancer::balance_ranges() {
   TaskScope changes;
   while (true) {
     co_await state_.environment.runtime.sleep_for(config_.interval);
+    if (summarize_cluster(state_).has_down_target) backlog_end_time_ = state_.uptime + kBacklogDuration;
     BalancePlanner planner(state_);
     if (!can_change_ranges(planner.get_model())) continue;
     planner.plan_evacuations();
@@ -59,8 +61,9 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
   const std::vector<MemberId> sources = find_overloaded_threads(model);
   const double free_segment_count = count_free_segments();
   // While a target is down, GC gains nothing from its segments, and may be unable to replace the zones of a change.
+  // After its return, retries of refused writes distort the load.
   const double required_count_per_range =
-      summarize_cluster(state_).has_down_target ? kSufficientFreeSegmentsPerChangedRange : kScarceFreeSegmentsPerRange;
+      state_.uptime < backlog_end_time_ ? kSufficientFreeSegmentsPerChangedRange : kScarceFreeSegmentsPerRange;
   if (free_segment_count >= required_count_per_range * static_cast<double>(state_.ranges.size()) &&
       rate_limit_time_ <= state_.uptime + (kBurstRoundCount - 1) * config_.rebalance_period) {
     for (const MemberId source : sources) {

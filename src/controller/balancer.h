@@ -31,7 +31,8 @@ class Balancer {
   const BalancerConfig& config_;
   RangeAssigner& assigner_;
   std::map<MemberId, Duration> overload_start_times_;
-  Duration retry_time_{};       // Set by a change that failed.
+  Duration retry_time_{};  // Set by a change that failed.
+  Duration backlog_end_time_{};
   Duration rate_limit_time_{};  // Each round advances it by rebalance_period.
 };
 

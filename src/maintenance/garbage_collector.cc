@@ -16,6 +16,7 @@ constexpr Duration kBusyDuration = 200ms;  // After the start of an evacuation.
 constexpr Duration kMinScanInterval = 20ms;
 constexpr Duration kScanIntervalPerSegment = 200us;
 constexpr Duration kRetryDelay = 500ms;
+constexpr Duration kSilenceTimeout = 150ms;
 constexpr Duration kMaxSpaceAge = 1s;
 constexpr size_t kMaxCandidateCount = 48;
 constexpr size_t kMaxRequestCount = 1024;
@@ -171,7 +172,12 @@ double GarbageCollector::get_utilization(const pb::Segment& segment, const PeerU
   if (utilization == 0 || utilization > kMaxUtilization) return utilization;
   // The survivors need a zone per copy, however many the victim has on targets that writes can use.
   const auto zone_count = std::ranges::count_if(segment.replicas(), [&](const pb::Replica& replica) {
-    return context_.view.get_replica_state(replica) == ReplicaState::kHealthy && !context_.targets.is_slow(replica);
+    // The view learns of a failure seconds later. A target that answers probes is suspected only briefly.
+    const bool is_silent =
+        context_.targets.is_suspected(replica.target_id()) &&
+        context_.runtime.get_time() - context_.targets.get_last_reply_time(replica.target_id()) > kSilenceTimeout;
+    return context_.view.get_replica_state(replica) == ReplicaState::kHealthy && !is_silent &&
+           !context_.targets.is_slow(replica);
   });
   if (zone_count == kReplicaCount) return utilization;
   const int copy_count = kReplicaCount - (make_stream_key(context_, segment).lost_target_id ? 1 : 0);

@@ -41,7 +41,7 @@ struct Fault {
   // Starts the fault if `is_active`, and otherwise ends it.
   void (*set_state)(SimulatedCluster& cluster, bool is_active);
   Duration duration = kFaultDuration;
-  bool stops_writes = false;  // Waits count only from the end of the fault.
+  bool stops_writes = false;  // The failure model promises no writes until it ends.
 };
 
 // Overwrites at a constant rate, which uses the free zones above the reserve in about two seconds.
@@ -161,17 +161,16 @@ void remove_etcd_quorum(SimulatedCluster& cluster, bool is_active) {
   cluster.get_coordinator_store().has_quorum = !is_active;
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Faults, HighFillFaultTest,
-    testing::Values(Fault{"PausedNodeOfEachRole", pause_node_of_each_role}, Fault{"SlowDrives", slow_drives},
-                    Fault{"SlightlySlowDrives", slow_drives_slightly}, Fault{"PausedDrive", pause_drive},
+INSTANTIATE_TEST_SUITE_P(Faults, HighFillFaultTest,
+                         testing::Values(Fault{"PausedNodeOfEachRole", pause_node_of_each_role},
+                                         Fault{"SlowDrives", slow_drives},
+                                         Fault{"SlightlySlowDrives", slow_drives_slightly},
+                                         Fault{"PausedDrive", pause_drive},
 
-                    // Fails, with waits of up to 15 s: the first known limitation in docs/promises.md.
-                    Fault{"DISABLED_PowerLossOfFourNodes", power_off_four_nodes, 12s},
-                    Fault{"ReturnOfFourNodes", power_off_four_nodes, 12s, true},
-                    Fault{"PowerLossOfAllNodes", power_off_all_nodes, 3s, true},
-                    Fault{"NoEtcdQuorum", remove_etcd_quorum, 8s, true}),
-    [](const auto& test) { return test.param.name; });
+                                         Fault{"PowerLossOfFourNodes", power_off_four_nodes, 12s},
+                                         Fault{"PowerLossOfAllNodes", power_off_all_nodes, 3s, true},
+                                         Fault{"NoEtcdQuorum", remove_etcd_quorum, 8s, true}),
+                         [](const auto& test) { return test.param.name; });
 
 }  // namespace
 }  // namespace zonestore::simulation
