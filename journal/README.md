@@ -22,5 +22,6 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [fault-tests.md](fault-tests.md) | Faults on real processes |
 | | [fault-test-review.md](fault-test-review.md) | Which changes made a fault test less strict |
 | | [independent-check.md](independent-check.md) | An audit of the promises on separate machines |
+| | [stalls-under-faults.md](stalls-under-faults.md) | GC and write admission during faults, even filling, and few large zones |
 | Tools | [load-generator.md](load-generator.md) | Verified load and history checking |
 | | [operations.md](operations.md) | Build time, the status page and etcd restarts |

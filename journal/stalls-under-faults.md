@@ -26,7 +26,8 @@ The third row gave 9 to 21 s over later seeds and commits. Another wrong guess w
 capacity, and the test was disabled for one commit. A trace then showed the free zones falling with no writes: until the
 map had the targets down, GC chose their segments, and took 2.4 zones to free two. It now discounts replicas on silent
 targets. Load also causes no range changes until 10 s after a target's return, because retries distort it. Together these
-took one seed from 21.3 s to 7.3 s; two others gave 8.8 s and 10.7 s.
+took one seed from 21.3 s to 7.3 s; two others gave 8.8 s and 10.7 s. That version discounted every suspected
+replica, which caused 615 refusals with 507 beside a slightly slow target, so the target must also be silent for 150 ms.
 
 ## Open
 
@@ -53,7 +54,7 @@ Three targets with one file drive each; a failover, a fill, another failover, an
 | Zones per target | Reserve | Full at | Failover | Restart | Writes afterwards |
 | --- | --- | --- | --- | --- | --- |
 | 8 of 1 GiB | 2 | 27% | 0.03 s | 0.8 s | 503 without end: GC cannot take either reserved zone |
-| 8 of 32 MiB | 3 (now the minimum) | 14% | 0.03 s | 0.7 s | 507, and they resume 0.5 s after deletes |
+| 8 of 1 GiB | 3 (now the minimum) | 14% | 0.04 s | 0.9 s | 507, and they resume 9.7 s after deletes |
 | 16 of 16 MiB | 5 | 45% | 0.03 s | 0.5 s | 507, and they resume at once after deletes |
 
 Garbage now counts against 507 only if survivors can be placed. The write amplification of 14 that a small-scale
