@@ -121,6 +121,10 @@ two copies until repair ends.
 | 256 zones each | 28% (before: 6%) | About 40% of the rate at 51% replaced, 91% live |
 | 1,024 zones each | 46% | A fifth of the rate at 56% replaced, 94% live |
 
+Those figures had victims limited to 95% live, which strands one dead record in 32. The simulated scenario replaces 30%,
+and passed with only 1 of 4 seeds; the others got 507 after 22% to 26%. With a limit of 97% it passed with 5 of 6, and the
+sixth reached 28%.
+
 A full turnover needs 97% plus 2% of record overhead, which no policy fits beside the reserves.
 
 ## Admission

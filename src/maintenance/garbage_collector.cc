@@ -21,7 +21,7 @@ constexpr Duration kMaxSpaceAge = 1s;
 constexpr size_t kMaxCandidateCount = 48;
 constexpr size_t kMaxRequestCount = 1024;
 
-constexpr double kMaxUtilization = 0.95;
+constexpr double kMaxUtilization = 0.97;
 // Index blocks are copied through the gateway, and merges free most of them anyway.
 constexpr double kMaxCheckpointUtilization = 0.5;
 // A victim that would exceed the network budget is ranked as if this many times as much space were in better victims.
