@@ -3,8 +3,8 @@
 ## Problem
 
 The simulator and the load generator were written alongside the product and may share its assumptions. `tests/audit`
-is a third recorder and checker with no code in common. Its author wrote none of the product before this check, but
-read the write validation code before writing the model.
+is a third recorder and checker with no code in common. It was written separately from the product, but
+its model was written after a reading of the write validation code.
 
 ## Setup
 
@@ -59,6 +59,8 @@ It was a wrong guess, three times, that the next fix would bring the waits below
 longest wait from fixes 1, 3 and 4, and run 2, before them, was the best.
 
 ## Open
+
+[stalls-under-faults.md](stalls-under-faults.md) follows up on the first two.
 
 - The free zones above the reserve were about 60 MB of user data, or two seconds of this load. Any longer pause of GC
   stops writes, and the retried backlog then takes 10 to 40 s to drain. Untried: a collect watermark that follows the

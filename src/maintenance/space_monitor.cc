@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 #include <ranges>
+#include <set>
 
 #include "cluster/placeable_space.h"
 #include "protocol/zone_reserve.h"
@@ -27,21 +28,47 @@ constexpr Duration kFullDuration = 3s;
 }  // namespace
 
 void SpaceMonitor::set_cluster_space(pb::ClusterSpace space) {
+  update_down_durations();
   cluster_space_.set_range_count(space.range_count());
   cluster_space_.set_is_provisional(true);
   if (space.capacity_bytes() > 0) cluster_space_ = std::move(space);
   std::map<std::string_view, double> zone_counts;
+  std::set<std::string_view> survivor_domains;
   for (const auto& [target_id, target] : services_.view.get_targets()) {
-    if (is_writable(target)) zone_counts[target.failure_domain] += target.total_zone_count;
+    if (!is_writable(target)) continue;
+    zone_counts[target.failure_domain] += target.total_zone_count;
+    if (services_.targets.get_free_zone_count(target) > kSurvivorReserveZoneCount)
+      survivor_domains.insert(target.failure_domain);
   }
   placeable_segment_count_ = compute_placeable_space(zone_counts);
 
   const auto& garbage = cluster_space_.gc().reclaimable_bytes();
   const bool has_garbage = std::accumulate(garbage.begin(), garbage.end(), 0.0) >=
                            kFullGarbageFraction * static_cast<double>(cluster_space_.capacity_bytes());
-  if (has_garbage || cluster_space_.is_provisional() || get_headroom().get_pressure() == 0) {
+  const bool can_collect = has_garbage && survivor_domains.size() >= kReplicaCount;
+  if (can_collect || cluster_space_.is_provisional() || get_headroom().get_pressure() == 0) {
     space_seen_time_ = services_.runtime.get_time();
   }
+}
+
+void SpaceMonitor::update_down_durations() {
+  // A pause of this thread is no evidence about the targets.
+  const TimePoint now = services_.runtime.get_time();
+  const Duration elapsed = std::min<Duration>(now - std::exchange(update_time_, now), 2s);
+  for (const auto& [target_id, target] : services_.view.get_targets()) {
+    if (target.is_up) {
+      down_durations_.erase(target_id);
+    } else if (const auto [entry, is_new] = down_durations_.try_emplace(target_id); !is_new) {
+      entry->second += elapsed;
+    }
+  }
+}
+
+bool SpaceMonitor::may_return(uint32_t target_id) const {
+  const TargetInfo* target = services_.view.find_target(target_id);
+  if (target == nullptr || target->is_up) return false;
+  const auto entry = down_durations_.find(target_id);
+  return entry == down_durations_.end() || entry->second < config_.two_copy_delay;
 }
 
 bool SpaceMonitor::is_cluster_full() const {
@@ -51,9 +78,9 @@ bool SpaceMonitor::is_cluster_full() const {
 
 bool SpaceMonitor::lacks_repair_space() {
   // Garbage in segments with two copies may exhaust the free zones below the ceiling.
-  constexpr double kStrandedGarbageFraction = 0.05;
+  constexpr double kUnreclaimableGarbageFraction = 0.05;
   const bool is_throttled = get_headroom().bytes < get_headroom().throttle_bytes;
-  return get_live_fraction() >= config_.repair_fill_ceiling - (is_throttled ? kStrandedGarbageFraction : 0);
+  return get_live_fraction() >= config_.repair_fill_ceiling - (is_throttled ? kUnreclaimableGarbageFraction : 0);
 }
 
 Result<void> SpaceMonitor::admit_ranges(uint32_t added_count) {
@@ -82,6 +109,8 @@ Watermarks SpaceMonitor::get_watermarks(const TargetInfo& target) const {
   Watermarks watermarks;
   watermarks.reserve = std::round(std::min(
       std::max(kMinReserveZoneCount + range_reserve, kReserveFraction * zone_count), kMaxReserveFraction * zone_count));
+  // A target with very few zones still keeps one that survivors may take.
+  watermarks.reserve = std::max<double>(watermarks.reserve, kSurvivorReserveZoneCount + 1);
   watermarks.throttle = watermarks.reserve + std::max(1.0, kThrottleFraction * zone_count);
   // A group of victims needs several zones, even on a small target.
   const double min_gc_zone_count = std::clamp(0.02 * zone_count, 3.0, 6.0);
