@@ -20,7 +20,7 @@ user space 5%, CRCs 4%. No other function reached 1%.
 
 be5c1f6 with and without all the changes, in three alternating runs on new clusters. R was 208 to 232 µs. Both append
 targets and the main job's are missed. The main job was measured for 6 s after half of the usual warm-up, at a write
-amplification of 2.3 to 2.4.
+amplification of 2.3 to 2.4. "After" includes round pacing, which is off by default.
 
 | Workload | Before | After | Median in R |
 | --- | --- | --- | --- |
@@ -50,7 +50,10 @@ Each cell removes one change from a build that has the others. The host was cont
 - **Round pacing.** With 512 HEADs in flight, 96, 107, 110 became 83, 84, 83. The first version always paced, which
   cost throughput at low concurrency: 13,000 to 11,600 appends/s at 16 in flight, and 29,400 to 26,500 HEAD/s at 32. It
   now paces only while rounds take over 600 µs. A limit of one round in flight gained nothing for appends (501, 497,
-  474 against 489, 508, 481).
+  474 against 489, 508, 481). **It is off by default** (`max_round_interval`), because two simulator scenarios fail with
+  it: in `PowerLossOfFourNodes` a write waits 10.03 s against a limit of 10, and in
+  `EmptyTargetsFillWithoutTurnoverAndMovesThenStop` one target ends 15.6 zones above the mean against a limit of 12.8.
+  Whether pacing causes this or only changes the schedule is not known.
 - **The block cache.** Nearly all of `operator new` was one load, of the free list's next pointer. The first cache was a
   linked list too, and still took 4% of the profile. Stacks of pointers take 1%.
 - **A timerfd** in place of epoll's timeout: 463, 453, 447 against 462, 459, 457, which is within the noise.
