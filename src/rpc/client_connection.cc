@@ -33,7 +33,7 @@ ClientConnection::ClientConnection(EventLoop& loop, const TcpTransportOptions& o
 // The peer can read these bytes even after this process has exited, so their memory is never reused.
 ClientConnection::~ClientConnection() {
   static std::mutex mutex;
-  static auto& unread_batches = *new std::list<RetainedBatch>();
+  static auto& unread_batches = *new std::list<RetainedBatch>();  // NOLINT(bugprone-unhandled-exception-at-new)
   const std::scoped_lock lock(mutex);
   std::ranges::move(retained_batches_, std::back_inserter(unread_batches));
 }
