@@ -114,7 +114,7 @@ and 1.53 at 2,500 appends/s; they were not run together on the benchmark shape.
 After one of eight domains is lost at 85%, three eighths of the segments have two copies. Giving their survivors a third
 gains space only below two thirds live, so ingest stalled after 6% to 16% of a turnover. Near the repair ceiling those
 survivors now get two copies (d02ae39). The cost: if the lost target returns, its old copy is useless, and the data has
-two copies until repair ends.
+two copies until repair ends. That lost data in [a simulated run](simulation.md), so it now needs the target to be drained.
 
 | 8 targets, 1 MiB zones, 16 KiB chunks | Live bytes replaced at the full rate | Afterwards |
 | --- | --- | --- |

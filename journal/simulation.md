@@ -75,11 +75,12 @@ Each known class turned out to have a cause well before the step that failed.
 | A reset left two domains (2290) | GC wrote two copies, one in the very domain that it omitted | Two-copy streams exclude that domain |
 | 20 checkpoint segments took the last zones (63940, 94750) | GC estimated index blocks as packed. With 4 KiB blocks a full segment looked sparse, so GC relocated them forever, at 40 checkpoints a second | Estimate them as padded |
 | Writes did not resume on 45 segments, with three busy ranges (93683) | The range limit counted zones that no segment could use | At most one range per 16 placeable segments |
-| **Acknowledged data was lost** (44994) | A target was unreachable beyond a short grace period, so GC gave up its copies. Two other targets were then destroyed | GC waits until a target has been down for 30 s |
+| **Acknowledged data was lost** (44994) | A target was unreachable beyond a short grace period, so GC gave up its copies. Two other targets were then destroyed | GC does that only once an operator has drained or removed the lost target |
 
-The last fix narrows the exposure and does not remove it. Simulated outages end within 24 s, so seeds no longer reach it,
-but a longer outage still does. Giving up only the copies on drives that are provably gone would remove it. Ingest would
-then stall after 6% to 16% of a turnover once a failure domain is lost at 85% full.
+The first fix for 44994 (0ad8019) waited until the target had been down for 30 s. Seeds passed only because simulated
+outages end within 24 s, so it was removed. The price of the final one: until the operator acts, ingest after the loss of
+a domain at 85% full lasts only as long as it did without two-copy survivors. The lost-domain tests now drain the target,
+after showing that ingest continues at first.
 
 Failures were too rare to compare fixes by, so a near miss was counted instead: the probe `log.last_zone_allowed`, which
 runs after 3 s without a free zone. Of the seeds up to 27,000 that fill the cluster to 85% or more, about 145 reached it

@@ -28,9 +28,6 @@ struct MaintenanceConfig {
   uint64_t repair_bytes_per_second = uint64_t{64} << 20;
   // Above this ratio of live bytes to capacity, drains and the repair of segments with two copies wait.
   double repair_fill_ceiling = 0.88;
-  // Near that ceiling, GC gives up the copy on a target that has been down this long, so that ingest can continue. If
-  // the target returns, the moved data has only two copies until it is repaired.
-  Duration two_copy_delay = 30s;
   // Each range compares its segment table with the zone report of one target per interval.
   Duration zone_report_interval = 1s;
 

@@ -28,7 +28,6 @@ constexpr Duration kFullDuration = 3s;
 }  // namespace
 
 void SpaceMonitor::set_cluster_space(pb::ClusterSpace space) {
-  update_down_durations();
   cluster_space_.set_range_count(space.range_count());
   cluster_space_.set_is_provisional(true);
   if (space.capacity_bytes() > 0) cluster_space_ = std::move(space);
@@ -49,26 +48,6 @@ void SpaceMonitor::set_cluster_space(pb::ClusterSpace space) {
   if (can_collect || cluster_space_.is_provisional() || get_headroom().get_pressure() == 0) {
     space_seen_time_ = services_.runtime.get_time();
   }
-}
-
-void SpaceMonitor::update_down_durations() {
-  // A pause of this thread is no evidence about the targets.
-  const TimePoint now = services_.runtime.get_time();
-  const Duration elapsed = std::min<Duration>(now - std::exchange(update_time_, now), 2s);
-  for (const auto& [target_id, target] : services_.view.get_targets()) {
-    if (target.is_up) {
-      down_durations_.erase(target_id);
-    } else if (const auto [entry, is_new] = down_durations_.try_emplace(target_id); !is_new) {
-      entry->second += elapsed;
-    }
-  }
-}
-
-bool SpaceMonitor::may_return(uint32_t target_id) const {
-  const TargetInfo* target = services_.view.find_target(target_id);
-  if (target == nullptr || target->is_up) return false;
-  const auto entry = down_durations_.find(target_id);
-  return entry == down_durations_.end() || entry->second < config_.two_copy_delay;
 }
 
 bool SpaceMonitor::is_cluster_full() const {

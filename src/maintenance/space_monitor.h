@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <map>
 
 #include "maintenance/maintenance_config.h"
 #include "protocol/controller.pb.h"
@@ -42,8 +41,6 @@ class SpaceMonitor {
   bool is_cluster_full() const;
   // True if the cluster cannot afford the third copy of data that has lost one.
   bool lacks_repair_space();
-  // True if the target is down, but this thread has not yet seen it down for two_copy_delay.
-  bool may_return(uint32_t target_id) const;
   // Errors: kNoSpace, if the free zones cannot supply the first segments and the reserve of that many more ranges.
   Result<void> admit_ranges(uint32_t added_count);
 
@@ -58,14 +55,10 @@ class SpaceMonitor {
   const Headroom& get_headroom();
 
  private:
-  void update_down_durations();
-
   SegmentServices& services_;
   const MaintenanceConfig& config_;
   pb::ClusterSpace cluster_space_;
   double placeable_segment_count_ = 0;
-  std::map<uint32_t, Duration> down_durations_;
-  TimePoint update_time_ = services_.runtime.get_time();
   Headroom headroom_;
   TimePoint headroom_expiry_time_;
   TimePoint space_seen_time_ = services_.runtime.get_time();  // When the cluster last had headroom or garbage.

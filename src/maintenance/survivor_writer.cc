@@ -26,6 +26,13 @@ constexpr Duration kSuspicionDelay = 30ms;
 // See PlacementHint::lost_target_id.
 bool is_omitted(const pb::Replica& replica) { return replica.drive_id() == 0; }
 
+// A silent target or a failed drive may return with its data, so only an operator can declare a replica gone.
+bool is_permanently_lost(const ClusterView& view, const pb::Replica& replica) {
+  if (view.get_replica_state(replica) != ReplicaState::kLost) return false;
+  const TargetInfo* target = view.find_target(replica.target_id());
+  return is_omitted(replica) || target == nullptr || (!target->is_up && target->is_draining);
+}
+
 bool has_target(const pb::Segment& segment, uint32_t target_id) {
   return std::ranges::count(segment.replicas(), target_id, &pb::Replica::target_id) > 0;
 }
@@ -68,9 +75,7 @@ StreamKey make_stream_key(const MaintenanceContext& context, const pb::Segment& 
   if (!context.space.lacks_repair_space() || count_healthy_replicas(context.view, victim) != kReplicaCount - 1)
     return key;
   for (const pb::Replica& replica : victim.replicas()) {
-    if (context.view.get_replica_state(replica) == ReplicaState::kLost &&
-        !context.space.may_return(replica.target_id()))
-      key.lost_target_id = replica.target_id();
+    if (is_permanently_lost(context.view, replica)) key.lost_target_id = replica.target_id();
   }
   return key;
 }

@@ -18,7 +18,6 @@ ClusterConfig make_config() {
   ClusterConfig config{
       .target_count = 8, .failure_domain_count = 8, .geometry{.zone_count = 256, .zone_capacity_bytes = 1 << 20}};
   config.controller.restart_grace_period = 2s;
-  config.gateway.maintenance.two_copy_delay = 3s;
   config.target.scrub_interval = 1h;
   return config;
 }
@@ -80,9 +79,15 @@ TEST_F(MaintenanceScenarioTest, OverwritesAt85PercentAreNeverRefused) {
 
 TEST_F(MaintenanceScenarioTest, IngestContinuesAt85PercentAfterLossOfOneDomain) {
   run_task(put_objects(0.85, /*overwrites=*/false));
-  cluster.cut_power(cluster.draw_node(Role::kTarget));
+  Node& target = cluster.draw_node(Role::kTarget);
+  cluster.cut_power(target);
+  simulator.on_probe = [](Process&, std::string_view name) { EXPECT_NE(name, "allocator.replica_omitted"); };
   simulator.run_for(20s);
-  run_task(put_objects(0.3, /*overwrites=*/true));
+  run_task(put_objects(0.03, /*overwrites=*/true));
+  simulator.on_probe = nullptr;
+
+  ASSERT_TRUE(run_task(cluster.get_admin_client().drain_node(target.process.get_name())));
+  run_task(put_objects(0.27, /*overwrites=*/true));
   EXPECT_GT(get_status().under_replicated_segments(), 0);
 }
 
@@ -91,7 +96,9 @@ TEST_F(MaintenanceScenarioTest, LostDomainReturnsAndSurvivorsRegainThreeCopies) 
   Node& target = cluster.draw_node(Role::kTarget);
   cluster.cut_power(target);
   simulator.run_for(20s);
+  ASSERT_TRUE(run_task(cluster.get_admin_client().drain_node(target.process.get_name())));
   run_task(put_objects(0.05, /*overwrites=*/true));
+  ASSERT_TRUE(run_task(cluster.get_admin_client().undrain_node(target.process.get_name())));
   target.process.start_process();
   simulator.run_for(2s);
   EXPECT_GT(get_status().under_replicated_segments(), 0);
