@@ -33,10 +33,6 @@ bool is_permanently_lost(const ClusterView& view, const pb::Replica& replica) {
   return is_omitted(replica) || target == nullptr || (!target->is_up && target->is_draining);
 }
 
-bool has_target(const pb::Segment& segment, uint32_t target_id) {
-  return std::ranges::count(segment.replicas(), target_id, &pb::Replica::target_id) > 0;
-}
-
 // Returns the longest prefix of `survivors` that is a valid batch and fits in `free_bytes`.
 std::span<Survivor> select_batch(std::span<Survivor> survivors, uint64_t free_bytes, uint32_t block_size) {
   uint64_t footprint = 0;

@@ -20,14 +20,10 @@ constexpr size_t kHighestMinimumCount = 48;
 constexpr size_t kMaxCoverageCount = 10;
 constexpr Duration kCoverageRetryInterval = 30s;
 // Each hedge to an unwritten segment takes zones, even if its round fails. Two slow targets need three open segments.
-// More are opened only with ample free zones, so that hedging does not use up GC's reserve.
+// More are opened only with sufficient free zones, so that hedging does not use up GC's reserve.
 constexpr size_t kUsualOpenCount = 3;
-constexpr uint32_t kAmpleFreeZoneCount = 12;
+constexpr uint32_t kSufficientFreeZoneCount = 12;
 constexpr Duration kIdleHedgeTimeout = 5s;
-
-bool has_target(const pb::Segment& segment, uint32_t target_id) {
-  return std::ranges::any_of(segment.replicas(), [&](const auto& replica) { return replica.target_id() == target_id; });
-}
 
 }  // namespace
 
@@ -257,8 +253,8 @@ std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records
     const size_t open_count = std::ranges::count_if(writable_, &WritableSegment::occupies_zones);
     const uint32_t free_zone_count = get_min_free_zone_count(segment);
     if (!is_healthy(segment))
-      return open_count + failed_ids_.size() < kUsualOpenCount && free_zone_count >= kAmpleFreeZoneCount;
-    return open_count == 0 || free_zone_count >= kAmpleFreeZoneCount ||
+      return open_count + failed_ids_.size() < kUsualOpenCount && free_zone_count >= kSufficientFreeZoneCount;
+    return open_count == 0 || free_zone_count >= kSufficientFreeZoneCount ||
            (open_count < kUsualOpenCount && free_zone_count > kSurvivorReserveZoneCount + 2);
   };
   const auto is_open = [&](const auto& segment) { return segment->occupies_zones() && is_healthy(*segment); };

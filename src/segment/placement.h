@@ -24,6 +24,11 @@ inline std::string_view get_failure_domain(const ClusterView& view, uint32_t tar
   return target == nullptr ? std::string_view() : target->failure_domain;
 }
 
+// Whether a replica of `segment` is on `target_id`.
+inline bool has_target(const pb::Segment& segment, uint32_t target_id) {
+  return std::ranges::count(segment.replicas(), target_id, &pb::Replica::target_id) > 0;
+}
+
 inline std::ptrdiff_t count_healthy_replicas(const ClusterView& view, const pb::Segment& segment) {
   return std::ranges::count_if(segment.replicas(), [&](const pb::Replica& replica) {
     return view.get_replica_state(replica) == ReplicaState::kHealthy;
