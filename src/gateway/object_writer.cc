@@ -1,8 +1,7 @@
 #include "gateway/object_writer.h"
 
-#include "base/crc.h"
 #include "base/probe.h"
-#include "format/record_limits.h"
+#include "gateway/chunk_checksums.h"
 #include "protocol/range_methods.h"
 
 namespace zonestore {
@@ -11,23 +10,6 @@ namespace {
 constexpr uint64_t kMaxStagingRequestCount = 4;
 constexpr Duration kPieceTimeout = 10s;
 constexpr Duration kPieceRetryDelay = 20ms;
-
-void add_chunk_checksums(const BufferChain& payload, pb::BodyChunks& body) {
-  size_t chunk_remaining = 0;
-  for (const Buffer& buffer : payload) {
-    for (std::string_view bytes = buffer.view(); !bytes.empty();) {
-      if (chunk_remaining == 0) {
-        body.add_crc32cs(0);
-        chunk_remaining = kMaxRecordPayloadSize;
-      }
-      const std::string_view piece = bytes.substr(0, chunk_remaining);
-      uint32_t& crc = *body.mutable_crc32cs()->rbegin();
-      crc = compute_crc32c(piece, crc);
-      bytes.remove_prefix(piece.size());
-      chunk_remaining -= piece.size();
-    }
-  }
-}
 
 // Staging changes nothing that a client can see, so its failures have a known outcome.
 std::unexpected<Error> make_staging_error(const Error& error) {

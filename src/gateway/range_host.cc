@@ -1,5 +1,6 @@
 #include "gateway/range_host.h"
 
+#include "gateway/chunk_checksums.h"
 #include "maintenance/maintenance_services.h"
 #include "maintenance/range_maintenance.h"
 #include "protocol/keys.h"
@@ -31,6 +32,7 @@ void RangeHost::register_handlers(RpcDispatcher& dispatcher) {
   dispatcher.register_handler(
       kExecuteRequest,
       [this](pb::RangeRequest request, BufferChain payload) -> Task<Result<WithPayload<pb::RangeResponse>>> {
+        ZS_CO_TRY(verify_chunk_checksums(request, payload));
         ZS_CO_ASSIGN(pb::RangeResponse response, co_await execute_request(request, payload));
         co_return WithPayload{std::move(response)};
       });
