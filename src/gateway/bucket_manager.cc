@@ -51,8 +51,19 @@ Task<> BucketManager::refresh_buckets(Duration interval) {
 }
 
 Task<Result<void>> BucketManager::record_bucket(BucketCatalog::BucketPointer bucket) {
-  const Result<void> result = co_await catalog_.record_bucket(std::move(bucket));
-  if (result || result.error().code == ErrorCode::kBucketClosed) co_return {};
+  Result<void> result = co_await catalog_.record_bucket(bucket);
+  // The deletion that closed the bucket may never complete.
+  while (has_error(result, ErrorCode::kBucketClosed)) {
+    ZS_PROBE("bucket.closed_before_record");
+    const Result<BucketCatalog::BucketPointer> current = co_await catalog_.reopen_bucket(bucket);
+    if (current) {
+      bucket = *current;
+      result = co_await catalog_.record_bucket(bucket);
+    } else {
+      result = std::unexpected(current.error());
+    }
+  }
+  if (result || result.error().code == ErrorCode::kNoSuchBucket) co_return {};
   co_return make_error(ErrorCode::kUnknownOutcome, "the bucket is not yet recorded on the drives: {}",
                        result.error().message);
 }
