@@ -49,7 +49,8 @@ reverted and those seeds were run. The other verdicts come from reading the code
 
 In seed 548, GC moved a chunk from two intact copies to two others. The checker counts the destroyed third copy, but that
 one shared a failure domain with a new copy, so the reset was reported. Two copies now suffice if GC omitted a replica and a
-fault had damaged one of the victim's.
+fault had damaged one of the victim's. A second author read the change and accepted it. It is slightly wider than needed,
+because the damage need not be in the chunk that is checked.
 
 `regression_seeds.txt` is weaker than it looks: a change to the code changes a seed's schedule. Seed 2827 passed a few
 commits later without its fix, so the fix was verified at the commit where it failed.

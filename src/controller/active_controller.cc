@@ -114,6 +114,7 @@ void ActiveController::update_summary() {
   const bool has_same_topology = state_.map.has_current_topology(summary_.map_version);
   const uint64_t previous_repair_count = summary_.under_replicated_segments;
   summary_ = summarize_cluster(state_);
+  state_.live_bytes_estimate = summary_.estimate_live_bytes(state_.live_bytes_estimate);
   space_ = make_cluster_space(state_, summary_);
   plan_fill_balance(state_, summary_);
   if (!summary_.is_fully_readable() || summary_.under_replicated_segments != previous_repair_count)

@@ -141,6 +141,7 @@ struct ClusterState {
   uint64_t term = 0;
   uint64_t cluster_id = 0;
   std::string halt_reason;
+  uint64_t live_bytes_estimate = 0;
   std::map<uint32_t, NodeEntry> nodes;
   std::map<MemberId, Member> members;
   std::map<std::string, MemberId> member_ids;  // By address. Heartbeats add the entries.

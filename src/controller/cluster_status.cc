@@ -30,7 +30,9 @@ uint64_t compute_usable_capacity(const ClusterSummary& summary) {
 
 class StatusBuilder {
  public:
-  explicit StatusBuilder(const ClusterState& state) : state_(state), summary_(summarize_cluster(state)) {}
+  explicit StatusBuilder(const ClusterState& state) : state_(state), summary_(summarize_cluster(state)) {
+    summary_.live_bytes = summary_.estimate_live_bytes(state.live_bytes_estimate);
+  }
 
   pb::ClusterStatus build_status(std::string_view coordinator_error) {
     add_totals();

@@ -46,6 +46,7 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
   summary.awaits_only_placement = summary.is_complete;
   for (const auto& [range_id, range] : state.ranges) {
     summary.live_bytes += range.report.live_bytes();
+    summary.has_exact_live_bytes &= range.report.is_index_loaded() && range.meter.get_measured_time() >= 500ms;
     summary.index_bytes += range.report.index_bytes();
     summary.under_replicated_segments += range.report.under_replicated_segments();
     summary.unreadable_segments += range.report.unreadable_segments();

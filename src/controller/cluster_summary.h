@@ -18,6 +18,11 @@ struct ClusterSummary {
   // No segment refers to a draining, failed or lost drive.
   bool is_evacuated() const { return is_fully_replicated() && draining_segments == 0; }
 
+  // Keeps the status from showing a drop in live bytes during a split, a move or a failover.
+  uint64_t estimate_live_bytes(uint64_t previous_estimate) const {
+    return has_exact_live_bytes ? live_bytes : std::max(live_bytes, previous_estimate);
+  }
+
   // Of the writable drives of the targets that are up.
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
@@ -31,6 +36,7 @@ struct ClusterSummary {
   bool has_down_target = false;  // Within its restart grace period, so its replicas may yet be lost.
 
   uint64_t live_bytes = 0;
+  bool has_exact_live_bytes = true;  // A range that was just opened has not yet counted its segments.
   uint64_t index_bytes = 0;
   uint64_t under_replicated_segments = 0;
   uint64_t unreadable_segments = 0;
