@@ -1,7 +1,6 @@
 #include "drive/file_drive.h"
 
 #include <boost/align/align_down.hpp>
-#include <boost/align/align_up.hpp>
 #include <deque>
 #include <map>
 #include <set>
@@ -9,6 +8,7 @@
 #include "drive/async_file.h"
 #include "drive/drive_file.h"
 #include "drive/emulated_drive.h"
+#include "drive/io_buffer_pool.h"
 
 namespace zonestore {
 namespace {
@@ -16,15 +16,18 @@ namespace {
 using boost::alignment::align_down;
 
 constexpr size_t kMaxBatchBytes = size_t{2} << 20;
-
-Buffer allocate_pages(size_t min_size) {
-  return Buffer::allocate_aligned(boost::alignment::align_up(min_size, kDriveFilePageSize), kDriveFilePageSize);
-}
+// Covers the commands in flight and the read results that wait to be sent or copied.
+constexpr size_t kBufferPoolBytes = size_t{32} << 20;
+static_assert(IoBufferPool::kPageSize == kDriveFilePageSize);
 
 class FileDrive final : public EmulatedDrive {
  public:
-  FileDrive(std::string path, const ZoneTable& table, std::unique_ptr<AsyncFile> file)
-      : EmulatedDrive(std::move(path)), table_(table), completed_table_(table), file_(std::move(file)) {}
+  FileDrive(std::string path, const ZoneTable& table, std::unique_ptr<AsyncFile> file, IoBufferPool buffer_pool)
+      : EmulatedDrive(std::move(path)),
+        table_(table),
+        completed_table_(table),
+        file_(std::move(file)),
+        buffer_pool_(std::move(buffer_pool)) {}
 
   Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data) override {
     ZS_CO_ASSIGN(const uint64_t offset, table_.reserve_append(zone_id, data.size()));
@@ -43,7 +46,7 @@ class FileDrive final : public EmulatedDrive {
   Task<Result<Buffer>> read_from_zone(ZoneId zone_id, uint64_t offset, size_t length) override {
     ZS_CO_TRY(table_.check_read(zone_id, offset, length));
     const uint64_t start = align_down(offset, kDriveFilePageSize);
-    const Buffer pages = allocate_pages(offset + length - start);
+    const Buffer pages = buffer_pool_.allocate_pages(offset + length - start);
     ZS_CO_TRY(co_await file_->read_bytes(get_zone_file_offset(get_geometry(), zone_id) + start, pages));
     co_return pages.slice(offset - start, length);
   }
@@ -117,7 +120,7 @@ class FileDrive final : public EmulatedDrive {
       ZS_CO_ASSIGN(content, co_await read_from_zone(zone_id, start, batch.offset - start));
     }
     content.append(std::move(batch.data));
-    Buffer pages = allocate_pages(content.size());
+    Buffer pages = buffer_pool_.allocate_pages(content.size());
     content.copy_to(pages.mutable_data());
     std::fill(pages.mutable_data() + content.size(), pages.mutable_data() + pages.size(), '\0');
     partial_page = Buffer::copy_from(
@@ -147,6 +150,7 @@ class FileDrive final : public EmulatedDrive {
   Result<void> flush_status_;  // A failure is permanent, because the kernel reports a lost write only once.
   Semaphore flush_mutex_{1};
   std::unique_ptr<AsyncFile> file_;
+  IoBufferPool buffer_pool_;
   std::map<ZoneId, ZoneWriter> writers_;
   TaskScope scope_;
 };
@@ -157,7 +161,8 @@ Result<std::unique_ptr<ZonedDrive>> open_file_drive(EventLoop& event_loop, const
                                                     const DriveGeometry& geometry) {
   ZS_ASSIGN(DriveFile opened, open_drive_file(path, geometry));
   ZS_ASSIGN(auto file, AsyncFile::create(event_loop, std::move(opened.descriptor), path.string()));
-  return std::make_unique<FileDrive>(path.string(), opened.table, std::move(file));
+  ZS_ASSIGN(IoBufferPool buffer_pool, IoBufferPool::create(kBufferPoolBytes));
+  return std::make_unique<FileDrive>(path.string(), opened.table, std::move(file), std::move(buffer_pool));
 }
 
 }  // namespace zonestore

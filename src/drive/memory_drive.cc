@@ -6,28 +6,18 @@
 
 #include "base/file_descriptor.h"
 #include "drive/emulated_drive.h"
+#include "drive/huge_pages.h"
 
 namespace zonestore {
 namespace {
 
-Result<std::shared_ptr<char>> map_populated_memory(size_t size) {
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  std::shared_ptr<char> mapping;
-  if (address != MAP_FAILED) {
-    mapping.reset(static_cast<char*>(address), [size](char* start) { munmap(start, size); });
-    madvise(address, size, MADV_HUGEPAGE);
-    if (madvise(address, size, MADV_POPULATE_WRITE) == 0) return mapping;
-  }
-  return make_error(ErrorCode::kNoSpace, "cannot allocate a memory drive of size={}: {}", size, describe_errno());
-}
-
 class MemoryDrive final : public EmulatedDrive {
  public:
-  MemoryDrive(std::string name, const DriveGeometry& geometry, const std::shared_ptr<char>& mapping)
+  MemoryDrive(std::string name, const DriveGeometry& geometry, Buffer mapping)
       : EmulatedDrive(std::move(name)), table_(geometry) {
     for (ZoneId zone_id = 0; zone_id < geometry.zone_count; ++zone_id) {
       // Each zone has its own reference count, and its deleter keeps the mapping alive.
-      char* start = mapping.get() + (zone_id * geometry.zone_capacity_bytes);
+      char* start = mapping.mutable_data() + (zone_id * geometry.zone_capacity_bytes);
       zones_.emplace_back(std::shared_ptr<char[]>(start, [mapping](char*) {}), geometry.zone_capacity_bytes);
     }
   }
@@ -69,8 +59,12 @@ class MemoryDrive final : public EmulatedDrive {
 
 Result<std::unique_ptr<ZonedDrive>> create_memory_drive(std::string name, const DriveGeometry& geometry) {
   ZS_TRY(validate_geometry(geometry));
-  ZS_ASSIGN(const auto mapping, map_populated_memory(geometry.get_capacity_bytes()));
-  return std::make_unique<MemoryDrive>(std::move(name), geometry, mapping);
+  ZS_ASSIGN(Buffer mapping, map_huge_pages(geometry.get_capacity_bytes()));
+  if (madvise(mapping.mutable_data(), mapping.size(), MADV_POPULATE_WRITE) != 0) {
+    return make_error(ErrorCode::kNoSpace, "cannot allocate a memory drive of size={}: {}", mapping.size(),
+                      describe_errno());
+  }
+  return std::make_unique<MemoryDrive>(std::move(name), geometry, std::move(mapping));
 }
 
 }  // namespace zonestore
