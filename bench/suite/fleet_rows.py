@@ -78,7 +78,8 @@ def measure_appends(testbed: Testbed) -> list[Figure]:
 
 def measure_disk_bandwidth(testbed: Testbed) -> tuple[float, str]:
     """Returns fio's best bytes per second for O_DSYNC overwrites, and the job that reached it."""
-    command = ["fio", "--output-format=json", "--ioengine=io_uring", "--direct=1", "--sync=dsync", "--rw=write"]
+    command = ["env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1"]  # Buffers in huge pages, as file drives have.
+    command += ["fio", "--output-format=json", "--ioengine=io_uring", "--direct=1", "--sync=dsync", "--rw=write"]
     command += [f"--size={testbed.scale_count(2048)}M", "--overwrite=1", "--time_based", "--runtime=2"]
     jobs = [
         argument
