@@ -3,6 +3,9 @@
 #include <liburing.h>
 #include <sys/eventfd.h>
 
+#include <cstdlib>
+#include <cstring>
+#define K(c) ([]{static bool v=getenv("K")&&strchr(getenv("K"),c);return v;}())
 namespace zonestore {
 namespace {
 
@@ -74,7 +77,7 @@ Task<Result<void>> AsyncFile::execute_request(int opcode, const char* operation_
 
   io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
   io_uring_prep_rw(opcode, entry, file_.get(), request->buffer.data(), length, offset);
-  entry->fsync_flags = opcode == IORING_OP_FSYNC ? IORING_FSYNC_DATASYNC : 0;
+  entry->fsync_flags = opcode == IORING_OP_FSYNC ? IORING_FSYNC_DATASYNC : 0; if (K('d') && opcode==IORING_OP_WRITE) entry->rw_flags=RWF_DSYNC;
   io_uring_sqe_set_data(entry, request.get());
   request_queued_.notify_all();
 

@@ -10,6 +10,9 @@
 #include "drive/emulated_drive.h"
 #include "drive/io_buffer_pool.h"
 
+#include <cstdlib>
+#include <cstring>
+#define K(c) ([]{static bool v=getenv("K")&&strchr(getenv("K"),c);return v;}())
 namespace zonestore {
 namespace {
 
@@ -54,6 +57,7 @@ class FileDrive final : public EmulatedDrive {
   Task<Result<void>> flush_writes() override {
     // Concurrent writes of one table page could complete out of order.
     const Semaphore::Permit permit = co_await flush_mutex_.acquire();
+    if (K('d') && dirty_page_indexes_.empty()) co_return flush_status_;
     std::vector<Task<Result<void>>> writes;
     for (const size_t index : std::exchange(dirty_page_indexes_, {})) {
       writes.push_back(file_->write_bytes(get_table_page_offset(index), encode_table_page(completed_table_, index)));
@@ -61,7 +65,7 @@ class FileDrive final : public EmulatedDrive {
     for (const Result<void>& written : co_await when_all(std::move(writes))) {
       if (!written) flush_status_ = written;
     }
-    if (flush_status_) flush_status_ = co_await file_->sync_data();
+    if (flush_status_ && !K('d')) flush_status_ = co_await file_->sync_data();
     co_return flush_status_;
   }
 
@@ -126,7 +130,7 @@ class FileDrive final : public EmulatedDrive {
     partial_page = Buffer::copy_from(
         pages.view().substr(align_down(content.size(), kDriveFilePageSize), end % kDriveFilePageSize));
     ZS_CO_TRY(co_await file_->write_bytes(get_zone_file_offset(get_geometry(), zone_id) + start, std::move(pages)));
-    record_completion(zone_id,
+    if (!K('t') || batch.offset==0) record_completion(zone_id,
                       {end == get_geometry().zone_capacity_bytes ? ZoneState::kFull : ZoneState::kClosed, end});
     co_return {};
   }

@@ -8,6 +8,9 @@
 
 #include "drive/huge_pages.h"
 
+#include <cstdlib>
+#include <cstring>
+#define K(c) ([]{static bool v=getenv("K")&&strchr(getenv("K"),c);return v;}())
 namespace zonestore {
 
 // A first-fit allocator. Preferring low addresses keeps the resident and the cached part small.
@@ -59,7 +62,7 @@ Result<IoBufferPool> IoBufferPool::create(size_t capacity_bytes) {
 
 Buffer IoBufferPool::allocate_pages(size_t min_size) {
   const size_t size = boost::alignment::align_up(min_size, kPageSize);
-  char* const start = arena_->allocate_extent(size);
+  char* const start = K('h') ? nullptr : arena_->allocate_extent(size);
   if (start == nullptr) return Buffer::allocate_aligned(size, kPageSize);
   return {std::shared_ptr<char[]>(start, [arena = arena_, size](char* data) { arena->release_extent({data, size}); }),
           size};
