@@ -216,7 +216,7 @@ class StatusBuilder {
   }
 
   const ClusterState& state_;
-  const ClusterSummary summary_;
+  ClusterSummary summary_;
   pb::ClusterStatus status_;
   Health health_ = Health::kOk;
   std::map<std::string, int> problem_counts_;
