@@ -1,6 +1,7 @@
 #include "range/record_rewriter.h"
 
 #include "base/probe.h"
+#include "protocol/keys.h"
 #include "segment/zone_report.h"
 
 namespace zonestore {
@@ -61,9 +62,12 @@ Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& roo
   pb::ResetZoneRequest request;
   for (const pb::ReportZonesResponse::Entry& entry : report->entries) {
     const pb::ReplicaHeader& header = entry.header();
+    // A rebuild changes the range id. No other range can refer to a segment of this interval.
+    const bool is_predecessor =
+        header.creator_epoch() < root.epoch() && contains_interval(root.interval(), header.interval());
     const bool is_own_log = header.kind() == pb::SEGMENT_KIND_LOG && !header.is_repair_copy() &&
-                            header.creator_range_id() == root.range_id() && header.creator_epoch() <= root.epoch() &&
-                            header.root_sequence() <= root.sequence();
+                            (header.creator_range_id() == root.range_id() || is_predecessor) &&
+                            header.creator_epoch() <= root.epoch() && header.root_sequence() <= root.sequence();
     const auto is_same_segment = [&](const pb::LogSegment& listing) {
       return listing.segment().segment_id() == header.segment_id();
     };
