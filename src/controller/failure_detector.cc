@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kDownMemberProbeInterval = 2s;
+// Each probe causes a heartbeat. Without a limit, probes would keep an overloaded controller overloaded.
+constexpr int64_t kProbesPerTick = 32;
 constexpr size_t kMaxSuspectCount = 16;
 // Peers need this long to clear their suspicion of a member that was paused or restarted.
 constexpr Duration kPeerSuspicionGracePeriod = 600ms;
@@ -25,7 +27,9 @@ void FailureDetector::record_heartbeat(Member& member, const pb::HeartbeatReques
   member.heartbeat_time = state_.uptime;
   member.is_departing = request.is_departing();
   if (member.liveness == Liveness::kUnknown) member.liveness = Liveness::kUp;
-  if (member.liveness == Liveness::kDown) start_probe(member);
+  const bool may_probe =
+      probe_interval_ == kTickInterval || state_.uptime >= member.next_probe_time - kDownMemberProbeInterval;
+  if (member.liveness == Liveness::kDown && may_probe) start_probe(member);
 
   const auto& addresses = request.unresponsive_addresses();
   member.unresponsive_addresses.assign(addresses.begin(), addresses.end());
@@ -38,6 +42,10 @@ void FailureDetector::record_heartbeat(Member& member, const pb::HeartbeatReques
 void FailureDetector::check_members(Duration elapsed) {
   isolation_time_ = hears_most_nodes() ? Duration() : isolation_time_ + elapsed;
   suspects_itself_ = isolation_time_ > Duration() && isolation_time_ - elapsed < state_.config.isolation_timeout;
+  const int64_t probed_count = std::ranges::count_if(state_.members, [&](const auto& entry) {
+    return state_.is_overdue(entry.second) || entry.second.liveness == Liveness::kDown;
+  });
+  probe_interval_ = kTickInterval * std::max<int64_t>(1, probed_count / kProbesPerTick);
   for (auto& [id, member] : state_.members) {
     if (state_.is_overdue(member) && state_.uptime >= member.next_probe_time) start_probe(member);
     if (suspects_itself_) continue;
@@ -101,7 +109,7 @@ void FailureDetector::detect_partitioned_members() {
 void FailureDetector::start_probe(Member& member) {
   if (std::exchange(member.is_probing, true)) return;
   member.next_probe_time =
-      state_.uptime + (member.liveness == Liveness::kDown ? kDownMemberProbeInterval : kTickInterval);
+      state_.uptime + probe_interval_ + (member.liveness == Liveness::kDown ? kDownMemberProbeInterval : Duration());
   scope_.spawn(probe_member(member.id, member.boot_id, member.address));
 }
 

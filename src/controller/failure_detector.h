@@ -35,7 +35,8 @@ class FailureDetector {
   TaskScope& scope_;
   std::vector<std::string> suspect_addresses_;
   Duration isolation_time_{};
-  bool suspects_itself_ = false;  // If so, it declares no member down.
+  Duration probe_interval_ = kTickInterval;  // It grows with the number of members that need probes.
+  bool suspects_itself_ = false;             // If so, it declares no member down.
 };
 
 }  // namespace zonestore

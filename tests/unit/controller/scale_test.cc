@@ -1,3 +1,4 @@
+#include "protocol/controller_methods.h"
 #include "unit/controller/controller_fixture.h"
 
 namespace zonestore {
@@ -43,6 +44,20 @@ TEST_F(ScaleTest, BoundsControlTrafficAtProductionCounts) {
   EXPECT_TRUE(wait_until([&] { return !has_route_to("gateway-7"); }, 500ms));
   EXPECT_LE(coordinator_.get_state().revision - revision, 6);
   for (const auto& [address, gateway] : gateways_) EXPECT_LE(gateway->ranges.size(), 9) << address;
+}
+
+TEST_F(ScaleTest, ProbesDoNotAmplifyControllerOverload) {
+  start_cluster({.gateway_count = 200, .target_count = 320});
+  int probe_count = 0;
+  network_.select_fault = [&](const std::string&, const std::string&, uint16_t method_id) {
+    if (method_id == kProbeNode.id) ++probe_count;
+    return method_id == kHeartbeat.id ? Fault::kDropRequest : Fault::kNone;
+  };
+  runtime_.run_for(2s);
+  network_.select_fault = nullptr;
+  EXPECT_LT(probe_count, 1500);
+  EXPECT_TRUE(wait_until([&] { return get_status().health() == "ok"; }, 5s));
+  RecordProperty("probe_count", probe_count);
 }
 
 }  // namespace
