@@ -65,13 +65,14 @@ Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& roo
     // A rebuild changes the range id. No other range can refer to a segment of this interval.
     const bool is_predecessor =
         header.creator_epoch() < root.epoch() && contains_interval(root.interval(), header.interval());
-    const bool is_own_log = header.kind() == pb::SEGMENT_KIND_LOG && !header.is_repair_copy() &&
-                            (header.creator_range_id() == root.range_id() || is_predecessor) &&
-                            header.creator_epoch() <= root.epoch() && header.root_sequence() <= root.sequence();
+    // The tail, which is not yet applied, may refer to survivor segments and repair copies.
+    const bool is_eligible = header.kind() != pb::SEGMENT_KIND_SURVIVOR && !header.is_repair_copy() &&
+                             (header.creator_range_id() == root.range_id() || is_predecessor) &&
+                             header.creator_epoch() <= root.epoch() && header.root_sequence() <= root.sequence();
     const auto is_same_segment = [&](const pb::LogSegment& listing) {
       return listing.segment().segment_id() == header.segment_id();
     };
-    if (is_own_log && !has_checkpointed_records(state, header.segment_id()) &&
+    if (is_eligible && !has_checkpointed_records(state, header.segment_id()) &&
         std::ranges::none_of(root.log_segments(), is_same_segment)) {
       ZS_PROBE("recovery.abandoned_zone_reset");
       *request.add_replicas() = entry.replica();

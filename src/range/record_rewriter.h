@@ -15,12 +15,12 @@ namespace zonestore {
 Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& allocator,
                                    std::span<RecoveredRecord> records, std::vector<AllocatedSegment>& segments);
 
-// Whether the checkpoint that `state` has loaded may locate a chunk in the log segment.
+// Whether the checkpoint that `state` has loaded may refer to a record of the segment.
 bool has_checkpointed_records(const RangeState& state, SegmentId segment_id);
 
-// Resets the range's log segments that neither `root` nor its checkpoint needs, so that failed rounds and failed
-// rewrites cannot use up a full cluster's reserve.
-// Requires: `state` holds exactly the checkpoint, and the caller holds no segment that it will list.
+// Resets the range's log and checkpoint segments that neither `root` nor its checkpoint needs, so that failed rounds
+// and failed rewrites cannot use up a full cluster's reserve. Requires: `state` holds exactly the checkpoint, and the
+// caller holds no segment that it will list.
 Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const RangeState& state);
 
 }  // namespace zonestore
