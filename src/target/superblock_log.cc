@@ -33,6 +33,8 @@ Task<Result<void>> SuperblockLog::write_superblock() {
   for (const ZoneId zone_id : obsolete_zone_ids_) {
     if (scheduler_.get_drive().get_zone_info(zone_id).is_defective()) retired_zone_ids.insert(zone_id);
   }
+  // Otherwise the next mount would take the zone that this write replaces for a lost replica.
+  if (zone_id_ && scheduler_.get_drive().get_zone_info(*zone_id_).is_defective()) retired_zone_ids.insert(*zone_id_);
   next_.mutable_retired_zone_ids()->Assign(retired_zone_ids.begin(), retired_zone_ids.end());
   next_.set_write_count(next_.write_count() + 1);
 
