@@ -77,7 +77,8 @@ Each known class turned out to have a cause well before the step that failed.
 | Writes did not resume on 45 segments, with three busy ranges (93683) | The range limit counted zones that no segment could use | At most one range per 16 placeable segments |
 | A rebuild lost an empty bucket (17876) | A deletion had closed it before it was recorded on the drives, and then failed. Closed counted as recorded | Reopen it and record it |
 | After a rebuild, an old drive was full of orphans and blocked every rewrite (63050) | Recovery reset only segments with its own range id, which a rebuild changes | It resets those of any earlier epoch within its interval |
-| Failed checkpoint appends filled a target just before a failover (75044) | Recovery reset only log segments | It resets checkpoint segments too |
+| Failed checkpoint appends filled a target just before a failover (75044) | Recovery reset only log segments | It resets checkpoint segments that the table does not list. The first version (1bbee32) also reset a rebuilt root's manifest, which seed 19797 caught |
+| Recovery found no witness for an empty standby (81388) | An offline superblock zone was recorded as retired only by the second write after it. A restart in between made every absent replica count as damaged | The first write records it |
 | **Acknowledged data was lost** (44994) | A target was unreachable beyond a short grace period, so GC gave up its copies. Two other targets were then destroyed | GC does that only once an operator has drained or removed the lost target |
 
 The first fix for 44994 (0ad8019) waited until the target had been down for 30 s. Seeds passed only because simulated

@@ -101,7 +101,9 @@ Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& 
 
 bool has_checkpointed_records(const RangeState& state, SegmentId segment_id) {
   const auto entry = state.get_segments().find(segment_id);
-  return entry != state.get_segments().end() && entry->second.record_limit() > 0;
+  if (entry == state.get_segments().end()) return false;
+  // A rebuilt root gives no record_limit for the segments of its manifest.
+  return entry->second.kind() != pb::SEGMENT_KIND_LOG || entry->second.record_limit() > 0;
 }
 
 Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const RangeState& state) {
