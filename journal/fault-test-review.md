@@ -45,7 +45,7 @@ reverted and those seeds were run. The other verdicts come from reading the code
 | Zones on a foreign drive count as no copy | Stricter |
 | Bucket requests were disabled after a restore | It hid a bug, and was reverted with the fix in 493238b |
 
-## Changed by this review, and not yet checked independently
+## Changed by this review
 
 In seed 548, GC moved a chunk from two intact copies to two others. The checker counts the destroyed third copy, but that
 one shared a failure domain with a new copy, so the reset was reported. Two copies now suffice if GC omitted a replica and a
