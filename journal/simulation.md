@@ -101,6 +101,16 @@ The first fix for 56076 ignored down targets altogether. A unit test showed that
 second counted only domains with free zones, and failed seed 138602. Keeping GC from moving survivors onto a fuller target
 was tried for that seed too, and dropped: 14 near misses against 16 in 18,000 seeds.
 
+## Seeds 1 to 100,000
+
+99,997 passed, at about 0.19 CPU-seconds each. Fixes were made during the run, so no single commit has run them all.
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| 877552d | 30,001 to 80,000 | 63050, 75044 |
+| 0b60e77 | 20,001 to 30,000, and 80,001 to 100,000 | 81388 |
+| d8365e9 | 1 to 20,000, and those three | None |
+
 ## Mistakes in the simulator
 
 These changed a check or a schedule, so each is listed with its reason. [A review](fault-test-review.md) reverted some.
