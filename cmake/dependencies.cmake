@@ -1,3 +1,6 @@
+# A conda environment on PATH has its own Abseil and Protobuf, which do not match the system's.
+set(CMAKE_FIND_USE_SYSTEM_ENVIRONMENT_PATH OFF)
+
 find_package(absl CONFIG REQUIRED)
 find_package(Boost 1.81 CONFIG REQUIRED)
 find_package(OpenSSL REQUIRED)
