@@ -16,6 +16,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [placement.md](placement.md) | Bounded against random target triples |
 | | [garbage-collection.md](garbage-collection.md) | Write amplification and admission at 85% fill |
 | Requests | [io-layer.md](io-layer.md) | The event loop, sockets and TLS |
+| | [baseline.md](baseline.md) | The first figures, and the gain since the tag `baseline` |
 | | [hot-path.md](hot-path.md) | CPU per request, and the gain of each change |
 | | [s3-front-end.md](s3-front-end.md) | Slow clients, credentials, conformance and pipelined PUTs |
 | Testing | [simulation.md](simulation.md) | The simulator, and the bugs that it found |

@@ -1,0 +1,76 @@
+# The baseline
+
+The tag `baseline` (396fbd8) is the reference for all speed changes.
+
+## What worked at the tag
+
+At df534b9, a few commits before the tag, `fleet` wrote five times the live bytes at 85% fill without error on both
+backends. The cluster had 6 targets of 2 drives of 512 MiB, on a loaded machine.
+
+| Backend | Appends/s | Write amplification (WA) |
+| --- | --- | --- |
+| Memory | 2,866 | 4.87 |
+| File | 551 | 5.37 |
+
+The test stages had passed separately on neighbouring commits, not as one run on the tag.
+
+## The baseline against 1bbee32
+
+`bench/compare closed-loop` ran alternately, in this order, on a dedicated virtual machine with 32 EPYC cores. Both sides
+used the generator of 1bbee32. [performance.md](../docs/performance.md) has the method and defines R.
+
+| Servers | CPU per append, µs | In R | Appends/s | p99, ms | WA |
+| --- | --- | --- | --- | --- | --- |
+| `baseline` | 1,299 | 5.66 | 10,115 | 73.7 | 3.72 |
+| 1bbee32 | 855 | 4.02 | 17,088 | 21.0 | 2.36 |
+| `baseline` | 1,138 | 5.77 | 13,084 | 29.4 | 4.22 |
+| 1bbee32 | 831 | 4.14 | 17,761 | 19.5 | 2.39 |
+| `baseline` | 1,229 | 5.77 | 12,050 | 29.7 | 3.72 |
+| 1bbee32 | 814 | 4.02 | 17,800 | 20.5 | 2.48 |
+
+By the medians, CPU per append fell by 32% and throughput rose by 47%. The ranges do not overlap. A fourth closed loop of
+1bbee32, in the row `main`, was worse: 908 µs and 16,060/s.
+
+## With and without round pacing
+
+The rows marked † in performance.md ran at feea8e8, with round pacing, and the others at 1bbee32, without it. Three rows
+ran at both. They do not measure pacing: the virtual machines differed, and the first had a contended host (R was 235 to
+253 µs against 213 to 219).
+
+| Figure | feea8e8 | 1bbee32 |
+| --- | --- | --- |
+| `main` at peak | 13,023/s, 980 µs = 4.17 R | 14,923/s, 895 µs = 4.08 R |
+| `appends`, random gateway | 529 µs = 2.09 R | 417 µs = 1.95 R |
+| `appends`, owner gateway | 427 µs = 1.69 R | 360 µs = 1.69 R |
+| GET; HEAD; DELETE; PUT, per second and core | 6,580; 13,101; 13,495; 8,788 | 6,908; 12,313; 11,122; 8,160 |
+
+## The first figures
+
+One run each, at f6a3d04 and dc7b3bc. `file-drives` is from [drive-write-path.md](drive-write-path.md).
+
+| Row | Figure | Measured | Target |
+| --- | --- | --- | --- |
+| `main` | peak appends | 9,840/s | |
+| | append p99 | 15.1 ms (p50 2.2, p99.9 23.3, max 42) | ≤ 25 ms: met |
+| | append at peak | 1,261 us CPU = 6.50 R = 6.48 Rc (WA 3.80) | ≤ 3 R: missed |
+| | append, closed loop | 1,127 us CPU = 5.81 R = 5.79 Rc (13,152/s, WA 3.79) | |
+| `appends` | random gateway | 511 us CPU = 2.49 R = 2.50 Rc (28,351/s) | ≤ 1.5 R: missed |
+| | owner gateway | 456 us CPU = 2.22 R = 2.23 Rc (31,479/s) | ≤ 1.15 R: missed |
+| `tails-mixed` | p99, 85% / 30% full | 1.84x (6.5 / 3.6 ms) | ≤ 1.5x: missed |
+| | p99.9, 85% / 30% full | 2.21x (12.0 / 5.4 ms) | ≤ 2x: missed |
+| | write amplification | 3.49 | ≤ 3: missed |
+| | GC bytes over the network | 5.58% | ≤ 10%: met |
+| | p99, 5% deleted at once | 1.82x (11.9 / 6.5 ms) | ≤ 2x: met |
+| `repair` | p99, during / before | 2.24x (9.7 / 4.4 ms) | ≤ 2x: missed |
+| | time to three copies | 23.5 s (829 MB repaired) | |
+| `trip-read` | one stream | 3.05 GB/s | ≥ 2 GB/s: met |
+| | 64 KiB read | 40.1 us CPU = 0.20 R = 0.21 Rc | ≤ 0.6 R: met |
+| | median first byte | 1.07 ms (max 25.2) | ≤ 10 ms: met |
+| `objects` | 4 KiB GET against the best peer | 3.86x (5,466/s per core; seaweedfs 1,415) | ≥ 5x: missed |
+| | HEAD against the best peer | 3.14x (8,959/s per core; seaweedfs 2,851) | ≥ 5x: missed |
+| | DELETE against the best peer | 8.36x (8,556/s per core; seaweedfs 1,023) | ≥ 5x: met |
+| | 4 KiB PUT against the best peer | 10x (6,515/s per core; minio 649) | ≥ 5x: met |
+| `file-drives` | drive writes against fio, appends alone | 55% (1,890 of 3,465 MB/s) | ≥ 70%: missed |
+| | drive writes against fio, `fleet` | 47% (1,636 MB/s, beside 577 MB/s of reads) | ≥ 70%: missed |
+| `connections` | idle connection | 3.95 KiB (slow clients add 408 MiB) | ≤ 16 KiB: met |
+| | p99, 15,000 / 500 vehicles | 2.13x (4.2 / 2.0 ms) | ≤ 1.2x: missed |
