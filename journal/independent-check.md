@@ -30,6 +30,8 @@ server. Its load was `fleet` at 250 appends/s and 72% fill, plus the audit, whic
 | 4 | S, with fixes 1 and 2, and unrelated changes to GC and write admission | 59,122 | 140,925 | 39 s, 29 | 16 s |
 | 5 | S, adding fix 3; stopped before the last fault, with no read-back | 58,065 | not checked | 19 s, 3 | not checked |
 | 6 | S, adding fix 4 | 73,631 | 141,043 | 45 s, 14 | 23 s |
+| 7 | S, at 89524e0 with a build fix | 128,089 | 137,761 | 14.9 s, 2 | 25 s |
+| 8 | The same binary, fill and load on a new store: 11 random faults, then two targets and a gateway destroyed and replaced | 89,138 | 166,775 | 62 s (timeout), 61 | 31 s (timeout) |
 
 The audit's waits exclude the time for which every server was off; those of `fleet` include it. In runs 1 and 3 `fleet`
 gave up on some writes after 30 s. Its checker reported 179 and 22 violations; the few that were read were those
@@ -39,7 +41,7 @@ waited longer than 6.2 s.
 
 Run 1 offered more than GC could sustain on these machines (about 600 appends/s), so later runs used a lower rate; it was
 not repeated. It also got 507 at 80% fill. In run 3 repair filled the ten remaining targets to 90.4%, and writes got 507
-for 30 s. The test for a full cluster and the repair ceiling have changed since; neither change was rerun here.
+for 30 s. The test for a full cluster and the repair ceiling changed before run 8.
 
 ## Fixes
 
@@ -52,11 +54,43 @@ for 30 s. The test for a full cluster and the repair ceiling have changed since;
 4. **GC stopped for 5 s when a gateway became silent** (run 5: under 5 victims/s, against about 50). The likely cause is
    that polls for shared segments waited 3 s for each of its ranges. They now wait 400 ms.
 5. **With fix 1, logs stopped for 8 s, some 12 s after the disk became slow** (run 6; 5 s in run 4). The likely cause is
-   that GC counted the slow target's zones as gained although writes avoid them. It no longer does. This fix has not run
-   on separate machines.
+   that GC counted the slow target's zones as gained although writes avoid them. It no longer does. In run 7 the slow disk
+   caused no wait above 1.1 s.
 
 It was a wrong guess, three times, that the next fix would bring the waits below 10 s. The runs show no gain in the
 longest wait from fixes 1, 3 and 4, and run 2, before them, was the best.
+
+## Runs 7 and 8
+
+These include the fixes of [stalls-under-faults.md](stalls-under-faults.md), but no commit after 89524e0, such as those
+that let recovery reset unlisted segments. Both ended at 83 to 84% fill. No limit or checker changed.
+
+| Promise | Evidence | Run 7 | Run 8 |
+| --- | --- | --- | --- |
+| P1 | Every audit key read back and located in three domains, then again with two targets off; `fleet` verified its 2.3 GB | Met | Met |
+| P2, P3, and no stale answer (P4) | Both histories are linearizable: `bench check --max-wait 0` and the audit's safety checks report nothing | Met | Met |
+| The 10 s of P4 | Waits over 10 s in the audit and in `fleet` | 2 and 282, all at or after the total power loss | **Missed:** 61 and 980 |
+
+Both checkers therefore fail both runs, on availability alone. Every wait over 10 s was a write. `locate` found no key
+28 times; added to the histories as reads, those answers are linearizable too.
+
+| Run | Fault | Longest audit wait | Longest `fleet` wait |
+| --- | --- | --- | --- |
+| 7 | A minority with a controller, a gateway and two targets | 6.9 s | 7.8 s |
+| 7 | Every other fault before the total power loss | 4.0 s | 2.5 s |
+| 7 | Total power loss, including its 7.2 s | 10.7 s; 9 over 10 s | 24.8 s; 282 appends over 10 s, the last ending 18 s after the restart |
+| 7 | None: requests that began 25 s or more after the restart | 14.9 s for a 5 MiB part, 12.4 s for a 2.3 MB PUT | 9.2 s |
+| 8 | Three power losses, five pauses and three partitions, each of one machine | 2.9 s | 1.6 s |
+| 8 | Two targets in different domains and a gateway destroyed | 62 s; 2 writes timed out | 31 s; 11 writes timed out |
+
+In run 7 the backlog had not drained when the load ended, 40 s after the restart: measured from their scheduled times,
+appends still took up to 14 s. The gateways' most frequent warning was that GC had not freed enough zones.
+
+In run 8 the empty replacements started after 47 s and 92 s (targets) and 134 s (gateway). Writes that began within 5 s
+of the loss already waited up to 16 s. `fleet` fell to about 110 of its 250 appends/s, the audit got 507 from 42 s to
+94 s, and the last wait over 10 s ended at 128 s. Reads and deletes waited at most 2.1 s meanwhile. Health returned to
+`ok` with no operator command. The live data equalled 99% of the ten remaining targets, so the 507s are expected, but the
+long waits began well before them. Run 8 is no better than run 3, although their loads are not comparable.
 
 ## Open
 
@@ -68,3 +102,4 @@ longest wait from fixes 1, 3 and 4, and run 2, before them, was the best.
 - A staged body fails if one piece is refused, and its retry starts from the first byte. Every audit wait above 25 s in
   run 6 was for a body of over 2 MB.
 - The audit's clients do not avoid a silent gateway, so their rate falls during such a fault.
+- The slow drain of run 7 and the waits of run 8 are not fixed. Destroying targets at a lower fill was not tried here.

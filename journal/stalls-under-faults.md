@@ -38,7 +38,8 @@ replica, which caused 615 refusals with 507 beside a slightly slow target, so th
   for slowness was not tried, because it would make that target's garbage uncollectable too. Four other faults stayed
   below 9 s.
 - A refused write loses its position in the queue, so the longest wait under a backlog exceeds the queueing delay.
-- None of this has been repeated on separate machines.
+- On separate machines ([runs 7 and 8](independent-check.md#runs-7-and-8)), writes still waited over 10 s after a total
+  power loss and with two targets destroyed.
 
 ## Even filling
 
