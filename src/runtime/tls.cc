@@ -13,6 +13,9 @@
 namespace zonestore {
 namespace {
 
+// At exit OpenSSL would free locks that a detached worker thread may still use.
+[[gnu::constructor]] void disable_openssl_cleanup() { OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr); }
+
 constexpr size_t kMaxRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kMaxCiphertextBatchBytes = size_t{256} << 10;
 // Handshake messages and alerts fit in the socket buffer unless the peer has stopped reading.
