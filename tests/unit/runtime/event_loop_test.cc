@@ -1,5 +1,6 @@
 #include "runtime/event_loop.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 #include <sys/eventfd.h>
 
@@ -67,7 +68,8 @@ TEST_F(EventLoopTest, BlockingFunctionMayOutliveItsLoop) {
   const std::future<void> exit_future = exited.get_future();
   auto block = [start = may_return.get_future(), owned = std::move(exited)]() mutable -> Result<void> {
     start.wait();
-    owned.set_value_at_thread_exit();
+    // ThreadSanitizer cannot see the synchronization inside set_value_at_thread_exit().
+    thread_local const absl::Cleanup on_exit = [promise = std::move(owned)]() mutable { promise.set_value(); };
     return {};
   };
   {
