@@ -50,6 +50,7 @@ struct Range::Components {
   pb::RangeState phase = pb::RANGE_STATE_RECOVERING;
   bool is_close_requested = false;
   Condition phase_changed{};
+  uint64_t recovered_lsn = 0;
   uint64_t active_request_count = 0;
   uint64_t active_payload_bytes = 0;
   uint64_t request_count = 0;
@@ -80,6 +81,7 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
   const Result<uint64_t> last_lsn = co_await parts_->recovery.recover_range();
   if (!last_lsn) co_return;
   parts_->log.start(*last_lsn);
+  parts_->recovered_lsn = *last_lsn;
   scope->spawn(parts_->log.send_rounds());
   scope->spawn(parts_->pool.maintain_standbys([this] { parts_->log.notify_segments_added(); }));
   scope->spawn(parts_->checkpointer.maintain_index());
@@ -200,6 +202,7 @@ SegmentAllocator& Range::get_allocator() { return parts_->allocator; }
 const std::map<SegmentId, pb::Segment>& Range::get_segments() const { return parts_->state.get_segments(); }
 bool Range::is_primary(const pb::Segment& segment) const { return is_primary_range(get_root(), segment); }
 bool Range::was_bucket_closed(uint64_t bucket_id) const { return parts_->state.is_bucket_closed(bucket_id, 0); }
+bool Range::has_logged_epoch_start() const { return parts_->log.get_committed_lsn() > parts_->recovered_lsn; }
 void Range::request_checkpoint() { parts_->checkpointer.request_checkpoint(); }
 
 bool Range::is_in_root(SegmentId segment_id) const {

@@ -72,6 +72,8 @@ class Range {
   // Stops writing to the segment and requests a checkpoint, after which neither the root nor the installed checkpoint
   // refers to it, except for index blocks that are still current (see ObjectIndex::request_block_relocation).
   void evict_segment(SegmentId segment_id);
+  // Until then only etcd, and no zone, records where the previous epoch's log ends.
+  bool has_logged_epoch_start() const;
   // A checkpoint removes the filled log segments from the root.
   void request_checkpoint();
 
