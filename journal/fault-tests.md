@@ -47,3 +47,9 @@ live data alone would need 97% of the zones. It now uses the second row and writ
 
 The test of gateway faults at 85% first offered 200 appends/s. File drives on a busy disk sustained less than that in this
 geometry, so it measured the machine. It now uses a closed loop, which saturates GC everywhere.
+
+## Thirty minutes at saturation
+
+At d0b51a5, 3 gateways and 6 targets with memory drives shared 4 cores of a busy machine, under a closed loop of 256 appends at 85%
+full. In 1,800 s they wrote 305 GB with no error and no failover. The longest wait was 4.9 s. The balancer made 214 planned range
+changes, which is more than a steady load should cause.

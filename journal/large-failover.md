@@ -63,3 +63,25 @@ One 8-core owner, 12 three-core survivors, 50 one-core targets with file drives,
 The output of the kill at 30 million was lost. The owner had 18.6 to 19.3 GB resident at 300 million. The tails there were below the
 bound because the balancer kept moving 500 MB ranges between the owner's threads, every 2 to 4 s, and each move checkpoints and
 reloads a range.
+
+With the balancer counting the cost of a reload (89524e0), a second kill at 300 million had every tail between 7,528 and 7,627 records,
+and took 0.98 s, with a longest append of 1.03 s. So the full tail leaves no margin below 1 s. The second pause took 1.55 s, but filling
+its tails took 36 s, so age-based checkpoints and splits shortened them again. A second kill at 30 million had not ended when the machines
+were released.
+
+## On one machine
+
+One 32-core machine ran the owner, 3 survivors of 4 threads, 12 targets with memory drives, and the client. **Other jobs kept its load
+average between 55 and 90**, so the times vary and are pessimistic. Each value is one trial.
+
+| Objects | Index | Fault | Every range has answered | Longest append | Every index loaded |
+|---|---|---|---|---|---|
+| 3 million | 0.17 GB | Kill | 0.85 s | 0.84 s | 2.3 s |
+| | | Pause | 1.93 s | 1.85 s | 4.0 s |
+| 30 million | 1.7 GB | Kill | 0.43, 0.70, 0.99 s | 0.49, 0.70, 0.98 s | 3.3, 5.5, 4.4 s |
+| | | Pause | 1.70 s | 1.69 s | 6.0 s |
+| 30 million in 3 ranges | 1.8 GB | Kill | 0.23 s | 0.28 s | 6.3 s |
+
+The median tail had 7,600 to 7,800 records. The last row (`--ranges 3 --segments-per-range 1000 --rate 800`) has ranges of the size
+that 300 million objects give, but tails of 691 to 6,509 records. A pause includes 1.2 s of failure detection.
+

@@ -131,3 +131,16 @@ These changed a check or a schedule, so each is listed with its reason. [A revie
 | Repair had no space: a 2.4 MB append completed after the run had chosen what to delete | It reads the sizes again once the clients have ended |
 | The exemption for two-copy survivors depended on the order of a victim's three resets | It applies to the whole victim |
 | A restored etcd brought back a drain, a cluster id from before a rebuild, or met a heartbeat duplicated across the restart | The run undrains, takes a new snapshot, and waits out the delays |
+
+## Seeds 1 to 100,000 on one commit
+
+At 9538848, three seeds failed, all in or after a rebuild of etcd.
+
+- **67161 lost data.** With two writable failure domains, a recovery dropped uncommitted GC moves, and its own first record could not
+  commit. It then reset their destination as an orphan, proving ownership by a read barrier. The rebuild saw no trace of that epoch and
+  replayed the moves, and GC released the originals. Orphaned copies of earlier epochs now stay until the epoch's first record commits.
+  The chain is inferred from the index's locations and the replicas' states; the seed passes with the fix. Not closed: a destination
+  that the segment table already lists, with no other live chunk, can still be released in that state.
+- **59026 is open.** After the rebuild, repair reset an intact replica while its new copy shared a failure domain with a damaged one,
+  which left two intact copies. With that check disabled the seed ends with all data.
+- **69337 is open, and not diagnosed.** The rebuild stopped because it found no intact replica of a checkpoint record.
