@@ -132,7 +132,7 @@ These changed a check or a schedule, so each is listed with its reason. [A revie
 | The exemption for two-copy survivors depended on the order of a victim's three resets | It applies to the whole victim |
 | A restored etcd brought back a drain, a cluster id from before a rebuild, or met a heartbeat duplicated across the restart | The run undrains, takes a new snapshot, and waits out the delays |
 
-## Seeds 1 to 100,000 on one commit
+## A run of seeds 1 to 100,000 on one commit
 
 At 9538848, three seeds failed, all in or after a rebuild of etcd.
 
@@ -144,3 +144,5 @@ At 9538848, three seeds failed, all in or after a rebuild of etcd.
 - **59026 is open.** After the rebuild, repair reset an intact replica while its new copy shared a failure domain with a damaged one,
   which left two intact copies. With that check disabled the seed ends with all data.
 - **69337 is open, and not diagnosed.** The rebuild stopped because it found no intact replica of a checkpoint record.
+- **5182 is open, and not diagnosed.** It fails only with the fix for 67161: the rebuild refuses, because the reachable log ends
+  below a committed LSN.

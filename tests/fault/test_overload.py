@@ -20,6 +20,14 @@ def create_client_hello():
     return output.read()
 
 
+def read_first_byte(connection):
+    """A server that closes a connection with an unread ClientHello resets it."""
+    try:
+        return connection.recv(1)
+    except ConnectionResetError:
+        return b""
+
+
 def test_simultaneous_tls_handshakes_cause_no_failover(start_cluster):
     """The clients send one prepared ClientHello, so that the gateway is the bottleneck on any machine."""
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -40,7 +48,7 @@ def test_simultaneous_tls_handshakes_cause_no_failover(start_cluster):
             connection.sendall(client_hello)
         peer_client.put_object(Bucket="trips", Key="trip", Body=b"during")
         # A slow machine closes the rest at the handshake timeout.
-        assert TLS_HANDSHAKE_RECORD_TYPE in [connection.recv(1) for connection in connections]
+        assert TLS_HANDSHAKE_RECORD_TYPE in [read_first_byte(connection) for connection in connections]
 
     assert cluster.get_status()["failover_count"] == 0
     assert cluster.locate_object("trips", "trip")["owner"] == owner

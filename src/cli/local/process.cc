@@ -42,8 +42,15 @@ Result<int> spawn_process(std::vector<std::string> arguments, const FileDescript
 }  // namespace
 
 Result<int> start_daemon(std::vector<std::string> arguments, const std::filesystem::path& log_path) {
-  return spawn_process(std::move(arguments),
-                       FileDescriptor(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600)));
+  const std::string last_argument = arguments.back();
+  ZS_ASSIGN(const int pid, spawn_process(std::move(arguments),
+                                         FileDescriptor(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600))));
+  // posix_spawn() returns before the kernel has set the new command line. The caller notices a process that has exited.
+  std::ignore = retry_while_unavailable(std::chrono::seconds(2), [&]() -> Result<void> {
+    if (is_process_running(pid, last_argument)) return {};
+    return make_error(ErrorCode::kUnavailable, "pid={} has no command line", pid);
+  });
+  return pid;
 }
 
 Result<std::string> run_program(std::vector<std::string> arguments) {
