@@ -60,3 +60,8 @@ commits later without its fix, so the fix was verified at the commit where it fa
 Seed 2697 was not linearizable. A client began a multipart upload, and the bucket was deleted and recreated in a range with
 lower LSNs. Another client's upload of the same key got the same id, and the first client completed it with its own parts.
 ETags of appended objects could repeat in the same way. 20762d9 fixes both, by an offset from the bucket id.
+
+## The TLS handshake test
+
+It accepted a closed connection but not a reset one, and a close with an unread ClientHello is a reset. It now accepts both. A second
+author confirmed that the test was wrong, and asked for a final GET from the owner, which it now has.

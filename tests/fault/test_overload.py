@@ -52,3 +52,5 @@ def test_simultaneous_tls_handshakes_cause_no_failover(start_cluster):
 
     assert cluster.get_status()["failover_count"] == 0
     assert cluster.locate_object("trips", "trip")["owner"] == owner
+    owner_client = connect_client(cluster, gateway_index=int(owner.removeprefix("gateway-")))
+    assert owner_client.get_object(Bucket="trips", Key="trip")["Body"].read() == b"during"
