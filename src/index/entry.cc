@@ -11,6 +11,7 @@ constexpr uint64_t kIsComposite = 8;
 constexpr int kAlgorithmShift = 4;
 constexpr uint64_t kAlgorithmMask = 0xff;
 constexpr int kPartCountShift = 12;
+constexpr uint64_t kReplacesTrip = uint64_t{1} << 44;
 
 }  // namespace
 
@@ -64,7 +65,7 @@ EntryValue make_object_value(ValueType type, const pb::ObjectInfo& object) {
           .flags = (object.is_appended() ? kIsAppended : 0) | (object.is_final() ? kIsFinal : 0) |
                    (object.has_checksum() ? kHasChecksum : 0) | (checksum.is_composite() ? kIsComposite : 0) |
                    ((static_cast<uint64_t>(checksum.algorithm()) & kAlgorithmMask) << kAlgorithmShift) |
-                   (uint64_t{object.part_count()} << kPartCountShift),
+                   (uint64_t{object.part_count()} << kPartCountShift) | (object.replaces_trip() ? kReplacesTrip : 0),
           .md5 = object.md5(),
           .checksum = checksum.value(),
           .data = type == ValueType::kObject ? std::string_view(object.attributes()) : std::string_view()};
@@ -77,6 +78,7 @@ void fill_object_info(const EntryValue& value, pb::ObjectInfo& object) {
   object.set_part_count(static_cast<uint32_t>(value.flags >> kPartCountShift));
   object.set_is_appended((value.flags & kIsAppended) != 0);
   object.set_is_final((value.flags & kIsFinal) != 0);
+  object.set_replaces_trip((value.flags & kReplacesTrip) != 0);
   if (!value.md5.empty()) object.set_md5(value.md5.data(), value.md5.size());
   if (!value.data.empty()) object.set_attributes(value.data.data(), value.data.size());
   if ((value.flags & kHasChecksum) == 0) return;

@@ -31,6 +31,12 @@ class MutationPlanner {
     if (request.has_create_multipart()) return plan_create_multipart(request.create_multipart());
     if (request.has_abort_upload()) return plan_abort(request.abort_upload());
     ZS_ASSIGN(current_, index_.find_object(key_));
+    if (current_) {
+      has_held_trip_ = current_->is_appended() || current_->replaces_trip();
+    } else {
+      ZS_ASSIGN(const std::optional<int64_t> deleted_ms, index_.find_deletion_time(key_));
+      has_held_trip_ = deleted_ms && std::chrono::milliseconds(now_ms_ - *deleted_ms) < 24h;
+    }
     if (uncommitted_version_ != 0) current_.emplace().set_version(uncommitted_version_);
     if (request.has_write()) return plan_write(request.write());
     if (request.has_begin_body()) return plan_begin(request.begin_body());
@@ -83,12 +89,9 @@ class MutationPlanner {
     }
     ZS_TRY(check_conditions(target.conditions(), current_));
     if (target.has_append_offset()) ZS_TRY(check_append_offset(target.append_offset(), current_));
-    if (!current_ && target.conditions().forbid_recreation()) {
-      ZS_ASSIGN(const std::optional<int64_t> deleted_ms, index_.find_deletion_time(key_));
-      if (deleted_ms && std::chrono::milliseconds(now_ms_ - *deleted_ms) < 24h) {
-        return make_error(ErrorCode::kPermissionDenied,
-                          "an append-only credential cannot recreate a trip that was deleted in the last day");
-      }
+    if (!current_ && has_held_trip_ && target.conditions().forbid_recreation()) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "an append-only credential cannot recreate a trip that was deleted in the last day");
     }
     return true;
   }
@@ -126,6 +129,7 @@ class MutationPlanner {
   // Makes the response's object the key's new version.
   void put_object() {
     plan_.response.mutable_object()->set_modified_ms(now_ms_);
+    plan_.response.mutable_object()->set_replaces_trip(has_held_trip_);
     pb::LogRecord& record = get_last_record();
     *record.mutable_put_object() = plan_.response.object();
     if (current_) *record.add_drop_streams() = make_stream_id(current_->version());
@@ -272,7 +276,7 @@ class MutationPlanner {
     if (!current_) return {};
     ZS_TRY(check_conditions(conditions, current_));
     pb::LogRecord& record = add_record();
-    record.set_remove_object(current_->is_appended() ? now_ms_ : 0);
+    record.set_remove_object(has_held_trip_ ? now_ms_ : 0);
     *record.add_drop_streams() = make_stream_id(current_->version());
     return {};
   }
@@ -306,6 +310,8 @@ class MutationPlanner {
   const BufferChain& payload_;
   MutationPlan& plan_;
   std::optional<pb::ObjectInfo> current_;
+  // The key has a trip or an object that replaced one, or had either in the last day. No PUT changes it.
+  bool has_held_trip_ = false;
 };
 
 }  // namespace

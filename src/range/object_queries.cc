@@ -12,8 +12,6 @@ namespace {
 // A short first page keeps the time to the first byte independent of the object's size.
 constexpr size_t kFirstPageChunkCount = 128;
 constexpr size_t kPageChunkCount = 512;
-// Deleted trips stay in the index for a day. After this many, about 0.3 ms, a listing continues in another request.
-constexpr size_t kMaxSkippedKeyCount = 4096;
 
 Result<pb::ObjectInfo> find_version(ObjectIndex& index, const std::string& key, uint64_t version) {
   ZS_ASSIGN(std::optional<pb::ObjectInfo> object, index.find_object(key));

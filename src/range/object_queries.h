@@ -5,6 +5,9 @@
 
 namespace zonestore {
 
+// Deleted trips stay in the index for a day. After this many, about 0.3 ms, a scan continues in another request.
+inline constexpr size_t kMaxSkippedKeyCount = 4096;
+
 // Returns the start and end offsets that `read` selects in an object.
 std::pair<uint64_t, uint64_t> clamp_read_range(const pb::ReadOperation& read, uint64_t object_size);
 

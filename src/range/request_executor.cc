@@ -117,8 +117,12 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_mutation(const pb
 
 Task<Result<RequestExecutor::Answer>> RequestExecutor::close_bucket(const pb::RangeRequest& request) {
   Answer answer{.has_committed = true};
-  const pb::KeyInterval keys = get_bucket_keys(request, answer);
-  ZS_CO_TRY(co_await check_bucket_is_empty(keys));
+  pb::KeyInterval keys = get_bucket_keys(request, answer);
+  ZS_CO_ASSIGN(const std::string checked_end, co_await check_bucket_is_empty(keys, kMaxSkippedKeyCount));
+  if (checked_end != keys.end()) {
+    keys.set_end(checked_end);
+    answer.response.set_next_key(checked_end);
+  }
 
   // Closing takes effect before it commits, so that no write follows the second check. If that check fails, the next
   // request reopens the bucket by incrementing its generation.
@@ -128,7 +132,7 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::close_bucket(const pb::Ra
   state_.close_bucket(record.closed_bucket());
   ZS_CO_TRY(co_await log_.commit_records({{.record = std::move(record)}}));
   ZS_PROBE("bucket.closed");
-  ZS_CO_TRY(co_await check_bucket_is_empty(keys));
+  ZS_CO_TRY(co_await check_bucket_is_empty(keys, /*max_skipped_count=*/SIZE_MAX));
   co_return answer;
 }
 
@@ -154,15 +158,24 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::forget_bucket(const pb::R
   co_return answer;
 }
 
-Task<Result<void>> RequestExecutor::check_bucket_is_empty(const pb::KeyInterval& keys) {
-  return state_.read_index([this, &keys]() -> Result<void> {
+Task<Result<std::string>> RequestExecutor::check_bucket_is_empty(const pb::KeyInterval& keys,
+                                                                 size_t max_skipped_count) {
+  return state_.read_index([this, &keys, max_skipped_count]() -> Result<std::string> {
     bool is_empty = true;
-    ZS_TRY(state_.get_index().scan_objects(keys, [&](std::string_view key, const pb::ObjectInfo&) {
+    const auto visit_object = [&](std::string_view key, const pb::ObjectInfo&) {
       is_empty = get_object_key(key).empty();
       return is_empty;
-    }));
+    };
+    std::string checked_end = keys.end();
+    size_t skipped_count = 0;
+    const auto visit_skipped = [&](std::string_view key) {
+      if (++skipped_count <= max_skipped_count) return true;
+      checked_end = key;
+      return false;
+    };
+    ZS_TRY(state_.get_index().scan_objects(keys, visit_object, visit_skipped));
     if (!is_empty) return make_error(ErrorCode::kBucketNotEmpty, "the bucket is not empty");
-    return {};
+    return checked_end;
   });
 }
 

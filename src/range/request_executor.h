@@ -26,7 +26,9 @@ class RequestExecutor {
   Task<Result<Answer>> execute_mutation(const pb::RangeRequest& request, const BufferChain& payload);
   Task<Result<Answer>> close_bucket(const pb::RangeRequest& request);
   Task<Result<Answer>> forget_bucket(const pb::RangeRequest& request);
-  Task<Result<void>> check_bucket_is_empty(const pb::KeyInterval& keys);
+  // Fails with kBucketNotEmpty at the first object. Returns the end of the keys that it has checked, which precedes
+  // that of `keys` if they include more than `max_skipped_count` deleted ones.
+  Task<Result<std::string>> check_bucket_is_empty(const pb::KeyInterval& keys, size_t max_skipped_count);
   pb::KeyInterval get_bucket_keys(const pb::RangeRequest& request, Answer& answer) const;
 
   Runtime& runtime_;

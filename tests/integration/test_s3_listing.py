@@ -68,7 +68,7 @@ def test_uploads_of_one_key_span_pages(s3, bucket):
     assert list(pages.search("Uploads[].UploadId")) == ids
 
 
-def test_listing_continues_after_many_deleted_trips(s3, bucket):
+def test_listing_and_bucket_deletion_continue_after_many_deleted_trips(s3, bucket):
     # More than the owner skips in one request.
     deleted = [{"Key": f"b/{index:04}"} for index in range(4200)]
     kept_keys = ["a", "b/4095-kept", "b/4096-kept", "c/d"]
@@ -79,3 +79,12 @@ def test_listing_continues_after_many_deleted_trips(s3, bucket):
     assert list_keys(s3, bucket) == kept_keys
     s3.delete_object(Bucket=bucket, Key="b/4095-kept")
     assert s3.list_objects_v2(Bucket=bucket, Delimiter="/")["CommonPrefixes"] == [{"Prefix": "b/"}, {"Prefix": "c/"}]
+    for key in ("a", "c/d"):
+        s3.delete_object(Bucket=bucket, Key=key)
+    with expect_error(409, "BucketNotEmpty"):
+        s3.delete_bucket(Bucket=bucket)
+    assert list_keys(s3, bucket) == ["b/4096-kept"]
+    s3.delete_object(Bucket=bucket, Key="b/4096-kept")
+    s3.delete_bucket(Bucket=bucket)
+    with expect_error(404, "NoSuchBucket"):
+        list_keys(s3, bucket)

@@ -48,9 +48,12 @@ def test_append_credentials_only_append_within_prefix(s3, bucket, create_scoped_
     assert read_object(s3, bucket, TRIP) == b"ab"
 
 
-def test_late_retry_does_not_recreate_deleted_trip(s3, bucket, create_scoped_client):
+@pytest.mark.parametrize("steps", ["delete", "put delete", "copy put delete", "delete put delete"])
+def test_late_retry_does_not_recreate_deleted_trip(s3, bucket, create_scoped_client, steps):
     vehicle = create_scoped_client("append")
-    s3.delete_object(Bucket=bucket, Key=TRIP)
+    arguments = {"delete": {}, "put": {"Body": b"redacted"}, "copy": {"CopySource": f"{bucket}/{OTHER_TRIP}"}}
+    for step in steps.split():
+        getattr(s3, f"{step}_object")(Bucket=bucket, Key=TRIP, **arguments[step])
     with expect_error(403, "AccessDenied"):
         append_object(vehicle, bucket, TRIP, 0, b"a")
     assert list_keys(s3, bucket) == [OTHER_TRIP]
