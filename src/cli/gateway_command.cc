@@ -80,7 +80,8 @@ class GatewayThread {
     GatewayConfig config{.name = addresses.name,
                          .endpoint = make_address(settings.s3_listen, addresses.advertise_host, 0),
                          .boot_id = process.boot_id,
-                         .thread_index = thread_index};
+                         .thread_index = thread_index,
+                         .chunk_cache_bytes = settings.chunk_cache_size};
     config.maintenance.lifecycle_day_length = std::chrono::seconds(settings.lifecycle_day_seconds);
     if (settings.repair_rate > 0) config.maintenance.repair_bytes_per_second = settings.repair_rate;
     GatewayNode node(connection.get_environment(), std::move(config));

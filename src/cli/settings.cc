@@ -145,6 +145,8 @@ std::vector<SettingDefinition> define_settings(Settings& settings) {
        assign_integer(settings.lifecycle_day_seconds, 1, 86400)},
       {"gateway", "repair_rate", "The bytes per second of repair that each thread may start",
        assign_size(settings.repair_rate)},
+      {"gateway", "chunk_cache_size", "Memory per thread for repeatedly read data; 0 disables the cache",
+       assign_size(settings.chunk_cache_size, /*minimum=*/0)},
       {"gateway", "max_connections", "S3 connections per thread",
        assign_integer(settings.max_connections, 1, 1'000'000)},
       {"gateway", "max_active_requests", "Requests in progress per thread",

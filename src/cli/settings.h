@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "gateway/chunk_cache.h"
 #include "http/server.h"
 #include "s3/admission.h"
 
@@ -47,6 +48,7 @@ struct Settings {
   std::string access_log;
   uint64_t lifecycle_day_seconds = 86400;
   uint64_t repair_rate = 0;
+  uint64_t chunk_cache_size = kDefaultChunkCacheBytes;
   uint64_t max_connections = HttpServerOptions().max_connections;
   AdmissionLimits admission_limits;
 

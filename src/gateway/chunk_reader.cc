@@ -1,6 +1,7 @@
 #include "gateway/chunk_reader.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/probe.h"
 #include "range/object_queries.h"
@@ -13,6 +14,12 @@ namespace {
 constexpr uint64_t kMinBatchBytes = uint64_t{256} << 10;
 constexpr uint64_t kMaxBatchBytes = uint64_t{1} << 20;
 constexpr uint64_t kMaxBatchCount = 6;
+
+ChunkKey make_chunk_key(const pb::Segment& segment, const RecordRead& record) {
+  return {.content_tag = record.content_tag.value_or(0),
+          .segment_id = segment.segment_id(),
+          .record_number = record.record_number};
+}
 
 }  // namespace
 
@@ -34,15 +41,11 @@ Task<Result<BufferChain>> ChunkReader::read_next() {
   returned_memory_.reset();
   batch_returned_.notify_all();
   for (Duration retry_delay = 0ms; position_ < end_offset_; retry_delay = 100ms) {
-    if (!std::exchange(is_scheduling_, true)) scope_.spawn(schedule_batches());
-    while (batches_.empty() || !batches_.front().chunks) co_await batch_ended_.wait();
-    Batch batch = std::move(batches_.front());
-    batches_.pop_front();
-    Result<std::vector<BufferChain>>& chunks = *batch.chunks;  // NOLINT(bugprone-unchecked-optional-access)
-    if (chunks) {
+    Batch batch = co_await read_next_batch();
+    if (batch.outcome) {
       BufferChain bytes;
-      for (BufferChain& chunk : *chunks) bytes.append(std::move(chunk));
-      bytes.take_prefix(position_ - batch.start_offset);
+      for (BufferChain& chunk : batch.chunks) bytes.append(std::move(chunk));
+      bytes.remove_prefix(position_ - batch.start_offset);
       if (bytes.size() > end_offset_ - position_) bytes = bytes.take_prefix(end_offset_ - position_);
       position_ += bytes.size();
       returned_memory_ = std::move(batch.memory);
@@ -56,7 +59,7 @@ Task<Result<BufferChain>> ChunkReader::read_next() {
     page_.Clear();
     next_chunk_index_ = 0;
     is_scheduling_ = false;
-    const Error& error = chunks.error();
+    const Error& error = batch.outcome.error();
     if (error.code == ErrorCode::kObjectChanged || error.code == ErrorCode::kNoSuchBucket)
       co_return std::unexpected(error);
     if (services_.runtime.get_time() >= deadline) {
@@ -69,12 +72,30 @@ Task<Result<BufferChain>> ChunkReader::read_next() {
   co_return BufferChain();
 }
 
+Task<ChunkReader::Batch> ChunkReader::read_next_batch() {
+  if (!std::exchange(is_scheduling_, true)) {
+    uint64_t offset = page_.first_offset();
+    const uint64_t page_bytes = std::reduce(page_.lengths().begin(), page_.lengths().end(), uint64_t{0});
+    // A single batch needs no read-ahead.
+    if (page_bytes <= kMinBatchBytes && offset + page_bytes >= end_offset_) {
+      Batch batch = take_batch(kMinBatchBytes, offset);
+      co_await read_batch(&batch);
+      co_return batch;
+    }
+    scope_.spawn(schedule_batches());
+  }
+  while (batches_.empty() || !batches_.front().has_ended) co_await batch_ended_.wait();
+  Batch batch = std::move(batches_.front());
+  batches_.pop_front();
+  co_return batch;
+}
+
 Task<> ChunkReader::schedule_batches() {
   uint64_t offset = page_.lengths().empty() ? position_ : page_.first_offset();
   while (offset < end_offset_) {
     if (next_chunk_index_ == page_.lengths_size()) {
       if (Result<void> fetched = co_await fetch_page(offset); !fetched) {
-        batches_.push_back({.chunks = std::unexpected(std::move(fetched).error())});
+        batches_.push_back({.has_ended = true, .outcome = std::unexpected(std::move(fetched).error())});
         batch_ended_.notify_all();
         co_return;
       }
@@ -92,8 +113,9 @@ Task<> ChunkReader::schedule_batches() {
       continue;
     }
     const uint64_t max_bytes = memory ? batch_bytes : kMinBatchBytes;
-    Batch& batch = batches_.emplace_back(offset, std::move(memory));
-    scope_.spawn(read_batch(&batch, take_records(max_bytes, offset)));
+    Batch& batch = batches_.emplace_back(take_batch(max_bytes, offset));
+    batch.memory = std::move(memory);
+    scope_.spawn(read_batch(&batch));
   }
 }
 
@@ -111,25 +133,45 @@ Task<Result<void>> ChunkReader::fetch_page(uint64_t offset) {
 }
 
 // Takes the page's next chunks, and advances `offset` past them.
-RecordBatch ChunkReader::take_records(uint64_t max_bytes, uint64_t& offset) {
-  RecordBatch batch;
+ChunkReader::Batch ChunkReader::take_batch(uint64_t max_bytes, uint64_t& offset) {
+  Batch batch{.start_offset = offset};
+  std::vector<pb::Segment>& segments = batch.uncached.segments;
   for (const uint64_t end = offset + max_bytes; offset < end && next_chunk_index_ < page_.lengths_size();
        ++next_chunk_index_) {
     const pb::Segment& segment = page_.segments(static_cast<int>(page_.segment_indexes(next_chunk_index_)));
-    if (batch.segments.empty() || batch.segments.back().segment_id() != segment.segment_id())
-      batch.segments.push_back(segment);
-    batch.records.push_back({.segment_index = static_cast<uint32_t>(batch.segments.size() - 1),
-                             .record_number = page_.record_numbers(next_chunk_index_),
-                             .length = page_.lengths(next_chunk_index_),
-                             .content_tag = page_.content_tags(next_chunk_index_)});
-    offset += page_.lengths(next_chunk_index_);
+    RecordRead record{.record_number = page_.record_numbers(next_chunk_index_),
+                      .length = page_.lengths(next_chunk_index_),
+                      .content_tag = page_.content_tags(next_chunk_index_)};
+    offset += record.length;
+    batch.chunks.emplace_back(services_.cache.find_chunk(make_chunk_key(segment, record)));
+    if (!batch.chunks.back().empty()) continue;
+    if (segments.empty() || segments.back().segment_id() != segment.segment_id()) segments.push_back(segment);
+    record.segment_index = segments.size() - 1;
+    batch.uncached.records.push_back(record);
   }
   return batch;
 }
 
-Task<> ChunkReader::read_batch(Batch* batch, RecordBatch records) {
-  batch->chunks = co_await services_.records.read_records(std::move(records));
+Task<> ChunkReader::read_batch(Batch* batch) {
+  if (!batch->uncached.records.empty()) batch->outcome = co_await read_uncached_chunks(*batch);
+  batch->has_ended = true;
   batch_ended_.notify_all();
+}
+
+Task<Result<void>> ChunkReader::read_uncached_chunks(Batch& batch) {
+  std::vector<ChunkKey> keys;
+  keys.reserve(batch.uncached.records.size());
+  for (const RecordRead& record : batch.uncached.records) {
+    keys.push_back(make_chunk_key(batch.uncached.segments[record.segment_index], record));
+  }
+  ZS_CO_ASSIGN(std::vector<BufferChain> payloads, co_await services_.records.read_records(std::move(batch.uncached)));
+  size_t index = 0;
+  for (BufferChain& chunk : batch.chunks) {
+    if (!chunk.empty()) continue;
+    chunk = std::move(payloads[index]);
+    services_.cache.offer_chunk(keys[index++], chunk);
+  }
+  co_return {};
 }
 
 }  // namespace zonestore

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <deque>
+#include <list>
 
 #include "gateway/bucket_client.h"
+#include "gateway/chunk_cache.h"
 #include "gateway/object_service.h"
 #include "segment/record_reader.h"
 
@@ -12,6 +13,7 @@ namespace zonestore {
 struct ReadServices {
   Runtime& runtime;
   RecordReader& records;
+  ChunkCache& cache;
   Semaphore& read_ahead_bytes;
 };
 
@@ -34,13 +36,18 @@ class ChunkReader final : public ObjectReader {
   struct Batch {
     uint64_t start_offset = 0;
     Semaphore::Permit memory;
-    std::optional<Result<std::vector<BufferChain>>> chunks;
+    std::vector<BufferChain> chunks;  // Those in `uncached` are empty until they are read.
+    RecordBatch uncached;
+    bool has_ended = false;
+    Result<void> outcome;
   };
 
+  Task<Batch> read_next_batch();
   Task<> schedule_batches();
   Task<Result<void>> fetch_page(uint64_t offset);
-  RecordBatch take_records(uint64_t max_bytes, uint64_t& offset);
-  Task<> read_batch(Batch* batch, RecordBatch records);
+  Batch take_batch(uint64_t max_bytes, uint64_t& offset);
+  Task<> read_batch(Batch* batch);
+  Task<Result<void>> read_uncached_chunks(Batch& batch);
 
   ReadServices services_;
   BucketClient client_;
@@ -52,7 +59,7 @@ class ChunkReader final : public ObjectReader {
 
   pb::ChunkPage page_;
   int next_chunk_index_ = 0;
-  std::deque<Batch> batches_;
+  std::list<Batch> batches_;
   Semaphore::Permit returned_memory_;  // The caller holds the previous batch until its next call.
   bool is_scheduling_ = false;
   Condition batch_ended_;

@@ -28,8 +28,9 @@ struct GatewayNode::Components {
   RangeClient ranges{environment, membership, host};
   BucketCatalog catalog{runtime, environment.coordinator, ranges};
   BucketManager buckets{environment, membership, catalog, ranges};
+  ChunkCache chunk_cache{config.chunk_cache_bytes};
   Semaphore read_ahead_bytes{config.read_ahead_bytes};
-  GatewayService service{{runtime, reader, read_ahead_bytes}, membership, catalog, buckets, ranges};
+  GatewayService service{{runtime, reader, chunk_cache, read_ahead_bytes}, membership, catalog, buckets, ranges};
 
   std::optional<Result<void>> join_result{};
   Condition joined{};

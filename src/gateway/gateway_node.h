@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cluster/node_environment.h"
+#include "gateway/chunk_cache.h"
 #include "gateway/object_service.h"
 #include "maintenance/maintenance_config.h"
 #include "range/range_config.h"
@@ -18,6 +19,7 @@ struct GatewayConfig {
   uint32_t thread_index = 0;
 
   uint64_t read_ahead_bytes = uint64_t{256} << 20;  // For all of the thread's readers.
+  uint64_t chunk_cache_bytes = kDefaultChunkCacheBytes;
   Duration bucket_refresh_interval = 2s;
   RangeConfig range;
   MaintenanceConfig maintenance;

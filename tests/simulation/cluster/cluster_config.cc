@@ -22,6 +22,7 @@ BalancerConfig draw_balancer_config(Random& random, uint32_t segment_count) {
 GatewayConfig draw_gateway_config(Random& random) {
   GatewayConfig config;
   config.range.max_tail_records = random.draw_log_uniform(8, 1024);
+  config.chunk_cache_bytes = config.range.max_tail_records % 4 == 0 ? 256 << 10 : 0;
   config.range.max_tail_segments = random.draw_log_uniform(2, 48);
   config.range.min_segments_to_separate_ages = config.range.max_tail_segments;
   config.range.max_tail_age = random.draw_duration(1s, 16s);

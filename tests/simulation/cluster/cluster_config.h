@@ -20,7 +20,7 @@ struct ClusterConfig {
 
   // Names, addresses and ids are set per node.
   ControllerConfig controller;
-  GatewayConfig gateway;
+  GatewayConfig gateway{.chunk_cache_bytes = 0};  // A cached chunk would hide the loss of its replicas.
   TargetConfig target{.scrub_interval = 10s};
 
   // The data that the drives can hold with one copy in each of three failure domains, without any overhead.
