@@ -8,7 +8,7 @@
 #include "drive/async_file.h"
 #include "drive/drive_file.h"
 #include "drive/emulated_drive.h"
-#include "drive/io_buffer_pool.h"
+#include "base/io_buffer_pool.h"
 
 namespace zonestore {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "base/file_descriptor.h"
 #include "drive/emulated_drive.h"
-#include "drive/huge_pages.h"
+#include "base/huge_pages.h"
 
 namespace zonestore {
 namespace {

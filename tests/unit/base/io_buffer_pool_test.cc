@@ -1,4 +1,4 @@
-#include "drive/io_buffer_pool.h"
+#include "base/io_buffer_pool.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "drive/io_buffer_pool.h"
+#include "base/io_buffer_pool.h"
 
 #include <algorithm>
 #include <boost/align/align_up.hpp>
@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "drive/huge_pages.h"
+#include "base/huge_pages.h"
 
 namespace zonestore {
 
