@@ -29,7 +29,7 @@ Result<ClusterConnection> ClusterConnection::create(EventLoop& loop, const Setti
                                                                .advertised_host = node.advertise_host,
                                                                .cluster_secret = settings.cluster_secret,
                                                                .tls = encrypts_rpcs ? connection.tls_ : nullptr,
-                                                               .use_zero_copy_requests = is_node}));
+                                                               .use_zero_copy = is_node}));
   return connection;
 }
 

@@ -1,7 +1,5 @@
 #include "rpc/client_connection.h"
 
-#include <list>
-
 #include "base/log.h"
 #include "rpc/handshake.h"
 #include "runtime/when_any.h"
@@ -10,10 +8,8 @@ namespace zonestore {
 namespace {
 
 constexpr int kChecksPerSilenceTimeout = 4;
-// Referring to a page costs about as much as copying a short buffer.
-constexpr size_t kMinZeroCopyMeanBufferBytes = size_t{12} << 10;
-
-constexpr size_t kMaxRetainedBatchCount = 16;
+// A receipt waits this long for a request with which to share a write.
+constexpr Duration kMaxReceiptDelay = 20ms;
 
 void fail_calls(IntrusiveList<CallTable::Call>& calls, const Error& error) {
   while (!calls.empty()) calls.front().set_reply(std::unexpected(error));
@@ -28,15 +24,8 @@ ClientConnection::ClientConnection(EventLoop& loop, const TcpTransportOptions& o
       calls_(calls),
       address_(std::move(address)),
       queue_bytes_(options.max_queued_bytes),
-      call_slots_(options.max_concurrent_calls) {}
-
-// The peer can read these bytes even after this process has exited, so their memory is never reused.
-ClientConnection::~ClientConnection() {
-  static std::mutex mutex;
-  static auto& unread_batches = *new std::list<RetainedBatch>();  // NOLINT(bugprone-unhandled-exception-at-new)
-  const std::scoped_lock lock(mutex);
-  std::ranges::move(retained_batches_, std::back_inserter(unread_batches));
-}
+      call_slots_(options.max_concurrent_calls),
+      sender_(options) {}
 
 Result<void> ClientConnection::enqueue_call(CallTable::Call& call) {
   if (loop_.get_time() < backoff_deadline_) return std::unexpected(connect_error_);
@@ -67,38 +56,14 @@ Task<> ClientConnection::run_sessions() {
       co_return;
     }
     connect_error_ = {};
+    unsent_receipt_id_ = 0;
     const auto result = co_await when_any(read_replies(**stream, decoder), write_requests(**stream), detect_silence());
     const std::string message = fmt::format("lost the connection to address={}: {}", address_, result.error().message);
     log_info("RPC: {}", message);
     fail_calls(sent_calls_, {.code = ErrorCode::kConnectionLost, .message = message});
-    if (drain_scope_.empty() && !retained_batches_.empty())
-      drain_scope_.spawn(drain_abandoned_stream(*std::move(stream)));
+    if (drain_scope_.empty() && sender_.has_retained_batches())
+      drain_scope_.spawn(sender_.drain_stream(*std::move(stream)));
   }
-}
-
-// A paused peer reads the abandoned requests when it resumes, so they stay intact until it closes the connection.
-Task<> ClientConnection::drain_abandoned_stream(std::unique_ptr<Stream> stream) {
-  co_await stream->shutdown_write();
-  while (!(co_await stream->read_some(TimePoint::max())).value_or(Buffer()).empty()) {
-  }
-  retained_batches_.clear();
-}
-
-void ClientConnection::release_batches(uint64_t replied_call_id) {
-  while (drain_scope_.empty() && !retained_batches_.empty() &&
-         retained_batches_.front().last_call_id <= replied_call_id) {
-    retained_batches_.pop_front();
-  }
-}
-
-Task<Result<void>> ClientConnection::write_batch(Stream& stream, BufferChain bytes, uint64_t last_call_id) {
-  const bool has_large_buffers = bytes.size() >= kMinZeroCopyMeanBufferBytes * (bytes.end() - bytes.begin());
-  if (!has_large_buffers || !options_.use_zero_copy_requests || options_.tls || !drain_scope_.empty() ||
-      retained_batches_.size() >= kMaxRetainedBatchCount) {
-    return stream.write_all(std::move(bytes), options_.stall_timeout);
-  }
-  retained_batches_.push_back({last_call_id, bytes});
-  return stream.write_all_by_reference(std::move(bytes), options_.stall_timeout);
 }
 
 Task<Result<std::unique_ptr<Stream>>> ClientConnection::open_session(FrameDecoder& decoder) {
@@ -119,8 +84,10 @@ Task<Result<void>> ClientConnection::read_replies(Stream& stream, FrameDecoder& 
       ZS_CO_TRY(decoder.add_input(co_await stream.read_some(TimePoint::max())));
     } else if (frame->type == FrameType::kReply || frame->type == FrameType::kError) {
       const uint64_t call_id = frame->call_id;
-      release_batches(call_id);
+      if (drain_scope_.empty()) sender_.release_batches(call_id);
       calls_.send_reply(call_id, parse_reply_frame(*std::move(frame)));
+    } else if (frame->type == FrameType::kReceipt) {
+      if (std::exchange(unsent_receipt_id_, frame->call_id) == 0) call_enqueued_.notify_all();
     } else if (frame->type != FrameType::kPong) {
       co_return make_error(ErrorCode::kCorruption, "server sent frame type={}", std::to_underlying(frame->type));
     }
@@ -133,12 +100,16 @@ Task<Result<void>> ClientConnection::write_requests(Stream& stream) {
   TimePoint ping_time = loop_.get_time() + options_.keepalive_interval;
   while (true) {
     if (unsent_calls_.empty()) {
-      co_await call_enqueued_.wait_until(loop_, ping_time);
+      if (unsent_receipt_id_ == 0) co_await call_enqueued_.wait_until(loop_, ping_time);
+      if (unsent_receipt_id_ != 0 && unsent_calls_.empty()) co_await call_enqueued_.wait_for(loop_, kMaxReceiptDelay);
       co_await loop_.wait_for_flush();
     }
     if (unsent_calls_.empty()) {
-      if (loop_.get_time() < ping_time) continue;
+      if (loop_.get_time() < ping_time && unsent_receipt_id_ == 0) continue;
       batch.add_frame({.type = FrameType::kPing});
+    }
+    if (unsent_receipt_id_ != 0) {
+      batch.add_frame({.type = FrameType::kReceipt, .call_id = std::exchange(unsent_receipt_id_, 0)});
     }
     while (!unsent_calls_.empty() && !batch.is_full()) {
       CallTable::Call& call = unsent_calls_.front();
@@ -151,6 +122,12 @@ Task<Result<void>> ClientConnection::write_requests(Stream& stream) {
     ping_time = loop_.get_time() + options_.keepalive_interval;
     ZS_CO_TRY(co_await write_batch(stream, batch.take_bytes(), last_call_id));
   }
+}
+
+Task<Result<void>> ClientConnection::write_batch(Stream& stream, BufferChain bytes, uint64_t last_call_id) {
+  if (!drain_scope_.empty() || !sender_.accepts_batch(bytes))
+    return stream.write_all(std::move(bytes), options_.stall_timeout);
+  return sender_.write_batch(stream, std::move(bytes), last_call_id);
 }
 
 // It counts checks instead of reading the clock, so a pause of this process is not taken for the peer's silence.

@@ -9,7 +9,7 @@
 namespace zonestore {
 
 // docs/rpc-protocol.md describes the encoding.
-enum class FrameType : uint8_t { kHandshake = 1, kRequest, kReply, kError, kPing, kPong };
+enum class FrameType : uint8_t { kHandshake = 1, kRequest, kReply, kError, kPing, kPong, kReceipt };
 
 inline constexpr size_t kFramePrefixBytes = 28;
 

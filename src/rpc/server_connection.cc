@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "rpc/handshake.h"
+#include "rpc/zero_copy_sender.h"
 #include "runtime/when_any.h"
 
 namespace zonestore {
@@ -17,7 +18,8 @@ constexpr size_t kReplyDropFactor = 4;
 // Running handlers share ownership of it, so it may outlive its stream.
 class ServerConnection final : public ReplySink, public std::enable_shared_from_this<ServerConnection> {
  public:
-  ServerConnection(EventLoop& loop, const TcpTransportOptions& options) : loop_(loop), options_(options) {}
+  ServerConnection(EventLoop& loop, const TcpTransportOptions& options)
+      : loop_(loop), options_(options), sender_(options) {}
 
   void send_reply(uint64_t call_id, Result<RpcMessage> reply) override {
     if (is_closed_) return;
@@ -42,6 +44,8 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
         on_request(*std::move(frame), shared_from_this());
       } else if (frame->type == FrameType::kPing) {
         enqueue_frame({.type = FrameType::kPong});
+      } else if (frame->type == FrameType::kReceipt) {
+        sender_.release_batches(frame->call_id);
       } else {
         co_return make_error(ErrorCode::kCorruption, "client sent frame type={}", std::to_underlying(frame->type));
       }
@@ -59,7 +63,7 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
         queued_bytes_ -= queue_.front().get_size();
         batch.add_frame(std::move(queue_.front()));
       }
-      ZS_CO_TRY(co_await stream.write_all(batch.take_bytes(), options_.stall_timeout));
+      ZS_CO_TRY(co_await write_batch(stream, batch));
       batch_written_.notify_all();
     }
   }
@@ -77,7 +81,19 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
     queue_.clear();
   }
 
+  Task<> drain_stream(std::unique_ptr<Stream> stream) {
+    if (sender_.has_retained_batches()) co_await sender_.drain_stream(std::move(stream));
+  }
+
  private:
+  Task<Result<void>> write_batch(Stream& stream, FrameBatch& batch) {
+    BufferChain bytes = batch.take_bytes();
+    if (!sender_.accepts_batch(bytes)) return stream.write_all(std::move(bytes), options_.stall_timeout);
+    batch.add_frame({.type = FrameType::kReceipt, .call_id = ++last_receipt_id_});
+    bytes.append(batch.take_bytes());
+    return sender_.write_batch(stream, std::move(bytes), last_receipt_id_);
+  }
+
   void enqueue_frame(Frame frame) {
     queued_bytes_ += frame.get_size();
     queue_.push_back(std::move(frame));
@@ -86,6 +102,8 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
 
   EventLoop& loop_;
   const TcpTransportOptions& options_;
+  ZeroCopySender sender_;
+  uint64_t last_receipt_id_ = 0;
   std::deque<Frame> queue_;
   size_t queued_bytes_ = 0;
   size_t running_call_count_ = 0;
@@ -105,9 +123,13 @@ Task<Result<void>> serve_rpc_connection(EventLoop& loop, const TcpTransportOptio
   FrameDecoder decoder;
   ZS_CO_TRY(co_await authenticate_as_server(*stream, decoder, options.cluster_secret, deadline));
   const auto connection = std::make_shared<ServerConnection>(loop, options);
-  const absl::Cleanup close_connection = [&] { connection->close(); };
-  co_return co_await when_any(connection->read_requests(*stream, decoder, std::move(on_request)),
-                              connection->write_replies(*stream), connection->send_unsolicited_pongs(decoder));
+  absl::Cleanup close_connection = [&] { connection->close(); };
+  const Result<void> result =
+      co_await when_any(connection->read_requests(*stream, decoder, std::move(on_request)),
+                        connection->write_replies(*stream), connection->send_unsolicited_pongs(decoder));
+  std::move(close_connection).Invoke();
+  co_await connection->drain_stream(std::move(stream));
+  co_return result;
 }
 
 }  // namespace zonestore

@@ -37,8 +37,8 @@ struct TcpTransportOptions {
   size_t max_concurrent_calls = 16384;
   // Whether calls to another transport of this process bypass the sockets.
   bool use_in_process_calls = true;
-  // Whether large requests are sent without a copy, unless `tls` is set. Requires: SIGPIPE is blocked or ignored.
-  bool use_zero_copy_requests = false;
+  // Whether large messages are sent without a copy, unless `tls` is set. Requires: SIGPIPE is blocked or ignored.
+  bool use_zero_copy = false;
 };
 
 // The RpcTransport of one EventLoop. It must outlive its dispatcher and its calls.

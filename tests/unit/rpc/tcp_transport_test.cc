@@ -29,7 +29,8 @@ struct TextMessage {
 
 class TransportTest : public LoopbackTest {
  protected:
-  // The handler echoes its request. The header "fail" makes it fail, and "block" makes it wait for `unblocked`.
+  // The handler echoes its request. The header "fail" makes it fail, "block" makes it wait for `unblocked`, and
+  // "read" makes it return `mebibyte`.
   void start_server() {
     TcpTransportOptions server_options = options;
     server_options.listen_address = address;
@@ -40,6 +41,7 @@ class TransportTest : public LoopbackTest {
       if (request.text == "fail") {
         co_return std::unexpected(Error{.code = ErrorCode::kOffsetGap, .message = "gap", .detail = 1ULL << 40});
       }
+      if (request.text == "read") payload = mebibyte;
       if (request.text == "block") co_await unblocked.wait();
       co_return WithPayload<TextMessage>{.message = request, .payload = std::move(payload)};
     };
@@ -48,7 +50,12 @@ class TransportTest : public LoopbackTest {
 
   void enable_zero_copy() {
     block_signals({SIGPIPE});
-    options.use_zero_copy_requests = true;
+    options.use_zero_copy = true;
+  }
+
+  void expect_payload_release() {
+    for (const TimePoint deadline = get_deadline(); mebibyte.is_shared() && loop.get_time() < deadline;) run_for(1ms);
+    EXPECT_FALSE(mebibyte.is_shared());
   }
 
   void stop_server() {
@@ -237,8 +244,7 @@ TEST_F(TransportTest, RetainsAbandonedPayloadUntilPausedServerCloses) {
   EXPECT_TRUE(mebibyte.is_shared());
 
   stream.reset();
-  for (const TimePoint deadline = get_deadline(); mebibyte.is_shared() && loop.get_time() < deadline;) run_for(1ms);
-  EXPECT_FALSE(mebibyte.is_shared());
+  expect_payload_release();
 }
 
 TEST_F(TransportTest, ReleasesZeroCopyPayloadAtReply) {
@@ -246,6 +252,31 @@ TEST_F(TransportTest, ReleasesZeroCopyPayloadAtReply) {
   start_server();
   EXPECT_EQ(await_value(send_request("", mebibyte)).payload.size(), mebibyte.size());
   EXPECT_FALSE(mebibyte.is_shared());
+}
+
+TEST_F(TransportTest, ReleasesZeroCopyReplyAtReceiptOfIdleClient) {
+  enable_zero_copy();
+  options.keepalive_interval = 1h;
+  start_server();
+  EXPECT_EQ(await_value(send_request("read")).payload.size(), mebibyte.size());
+  expect_payload_release();
+}
+
+TEST_F(TransportTest, RetainsUnreadReplyUntilPausedClientCloses) {
+  enable_zero_copy();
+  options.keepalive_interval = options.stall_timeout = 50ms;
+  start_server();
+  auto stream = open_stream(address);
+  await_value(authenticate_as_client(*stream, decoder, options.cluster_secret, get_deadline()));
+  FrameBatch batch;
+  batch.add_frame({.type = FrameType::kRequest, .message = {.header = "read"}});
+  await_value(stream->write_all(batch.take_bytes(), kTestTimeout));
+  wait_until([&] { return request_count == 1; });
+  run_for(4 * options.stall_timeout);
+  EXPECT_TRUE(mebibyte.is_shared());
+
+  stream.reset();
+  expect_payload_release();
 }
 
 TEST_F(TransportTest, KeepsConnectionDuringSlowHandler) {
