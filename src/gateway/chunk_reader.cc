@@ -9,8 +9,10 @@
 namespace zonestore {
 namespace {
 
-// Batches and the read-ahead grow with the bytes that the client has accepted, so a stalled client holds little. A
-// reader that gets nothing from the thread's budget still proceeds, one smallest batch at a time.
+// The read-ahead grows with the bytes that the client has accepted, so a stalled client holds little. So do batches,
+// if less than kAmpleBudgetBytes of the thread's budget are available. A reader that gets nothing from the budget still
+// proceeds, one smallest batch at a time.
+constexpr uint64_t kAmpleBudgetBytes = uint64_t{160} << 20;
 constexpr uint64_t kMinBatchBytes = uint64_t{256} << 10;
 constexpr uint64_t kMaxBatchBytes = uint64_t{1} << 20;
 constexpr uint64_t kMaxBatchCount = 6;
@@ -102,7 +104,9 @@ Task<> ChunkReader::schedule_batches() {
       offset = page_.first_offset();
     }
     const uint64_t returned_bytes = position_ - start_offset_;
-    const uint64_t batch_bytes = std::clamp(returned_bytes, kMinBatchBytes, kMaxBatchBytes);
+    const bool has_ample_budget = services_.read_ahead_bytes.get_available_units() >= kAmpleBudgetBytes;
+    const uint64_t batch_bytes =
+        has_ample_budget ? kMaxBatchBytes : std::clamp(returned_bytes, kMinBatchBytes, kMaxBatchBytes);
     const bool is_below_batch_limit =
         batches_.size() < std::min(3 + (returned_bytes / (4 * kMaxBatchBytes)), kMaxBatchCount);
     Semaphore::Permit memory;
