@@ -1,8 +1,11 @@
 #include "maintenance/replacement_plan.h"
 
+#include <boost/range/algorithm_ext/erase.hpp>
+
 namespace zonestore {
 
-ReplacementPlan plan_replacements(std::span<const ReplicaCondition> replicas) {
+ReplacementPlan plan_replacements(std::span<const ReplicaCondition> conditions) {
+  boost::container::small_vector<ReplicaCondition, kReplicaCount> replicas(conditions.begin(), conditions.end());
   const auto append_matches = [&](ReplicaIndexes& indexes, auto matches) {
     for (int index = 0; index < std::ssize(replicas); ++index) {
       if (matches(replicas[index])) indexes.push_back(index);
@@ -13,6 +16,13 @@ ReplacementPlan plan_replacements(std::span<const ReplicaCondition> replicas) {
   };
   const auto is_intact = [&](ReplicaCondition replica) { return is_readable(replica) && !replica.is_defective; };
   const auto is_defective = [&](ReplicaCondition replica) { return is_readable(replica) && replica.is_defective; };
+
+  // A target whose failure domain was unknown during a repair may have returned in that of the new replica.
+  for (auto replica = replicas.begin(); replica != replicas.end(); ++replica) {
+    replica->is_defective |= std::any_of(replicas.begin(), replica, [&](ReplicaCondition earlier) {
+      return is_intact(earlier) && earlier.failure_domain && earlier.failure_domain == replica->failure_domain;
+    });
+  }
 
   ReplacementPlan plan;
   plan.intact_count = static_cast<int>(std::ranges::count_if(replicas, is_intact));
@@ -30,6 +40,9 @@ ReplacementPlan plan_replacements(std::span<const ReplicaCondition> replicas) {
   append_matches(plan.replaced_indexes, [&](ReplicaCondition replica) {
     return replica.state == ReplicaState::kDraining && is_intact(replica);
   });
+  // Moving a readable replica into the unknown failure domain of another would leave fewer domains than before.
+  if (plan.intact_count > 0 && std::ranges::count(replicas, std::string_view(), &ReplicaCondition::failure_domain) > 0)
+    boost::remove_erase_if(plan.replaced_indexes, [&](int index) { return is_readable(replicas[index]); });
   return plan;
 }
 

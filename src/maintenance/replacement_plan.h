@@ -1,7 +1,9 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <optional>
 #include <span>
+#include <string_view>
 
 #include "cluster/cluster_view.h"
 #include "format/record_limits.h"
@@ -11,6 +13,8 @@ namespace zonestore {
 struct ReplicaCondition {
   ReplicaState state = ReplicaState::kHealthy;
   bool is_defective = false;  // Missing, short or damaged in its target's last zone report.
+  // Empty for a target that was missing at a rebuild of etcd and has not registered since. None if it was removed.
+  std::optional<std::string_view> failure_domain;
 };
 
 using ReplicaIndexes = boost::container::small_vector<int, kReplicaCount>;
@@ -18,7 +22,7 @@ using ReplicaIndexes = boost::container::small_vector<int, kReplicaCount>;
 struct ReplacementPlan {
   bool is_urgent() const { return intact_count <= 1; }
 
-  int intact_count = 0;  // Replicas that are readable and have no known defect.
+  int intact_count = 0;  // Replicas that are readable and have no known defect, one per failure domain.
   bool is_readable = false;
   bool is_draining = false;
   ReplicaIndexes replaced_indexes;  // Replicas that may be replaced now, the least useful first.

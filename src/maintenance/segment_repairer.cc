@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/probe.h"
+#include "cluster/node_id.h"
 #include "segment/restarted_target.h"
 
 namespace zonestore {
@@ -43,7 +44,12 @@ Task<> SegmentRepairer::run() {
 ReplacementPlan SegmentRepairer::plan_segment_repair(const pb::Segment& segment) const {
   boost::container::small_vector<ReplicaCondition, kReplicaCount> conditions;
   for (const pb::Replica& replica : segment.replicas()) {
-    conditions.push_back({context_.view.get_replica_state(replica), reconciler_.is_defective(replica)});
+    conditions.push_back(
+        {.state = context_.view.get_replica_state(replica), .is_defective = reconciler_.is_defective(replica)});
+    if (const TargetInfo* target = context_.view.find_target(replica.target_id())) {
+      conditions.back().failure_domain =
+          is_unknown_node_name(target->name) ? std::string_view() : std::string_view(target->failure_domain);
+    }
   }
   return plan_replacements({conditions.data(), conditions.size()});
 }

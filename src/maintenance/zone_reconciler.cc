@@ -120,10 +120,11 @@ bool ZoneReconciler::is_orphan(const pb::ReplicaHeader& header) const {
   const pb::RangeRoot& root = context_.range.get_root();
   if (header.creator_epoch() > root.epoch() || !contains_key(root.interval(), header.interval().start())) return false;
   if (header.creator_epoch() == root.epoch() && header.creator_range_id() != root.range_id()) return false;
-  // A rebuild of etcd could still replay a move or a repair that recovery dropped.
-  const bool is_copy = header.kind() == pb::SEGMENT_KIND_SURVIVOR || header.is_repair_copy();
-  if (is_copy && header.creator_epoch() < root.epoch() && !context_.range.has_logged_epoch_start()) return false;
   const pb::Segment* segment = context_.find_segment(header.segment_id());
+  // A rebuild of etcd could still replay a move or a repair that recovery dropped, or miss a repair that it inlined.
+  const bool may_be_needed =
+      header.kind() == pb::SEGMENT_KIND_SURVIVOR || header.is_repair_copy() || segment != nullptr;
+  if (may_be_needed && header.creator_epoch() < root.epoch() && !context_.range.is_epoch_recorded()) return false;
   if (segment == nullptr) return !context_.range.is_referenced(header.segment_id());
   if (context_.is_in_use(header.segment_id())) return false;
   if (std::ranges::count(segment->replicas(), header.replica_id(), &pb::Replica::replica_id) > 0) return false;

@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "range/chunk_moves.h"
 #include "range/key_sampler.h"
+#include "range/rebuild_guard.h"
 #include "range/recovery.h"
 #include "range/request_executor.h"
 
@@ -44,13 +45,13 @@ struct Range::Components {
   RangeLog log{services, config, root_store, pool, state};
   Checkpointer checkpointer{runtime, config, root_store, checkpoint_store, state, pool, log};
   Recovery recovery{services, config, allocator, root_store, state, pool, checkpointer};
+  RebuildGuard rebuild_guard{root_store, state, log};
   RequestExecutor executor{runtime, assigned_root.interval(), admission, state, locks, log};
 
   const TimePoint start_time = runtime.get_time();
   pb::RangeState phase = pb::RANGE_STATE_RECOVERING;
   bool is_close_requested = false;
   Condition phase_changed{};
-  uint64_t recovered_lsn = 0;
   uint64_t active_request_count = 0;
   uint64_t active_payload_bytes = 0;
   uint64_t request_count = 0;
@@ -81,14 +82,12 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
   const Result<uint64_t> last_lsn = co_await parts_->recovery.recover_range();
   if (!last_lsn) co_return;
   parts_->log.start(*last_lsn);
-  parts_->recovered_lsn = *last_lsn;
   scope->spawn(parts_->log.send_rounds());
   scope->spawn(parts_->pool.maintain_standbys([this] { parts_->log.notify_segments_added(); }));
   scope->spawn(parts_->checkpointer.maintain_index());
   scope->spawn(parts_->checkpointer.write_due_checkpoints());
-  LogWrite epoch_start{.record = make_epoch_start_record(get_root())};
-  if (const auto submitted = parts_->log.submit_records({&epoch_start, 1}); !submitted) {
-    stop(submitted.error().message);
+  if (const auto started = parts_->rebuild_guard.start_epoch(parts_->recovery.get_last_epoch()); !started) {
+    stop(started.error().message);
     co_return;
   }
   parts_->checkpointer.request_checkpoint();
@@ -202,7 +201,7 @@ SegmentAllocator& Range::get_allocator() { return parts_->allocator; }
 const std::map<SegmentId, pb::Segment>& Range::get_segments() const { return parts_->state.get_segments(); }
 bool Range::is_primary(const pb::Segment& segment) const { return is_primary_range(get_root(), segment); }
 bool Range::was_bucket_closed(uint64_t bucket_id) const { return parts_->state.is_bucket_closed(bucket_id, 0); }
-bool Range::has_logged_epoch_start() const { return parts_->log.get_committed_lsn() > parts_->recovered_lsn; }
+bool Range::is_epoch_recorded() const { return parts_->rebuild_guard.is_epoch_recorded(); }
 void Range::request_checkpoint() { parts_->checkpointer.request_checkpoint(); }
 
 bool Range::is_in_root(SegmentId segment_id) const {
@@ -210,7 +209,8 @@ bool Range::is_in_root(SegmentId segment_id) const {
 }
 
 bool Range::is_referenced(SegmentId segment_id) const {
-  return parts_->checkpointer.is_referenced(segment_id) || parts_->allocator.is_pinned(segment_id);
+  return parts_->checkpointer.is_referenced(segment_id) || parts_->allocator.is_pinned(segment_id) ||
+         parts_->rebuild_guard.is_retained(segment_id);
 }
 
 void Range::evict_segment(SegmentId segment_id) {

@@ -66,14 +66,15 @@ class Range {
   bool was_bucket_closed(uint64_t bucket_id) const;
   // True for log and manifest segments that the root lists, or may soon list. They are neither collected nor repaired.
   bool is_in_root(SegmentId segment_id) const;
-  // True if the index, the root, the installed checkpoint or a pin refers to the segment, or if usage is not yet exact.
+  // True if the index, the root, the installed checkpoint or a pin refers to the segment, if a rebuild of etcd may need
+  // it, or if usage is not yet exact.
   // For an entry of the table, or a segment of an earlier epoch, false is permanent unless the caller pins it again.
   bool is_referenced(SegmentId segment_id) const;
   // Stops writing to the segment and requests a checkpoint, after which neither the root nor the installed checkpoint
   // refers to it, except for index blocks that are still current (see ObjectIndex::request_block_relocation).
   void evict_segment(SegmentId segment_id);
   // Until then only etcd, and no zone, records where the previous epoch's log ends.
-  bool has_logged_epoch_start() const;
+  bool is_epoch_recorded() const;
   // A checkpoint removes the filled log segments from the root.
   void request_checkpoint();
 

@@ -45,6 +45,7 @@ Task<Result<void>> fill_segment(SegmentServices& services, uint64_t root_sequenc
     ZS_PROBE("recovery.records_rewritten");
     for (RecoveredRecord* record : pending.first(request.sources_size())) {
       record->rewrite_sources.clear();
+      record->is_rewritten = true;
       record->location.segment_id = segment.segment_id();
       record->location.record_number = segment.record_limit();
       segment.set_record_limit(segment.record_limit() + 1);

@@ -1,7 +1,5 @@
 #include "range/recovery.h"
 
-#include <set>
-
 #include "base/log.h"
 #include "base/probe.h"
 #include "protocol/zone_reserve.h"
@@ -20,9 +18,8 @@ constexpr size_t kMaxInlineBytes = size_t{112} << 10;
 constexpr size_t kInlineRecordOverheadBytes = 20;
 
 // Exempts records without a payload from the rewrite, so that a range whose last writes were deletes or GC recovers
-// without a free zone or a third failure domain. Taking durable records too frees their segments.
-std::vector<pb::InlineRecord> take_inline_records(const pb::RangeRoot& root, std::span<RecoveredRecord> records,
-                                                  bool takes_durable_records) {
+// without a free zone or a third failure domain.
+std::vector<pb::InlineRecord> take_inline_records(const pb::RangeRoot& root, std::span<RecoveredRecord> records) {
   std::vector<pb::InlineRecord> inline_records;
   size_t byte_count = 0;
   for (const pb::InlineRecord& stored : root.inline_records())
@@ -30,8 +27,7 @@ std::vector<pb::InlineRecord> take_inline_records(const pb::RangeRoot& root, std
   uint64_t lsn = root.checkpoint_lsn();
   for (RecoveredRecord& record : records) {
     ++lsn;
-    if (record.is_inline() || record.location.length > 0 || (record.rewrite_sources.empty() && !takes_durable_records))
-      continue;
+    if (record.location.length > 0 || record.rewrite_sources.empty()) continue;
     if (record.record.has_epoch_start()) record.record.mutable_epoch_start()->clear_inline_records();
     byte_count += record.record.ByteSizeLong() + kInlineRecordOverheadBytes;
     if (byte_count > kMaxInlineBytes) break;
@@ -42,28 +38,6 @@ std::vector<pb::InlineRecord> take_inline_records(const pb::RangeRoot& root, std
     record.location = {};
   }
   return inline_records;
-}
-
-// Returns the segments that hold a copy of an inline record.
-std::set<SegmentId> list_inline_sources(uint64_t checkpoint_lsn, std::span<const RecoveredRecord> records,
-                                        std::span<const SealedSegment> segments) {
-  std::set<SegmentId> segment_ids;
-  for (const SealedSegment& segment : segments) {
-    if (contains_record(segment, checkpoint_lsn, records, std::mem_fn(&RecoveredRecord::is_inline)))
-      segment_ids.insert(segment.listing.segment().segment_id());
-  }
-  return segment_ids;
-}
-
-// Returns the log segments in which no record of the tail is located. If one holds an earlier record, the manifest's
-// table has it. Removing them keeps repeated failovers from growing the root and from holding zones.
-std::vector<SegmentId> list_unneeded_segments(const pb::RangeRoot& root, std::span<const RecoveredRecord> records,
-                                              const std::set<SegmentId>& kept_ids) {
-  std::set<SegmentId> segment_ids;
-  for (const pb::LogSegment& listing : root.log_segments()) segment_ids.insert(listing.segment().segment_id());
-  for (const RecoveredRecord& record : records) segment_ids.erase(record.location.segment_id);
-  for (const SegmentId segment_id : kept_ids) segment_ids.erase(segment_id);
-  return {segment_ids.begin(), segment_ids.end()};
 }
 
 }  // namespace
@@ -84,7 +58,8 @@ Task<Result<uint64_t>> Recovery::recover_range() {
   checkpoint_scope.spawn(load_checkpoint());
 
   if (root_store_.get_root().sequence() == 0) co_await wait_for_failure_domains(services_);
-  const uint64_t zone_sequence = co_await find_highest_root_sequence(services_, root_store_.get_root().interval());
+  const uint64_t zone_sequence =
+      co_await find_highest_root_sequence(services_, root_store_.get_root().interval(), stall_reason_);
   if (zone_sequence > root_store_.get_root().sequence()) {
     co_await root_store_.report_newer_zone(zone_sequence);
     co_return make_error(ErrorCode::kNotOwner, "a zone names root sequence={}", zone_sequence);
@@ -98,6 +73,9 @@ Task<Result<uint64_t>> Recovery::recover_range() {
   co_await checkpoint_scope.join_tasks();
 
   const uint64_t last_lsn = root_store_.get_root().checkpoint_lsn() + tail->records.size();
+  for (const pb::ManifestReference& reference : root_store_.get_root().manifests())
+    last_epoch_ = std::max(last_epoch_, reference.segments(0).epoch());
+  if (!tail->records.empty()) last_epoch_ = tail->records.back().record.epoch();
   ZS_CO_TRY(co_await install_root(*tail, last_lsn));
   for (size_t index = 0; index < tail->records.size(); ++index) {
     state_.apply_record(tail->records[index].record, tail->records[index].location);
@@ -126,36 +104,23 @@ Task<Result<Recovery::Tail>> Recovery::recover_tail(TimePoint start_time, TaskSc
   const bool rewrites_payloads = std::ranges::any_of(tail.records, [](const RecoveredRecord& record) {
     return record.location.length > 0 && !record.rewrite_sources.empty();
   });
-  if (!rewrites_payloads && (has_failed_rewrite_ || lacks_zones)) {
-    tail.inline_records =
-        take_inline_records(root_store_.get_root(), tail.records, /*takes_durable_records=*/lacks_zones);
-  }
-  // A rebuild of etcd needs a copy in a zone. This epoch's first record supplies one, but only once it can be written.
-  if (!lacks_zones)
-    tail.kept_segment_ids = list_inline_sources(root_store_.get_root().checkpoint_lsn(), tail.records, segments);
-  ZS_CO_TRY(co_await rewrite_tail(tail, std::move(segments), checkpoint_scope));
+  if (!rewrites_payloads && (has_failed_rewrite_ || lacks_zones))
+    tail.inline_records = take_inline_records(root_store_.get_root(), tail.records);
+  segments.erase(segments.begin());
+  tail.sealed_segments = std::move(segments);
+  ZS_CO_TRY(co_await rewrite_tail(tail, checkpoint_scope));
   co_return tail;
 }
 
 // If the free zones do not suffice, it proceeds in steps. Each replaces segments in the root by the copies made so far,
 // and resets them. The end of the log stays open, because the remaining records may still be lost.
-Task<Result<void>> Recovery::rewrite_tail(Tail& tail, std::vector<SealedSegment> segments,
-                                          TaskScope& checkpoint_scope) {
+Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scope) {
   while (true) {
     const Result<void> outcome = co_await rewrite_records(services_, allocator_, tail.records, tail.rewrite_segments);
     if (outcome) co_return {};
     has_failed_rewrite_ = true;
     co_await checkpoint_scope.join_tasks();
-    std::vector<SegmentId> superseded_ids;
-    std::erase_if(segments, [&](const SealedSegment& segment) {
-      const SegmentId segment_id = segment.listing.segment().segment_id();
-      if (segment_id == 0 || has_checkpointed_records(state_, segment_id) ||
-          !is_superseded(segment, root_store_.get_root().checkpoint_lsn(), tail.records)) {
-        return false;
-      }
-      superseded_ids.push_back(segment_id);
-      return true;
-    });
+    const std::vector<SegmentId> superseded_ids = take_superseded_segments(tail, /*includes_checkpointed=*/false);
     if (!superseded_ids.empty()) {
       ZS_CO_TRY(co_await root_store_.update_root([&](pb::RangeRoot& root) {
         remove_log_segments(root, superseded_ids);
@@ -168,11 +133,26 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, std::vector<SealedSegment>
   }
 }
 
-Task<Result<void>> Recovery::install_root(const Tail& tail, uint64_t last_lsn) {
+// Removing them from the root keeps repeated failovers from growing it and from holding zones. If one holds a record
+// from before the tail, the manifest's table has it.
+std::vector<SegmentId> Recovery::take_superseded_segments(Tail& tail, bool includes_checkpointed) const {
+  std::vector<SegmentId> segment_ids;
+  std::erase_if(tail.sealed_segments, [&](const SealedSegment& segment) {
+    const SegmentId segment_id = segment.listing.segment().segment_id();
+    if (!includes_checkpointed && has_checkpointed_records(state_, segment_id)) return false;
+    if (!is_superseded(segment, root_store_.get_root(), tail.records)) return false;
+    segment_ids.push_back(segment_id);
+    return true;
+  });
+  return segment_ids;
+}
+
+Task<Result<void>> Recovery::install_root(Tail& tail, uint64_t last_lsn) {
+  const std::vector<SegmentId> superseded_ids = take_superseded_segments(tail, /*includes_checkpointed=*/true);
   const std::vector<AllocatedSegment> standbys = co_await pool_.allocate_standbys();
   stall_reason_ = "etcd has not confirmed the new root";
   ZS_CO_TRY(co_await root_store_.update_root([&](pb::RangeRoot& root) {
-    remove_log_segments(root, list_unneeded_segments(root, tail.records, tail.kept_segment_ids));
+    remove_log_segments(root, superseded_ids);
     add_log_segments(root, tail.rewrite_segments);
     for (pb::LogSegment& listing : *root.mutable_log_segments()) {
       if (!listing.has_last_lsn()) listing.set_last_lsn(last_lsn);
@@ -196,15 +176,6 @@ Task<> Recovery::wait_to_retry(Error error) {
     log_warning("recovery of range={:016x} is waiting: {}", root_store_.get_root().range_id(), error.message);
   stall_reason_ = std::move(error.message);
   co_await services_.runtime.sleep_for(kRetryInterval);
-}
-
-pb::LogRecord make_epoch_start_record(const pb::RangeRoot& root) {
-  pb::LogRecord record;
-  pb::EpochStart& start = *record.mutable_epoch_start();
-  start.set_checkpoint_lsn(root.checkpoint_lsn());
-  *start.mutable_inline_records() = root.inline_records();
-  for (const pb::ManifestReference& reference : root.manifests()) *start.add_manifests() = reference.records(0);
-  return record;
 }
 
 }  // namespace zonestore

@@ -16,6 +16,8 @@ class Recovery {
 
   // Returns the last LSN. Retries until it succeeds or ownership is lost.
   Task<Result<uint64_t>> recover_range();
+  // Returns the epoch that wrote the last recovered record or manifest.
+  uint64_t get_last_epoch() const { return last_epoch_; }
   const std::string& get_stall_reason() const { return stall_reason_; }
 
  private:
@@ -23,13 +25,14 @@ class Recovery {
     std::vector<RecoveredRecord> records;
     std::vector<AllocatedSegment> rewrite_segments;
     std::vector<pb::InlineRecord> inline_records;
-    std::set<SegmentId> kept_segment_ids;  // They stay in the root although no record is located in them.
+    std::vector<SealedSegment> sealed_segments;  // Those that the root still lists.
   };
 
   Task<> load_checkpoint();
   Task<Result<Tail>> recover_tail(TimePoint start_time, TaskScope& checkpoint_scope);
-  Task<Result<void>> rewrite_tail(Tail& tail, std::vector<SealedSegment> segments, TaskScope& checkpoint_scope);
-  Task<Result<void>> install_root(const Tail& tail, uint64_t last_lsn);
+  Task<Result<void>> rewrite_tail(Tail& tail, TaskScope& checkpoint_scope);
+  std::vector<SegmentId> take_superseded_segments(Tail& tail, bool includes_checkpointed) const;
+  Task<Result<void>> install_root(Tail& tail, uint64_t last_lsn);
   Task<> wait_to_retry(Error error);
 
   SegmentServices& services_;
@@ -39,12 +42,10 @@ class Recovery {
   RangeState& state_;
   LogSegmentPool& pool_;
   Checkpointer& checkpointer_;
+  uint64_t last_epoch_ = 0;
   bool has_attempted_seal_ = false;
   bool has_failed_rewrite_ = false;
   std::string stall_reason_ = "waiting for targets";
 };
-
-// Returns the first record of an epoch.
-pb::LogRecord make_epoch_start_record(const pb::RangeRoot& root);
 
 }  // namespace zonestore

@@ -81,7 +81,7 @@ bool may_have_unseen_location(uint64_t lsn, std::span<const SealedSegment> segme
 
 // `copies` are those of one LSN.
 void choose_location(RecoveredRecord& recovered, std::span<const RecordCopy> copies, bool is_reported_committed,
-                     std::span<const SealedSegment> segments) {
+                     std::span<const SealedSegment> segments, uint64_t recovered_epoch) {
   std::span<const RecordCopy> best;
   for (std::span<const RecordCopy> remaining = copies; !remaining.empty();) {
     const auto group = take_location(remaining);
@@ -90,6 +90,7 @@ void choose_location(RecoveredRecord& recovered, std::span<const RecordCopy> cop
   const SealedSegment& sealed = segments[best.front().segment_index];
   const pb::Segment& segment = sealed.listing.segment();
   recovered.location = {segment.segment_id(), best.front().record_number, best.front().header->payload_length()};
+  recovered.is_rewritten = segment.epoch() > recovered_epoch;
   if (best.size() == kReplicaCount) return;
 
   // A committed record has three copies at some location. If no other location appears, the silent replicas hold it.
@@ -177,28 +178,27 @@ Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, st
                       last_lsn, committed_lsn);
   }
   for (size_t index = 0; index < records.size(); ++index) {
-    choose_location(records[index], record_copies[index], record_copies[index].front().lsn <= replicated_lsn, segments);
+    choose_location(records[index], record_copies[index], record_copies[index].front().lsn <= replicated_lsn, segments,
+                    root.recovered_epoch());
   }
   return records;
 }
 
-bool is_superseded(const SealedSegment& segment, uint64_t checkpoint_lsn, std::span<const RecoveredRecord> records) {
+// A second complete copy of a record does not supersede the first: a manifest that was never installed may refer to
+// either, and a rebuild may select it. A rewritten copy does, because it shows the rebuild that the manifest is void.
+bool is_superseded(const SealedSegment& segment, const pb::RangeRoot& root, std::span<const RecoveredRecord> records) {
   // Recovery does not wait for the summaries of a closed segment.
   if (segment.listing.has_last_lsn() && get_witness_strength(segment) != WitnessStrength::kComplete) return false;
-  return !contains_record(segment, checkpoint_lsn, records, [&](const RecoveredRecord& record) {
-    return !record.rewrite_sources.empty() || record.is_inline() ||
+  const auto is_needed = [&](const pb::RecordHeader& header) {
+    const uint64_t index = header.lsn() - root.checkpoint_lsn() - 1;
+    if (index >= records.size()) return false;
+    const RecoveredRecord& record = records[index];
+    const bool is_inline = record.location.segment_id == 0;
+    return is_inline || !record.rewrite_sources.empty() || (record.location.length > 0 && !record.is_rewritten) ||
            record.location.segment_id == segment.listing.segment().segment_id();
-  });
-}
-
-bool contains_record(const SealedSegment& segment, uint64_t checkpoint_lsn, std::span<const RecoveredRecord> records,
-                     absl::FunctionRef<bool(const RecoveredRecord&)> matches) {
-  const auto is_match = [&](const pb::RecordHeader& header) {
-    const uint64_t index = header.lsn() - checkpoint_lsn - 1;
-    return index < records.size() && matches(records[index]);
   };
-  return std::ranges::any_of(segment.summaries, [&](const auto& summary) {
-    return summary && std::ranges::any_of(summary->records(), is_match);
+  return std::ranges::none_of(segment.summaries, [&](const auto& summary) {
+    return summary && std::ranges::any_of(summary->records(), is_needed);
   });
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <array>
 #include <optional>
 #include <span>
@@ -40,20 +38,15 @@ struct RecoveredRecord {
   size_t metadata_size = 0;
   // If not empty, the record may have fewer than three copies at `location`, and must be rewritten from these replicas.
   std::vector<pb::Replica> rewrite_sources;
-
-  bool is_inline() const { return location.segment_id == 0; }
+  bool is_rewritten = false;  // `location` is a copy that was made after the last epoch that served.
 };
 
 // Returns the log after root.checkpoint_lsn: the gap-free prefix of the union of the summaries, in whole groups.
 // Errors: kCorruption if it ends below an LSN that the root or any record reports as committed.
 Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, std::span<const SealedSegment> segments);
 
-// Whether every one of `records` that `segment` may hold has three copies in another segment. A later recovery then
-// finds every committed record without it. `records` is the result of plan_recovery(), and may be partly rewritten.
-bool is_superseded(const SealedSegment& segment, uint64_t checkpoint_lsn, std::span<const RecoveredRecord> records);
-
-// Whether a summary of `segment` lists one of `records` for which `matches` returns true.
-bool contains_record(const SealedSegment& segment, uint64_t checkpoint_lsn, std::span<const RecoveredRecord> records,
-                     absl::FunctionRef<bool(const RecoveredRecord&)> matches);
+// Whether neither a later recovery nor a rebuild of etcd needs `segment` for any of `records`, which is the result of
+// plan_recovery() for `root`, and may be partly rewritten.
+bool is_superseded(const SealedSegment& segment, const pb::RangeRoot& root, std::span<const RecoveredRecord> records);
 
 }  // namespace zonestore

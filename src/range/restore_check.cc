@@ -1,24 +1,58 @@
 #include "range/restore_check.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
+
+#include "base/probe.h"
+#include "cluster/node_id.h"
 
 namespace zonestore {
 namespace {
 
 constexpr Duration kRequestTimeout = 1s;
-// With a large share of the targets silent the cluster is probably starting, as it is after a restore.
-constexpr Duration kStartupTimeout = 5s;
+constexpr Duration kManySilentTargetsTimeout = 5s;
+
+using TargetsByDomain = std::map<std::string, std::set<uint32_t>>;
+
+// Returns one target of each failure domain, other than those that are down and that an operator has drained, removed
+// or left out of a rebuild.
+std::vector<std::string> list_expected_targets(const ClusterView& view, const TargetsByDomain& targets) {
+  std::vector<std::string> names;
+  for (const auto& [domain, target_ids] : targets) {
+    const auto expected = std::ranges::find_if(target_ids, [&](uint32_t target_id) {
+      const TargetInfo* target = view.find_target(target_id);
+      return target != nullptr && (target->is_up || (!target->is_draining && !is_unknown_node_name(target->name)));
+    });
+    if (expected != target_ids.end()) names.push_back(view.find_target(*expected)->name);
+  }
+  return names;
+}
+
+bool has_timed_out(SegmentServices& services, const TargetsByDomain& silent_targets, Duration elapsed) {
+  size_t silent_count = 0;
+  bool are_all_suspected = true;
+  for (const auto& [domain, target_ids] : silent_targets) {
+    silent_count += target_ids.size();
+    are_all_suspected &=
+        std::ranges::all_of(target_ids, [&](uint32_t id) { return services.targets.is_suspected(id); });
+  }
+  const bool are_few = silent_count * 4 <= services.view.get_targets().size();
+  return elapsed >= kManySilentTargetsTimeout || (are_few && (are_all_suspected || elapsed >= kRequestTimeout));
+}
 
 }  // namespace
 
-Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInterval interval) {
+Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInterval interval,
+                                          std::string& stall_reason) {
   while (services.view.get_targets().empty()) co_await services.view.get_change_condition().wait();
   pb::GetRootSequenceRequest request;
   *request.mutable_interval() = std::move(interval);
   uint64_t highest_sequence = 0;
-  std::map<std::string, std::set<uint32_t>> silent_targets;  // By failure domain.
+  bool has_running_witness = false;
+  TargetsByDomain silent_targets;
   Condition domain_answered;
 
   const auto ask_target = [&](uint32_t target_id, std::string domain) -> Task<> {
@@ -26,6 +60,7 @@ Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInte
       if (const auto reply =
               co_await services.targets.call_target(target_id, kGetRootSequence, request, kRequestTimeout)) {
         highest_sequence = std::max(highest_sequence, reply->message.root_sequence());
+        has_running_witness |= reply->message.has_replica_of_this_boot();
         break;
       }
       co_await services.runtime.sleep_for(200ms);
@@ -36,7 +71,6 @@ Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInte
     domain_answered.notify_all();
   };
   TaskScope scope;
-  const size_t target_count = services.view.get_targets().size();
   for (const auto& [target_id, target] : services.view.get_targets()) {
     silent_targets[target.failure_domain].insert(target_id);
     scope.spawn(ask_target(target_id, target.failure_domain));
@@ -45,16 +79,14 @@ Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInte
   const TimePoint start_time = services.runtime.get_time();
   while (silent_targets.size() >= kReplicaCount) {
     co_await domain_answered.wait_for(services.runtime, 50ms);
-    const Duration elapsed = services.runtime.get_time() - start_time;
-    size_t silent_count = 0;
-    bool are_all_suspected = true;
-    for (const auto& [domain, target_ids] : silent_targets) {
-      silent_count += target_ids.size();
-      are_all_suspected &=
-          std::ranges::all_of(target_ids, [&](uint32_t id) { return services.targets.is_suspected(id); });
-    }
-    const bool are_few = silent_count * 4 <= target_count;
-    if (elapsed >= kStartupTimeout || (are_few && (are_all_suspected || elapsed >= kRequestTimeout))) break;
+    if (!has_timed_out(services, silent_targets, services.runtime.get_time() - start_time)) continue;
+    const std::vector<std::string> names = list_expected_targets(services.view, silent_targets);
+    if (has_running_witness || names.size() < kReplicaCount) break;
+    ZS_PROBE("recovery.restore_check_blocked");
+    stall_reason = fmt::format(
+        "targets in {} failure domains have not answered since the cluster restarted ({}), and may hold writes that a "
+        "restored etcd lacks; start them, or drain those that will not return",
+        names.size(), fmt::join(names, ", "));
   }
   co_return highest_sequence;
 }

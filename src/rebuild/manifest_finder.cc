@@ -45,7 +45,7 @@ void add_parts(CandidateMap& candidates, const FoundSegment& segment, const pb::
     // A part is repeated in a later segment if its first write failed, so the first copy seen is the replicated one.
     candidate.parts.try_emplace(part.part_index(), &segment, location);
     candidate.last_location = std::max(candidate.last_location, location);
-    candidate.is_requested |= part.part_index() == 0 && accept(location);
+    candidate.is_requested |= part.part_index() == 0 && accept(location, part.checkpoint_lsn());
   }
 }
 

@@ -13,8 +13,8 @@ struct FoundManifest {
 };
 
 // Searches the checkpoint segments of one epoch of one range, which are in id order. Returns the last manifest that has
-// all its parts and whose first record satisfies `accept`.
-using ManifestFilter = std::function<bool(RecordLocation)>;
+// all its parts and whose first record and checkpoint LSN satisfy `accept`.
+using ManifestFilter = std::function<bool(RecordLocation, uint64_t)>;
 Task<Result<std::optional<FoundManifest>>> find_manifest(SegmentServices& services,
                                                          std::vector<const FoundSegment*> segments,
                                                          ManifestFilter accept);

@@ -8,6 +8,27 @@
 namespace zonestore {
 namespace {
 
+// Fails with kNotFound only if a record has no intact copy, and not if a request fails.
+class VerifyingStore : public CheckpointStore {
+ public:
+  VerifyingStore(SegmentServices& services, const ZoneInventory& inventory, SegmentAllocator& allocator,
+                 std::function<RangeState&()> get_state)
+      : CheckpointStore(services, allocator, std::move(get_state)), services_(services), inventory_(inventory) {}
+
+  Task<Result<std::vector<BufferChain>>> read_blocks(std::vector<RecordLocation> locations,
+                                                     bool is_background) override {
+    Result<std::vector<BufferChain>> blocks = co_await CheckpointStore::read_blocks(locations, is_background);
+    if (blocks) co_return blocks;
+    for (const RecordLocation& location : locations)
+      ZS_CO_TRY(co_await check_record_is_readable(services_, inventory_, location));
+    co_return make_error(ErrorCode::kUnavailable, "{}", blocks.error().message);
+  }
+
+ private:
+  SegmentServices& services_;
+  const ZoneInventory& inventory_;
+};
+
 class RangeReplay {
  public:
   RangeReplay(SegmentServices& services, const ZoneInventory& inventory, const FoundRange& found)
@@ -15,7 +36,7 @@ class RangeReplay {
         found_(found),
         range_{.root = found.root},
         allocator_(services, /*range_id=*/0, /*epoch=*/0, found.root.interval()),
-        store_(services, allocator_, [this]() -> RangeState& { return state_; }),
+        store_(services, inventory, allocator_, [this]() -> RangeState& { return state_; }),
         state_(services.runtime, store_, found.root.interval(), {}) {}
 
   Task<Result<RebuiltRange>> replay_range() {
@@ -33,20 +54,36 @@ class RangeReplay {
     return entry == table_entries_.end() ? segment : entry->second;
   }
 
+  // Whether the segment lacks more replicas than missing drives explain.
+  bool is_partly_reset(const pb::Segment& segment) const {
+    const auto is_unread = [&](const pb::Replica& replica) {
+      return !inventory_.drive_ids.contains(replica.drive_id());
+    };
+    const size_t found_count = inventory_.segments.at(segment.segment_id()).replicas.size();
+    return found_count + std::ranges::count_if(segment.replicas(), is_unread) < kReplicaCount;
+  }
+
   Task<Result<void>> load_checkpoint() {
     std::vector<IndexSource> sources;
+    bool may_lack_blocks = false;
     for (pb::ManifestReference& reference : *range_.root.mutable_manifests()) {
       ZS_CO_ASSIGN(const pb::Manifest manifest, co_await store_.read_manifest(reference));
-      for (const SegmentId segment_id : manifest.index_segment_ids()) {
-        if (inventory_.segments.contains(segment_id)) continue;
-        co_return make_error(ErrorCode::kNotFound, "no target has the index blocks in segment_id={:016x}", segment_id);
-      }
       for (const pb::Segment& segment : manifest.segments()) table_entries_.try_emplace(segment.segment_id(), segment);
+      for (const SegmentId segment_id : manifest.index_segment_ids()) {
+        const auto found = inventory_.segments.find(segment_id);
+        if (found == inventory_.segments.end())
+          co_return make_error(ErrorCode::kNotFound, "no target has the index blocks in segment_id={:016x}",
+                               segment_id);
+        may_lack_blocks |= is_partly_reset(prefer_table_entry(found->second.make_segment()));
+      }
       for (pb::Segment& segment : *reference.mutable_segments()) segment = prefer_table_entry(segment);
       state_.load_tables(manifest, reference.interval());
       sources.push_back({.state = manifest.index_state(), .interval = reference.interval()});
     }
-    co_return co_await state_.get_index().open_runs(std::move(sources));
+    ZS_CO_TRY(co_await state_.get_index().open_runs(std::move(sources)));
+    if (!may_lack_blocks) co_return {};
+    ZS_PROBE("rebuild.all_blocks_verified");
+    co_return co_await state_.get_index().load_all_blocks();
   }
 
   SealedSegment make_sealed_segment(const FoundSegment& found) const {
@@ -129,7 +166,7 @@ class RangeReplay {
   RebuiltRange range_;
   std::map<SegmentId, pb::Segment> table_entries_;
   SegmentAllocator allocator_;
-  CheckpointStore store_;
+  VerifyingStore store_;
   RangeState state_;
 };
 
@@ -149,7 +186,8 @@ Task<Result<std::vector<RebuiltRange>>> replay_ranges(SegmentServices& services,
       Result<RebuiltRange> range = co_await replay.replay_range();
       if (has_error(range, ErrorCode::kNotFound) && root.manifests_size() == 1) {
         ZS_PROBE("rebuild.manifest_rejected");
-        has_rejected_manifest |= inventory.collected_manifests.insert(to_location(root.manifests(0).records(0))).second;
+        has_rejected_manifest |=
+            inventory.unreadable_manifests.insert(to_location(root.manifests(0).records(0))).second;
         required_lsn = std::max(required_lsn, root.checkpoint_lsn());
       }
       ZS_CO_ASSIGN(ranges[index], std::move(range));

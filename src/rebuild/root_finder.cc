@@ -99,11 +99,15 @@ class RootFinder {
     co_return TailSelection::parse_summaries(std::move(summaries));
   }
 
-  // A manifest is a committed state even if it was never installed.
+  // A manifest is a committed state even if it was never installed. But if a later recovery has rewritten a record that
+  // it contains, then the location that it has for that record may have been reset.
   Task<Result<std::optional<FoundRange>>> find_checkpoint(EpochId id) {
     FoundRange range;
     *range.root.mutable_interval() = id.get_interval();
-    const auto is_usable = [this](RecordLocation first) { return !inventory_.collected_manifests.contains(first); };
+    ZS_CO_ASSIGN(const TailSelection later_log, co_await read_log(list_log_segments(id, id.number + 1), /*min_lsn=*/0));
+    const auto is_usable = [&](RecordLocation first, uint64_t checkpoint_lsn) {
+      return checkpoint_lsn < later_log.get_first_lsn() && !inventory_.unreadable_manifests.contains(first);
+    };
     ZS_CO_ASSIGN(const auto manifest, co_await find_manifest(services_, epochs_[id].checkpoints, is_usable));
     if (manifest) {
       *range.root.add_manifests() = manifest->reference;
@@ -132,7 +136,7 @@ class RootFinder {
     if (const auto first = inventory_.segments.find(address.segment_id()); first != inventory_.segments.end()) {
       segments = epochs_[get_epoch_id(first->second.get_header())].checkpoints;
     }
-    const auto is_inherited = [&](RecordLocation first) { return first == to_location(address); };
+    const auto is_inherited = [&](RecordLocation first, uint64_t) { return first == to_location(address); };
     ZS_CO_ASSIGN(std::optional<FoundManifest> manifest, co_await find_manifest(services_, segments, is_inherited));
     if (!manifest) co_return make_loss_error(interval, "a part of their manifest is missing");
     *manifest->reference.mutable_interval() = intersect_intervals(manifest->reference.interval(), interval);

@@ -8,7 +8,11 @@ namespace zonestore {
 
 Result<TailSelection> TailSelection::parse_summaries(SummaryMap summaries) {
   TailSelection selection;
-  for (const auto& [replica_id, summary] : summaries) ZS_TRY(selection.parse_summary(summary));
+  for (const auto& [replica_id, summary] : summaries) {
+    ZS_TRY(selection.parse_summary(summary));
+    for (const pb::RecordHeader& header : summary.records())
+      selection.first_lsn_ = std::min(selection.first_lsn_, header.lsn());
+  }
   pb::ReadSummaryResponse& inline_summary = summaries[kInlineReplicaId];
   for (const auto& [epoch, start] : selection.epoch_starts_) {
     for (const pb::InlineRecord& record : start.second.inline_records()) {

@@ -19,6 +19,8 @@ class TailSelection {
   // The first record of each epoch that has one here, with its LSN, by epoch.
   using EpochStartMap = std::map<uint64_t, std::pair<uint64_t, pb::EpochStart>>;
   const EpochStartMap& get_epoch_starts() const { return epoch_starts_; }
+  // The lowest LSN in any segment, or UINT64_MAX.
+  uint64_t get_first_lsn() const { return first_lsn_; }
   // The highest LSN that any record reports as committed.
   uint64_t get_committed_lsn() const { return committed_lsn_; }
 
@@ -34,6 +36,7 @@ class TailSelection {
 
   SummaryMap summaries_;
   EpochStartMap epoch_starts_;
+  uint64_t first_lsn_ = UINT64_MAX;
   uint64_t committed_lsn_ = 0;
 };
 

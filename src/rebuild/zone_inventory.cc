@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/crc.h"
 #include "base/probe.h"
 #include "segment/summary_reader.h"
 #include "segment/zone_report.h"
@@ -86,6 +87,28 @@ Task<Result<SummaryMap>> read_summaries(SegmentServices& services, std::vector<c
   };
   ZS_CO_TRY(co_await run_concurrently(replicas.size(), read_summary));
   co_return summaries;
+}
+
+Task<Result<void>> check_record_is_readable(SegmentServices& services, const ZoneInventory& inventory,
+                                            RecordLocation location) {
+  const auto found = inventory.segments.find(location.segment_id);
+  const FoundSegment segment = found == inventory.segments.end() ? FoundSegment() : found->second;
+  for (const pb::ReportZonesResponse::Entry& entry : segment.replicas) {
+    pb::ReadExtentsRequest request;
+    pb::ReadExtentsRequest::Extent& extent = *request.add_extents();
+    extent.set_replica_id(entry.replica().replica_id());
+    extent.set_drive_id(entry.replica().drive_id());
+    extent.set_first_record_number(location.record_number);
+    extent.set_record_count(1);
+    ZS_CO_ASSIGN(const auto reply, co_await services.targets.call_target(entry.replica().target_id(), kReadExtents,
+                                                                         request, kRequestTimeout));
+    if (reply.message.presences(0) == pb::PRESENCE_PRESENT &&
+        compute_crc32c(reply.payload) == reply.message.records(0).payload_crc32c()) {
+      co_return {};
+    }
+  }
+  co_return make_error(ErrorCode::kNotFound, "no target has an intact copy of record_number={} in segment_id={:016x}",
+                       location.record_number, location.segment_id);
 }
 
 Task<Result<void>> run_concurrently(size_t count, std::function<Task<Result<void>>(size_t)> start_task) {

@@ -26,8 +26,9 @@ inline RecordLocation to_location(const pb::RecordAddress& address) {
 struct ZoneInventory {
   std::map<SegmentId, FoundSegment> segments;
   std::set<uint64_t> drive_ids;  // The inventory is complete for these drives.
-  // The first records of manifests that were never installed, and whose runs a later epoch has reset.
-  std::set<RecordLocation> collected_manifests;
+  // The first records of manifests that were never installed: their write failed, or a later epoch has reset their
+  // runs.
+  std::set<RecordLocation> unreadable_manifests;
   uint64_t highest_epoch = 0;
   uint64_t highest_sequence = 0;
 };
@@ -39,6 +40,10 @@ Task<Result<ZoneInventory>> seal_and_list_zones(SegmentServices& services);
 using SummaryMap = std::map<uint64_t, pb::ReadSummaryResponse>;
 Task<Result<SummaryMap>> read_summaries(SegmentServices& services, std::vector<const FoundSegment*> segments,
                                         uint64_t min_lsn);
+
+// Errors: kNotFound if every replica has answered, and none has an intact copy of the record.
+Task<Result<void>> check_record_is_readable(SegmentServices& services, const ZoneInventory& inventory,
+                                            RecordLocation location);
 
 // Runs `start_task(index)` for each index below `count`, a bounded number at a time. Returns the first error.
 Task<Result<void>> run_concurrently(size_t count, std::function<Task<Result<void>>(size_t)> start_task);

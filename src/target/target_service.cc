@@ -235,10 +235,9 @@ Task<Result<pb::GetRootSequenceResponse>> TargetService::get_root_sequence(pb::G
   for (const auto& drive : directory_.get_drives()) {
     for (const auto& [replica_id, replica] : drive->get_replicas()) {
       const pb::ReplicaHeader& header = replica->header;
-      if (header.root_sequence() > response.root_sequence() && !header.is_repair_copy() &&
-          has_overlap(header.interval(), request.interval())) {
-        response.set_root_sequence(header.root_sequence());
-      }
+      if (header.is_repair_copy() || !has_overlap(header.interval(), request.interval())) continue;
+      response.set_root_sequence(std::max(response.root_sequence(), header.root_sequence()));
+      if (replica->boot_id == context_.boot_id) response.set_has_replica_of_this_boot(true);
     }
   }
   co_return response;

@@ -20,6 +20,7 @@ struct Options {
   std::string seed_file;
   size_t job_count = std::thread::hardware_concurrency();
   int cpu_limit_seconds = 120;
+  RunFocus focus;
   bool runs_takeovers = false;
   bool traces_events = false;
   bool traces_messages = false;
@@ -36,6 +37,8 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--cpu-limit", options.cpu_limit_seconds, "CPU seconds after which a seed fails")
       ->check(CLI::PositiveNumber);
   app.add_flag("--takeovers", options.runs_takeovers, "Run directed takeover schedules instead of random faults");
+  app.add_flag("--rebuilds", options.focus.loses_coordinator, "Lose and rebuild etcd in every run");
+  app.add_flag("--full", options.focus.fills_cluster, "Fill the cluster to 85% or more in every run");
   app.add_flag("--trace", options.traces_events, "Print faults, operations, probes and logs in virtual time");
   app.add_flag("--trace-messages", options.traces_messages, "Also print RPCs and coordinator writes");
   app.add_flag("--probes", options.prints_probes, "Print the execution count of every probe");
@@ -77,7 +80,8 @@ int run_simulator(int argument_count, char** arguments) {
   if (options.traces_messages) trace_level = TraceLevel::kMessages;
   const PoolResult result =
       run_seed_pool(options.seeds, options.job_count, options.cpu_limit_seconds, [&](uint64_t seed) {
-        const RunResult run = (options.runs_takeovers ? run_takeover_seed : run_seed)(seed, trace_level);
+        const RunResult run =
+            options.runs_takeovers ? run_takeover_seed(seed, trace_level) : run_seed(seed, trace_level, options.focus);
         if (run.violation) fmt::print("seed={} FAILED at {}\n", seed, *run.violation);
         if (options.seeds.size() == 1) {
           fmt::print("seed={} trace_hash={:016x} event_count={} virtual_time={:.1f}s\n", seed, run.trace_hash,

@@ -14,12 +14,19 @@ struct RebuildProgram {
 
 }  // namespace
 
+void fail_appends(std::span<Node* const> targets, double probability) {
+  for (Node* target : targets) {
+    for (SimulatedMedia& drive : target->drives) drive.get_faults().append_failure_probability = probability;
+  }
+}
+
 void replace_coordinator(SimulatedCluster& cluster, CoordinatorStore::Snapshot snapshot) {
   std::vector<Node*> stopped_nodes;
   for (Node& node : cluster.get_nodes()) {
     if (node.process.is_running()) stopped_nodes.push_back(&node);
     cluster.cut_power(node);
   }
+  fail_appends(cluster.get_nodes(Role::kTarget), /*probability=*/0);
   // Delayed transactions and messages end with the processes that they were sent to. This exceeds every injected delay.
   cluster.get_simulator().run_for(20s);
   cluster.get_coordinator_store().restore_snapshot(std::move(snapshot));

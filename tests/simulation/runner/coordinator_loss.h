@@ -1,10 +1,15 @@
 #pragma once
 
+#include <span>
+
 #include "rebuild/rebuild.h"
 #include "simulation/cluster/simulated_cluster.h"
 
 // The operator's procedure after the loss of etcd: see docs/rebuild.md.
 namespace zonestore::simulation {
+
+// Makes zone appends fail on all drives of `targets`, until replace_coordinator(). Reads and resets still succeed.
+void fail_appends(std::span<Node* const> targets, double probability = 1);
 
 // Cuts the power of every running node, replaces etcd with `snapshot`, and starts those nodes again.
 void replace_coordinator(SimulatedCluster& cluster, CoordinatorStore::Snapshot snapshot = {});

@@ -27,27 +27,28 @@ struct RunConfig {
   int rebuild_count = 0;
 };
 
-RunConfig draw_run_config(uint64_t seed) {
+RunConfig draw_run_config(uint64_t seed, RunFocus focus) {
   Random random(~seed);
   RunConfig config{.faults = draw_fault_config(random),
                    .fault_duration = random.draw_duration(3s, 24s),
                    .round_count = random.draw_value({1, 1, 1, 2}),
                    .fill_fraction = random.draw_boolean(0.3) ? random.draw_value({0.4, 0.6, 0.85, 1.0}) : 0,
                    .restores_coordinator = random.draw_boolean(0.04)};
+  if (focus.fills_cluster) config.fill_fraction = random.draw_value({0.85, 1.0});
   config.cluster = draw_cluster_config(random, /*has_minimal_capacity=*/config.fill_fraction > 0);
   config.workload = draw_workload_config(random, config.fault_duration);
   // With about one key per block, the directories would be larger than the index.
   IndexOptions& index = config.cluster.gateway.range.index;
   index.block_bytes = std::max(index.block_bytes, 8 * config.workload.key_padding_size);
   index.table_bytes = std::max(index.table_bytes, 64 * config.workload.key_padding_size);
-  config.rebuild_count = random.draw_boolean(0.15) ? random.draw_value({1, 1, 2}) : 0;
+  config.rebuild_count = random.draw_boolean(0.15) || focus.loses_coordinator ? random.draw_value({1, 1, 2}) : 0;
   return config;
 }
 
 class RandomRun {
  public:
-  RandomRun(uint64_t seed, TraceLevel trace_level)
-      : config_(draw_run_config(seed)),
+  RandomRun(uint64_t seed, TraceLevel trace_level, RunFocus focus)
+      : config_(draw_run_config(seed, focus)),
         harness_(seed, config_.cluster, trace_level),
         workload_(cluster_, client_, config_.workload),
         injector_(cluster_, harness_.durability, config_.faults, [this] { workload_.start_burst(); }) {}
@@ -134,10 +135,10 @@ class RandomRun {
 
   // Runs clients and faults until a random time, or until shortly after a protocol step.
   void run_until_coordinator_loss(TaskScope& clients) {
-    const std::string_view step =
-        random_.draw_value({"", "controller.roots_committed", "controller.range_split", "controller.ranges_merged",
-                            "recovery.root_installed", "recovery.records_rewritten", "checkpoint.manifest_written",
-                            "close.root_written", "gc.release_committed", "orphans.reset"});
+    const std::string_view step = random_.draw_value(
+        {"", "controller.roots_committed", "controller.range_split", "controller.ranges_merged",
+         "recovery.root_installed", "recovery.records_rewritten", "checkpoint.manifest_written", "close.root_written",
+         "gc.release_committed", "orphans.reset", "gc.survivors_copied", "repair.replica_copied", "log.hedged"});
     bool is_step_reached = false;
     injector_.start_faults();
     simulator_.on_probe = [&, inject_fault = simulator_.on_probe](Process& process, std::string_view name) {
@@ -148,8 +149,27 @@ class RandomRun {
     workload_.disable_action(Action::kBucket);
     cluster_.get_client_process().deliver_input([&] { clients.spawn(workload_.run_clients(config_.fault_duration)); });
     simulator_.run_until([&] { return is_step_reached; }, config_.fault_duration);
+    if (random_.draw_boolean(0.4)) fail_over_without_writes();
     simulator_.run_for(random_.draw_duration(100us, 50ms));
     injector_.stop_faults();
+  }
+
+  // The new owners serve and reset zones, but the zones record their epochs partly or not at all.
+  void fail_over_without_writes() {
+    begin_phase("fail over without writes");
+    std::vector<Node*> targets = cluster_.get_nodes(Role::kTarget);
+    for (uint64_t count = random_.draw_integer(1, 2); count > 0; --count)
+      std::erase(targets, &cluster_.draw_node(Role::kTarget));
+    fail_appends(targets);
+    simulator_.run_for(random_.draw_duration(100us, 50ms));
+    if (random_.draw_boolean()) fail_appends(cluster_.get_nodes(Role::kTarget));
+    for (int count = random_.draw_value({1, 1, 2}); count > 0; --count) {
+      for (Node* gateway : cluster_.get_nodes(Role::kGateway)) {
+        gateway->process.crash_process();
+        gateway->process.start_process();
+      }
+      simulator_.run_for(random_.draw_duration(500ms, 4s));
+    }
   }
 
   void run_rebuild_round() {
@@ -310,6 +330,8 @@ class RandomRun {
 
 }  // namespace
 
-RunResult run_seed(uint64_t seed, TraceLevel trace_level) { return RandomRun(seed, trace_level).execute_phases(); }
+RunResult run_seed(uint64_t seed, TraceLevel trace_level, RunFocus focus) {
+  return RandomRun(seed, trace_level, focus).execute_phases();
+}
 
 }  // namespace zonestore::simulation

@@ -15,7 +15,13 @@ struct RunResult {
   Duration virtual_time{};
 };
 
+// Makes every run do what only some would.
+struct RunFocus {
+  bool fills_cluster = false;
+  bool loses_coordinator = false;
+};
+
 // Draws a cluster, a workload and a fault schedule from `seed`, runs them and applies every check.
-RunResult run_seed(uint64_t seed, TraceLevel trace_level = TraceLevel::kNone);
+RunResult run_seed(uint64_t seed, TraceLevel trace_level = TraceLevel::kNone, RunFocus focus = {});
 
 }  // namespace zonestore::simulation

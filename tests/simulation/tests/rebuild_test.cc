@@ -1,28 +1,9 @@
 #include "cluster/coordinator_keys.h"
-#include "simulation/runner/coordinator_loss.h"
-#include "simulation/tests/scenario_fixture.h"
+#include "format/record_limits.h"
+#include "simulation/tests/rebuild_fixture.h"
 
 namespace zonestore::simulation {
 namespace {
-
-class RebuildTest : public ScenarioTest {
- protected:
-  void lose_coordinator(CoordinatorStore::Snapshot snapshot = {}) {
-    replace_coordinator(cluster, std::move(snapshot));
-    simulator.run_for(5s);
-  }
-
-  RebuildReport expect_rebuild() {
-    const Result<RebuildReport> report = command.run_command(options);
-    EXPECT_TRUE(report) << report.error().message;
-    return report.value_or(RebuildReport());
-  }
-
-  std::string read_value(const std::string& key) { return cluster.get_coordinator_store().read_key(key).value; }
-
-  RebuildCommand command{cluster};
-  RebuildOptions options{.target_count = cluster.get_nodes(Role::kTarget).size()};
-};
 
 TEST_F(RebuildTest, RestoresObjectsBucketSettingsAndClusterId) {
   append_chunks(100);
@@ -165,6 +146,68 @@ TEST_F(RebuildTest, FencesOwnerThatWasPausedThroughout) {
 
   simulator.schedule_event(10ms, [&] { previous_owner.process.resume_process(); });
   expect_complete_trip({.gateway = &previous_owner});
+}
+
+// Three of twelve targets do not start after a restart of the cluster.
+class SilentTargetsTest : public RebuildTest {
+ protected:
+  SilentTargetsTest() : RebuildTest({.target_count = 12, .failure_domain_count = 12}) {
+    append_chunks(1);
+    std::erase_if(silent_targets,
+                  [holders = locate_trip()](Node* target) { return std::ranges::count(holders, target) > 0; });
+    silent_targets.resize(kReplicaCount);
+  }
+
+  void restart_other_nodes(CoordinatorStore::Snapshot snapshot) {
+    for (Node* target : silent_targets) target->process.crash_process();
+    lose_coordinator(std::move(snapshot));
+    simulator.run_for(30s);
+  }
+
+  void set_links_to_other_targets(LinkState state) {
+    for (const Node* gateway : cluster.get_nodes(Role::kGateway)) {
+      for (Node* target : cluster.get_nodes(Role::kTarget)) {
+        if (std::ranges::count(silent_targets, target) == 0)
+          cluster.get_network().set_link_state(gateway->process, target->process, state);
+      }
+    }
+  }
+
+  std::vector<Node*> silent_targets = cluster.get_nodes(Role::kTarget);
+};
+
+TEST_F(SilentTargetsTest, RestoredSnapshotServesNoOldObject) {
+  const CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
+  set_links_to_other_targets(LinkState::kRefusing);
+  append_chunks(1);
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.pause_process();
+  set_links_to_other_targets(LinkState::kConnected);
+  restart_other_nodes(snapshot);
+  EXPECT_FALSE(run_task(client.get_object(trip)).is_definite());
+
+  silent_targets[0]->process.start_process();
+  simulator.run_for(5s);
+  EXPECT_THAT(read_value(kHaltKey), testing::HasSubstr("etcd is older than the drives"));
+  expect_rebuild();
+  expect_complete_trip();
+}
+
+TEST_F(SilentTargetsTest, CurrentCoordinatorServesOnceOneOfThemIsDrained) {
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.pause_process();
+  simulator.run_for(10ms);
+  restart_other_nodes(cluster.get_coordinator_store().get_snapshot());
+  EXPECT_FALSE(run_task(client.get_object(trip)).is_definite());
+  EXPECT_THAT(run_task(cluster.get_admin_client().get_status()).value().problems(),
+              testing::Contains(
+                  testing::Property(&pb::ClusterStatus::Problem::description, testing::HasSubstr("drain those"))));
+  cluster.request_drain(*silent_targets[0], true);
+  expect_complete_trip();
+}
+
+TEST_F(SilentTargetsTest, DoNotBlockFailoverInARunningCluster) {
+  for (Node* target : silent_targets) target->process.crash_process();
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  expect_complete_trip();
 }
 
 }  // namespace

@@ -10,15 +10,15 @@
 
 namespace zonestore::simulation {
 
-// Two gateways and six targets with one range, one bucket and one trip. Every checker runs until the end of the test.
-// The environment variable ZONESTORE_TRACE prints the trace.
+// By default two gateways and six targets with one range, one bucket and one trip. Every checker runs until the end of
+// the test. The environment variable ZONESTORE_TRACE prints the trace.
 class ScenarioTest : public testing::Test, public TestHarness {
  protected:
   static constexpr uint64_t kChunkSize = 65536;
 
-  ScenarioTest()
+  explicit ScenarioTest(const ClusterConfig& config = {})
       // NOLINTNEXTLINE(concurrency-mt-unsafe)
-      : TestHarness(7, {}, std::getenv("ZONESTORE_TRACE") == nullptr ? TraceLevel::kNone : TraceLevel::kEvents) {
+      : TestHarness(7, config, std::getenv("ZONESTORE_TRACE") == nullptr ? TraceLevel::kNone : TraceLevel::kEvents) {
     run_task(create_bucket(kMainBucket));
   }
 

@@ -27,6 +27,20 @@ TEST(ReplacementPlanTest, DrainingReplicaCountsAsIntactAndIsReplacedLast) {
   EXPECT_THAT(plan.replaced_indexes, ElementsAre(0, 1));
 }
 
+TEST(ReplacementPlanTest, KeepsReadableReplicasWhileAFailureDomainIsUnknown) {
+  ReplicaCondition unknown{.state = ReplicaState::kUnreachable, .failure_domain = ""};
+  EXPECT_THAT(plan_replacements(std::array{unknown, kDraining, kIntact}).replaced_indexes, IsEmpty());
+  unknown.state = ReplicaState::kLost;
+  EXPECT_THAT(plan_replacements(std::array{kDraining, unknown, kIntact}).replaced_indexes, ElementsAre(1));
+}
+
+TEST(ReplacementPlanTest, ReplacesTheSecondReplicaInAFailureDomain) {
+  const ReplicaCondition first{.failure_domain = "rack1"};
+  const ReplacementPlan plan = plan_replacements(std::array{first, ReplicaCondition{.failure_domain = "rack2"}, first});
+  EXPECT_EQ(plan.intact_count, 2);
+  EXPECT_THAT(plan.replaced_indexes, ElementsAre(2));
+}
+
 TEST(ReplacementPlanTest, NeedsReadableReplica) {
   EXPECT_THAT(plan_replacements(std::array{kUnreachable, kLost, kLost}).replaced_indexes, IsEmpty());
   EXPECT_THAT(plan_replacements(std::array{kDefective, kDefective, kDefective}).replaced_indexes, ElementsAre(0, 1, 2));

@@ -71,13 +71,28 @@ TEST(RecoveryPlanTest, SegmentIsSupersededOnlyOnceEachOfItsRecordsIsRewritten) {
   std::vector segments{make_segment(7, {make_reply({{1}, {2}}), make_reply({{1}, {2}}), kSilent}),
                        make_segment(8, {make_reply({{1}}), kSilent, kSilent})};
   std::vector<RecoveredRecord> records = plan_recovery({}, segments).value();
-  EXPECT_FALSE(is_superseded(segments[1], /*checkpoint_lsn=*/0, records));
+  EXPECT_FALSE(is_superseded(segments[1], /*root=*/{}, records));
 
-  records[0] = {.location{.segment_id = 9}};
-  EXPECT_FALSE(is_superseded(segments[0], /*checkpoint_lsn=*/0, records));
-  EXPECT_TRUE(is_superseded(segments[1], /*checkpoint_lsn=*/0, records));
+  records[0] = {.location{.segment_id = 9}, .is_rewritten = true};
+  EXPECT_FALSE(is_superseded(segments[0], /*root=*/{}, records));
+  EXPECT_TRUE(is_superseded(segments[1], /*root=*/{}, records));
   segments[1].listing.set_last_lsn(2);
-  EXPECT_FALSE(is_superseded(segments[1], /*checkpoint_lsn=*/0, records));
+  EXPECT_FALSE(is_superseded(segments[1], /*root=*/{}, records));
+}
+
+TEST(RecoveryPlanTest, OnlyARewriteSupersedesACopyOfAChunk) {
+  const Reply reply = make_reply({{1}});
+  std::vector segments{make_segment(7, {reply, kSilent, kSilent}), make_segment(8, {reply, reply, reply})};
+  segments[1].listing.mutable_segment()->set_epoch(2);
+  const auto is_first_superseded = [&](uint64_t recovered_epoch) {
+    pb::RangeRoot root;
+    root.set_recovered_epoch(recovered_epoch);
+    std::vector<RecoveredRecord> records = plan_recovery(root, segments).value();
+    records[0].location.length = 100;
+    return is_superseded(segments[0], root, records);
+  };
+  EXPECT_TRUE(is_first_superseded(1));
+  EXPECT_FALSE(is_first_superseded(2));
 }
 
 TEST(RecoveryPlanTest, TrustsSilentReplicasOnlyForCommittedRecords) {

@@ -1,0 +1,50 @@
+#include "range/rebuild_guard.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+pb::LogRecord make_epoch_start_record(const pb::RangeRoot& root) {
+  pb::LogRecord record;
+  pb::EpochStart& start = *record.mutable_epoch_start();
+  start.set_checkpoint_lsn(root.checkpoint_lsn());
+  *start.mutable_inline_records() = root.inline_records();
+  for (const pb::ManifestReference& reference : root.manifests()) *start.add_manifests() = reference.records(0);
+  return record;
+}
+
+bool may_free_chunks(const pb::InlineRecord& stored) {
+  pb::LogRecord record;
+  return !record.ParseFromString(stored.metadata()) || !record.drop_streams().empty() || !record.moves().empty();
+}
+
+}  // namespace
+
+Result<void> RebuildGuard::start_epoch(uint64_t last_epoch) {
+  const pb::RangeRoot& root = root_store_.get_root();
+  const bool retains_all_chunks = std::ranges::any_of(root.inline_records(), may_free_chunks);
+  for (const auto& [segment_id, segment] : state_.get_segments()) {
+    const bool may_be_destination = segment.kind() == pb::SEGMENT_KIND_SURVIVOR && segment.epoch() >= last_epoch;
+    const bool may_hold_chunks = segment.kind() != pb::SEGMENT_KIND_CHECKPOINT && segment.record_limit() > 0;
+    if (may_be_destination || (retains_all_chunks && may_hold_chunks)) retained_ids_.insert(segment_id);
+  }
+  LogWrite epoch_start{.record = make_epoch_start_record(root)};
+  ZS_ASSIGN(first_lsn_, log_.submit_records({&epoch_start, 1}));
+  if (retained_ids_.empty()) return {};
+  // Recovery drops an epoch's first record if no other follows, in order to free its zones.
+  ZS_PROBE("recovery.segments_retained");
+  LogWrite successor;
+  ZS_TRY(log_.submit_records({&successor, 1}));
+  return {};
+}
+
+bool RebuildGuard::is_epoch_recorded() const {
+  const pb::RangeRoot& root = root_store_.get_root();
+  return log_.get_committed_lsn() > first_lsn_ ||
+         (!root.manifests().empty() && root.manifests(0).segments(0).epoch() == root.epoch());
+}
+
+}  // namespace zonestore

@@ -1,0 +1,211 @@
+// etcd is lost after a failover whose new owner has served, but could write neither a log record nor a checkpoint.
+#include "cluster/node_id.h"
+#include "format/zone_header.h"
+#include "protocol/target_methods.h"
+#include "simulation/tests/rebuild_fixture.h"
+
+namespace zonestore::simulation {
+namespace {
+
+using testing::SizeIs;
+
+ClusterConfig make_config(size_t target_count) {
+  ClusterConfig config{.target_count = target_count, .failure_domain_count = target_count};
+  config.gateway.range.max_tail_age = 4s;
+  return config;
+}
+
+class UnrecordedEpochTest : public RebuildTest {
+ protected:
+  explicit UnrecordedEpochTest(const ClusterConfig& config = make_config(3)) : RebuildTest(config) {}
+
+  void put_object(std::string key, uint64_t size) {
+    const uint64_t id = client.allocate_id();
+    const Request request{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, size)};
+    ASSERT_EQ(run_task(client.execute_request({kMainBucket, std::move(key)}, request)).outcome, Outcome::kSucceeded);
+  }
+
+  Response delete_object(std::string key) {
+    return run_task(
+        client.execute_request({kMainBucket, std::move(key)}, {.kind = RequestKind::kDelete}, {.timeout = 100ms}));
+  }
+
+  // Calls `on_probe` in the first process that executes the probe.
+  void run_until_probe(std::string_view probe_name, const std::function<void(Process&)>& on_probe) {
+    bool has_run = false;
+    simulator.on_probe = [&](Process& process, std::string_view name) {
+      if (name == probe_name && !std::exchange(has_run, true)) on_probe(process);
+    };
+    EXPECT_TRUE(simulator.run_until([&] { return has_run; }, 30s)) << probe_name;
+    simulator.on_probe = nullptr;
+  }
+
+  // Runs until the new owner has reset what it takes for garbage, or for long enough to do so.
+  void lose_coordinator_after_resets() {
+    bool has_released = false;
+    simulator.on_probe = [&](Process&, std::string_view name) { has_released |= name == "gc.release_committed"; };
+    if (simulator.run_until([&] { return has_released; }, 3s)) {
+      fail_appends(targets);
+      simulator.run_for(3s);
+    }
+    simulator.on_probe = nullptr;
+    lose_coordinator();
+  }
+
+  // Takes every free zone with replicas that no range regards as its own.
+  Task<> occupy_free_zones() {
+    for (const Node* target : targets) {
+      const std::string address = target->process.get_name() + ":1";
+      while (true) {
+        pb::AllocateZoneRequest allocation;
+        allocation.set_target_id(compute_node_id(target->process.get_name()));
+        pb::ReplicaHeader& header = *allocation.add_headers();
+        header.set_replica_id(simulator.get_random().draw_bits());
+        header.set_kind(pb::SEGMENT_KIND_CHECKPOINT);
+        header.set_segment_id(header.replica_id());
+        header.set_creator_epoch(1000);
+        const auto allocated = co_await call_rpc(transport, address, kAllocateZone, allocation, 5s);
+        if (!allocated) break;
+        pb::AppendRecordsRequest append;
+        *append.mutable_replica() = allocated->message.allocations(0).replica();
+        append.add_records();
+        EXPECT_TRUE(co_await call_rpc(transport, address, kAppendRecords, append, 5s));
+        pb::SealSegmentRequest seal;
+        *seal.add_replicas() = append.replica();
+        EXPECT_TRUE(co_await call_rpc(transport, address, kSealSegment, seal, 5s));
+      }
+    }
+  }
+
+  // Overwrites the records of the current epoch's checkpoint zones, and leaves their headers and footers intact.
+  void damage_checkpoints(SimulatedMedia& drive) {
+    SimulatedMedia::Snapshot image = drive.take_snapshot();
+    size_t damaged_count = 0;
+    for (ZoneId zone_id = 0; zone_id < image.zones.size(); ++zone_id) {
+      auto& writes = image.zones[zone_id].writes;
+      if (writes.size() < 3) continue;
+      const pb::ReplicaHeader header = decode_zone_header(writes[0].data.view()).value().replica();
+      if (header.kind() != pb::SEGMENT_KIND_CHECKPOINT || header.segment_epoch() != cluster.read_roots().at(0).epoch())
+        continue;
+      writes[1].data = Buffer::copy_from(std::string(writes[1].data.size(), 'x'));
+      durability.declare_zone_damaged(drive, zone_id);
+      ++damaged_count;
+    }
+    ASSERT_GT(damaged_count, 0);
+    drive.restore_snapshot(std::move(image));
+  }
+
+  std::span<Node* const> targets = cluster.get_nodes(Role::kTarget);
+  SimulatedTransport transport{cluster.get_network(), cluster.get_client_process(), "test:1"};
+};
+
+TEST_F(UnrecordedEpochTest, DeleteSurvivesFailoverWithoutFreeZones) {
+  put_object("deleted", 1000);
+  put_object("kept", 1000);
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  simulator.run_for(1s);
+  get_gateway(/*is_owner=*/false).process.start_process();
+  run_task(occupy_free_zones());
+  simulator.run_for(1s);
+  ASSERT_EQ(delete_object("deleted").outcome, Outcome::kSucceeded);
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  lose_coordinator_after_resets();
+  expect_rebuild();
+  EXPECT_THAT(run_task(read_all_objects(10s)), SizeIs(1));
+}
+
+TEST_F(UnrecordedEpochTest, ObjectIsIntactIfTheOnlyCopyOfItsInlinedDeleteIsLost) {
+  put_object("large", 1 << 20);
+  simulator.run_for(5s);
+  fail_appends(targets.subspan(1));
+  ASSERT_FALSE(delete_object("large").is_definite());
+  // A replica that has restarted cannot prove that the delete is uncommitted.
+  for (Node* node : {&get_gateway(/*is_owner=*/false), &get_gateway(/*is_owner=*/true), targets[1], targets[2]})
+    node->process.crash_process();
+  fail_appends(targets, /*probability=*/0);
+  for (Node* target : targets) target->process.start_process();
+  simulator.run_for(2s);
+  fail_appends(targets);
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.start_process();
+  run_until_probe("recovery.record_inlined", [](Process&) {});
+  lose_coordinator_after_resets();
+  destroy_target(*targets[0]);
+  targets[0]->process.start_process();
+  simulator.run_for(2s);
+  expect_rebuild();
+  EXPECT_THAT(run_task(read_all_objects(10s)), SizeIs(1));
+}
+
+TEST_F(UnrecordedEpochTest, SkipsManifestWhoseOnlyCopyIsDamaged) {
+  append_chunks(3);
+  simulator.run_for(10s);
+  fail_appends(targets.subspan(1));
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  run_until_probe("segment_writer.append_failed", [&](Process&) {});
+  get_gateway(/*is_owner=*/true).process.pause_process();
+  simulator.run_for(100ms);
+  damage_checkpoints(targets[0]->drives.front());
+  lose_coordinator();
+  expect_rebuild();
+  expect_complete_trip();
+}
+
+class UninstalledManifestTest : public UnrecordedEpochTest {
+ protected:
+  UninstalledManifestTest() : UnrecordedEpochTest(make_config(4)) {}
+};
+
+TEST_F(UninstalledManifestTest, IsSkippedIfRecoveryHasRewrittenItsRecord) {
+  append_chunks(3);
+  // It is the only record of the second log segment, and no later record reports it as committed.
+  put_object("last", kChunkSize);
+  const Node& silent_target = *locate_first_segment({kMainBucket, "last"}).front();
+  const Process& next_owner = get_gateway(/*is_owner=*/false).process;
+  run_until_probe("checkpoint.manifest_written", [&](Process& owner) {
+    owner.crash_process();
+    cluster.get_network().set_link_state(next_owner, silent_target.process, LinkState::kDropping);
+  });
+  run_until_probe("recovery.records_rewritten", [&](Process&) {
+    fail_appends(targets);
+    cluster.get_network().set_link_state(next_owner, silent_target.process, LinkState::kConnected);
+  });
+  lose_coordinator_after_resets();
+  expect_rebuild();
+  EXPECT_THAT(run_task(read_all_objects(10s)), SizeIs(2));
+}
+
+class DroppedMoveTest : public UnrecordedEpochTest {
+ protected:
+  DroppedMoveTest() : UnrecordedEpochTest(make_collecting_config()) {}
+
+  static ClusterConfig make_collecting_config() {
+    ClusterConfig config = make_config(3);
+    config.gateway.maintenance.gc_free_fraction = 8;
+    return config;
+  }
+
+  // Leaves the object as the only live data of a full log segment.
+  void put_survivor(std::string key) {
+    put_object(std::move(key), 1000);
+    put_object("filler", 4 * kChunkSize);
+    ASSERT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
+  }
+};
+
+TEST_F(DroppedMoveTest, KeepsDestinationThatTheTableListsAsEmpty) {
+  put_survivor("first");
+  run_until_probe("gc.moves_committed", [](Process&) {});
+  ASSERT_EQ(delete_object("first").outcome, Outcome::kSucceeded);
+  put_survivor("second");
+  run_until_probe("gc.survivors_copied", [&](Process&) { fail_appends(targets.first(1)); });
+  simulator.run_for(10ms);
+  fail_appends(targets);
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  run_until_probe("recovery.uncommitted_records_dropped", [](Process&) {});
+  lose_coordinator_after_resets();
+  expect_rebuild();
+  EXPECT_THAT(run_task(read_all_objects(10s)), SizeIs(1));
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
