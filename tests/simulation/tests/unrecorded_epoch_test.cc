@@ -156,6 +156,7 @@ class UninstalledManifestTest : public UnrecordedEpochTest {
 };
 
 TEST_F(UninstalledManifestTest, IsSkippedIfRecoveryHasRewrittenItsRecord) {
+  simulator.run_for(5s);
   append_chunks(3);
   // It is the only record of the second log segment, and no later record reports it as committed.
   put_object("last", kChunkSize);
@@ -195,8 +196,24 @@ class DroppedMoveTest : public UnrecordedEpochTest {
 TEST_F(DroppedMoveTest, KeepsDestinationThatTheTableListsAsEmpty) {
   put_survivor("first");
   run_until_probe("gc.moves_committed", [](Process&) {});
-  ASSERT_EQ(delete_object("first").outcome, Outcome::kSucceeded);
   put_survivor("second");
+  // It keeps the log segment that receives the move.
+  put_object("third", kChunkSize);
+
+  // The destination loses its only chunk while the second one is being copied to it.
+  bool is_copying = false;
+  cluster.get_network().on_idempotent_request = [&](uint16_t method_id, Simulator::Action) {
+    is_copying |= method_id == kCopyRecords.id;
+  };
+  ASSERT_TRUE(simulator.run_until([&] { return is_copying; }, 10s));
+  cluster.get_network().on_idempotent_request = nullptr;
+  TaskScope scope;
+  cluster.get_client_process().deliver_input([&] {
+    scope.spawn([&]() -> Task<> {
+      co_await client.execute_request({kMainBucket, "first"}, {.kind = RequestKind::kDelete},
+                                      {.gateway = &get_gateway(/*is_owner=*/true)});
+    });
+  });
   run_until_probe("gc.survivors_copied", [&](Process&) { fail_appends(targets.first(1)); });
   simulator.run_for(10ms);
   fail_appends(targets);
@@ -204,7 +221,7 @@ TEST_F(DroppedMoveTest, KeepsDestinationThatTheTableListsAsEmpty) {
   run_until_probe("recovery.uncommitted_records_dropped", [](Process&) {});
   lose_coordinator_after_resets();
   expect_rebuild();
-  EXPECT_THAT(run_task(read_all_objects(10s)), SizeIs(1));
+  EXPECT_THAT(run_task(read_all_objects(10s)), SizeIs(2));
 }
 
 }  // namespace
