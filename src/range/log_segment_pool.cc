@@ -18,7 +18,7 @@ constexpr size_t kLowestMinimumCount = 3;
 constexpr size_t kHighestMinimumCount = 48;
 // Five targets need all ten of their triples to survive every pair of failures.
 constexpr size_t kMaxCoverageCount = 10;
-constexpr Duration kCoverageRetryInterval = 30s;
+constexpr Duration kCoverageRetryInterval = 1s;
 // Each hedge to an unwritten segment takes zones, even if its round fails. Two slow targets need three open segments.
 // More are opened only with sufficient free zones, so that hedging does not use up GC's reserve.
 constexpr size_t kUsualOpenCount = 3;
@@ -92,20 +92,27 @@ Task<std::vector<AllocatedSegment>> LogSegmentPool::allocate_standbys() {
     }
   }
 
-  if (allocated.empty() && services_.runtime.get_time() < next_coverage_time_) co_return allocated;
+  // Requests wait for the first healthy segment, so the spares then follow in the next batch.
+  const bool is_log_stalled = !writable_.empty() && !has_healthy_segment();
+  if (!is_log_stalled && (!allocated.empty() || services_.runtime.get_time() >= next_coverage_time_)) {
+    co_await allocate_spares(allocated);
+  }
+  co_return allocated;
+}
+
+// Adds segments to `allocated` until no two targets hold a replica of every healthy segment, if the cluster allows it.
+Task<> LogSegmentPool::allocate_spares(std::vector<AllocatedSegment>& allocated) {
   for (size_t count = 0; count < kMaxCoverageCount; ++count) {
     std::vector<const pb::Segment*> segments = list_healthy_segments();
     for (const AllocatedSegment& standby : allocated) segments.push_back(&standby.segment);
     const std::vector<uint32_t> targets = find_covering_targets(segments);
-    if (targets.empty()) co_return allocated;
+    if (targets.empty() || !can_place_segment(kMinFreeZoneCount, targets)) co_return;
     auto extra = co_await allocator_.allocate_segment(pb::SEGMENT_KIND_LOG, {.avoided_targets = targets});
     if (!extra || has_target(extra->segment, targets[0]) || has_target(extra->segment, targets[1])) break;
     spare_ids_.push_back(extra->segment.segment_id());
     allocated.push_back(*std::move(extra));
   }
-  // The cluster is too small for it.
   next_coverage_time_ = services_.runtime.get_time() + kCoverageRetryInterval;
-  co_return allocated;
 }
 
 void LogSegmentPool::add_listed_segments(const std::vector<AllocatedSegment>& segments) {
@@ -135,7 +142,7 @@ Task<> LogSegmentPool::maintain_standbys(std::function<void()> on_segments_added
       const bool is_short = count_regular_segments() <= minimum_count_;
       co_await pool_shrank_.wait_for(services_.runtime, is_short ? 50ms : 1000ms);
       // A suspicion may have ended, or zones may have been freed.
-      if (!list_healthy_segments().empty()) on_segments_added();
+      if (has_healthy_segment()) on_segments_added();
       continue;
     }
     ZS_PROBE("log.standbys_allocated");
@@ -217,10 +224,12 @@ bool LogSegmentPool::has_space(const WritableSegment& segment) const {
   return count >= kMinFreeZoneCount || (count > get_reserve_zone_count() && !can_place_segment(kMinFreeZoneCount));
 }
 
-bool LogSegmentPool::can_place_segment(uint32_t min_free_zone_count) const {
+bool LogSegmentPool::can_place_segment(uint32_t min_free_zone_count,
+                                       std::span<const uint32_t> excluded_target_ids) const {
   std::set<std::string_view> domains;
   for (const auto& [target_id, target] : services_.view.get_targets()) {
     if (!is_writable(target) || services_.targets.is_suspected(target_id)) continue;
+    if (std::ranges::count(excluded_target_ids, target_id) > 0) continue;
     if (services_.targets.get_usable_zone_count(target) >= min_free_zone_count) domains.insert(target.failure_domain);
     if (domains.size() == kReplicaCount) return true;
   }
@@ -277,7 +286,7 @@ std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records
   }
   if (selected == writable_.end()) {
     selected = std::ranges::find_if(writable_, [&](const auto& segment) { return can_use(*segment); });
-    if (list_healthy_segments().empty()) pool_shrank_.notify_all();
+    if (!has_healthy_segment()) pool_shrank_.notify_all();
   }
   return selected == writable_.end() ? nullptr : *selected;
 }

@@ -67,8 +67,9 @@ class LogSegmentPool {
   void retire_affected_standbys(const pb::Replica& replica, ErrorCode code);
   void end_round(WritableSegment& segment);
 
-  // Whether three failure domains have a responsive target with that many free zones.
-  bool can_place_segment(uint32_t min_free_zone_count) const;
+  // Whether three failure domains have a responsive target with that many free zones, outside `excluded_target_ids`.
+  bool can_place_segment(uint32_t min_free_zone_count, std::span<const uint32_t> excluded_target_ids = {}) const;
+  bool has_healthy_segment() const { return !list_healthy_segments().empty(); }
   // The zones that the log leaves on each target. It is 0 once checkpoints have had time to use them and have freed
   // nothing, because then only a delete can.
   uint32_t get_reserve_zone_count() const;
@@ -83,6 +84,7 @@ class LogSegmentPool {
   const std::string& get_shortage_reason() const { return shortage_reason_; }
 
  private:
+  Task<> allocate_spares(std::vector<AllocatedSegment>& allocated);
   uint32_t get_min_free_zone_count(const WritableSegment& segment) const;
   bool has_space(const WritableSegment& segment) const;
 

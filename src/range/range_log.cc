@@ -321,6 +321,28 @@ void RangeLog::hedge_overdue_segments() {
   }
 }
 
+bool RangeLog::waits_for_silent_target(const Round& round) const {
+  const TimePoint silence_start_time = services_.runtime.get_time() - config_.min_hedge_delay;
+  for (int index = 0; index < kReplicaCount; ++index) {
+    const uint32_t target_id = round.segment->segment.replicas(index).target_id();
+    if (!round.has_reply[index] && services_.targets.is_suspected(target_id) &&
+        services_.targets.get_last_reply_time(target_id) <= silence_start_time) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void RangeLog::notify_segments_added() {
+  for (const Round& round : rounds_) {
+    if (round.segment->is_slow || !waits_for_silent_target(round) || !pool_.has_healthy_segment()) continue;
+    ZS_PROBE("log.hedged_early");
+    pool_.mark_slow(*round.segment);
+    resend_records(*round.segment);
+  }
+  work_arrived_.notify_all();
+}
+
 void RangeLog::confirm_round(uint64_t round_id) {
   confirmed_round_id_ = std::max(confirmed_round_id_, round_id);
   round_confirmed_.notify_all();

@@ -39,7 +39,8 @@ class RangeLog {
   void stop();
   // Sends rounds until the log stops.
   Task<> send_rounds();
-  void notify_segments_added() { work_arrived_.notify_all(); }
+  // Resumes sending, and resends the records that wait for a silent target because there was no healthy segment.
+  void notify_segments_added();
 
   uint64_t get_next_lsn() const { return committed_lsn_ + entries_.size() + 1; }
   uint64_t get_committed_lsn() const { return committed_lsn_; }
@@ -100,6 +101,7 @@ class RangeLog {
   std::optional<TimePoint> get_hedge_deadline() const;
   Duration get_hedge_delay() const;
   void hedge_overdue_segments();
+  bool waits_for_silent_target(const Round& round) const;
   void confirm_round(uint64_t round_id);
   Task<> confirm_through_root();
 

@@ -12,7 +12,8 @@
 namespace zonestore {
 namespace {
 
-// A request to a target that sends no reply of any kind for this long is hedged. Two such targets cost twice this.
+// A request to a target that sends no reply of any kind for this long is hedged. The other replicas'
+// targets are probed after half of it, so that the hedge avoids a second failed target.
 constexpr Duration kSilenceTimeout = 60ms;
 // Among many targets each has about one request, so a queue on this node's link would make all of them seem silent.
 constexpr int kSilenceLatencyFactor = 3;
@@ -77,6 +78,7 @@ class RecordReader::BatchRead {
     TimePoint start_time;
     std::vector<Item> items;
     uint64_t byte_count = 0;
+    bool has_probed_alternatives = false;
     bool is_hedged = false;
     bool is_finished = false;
   };
@@ -120,7 +122,7 @@ class RecordReader::BatchRead {
     const int replica_count =
         std::min(batch_.segments[batch_.records[record_index].segment_index].replicas_size(), kMaxReplicaCount);
     std::optional<Item> best;
-    std::tuple<bool, bool, uint64_t> best_cost;
+    std::tuple<bool, bool, bool, uint64_t> best_cost;
     for (int step = 0; step < replica_count; ++step) {
       const Item item{record_index, (replica_rotation_ + step) % replica_count};
       if ((states_[record_index].tried_replicas & (1U << item.replica_index)) != 0) continue;
@@ -128,6 +130,7 @@ class RecordReader::BatchRead {
       const uint32_t target_id = replica.target_id();
       const std::tuple cost{
           reader_.view_.get_replica_state(replica) == ReplicaState::kLost, reader_.targets_.is_suspected(target_id),
+          reader_.targets_.has_unanswered_probe(target_id),
           reader_.bytes_in_flight_[target_id] + (open_requests.contains(target_id) ? 0 : kRequestCostBytes)};
       if (!best || cost < best_cost) {
         best = item;
@@ -150,7 +153,9 @@ class RecordReader::BatchRead {
           std::max(request.start_time, reader_.targets_.get_last_reply_time(request.target_id)) + silence_timeout;
       const TimePoint hedge_time = std::min(silence_time, request.start_time + hedge_delay);
       if (hedge_time > now) {
-        next_time = std::min(next_time, hedge_time);
+        const TimePoint probe_time = silence_time - (silence_timeout / 2);
+        if (probe_time <= now) probe_alternatives(request, now - (silence_timeout / 4));
+        next_time = std::min({next_time, hedge_time, probe_time <= now ? hedge_time : probe_time});
         continue;
       }
       ZS_PROBE("reader.hedged");
@@ -159,6 +164,17 @@ class RecordReader::BatchRead {
       for (const Item item : request.items) unsent_indexes_.push_back(item.record_index);
     }
     return next_time;
+  }
+
+  void probe_alternatives(Request& request, TimePoint min_reply_time) {
+    if (std::exchange(request.has_probed_alternatives, true)) return;
+    for (const Item item : request.items) {
+      for (const pb::Replica& replica : batch_.segments[batch_.records[item.record_index].segment_index].replicas()) {
+        // A reply to a probe would hide the silence of a target whose drives have stalled.
+        if (replica.target_id() == request.target_id) continue;
+        reader_.targets_.request_reply_since(replica.target_id(), min_reply_time);
+      }
+    }
   }
 
   pb::ReadExtentsRequest encode_request(const Request& request) const {

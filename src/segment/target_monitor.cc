@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kFirstProbeDelay = 20ms;
 constexpr Duration kMaxProbeDelay = 250ms;
+constexpr Duration kMaxExpectedProbeLatency = 20ms;
 constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kMinSilenceTimeout = 150ms;
 constexpr Duration kMaxSilenceTimeout = 2s;
@@ -47,6 +48,21 @@ bool TargetMonitor::is_suspected(uint32_t target_id) const {
 TimePoint TargetMonitor::get_last_reply_time(uint32_t target_id) const {
   const auto state = states_.find(target_id);
   return state == states_.end() ? TimePoint() : state->second.reply_time;
+}
+
+void TargetMonitor::request_reply_since(uint32_t target_id, TimePoint time) {
+  TargetState& state = states_[target_id];
+  if (is_suspected(target_id) || std::max(state.reply_time, state.space_request_time) >= time) return;
+  state.space_request_time = runtime_.get_time();
+  notify_target(target_id, kAllocateZone, make_probe_request(target_id));
+}
+
+bool TargetMonitor::has_unanswered_probe(uint32_t target_id) const {
+  const auto entry = states_.find(target_id);
+  if (entry == states_.end()) return false;
+  const TargetState& state = entry->second;
+  return state.reply_time < state.space_request_time &&
+         runtime_.get_time() - state.space_request_time >= kMaxExpectedProbeLatency;
 }
 
 void TargetMonitor::record_space(uint32_t target_id, const pb::TargetSpace& space) {

@@ -72,6 +72,10 @@ class TargetMonitor {
   bool is_slow(const pb::Replica& replica) const;
   bool is_suspected(const pb::Replica& replica) const { return is_suspected(replica.target_id()) || is_slow(replica); }
   TimePoint get_last_reply_time(uint32_t target_id) const;
+  // Sends a probe in the background, unless the target is suspected, or has replied or been probed since `time`.
+  void request_reply_since(uint32_t target_id, TimePoint time);
+  // Weaker evidence of a failure than a suspicion. It only orders the replicas of a read.
+  bool has_unanswered_probe(uint32_t target_id) const;
 
   void record_space(uint32_t target_id, const pb::TargetSpace& space);
   // Returns the count in a recent reply, or else the count in the view.

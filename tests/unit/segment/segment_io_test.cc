@@ -147,14 +147,14 @@ TEST_F(SegmentIoTest, ReadsAreBatchedAndSpreadOverReplicas) {
   EXPECT_EQ(std::set(addresses.begin(), addresses.end()).size(), kReplicaCount);
 }
 
-TEST_F(SegmentIoTest, ReadHedgesPastTwoPausedTargets) {
+TEST_F(SegmentIoTest, OneHedgeOfAReadAvoidsTwoPausedTargets) {
   const RecordBatch batch = runtime.run_task(write_records(10));
   pause_target(batch.segments[0].replicas(0).target_id());
   pause_target(batch.segments[0].replicas(1).target_id());
   const TimePoint start_time = runtime.get_time();
   for (int count = 0; count < 20; ++count) expect_readable(batch);
-  EXPECT_LT(runtime.get_time() - start_time, 130ms);
-  EXPECT_GT(runtime.get_time() - start_time, 120ms);
+  EXPECT_LT(runtime.get_time() - start_time, 70ms);
+  EXPECT_GT(runtime.get_time() - start_time, 60ms);
 }
 
 TEST_F(SegmentIoTest, ReadFallsBackFromCorruptReplicasAndReportsThem) {
