@@ -13,7 +13,8 @@ Result<DriveGeometry> make_drive_geometry(const DriveSettings& settings) {
   const auto saturate = [](uint64_t value) { return static_cast<uint32_t>(std::min<uint64_t>(value, UINT32_MAX)); };
   const DriveGeometry geometry{.zone_count = saturate(settings.drive_size / settings.zone_size),
                                .zone_capacity_bytes = settings.zone_size,
-                               .block_size = saturate(settings.block_size)};
+                               .block_size = saturate(settings.block_size),
+                               .max_append_bytes = kLargeAppendSize};
   if (const Result<void> valid = validate_geometry(geometry); !valid) {
     return make_error(ErrorCode::kInvalidArgument, "drive_size={} and zone_size={} are not usable: {}",
                       settings.drive_size, settings.zone_size, valid.error().message);

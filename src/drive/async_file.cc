@@ -3,6 +3,8 @@
 #include <liburing.h>
 #include <sys/eventfd.h>
 
+#include <boost/container/small_vector.hpp>
+
 namespace zonestore {
 namespace {
 
@@ -11,7 +13,8 @@ constexpr unsigned kQueueDepth = 128;
 }  // namespace
 
 struct AsyncFile::Request {
-  Buffer buffer;
+  BufferChain bytes;
+  boost::container::small_vector<iovec, 4> vectors;
   Semaphore::Permit queue_slot;
   std::optional<int> result;
   Condition completed;
@@ -56,33 +59,33 @@ AsyncFile::~AsyncFile() {
 }
 
 Task<Result<void>> AsyncFile::read_bytes(uint64_t offset, Buffer buffer) {
-  return execute_request(IORING_OP_READ, "read", offset, std::move(buffer));
+  return execute_request(IORING_OP_READV, offset, std::move(buffer));
 }
 
-Task<Result<void>> AsyncFile::write_bytes(uint64_t offset, Buffer buffer) {
-  return execute_request(IORING_OP_WRITE, "write", offset, std::move(buffer));
+Task<Result<void>> AsyncFile::write_durably(uint64_t offset, BufferChain bytes) {
+  return execute_request(IORING_OP_WRITEV, offset, std::move(bytes));
 }
 
-Task<Result<void>> AsyncFile::sync_data() { return execute_request(IORING_OP_FSYNC, "fdatasync", 0, {}); }
-
-Task<Result<void>> AsyncFile::execute_request(int opcode, const char* operation_name, uint64_t offset, Buffer buffer) {
-  const auto length = static_cast<int>(buffer.size());
+Task<Result<void>> AsyncFile::execute_request(int opcode, uint64_t offset, BufferChain bytes) {
+  const bool is_write = opcode == IORING_OP_WRITEV;
+  const auto length = static_cast<int>(bytes.size());
   const auto request = std::make_shared<Request>();
-  request->buffer = std::move(buffer);
+  for (const Buffer& buffer : bytes) request->vectors.push_back({const_cast<char*>(buffer.data()), buffer.size()});
+  request->bytes = std::move(bytes);
   request->queue_slot = co_await queue_slots_.acquire();
   request->kernel_reference = request;
 
   io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
-  io_uring_prep_rw(opcode, entry, file_.get(), request->buffer.data(), length, offset);
-  entry->fsync_flags = opcode == IORING_OP_FSYNC ? IORING_FSYNC_DATASYNC : 0;
+  io_uring_prep_rw(opcode, entry, file_.get(), request->vectors.data(), request->vectors.size(), offset);
+  entry->rw_flags = is_write ? RWF_DSYNC : 0;
   io_uring_sqe_set_data(entry, request.get());
   request_queued_.notify_all();
 
   while (!request->result) co_await request->completed.wait();
   const int result = request->result.value_or(0);
   if (result == length) co_return {};
-  co_return make_error(ErrorCode::kIoError, "{} of path={} offset={} length={} failed: {}", operation_name, path_,
-                       offset, length, result < 0 ? describe_errno(-result) : "short transfer");
+  co_return make_error(ErrorCode::kIoError, "{} of path={} offset={} length={} failed: {}", is_write ? "write" : "read",
+                       path_, offset, length, result < 0 ? describe_errno(-result) : "short transfer");
 }
 
 Task<> AsyncFile::submit_requests() {

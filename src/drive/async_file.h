@@ -25,15 +25,15 @@ class AsyncFile {
 
   // Fills `buffer`.
   Task<Result<void>> read_bytes(uint64_t offset, Buffer buffer);
-  Task<Result<void>> write_bytes(uint64_t offset, Buffer buffer);
-  Task<Result<void>> sync_data();
+  // Completes once `bytes` would survive a power loss. Requires: at most IOV_MAX buffers.
+  Task<Result<void>> write_durably(uint64_t offset, BufferChain bytes);
 
  private:
   struct Request;
 
   AsyncFile(EventLoop& event_loop, FileDescriptor file, std::string path);
 
-  Task<Result<void>> execute_request(int opcode, const char* operation_name, uint64_t offset, Buffer buffer);
+  Task<Result<void>> execute_request(int opcode, uint64_t offset, BufferChain bytes);
   Task<> submit_requests();
   Task<> process_completions();
   void reap_completions();

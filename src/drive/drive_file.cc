@@ -6,6 +6,7 @@
 
 #include <array>
 #include <bit>
+#include <boost/align/align_down.hpp>
 #include <chrono>
 #include <cstring>
 #include <thread>
@@ -14,6 +15,8 @@
 
 namespace zonestore {
 namespace {
+
+using boost::alignment::align_down;
 
 static_assert(std::endian::native == std::endian::little);
 
@@ -27,6 +30,7 @@ struct FileHeader {
   uint32_t zone_count = 0;
   uint32_t block_size = 0;
   uint32_t max_active_zone_count = 0;
+  uint64_t marker_key = 0;
   uint32_t is_complete = 0;  // 0 until the file is allocated and its zone table is durable.
   uint32_t crc32c = 0;
 };
@@ -36,7 +40,7 @@ struct TableEntry {
   uint32_t state = 0;
   uint32_t crc32c = 0;
 };
-static_assert(sizeof(FileHeader) == 40 && sizeof(TableEntry) * kZonesPerTablePage == kDriveFilePageSize);
+static_assert(sizeof(FileHeader) == 48 && sizeof(TableEntry) * kZonesPerTablePage == kDriveFilePageSize);
 
 template <typename Stored>
 uint32_t compute_checksum(const Stored& stored) {
@@ -55,11 +59,12 @@ Result<void> check_system_call(bool succeeded, std::string_view operation) {
 }
 
 // Bytes past the end of the file read as zeroes.
-Result<Buffer> read_page(int descriptor, uint64_t offset) {
-  Buffer page = allocate_zeroed_page();
-  ZS_TRY(
-      check_system_call(pread(descriptor, page.mutable_data(), page.size(), static_cast<off_t>(offset)) >= 0, "read"));
-  return page;
+Result<Buffer> read_pages(int descriptor, uint64_t offset, size_t length = kDriveFilePageSize) {
+  Buffer pages = Buffer::allocate_aligned(length, kDriveFilePageSize);
+  const ssize_t read_length = pread(descriptor, pages.mutable_data(), length, static_cast<off_t>(offset));
+  ZS_TRY(check_system_call(read_length >= 0, "read"));
+  std::memset(pages.mutable_data() + read_length, 0, length - read_length);
+  return pages;
 }
 
 Result<void> write_page(int descriptor, uint64_t offset, const Buffer& page) {
@@ -77,11 +82,14 @@ Result<void> lock_file(int descriptor) {
   return make_error(ErrorCode::kAlreadyExists, "it is in use by another target, or is listed twice");
 }
 
-Result<void> write_header(int descriptor, const DriveGeometry& geometry, bool is_complete) {
+Result<void> write_header(const DriveFile& file, bool is_complete) {
+  const int descriptor = file.descriptor.get();
+  const DriveGeometry& geometry = file.table.get_geometry();
   FileHeader header{.zone_capacity_bytes = geometry.zone_capacity_bytes,
                     .zone_count = geometry.zone_count,
                     .block_size = geometry.block_size,
                     .max_active_zone_count = geometry.max_active_zone_count,
+                    .marker_key = file.marker_key,
                     .is_complete = is_complete ? 1U : 0U};
   header.crc32c = compute_checksum(header);
   Buffer page = allocate_zeroed_page();
@@ -90,10 +98,10 @@ Result<void> write_header(int descriptor, const DriveGeometry& geometry, bool is
   return check_system_call(fdatasync(descriptor) == 0, "fdatasync");
 }
 
-// Returns false if the file is empty or its creation was interrupted.
-Result<bool> validate_header(int descriptor, const DriveGeometry& expected) {
-  if (lseek(descriptor, 0, SEEK_END) == 0) return false;
-  ZS_ASSIGN(const Buffer page, read_page(descriptor, 0));
+// Returns the marker key, or nothing if the file is empty or its creation was interrupted.
+Result<std::optional<uint64_t>> validate_header(int descriptor, const DriveGeometry& expected) {
+  if (lseek(descriptor, 0, SEEK_END) == 0) return std::nullopt;
+  ZS_ASSIGN(const Buffer page, read_pages(descriptor, 0));
   FileHeader header;
   std::memcpy(&header, page.data(), sizeof(header));
   if (header.magic != kFileMagic || header.crc32c != compute_checksum(header)) {
@@ -104,15 +112,15 @@ Result<bool> validate_header(int descriptor, const DriveGeometry& expected) {
     return make_error(ErrorCode::kNotImplemented, "it has version={}, expected {}; upgrade zonestore", header.version,
                       kFileVersion);
   }
-  if (header.is_complete == 0) return false;
+  if (header.is_complete == 0) return std::nullopt;
   const DriveGeometry stored{header.zone_count, header.zone_capacity_bytes, header.block_size,
-                             header.max_active_zone_count};
+                             header.max_active_zone_count, expected.max_append_bytes};
   if (stored != expected) {
     return make_error(ErrorCode::kInvalidArgument,
                       "it has {}, but the configuration has {}; configure the stored values", format_geometry(stored),
                       format_geometry(expected));
   }
-  return true;
+  return header.marker_key;
 }
 
 // Reserves every block, also of a sparse copy, so that a full host file system cannot fail a write.
@@ -122,20 +130,26 @@ Result<void> allocate_file(int descriptor, const DriveGeometry& geometry) {
   return check_system_call(fallocate(descriptor, 0, 0, size) == 0, operation);
 }
 
-Result<void> initialize_file(int descriptor, const std::filesystem::path& path, const ZoneTable& table) {
-  const DriveGeometry& geometry = table.get_geometry();
-  ZS_TRY(write_header(descriptor, geometry, /*is_complete=*/false));
+Result<void> store_table(const DriveFile& file) {
+  for (size_t index = 0; index < get_table_page_count(file.table.get_geometry()); ++index) {
+    ZS_TRY(write_page(file.descriptor.get(), get_table_page_offset(index), encode_table_page(file.table, index)));
+  }
+  return check_system_call(fdatasync(file.descriptor.get()) == 0, "fdatasync");
+}
+
+Result<void> initialize_file(DriveFile& file, const std::filesystem::path& path) {
+  const int descriptor = file.descriptor.get();
+  const DriveGeometry& geometry = file.table.get_geometry();
+  ZS_TRY(check_system_call(getentropy(&file.marker_key, sizeof(file.marker_key)) == 0, "getentropy"));
+  ZS_TRY(write_header(file, /*is_complete=*/false));
   if (const Result<void> allocated = allocate_file(descriptor, geometry); !allocated) {
     ZS_TRY(check_system_call(ftruncate(descriptor, 0) == 0, "ftruncate"));  // Releases a partial allocation.
     return allocated;
   }
-  for (size_t index = 0; index < get_table_page_count(geometry); ++index) {
-    ZS_TRY(write_page(descriptor, get_table_page_offset(index), encode_table_page(table, index)));
-  }
-  ZS_TRY(check_system_call(fdatasync(descriptor) == 0, "fdatasync"));
+  ZS_TRY(store_table(file));
   const FileDescriptor directory(open((path.parent_path() / ".").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   ZS_TRY(check_system_call(fsync(directory.get()) == 0, "fsync of the directory"));
-  return write_header(descriptor, geometry, /*is_complete=*/true);
+  return write_header(file, /*is_complete=*/true);
 }
 
 // A zone with a damaged entry is Full, which hides its write pointer and keeps its content readable.
@@ -154,27 +168,73 @@ Result<void> load_table(int descriptor, ZoneTable& table) {
   for (ZoneId zone_id = 0; zone_id < table.get_geometry().zone_count; ++zone_id) {
     const size_t entry_index = zone_id % kZonesPerTablePage;
     if (entry_index == 0) {
-      ZS_ASSIGN(page, read_page(descriptor, get_table_page_offset(zone_id / kZonesPerTablePage)));
+      ZS_ASSIGN(page, read_pages(descriptor, get_table_page_offset(zone_id / kZonesPerTablePage)));
     }
     table.set_zone(zone_id, decode_table_entry(page.data() + (entry_index * sizeof(TableEntry)), table.get_geometry()));
   }
   return {};
 }
 
+// Any marker lies at or above the end of the completed appends, because they overwrote every earlier one. If a torn
+// write has left none, the result is an upper bound.
+Result<uint64_t> find_write_pointer(const DriveFile& file, ZoneId zone_id) {
+  const DriveGeometry& geometry = file.table.get_geometry();
+  const uint64_t zone_offset = get_zone_file_offset(geometry, zone_id);
+  const uint64_t stored_pointer = file.table.get_written_bytes(zone_id);
+  const uint64_t start = align_down(stored_pointer, kDriveFilePageSize);
+  const uint64_t end =
+      std::min(align_down(start, kWritePointerStepBytes) + kWritePointerStepBytes, geometry.zone_capacity_bytes);
+  ZS_ASSIGN(const Buffer pages, read_pages(file.descriptor.get(), zone_offset + start, end - start));
+  for (uint64_t pointer = stored_pointer; pointer + sizeof(EndMarker) <= end; pointer += geometry.block_size) {
+    const EndMarker marker{file.marker_key, zone_offset + pointer};
+    if (std::memcmp(pages.data() + (pointer - start), &marker, sizeof(marker)) == 0) return pointer;
+  }
+  return end;
+}
+
+Result<void> close_zone(DriveFile& file, ZoneId zone_id) {
+  const DriveGeometry& geometry = file.table.get_geometry();
+  uint64_t pointer = file.table.get_written_bytes(zone_id);
+  if (file.table.get_zone_info(zone_id).state == ZoneState::kOpen) {
+    ZS_ASSIGN(pointer, find_write_pointer(file, zone_id));
+  }
+  const bool is_full = pointer == geometry.zone_capacity_bytes;
+  file.table.set_zone(zone_id, {is_full ? ZoneState::kFull : ZoneState::kClosed, pointer});
+  if (is_full) return {};
+  const uint64_t start = align_down(pointer, kDriveFilePageSize);
+  ZS_ASSIGN(const Buffer page, read_pages(file.descriptor.get(), get_zone_file_offset(geometry, zone_id) + start));
+  file.partial_pages[zone_id] = page.slice(0, pointer - start);
+  return {};
+}
+
+Result<void> close_active_zones(DriveFile& file) {
+  const DriveGeometry& geometry = file.table.get_geometry();
+  for (ZoneId zone_id = 0; zone_id < geometry.zone_count; ++zone_id) {
+    // One unreadable block must not make the whole drive unusable.
+    if (file.table.get_zone_info(zone_id).is_active() && !close_zone(file, zone_id)) {
+      file.table.set_zone(zone_id, {ZoneState::kFull, geometry.zone_capacity_bytes});
+    }
+  }
+  // The last writes of a killed process must be durable before a stored write pointer covers them.
+  return check_system_call(fdatasync(file.descriptor.get()) == 0, "fdatasync");
+}
+
 Result<DriveFile> open_and_load(const std::filesystem::path& path, const DriveGeometry& geometry) {
   ZS_TRY(validate_geometry(geometry));
-  ZoneTable table(geometry);
-  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_CLOEXEC, 0600));
-  ZS_TRY(check_system_call(file.get() >= 0, "open with O_DIRECT"));
-  ZS_TRY(lock_file(file.get()));
-  ZS_ASSIGN(const bool is_initialized, validate_header(file.get(), geometry));
-  if (is_initialized) {
-    ZS_TRY(allocate_file(file.get(), geometry));
-    ZS_TRY(load_table(file.get(), table));
+  const int descriptor = open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_CLOEXEC, 0600);
+  ZS_TRY(check_system_call(descriptor >= 0, "open with O_DIRECT"));
+  DriveFile file{.descriptor = FileDescriptor(descriptor), .table = ZoneTable(geometry)};
+  ZS_TRY(lock_file(descriptor));
+  ZS_ASSIGN(const std::optional<uint64_t> marker_key, validate_header(descriptor, geometry));
+  if (marker_key) {
+    file.marker_key = *marker_key;
+    ZS_TRY(allocate_file(descriptor, geometry));
+    ZS_TRY(load_table(descriptor, file.table));
+    ZS_TRY(close_active_zones(file));
   } else {
-    ZS_TRY(initialize_file(file.get(), path, table));
+    ZS_TRY(initialize_file(file, path));
   }
-  return DriveFile{std::move(file), std::move(table)};
+  return file;
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 
 #include "base/file_descriptor.h"
 #include "drive/zone_table.h"
@@ -10,6 +11,15 @@ namespace zonestore {
 
 inline constexpr size_t kDriveFilePageSize = 4096;
 inline constexpr size_t kZonesPerTablePage = 256;
+// The stored write pointer of an Open zone is updated whenever the true one reaches a multiple of this. That bounds the
+// search for the end marker.
+inline constexpr uint64_t kWritePointerStepBytes = uint64_t{4} << 20;
+
+// Follows the last append of an Open zone, in the same write, until the next append overwrites it.
+struct EndMarker {
+  uint64_t key = 0;  // Random and private to the file, so that a client cannot put a marker in a payload.
+  uint64_t file_offset = 0;
+};
 
 inline uint64_t get_table_page_offset(size_t page_index) { return (1 + page_index) * kDriveFilePageSize; }
 
@@ -27,7 +37,9 @@ Buffer encode_table_page(const ZoneTable& table, size_t page_index);
 
 struct DriveFile {
   FileDescriptor descriptor;  // Locked, and open for direct I/O.
-  ZoneTable table;
+  ZoneTable table;            // Every active zone is Closed, with an exact write pointer.
+  uint64_t marker_key = 0;
+  std::map<ZoneId, Buffer> partial_pages;  // Per active zone, the bytes from the last page boundary to its pointer.
 };
 
 // See open_file_drive().

@@ -1,6 +1,8 @@
 #include "drive/file_drive.h"
 
 #include <boost/align/align_down.hpp>
+#include <climits>
+#include <cstring>
 #include <deque>
 #include <map>
 #include <set>
@@ -16,30 +18,42 @@ namespace {
 using boost::alignment::align_down;
 
 constexpr size_t kMaxBatchBytes = size_t{2} << 20;
+static_assert(kMaxBatchBytes / kDriveFilePageSize < IOV_MAX - 1);
 // Covers the commands in flight and the read results that wait to be sent or copied.
 constexpr size_t kBufferPoolBytes = size_t{32} << 20;
 static_assert(IoBufferPool::kPageSize == kDriveFilePageSize);
 
+// Every command is durable when it completes. An append usually takes one write, because the end marker in that write
+// stands for the write pointer.
 class FileDrive final : public EmulatedDrive {
  public:
-  FileDrive(std::string path, const ZoneTable& table, std::unique_ptr<AsyncFile> file, IoBufferPool buffer_pool)
+  FileDrive(std::string path, DriveFile opened, std::unique_ptr<AsyncFile> file, IoBufferPool buffer_pool)
       : EmulatedDrive(std::move(path)),
-        table_(table),
-        completed_table_(table),
+        table_(opened.table),
+        stored_table_(opened.table),
+        marker_key_(opened.marker_key),
         file_(std::move(file)),
-        buffer_pool_(std::move(buffer_pool)) {}
+        buffer_pool_(std::move(buffer_pool)) {
+    for (auto& [zone_id, partial_page] : opened.partial_pages) {
+      writers_[zone_id] = {.partial_page = std::move(partial_page), .stored_state = ZoneState::kClosed};
+      dirty_page_indexes_.insert(zone_id / kZonesPerTablePage);
+    }
+  }
 
   Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data) override {
     ZS_CO_ASSIGN(const uint64_t offset, table_.reserve_append(zone_id, data.size()));
     ZoneWriter& writer = writers_[zone_id];
-    if (writer.batches.empty() || writer.batches.back()->data.size() >= kMaxBatchBytes) {
-      writer.batches.push_back(std::make_shared<WriteBatch>(offset));
+    if (writer.batches.empty() || writer.batches.back()->pages.size() >= kMaxBatchBytes) {
+      writer.batches.push_back(std::make_shared<WriteBatch>(align_down(offset, kDriveFilePageSize)));
     }
     const std::shared_ptr<WriteBatch> batch = writer.batches.back();
-    batch->data.append(std::move(data));
+    batch->end = offset + data.size();
+    // The new pages replace the one with the previous end marker.
+    batch->pages = batch->pages.take_prefix(align_down(offset, kDriveFilePageSize) - batch->start);
+    batch->pages.append(copy_to_pages(writer.partial_page, std::exchange(data, {}), zone_id, batch->end));
     if (!std::exchange(writer.is_running, true)) scope_.spawn(write_batches(zone_id, writer));
     co_await batch->completed.wait();
-    ZS_CO_TRY(batch->result);
+    ZS_CO_TRY(write_status_);
     co_return offset;
   }
 
@@ -51,25 +65,12 @@ class FileDrive final : public EmulatedDrive {
     co_return pages.slice(offset - start, length);
   }
 
-  Task<Result<void>> flush_writes() override {
-    // Concurrent writes of one table page could complete out of order.
-    const Semaphore::Permit permit = co_await flush_mutex_.acquire();
-    std::vector<Task<Result<void>>> writes;
-    for (const size_t index : std::exchange(dirty_page_indexes_, {})) {
-      writes.push_back(file_->write_bytes(get_table_page_offset(index), encode_table_page(completed_table_, index)));
-    }
-    for (const Result<void>& written : co_await when_all(std::move(writes))) {
-      if (!written) flush_status_ = written;
-    }
-    if (flush_status_) flush_status_ = co_await file_->sync_data();
-    co_return flush_status_;
-  }
+  Task<Result<void>> flush_writes() override { co_return write_status_; }
 
   Task<Result<void>> finish_zone(ZoneId zone_id) override {
     ZS_CO_TRY(table_.finish_zone(zone_id));
     ZS_CO_TRY(release_writer(zone_id));
-    record_completion(zone_id, table_.get_zone_info(zone_id));
-    co_return {};
+    co_return co_await store_zone_info(zone_id, table_.get_zone_info(zone_id));
   }
 
   // Erases only the first page. Deallocating the rest would make the next writes slower and let them run out of space.
@@ -77,58 +78,91 @@ class FileDrive final : public EmulatedDrive {
     ZS_CO_TRY(table_.check_writable(zone_id));
     ZS_CO_TRY(release_writer(zone_id));
     // The state is durable before the erasure, so that a crash cannot leave a written zone without its first page.
-    record_completion(zone_id, {});
-    ZS_CO_TRY(co_await flush_writes());
-    ZS_CO_TRY(co_await file_->write_bytes(get_zone_file_offset(get_geometry(), zone_id), allocate_zeroed_page()));
+    ZS_CO_TRY(co_await store_zone_info(zone_id, {}));
+    ZS_CO_TRY(co_await write_pages(get_zone_file_offset(get_geometry(), zone_id), allocate_zeroed_page()));
     co_return table_.reset_zone(zone_id);
   }
 
  private:
   // Consecutive appends that share one write.
   struct WriteBatch {
-    uint64_t offset = 0;
-    BufferChain data;
-    Result<void> result;
+    uint64_t start = 0;  // The zone offset of `pages`.
+    uint64_t end = 0;    // Of the last append.
+    BufferChain pages;
     Condition completed;
   };
 
-  // Writes cover whole pages, because file systems serialize direct writes that do not. Neighbouring batches may
-  // therefore share a page, so a zone has one write in flight.
+  // Writes cover whole pages, because file systems serialize direct writes that do not. Neighbouring batches share a
+  // page, so a zone has one write in flight.
   struct ZoneWriter {
     std::deque<std::shared_ptr<WriteBatch>> batches;  // Not yet started.
-    Buffer partial_page;                              // The bytes between the last page boundary and the next batch.
+    Buffer partial_page;                              // The bytes between the last page boundary and the next append.
+    // A zone from before the restart stays Closed, so that its pointer never covers the remains of a torn write.
+    ZoneState stored_state = ZoneState::kOpen;
     bool is_running = false;
   };
 
   const ZoneTable& get_zone_table() const override { return table_; }
 
+  // Returns `partial_page`, `data` and an end marker at zone offset `end`, and updates `partial_page`.
+  Buffer copy_to_pages(Buffer& partial_page, const BufferChain& data, ZoneId zone_id, uint64_t end) {
+    const EndMarker marker{marker_key_, get_zone_file_offset(get_geometry(), zone_id) + end};
+    const size_t marker_size = end < get_geometry().zone_capacity_bytes ? sizeof(marker) : 0;
+    const size_t size = partial_page.size() + data.size();
+    Buffer pages = buffer_pool_.allocate_pages(size + marker_size);
+    data.copy_to(std::ranges::copy(partial_page.view(), pages.mutable_data()).out);
+    std::memset(pages.mutable_data() + size, 0, pages.size() - size);
+    std::memcpy(pages.mutable_data() + size, &marker, marker_size);
+    partial_page =
+        Buffer::copy_from(pages.view().substr(align_down(size, kDriveFilePageSize), size % kDriveFilePageSize));
+    return pages;
+  }
+
   Task<> write_batches(ZoneId zone_id, ZoneWriter& writer) {
+    // Opening a drive writes nothing, so the recovered pointer is stored here, before its marker is overwritten.
+    if (writer.stored_state == ZoneState::kClosed)
+      std::ignore = co_await store_table_page(zone_id / kZonesPerTablePage);
     while (!writer.batches.empty()) {
       const std::shared_ptr<WriteBatch> batch = std::move(writer.batches.front());
       writer.batches.pop_front();
-      batch->result = co_await write_batch(zone_id, *batch, writer.partial_page);
+      const uint64_t file_offset = get_zone_file_offset(get_geometry(), zone_id) + batch->start;
+      const bool is_full = batch->end == get_geometry().zone_capacity_bytes;
+      const ZoneInfo zone{is_full ? ZoneState::kFull : writer.stored_state, batch->end};
+      // The table follows the data, so a torn first append leaves the zone Empty.
+      if (co_await write_pages(file_offset, std::move(batch->pages)) && !is_marker_sufficient(zone_id, zone)) {
+        std::ignore = co_await store_zone_info(zone_id, zone);
+      }
       batch->completed.notify_all();
     }
     writer.is_running = false;
   }
 
-  Task<Result<void>> write_batch(ZoneId zone_id, WriteBatch& batch, Buffer& partial_page) {
-    const uint64_t start = align_down(batch.offset, kDriveFilePageSize);
-    const uint64_t end = batch.offset + batch.data.size();
-    BufferChain content = std::exchange(partial_page, {});
-    if (content.empty() && start < batch.offset) {
-      ZS_CO_ASSIGN(content, co_await read_from_zone(zone_id, start, batch.offset - start));
+  // Whether a restart would derive `zone` from the stored table and the end marker.
+  bool is_marker_sufficient(ZoneId zone_id, ZoneInfo zone) const {
+    const ZoneInfo stored = stored_table_.get_zone_info(zone_id);
+    return stored.state == ZoneState::kOpen && zone.state == ZoneState::kOpen &&
+           stored.write_pointer / kWritePointerStepBytes == zone.write_pointer / kWritePointerStepBytes;
+  }
+
+  Task<Result<void>> store_zone_info(ZoneId zone_id, ZoneInfo zone) {
+    stored_table_.set_zone(zone_id, zone);
+    dirty_page_indexes_.insert(zone_id / kZonesPerTablePage);
+    return store_table_page(zone_id / kZonesPerTablePage);
+  }
+
+  Task<Result<void>> store_table_page(size_t page_index) {
+    // Concurrent writes of one page could complete out of order.
+    const Semaphore::Permit permit = co_await table_mutex_.acquire();
+    if (dirty_page_indexes_.erase(page_index) == 0) co_return write_status_;
+    co_return co_await write_pages(get_table_page_offset(page_index), encode_table_page(stored_table_, page_index));
+  }
+
+  Task<Result<void>> write_pages(uint64_t file_offset, BufferChain pages) {
+    ZS_CO_TRY(write_status_);
+    if (Result<void> written = co_await file_->write_durably(file_offset, std::move(pages)); !written) {
+      write_status_ = std::move(written);
     }
-    content.append(std::move(batch.data));
-    Buffer pages = buffer_pool_.allocate_pages(content.size());
-    content.copy_to(pages.mutable_data());
-    std::fill(pages.mutable_data() + content.size(), pages.mutable_data() + pages.size(), '\0');
-    partial_page = Buffer::copy_from(
-        pages.view().substr(align_down(content.size(), kDriveFilePageSize), end % kDriveFilePageSize));
-    ZS_CO_TRY(co_await file_->write_bytes(get_zone_file_offset(get_geometry(), zone_id) + start, std::move(pages)));
-    record_completion(zone_id,
-                      {end == get_geometry().zone_capacity_bytes ? ZoneState::kFull : ZoneState::kClosed, end});
-    co_return {};
+    co_return write_status_;
   }
 
   Result<void> release_writer(ZoneId zone_id) {
@@ -139,16 +173,13 @@ class FileDrive final : public EmulatedDrive {
     return {};
   }
 
-  void record_completion(ZoneId zone_id, ZoneInfo zone) {
-    completed_table_.set_zone(zone_id, zone);
-    dirty_page_indexes_.insert(zone_id / kZonesPerTablePage);
-  }
-
   ZoneTable table_;
-  ZoneTable completed_table_;  // What the next flush stores: it excludes the appends in flight at the end of a zone.
+  ZoneTable stored_table_;  // As in the file, apart from the dirty pages.
   std::set<size_t> dirty_page_indexes_;
-  Result<void> flush_status_;  // A failure is permanent, because the kernel reports a lost write only once.
-  Semaphore flush_mutex_{1};
+  Semaphore table_mutex_{1};
+  uint64_t marker_key_;
+  // A failure is permanent, because it may be that of a cache flush, which the kernel reports only once.
+  Result<void> write_status_;
   std::unique_ptr<AsyncFile> file_;
   IoBufferPool buffer_pool_;
   std::map<ZoneId, ZoneWriter> writers_;
@@ -162,7 +193,7 @@ Result<std::unique_ptr<ZonedDrive>> open_file_drive(EventLoop& event_loop, const
   ZS_ASSIGN(DriveFile opened, open_drive_file(path, geometry));
   ZS_ASSIGN(auto file, AsyncFile::create(event_loop, std::move(opened.descriptor), path.string()));
   ZS_ASSIGN(IoBufferPool buffer_pool, IoBufferPool::create(kBufferPoolBytes));
-  return std::make_unique<FileDrive>(path.string(), opened.table, std::move(file), std::move(buffer_pool));
+  return std::make_unique<FileDrive>(path.string(), std::move(opened), std::move(file), std::move(buffer_pool));
 }
 
 }  // namespace zonestore

@@ -34,9 +34,9 @@ ZoneInfo ZoneTable::get_zone_info(ZoneId zone_id) const {
 
 Result<uint64_t> ZoneTable::reserve_append(ZoneId zone_id, size_t length) {
   ZS_TRY(check_writable(zone_id));
-  if (length == 0 || length > kMaxAppendSize || length % geometry_.block_size != 0) {
+  if (length == 0 || length > geometry_.max_append_bytes || length % geometry_.block_size != 0) {
     return make_error(ErrorCode::kInvalidArgument, "append length={} must be a multiple of block_size={} in (0, {}]",
-                      length, geometry_.block_size, kMaxAppendSize);
+                      length, geometry_.block_size, geometry_.max_append_bytes);
   }
   const ZoneInfo zone = get_zone_info(zone_id);
   const uint64_t end = zone.write_pointer + length;

@@ -12,13 +12,17 @@ namespace zonestore {
 
 using ZoneId = uint32_t;
 
-inline constexpr size_t kMaxAppendSize = size_t{128} * 1024;
+// Every drive accepts an append of this size.
+inline constexpr size_t kGuaranteedAppendSize = size_t{128} * 1024;
+// The limit with which a target configures file and memory drives.
+inline constexpr size_t kLargeAppendSize = size_t{2} << 20;
 
 struct DriveGeometry {
   uint32_t zone_count = 256;                         // At least 8.
   uint64_t zone_capacity_bytes = uint64_t{4} << 20;  // A multiple of 4 KiB, from 256 KiB to 2 GiB.
   uint32_t block_size = 512;                         // 512 or 4096.
   uint32_t max_active_zone_count = 14;               // At least 4.
+  size_t max_append_bytes = kGuaranteedAppendSize;   // At least that. File drives do not store it.
 
   uint64_t get_capacity_bytes() const { return zone_count * zone_capacity_bytes; }
   bool operator==(const DriveGeometry&) const = default;
@@ -52,7 +56,7 @@ class ZonedDrive {
   virtual ZoneInfo get_zone_info(ZoneId zone_id) const = 0;
 
   // Returns the byte offset that the drive assigned. Concurrent appends receive offsets, and complete, in any order.
-  // Nothing is written on kInvalidArgument (the size is not a multiple of the block size in (0, kMaxAppendSize]),
+  // Nothing is written on kInvalidArgument (the size is not a multiple of the block size in (0, max_append_bytes]),
   // kZoneFull or kTooManyActiveZones. An append that fails with kIoError may consume space.
   virtual Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data) = 0;
 

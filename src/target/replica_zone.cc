@@ -9,8 +9,29 @@
 #include "runtime/task_scope.h"
 
 namespace zonestore {
+namespace {
 
-static_assert(kMaxRecordSize == kMaxAppendSize);
+static_assert(kMaxRecordSize == kGuaranteedAppendSize);
+
+using RecordPositions = boost::container::small_vector<std::pair<const ZoneRecord*, AppendBuilder::Position>, 4>;
+
+// Joins consecutive appends into commands of at most `max_bytes`, and makes `positions` relative to those.
+std::vector<BufferChain> join_appends(std::vector<BufferChain> appends, size_t max_bytes, RecordPositions& positions) {
+  uint32_t command_index = 0;
+  auto next = std::ranges::find_if(positions, [](const auto& entry) { return entry.second.append_index > 0; });
+  for (size_t index = 1; index < appends.size(); ++index) {
+    BufferChain append = std::exchange(appends[index], {});
+    if (appends[command_index].size() + append.size() > max_bytes) ++command_index;
+    for (; next != positions.end() && next->second.append_index == index; ++next) {
+      next->second = {command_index, static_cast<uint32_t>(appends[command_index].size() + next->second.offset)};
+    }
+    appends[command_index].append(std::move(append));
+  }
+  appends.resize(command_index + 1);
+  return appends;
+}
+
+}  // namespace
 
 ReplicaZone::ReplicaZone(TargetContext& context, DriveScheduler& scheduler, ZoneId zone_id, const ZoneFormat& format,
                          Origin origin)
@@ -28,7 +49,7 @@ Task<Result<void>> ReplicaZone::write_records(std::span<ZoneRecord> records, Wri
   ZS_CO_TRY(reserve_capacity(records, layout));
   const uint32_t first_write_index = next_write_index_;
   AppendBuilder builder(format_, get_durable_count(), layout);
-  boost::container::small_vector<std::pair<const ZoneRecord*, AppendBuilder::Position>, 4> batch;
+  RecordPositions batch;
   for (ZoneRecord& record : records) {
     if (has_record(record.fields.record_number)) continue;
     in_flight_record_numbers_.insert(record.fields.record_number);
@@ -37,8 +58,10 @@ Task<Result<void>> ReplicaZone::write_records(std::span<ZoneRecord> records, Wri
   }
   if (!batch.empty()) {
     unsettled_write_indexes_.insert(first_write_index);
-    const Result<std::vector<uint64_t>> offsets = co_await (is_packed ? write_packed_run(builder.take_appends(), kind)
-                                                                      : write_appends(builder.take_appends(), kind));
+    std::vector<BufferChain> appends =
+        join_appends(builder.take_appends(), scheduler_.get_geometry().max_append_bytes, batch);
+    const Result<std::vector<uint64_t>> offsets =
+        co_await (is_packed ? write_packed_run(std::move(appends), kind) : write_appends(std::move(appends), kind));
     for (const auto& [record, position] : batch) in_flight_record_numbers_.erase(record->fields.record_number);
     batch_ended_.notify_all();
     if (!offsets) {
@@ -106,12 +129,15 @@ Task<Result<std::vector<uint64_t>>> ReplicaZone::write_appends(std::vector<Buffe
 Task<Result<std::vector<uint64_t>>> ReplicaZone::write_packed_run(std::vector<BufferChain> appends, WriteKind kind) {
   Semaphore::Permit permit = co_await packed_run_mutex_.acquire();
   std::vector<uint64_t> offsets;
+  uint64_t end_offset = 0;
   for (BufferChain& append : appends) {
+    const size_t size = append.size();
     ZS_CO_ASSIGN(const uint64_t offset, co_await scheduler_.append_to_zone(zone_id_, std::move(append), kind));
-    if (!offsets.empty() && offset != offsets.back() + kMaxAppendSize) {
+    if (!offsets.empty() && offset != end_offset) {
       co_return make_error(ErrorCode::kIoError, "offset={} does not follow previous_offset={}", offset, offsets.back());
     }
     offsets.push_back(offset);
+    end_offset = offset + size;
     ZS_PROBE("target.packed_append_written");
   }
   permit.reset();

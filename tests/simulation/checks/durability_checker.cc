@@ -86,7 +86,7 @@ void DurabilityChecker::parse_flushed_writes(Drive& drive) {
 
 void DurabilityChecker::parse_records(Zone& zone, std::string_view bytes) {
   Replica& replica = *zone.replica;
-  const bool may_be_continued = bytes.size() == kMaxAppendSize;
+  const bool may_be_continued = bytes.size() % kGuaranteedAppendSize == 0;
   std::string joined = std::exchange(zone.partial_record, {});
   if (!decode_envelope(bytes, replica.format.envelope_key)) bytes = joined.append(bytes);
   while (const std::optional<RecordView> record = decode_record(bytes, replica.format)) {
@@ -96,6 +96,8 @@ void DurabilityChecker::parse_records(Zone& zone, std::string_view bytes) {
     const ChunkDigest chunk{record->envelope.fields.payload_crc32c, record->envelope.fields.payload_length};
     if (replica.chunks.insert(chunk).second) replicas_by_chunk_[chunk].push_back(&replica);
     bytes.remove_prefix(record->envelope.fields.get_record_size());
+    if (record->envelope.has_flag(RecordEnvelope::kEndsAppend))
+      bytes.remove_prefix(bytes.size() % replica.format.block_size);
   }
   if (may_be_continued) zone.partial_record = bytes;
 }

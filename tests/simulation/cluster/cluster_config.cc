@@ -77,6 +77,7 @@ ClusterConfig draw_cluster_config(Random& random, bool has_minimal_capacity) {
   config.geometry.zone_count = 2 + (segment_count * kReplicaCount / (config.target_count * config.drive_count));
   config.geometry.zone_capacity_bytes = (has_minimal_capacity ? 256 : random.draw_value({256, 256, 384, 1024})) << 10;
   config.geometry.block_size = random.draw_value({512, 512, 4096});
+  config.geometry.max_append_bytes = segment_count % 2 == 0 ? kGuaranteedAppendSize : kLargeAppendSize;
   config.geometry.max_active_zone_count =
       config.target_count * config.drive_count >= 8 ? random.draw_value({6, 14}) : 14;
   config.controller.restart_grace_period = random.draw_duration(1s, 20s);

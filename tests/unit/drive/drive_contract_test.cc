@@ -41,7 +41,7 @@ TEST_P(DriveContractTest, ReadsConcurrentAppendsAtTheirAssignedOffsets) {
 TEST_P(DriveContractTest, RejectsInvalidCommands) {
   EXPECT_TRUE(has_error(append_bytes(0, ""), ErrorCode::kInvalidArgument));
   EXPECT_TRUE(has_error(append_bytes(0, "unaligned"), ErrorCode::kInvalidArgument));
-  EXPECT_TRUE(has_error(append_bytes(0, std::string(kMaxAppendSize + 4096, 'x')), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(has_error(append_bytes(0, std::string(kGuaranteedAppendSize + 4096, 'x')), ErrorCode::kInvalidArgument));
   EXPECT_TRUE(has_error(append_bytes(geometry.zone_count, page), ErrorCode::kInvalidArgument));
   EXPECT_TRUE(has_error(read_buffer(0, 1, 4096), ErrorCode::kInvalidArgument));
   EXPECT_TRUE(has_error(read_buffer(0, geometry.zone_capacity_bytes - 4096, 8192), ErrorCode::kInvalidArgument));
@@ -49,7 +49,7 @@ TEST_P(DriveContractTest, RejectsInvalidCommands) {
 }
 
 TEST_P(DriveContractTest, RefusesAnAppendThatCrossesTheCapacityWhole) {
-  const std::string largest(kMaxAppendSize, 'x');
+  const std::string largest(kGuaranteedAppendSize, 'x');
   for (int index = 0; index < 7; ++index) ASSERT_TRUE(append_bytes(0, largest));
   ASSERT_TRUE(append_bytes(0, page));
   EXPECT_TRUE(has_error(append_bytes(0, largest), ErrorCode::kZoneFull));

@@ -1,6 +1,7 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <random>
 
 #include "drive/drive_file.h"
 #include "unit/drive/drive_fixture.h"
@@ -26,6 +27,20 @@ class FileDriveTest : public DriveFixture {
     file.seekp(static_cast<std::streamoff>(offset)) << bytes;
   }
 
+  // Appends `data` to zone 0, and restarts after a power loss that kept only the selected sectors of that write.
+  // Requires: the zone is Open, and stays within one kWritePointerStepBytes.
+  void tear_append(std::string_view data, const std::function<bool(size_t offset)>& is_sector_kept) {
+    const size_t length = drive->get_zone_info(0).write_pointer + data.size() + kDriveFilePageSize;
+    std::string content = read_bytes(0, 0, length);
+    ASSERT_TRUE(append_bytes(0, data));
+    const std::string new_content = read_bytes(0, 0, length);
+    for (size_t offset = 0; offset < length; offset += 512) {
+      if (is_sector_kept(offset)) content.replace(offset, 512, new_content, offset, 512);
+    }
+    overwrite_file(get_zone_file_offset(geometry, 0), content);
+    reopen_drive();
+  }
+
   std::string get_open_error() { return open_file_drive(loop, path, geometry).error().message; }
 };
 
@@ -33,14 +48,14 @@ TEST_F(FileDriveTest, RestoresFlushedZoneStates) {
   for (ZoneId zone_id = 0; zone_id < 3; ++zone_id) ASSERT_TRUE(append_bytes(zone_id, page));
   ASSERT_TRUE(finish_zone(1));
   ASSERT_TRUE(reset_zone(2));
-  ASSERT_TRUE(flush_writes());
   ASSERT_TRUE(append_bytes(0, page));
+  ASSERT_TRUE(flush_writes());
   reopen_drive();
   EXPECT_EQ(drive->get_zone_info(0).state, ZoneState::kClosed);
   EXPECT_EQ(drive->get_zone_info(1).state, ZoneState::kFull);
   EXPECT_EQ(drive->get_zone_info(2).state, ZoneState::kEmpty);
   EXPECT_EQ(read_bytes(0, 0, page.size()), page);
-  EXPECT_EQ(append_bytes(0, page).value(), page.size());
+  EXPECT_EQ(append_bytes(0, page).value(), 2 * page.size());
 }
 
 TEST_F(FileDriveTest, KeepsEarlierBlocksOfAPageWhenAppendingAfterARestart) {
@@ -50,6 +65,60 @@ TEST_F(FileDriveTest, KeepsEarlierBlocksOfAPageWhenAppendingAfterARestart) {
     if (offset % 1024 == 0) reopen_drive();
   }
   EXPECT_EQ(read_bytes(0, 0, page.size()), page);
+}
+
+TEST_F(FileDriveTest, LosesNoCompletedAppendToATornWrite) {
+  std::mt19937 random(1);
+  const auto draw_blocks = [&] { return make_random_bytes(512 * (1 + (random() % 12)), random()); };
+  for (int round = 0; round < 100; ++round) {
+    ASSERT_TRUE(reset_zone(0));  // It leaves the end markers of earlier rounds.
+    std::string content;
+    for (int count = 0; count <= round % 3; ++count) {
+      const std::string data = draw_blocks();
+      ASSERT_TRUE(append_bytes(0, data));
+      content += data;
+    }
+    tear_append(draw_blocks(), [&](size_t) { return random() % 2 == 0; });
+    ASSERT_GE(drive->get_zone_info(0).write_pointer, content.size()) << "round=" << round;
+    ASSERT_EQ(read_bytes(0, 0, content.size()), content) << "round=" << round;
+  }
+}
+
+TEST_F(FileDriveTest, NeverExtendsARecoveredPointerOverTheRemainsOfATornWrite) {
+  ASSERT_TRUE(append_bytes(0, page));
+  tear_append(page + page + page + page, [&](size_t offset) { return offset != page.size(); });
+  ASSERT_EQ(append_bytes(0, page).value(), page.size());
+  overwrite_file(get_zone_file_offset(geometry, 0) + (2 * page.size()), "a second torn write");
+  reopen_drive();
+  EXPECT_EQ(drive->get_zone_info(0).write_pointer, 2 * page.size());
+}
+
+TEST_F(FileDriveTest, IgnoresACopyOfAnEndMarkerInAppendedData) {
+  ASSERT_TRUE(append_bytes(0, page));
+  ASSERT_TRUE(append_bytes(0, read_bytes(0, 0, 2 * page.size())));
+  reopen_drive();
+  EXPECT_EQ(drive->get_zone_info(0).write_pointer, 3 * page.size());
+}
+
+TEST_F(FileDriveTest, RecoversWritePointersInLargeZones) {
+  drive.reset();
+  std::filesystem::remove(path);
+  geometry = {.zone_count = 8, .zone_capacity_bytes = 3 * kWritePointerStepBytes, .max_append_bytes = kLargeAppendSize};
+  reopen_drive();
+  const std::string data(kLargeAppendSize - 512, 'x');
+  const auto get_expected_pointer = [](ZoneId zone_id) {
+    return kWritePointerStepBytes - 512 + (uint64_t{512} * zone_id);
+  };
+  for (ZoneId zone_id = 0; zone_id < 4; ++zone_id) {
+    for (int count = 0; count < 2; ++count) ASSERT_TRUE(append_bytes(zone_id, data));
+    for (ZoneId count = 0; count <= zone_id; ++count) ASSERT_TRUE(append_bytes(zone_id, page.substr(0, 512)));
+  }
+  overwrite_file(get_zone_file_offset(geometry, 3) + get_expected_pointer(3), "damaged marker");
+  reopen_drive();
+  for (ZoneId zone_id = 0; zone_id < 3; ++zone_id) {
+    EXPECT_EQ(drive->get_zone_info(zone_id).write_pointer, get_expected_pointer(zone_id));
+  }
+  EXPECT_EQ(drive->get_zone_info(3).write_pointer, 2 * kWritePointerStepBytes);
 }
 
 TEST_F(FileDriveTest, PreallocatesEveryBlock) {

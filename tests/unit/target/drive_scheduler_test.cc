@@ -21,7 +21,7 @@ class DriveSchedulerTest : public testing::Test {
     return runtime.get_time() - start_time;
   }
 
-  const Buffer data = Buffer::copy_from(std::string(kMaxAppendSize, 'x'));
+  const Buffer data = Buffer::copy_from(std::string(kGuaranteedAppendSize, 'x'));
   ManualRuntime runtime;
   SimulatedMedia media{"drive", {.zone_capacity_bytes = 64 << 20}, 1};
   std::unique_ptr<ZonedDrive> drive = media.open_drive(runtime);
