@@ -58,7 +58,8 @@ Task<Result<void>> ZoneAllocator::release_zone(ZoneId zone_id) {
   ZS_CO_TRY(co_await scheduler_.flush_writes());
   free_slot(zone_id);
   if (reset) {
-    free_zone_ids_.push_back(zone_id);
+    // It is reused first, because the first write to a part of a file or thinly provisioned disk is the slowest.
+    free_zone_ids_.push_front(zone_id);
   } else {
     ZS_PROBE("target.zone_retired");
     retired_zone_ids_.insert(zone_id);
