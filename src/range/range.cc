@@ -90,6 +90,7 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
     stop(started.error().message);
     co_return;
   }
+  scope->spawn(parts_->rebuild_guard.record_epoch(parts_->runtime));
   parts_->checkpointer.request_checkpoint();
   parts_->advance_phase(pb::RANGE_STATE_SERVING);
   log_info("range={:016x} serves epoch={} after {:.3f} s; replayed record_count={}", get_root().range_id(),

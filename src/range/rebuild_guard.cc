@@ -7,6 +7,8 @@
 namespace zonestore {
 namespace {
 
+constexpr Duration kCheckpointTimeout = 500ms;
+
 pb::LogRecord make_epoch_start_record(const pb::RangeRoot& root) {
   pb::LogRecord record;
   pb::EpochStart& start = *record.mutable_epoch_start();
@@ -33,12 +35,16 @@ Result<void> RebuildGuard::start_epoch(uint64_t last_epoch) {
   }
   LogWrite epoch_start{.record = make_epoch_start_record(root)};
   ZS_ASSIGN(first_lsn_, log_.submit_records({&epoch_start, 1}));
-  if (retained_ids_.empty()) return {};
-  // Recovery drops an epoch's first record if no other follows, in order to free its zones.
-  ZS_PROBE("recovery.segments_retained");
-  LogWrite successor;
-  ZS_TRY(log_.submit_records({&successor, 1}));
   return {};
+}
+
+// Recovery drops an epoch's first record if no other follows, in order to free its zones.
+Task<> RebuildGuard::record_epoch(Runtime& runtime) {
+  if (retained_ids_.empty()) co_return;
+  co_await runtime.sleep_for(kCheckpointTimeout);
+  if (is_epoch_recorded()) co_return;
+  ZS_PROBE("recovery.segments_retained");
+  std::ignore = co_await log_.commit_records(std::vector<LogWrite>(1));
 }
 
 bool RebuildGuard::is_epoch_recorded() const {

@@ -19,6 +19,9 @@ class RebuildGuard {
   // Selects the segments to retain, and submits the epoch's first record. `last_epoch` wrote the last recovered record
   // or manifest. Requires: the log has just started.
   Result<void> start_epoch(uint64_t last_epoch);
+  // Ends the retention with an empty record if neither a checkpoint nor a request does. Requires: start_epoch() has
+  // run.
+  Task<> record_epoch(Runtime& runtime);
 
   // Whether three copies of a manifest of this epoch, or of a first record that no later recovery drops, exist.
   bool is_epoch_recorded() const;

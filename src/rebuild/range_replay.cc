@@ -29,10 +29,21 @@ class VerifyingStore : public CheckpointStore {
   const ZoneInventory& inventory_;
 };
 
+void remove_record(std::span<SealedSegment> segments, RecordLocation location) {
+  const auto get_id = [](const SealedSegment& segment) { return segment.listing.segment().segment_id(); };
+  for (auto& summary : std::ranges::find(segments, location.segment_id, get_id)->summaries) {
+    if (!summary) continue;
+    for (pb::RecordHeader& header : std::exchange(*summary->mutable_records(), {})) {
+      if (header.record_number() != location.record_number) *summary->add_records() = std::move(header);
+    }
+  }
+}
+
 class RangeReplay {
  public:
   RangeReplay(SegmentServices& services, const ZoneInventory& inventory, const FoundRange& found)
-      : inventory_(inventory),
+      : services_(services),
+        inventory_(inventory),
         found_(found),
         range_{.root = found.root},
         allocator_(services, /*range_id=*/0, /*epoch=*/0, found.root.interval()),
@@ -41,7 +52,7 @@ class RangeReplay {
 
   Task<Result<RebuiltRange>> replay_range() {
     ZS_CO_TRY(co_await load_checkpoint());
-    ZS_CO_TRY(replay_log());
+    ZS_CO_TRY(co_await replay_log());
     read_tables();
     ZS_CO_TRY(co_await find_buckets());
     co_return std::move(range_);
@@ -101,7 +112,26 @@ class RangeReplay {
     return sealed;
   }
 
-  Result<void> replay_log() {
+  // The new root fixes the end of the log, so it must not include a partly stored record that recovery cannot rewrite.
+  Task<Result<std::vector<RecoveredRecord>>> plan_readable_tail(std::vector<SealedSegment> segments) {
+    while (true) {
+      ZS_CO_ASSIGN(std::vector<RecoveredRecord> records, plan_recovery(range_.root, segments));
+      bool is_readable = true;
+      uint64_t lsn = range_.root.checkpoint_lsn();
+      for (const RecoveredRecord& record : records) {
+        if (++lsn <= range_.root.committed_lsn() || record.rewrite_sources.empty()) continue;
+        const Result<void> checked = co_await check_record_is_readable(services_, inventory_, record.location);
+        if (checked) continue;
+        if (checked.error().code != ErrorCode::kNotFound) co_return std::unexpected(checked.error());
+        ZS_PROBE("rebuild.unreadable_record_dropped");
+        remove_record(segments, record.location);
+        is_readable = false;
+      }
+      if (is_readable) co_return records;
+    }
+  }
+
+  Task<Result<void>> replay_log() {
     pb::RangeRoot& root = range_.root;
     std::vector<SealedSegment> segments;
     segments.reserve(found_.log_segments.size());
@@ -110,7 +140,7 @@ class RangeReplay {
     root.set_committed_lsn(found_.committed_lsn);
     for (const pb::InlineRecord& record : root.inline_records())
       root.set_committed_lsn(std::max(root.committed_lsn(), record.lsn()));
-    ZS_ASSIGN(const std::vector<RecoveredRecord> records, plan_recovery(root, segments));
+    ZS_CO_ASSIGN(const std::vector<RecoveredRecord> records, co_await plan_readable_tail(segments));
     root.set_committed_lsn(root.checkpoint_lsn() + records.size());
     for (SealedSegment& segment : segments) {
       segment.listing.set_last_lsn(std::min(segment.listing.last_lsn(), root.committed_lsn()));
@@ -119,7 +149,7 @@ class RangeReplay {
       *root.add_log_segments() = segment.listing;
     }
     for (const RecoveredRecord& record : records) state_.apply_record(record.record, record.location);
-    return {};
+    co_return {};
   }
 
   void add_drives(const pb::Segment& segment) {
@@ -161,6 +191,7 @@ class RangeReplay {
     co_return {};
   }
 
+  SegmentServices& services_;
   const ZoneInventory& inventory_;
   const FoundRange& found_;
   RebuiltRange range_;

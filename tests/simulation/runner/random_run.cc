@@ -149,19 +149,21 @@ class RandomRun {
     workload_.disable_action(Action::kBucket);
     cluster_.get_client_process().deliver_input([&] { clients.spawn(workload_.run_clients(config_.fault_duration)); });
     simulator_.run_until([&] { return is_step_reached; }, config_.fault_duration);
-    if (random_.draw_boolean(0.4)) fail_over_without_writes();
+    const bool blocks_writes = random_.draw_boolean(0.3);
+    if (blocks_writes) {
+      std::vector<Node*> targets = cluster_.get_nodes(Role::kTarget);
+      for (uint64_t count = random_.draw_integer(1, 2); count > 0; --count)
+        std::erase(targets, &cluster_.draw_node(Role::kTarget));
+      fail_appends(targets);
+    }
     simulator_.run_for(random_.draw_duration(100us, 50ms));
     injector_.stop_faults();
+    if (blocks_writes) fail_over_without_writes();
   }
 
   // The new owners serve and reset zones, but the zones record their epochs partly or not at all.
   void fail_over_without_writes() {
     begin_phase("fail over without writes");
-    std::vector<Node*> targets = cluster_.get_nodes(Role::kTarget);
-    for (uint64_t count = random_.draw_integer(1, 2); count > 0; --count)
-      std::erase(targets, &cluster_.draw_node(Role::kTarget));
-    fail_appends(targets);
-    simulator_.run_for(random_.draw_duration(100us, 50ms));
     if (random_.draw_boolean()) fail_appends(cluster_.get_nodes(Role::kTarget));
     for (int count = random_.draw_value({1, 1, 2}); count > 0; --count) {
       for (Node* gateway : cluster_.get_nodes(Role::kGateway)) {

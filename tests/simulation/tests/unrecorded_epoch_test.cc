@@ -77,16 +77,17 @@ class UnrecordedEpochTest : public RebuildTest {
     }
   }
 
-  // Overwrites the records of the current epoch's checkpoint zones, and leaves their headers and footers intact.
-  void damage_checkpoints(SimulatedMedia& drive) {
+  // Overwrites the first append in the current epoch's zones of that kind on the first target. Their footers stay
+  // intact.
+  void damage_zones(pb::SegmentKind kind) {
+    SimulatedMedia& drive = targets[0]->drives.front();
     SimulatedMedia::Snapshot image = drive.take_snapshot();
     size_t damaged_count = 0;
     for (ZoneId zone_id = 0; zone_id < image.zones.size(); ++zone_id) {
       auto& writes = image.zones[zone_id].writes;
       if (writes.size() < 3) continue;
       const pb::ReplicaHeader header = decode_zone_header(writes[0].data.view()).value().replica();
-      if (header.kind() != pb::SEGMENT_KIND_CHECKPOINT || header.segment_epoch() != cluster.read_roots().at(0).epoch())
-        continue;
+      if (header.kind() != kind || header.segment_epoch() != cluster.read_roots().at(0).epoch()) continue;
       writes[1].data = Buffer::copy_from(std::string(writes[1].data.size(), 'x'));
       durability.declare_zone_damaged(drive, zone_id);
       ++damaged_count;
@@ -144,7 +145,21 @@ TEST_F(UnrecordedEpochTest, SkipsManifestWhoseOnlyCopyIsDamaged) {
   run_until_probe("segment_writer.append_failed", [&](Process&) {});
   get_gateway(/*is_owner=*/true).process.pause_process();
   simulator.run_for(100ms);
-  damage_checkpoints(targets[0]->drives.front());
+  damage_zones(pb::SEGMENT_KIND_CHECKPOINT);
+  lose_coordinator();
+  expect_rebuild();
+  expect_complete_trip();
+}
+
+TEST_F(UnrecordedEpochTest, DropsUncommittedRecordWhoseOnlyCopyIsDamaged) {
+  append_chunks(3);
+  fail_appends(targets.subspan(1));
+  Node& owner = get_gateway(/*is_owner=*/true);
+  // Without etcd, the owner cannot release the segments of its failed rounds.
+  cluster.get_coordinator_store().has_quorum = false;
+  ASSERT_FALSE(append_chunk({.gateway = &owner, .timeout = 100ms}).is_definite());
+  damage_zones(pb::SEGMENT_KIND_LOG);
+  cluster.get_coordinator_store().has_quorum = true;
   lose_coordinator();
   expect_rebuild();
   expect_complete_trip();
