@@ -79,18 +79,11 @@ class HttpServerImpl final : public HttpServer {
     connection_closed_.notify_all();
   }
 
-  // Returns to one caller per loop iteration. A handshake costs as much CPU as several appends, so thousands of them
-  // at once would delay heartbeats and requests by seconds. The permit is never held while waiting for a client.
-  Task<> throttle_handshake() {
-    const Semaphore::Permit permit = co_await handshake_starts_.acquire();
-    co_await context_.loop.yield();
-  }
-
   Task<> serve_connection(Connection& connection, std::unique_ptr<Stream> stream) {
     const HttpServerOptions& options = context_.options;
     if (options.tls) {
-      co_await throttle_handshake();
-      auto session = co_await options.tls->accept_session(std::move(stream), get_deadline(options.header_timeout));
+      auto session = co_await options.tls->accept_session(std::move(stream), get_deadline(options.header_timeout),
+                                                          &handshake_throttle_);
       if (!session) co_return;
       stream = *std::move(session);
     }
@@ -139,7 +132,7 @@ class HttpServerImpl final : public HttpServer {
   size_t admitted_count_ = 0;
   size_t refused_count_ = 0;
   IntrusiveList<Connection> connections_;
-  Semaphore handshake_starts_{1};
+  CpuThrottle handshake_throttle_{context_.loop};
   Condition connection_closed_;
   std::unique_ptr<Listener> listener_;
   TaskScope scope_;

@@ -44,18 +44,34 @@ class TlsStream final : public Stream {
   std::string get_peer_address() const override { return transport_->get_peer_address(); }
   void prioritize_events() override { transport_->prioritize_events(); }
 
-  Task<Result<void>> perform_handshake(TimePoint deadline) {
+  Task<Result<void>> perform_handshake(TimePoint deadline, CpuThrottle* throttle = nullptr) {
     while (true) {
-      ERR_clear_error();
-      const int status = SSL_do_handshake(ssl_.get());
-      const Result<void> result = check_status(status);
+      int status = 0;
+      Result<void> result;
+      const auto advance_handshake = [&] {
+        ERR_clear_error();
+        status = SSL_do_handshake(ssl_.get());
+        result = check_status(status);
+      };
+      if (throttle != nullptr && !has_sent_finished_message()) {
+        // Otherwise a long queue would leave every client too little time for its reply.
+        ZS_CO_ASSIGN(const Duration queue_time, co_await throttle->run_step(deadline, advance_handshake));
+        deadline += queue_time;
+      } else {
+        advance_handshake();
+      }
       const Result<void> flushed = co_await flush_output(kControlWriteTimeout);
       ZS_CO_TRY(result);
       if (status == 1 || !flushed) co_return flushed;
-      ZS_CO_ASSIGN(Buffer ciphertext, co_await transport_->read_some(deadline));
-      if (ciphertext.empty()) co_return make_error(ErrorCode::kConnectionLost, "peer closed during the TLS handshake");
-      input_.append(std::move(ciphertext));
+      ZS_CO_TRY(co_await read_handshake_input(deadline));
     }
+  }
+
+  Task<Result<void>> read_handshake_input(TimePoint deadline) {
+    ZS_CO_ASSIGN(Buffer ciphertext, co_await transport_->read_some(deadline));
+    if (ciphertext.empty()) co_return make_error(ErrorCode::kConnectionLost, "peer closed during the TLS handshake");
+    input_.append(std::move(ciphertext));
+    co_return {};
   }
 
   Task<Result<Buffer>> read_some(TimePoint deadline) override {
@@ -111,6 +127,12 @@ class TlsStream final : public Stream {
     static_cast<TlsStream*>(BIO_get_data(bio))->output_.append(Buffer::copy_from({source, size}));
     *written_size = size;
     return 1;
+  }
+
+  // No public-key operation follows it, unless the peer has yet to send a certificate.
+  bool has_sent_finished_message() const {
+    char first_byte = 0;
+    return SSL_get_finished(ssl_.get(), &first_byte, sizeof(first_byte)) > 0;
   }
 
   // Succeeds if the operation succeeded or needs more input.
@@ -185,9 +207,11 @@ Result<void> TlsContext::reload_certificates() {
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_CIPHER_SERVER_PREFERENCE);
   SSL_CTX_set_cipher_list(context.get(), "ECDHE+AES128+AESGCM:ECDHE+AESGCM:ECDHE+CHACHA20");
   SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
-  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
+  // Without SSL_MODE_NO_AUTO_CHAIN, each handshake searches the trust store for the certificate's issuers.
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   // Sessions resume from tickets, which need no memory on the server.
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context.get(), 1);
   const uint8_t session_id_context = 1;
   SSL_CTX_set_session_id_context(context.get(), &session_id_context, sizeof(session_id_context));
   ZS_TRY(load_certificates(context.get(), options_));
@@ -201,14 +225,16 @@ std::shared_ptr<SSL_CTX> TlsContext::get_context() {
   return context_;
 }
 
-Task<Result<std::unique_ptr<Stream>>> TlsContext::accept_session(std::unique_ptr<Stream> transport,
-                                                                 TimePoint deadline) {
+Task<Result<std::unique_ptr<Stream>>> TlsContext::accept_session(std::unique_ptr<Stream> transport, TimePoint deadline,
+                                                                 CpuThrottle* throttle) {
   auto stream = std::make_unique<TlsStream>(get_context().get(), std::move(transport));
   SSL_set_accept_state(stream->get_ssl());
   if (options_.require_client_certificate) {
     SSL_set_verify(stream->get_ssl(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   }
-  ZS_CO_TRY(co_await stream->perform_handshake(deadline));
+  // OpenSSL allocates its handshake buffers in the first step, so a queued or silent client has none.
+  ZS_CO_TRY(co_await stream->read_handshake_input(deadline));
+  ZS_CO_TRY(co_await stream->perform_handshake(deadline, throttle));
   co_return stream;
 }
 

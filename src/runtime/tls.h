@@ -4,6 +4,7 @@
 #include <mutex>
 #include <string>
 
+#include "runtime/cpu_throttle.h"
 #include "runtime/stream.h"
 
 struct ssl_ctx_st;
@@ -29,8 +30,10 @@ class TlsContext {
   // Reads the files again, for new connections. After an error the previous certificates stay in use.
   Result<void> reload_certificates();
 
-  // Each performs a handshake on `transport` and returns the encrypted stream.
-  Task<Result<std::unique_ptr<Stream>>> accept_session(std::unique_ptr<Stream> transport, TimePoint deadline);
+  // Each performs a handshake on `transport` and returns the encrypted stream. A handshake costs as much CPU as several
+  // appends, so a server for many clients passes a `throttle` for its public-key operations.
+  Task<Result<std::unique_ptr<Stream>>> accept_session(std::unique_ptr<Stream> transport, TimePoint deadline,
+                                                       CpuThrottle* throttle = nullptr);
   Task<Result<std::unique_ptr<Stream>>> connect_session(std::unique_ptr<Stream> transport, std::string host,
                                                         TimePoint deadline);
 

@@ -6,8 +6,10 @@
 
 #include <csignal>
 #include <future>
+#include <set>
 #include <thread>
 
+#include "runtime/cpu_throttle.h"
 #include "runtime/when_any.h"
 #include "support/loopback_test.h"
 
@@ -111,6 +113,23 @@ TEST_F(EventLoopTest, ExpiresNearAndDistantTimersInDeadlineOrder) {
   }
   loop.run_task(sleepers.join_tasks());
   EXPECT_EQ(expired_delays_ms, (std::vector{1, 10, 30, 45, 60}));
+}
+
+TEST_F(EventLoopTest, CpuThrottleRunsOneLongStepPerIterationAndSkipsExpiredSteps) {
+  CpuThrottle throttle(loop);
+  std::set<TimePoint> iteration_times;
+  const auto run_long_step = [&] {
+    iteration_times.insert(loop.get_time());
+    std::this_thread::sleep_for(10ms);
+  };
+  std::vector<Task<Result<Duration>>> steps;
+  for (const TimePoint deadline : {get_deadline(), get_deadline(), loop.get_time() + 5ms, get_deadline()}) {
+    steps.push_back(throttle.run_step(deadline, run_long_step));
+  }
+  const std::vector<Result<Duration>> queue_times = loop.run_task(when_all(std::move(steps)));
+  EXPECT_EQ(iteration_times.size(), 3);
+  EXPECT_TRUE(has_error(queue_times[2], ErrorCode::kTimeout));
+  EXPECT_GE(require_value(queue_times[3]), 20ms);
 }
 
 TEST_F(EventLoopTest, WhenAnyReturnsFirstValue) {
