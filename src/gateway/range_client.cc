@@ -1,36 +1,52 @@
 #include "gateway/range_client.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/probe.h"
 #include "gateway/range_host.h"
 #include "protocol/range_methods.h"
 #include "range/object_queries.h"
+#include "range/write_rules.h"
 
 namespace zonestore {
 namespace {
 
 constexpr Duration kForwardTimeout = 5s;
 constexpr Duration kOwnerCheckInterval = 100ms;
+constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 100ms;
-// The payload bytes that all threads together may have in flight to one owner. Each gets an equal share, and at least
-// kMinWindowBytes. Otherwise a hot range saturates its owner's link, and then can neither commit nor split.
-constexpr uint64_t kOwnerWindowBytes = uint64_t{24} << 20;
-constexpr uint64_t kMinWindowBytes = uint64_t{64} << 10;
-constexpr uint64_t kMinRequestBytes = uint64_t{16} << 10;  // A smaller request counts as this size.
+// A request is refused after it has waited for this many check intervals behind others that its owner was serving.
+// Refusing at once would let clients that retry without a delay use up the CPU.
+constexpr int kMaxQueuedIntervalCount = 2;
+// None is refused while the thread has at most its share of this many requests in progress, or at most the minimum.
+constexpr uint32_t kGuaranteedRequestCount = 512;
+constexpr uint32_t kMinGuaranteedRequestsPerThread = 64;
+
+bool did_not_execute(const Error& error) {
+  return error.code == ErrorCode::kNotOwner || error.code == ErrorCode::kUnreachable ||
+         error.code == ErrorCode::kUnavailable;
+}
+
+// Refusing such a request would waste the earlier ones of its upload or download.
+bool continues_transfer(const pb::RangeRequest& request) {
+  return continues_body(request) || request.read().version() != 0;
+}
 
 }  // namespace
 
 Task<Result<pb::RangeResponse>> RangeClient::send_request(const pb::RangeRequest& request, const BufferChain& payload) {
   Runtime& runtime = environment_.runtime;
   const TimePoint deadline = runtime.get_time() + kRequestHoldTimeout;
-  for (Duration delay = 2ms;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+  ++active_request_count_;
+  const absl::Cleanup end_request = [this] { --active_request_count_; };
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     if (!view_.get_halt_reason().empty())
       co_return make_error(ErrorCode::kUnavailable, "the cluster is halted: {}", view_.get_halt_reason());
-    Result<pb::RangeResponse> response = co_await send_to_owner(request, payload);
+    Result<pb::RangeResponse> response =
+        co_await send_to_owner(request, payload, deadline, /*was_held=*/delay > kMinRetryDelay);
     if (response) co_return response;
     const Error& error = response.error();
-    const bool did_not_execute = error.code == ErrorCode::kNotOwner || error.code == ErrorCode::kUnreachable ||
-                                 error.code == ErrorCode::kUnavailable;
-    if (!did_not_execute && !(error.is_outcome_unknown() && is_query(request))) co_return response;
+    if (!did_not_execute(error) && !(error.is_outcome_unknown() && is_query(request))) co_return response;
     if (runtime.get_time() >= deadline)
       co_return make_error(ErrorCode::kUnavailable, "the key's range is unavailable: {}", error.message);
     ZS_PROBE("gateway.request_held");
@@ -39,30 +55,70 @@ Task<Result<pb::RangeResponse>> RangeClient::send_request(const pb::RangeRequest
   }
 }
 
-Task<Result<pb::RangeResponse>> RangeClient::send_to_owner(const pb::RangeRequest& request,
-                                                           const BufferChain& payload) {
+const std::string& RangeClient::find_owner_address(const pb::RangeRequest& request) const {
   const RangeRoute* route = view_.find_route(request.key());
   // The host answers kNotOwner for a key that it does not own.
-  if (route == nullptr || route->owner_address.empty() ||
-      route->owner_address == environment_.transport.get_address()) {
-    return host_.execute_request(request, payload);
+  return route == nullptr || route->owner_address.empty() ? environment_.transport.get_address() : route->owner_address;
+}
+
+Task<Result<pb::RangeResponse>> RangeClient::send_to_owner(const pb::RangeRequest& request, const BufferChain& payload,
+                                                           TimePoint deadline, bool was_held) {
+  auto& [address, windows] = *windows_.try_emplace(find_owner_address(request)).first;
+  const bool is_local = address == environment_.transport.get_address();
+  OwnerWindow& window = payload.empty() ? windows.metadata : windows.payloads;
+  const uint64_t unit_count = window.get_request_units(payload.size(), is_local ? 1 : gateway_thread_count_);
+  Semaphore::Permit permit = window.get_semaphore().try_acquire(unit_count);
+  if (!permit) {
+    ZS_CO_ASSIGN(permit, co_await wait_for_window(request, window, unit_count, deadline, was_held));
   }
-  return forward_request(request, payload, route->owner_address);
+  const TimePoint send_time = environment_.runtime.get_time();
+  Result<pb::RangeResponse> response =
+      co_await (is_local ? host_.execute_request(request, payload) : forward_request(request, payload, address));
+  if (!response && (did_not_execute(response.error()) || response.error().is_outcome_unknown())) {
+    window.record_unavailable_response();
+  } else {
+    window.record_served_response(environment_.runtime.get_time() - send_time);
+  }
+  co_return response;
+}
+
+Task<Result<Semaphore::Permit>> RangeClient::wait_for_window(const pb::RangeRequest& request, OwnerWindow& window,
+                                                             uint64_t unit_count, TimePoint deadline, bool was_held) {
+  const std::string address = find_owner_address(request);
+  Semaphore::Permit permit;
+  Condition acquired;
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    permit = co_await window.get_semaphore().acquire(unit_count);
+    acquired.notify_all();
+  });
+  for (int queued_interval_count = 0; environment_.runtime.get_time() < deadline;) {
+    const OwnerWindow::ResponseCounts previous_counts = window.get_response_counts();
+    co_await acquired.wait_for(environment_.runtime, kOwnerCheckInterval);
+    if (find_owner_address(request) != address) break;
+    if (permit) co_return permit;
+    const OwnerWindow::ResponseCounts counts = window.get_response_counts();
+    if (counts.served == previous_counts.served || counts.unavailable != previous_counts.unavailable) {
+      view_.request_refresh();  // The owner is failing or recovering, not overloaded.
+    } else if (++queued_interval_count >= kMaxQueuedIntervalCount && !was_held && may_shed_request(request)) {
+      ZS_PROBE("gateway.request_shed");
+      co_return make_error(ErrorCode::kOverloaded, "the owner of the key's range is overloaded");
+    }
+  }
+  co_return make_error(ErrorCode::kUnavailable, "its owner has a backlog of requests");
+}
+
+bool RangeClient::may_shed_request(const pb::RangeRequest& request) const {
+  return !continues_transfer(request) &&
+         active_request_count_ >
+             std::max(kGuaranteedRequestCount / gateway_thread_count_, kMinGuaranteedRequestsPerThread);
 }
 
 Task<Result<pb::RangeResponse>> RangeClient::forward_request(const pb::RangeRequest& request,
-                                                             const BufferChain& payload, std::string address) {
+                                                             const BufferChain& payload, const std::string& address) {
   std::optional<Result<WithPayload<pb::RangeResponse>>> reply;
   Condition replied;
-  auto& windows = payload.empty() ? metadata_windows_ : payload_windows_;
-  Semaphore& window = windows.try_emplace(address, kOwnerWindowBytes).first->second;
-  const uint64_t share_count = std::min<uint64_t>(gateway_thread_count_, kOwnerWindowBytes / kMinWindowBytes);
-  const uint64_t window_bytes = std::min(std::max(payload.size(), kMinRequestBytes) * share_count, kOwnerWindowBytes);
-  bool is_sent = false;
   const auto call_owner = [&]() -> Task<> {
-    Semaphore::Permit permit = window.try_acquire(window_bytes);
-    if (!permit) permit = co_await window.acquire(window_bytes);
-    is_sent = true;
     reply.emplace(
         co_await call_rpc(environment_.transport, address, kExecuteRequest, request, kForwardTimeout, payload));
     replied.notify_all();
@@ -75,7 +131,6 @@ Task<Result<pb::RangeResponse>> RangeClient::forward_request(const pb::RangeRequ
   while (true) {
     co_await replied.wait_for(environment_.runtime, kOwnerCheckInterval);
     if (reply) break;
-    if (!is_sent) co_return make_error(ErrorCode::kUnavailable, "its owner has a backlog of forwarded requests");
     if (has_moved) {
       ZS_PROBE("gateway.forward_abandoned");
       co_return make_error(ErrorCode::kUnknownOutcome, "the key's range failed over while its owner had the request");

@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_view.h"
 #include "cluster/node_environment.h"
+#include "gateway/owner_window.h"
 #include "protocol/range.pb.h"
 
 namespace zonestore {
@@ -25,17 +26,28 @@ class RangeClient {
   void set_gateway_thread_count(uint32_t count) { gateway_thread_count_ = std::max(count, 1U); }
 
  private:
-  Task<Result<pb::RangeResponse>> send_to_owner(const pb::RangeRequest& request, const BufferChain& payload);
+  // Requests without a payload have their own window, because writes may wait for free zones.
+  struct Windows {
+    OwnerWindow payloads;
+    OwnerWindow metadata;
+  };
+
+  const std::string& find_owner_address(const pb::RangeRequest& request) const;
+  Task<Result<pb::RangeResponse>> send_to_owner(const pb::RangeRequest& request, const BufferChain& payload,
+                                                TimePoint deadline, bool was_held);
+  // Errors: kOverloaded; kUnavailable if the key's owner changes or `deadline` passes.
+  Task<Result<Semaphore::Permit>> wait_for_window(const pb::RangeRequest& request, OwnerWindow& window,
+                                                  uint64_t unit_count, TimePoint deadline, bool was_held);
+  bool may_shed_request(const pb::RangeRequest& request) const;
   Task<Result<pb::RangeResponse>> forward_request(const pb::RangeRequest& request, const BufferChain& payload,
-                                                  std::string address);
+                                                  const std::string& address);
 
   NodeEnvironment environment_;
   ClusterView& view_;
   RangeHost& host_;
   uint32_t gateway_thread_count_ = 1;
-  // By owner address. Requests without a payload have their own window, because writes may wait for free zones.
-  std::map<std::string, Semaphore> payload_windows_;
-  std::map<std::string, Semaphore> metadata_windows_;
+  uint32_t active_request_count_ = 0;
+  std::map<std::string, Windows> windows_;  // By owner address.
 };
 
 }  // namespace zonestore

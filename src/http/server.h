@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "http/backlog_probe.h"
 #include "http/message.h"
 #include "runtime/event_loop.h"
 #include "runtime/tls.h"
@@ -19,6 +20,8 @@ class HttpExchange : public HttpBodyReader {
   virtual bool is_encrypted() const = 0;
   // The client's HOST:PORT. It makes a system call.
   virtual std::string get_peer_address() const = 0;
+  // Whether the request waited to be read beyond the server's `backlog_limits`. The handler should then refuse it.
+  virtual bool is_backlogged() const = 0;
 
   // Sends a complete response with one write.
   virtual Task<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) = 0;
@@ -50,6 +53,7 @@ struct HttpServerOptions {
   Duration header_timeout = 10s;
   // The longest total wait for each 4 KiB of a request body, and for the client to accept more of a response.
   Duration stall_timeout = 30s;
+  BacklogLimits backlog_limits;
 };
 
 // An HTTP/1.1 server on one EventLoop. Destruction cancels the handlers and closes the connections.

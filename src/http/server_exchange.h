@@ -12,6 +12,7 @@ struct HttpServerContext {
 
   EventLoop& loop;
   HttpServerOptions options;
+  BacklogProbe backlog_probe{loop, options.backlog_limits};
   bool is_draining = false;
   int64_t date_unix_seconds = -1;
   std::string date;
@@ -24,6 +25,7 @@ class ServerExchange final : public HttpExchange {
   const HttpHead& get_request() const override { return request_; }
   bool is_encrypted() const override { return context_.options.tls != nullptr; }
   std::string get_peer_address() const override { return stream_.get_peer_address(); }
+  bool is_backlogged() const override { return is_backlogged_; }
   Task<Result<BufferChain>> read_body() override;
   Task<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) override;
   void start_response(int status, HttpHeaders headers, std::optional<uint64_t> content_length) override;
@@ -44,6 +46,7 @@ class ServerExchange final : public HttpExchange {
   Stream& stream_;
   MessageReader& reader_;
   const HttpHead request_;
+  const bool is_backlogged_ = context_.backlog_probe.observe_request();
   bool is_continue_expected_ = false;
   bool keep_alive_ = false;
   bool is_head_sent_ = false;

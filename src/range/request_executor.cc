@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "range/object_queries.h"
+#include "range/write_rules.h"
 
 namespace zonestore {
 namespace {
@@ -24,10 +25,6 @@ bool is_unconditional_put(const pb::RangeRequest& request) {
 
 bool adds_data(const pb::RangeRequest& request) {
   return request.has_write() || request.has_begin_body() || request.has_stage_body() || request.has_create_multipart();
-}
-
-bool continues_body(const pb::RangeRequest& request) {
-  return request.has_stage_body() || request.write().body().has_upload();
 }
 
 }  // namespace

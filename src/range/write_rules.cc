@@ -52,6 +52,10 @@ Result<void> check_append_offset(uint64_t offset, const std::optional<pb::Object
   return gap;
 }
 
+bool continues_body(const pb::RangeRequest& request) {
+  return request.has_stage_body() || request.write().body().has_upload();
+}
+
 pb::Checksum append_checksum(const pb::ObjectInfo& object, const pb::Checksum& appended, uint64_t appended_size) {
   return object.size() == 0 ? appended : combine_checksums(object.checksum(), appended, appended_size);
 }

@@ -21,4 +21,7 @@ pb::Checksum append_checksum(const pb::ObjectInfo& object, const pb::Checksum& a
 // Sorts the complete parts among `uploads` by part number, and keeps the latest of each number.
 std::vector<pb::UploadInfo> select_current_parts(std::span<const pb::UploadInfo> uploads);
 
+// Whether `request` adds to a body that an earlier request began.
+bool continues_body(const pb::RangeRequest& request);
+
 }  // namespace zonestore

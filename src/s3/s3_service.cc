@@ -93,6 +93,10 @@ class S3RequestProcessor final : public S3Service {
     ZS_CO_TRY(request.parse_target());
     const Result<const Operation*> found = find_operation(request);
     if (found) request.operation_name = (*found)->name;
+    if (request.exchange.is_backlogged()) {
+      co_return make_error(ErrorCode::kOverloaded,
+                           "the gateway is overloaded: requests arrive faster than it reads them");
+    }
     ZS_CO_TRY(request.ticket.check_request_limit());
     const bool is_preflight = request.http.method == "OPTIONS";
     if (!is_preflight) {

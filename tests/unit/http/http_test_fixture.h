@@ -23,7 +23,7 @@ class HttpTestFixture : public LoopbackTest {
     if (target == "/no-response") co_return;
     if (target == "/block") co_await unblocked.wait();
     Result<void> result;
-    if (target == "/reject") {
+    if (target == "/reject" || exchange.is_backlogged()) {
       result = co_await exchange.send_response(403, {}, Buffer::copy_from("rejected"));
     } else if (target == "/chunked" || target == "/truncated") {
       exchange.start_response(200, {}, target == "/chunked" ? std::nullopt : std::optional(100));

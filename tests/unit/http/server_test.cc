@@ -144,6 +144,26 @@ TEST_F(HttpServerTest, RefusesConnectionsAboveLimit) {
   EXPECT_THAT(exchange_text("GET / HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 200"));
 }
 
+TEST_F(HttpServerTest, ReportsOnlyTheEndOfALongBacklog) {
+  constexpr size_t kStreamCount = 400;
+  options.backlog_limits = {.max_delay = 0s, .max_request_count = 100};
+  std::vector<std::unique_ptr<Stream>> streams;
+  while (streams.size() < kStreamCount) {
+    streams.push_back(send_text("HEAD / HTTP/1.1\r\n\r\n"));
+    ASSERT_THAT(read_text(*streams.back(), "\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+  }
+  const auto send_requests = [&]() -> Task<> {
+    for (const auto& stream : streams) {
+      require_value(co_await stream->write_all(Buffer::copy_from("HEAD / HTTP/1.1\r\n\r\n"), kTestTimeout));
+    }
+  };
+  loop.run_task(send_requests());
+  const auto is_served = [&](const auto& stream) { return read_text(*stream, "\r\n\r\n").starts_with("HTTP/1.1 200"); };
+  EXPECT_THAT(std::ranges::count_if(streams, is_served), AllOf(testing::Ge(100), testing::Lt(300)));
+  write_text(*streams.front(), "HEAD / HTTP/1.1\r\n\r\n");
+  EXPECT_TRUE(is_served(streams.front()));
+}
+
 TEST_F(HttpServerTest, DrainClosesIdleConnectionsAndFinishesRequests) {
   const auto idle = send_text("");
   auto active = send_text("GET /block HTTP/1.1\r\n\r\n");

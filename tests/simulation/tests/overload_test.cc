@@ -1,0 +1,57 @@
+#include "simulation/tests/scenario_fixture.h"
+
+namespace zonestore::simulation {
+namespace {
+
+class OverloadTest : public ScenarioTest {
+ protected:
+  static constexpr size_t kExcessiveRequestCount = 6000;
+
+  OverloadTest() {
+    append_chunks(1);
+    for (Node* target : cluster.get_nodes(Role::kTarget)) {
+      DriveFaults& faults = target->drives.front().get_faults();
+      faults.min_latency = faults.max_latency = 20ms;
+    }
+  }
+
+  // Sends the PUTs at once through a gateway that is not their owner. Returns the latency of each refused one.
+  std::vector<Duration> put_objects(size_t count) {
+    const CallOptions options{.gateway = &get_gateway(/*is_owner=*/false)};
+    const Runtime& runtime = cluster.get_client_process();
+    const TimePoint start_time = runtime.get_time();
+    std::vector<Duration> refusal_latencies;
+    const auto put_object = [&](size_t index) -> Task<Outcome> {
+      const Request request{.kind = RequestKind::kPut, .body = make_body(client.allocate_id(), 16)};
+      const Response response = co_await client.execute_request({kMainBucket, std::to_string(index)}, request, options);
+      if (response.error && response.error->code == ErrorCode::kOverloaded) {
+        refusal_latencies.push_back(runtime.get_time() - start_time);
+      }
+      co_return response.outcome;
+    };
+    std::vector<Task<Outcome>> requests;
+    while (requests.size() < count) requests.push_back(put_object(requests.size()));
+    success_count = std::ranges::count(run_task(when_all(std::move(requests))), Outcome::kSucceeded);
+    return refusal_latencies;
+  }
+
+  size_t success_count = 0;
+};
+
+TEST_F(OverloadTest, RefusesOnlyTheExcessAndDoesSoPromptly) {
+  const std::vector<Duration> refusal_latencies = put_objects(kExcessiveRequestCount);
+  ASSERT_FALSE(refusal_latencies.empty());
+  EXPECT_LT(std::ranges::max(refusal_latencies), 450ms);
+  EXPECT_GE(success_count, 512);
+  EXPECT_EQ(success_count + refusal_latencies.size(), kExcessiveRequestCount);
+  EXPECT_EQ(run_task(read_all_objects(60s)).size(), success_count + 1);
+}
+
+TEST_F(OverloadTest, HoldsABacklogDuringFailover) {
+  get_gateway(/*is_owner=*/true).process.pause_process();
+  EXPECT_EQ(put_objects(kExcessiveRequestCount).size(), 0);
+  EXPECT_GT(success_count, kExcessiveRequestCount / 2);
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
