@@ -12,6 +12,8 @@ constexpr size_t kMinBodyProgressBytes = 4096;
 // At most this many connections above the limit are being sent status 503. Further ones are closed at once.
 constexpr size_t kMaxRefusedConnections = 256;
 constexpr Duration kLingerSilenceTimeout = 2s;
+// By default the kernel accepts 4 MiB for a client that reads nothing, which then looks fast and gets read-ahead.
+constexpr int kMaxUnsentBytes = 128 << 10;
 
 int get_error_status(ErrorCode code) {
   switch (code) {
@@ -37,6 +39,7 @@ class HttpServerImpl final : public HttpServer {
     const auto accept = [this](std::unique_ptr<Stream> stream) { scope_.spawn(track_connection(std::move(stream))); };
     const HttpServerOptions& options = context_.options;
     ZS_ASSIGN(listener_, Listener::listen(context_.loop, options.listen_address, options.reuse_port, accept));
+    listener_->limit_unsent_bytes(kMaxUnsentBytes);
     address_ = listener_->get_address();
     return {};
   }
@@ -61,6 +64,7 @@ class HttpServerImpl final : public HttpServer {
   struct Connection : ListHook {
     bool is_admitted = false;
     bool is_idle = false;
+    std::string peer_address;  // Empty until a handler asks for it.
     TaskScope scope;
   };
 
@@ -102,12 +106,13 @@ class HttpServerImpl final : public HttpServer {
   }
 
   // Returns whether another request may follow.
-  Task<bool> serve_request(const Connection& connection, Stream& stream, MessageReader& reader) {
+  Task<bool> serve_request(Connection& connection, Stream& stream, MessageReader& reader) {
     auto head = co_await reader.read_head(HttpMessageType::kRequest, get_deadline(context_.options.header_timeout));
     if (!connection.is_admitted) {
       head = make_error(ErrorCode::kOverloaded, "server is at max_connections={}", context_.options.max_connections);
     }
-    ServerExchange exchange(context_, stream, reader, head ? std::move(*head) : HttpHead{.keep_alive = false});
+    ServerExchange exchange(context_, stream, reader, connection.peer_address,
+                            head ? std::move(*head) : HttpHead{.keep_alive = false});
     if (head) {
       co_await handler_(exchange);
     } else if (!co_await exchange.send_error(get_error_status(head.error().code), head.error().message)) {

@@ -18,8 +18,8 @@ class HttpExchange : public HttpBodyReader {
  public:
   virtual const HttpHead& get_request() const = 0;
   virtual bool is_encrypted() const = 0;
-  // The client's HOST:PORT. It makes a system call.
-  virtual std::string get_peer_address() const = 0;
+  // The client's HOST:PORT.
+  virtual std::string_view get_peer_address() const = 0;
   // Whether the request waited to be read beyond the server's `backlog_limits`. The handler should then refuse it.
   virtual bool is_backlogged() const = 0;
 

@@ -29,11 +29,21 @@ const std::string& HttpServerContext::get_date() {
   return date;
 }
 
-ServerExchange::ServerExchange(HttpServerContext& context, Stream& stream, MessageReader& reader, HttpHead request)
-    : context_(context), stream_(stream), reader_(reader), request_(std::move(request)) {
+ServerExchange::ServerExchange(HttpServerContext& context, Stream& stream, MessageReader& reader,
+                               std::string& cached_peer_address, HttpHead request)
+    : context_(context),
+      stream_(stream),
+      reader_(reader),
+      cached_peer_address_(cached_peer_address),
+      request_(std::move(request)) {
   const std::string_view expectation = request_.find_header("expect").value_or("");
   is_continue_expected_ =
       !request_.is_http_1_0 && absl::EqualsIgnoreCase({expectation.data(), expectation.size()}, "100-continue");
+}
+
+std::string_view ServerExchange::get_peer_address() const {
+  if (cached_peer_address_.empty()) cached_peer_address_ = stream_.get_peer_address();
+  return cached_peer_address_;
 }
 
 Task<Result<BufferChain>> ServerExchange::read_body() {

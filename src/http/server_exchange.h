@@ -20,11 +20,12 @@ struct HttpServerContext {
 
 class ServerExchange final : public HttpExchange {
  public:
-  ServerExchange(HttpServerContext& context, Stream& stream, MessageReader& reader, HttpHead request);
+  ServerExchange(HttpServerContext& context, Stream& stream, MessageReader& reader, std::string& cached_peer_address,
+                 HttpHead request);
 
   const HttpHead& get_request() const override { return request_; }
   bool is_encrypted() const override { return context_.options.tls != nullptr; }
-  std::string get_peer_address() const override { return stream_.get_peer_address(); }
+  std::string_view get_peer_address() const override;
   bool is_backlogged() const override { return is_backlogged_; }
   Task<Result<BufferChain>> read_body() override;
   Task<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) override;
@@ -45,6 +46,7 @@ class ServerExchange final : public HttpExchange {
   HttpServerContext& context_;
   Stream& stream_;
   MessageReader& reader_;
+  std::string& cached_peer_address_;
   const HttpHead request_;
   const bool is_backlogged_ = context_.backlog_probe.observe_request();
   bool is_continue_expected_ = false;

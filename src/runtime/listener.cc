@@ -1,5 +1,8 @@
 #include "runtime/listener.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include <deque>
 #include <map>
 
@@ -75,6 +78,10 @@ Listener::Listener(EventLoop& loop, FileDescriptor socket, ConnectionCallback on
 }
 
 Listener::~Listener() { ListenerRegistry::get_instance().remove_member(address_, mailbox_); }
+
+void Listener::limit_unsent_bytes(int byte_count) {
+  setsockopt(socket_.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &byte_count, sizeof(byte_count));
+}
 
 Task<> Listener::accept_connections() {
   for (uint64_t attempt_count = 1;; ++attempt_count) {

@@ -24,6 +24,9 @@ class Listener {
   const std::string& get_address() const { return address_; }
   // See Stream::prioritize_events(). It does not apply to the accepted streams.
   void prioritize_events() { watcher_.prioritize_events(); }
+  // Writes to streams that are accepted from now on wait while the kernel holds `byte_count` unsent bytes. Bytes in
+  // flight do not count, so it does not limit the throughput of a long path.
+  void limit_unsent_bytes(int byte_count);
 
  private:
   Listener(EventLoop& loop, FileDescriptor socket, ConnectionCallback on_connection);

@@ -79,7 +79,7 @@ class FakeExchange : public HttpExchange {
   const HttpHead& get_request() const override { return head_; }
   bool is_encrypted() const override { return false; }
   bool is_backlogged() const override { return false; }
-  std::string get_peer_address() const override { return "127.0.0.1:1"; }
+  std::string_view get_peer_address() const override { return "127.0.0.1:1"; }
   Task<Result<BufferChain>> read_body() override { co_return std::exchange(unread_body_, {}); }
   Task<Result<void>> send_response(int /*status*/, HttpHeaders /*headers*/, BufferChain body) override {
     return write_body(std::move(body));
