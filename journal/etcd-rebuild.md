@@ -53,3 +53,46 @@ Roots change rarely on an idle cluster, so a snapshot can have every root curren
 definitions with etcd would find that, but no bucket answer would be safe until every range had finished. Instead the first range
 logs one catalog version, and each answer from the catalog compares it with etcd's. The cost is one range request and three etcd
 reads per bucket operation or NoSuchBucket answer, and that those need the first range. Object requests do not.
+
+## Epochs that the zones do not record
+
+Three of 100,000 seeds failed in or after a rebuild, and one lost data ([simulation.md](simulation.md)). The first fix covered only
+that seed's orphan. The cause was general: recovery stores its decisions in the root, resets follow from them, and a rebuild that
+sees no trace of that epoch decides again. Listing every decision and every reset gave these cases. Each has a scenario in
+`unrecorded_epoch_test.cc` that failed before its fix. Random seeds had found only three of them.
+
+| Recovery | Then a rebuild | Seed | Fix |
+|---|---|---|---|
+| Dropped a GC move, and reset its destination | Replayed it, and lost acknowledged data | 67161 | Retain survivor segments and repair copies |
+| Moved durable deletes into the root, and reset their zones | Brought a deleted object back, or refused at the gap | 5182 | Inline only records that need a rewrite, and keep their sources |
+| Inlined a delete that had one copy, and reset the object's chunks | Missed the delete, and listed an object without data | | Retain all chunks |
+| Rewrote a chunk, and reset its source | Chose an uninstalled manifest that referred to the source, and lost acknowledged data | | A later epoch's copy of a record disqualifies the manifests that contain it |
+| Wrote one copy of a manifest, which was then damaged | Refused | 69337 | Take the previous manifest |
+| (None) | Declared a damaged, partly stored record committed, so the range never served | | Read those records first |
+
+A wrong guess: that an epoch is recorded once its first record commits. The next recovery drops a first record that nothing
+follows, and resets its zone, so it takes a second record or an installed manifest.
+
+Considered and not built:
+
+- **The rebuild skips a move whose destination is missing.** A reset that reached two of three replicas looks like two failed drives.
+- **Targets store the decision in their superblock before a reset.** It would work with no free zone and two failure domains, but a
+  full superblock zone needs a free zone itself, and the entries would need their own garbage collection.
+- **No reset at all until the epoch is recorded.** The zones of failed rounds are often those that the first record needs.
+
+The price: a range that fails over with no free zone at all can no longer free its last log zone. In 6,000 seeds that fill the
+cluster to 85% or more, as many as 40,000 ordinary seeds contain, none then failed.
+
+## Repair next to a target of unknown failure domain
+
+A target that is missing at a rebuild is registered without its failure domain. In seed 59026 repair replaced a readable replica
+by one in that domain. It now replaces the unknown target's replica first. With two such targets a collision is still possible, so
+repair also replaces the second of two replicas in one domain.
+
+## Silent targets after a restore
+
+The restore check gave up after 5 s, and a scenario showed that the range then served an old object and later reset the newer
+zones. If the only newer segment is on three silent targets, no other node differs from a cluster that was not restored, so no
+bounded wait is safe. Always waiting would let three failed targets of 320 stop every failover and planned move. The wait is
+therefore unbounded only if no target that answers has run since the range last served, which the restore procedure guarantees.
+Exempting lost targets would only have delayed the wrong answer by the grace period, so the exemption needs an operator's drain.

@@ -139,10 +139,10 @@ At 9538848, three seeds failed, all in or after a rebuild of etcd.
 - **67161 lost data.** With two writable failure domains, a recovery dropped uncommitted GC moves, and its own first record could not
   commit. It then reset their destination as an orphan, proving ownership by a read barrier. The rebuild saw no trace of that epoch and
   replayed the moves, and GC released the originals. Orphaned copies of earlier epochs now stay until the epoch's first record commits.
-  The chain is inferred from the index's locations and the replicas' states; the seed passes with the fix. Not closed: a destination
-  that the segment table already lists, with no other live chunk, can still be released in that state.
-- **59026 is open.** After the rebuild, repair reset an intact replica while its new copy shared a failure domain with a damaged one,
+  The chain is inferred from the index's locations and the replicas' states; the seed passes with the fix.
+- **59026.** After the rebuild, repair reset an intact replica while its new copy shared a failure domain with a damaged one,
   which left two intact copies. With that check disabled the seed ends with all data.
-- **69337 is open, and not diagnosed.** The rebuild stopped because it found no intact replica of a checkpoint record.
-- **5182 is open, and not diagnosed.** It fails only with the fix for 67161: the rebuild refuses, because the reachable log ends
-  below a committed LSN.
+- **69337.** The rebuild stopped because it found no intact replica of a checkpoint record.
+- **5182** failed only with the fix for 67161: the rebuild refused, because the reachable log ended below a committed LSN.
+
+[etcd-rebuild.md](etcd-rebuild.md#epochs-that-the-zones-do-not-record) has the causes and the fixes.
