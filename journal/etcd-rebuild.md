@@ -70,6 +70,9 @@ sees no trace of that epoch decides again. Listing every decision and every rese
 | Wrote one copy of a manifest, which was then damaged | Refused | 69337 | Take the previous manifest |
 | (None) | Declared a damaged, partly stored record committed, so the range never served | | Read those records first |
 
+Random runs now fail over with failing appends before three in ten losses of etcd. With the retention removed (the planted bug
+`reset_before_epoch_recorded`), the 13th seed with `--rebuilds` loses data.
+
 A wrong guess: that an epoch is recorded once its first record commits. The next recovery drops a first record that nothing
 follows, and resets its zone, so it takes a second record or an installed manifest.
 
