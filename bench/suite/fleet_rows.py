@@ -107,5 +107,7 @@ def measure_file_drives(testbed: Testbed) -> list[Figure]:
             [phase] = list_phases(testbed.run_load(cluster, "fleet", cleanup=True, **options, **workload))
             bandwidth = sum(phase["server"]["drive_written_bytes"].values()) / phase["duration_s"]
             figures.append(Figure(f"{name}: drive writes against fio", 100 * bandwidth / disk_bandwidth, "%", None, 70))
+            bandwidth += sum(phase["server"]["drive_read_bytes"].values()) / phase["duration_s"]
+            figures.append(Figure(f"{name}: drive writes and reads against fio", 100 * bandwidth / disk_bandwidth, "%"))
             figures.append(describe_cpu(f"{name}: append", phase))
     return figures

@@ -9,7 +9,8 @@ namespace zonestore::bench {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OperationStatistics, bytes, latency_histogram, first_byte_histogram)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimelineInterval, count, latency_sum_us, max_latency_us, longest_wait_us,
                                    written_bytes, read_bytes, retry_count, error_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerUsage, cpu_seconds, resident_bytes, drive_written_bytes, gc_copy_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerUsage, cpu_seconds, resident_bytes, drive_written_bytes, drive_read_bytes,
+                                   gc_copy_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseStatistics, name, offered_rate, start_unix_s, duration_s, client_cpu_seconds,
                                    unsent_count, violation_count, operations, retry_causes, messages, timeline, server)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, workload, primary_operation, p99_limit_ms, timeline_interval_s, options,

@@ -65,8 +65,8 @@ Task<ServerSample> sample_servers(EventLoop* loop, std::vector<ServerProcess> pr
 ServerUsage subtract_samples(const ServerSample& end, const ServerSample& start) {
   ServerUsage total;
   const auto add_counters = [&total](const ServerUsage& usage, double sign) {
-    for (const auto member :
-         {&ServerUsage::cpu_seconds, &ServerUsage::drive_written_bytes, &ServerUsage::gc_copy_bytes}) {
+    for (const auto member : {&ServerUsage::cpu_seconds, &ServerUsage::drive_written_bytes,
+                              &ServerUsage::drive_read_bytes, &ServerUsage::gc_copy_bytes}) {
       for (const auto& [name, value] : usage.*member) (total.*member)[name] += sign * value;
     }
   };
@@ -85,6 +85,8 @@ void parse_target_metrics(std::string_view text, ServerUsage& usage) {
     if (!absl::SimpleAtod(line.substr(line.rfind(' ') + 1), &value)) continue;
     if (line.starts_with("zonestore_drive_written_bytes_total{")) {
       usage.drive_written_bytes[get_label(line, "kind")] += value;
+    } else if (line.starts_with("zonestore_drive_read_bytes_total")) {
+      usage.drive_read_bytes["total"] += value;
     } else if (line.starts_with("zonestore_copy_bytes_total{") && get_label(line, "purpose") == "gc") {
       usage.gc_copy_bytes[get_label(line, "source")] += value;
     }

@@ -36,6 +36,7 @@ struct ServerUsage {
   NamedValues cpu_seconds;          // By role.
   NamedValues resident_bytes;       // By role, at the end.
   NamedValues drive_written_bytes;  // By kind.
+  NamedValues drive_read_bytes;     // One entry, `total`.
   NamedValues gc_copy_bytes;        // By source.
 };
 

@@ -7,10 +7,10 @@
 #include <map>
 #include <set>
 
+#include "base/io_buffer_pool.h"
 #include "drive/async_file.h"
 #include "drive/drive_file.h"
 #include "drive/emulated_drive.h"
-#include "base/io_buffer_pool.h"
 
 namespace zonestore {
 namespace {
@@ -65,6 +65,7 @@ class FileDrive final : public EmulatedDrive {
     co_return pages.slice(offset - start, length);
   }
 
+  bool has_volatile_write_cache() const override { return false; }
   Task<Result<void>> flush_writes() override { co_return write_status_; }
 
   Task<Result<void>> finish_zone(ZoneId zone_id) override {

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/file_descriptor.h"
-#include "drive/emulated_drive.h"
 #include "base/huge_pages.h"
+#include "drive/emulated_drive.h"
 
 namespace zonestore {
 namespace {
@@ -35,6 +35,7 @@ class MemoryDrive final : public EmulatedDrive {
     co_return zones_[zone_id].slice(offset, length);
   }
 
+  bool has_volatile_write_cache() const override { return false; }
   Task<Result<void>> flush_writes() override { co_return {}; }
   Task<Result<void>> finish_zone(ZoneId zone_id) override { co_return table_.finish_zone(zone_id); }
   Task<Result<void>> reset_zone(ZoneId zone_id) override { co_return table_.reset_zone(zone_id); }

@@ -78,6 +78,8 @@ class SimulatedMedia::Drive final : public EmulatedDrive {
     co_return output;
   }
 
+  bool has_volatile_write_cache() const override { return true; }
+
   Task<Result<void>> flush_writes() override {
     const uint64_t sequence = state_.completed_sequence;
     ZS_CO_TRY(co_await delay_command(draw_latency()));

@@ -65,6 +65,8 @@ class ZonedDrive {
   // after a reset.
   virtual Task<Result<Buffer>> read_from_zone(ZoneId zone_id, uint64_t offset, size_t length) = 0;
 
+  // If false, a command is durable when it completes, and flush_writes() only reports whether the drive has failed.
+  virtual bool has_volatile_write_cache() const = 0;
   // Makes every append, finish and reset that completed before this call durable across power loss.
   virtual Task<Result<void>> flush_writes() = 0;
 

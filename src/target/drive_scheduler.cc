@@ -39,11 +39,12 @@ Task<Result<uint64_t>> DriveScheduler::append_to_zone(ZoneId zone_id, BufferChai
   const bool is_urgent = kind == WriteKind::kLog || kind == WriteKind::kMetadata;
   const IoPriority priority = is_urgent ? IoPriority::kLog : IoPriority::kBackground;
   const size_t size = data.size();
-  co_await admit_bytes(priority, size);
+  if (!try_skip_queue(priority, size)) co_await wait_in_queue(priority, size);
   const TimePoint start_time = context_.runtime.get_time();
   write_latency_.start_command(start_time);
   Result<uint64_t> offset = co_await run_command(1, [&] { return drive_.append_to_zone(zone_id, std::move(data)); });
   write_latency_.end_command(start_time, context_.runtime.get_time());
+  if (!drive_.has_volatile_write_cache()) observe_durable_write(start_time);
   release_bytes(priority, size);
   ++change_count_;
   if (offset) context_.metrics.count_written_bytes(kind, size);
@@ -56,7 +57,7 @@ Task<Result<Buffer>> DriveScheduler::read_from_zone(ZoneId zone_id, uint64_t off
     co_return make_error(ErrorCode::kOverloaded, "drive={} has queued_read_bytes={}", drive_.get_name(),
                          get_queue(priority).queued_bytes);
   }
-  co_await admit_bytes(priority, length);
+  if (!try_skip_queue(priority, length)) co_await wait_in_queue(priority, length);
   Result<Buffer> bytes =
       co_await run_command(kMaxAttemptCount, [&] { return drive_.read_from_zone(zone_id, offset, length); });
   release_bytes(priority, length);
@@ -65,6 +66,7 @@ Task<Result<Buffer>> DriveScheduler::read_from_zone(ZoneId zone_id, uint64_t off
 }
 
 Task<Result<void>> DriveScheduler::flush_writes() {
+  if (!needs_flush()) co_return {};
   // A flush that is already running does not cover the caller's writes.
   const uint64_t required_flush_count = started_flush_count_ + 1;
   while (status_ && completed_flush_count_ < required_flush_count) {
@@ -78,7 +80,7 @@ Task<Result<void>> DriveScheduler::flush_writes() {
     const Result<void> flushed = co_await run_command(1, [&] { return drive_.flush_writes(); });
     write_latency_.end_command(start_time, context_.runtime.get_time());
     if (!flushed) fail_drive(flushed.error());
-    context_.metrics.flush_seconds.Observe(to_seconds(context_.runtime.get_time() - start_time));
+    observe_durable_write(start_time);
     ++completed_flush_count_;
     flush_completed_.notify_all();
   }
@@ -90,6 +92,12 @@ Task<Result<void>> DriveScheduler::manage_zone(Task<Result<void>> (ZonedDrive::*
   ++change_count_;
   if (has_error(result, ErrorCode::kIoError)) fail_drive(result.error());
   co_return result;
+}
+
+void DriveScheduler::observe_durable_write(TimePoint start_time) const {
+  const Duration duration = context_.runtime.get_time() - start_time;
+  // A memory drive's commands complete before the clock advances.
+  if (duration > Duration::zero()) context_.metrics.flush_seconds.Observe(to_seconds(duration));
 }
 
 void DriveScheduler::fail_drive(const Error& cause) {
@@ -116,9 +124,8 @@ bool DriveScheduler::try_admit_bytes(IoPriority priority, size_t size) {
   return true;
 }
 
-Task<> DriveScheduler::admit_bytes(IoPriority priority, size_t size) {
+Task<> DriveScheduler::wait_in_queue(IoPriority priority, size_t size) {
   PriorityQueue& queue = get_queue(priority);
-  if (queue.commands.empty() && try_admit_bytes(priority, size)) co_return;
   QueuedCommand command;
   command.size = size;
   queue.commands.push_back(command);

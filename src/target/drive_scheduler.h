@@ -24,6 +24,8 @@ class DriveScheduler {
   Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data, WriteKind kind);
   // Errors: also kOverloaded.
   Task<Result<Buffer>> read_from_zone(ZoneId zone_id, uint64_t offset, size_t length, IoPriority priority);
+  // After an error, a flush also tests whether the drive has failed.
+  bool needs_flush() const { return drive_.has_volatile_write_cache() || has_recent_error() || !status_; }
   // Concurrent callers share one flush. A failed flush fails the drive.
   Task<Result<void>> flush_writes();
   Task<Result<void>> finish_zone(ZoneId zone_id) { return manage_zone(&ZonedDrive::finish_zone, zone_id); }
@@ -58,7 +60,11 @@ class DriveScheduler {
 
   PriorityQueue& get_queue(IoPriority priority) { return queues_.at(std::to_underlying(priority)); }
   bool try_admit_bytes(IoPriority priority, size_t size);
-  Task<> admit_bytes(IoPriority priority, size_t size);
+  bool try_skip_queue(IoPriority priority, size_t size) {
+    return get_queue(priority).commands.empty() && try_admit_bytes(priority, size);
+  }
+  Task<> wait_in_queue(IoPriority priority, size_t size);
+  void observe_durable_write(TimePoint start_time) const;
   void release_bytes(IoPriority priority, size_t size);
   template <typename Function>
   std::invoke_result_t<Function> run_command(int max_attempt_count, Function start_command);

@@ -106,8 +106,8 @@ DriveStore::AllocationScore DriveStore::get_allocation_score(WriteKind kind) con
 }
 
 std::shared_ptr<StoredReplica> DriveStore::find_replica(uint64_t replica_id) const {
-  const auto replica = replicas_.find(replica_id);
-  return replica == replicas_.end() ? nullptr : replica->second;
+  const auto replica = replica_index_.find(replica_id);
+  return replica == replica_index_.end() ? nullptr : replica->second;
 }
 
 pb::ReplicaLoss DriveStore::get_replica_loss(uint64_t replica_id, uint64_t boot_id) const {
@@ -128,6 +128,7 @@ std::shared_ptr<StoredReplica> DriveStore::insert_replica(const pb::ReplicaHeade
   replica->header = header;
   replica->boot_id = boot_id;
   replicas_[header.replica_id()] = replica;
+  replica_index_[header.replica_id()] = replica;
   return replica;
 }
 
@@ -255,6 +256,7 @@ Task<Result<void>> DriveStore::reset_replica(std::shared_ptr<StoredReplica> repl
   if (std::exchange(replica->is_removed, true)) co_return {};
   seal_replica(replica);
   replicas_.erase(replica->header.replica_id());
+  replica_index_.erase(replica->header.replica_id());
   co_await replica->wait_for_appends();
   if (!replica->zone) {
     --unbound_replica_count_;

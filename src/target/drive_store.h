@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <memory>
 #include <span>
@@ -103,7 +104,8 @@ class DriveStore {
   bool is_inspected_ = false;
 
   ReplicaMap replicas_;
-  ReplicaMap open_replicas_;  // Unsealed, with a zone.
+  absl::flat_hash_map<uint64_t, std::shared_ptr<StoredReplica>> replica_index_;  // The same entries, for lookups.
+  ReplicaMap open_replicas_;                                                     // Unsealed, with a zone.
   uint32_t unbound_replica_count_ = 0;
   uint32_t pending_replica_count_ = 0;  // Unsealed, without a zone.
   uint32_t finishing_zone_count_ = 0;

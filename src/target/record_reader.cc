@@ -60,7 +60,12 @@ Task<Result<void>> read_records(std::span<ZoneRecordRead> reads, IoPriority prio
   const ReplicaZone* unreadable_zone = nullptr;
   for (ZoneRecordRead& read : reads) {
     if (!read.zone || read.zone.get() == unreadable_zone) continue;
-    const Result<std::optional<RecordSpan>> found = co_await read.zone->find_record(read.record_number, priority);
+    Result<std::optional<RecordSpan>> found;
+    if (const auto offsets = read.zone->get_cached_offsets()) {
+      found = offsets->find_record(read.record_number);
+    } else {
+      found = co_await read.zone->find_record(read.record_number, priority);
+    }
     if (!found) {
       unreadable_zone = read.zone.get();
     } else if (const std::optional<RecordSpan>& span = *found) {

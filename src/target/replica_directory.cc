@@ -18,9 +18,11 @@ constexpr size_t kMaxReplicaHeaderSize = kMaxZoneHeaderSize - 512;
 
 pb::TargetSpace ReplicaDirectory::get_space() const {
   pb::TargetSpace space;
+  uint32_t max_latency_ms = 0;
   for (const auto& drive : drives_) {
     if (!drive->is_healthy()) continue;
     const auto latency_ms = static_cast<uint32_t>(drive->get_scheduler().get_write_latency() / 1ms);
+    max_latency_ms = std::max(max_latency_ms, latency_ms);
     if (space.total_zone_count() == 0 || latency_ms < space.write_latency_ms()) space.set_write_latency_ms(latency_ms);
     space.set_free_zone_count(space.free_zone_count() + drive->get_free_zone_count());
     space.set_total_zone_count(space.total_zone_count() + drive->get_total_zone_count());
@@ -31,6 +33,7 @@ pb::TargetSpace ReplicaDirectory::get_space() const {
   }
   const Duration slow_latency =
       std::max<Duration>(kSlowWriteLatency, kSlowLatencyRatio * 1ms * space.write_latency_ms());
+  if (max_latency_ms * 1ms < slow_latency) return space;
   for (const auto& drive : drives_) {
     if (!drive->is_healthy() || drive->get_scheduler().get_write_latency() < slow_latency) continue;
     space.add_slow_drive_ids(drive->get_drive_id());

@@ -60,7 +60,7 @@ Task<Result<void>> ReplicaZone::write_records(std::span<ZoneRecord> records, Wri
     unsettled_write_indexes_.insert(first_write_index);
     std::vector<BufferChain> appends =
         join_appends(builder.take_appends(), scheduler_.get_geometry().max_append_bytes, batch);
-    const Result<std::vector<uint64_t>> offsets =
+    const Result<Offsets> offsets =
         co_await (is_packed ? write_packed_run(std::move(appends), kind) : write_appends(std::move(appends), kind));
     for (const auto& [record, position] : batch) in_flight_record_numbers_.erase(record->fields.record_number);
     batch_ended_.notify_all();
@@ -107,28 +107,29 @@ uint32_t ReplicaZone::get_durable_count() const {
   return unsettled_write_indexes_.empty() ? next_write_index_ : *unsettled_write_indexes_.begin();
 }
 
-Task<Result<std::vector<uint64_t>>> ReplicaZone::write_appends(std::vector<BufferChain> appends, WriteKind kind) {
-  std::vector<Task<Result<uint64_t>>> writes;
-  writes.reserve(appends.size());
-  for (BufferChain& append : appends) writes.push_back(scheduler_.append_to_zone(zone_id_, std::move(append), kind));
-  std::vector<uint64_t> offsets;
-  if (writes.size() == 1) {
+Task<Result<ReplicaZone::Offsets>> ReplicaZone::write_appends(std::vector<BufferChain> appends, WriteKind kind) {
+  Offsets offsets;
+  if (appends.size() == 1) {
     // Starting it now, not from the ready queue, copies the payload while its checksum has left it in the cache.
-    ZS_CO_ASSIGN(offsets.emplace_back(), co_await writes.front());
+    ZS_CO_ASSIGN(offsets.emplace_back(),
+                 co_await scheduler_.append_to_zone(zone_id_, std::move(appends.front()), kind));
   } else {
+    std::vector<Task<Result<uint64_t>>> writes;
+    writes.reserve(appends.size());
+    for (BufferChain& append : appends) writes.push_back(scheduler_.append_to_zone(zone_id_, std::move(append), kind));
     for (const Result<uint64_t>& offset : co_await when_all(std::move(writes))) {
       ZS_CO_ASSIGN(offsets.emplace_back(), offset);
     }
   }
   ZS_PROBE("target.records_written");
-  ZS_CO_TRY(co_await scheduler_.flush_writes());
+  if (scheduler_.needs_flush()) ZS_CO_TRY(co_await scheduler_.flush_writes());
   co_return offsets;
 }
 
 // The drive picks each offset, so appends are contiguous only if no other is in flight in the zone.
-Task<Result<std::vector<uint64_t>>> ReplicaZone::write_packed_run(std::vector<BufferChain> appends, WriteKind kind) {
+Task<Result<ReplicaZone::Offsets>> ReplicaZone::write_packed_run(std::vector<BufferChain> appends, WriteKind kind) {
   Semaphore::Permit permit = co_await packed_run_mutex_.acquire();
-  std::vector<uint64_t> offsets;
+  Offsets offsets;
   uint64_t end_offset = 0;
   for (BufferChain& append : appends) {
     const size_t size = append.size();

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <boost/container/small_vector.hpp>
 #include <memory>
 #include <optional>
 #include <span>
@@ -42,6 +43,8 @@ class ReplicaZone {
   Task<Result<std::shared_ptr<const ZoneSummary>>> get_summary(IoPriority priority);
   // Omits the records that are no longer intact, and is then marked as damaged. Requires: no append is in flight.
   Task<Result<std::shared_ptr<const ZoneSummary>>> get_verified_summary();
+  // Null unless the zone has a footer and was used recently.
+  std::shared_ptr<const OffsetTable> get_cached_offsets() { return cached_offsets_.get_value(); }
   Task<Result<std::optional<RecordSpan>>> find_record(uint32_t record_number, IoPriority priority);
   // A media error marks the replica as damaged.
   Task<Result<Buffer>> read_bytes(uint64_t offset, size_t length, IoPriority priority);
@@ -56,11 +59,13 @@ class ReplicaZone {
   void mark_removed() { is_removed_ = true; }
 
  private:
+  using Offsets = boost::container::small_vector<uint64_t, 1>;
+
   Result<void> reserve_capacity(std::span<const ZoneRecord> records, RecordLayout layout);
   bool has_record(uint32_t record_number) const;
   uint32_t get_durable_count() const;
-  Task<Result<std::vector<uint64_t>>> write_appends(std::vector<BufferChain> appends, WriteKind kind);
-  Task<Result<std::vector<uint64_t>>> write_packed_run(std::vector<BufferChain> appends, WriteKind kind);
+  Task<Result<Offsets>> write_appends(std::vector<BufferChain> appends, WriteKind kind);
+  Task<Result<Offsets>> write_packed_run(std::vector<BufferChain> appends, WriteKind kind);
   Task<Result<void>> verify_duplicates(std::span<const ZoneRecord> records);
 
   Result<void> check_not_removed() const;
