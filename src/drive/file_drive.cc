@@ -42,24 +42,22 @@ class FileDrive final : public EmulatedDrive {
 
   Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data) override {
     ZS_CO_ASSIGN(const uint64_t offset, table_.reserve_append(zone_id, data.size()));
-    ZoneWriter& writer = writers_[zone_id];
-    if (writer.batches.empty() || writer.batches.back()->pages.size() >= kMaxBatchBytes) {
-      writer.batches.push_back(std::make_shared<WriteBatch>(align_down(offset, kDriveFilePageSize)));
-    }
-    const std::shared_ptr<WriteBatch> batch = writer.batches.back();
-    batch->end = offset + data.size();
-    // The new pages replace the one with the previous end marker.
-    batch->pages = batch->pages.take_prefix(align_down(offset, kDriveFilePageSize) - batch->start);
-    batch->pages.append(copy_to_pages(writer.partial_page, std::exchange(data, {}), zone_id, batch->end));
-    if (!std::exchange(writer.is_running, true)) scope_.spawn(write_batches(zone_id, writer));
-    co_await batch->completed.wait();
-    ZS_CO_TRY(write_status_);
+    std::shared_ptr<WriteBatch> batch = add_to_batch(zone_id, offset, std::exchange(data, {}));
+    ZS_CO_TRY(co_await wait_for_batch(zone_id, std::move(batch)));
     co_return offset;
+  }
+
+  bool try_defer_first_append(ZoneId zone_id, const Buffer& data) override {
+    if (table_.get_zone_info(zone_id).state != ZoneState::kEmpty || !table_.reserve_append(zone_id, data.size()))
+      return false;
+    writers_[zone_id].first_batch = add_to_batch(zone_id, 0, data);
+    return true;
   }
 
   Task<Result<Buffer>> read_from_zone(ZoneId zone_id, uint64_t offset, size_t length) override {
     ZS_CO_TRY(table_.check_read(zone_id, offset, length));
     const uint64_t start = align_down(offset, kDriveFilePageSize);
+    if (start == 0) ZS_CO_TRY(co_await write_deferred_append(zone_id));
     const Buffer pages = buffer_pool_.allocate_pages(offset + length - start);
     ZS_CO_TRY(co_await file_->read_bytes(get_zone_file_offset(get_geometry(), zone_id) + start, pages));
     co_return pages.slice(offset - start, length);
@@ -69,6 +67,7 @@ class FileDrive final : public EmulatedDrive {
   Task<Result<void>> flush_writes() override { co_return write_status_; }
 
   Task<Result<void>> finish_zone(ZoneId zone_id) override {
+    ZS_CO_TRY(co_await write_deferred_append(zone_id));
     ZS_CO_TRY(table_.finish_zone(zone_id));
     ZS_CO_TRY(release_writer(zone_id));
     co_return co_await store_zone_info(zone_id, table_.get_zone_info(zone_id));
@@ -77,6 +76,7 @@ class FileDrive final : public EmulatedDrive {
   // Erases only the first page. Deallocating the rest would make the next writes slower and let them run out of space.
   Task<Result<void>> reset_zone(ZoneId zone_id) override {
     ZS_CO_TRY(table_.check_writable(zone_id));
+    ZS_CO_TRY(co_await write_deferred_append(zone_id));  // A read may have started it.
     ZS_CO_TRY(release_writer(zone_id));
     // The state is durable before the erasure, so that a crash cannot leave a written zone without its first page.
     ZS_CO_TRY(co_await store_zone_info(zone_id, {}));
@@ -87,9 +87,15 @@ class FileDrive final : public EmulatedDrive {
  private:
   // Consecutive appends that share one write.
   struct WriteBatch {
+    void mark_complete() {
+      is_complete = true;
+      completed.notify_all();
+    }
+
     uint64_t start = 0;  // The zone offset of `pages`.
     uint64_t end = 0;    // Of the last append.
     BufferChain pages;
+    bool is_complete = false;
     Condition completed;
   };
 
@@ -97,13 +103,43 @@ class FileDrive final : public EmulatedDrive {
   // page, so a zone has one write in flight.
   struct ZoneWriter {
     std::deque<std::shared_ptr<WriteBatch>> batches;  // Not yet started.
+    std::weak_ptr<WriteBatch> first_batch;            // If it has a deferred append.
     Buffer partial_page;                              // The bytes between the last page boundary and the next append.
     // A zone from before the restart stays Closed, so that its pointer never covers the remains of a torn write.
     ZoneState stored_state = ZoneState::kOpen;
     bool is_running = false;
+    uint32_t uncommitted_batch_count = 0;  // Written, and waiting for the table.
   };
 
   const ZoneTable& get_zone_table() const override { return table_; }
+
+  std::shared_ptr<WriteBatch> add_to_batch(ZoneId zone_id, uint64_t offset, const BufferChain& data) {
+    ZoneWriter& writer = writers_[zone_id];
+    const uint64_t page_offset = align_down(offset, kDriveFilePageSize);
+    if (writer.batches.empty() || writer.batches.back()->pages.size() >= kMaxBatchBytes) {
+      writer.batches.push_back(std::make_shared<WriteBatch>(page_offset));
+    }
+    WriteBatch& batch = *writer.batches.back();
+    batch.end = offset + data.size();
+    // The new pages replace the one with the previous end marker.
+    batch.pages = batch.pages.take_prefix(page_offset - batch.start);
+    batch.pages.append(copy_to_pages(writer.partial_page, data, zone_id, batch.end));
+    return writer.batches.back();
+  }
+
+  Task<Result<void>> wait_for_batch(ZoneId zone_id, std::shared_ptr<WriteBatch> batch) {
+    ZoneWriter& writer = writers_[zone_id];
+    if (!writer.batches.empty() && !std::exchange(writer.is_running, true))
+      scope_.spawn(write_batches(zone_id, writer));
+    while (!batch->is_complete) co_await batch->completed.wait();
+    co_return write_status_;
+  }
+
+  Task<Result<void>> write_deferred_append(ZoneId zone_id) {
+    const auto writer = writers_.find(zone_id);
+    if (writer == writers_.end() || writer->second.first_batch.expired()) co_return {};
+    co_return co_await wait_for_batch(zone_id, writer->second.first_batch.lock());
+  }
 
   // Returns `partial_page`, `data` and an end marker at zone offset `end`, and updates `partial_page`.
   Buffer copy_to_pages(Buffer& partial_page, const BufferChain& data, ZoneId zone_id, uint64_t end) {
@@ -129,11 +165,19 @@ class FileDrive final : public EmulatedDrive {
       const uint64_t file_offset = get_zone_file_offset(get_geometry(), zone_id) + batch->start;
       const bool is_full = batch->end == get_geometry().zone_capacity_bytes;
       const ZoneInfo zone{is_full ? ZoneState::kFull : writer.stored_state, batch->end};
-      // The table follows the data, so a torn first append leaves the zone Empty.
-      if (co_await write_pages(file_offset, std::move(batch->pages)) && !is_marker_sufficient(zone_id, zone)) {
-        std::ignore = co_await store_zone_info(zone_id, zone);
+      const bool is_written = (co_await write_pages(file_offset, std::move(batch->pages))).has_value();
+      if (!is_written || (writer.uncommitted_batch_count == 0 && is_marker_sufficient(zone_id, zone))) {
+        batch->mark_complete();
+        continue;
       }
-      batch->completed.notify_all();
+      // The table follows the data, so a torn first write leaves the zone Empty. The next write need not wait for it.
+      ++writer.uncommitted_batch_count;
+      scope_.spawn([this, zone_id, zone, &writer, batch]() -> Task<> {
+        std::ignore = co_await (is_marker_sufficient(zone_id, zone) ? store_table_page(zone_id / kZonesPerTablePage)
+                                                                    : store_zone_info(zone_id, zone));
+        --writer.uncommitted_batch_count;
+        batch->mark_complete();
+      });
     }
     writer.is_running = false;
   }
@@ -167,7 +211,7 @@ class FileDrive final : public EmulatedDrive {
   }
 
   Result<void> release_writer(ZoneId zone_id) {
-    if (writers_[zone_id].is_running) {
+    if (writers_[zone_id].is_running || writers_[zone_id].uncommitted_batch_count > 0) {
       return make_error(ErrorCode::kIoError, "zone_id={} has an append in flight", zone_id);
     }
     writers_.erase(zone_id);

@@ -59,6 +59,9 @@ class ZonedDrive {
   // Nothing is written on kInvalidArgument (the size is not a multiple of the block size in (0, max_append_bytes]),
   // kZoneFull or kTooManyActiveZones. An append that fails with kIoError may consume space.
   virtual Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data) = 0;
+  // Appends at most 4 KiB to an Empty zone without I/O, or returns false and does nothing. No flush covers the data:
+  // it becomes durable with the zone's next append, and until then a crash leaves it complete or the zone Empty.
+  virtual bool try_defer_first_append(ZoneId /*zone_id*/, const Buffer& /*data*/) { return false; }
 
   // `offset` and `length` are multiples of the block size, within the zone capacity. Unwritten blocks have arbitrary
   // content: any but the first may hold data from before a reset. The written part of the result never changes, even

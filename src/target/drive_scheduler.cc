@@ -51,6 +51,12 @@ Task<Result<uint64_t>> DriveScheduler::append_to_zone(ZoneId zone_id, BufferChai
   co_return offset;
 }
 
+bool DriveScheduler::try_defer_zone_header(ZoneId zone_id, const Buffer& header) {
+  if (!status_ || !drive_.try_defer_first_append(zone_id, header)) return false;
+  context_.metrics.count_written_bytes(WriteKind::kMetadata, header.size());
+  return true;
+}
+
 Task<Result<Buffer>> DriveScheduler::read_from_zone(ZoneId zone_id, uint64_t offset, size_t length,
                                                     IoPriority priority) {
   if (get_queue(priority).queued_bytes > kMaxQueuedReadBytes) {

@@ -22,6 +22,7 @@ class DriveScheduler {
   const DriveGeometry& get_geometry() const { return drive_.get_geometry(); }
 
   Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data, WriteKind kind);
+  bool try_defer_zone_header(ZoneId zone_id, const Buffer& header);
   // Errors: also kOverloaded.
   Task<Result<Buffer>> read_from_zone(ZoneId zone_id, uint64_t offset, size_t length, IoPriority priority);
   // After an error, a flush also tests whether the drive has failed.

@@ -34,6 +34,7 @@ Task<Result<ZoneId>> ZoneAllocator::open_zone(pb::ZoneHeader header) {
   free_zone_ids_.pop_front();
   active_zone_ids_.insert(zone_id);
 
+  if (scheduler_.try_defer_zone_header(zone_id, encoded)) co_return zone_id;
   const Result<uint64_t> offset = co_await scheduler_.append_to_zone(zone_id, std::move(encoded), WriteKind::kMetadata);
   if (!offset) {
     ZS_PROBE("target.header_write_failed");

@@ -121,6 +121,23 @@ TEST_F(FileDriveTest, RecoversWritePointersInLargeZones) {
   EXPECT_EQ(drive->get_zone_info(3).write_pointer, 2 * kWritePointerStepBytes);
 }
 
+TEST_F(FileDriveTest, StoresADeferredAppendWithTheNextCommandToItsZone) {
+  const std::string header = make_random_bytes(512, /*seed=*/5);
+  for (ZoneId zone_id = 0; zone_id < 5; ++zone_id) {
+    ASSERT_TRUE(drive->try_defer_first_append(zone_id, Buffer::copy_from(header)));
+  }
+  EXPECT_FALSE(drive->try_defer_first_append(0, Buffer::copy_from(header)));
+  EXPECT_EQ(append_bytes(0, page).value(), header.size());
+  EXPECT_EQ(read_bytes(1, 0, header.size()), header);
+  ASSERT_TRUE(finish_zone(2));
+  ASSERT_TRUE(reset_zone(3));
+  reopen_drive();
+  EXPECT_EQ(read_bytes(0, 0, drive->get_zone_info(0).write_pointer), header + page);
+  EXPECT_EQ(read_bytes(2, 0, header.size()), header);
+  EXPECT_EQ(drive->get_zone_info(3).state, ZoneState::kEmpty);
+  EXPECT_EQ(drive->get_zone_info(4).state, ZoneState::kEmpty);
+}
+
 TEST_F(FileDriveTest, PreallocatesEveryBlock) {
   struct stat status{};
   ASSERT_EQ(stat(path.c_str(), &status), 0);
