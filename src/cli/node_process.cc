@@ -1,5 +1,6 @@
 #include "cli/node_process.h"
 
+#include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -13,6 +14,8 @@
 
 namespace zonestore {
 namespace {
+
+constexpr rlim_t kPreallocatedDescriptorCount = 1 << 18;
 
 Task<> answer_request(HttpExchange& exchange, const MonitoringCallbacks& callbacks) {
   const std::string_view target = exchange.get_request().target;
@@ -55,6 +58,8 @@ void initialize_process() {
   getrlimit(RLIMIT_NOFILE, &open_files);
   open_files.rlim_cur = open_files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &open_files);
+  // Once a process has threads, each doubling of its descriptor table blocks accept() for an RCU grace period.
+  close(fcntl(STDERR_FILENO, F_DUPFD, std::min(open_files.rlim_cur, kPreallocatedDescriptorCount) - 1));
 }
 
 void initialize_node_process(const Settings& settings, std::string_view role, Settings::Node& node) {
