@@ -59,17 +59,22 @@ std::optional<std::string> decode_base64(std::string_view text) {
 
 void append_percent_encoded(std::string& output, std::string_view bytes, bool keep_slashes) {
   constexpr std::string_view kDigits = "0123456789ABCDEF";
-  for (const unsigned char byte : bytes) {
-    if (absl::ascii_isalnum(byte) || byte == '-' || byte == '.' || byte == '_' || byte == '~' ||
-        (byte == '/' && keep_slashes)) {
-      output += static_cast<char>(byte);
-    } else {
-      output += {'%', kDigits[byte >> 4], kDigits[byte & 15]};
-    }
+  const auto is_unreserved = [keep_slashes](unsigned char byte) {
+    return absl::ascii_isalnum(byte) || byte == '-' || byte == '.' || byte == '_' || byte == '~' ||
+           (byte == '/' && keep_slashes);
+  };
+  while (true) {
+    const size_t length = std::ranges::find_if_not(bytes, is_unreserved) - bytes.begin();
+    output += bytes.substr(0, length);
+    if (length == bytes.size()) return;
+    const auto byte = static_cast<unsigned char>(bytes[length]);
+    output += {'%', kDigits[byte >> 4], kDigits[byte & 15]};
+    bytes.remove_prefix(length + 1);
   }
 }
 
 std::string decode_percent(std::string_view text, bool plus_is_space) {
+  if (!text.contains('%') && !text.contains('+')) return std::string(text);
   std::string bytes;
   bytes.reserve(text.size());
   for (size_t index = 0; index < text.size(); ++index) {
