@@ -3,7 +3,7 @@ import hashlib
 import random
 
 import pytest
-from support.s3 import MIB, append_object, compute_checksum, expect_error, list_keys, read_object
+from support.s3 import MIB, append_object, compute_checksum, create_client, expect_error, list_keys, read_object
 
 BODIES = [random.Random(1).randbytes(5 * MIB), random.Random(2).randbytes(5 * MIB + 1), b"last"]
 CONTENT = b"".join(BODIES)
@@ -114,6 +114,26 @@ def test_object_checksum_follows_from_parts(s3, bucket, algorithm, checksum_type
     assert s3.get_object(Bucket=bucket, Key="key", PartNumber=3)[field] == part_checksums[2]
     attributes = s3.get_object_attributes(Bucket=bucket, Key="key", ObjectAttributes=["ObjectParts"])
     assert [part[field] for part in attributes["ObjectParts"]["Parts"]] == part_checksums
+
+
+def test_object_checksum_is_verified_if_parts_have_none(shared_cluster, s3, bucket):
+    client = create_client(
+        shared_cluster.endpoints[0], shared_cluster.credentials, request_checksum_calculation="when_required"
+    )
+    upload = start_upload(s3, bucket, ChecksumAlgorithm="CRC32", ChecksumType="FULL_OBJECT")
+    parts = upload_parts(client, upload, BODIES)
+    with expect_error(400, "BadDigest"):
+        complete_upload(s3, upload, parts, ChecksumCRC32=compute_checksum("CRC32", b"other"))
+    expected = compute_checksum("CRC32", CONTENT)
+    assert complete_upload(s3, upload, parts, ChecksumCRC32=expected)["ChecksumCRC32"] == expected
+
+
+def test_completion_and_copy_report_expiration(s3, bucket):
+    rule = {"ID": "week", "Status": "Enabled", "Filter": {}, "Expiration": {"Days": 7}}
+    s3.put_bucket_lifecycle_configuration(Bucket=bucket, LifecycleConfiguration={"Rules": [rule]})
+    upload = start_upload(s3, bucket)
+    assert 'rule-id="week"' in complete_upload(s3, upload, upload_parts(s3, upload, [b"part"]))["Expiration"]
+    assert 'rule-id="week"' in s3.copy_object(Bucket=bucket, Key="copy", CopySource=f"{bucket}/key")["Expiration"]
 
 
 def test_upload_part_copy(s3, bucket):

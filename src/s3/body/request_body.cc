@@ -82,7 +82,9 @@ Result<void> RequestBody::parse_digest_headers(const Options& options) {
     ZS_ASSIGN(const auto algorithm, parse_checksum_algorithm(trailer->substr(kChecksumHeaderPrefix.size())));
     digests_.checksum.set_algorithm(algorithm);
   }
-  hasher_ = BodyHasher(options.needs_md5 || !digests_.md5.empty(), digests_.checksum.algorithm());
+  const pb::ChecksumAlgorithm sent_algorithm = digests_.checksum.algorithm();
+  hasher_ = BodyHasher(options.needs_md5 || !digests_.md5.empty(),
+                       sent_algorithm == pb::CHECKSUM_NONE ? options.default_algorithm : sent_algorithm);
   return {};
 }
 
@@ -162,7 +164,10 @@ Result<void> RequestBody::verify_digests() {
     return make_error(S3Error::kBadDigest, "Content-MD5 does not match the body");
   }
   digests_.md5 = std::move(computed.md5);
-  if (computed.checksum.algorithm() == pb::CHECKSUM_NONE) return {};
+  if (digests_.checksum.algorithm() == pb::CHECKSUM_NONE) {
+    digests_.checksum = std::move(computed.checksum);
+    return {};
+  }
   const std::string_view name = get_checksum_definition(computed.checksum.algorithm()).header_name;
   if (digests_.checksum.value().empty()) {
     const auto trailer = decoder_->find_trailer(name).and_then(decode_base64);

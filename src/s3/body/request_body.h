@@ -20,6 +20,8 @@ class RequestBody final : public BodySource {
     bool needs_md5 = false;
     // The checksum headers of CompleteMultipartUpload describe the object, not the body.
     bool ignores_checksum = false;
+    // The checksum to compute if the client sends none.
+    pb::ChecksumAlgorithm default_algorithm = pb::CHECKSUM_NONE;
   };
 
   explicit RequestBody(S3Request& request) : request_(request) {}

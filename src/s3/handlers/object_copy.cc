@@ -138,6 +138,7 @@ Task<Result<void>> copy_object(S3Request& request) {
   xml.add_time("LastModified", object.modified_ms());
   xml.add_text("ETag", quote_etag(format_etag(object)));
   add_object_checksum_elements(object, xml);
+  add_expiration_header(request, object, request.common_headers);
   co_return co_await request.send_xml(xml.finish_document());
 }
 

@@ -78,8 +78,16 @@ Task<Result<void>> upload_part(S3Request& request) {
   pb::WriteOperation write;
   ZS_CO_ASSIGN(*write.mutable_target(), parse_part_target(request));
   ZS_CO_TRY(require_content_length(request));
+  RequestBody::Options options{.needs_md5 = true};
+  ZS_CO_ASSIGN(const pb::Checksum checksum, parse_checksum_header(request));
+  // A client may send only the whole object's checksum, which is verified from those of the parts.
+  if (checksum.value().empty() && !request.find_header("x-amz-trailer")) {
+    ZS_CO_ASSIGN(const auto upload,
+                 co_await request.objects.get_multipart(request.name, write.target().multipart_id()));
+    options.default_algorithm = upload.checksum().algorithm();
+  }
   RequestBody body(request);
-  ZS_CO_TRY(co_await body.open_body({.needs_md5 = true}));
+  ZS_CO_TRY(co_await body.open_body(options));
   ZS_CO_TRY(co_await request.objects.write_object(request.name, std::move(write), body));
   HttpHeaders headers = request.make_headers();
   headers.add_header("ETag", quote_etag(encode_hex(body.get_digests().md5)));
