@@ -6,7 +6,7 @@ namespace zonestore {
 
 // A backlog is excessive once it exceeds both limits.
 struct BacklogLimits {
-  Duration max_delay = 200ms;
+  Duration max_delay = 100ms;
   size_t max_request_count = 512;
 };
 
