@@ -28,6 +28,6 @@ struct ReplacementPlan {
   ReplicaIndexes replaced_indexes;  // Replicas that may be replaced now, the least useful first.
 };
 
-ReplacementPlan plan_replacements(std::span<const ReplicaCondition> replicas);
+ReplacementPlan plan_replacements(std::span<const ReplicaCondition> conditions);
 
 }  // namespace zonestore
