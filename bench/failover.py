@@ -105,7 +105,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS), help="faults to measure")
     parser.add_argument("--trials", type=int, default=20, help="trials per fault")
     parser.add_argument(
-        "--shape", default="gateways=4,threads=3,targets=12,drives=4,drive-size=1GiB", help="options of `cluster up`"
+        "--shape",
+        default="gateways=4,threads=3,targets=12,drives=4,drive-size=1GiB,backend=memory",
+        help="options of `cluster up`",
     )
     parser.add_argument("--load", default="--fill 0.3 --warmup 0 --rate 1000", help="options of `bench fleet`")
     parser.add_argument("--output", type=Path, help="JSON file for the figures of every trial")

@@ -17,6 +17,7 @@ carries a write index and the length of the durable prefix of those indexes, for
 
 The header has no earlier record to vouch for it. Writing it with the first records would save a flush, but a torn
 header in front of intact records would then look like bit rot. It is flushed first, which costs one more flush per zone.
+File drives later [avoided that](drive-write-path.md#sequential-round-trips).
 
 The first version treated a Full zone with neither header nor envelope as a torn header. Review showed that a zone
 overwritten with zeroes looks the same, and that its replica would be reported as empty. Such a zone now makes missing
