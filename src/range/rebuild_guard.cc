@@ -20,7 +20,7 @@ pb::LogRecord make_epoch_start_record(const pb::RangeRoot& root) {
 
 bool may_free_chunks(const pb::InlineRecord& stored) {
   pb::LogRecord record;
-  return !record.ParseFromString(stored.metadata()) || !record.drop_streams().empty() || !record.moves().empty();
+  return !record.ParseFromString(stored.metadata()) || !record.drop_streams().empty() || !record.put_segments().empty();
 }
 
 }  // namespace
