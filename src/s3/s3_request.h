@@ -9,6 +9,7 @@
 #include "http/server.h"
 #include "s3/admission.h"
 #include "s3/auth/signature_v4.h"
+#include "s3/body/md5_batcher.h"
 #include "s3/s3_config.h"
 #include "s3/s3_error.h"
 #include "s3/text.h"
@@ -25,6 +26,7 @@ struct S3Context {
   ObjectService& objects;
   S3Config config;
   AdmissionController admission{runtime, config.limits};
+  Md5Batcher md5_batcher{runtime};
 };
 
 // Who signed a request.

@@ -11,7 +11,6 @@ namespace {
 
 // EVP_md5() and the like would look the implementation up, under a lock, for every digest.
 struct DigestImplementations {
-  const EVP_MD* md5 = EVP_MD_fetch(nullptr, "MD5", nullptr);
   const EVP_MD* sha1 = EVP_MD_fetch(nullptr, "SHA1", nullptr);
   const EVP_MD* sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
 };
@@ -54,20 +53,29 @@ void BodyHasher::ContextDeleter::operator()(EVP_MD_CTX* context) const { EVP_MD_
 BodyHasher::BodyHasher(bool needs_md5, pb::ChecksumAlgorithm algorithm)
     : algorithm_(algorithm), crc_algorithm_(get_crc_algorithm(algorithm)) {
   static const DigestImplementations kImplementations;
-  if (needs_md5) md5_.reset(start_digest(kImplementations.md5));
+  if (needs_md5) md5_.emplace();
   if (algorithm == pb::CHECKSUM_SHA1) sha_.reset(start_digest(kImplementations.sha1));
   if (algorithm == pb::CHECKSUM_SHA256) sha_.reset(start_digest(kImplementations.sha256));
 }
 
-void BodyHasher::add_bytes(std::string_view bytes) {
+void BodyHasher::update_checksum(std::string_view bytes) {
   if (crc_algorithm_) crc_ = compute_crc(*crc_algorithm_, bytes, crc_);
   if (sha_) EVP_DigestUpdate(sha_.get(), bytes.data(), bytes.size());
-  if (md5_) EVP_DigestUpdate(md5_.get(), bytes.data(), bytes.size());
+}
+
+void BodyHasher::add_bytes(std::string_view bytes) {
+  update_checksum(bytes);
+  if (md5_) md5_->add_bytes(bytes);
+}
+
+Task<> BodyHasher::add_bytes(const BufferChain& bytes, Md5Batcher& batcher) {
+  for (const Buffer& buffer : bytes) update_checksum(buffer.view());
+  if (md5_) co_await batcher.add_bytes(*md5_, bytes);
 }
 
 BodyDigests BodyHasher::finish_digests() {
   BodyDigests digests;
-  if (md5_) digests.md5 = finish_digest(md5_.get());
+  if (md5_) digests.md5 = md5_->finish_digest();
   digests.checksum.set_algorithm(algorithm_);
   if (sha_) digests.checksum.set_value(finish_digest(sha_.get()));
   if (crc_algorithm_) digests.checksum = make_crc_checksum(algorithm_, crc_);

@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "gateway/object_service.h"
 #include "protocol/checksum.h"
+#include "s3/body/md5_batcher.h"
 
 namespace zonestore {
 
@@ -55,6 +56,7 @@ class BodyHasher {
   BodyHasher(bool needs_md5, pb::ChecksumAlgorithm algorithm);
 
   void add_bytes(std::string_view bytes);
+  Task<> add_bytes(const BufferChain& bytes, Md5Batcher& batcher);
   BodyDigests finish_digests();
 
  private:
@@ -62,11 +64,13 @@ class BodyHasher {
     void operator()(EVP_MD_CTX* context) const;
   };
 
+  void update_checksum(std::string_view bytes);
+
   pb::ChecksumAlgorithm algorithm_ = pb::CHECKSUM_NONE;
   std::optional<CrcAlgorithm> crc_algorithm_;
   uint64_t crc_ = 0;
   std::unique_ptr<EVP_MD_CTX, ContextDeleter> sha_;
-  std::unique_ptr<EVP_MD_CTX, ContextDeleter> md5_;
+  std::optional<Md5> md5_;
 };
 
 }  // namespace zonestore

@@ -138,9 +138,9 @@ Task<Result<BufferChain>> RequestBody::read_bytes(size_t length) {
   }
   BufferChain bytes = pending_.take_prefix(length);
   for (const Buffer& buffer : bytes) {
-    hasher_.add_bytes(buffer.view());
     if (payload_hash_) payload_hash_->add_bytes(buffer.view());
   }
+  co_await hasher_.add_bytes(bytes, request_.context.md5_batcher);
   co_return bytes;
 }
 
