@@ -15,9 +15,7 @@ struct RangeConfig {
   Duration max_tail_age = 30s;
 
   // The longest time that a request waits for others to share its round. 0 disables the wait.
-  // 3 ms saves about 4% of the CPU per append and 20% per HEAD, so set it where CPU limits throughput. It is off
-  // because two simulator scenarios then exceed their limits (journal/hot-path.md).
-  Duration max_round_interval = 0ms;
+  Duration max_round_interval = 3ms;
 
   // The log moves to a standby segment after this long without progress, or longer while rounds are slow.
   Duration min_hedge_delay = 25ms;

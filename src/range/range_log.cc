@@ -152,7 +152,11 @@ bool RangeLog::is_round_due(bool has_records) const {
       std::ranges::count_if(rounds_, [](const Round& round) { return !round.segment->is_slow; });
   if (has_records) return timely_count < kMaxTimelyRounds;
   if (confirmed_round_id_ >= required_round_id_) return false;
-  return timely_count == 0 || (timely_count < kMaxTimelyRounds && last_round_id_ < required_round_id_);
+  if (timely_count == 0) return true;
+  // A read may overtake rounds that wait for drives, but shares the next round if one without records is pending.
+  const bool has_pending_barrier =
+      std::ranges::any_of(rounds_, [](const Round& round) { return !round.segment->is_slow && round.lsns.empty(); });
+  return !has_pending_barrier && timely_count < kMaxTimelyRounds && last_round_id_ < required_round_id_;
 }
 
 bool RangeLog::start_round(TaskScope& scope) {
