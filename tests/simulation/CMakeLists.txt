@@ -3,7 +3,7 @@ add_library(zonestore_simulation STATIC ${library_sources})
 target_include_directories(zonestore_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(zonestore_simulation PUBLIC zonestore_controller zonestore_gateway zonestore_rebuild zonestore_target)
 
-add_executable(zonestore_simulator main.cc)
+add_executable(zonestore_simulator main.cc ${PROJECT_SOURCE_DIR}/src/allocator.cc)
 target_link_libraries(zonestore_simulator PRIVATE zonestore_simulation absl::failure_signal_handler)
 
 file(GLOB test_sources CONFIGURE_DEPENDS tests/*.cc)
