@@ -9,13 +9,14 @@
 namespace zonestore {
 namespace {
 
-// The read-ahead grows with the bytes that the client has accepted, so a stalled client holds little. So do batches,
-// if less than kAmpleBudgetBytes of the thread's budget are available. A reader that gets nothing from the budget still
-// proceeds, one smallest batch at a time.
-constexpr uint64_t kAmpleBudgetBytes = uint64_t{160} << 20;
+// Batches and the read-ahead grow with the bytes that the client has accepted, so a stalled client holds little. A
+// reader that gets nothing from the thread's budget still proceeds, one smallest batch at a time.
 constexpr uint64_t kMinBatchBytes = uint64_t{256} << 10;
 constexpr uint64_t kMaxBatchBytes = uint64_t{1} << 20;
 constexpr uint64_t kMaxBatchCount = 6;
+// Small batches would be much of the cost of a short read, so it skips them while the thread's budget is ample.
+constexpr uint64_t kMaxShortReadBytes = uint64_t{8} << 20;
+constexpr uint64_t kAmpleBudgetBytes = uint64_t{192} << 20;
 
 ChunkKey make_chunk_key(const pb::Segment& segment, const RecordRead& record) {
   return {.content_tag = record.content_tag.value_or(0),
@@ -104,9 +105,10 @@ Task<> ChunkReader::schedule_batches() {
       offset = page_.first_offset();
     }
     const uint64_t returned_bytes = position_ - start_offset_;
-    const bool has_ample_budget = services_.read_ahead_bytes.get_available_units() >= kAmpleBudgetBytes;
+    const bool skips_small_batches = end_offset_ - start_offset_ <= kMaxShortReadBytes &&
+                                     services_.read_ahead_bytes.get_available_units() >= kAmpleBudgetBytes;
     const uint64_t batch_bytes =
-        has_ample_budget ? kMaxBatchBytes : std::clamp(returned_bytes, kMinBatchBytes, kMaxBatchBytes);
+        skips_small_batches ? kMaxBatchBytes : std::clamp(returned_bytes, kMinBatchBytes, kMaxBatchBytes);
     const bool is_below_batch_limit =
         batches_.size() < std::min(3 + (returned_bytes / (4 * kMaxBatchBytes)), kMaxBatchCount);
     Semaphore::Permit memory;
