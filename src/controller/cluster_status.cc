@@ -99,7 +99,7 @@ class StatusBuilder {
           Health::kDegraded, "capacity_missing",
           fmt::format("live data fills {:.1f}% of the usable capacity", 100 * live_bytes / usable_bytes),
           fmt::format("Delete objects, or add {:.0f} MiB of drives to the smallest failure domains to return "
-                      "to {:.0f}%. Drain each lost target that will not return, so that GC stops replacing its copies.",
+                      "to {:.0f}%.",
                       (live_bytes / kRecommendedFill - usable_bytes) / kBytesPerMebibyte, 100 * kRecommendedFill));
     }
   }

@@ -1,6 +1,7 @@
 #include "controller/cluster_summary.h"
 
 #include "controller/target_map.h"
+#include "protocol/gc_summary.h"
 #include "protocol/zone_reserve.h"
 
 namespace zonestore {
@@ -25,12 +26,6 @@ void add_target(ClusterSummary& summary, const NodeEntry& node) {
       kSurvivorReserveZoneCount;
 }
 
-void add_gc_summary(pb::GcSummary& total, const pb::GcSummary& gc) {
-  auto& total_bytes = *total.mutable_reclaimable_bytes();
-  total_bytes.Resize(std::max(total_bytes.size(), gc.reclaimable_bytes_size()), 0);
-  for (int index = 0; index < gc.reclaimable_bytes_size(); ++index) total_bytes[index] += gc.reclaimable_bytes(index);
-}
-
 }  // namespace
 
 ClusterSummary summarize_cluster(const ClusterState& state) {
@@ -46,6 +41,7 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
   summary.awaits_only_placement = summary.is_complete;
   for (const auto& [range_id, range] : state.ranges) {
     summary.live_bytes += range.report.live_bytes();
+    summary.missing_bytes += range.report.missing_bytes();
     summary.has_exact_live_bytes &= range.report.is_index_loaded() && range.meter.get_measured_time() >= 500ms;
     summary.index_bytes += range.report.index_bytes();
     summary.under_replicated_segments += range.report.under_replicated_segments();
@@ -69,6 +65,7 @@ pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSumm
   space.set_capacity_bytes(summary.capacity_bytes);
   space.set_free_bytes(summary.free_bytes);
   space.set_live_bytes(summary.live_bytes);
+  space.set_missing_bytes(summary.missing_bytes);
   space.set_range_count(state.ranges.size());
   space.set_gateway_thread_count(std::ranges::count_if(
       state.members, [](const auto& entry) { return entry.second.role == pb::NODE_ROLE_GATEWAY; }));

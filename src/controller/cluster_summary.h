@@ -36,6 +36,7 @@ struct ClusterSummary {
   bool has_down_target = false;  // Within its restart grace period, so its replicas may yet be lost.
 
   uint64_t live_bytes = 0;
+  uint64_t missing_bytes = 0;
   bool has_exact_live_bytes = true;  // A range that was just opened has not yet counted its segments.
   uint64_t index_bytes = 0;
   uint64_t under_replicated_segments = 0;

@@ -5,7 +5,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/probe.h"
-#include "segment/summary_reader.h"
+#include "protocol/origins.h"
 
 namespace zonestore {
 namespace {
@@ -16,7 +16,6 @@ constexpr Duration kBusyDuration = 200ms;  // After the start of an evacuation.
 constexpr Duration kMinScanInterval = 20ms;
 constexpr Duration kScanIntervalPerSegment = 200us;
 constexpr Duration kRetryDelay = 500ms;
-constexpr Duration kSilenceTimeout = 150ms;
 constexpr Duration kMaxSpaceAge = 1s;
 constexpr size_t kMaxCandidateCount = 48;
 constexpr size_t kMaxRequestCount = 1024;
@@ -24,10 +23,10 @@ constexpr size_t kMaxRequestCount = 1024;
 constexpr double kMaxUtilization = 0.97;
 // Index blocks are copied through the gateway, and merges free most of them anyway.
 constexpr double kMaxCheckpointUtilization = 0.5;
-// A victim that would exceed the network budget is ranked as if this many times as much space were in better victims.
-constexpr double kNetworkPenalty = 8;
-// Below the pressure at which WriteThrottle lowers its rate, so that writes never wait for a cheaper victim.
-constexpr double kMaxNetworkPenaltyPressure = 0.5;
+// A victim needs this much more pressure if it would exceed the network budget, and for each running evacuation.
+constexpr double kNetworkPenalty = 0.2;
+constexpr double kConcurrencyPenalty = 0.1;
+constexpr double kMaxPenalizedPressure = 0.95;
 // A victim joins a group if its score is at most this far below that of the group's leader: a factor of three.
 constexpr double kGroupScoreRange = 1.6 * kScorePerDoubling;
 // A group prefers to end near the end of a survivor segment: leaving one empty costs as much as this many victims gain.
@@ -39,7 +38,8 @@ constexpr uint64_t kMaxGroupRecordCount = 65536;  // Bounds the memory of an eva
 }  // namespace
 
 struct GarbageCollector::ScanResult {
-  pb::GcSummary summary;
+  double reclaimable_bytes = 0;
+  std::optional<double> best_score;
   std::vector<Candidate> candidates;
   uint64_t tail_garbage = 0;          // The dead records of the log segments in the root.
   double tail_reclaimable_count = 0;  // In segments.
@@ -52,7 +52,8 @@ GarbageCollector::GarbageCollector(const MaintenanceContext& context, SharedSegm
       shared_(shared),
       releaser_(releaser),
       evacuation_ended_(evacuation_ended),
-      writer_(context, [this](SegmentId segment_id, const SegmentLayout& layout) { layouts_[segment_id] = layout; }) {}
+      writer_(context, releaser,
+              [this](SegmentId segment_id, const SegmentLayout& layout) { layouts_[segment_id] = layout; }) {}
 
 Task<> GarbageCollector::run() {
   Runtime& runtime = context_.runtime;
@@ -79,9 +80,9 @@ Task<> GarbageCollector::run() {
 
 void GarbageCollector::request_evacuation(SegmentId segment_id) {
   if (context_.find_segment(segment_id) == nullptr || !context_.range.is_referenced(segment_id)) return;
-  if (active_ids_.contains(segment_id) || requested_ids_.size() == kMaxRequestCount) return;
+  if (is_evacuating(segment_id) || requested_ids_.size() == kMaxRequestCount) return;
   ZS_PROBE("gc.evacuation_requested");
-  requested_ids_.insert(segment_id);
+  requested_ids_.push_back(segment_id);
   work_available_.notify_all();
 }
 
@@ -101,18 +102,17 @@ Task<> GarbageCollector::refresh_candidates() {
   ScanResult scan;
   co_await context_.scan_segments([&](const pb::Segment& segment) { evaluate_segment(segment, scan); });
 
-  summary_ = std::move(scan.summary);
+  triples_.finish_scan();
+  context_.placement.inherit_triples(context_.range.get_allocator().get_placement_state(), triples_.get_main_triples());
+  summary_.set_reclaimable_bytes(static_cast<uint64_t>(scan.reclaimable_bytes));
+  summary_.set_segment_count(scan.best_score ? context_.range.get_segments().size() : 0);
+  summary_.set_weighted_score(scan.best_score.value_or(0) * static_cast<double>(summary_.segment_count()));
   group_candidates_.clear();
   for (const Candidate& candidate : scan.candidates) {
-    if (candidate.group_key) group_candidates_[*candidate.group_key].push_back(candidate);
+    if (candidate.is_groupable) group_candidates_[candidate.key].push_back(candidate);
   }
   candidates_.resize(std::min(scan.candidates.size(), kMaxCandidateCount));
   std::ranges::partial_sort_copy(scan.candidates, candidates_, std::greater(), &Candidate::score, &Candidate::score);
-  const pb::ClusterSpace& cluster = context_.space.get_cluster_space();
-  for (Candidate& candidate : candidates_) {
-    candidate.better_fraction = count_better_bytes(cluster.gc(), candidate.score) /
-                                std::max(1.0, static_cast<double>(cluster.capacity_bytes()));
-  }
 
   // In a small cluster most garbage may be in the log's tail, which only a checkpoint makes collectable.
   const Headroom& headroom = context_.space.get_headroom();
@@ -128,6 +128,7 @@ Task<> GarbageCollector::refresh_candidates() {
 
 void GarbageCollector::evaluate_segment(const pb::Segment& segment, ScanResult& scan) {
   const SegmentId segment_id = segment.segment_id();
+  if (segment.record_limit() > 0) triples_.add_segment(segment);
   if (!context_.range.is_primary(segment)) return;
   const std::optional<PeerUsage> peers = shared_.get_peer_usage(segment);
   if (!peers) return;
@@ -144,21 +145,18 @@ void GarbageCollector::evaluate_segment(const pb::Segment& segment, ScanResult& 
     releaser_.request_release(segment_id);
     return;
   }
-  if (active_ids_.contains(segment_id)) return;
-  const bool is_delayed = retry_times_.contains(segment_id);
-  const double score = is_delayed ? 0
-                                  : compute_victim_score(context_.config.victim_policy, utilization,
-                                                         context_.runtime.get_unix_time_ms() - segment.data_time_ms());
-  const double reclaimable_bytes = (1 - utilization) * static_cast<double>(segment.capacity_bytes() * kReplicaCount);
-  add_reclaimable_bytes(scan.summary, score, static_cast<uint64_t>(reclaimable_bytes));
+  scan.reclaimable_bytes += (1 - utilization) * static_cast<double>(segment.capacity_bytes() * kReplicaCount);
   scan.reclaimable_count += 1 - utilization;
-  if (!is_delayed && context_.space.get_headroom().needs_collection &&
-      context_.space.get_segment_pressure(segment) > 0) {
-    scan.candidates.push_back({.segment_id = segment_id, .score = score, .utilization = utilization});
-    if (segment.kind() != pb::SEGMENT_KIND_CHECKPOINT && !context_.is_shared(segment) &&
-        !failed_ids_.contains(segment_id)) {
-      scan.candidates.back().group_key = make_stream_key(context_, segment);
-    }
+  if (active_ids_.contains(segment_id) || retry_times_.contains(segment_id)) return;
+  const double score = compute_victim_score(context_.config.victim_policy, utilization,
+                                            context_.runtime.get_unix_time_ms() - segment.data_time_ms());
+  scan.best_score = std::max(score, scan.best_score.value_or(0));
+  if (context_.space.get_headroom().needs_collection) {
+    scan.candidates.push_back({.segment_id = segment_id,
+                               .score = score,
+                               .utilization = utilization,
+                               .key = triples_.choose_destination(segment),
+                               .is_groupable = is_groupable(segment)});
   }
 }
 
@@ -171,16 +169,10 @@ double GarbageCollector::get_utilization(const pb::Segment& segment, const PeerU
       estimate_utilization(segment, usage, layout == layouts_.end() ? std::nullopt : std::optional(layout->second));
   if (utilization == 0 || utilization > kMaxUtilization) return utilization;
   // The survivors need a zone per copy, however many the victim has on targets that writes can use.
-  const auto zone_count = std::ranges::count_if(segment.replicas(), [&](const pb::Replica& replica) {
-    // The view learns of a failure seconds later. A target that answers probes is suspected only briefly.
-    const bool is_silent =
-        context_.targets.is_suspected(replica.target_id()) &&
-        context_.runtime.get_time() - context_.targets.get_last_reply_time(replica.target_id()) > kSilenceTimeout;
-    return context_.view.get_replica_state(replica) == ReplicaState::kHealthy && !is_silent &&
-           !context_.targets.is_slow(replica);
-  });
+  const auto zone_count =
+      std::ranges::count_if(segment.replicas(), std::bind_front(is_collectable, std::cref(context_)));
   if (zone_count == kReplicaCount) return utilization;
-  const int copy_count = kReplicaCount - (make_stream_key(context_, segment).lost_target_id ? 1 : 0);
+  const int copy_count = kReplicaCount - (make_stream_key(context_, segment).deferred_target_id ? 1 : 0);
   return zone_count == 0 ? 1 : utilization * copy_count / static_cast<double>(zone_count);
 }
 
@@ -188,22 +180,43 @@ void GarbageCollector::start_evacuations() {
   // Each evacuation may take a segment from the reserve before it frees one.
   const size_t limit =
       std::clamp<size_t>(context_.space.get_headroom().gc_segment_count, 1, context_.config.max_concurrent_evacuations);
-  const auto start_evacuation = [&](std::vector<SegmentId> segment_ids) {
+  const auto start_evacuation = [&](Group group) {
     ++evacuation_count_;
-    active_ids_.insert(segment_ids.begin(), segment_ids.end());
+    pending_zone_count_ += group.zone_count;
+    active_ids_.insert(group.segment_ids.begin(), group.segment_ids.end());
     std::erase_if(candidates_, [&](const Candidate& candidate) { return active_ids_.contains(candidate.segment_id); });
-    scope_.spawn(collect_segments(std::move(segment_ids)));
+    scope_.spawn(collect_segments(std::move(group)));
   };
   // Requests get one more slot, because this range's own victims may be waiting for other ranges.
-  while (!requested_ids_.empty() && evacuation_count_ <= limit) {
-    const SegmentId segment_id = requested_ids_.extract(requested_ids_.begin()).value();
-    if (!active_ids_.contains(segment_id)) start_evacuation({segment_id});
-  }
+  while (!requested_ids_.empty() && evacuation_count_ <= limit) start_evacuation(take_requested_group());
   while (evacuation_count_ < limit && context_.view.get_halt_reason().empty()) {
     const std::optional<Candidate> leader = choose_victim();
     if (!leader) break;
     start_evacuation(choose_group(*leader));
   }
+}
+
+// Removes requests until one does not fit in the group. The result may be empty.
+GarbageCollector::Group GarbageCollector::take_requested_group() {
+  Group group;
+  while (!requested_ids_.empty() && group.segment_ids.size() < context_.config.max_group_size) {
+    const pb::Segment* segment = context_.find_segment(requested_ids_.front());
+    if (segment == nullptr || active_ids_.contains(segment->segment_id())) {
+      requested_ids_.pop_front();
+      continue;
+    }
+    const TargetTriple target_ids = triples_.choose_destination(*segment).target_ids;
+    if (!group.segment_ids.empty() && (!is_groupable(*segment) || target_ids != group.target_ids)) break;
+    group.target_ids = target_ids;
+    group.segment_ids.push_back(segment->segment_id());
+    requested_ids_.pop_front();
+    if (!is_groupable(*segment)) break;
+  }
+  return group;
+}
+
+bool GarbageCollector::is_groupable(const pb::Segment& segment) const {
+  return segment.kind() != pb::SEGMENT_KIND_CHECKPOINT && !failed_ids_.contains(segment.segment_id());
 }
 
 // False if the candidate has been chosen or released since the scan.
@@ -212,26 +225,27 @@ bool GarbageCollector::is_available(SegmentId segment_id) const {
          context_.find_segment(segment_id) != nullptr;
 }
 
-// Removes and returns the candidate that is furthest below the threshold of its targets, if any is below it.
+// Removes and returns the candidate whose pressure is furthest above what it needs, if any is above it.
 std::optional<GarbageCollector::Candidate> GarbageCollector::choose_victim() {
-  // Victims in progress count as better ones. Every range has them, hence the division by this range's size.
-  const double pending_fraction = (0.1 + (0.3 * static_cast<double>(active_ids_.size()))) /
-                                  static_cast<double>(context_.range.get_segments().size() + 1);
-  const bool can_wait = context_.space.get_headroom().get_pressure() < kMaxNetworkPenaltyPressure;
+  const pb::GcSummary& cluster = context_.space.get_cluster_space().gc();
+  const double max_pressure = (1 + context_.space.get_headroom().get_pressure()) / 2;
   auto best = candidates_.end();
-  double best_ratio = 1;
+  double best_margin = 0;
   for (auto candidate = candidates_.begin(); candidate != candidates_.end(); ++candidate) {
+    const double required = get_required_pressure(cluster, candidate->score) +
+                            (kConcurrencyPenalty * static_cast<double>(evacuation_count_));
+    if (max_pressure - required <= best_margin) break;
     const pb::Segment* segment = context_.find_segment(candidate->segment_id);
     const double pressure = segment == nullptr ? 0 : context_.space.get_segment_pressure(*segment);
-    if (pressure == 0 || !is_available(candidate->segment_id)) continue;
-    double ratio = (candidate->better_fraction + pending_fraction) / get_threshold_fraction(pressure);
-    if (ratio < best_ratio && can_wait && segment->kind() != pb::SEGMENT_KIND_CHECKPOINT &&
-        !writer_.is_within_network_budget(*segment)) {
-      ratio *= kNetworkPenalty;
-    }
-    if (ratio < best_ratio) {
+    if (pressure == 0 || pressure - required <= best_margin || !is_available(candidate->segment_id)) continue;
+    const bool is_local =
+        segment->kind() == pb::SEGMENT_KIND_CHECKPOINT || writer_.is_within_network_budget(candidate->key);
+    const double margin =
+        pressure -
+        (is_local ? required : std::max(required, std::min(required + kNetworkPenalty, kMaxPenalizedPressure)));
+    if (margin > best_margin) {
       best = candidate;
-      best_ratio = ratio;
+      best_margin = margin;
     }
   }
   if (best == candidates_.end()) return std::nullopt;
@@ -242,22 +256,23 @@ std::optional<GarbageCollector::Candidate> GarbageCollector::choose_victim() {
 
 // Returns `leader` and the best other victims on its targets. Sorting their survivors together separates the data by
 // lifetime, but no victim is free before the end, so the spare zones limit the group.
-std::vector<SegmentId> GarbageCollector::choose_group(const Candidate& leader) {
+GarbageCollector::Group GarbageCollector::choose_group(const Candidate& leader) {
   std::vector segment_ids{leader.segment_id};
-  if (!leader.group_key) return segment_ids;
-  std::vector<Candidate>& candidates = group_candidates_[*leader.group_key];
+  if (!leader.is_groupable) return {segment_ids, leader.key.target_ids, leader.utilization};
+  std::vector<Candidate>& candidates = group_candidates_[leader.key];
   std::ranges::sort(candidates, std::greater(), &Candidate::score);
 
   const double max_zone_count =
-      kGroupSpareZoneShare * context_.space.count_spare_zones(*context_.find_segment(leader.segment_id));
+      std::min(kGroupSpareZoneShare * count_spare_zones(context_.space, leader.key),
+               static_cast<double>(context_.space.get_headroom().gc_segment_count) - pending_zone_count_);
   double zone_count = leader.utilization;
   uint64_t record_count = context_.find_segment(leader.segment_id)->record_limit();
-  const double free_fraction = writer_.get_free_fraction(*leader.group_key);
+  const double free_fraction = writer_.get_free_fraction(leader.key);
   const auto rate_group = [&] {
     const double end_position = zone_count + kUtilizationError - free_fraction;
-    return std::pair(
+    return std::tuple(
         static_cast<double>(segment_ids.size()) - (kOpenSpacePenalty * (std::ceil(end_position) - end_position)),
-        segment_ids.size());
+        segment_ids.size(), zone_count);
   };
   auto best_rating = rate_group();
   for (const Candidate& candidate : candidates) {
@@ -272,16 +287,18 @@ std::vector<SegmentId> GarbageCollector::choose_group(const Candidate& leader) {
     segment_ids.push_back(candidate.segment_id);
     best_rating = std::max(best_rating, rate_group());
   }
-  segment_ids.resize(best_rating.second);
-  return segment_ids;
+  const auto [rating, victim_count, best_zone_count] = best_rating;
+  segment_ids.resize(victim_count);
+  return {segment_ids, leader.key.target_ids, best_zone_count};
 }
 
-Task<> GarbageCollector::collect_segments(std::vector<SegmentId> segment_ids) {
+Task<> GarbageCollector::collect_segments(Group group) {
+  const auto& [segment_ids, target_ids, zone_count] = group;
   std::vector<pb::Segment> victims;
   for (const SegmentId segment_id : segment_ids) {
     if (const pb::Segment* entry = context_.find_segment(segment_id)) victims.push_back(*entry);
   }
-  if (const Result<void> outcome = co_await evacuate_victims(victims); !outcome) {
+  if (const Result<void> outcome = co_await evacuate_victims(victims, target_ids); !outcome) {
     ZS_PROBE("gc.evacuation_failed");
     get_counter("zonestore_gc_failures_total", "Evacuations that failed and will be repeated.").Increment();
     log_debug("GC of segment_id={:016x} failed: {}", segment_ids.front(), outcome.error().message);
@@ -297,52 +314,58 @@ Task<> GarbageCollector::collect_segments(std::vector<SegmentId> segment_ids) {
   }
   for (const SegmentId segment_id : segment_ids) active_ids_.erase(segment_id);
   --evacuation_count_;
+  pending_zone_count_ -= zone_count;
   work_available_.notify_all();
   evacuation_ended_.notify_all();
 }
 
-// A shared segment or a checkpoint segment is the only element of `victims`.
-Task<Result<void>> GarbageCollector::evacuate_victims(std::vector<pb::Segment> victims) {
+// A checkpoint segment is the only element of `victims`.
+Task<Result<void>> GarbageCollector::evacuate_victims(std::vector<pb::Segment> victims, TargetTriple target_ids) {
   if (victims.empty()) co_return {};
   const pb::Segment& leader = victims.front();
   TaskScope peer_scope;
-  if (context_.range.is_primary(leader) && context_.is_shared(leader)) {
-    peer_scope.spawn(shared_.poll_peers({leader}, /*evacuate=*/true));
-  }
+  std::vector<pb::Segment> shared;
+  std::ranges::copy_if(victims, std::back_inserter(shared), [&](const pb::Segment& victim) {
+    return context_.range.is_primary(victim) && context_.is_shared(victim);
+  });
+  if (!shared.empty()) peer_scope.spawn(shared_.poll_peers(std::move(shared), /*evacuate=*/true));
   Result<void> outcome;
   if (leader.kind() == pb::SEGMENT_KIND_CHECKPOINT) {
     ZS_PROBE("gc.checkpoint_segment_evicted");
     context_.range.get_index().request_block_relocation(leader.segment_id());
     context_.range.evict_segment(leader.segment_id());
   } else {
-    outcome = co_await evacuate_chunks(std::move(victims));
+    outcome = co_await evacuate_chunks(std::move(victims), target_ids);
   }
   co_await peer_scope.join_tasks();
   co_return outcome;
 }
 
-Task<Result<void>> GarbageCollector::evacuate_chunks(std::vector<pb::Segment> victims) {
-  std::vector<Task<Result<std::vector<Survivor>>>> searches;
-  for (pb::Segment& victim : victims) {
-    // Summaries are requested in this order.
-    std::partition(victim.mutable_replicas()->pointer_begin(), victim.mutable_replicas()->pointer_end(),
-                   [&](const pb::Replica* replica) { return !context_.targets.is_suspected(*replica); });
-    searches.push_back(find_survivors(&victim));
-  }
+Task<Result<void>> GarbageCollector::evacuate_chunks(std::vector<pb::Segment> victims, TargetTriple target_ids) {
+  std::vector<Task<Result<Survey>>> searches;
+  searches.reserve(victims.size());
+  for (const pb::Segment& victim : victims) searches.push_back(survey_segment(context_, victim));
   auto results = co_await when_all(std::move(searches));
   std::vector<Survivor> merged;
+  std::vector<pb::Segment> sources;
   for (size_t index = 0; index < victims.size(); ++index) {
-    ZS_CO_ASSIGN(std::vector<Survivor> survivors, std::move(results[index]));
+    ZS_CO_ASSIGN(Survey survey, std::move(results[index]));
+    std::vector<Survivor>& survivors = survey.survivors;
     if (survivors.empty()) continue;
     measure_layout(victims[index], survivors);
     if (!context_.is_shared(victims[index]) && get_utilization(victims[index], {}) > kMaxUtilization) continue;
     thread_local auto& victim_counter =
         get_counter("zonestore_gc_victims_total", "Segments whose survivors GC has copied.");
     victim_counter.Increment();
-    std::ranges::merge(std::exchange(merged, {}), survivors, std::back_inserter(merged), std::less());
+    sources.push_back(std::move(victims[index]));
+    std::vector<Survivor> previous = std::exchange(merged, {});
+    merged.reserve(previous.size() + survivors.size());
+    std::merge(std::move_iterator(previous.begin()), std::move_iterator(previous.end()),
+               std::move_iterator(survivors.begin()), std::move_iterator(survivors.end()), std::back_inserter(merged));
     co_await context_.runtime.yield();
   }
-  co_return co_await writer_.copy_survivors(std::move(victims), std::move(merged));
+  if (sources.empty()) co_return {};
+  co_return co_await writer_.copy_survivors(std::move(sources), std::move(merged), target_ids);
 }
 
 void GarbageCollector::measure_layout(const pb::Segment& victim, std::span<const Survivor> survivors) {
@@ -354,37 +377,40 @@ void GarbageCollector::measure_layout(const pb::Segment& victim, std::span<const
       static_cast<double>(overhead_bytes) / static_cast<double>(survivors.size());
 }
 
-// Reads summaries until they account for every chunk that the index locates in `victim`, or no replica is left.
-Task<Result<std::vector<Survivor>>> GarbageCollector::find_survivors(const pb::Segment* victim) {
-  constexpr Duration kSummaryTimeout = 5s;
-  constexpr size_t kLookupsPerStep = 256;
-  const SegmentId segment_id = victim->segment_id();
-  std::vector<Survivor> survivors;
-  std::set<uint32_t> record_numbers;
-  const auto is_complete = [&] {
-    return survivors.size() >= context_.range.get_index().get_segment_usage(segment_id).record_count;
-  };
-  for (const pb::Replica& replica : victim->replicas()) {
-    if (is_complete()) break;
-    pb::ReadSummaryRequest request;
-    *request.mutable_replica() = replica;
-    const auto summary =
-        co_await context_.targets.supervise_call(replica, fetch_summary(context_.targets, request, kSummaryTimeout));
-    if (!summary) continue;
-    for (const pb::RecordHeader& record : summary->records()) {
-      if (record.payload_length() == 0 || !record_numbers.insert(record.record_number()).second) continue;
-      ZS_CO_ASSIGN(std::optional<LiveChunk> chunk, context_.range.find_live_chunk(segment_id, record));
-      if (chunk) {
-        ZS_CO_ASSIGN(const auto object, context_.range.get_index().find_object(chunk->key));
-        survivors.push_back({*std::move(chunk), record.metadata().size(), object ? object->modified_ms() : INT64_MAX});
-      }
-      if (record_numbers.size() % kLookupsPerStep == 0) co_await context_.runtime.yield();
+Task<> GarbageCollector::evacuate_origin(SegmentId origin_id) {
+  TaskScope scope;
+  for (const auto& [segment_id, segment] : context_.range.get_segments()) {
+    if (std::ranges::count(segment.origins(), origin_id, &pb::Origin::source_segment_id) == 0 ||
+        context_.is_in_use(segment_id))
+      continue;
+    if (context_.is_shared(segment)) {
+      request_evacuation(segment_id);
+    } else if (active_ids_.insert(segment_id).second) {
+      scope.spawn([this, segment, origin_id]() -> Task<> {
+        if (co_await remove_origins(segment, origin_id)) ZS_PROBE("gc.origins_removed");
+        active_ids_.erase(segment.segment_id());
+      });
     }
   }
-  if (survivors.empty() && !is_complete())
-    co_return make_error(ErrorCode::kUnavailable, "no summary lists a live chunk");
-  std::sort(survivors.begin(), survivors.end());
-  co_return survivors;
+  co_await scope.join_tasks();
+}
+
+// Requires: `segment` is not shared.
+Task<Result<void>> GarbageCollector::remove_origins(pb::Segment segment, SegmentId origin_id) {
+  ZS_CO_ASSIGN(Survey survey, co_await survey_segment(context_, segment));
+  if (!survey.lists_all_records) co_return make_error(ErrorCode::kUnavailable, "no summary lists every record");
+  std::erase_if(survey.survivors, [&](const Survivor& survivor) {
+    const pb::Origin* origin = find_origin(segment.origins(), survivor.chunk.location.record_number);
+    return origin == nullptr || origin->source_segment_id() != origin_id;
+  });
+  ZS_CO_TRY(co_await writer_.copy_survivors(std::vector{segment}, std::move(survey.survivors),
+                                            get_target_triple(segment), /*may_defer=*/false));
+  ZS_CO_TRY(context_.check_unchanged(segment));
+  for (pb::Origin& origin : std::exchange(*segment.mutable_origins(), {})) {
+    if (origin.source_segment_id() != origin_id) *segment.add_origins() = std::move(origin);
+  }
+  segment.set_replica_version(segment.replica_version() + 1);
+  co_return co_await context_.range.commit_segments(std::vector{segment});
 }
 
 }  // namespace zonestore

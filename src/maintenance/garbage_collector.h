@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -9,6 +10,7 @@
 #include "maintenance/segment_releaser.h"
 #include "maintenance/shared_segments.h"
 #include "maintenance/survivor_writer.h"
+#include "maintenance/triple_counts.h"
 #include "maintenance/victim_score.h"
 
 namespace zonestore {
@@ -27,12 +29,12 @@ class GarbageCollector {
   // Moves this range's records out of a segment that its primary range has chosen as a victim.
   void request_evacuation(SegmentId segment_id);
   bool is_evacuating(SegmentId segment_id) const {
-    return requested_ids_.contains(segment_id) || active_ids_.contains(segment_id);
+    return active_ids_.contains(segment_id) || std::ranges::count(requested_ids_, segment_id) > 0;
   }
+  // Gives three new copies to the live records whose origin is in segment `origin_id`, so that its zone becomes free.
+  Task<> evacuate_origin(SegmentId origin_id);
   // Stops writing to the segment if it is an open survivor segment.
   void close_segment(SegmentId segment_id) { writer_.close_stream(segment_id); }
-
-  bool is_two_copy_stream(SegmentId segment_id) const { return writer_.is_two_copy_stream(segment_id); }
 
   // True if no range refers to the segment. Requires: this range is its primary.
   bool is_dead(const pb::Segment& segment) const;
@@ -43,8 +45,14 @@ class GarbageCollector {
     SegmentId segment_id = 0;
     double score = 0;
     double utilization = 0;
-    std::optional<StreamKey> group_key;  // Set if it may be evacuated together with other victims that have this key.
-    double better_fraction = 0;          // The fraction of the cluster's capacity that better victims would free.
+    StreamKey key;
+    bool is_groupable = false;  // It may be evacuated together with other victims that have its key.
+  };
+  // The victims of one evacuation.
+  struct Group {
+    std::vector<SegmentId> segment_ids;
+    TargetTriple target_ids{};  // Of the survivors.
+    double zone_count = 0;
   };
   struct ScanResult;
 
@@ -52,28 +60,32 @@ class GarbageCollector {
   void evaluate_segment(const pb::Segment& segment, ScanResult& scan);
   double get_utilization(const pb::Segment& segment, const PeerUsage& peers) const;
   void start_evacuations();
+  bool is_groupable(const pb::Segment& segment) const;
   bool is_available(SegmentId segment_id) const;
   std::optional<Candidate> choose_victim();
-  std::vector<SegmentId> choose_group(const Candidate& leader);
-  Task<> collect_segments(std::vector<SegmentId> segment_ids);
-  Task<Result<void>> evacuate_victims(std::vector<pb::Segment> victims);
-  Task<Result<void>> evacuate_chunks(std::vector<pb::Segment> victims);
+  Group choose_group(const Candidate& leader);
+  Group take_requested_group();
+  Task<> collect_segments(Group group);
+  Task<Result<void>> evacuate_victims(std::vector<pb::Segment> victims, TargetTriple target_ids);
+  Task<Result<void>> evacuate_chunks(std::vector<pb::Segment> victims, TargetTriple target_ids);
+  Task<Result<void>> remove_origins(pb::Segment segment, SegmentId origin_id);
   void measure_layout(const pb::Segment& victim, std::span<const Survivor> survivors);
-  Task<Result<std::vector<Survivor>>> find_survivors(const pb::Segment* victim);
 
   const MaintenanceContext& context_;
   SharedSegments& shared_;
   SegmentReleaser& releaser_;
   Condition& evacuation_ended_;
+  TripleCounts triples_{context_};
   std::map<SegmentId, SegmentLayout> layouts_;
   SurvivorWriter writer_;
 
   pb::GcSummary summary_;
   std::vector<Candidate> candidates_;  // The best ones.
   std::map<StreamKey, std::vector<Candidate>> group_candidates_;
-  std::set<SegmentId> requested_ids_;
+  std::deque<SegmentId> requested_ids_;
   std::set<SegmentId> active_ids_;
   size_t evacuation_count_ = 0;
+  double pending_zone_count_ = 0;               // What the running evacuations fill before they free their victims.
   std::set<SegmentId> failed_ids_;              // Evacuated alone, so that an unreadable victim does not block others.
   std::map<SegmentId, TimePoint> retry_times_;  // Victims that are not chosen again before a time.
   uint64_t evicted_tail_garbage_ = 0;           // The dead records in the log's tail when it was last evicted.

@@ -18,7 +18,7 @@ struct MaintenanceConfig {
   VictimPolicy victim_policy = VictimPolicy::kCostBenefit;
   // GC copies while a target has less than this fraction of its zones free above the level at which writes slow down.
   double gc_free_fraction = 0.015;
-  size_t max_concurrent_evacuations = 2;  // Per range.
+  size_t max_concurrent_evacuations = 4;  // Per range. Each needs more pressure than the previous one.
   // One evacuation sorts the survivors of up to this many victims together.
   size_t max_group_size = 8;
   // The period of the scans of a range's segment table while nothing is urgent.
@@ -26,8 +26,10 @@ struct MaintenanceConfig {
 
   // Per gateway thread. Segments with one copy left are not limited.
   uint64_t repair_bytes_per_second = uint64_t{64} << 20;
-  // Above this ratio of live bytes to capacity, drains and the repair of segments with two copies wait.
-  double repair_fill_ceiling = 0.88;
+  // Drains and the repair of segments with two copies run if they will end below this ratio of live bytes to capacity.
+  double repair_fill_ceiling = 0.9;
+  // Otherwise they stop at this ratio, and leave the remaining space to ingest.
+  double partial_repair_fill_ceiling = 0.8;
   // Each range compares its segment table with the zone report of one target per interval.
   Duration zone_report_interval = 1s;
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "maintenance/maintenance_config.h"
 #include "maintenance/space_monitor.h"
@@ -30,6 +32,29 @@ struct MaintenanceContext : SegmentServices {
   const pb::Segment* find_segment(SegmentId segment_id) const {
     const auto entry = range.get_segments().find(segment_id);
     return entry == range.get_segments().end() ? nullptr : &entry->second;
+  }
+
+  // Errors: kConflict, if the segment is in use or unreferenced, or its replicas are no longer those of `copy`.
+  Result<void> check_unchanged(const pb::Segment& copy) const {
+    const SegmentId segment_id = copy.segment_id();
+    const pb::Segment* entry = find_segment(segment_id);
+    if (entry != nullptr && entry->replica_version() == copy.replica_version() && !is_in_use(segment_id) &&
+        range.is_referenced(segment_id)) {
+      return {};
+    }
+    return make_error(ErrorCode::kConflict, "segment_id={:016x} has changed since GC chose it", segment_id);
+  }
+
+  // Returns the replicas that this range's data needs as origins, by the id of their own segment. The result only
+  // shrinks for a segment that the range no longer refers to.
+  std::map<SegmentId, std::set<uint64_t>> list_origin_replicas() const {
+    std::map<SegmentId, std::set<uint64_t>> replica_ids;
+    for (const auto& [segment_id, segment] : range.get_segments()) {
+      if (segment.origins().empty() || !range.is_referenced(segment_id)) continue;
+      for (const pb::Origin& origin : segment.origins())
+        replica_ids[origin.source_segment_id()].insert(origin.source().replica_id());
+    }
+    return replica_ids;
   }
 
   // Calls `visit` for each entry of the segment table, in short steps. `visit` must not remove entries.

@@ -1,6 +1,7 @@
 #include "maintenance/maintenance_services.h"
 
 #include "maintenance/range_maintenance.h"
+#include "protocol/gc_summary.h"
 
 namespace zonestore {
 namespace {
@@ -28,15 +29,15 @@ void MaintenanceServices::fill_report(pb::NodeReport& report) const {
   for (const RangeMaintenance* range : ranges_) {
     report.set_topology_version(
         std::min(report.topology_version(), range->repairer_.get_statistics().topology_version));
-    const pb::GcSummary& summary = range->collector_.get_summary();
-    for (int score = summary.reclaimable_bytes_size() - 1; score >= 0; --score) {
-      add_reclaimable_bytes(*report.mutable_gc(), score, summary.reclaimable_bytes(score));
-    }
+    add_gc_summary(*report.mutable_gc(), range->collector_.get_summary());
   }
 }
 
 void MaintenanceServices::apply_directives(const pb::Directives& directives) {
   if (directives.has_space()) space_.set_cluster_space(directives.space());
+  // A new cluster soon has a range on every thread.
+  const pb::ClusterSpace& cluster = space_.get_cluster_space();
+  segments_.placement.set_range_count(std::max(cluster.range_count(), cluster.gateway_thread_count()));
   std::map<uint32_t, double> live_zones;
   for (const RangeMaintenance* range : ranges_) {
     for (const auto& [target_id, zone_count] : range->repairer_.get_statistics().live_zones)

@@ -5,8 +5,8 @@ namespace zonestore {
 RangeMaintenance::RangeMaintenance(Range& range, MaintenanceServices& services)
     : services_(services),
       context_{services.segments_, services.config_, services.space_, range},
-      releaser_(context_),
       shared_(context_, services.environment_.transport),
+      releaser_(context_, shared_),
       collector_(context_, shared_, releaser_, services.evacuation_ended_),
       reconciler_(context_, shared_, releaser_),
       repairer_(context_, services.repair_budget_, reconciler_, collector_, releaser_),

@@ -28,8 +28,8 @@ class RangeMaintenance {
 
   MaintenanceServices& services_;
   MaintenanceContext context_;
-  SegmentReleaser releaser_;
   SharedSegments shared_;
+  SegmentReleaser releaser_;
   GarbageCollector collector_;
   ZoneReconciler reconciler_;
   SegmentRepairer repairer_;

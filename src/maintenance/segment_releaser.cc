@@ -7,6 +7,8 @@ namespace zonestore {
 namespace {
 
 constexpr size_t kMaxReleaseCount = 256;
+// Orphan collection skips listed replicas, so their resets are repeated in case one was lost.
+constexpr Duration kPartialResetInterval = 10s;
 
 }  // namespace
 
@@ -15,13 +17,26 @@ Task<> SegmentReleaser::run() {
     while (requested_ids_.empty() || is_blocked()) co_await release_requested_.wait();
     std::vector<SegmentId> segment_ids;
     std::vector<pb::Replica> replicas;
-    while (!requested_ids_.empty() && segment_ids.size() < kMaxReleaseCount) {
+    auto origin_ids = context_.list_origin_replicas();
+    const TimePoint now = context_.runtime.get_time();
+    std::erase_if(partial_reset_times_, [&](const auto& entry) { return now - entry.second >= kPartialResetInterval; });
+    while (!requested_ids_.empty() && replicas.size() < kMaxReleaseCount * kReplicaCount) {
       const pb::Segment* segment = context_.find_segment(requested_ids_.extract(requested_ids_.begin()).value());
       if (segment == nullptr || context_.range.is_referenced(segment->segment_id())) continue;
-      segment_ids.push_back(segment->segment_id());
-      replicas.insert(replicas.end(), segment->replicas().begin(), segment->replicas().end());
+      const SegmentId segment_id = segment->segment_id();
+      const std::optional<PeerUsage> peers = shared_.get_peer_usage(*segment);
+      if (!peers) continue;
+      std::set<uint64_t>& kept_ids = origin_ids[segment_id];
+      kept_ids.insert(peers->origin_replica_ids.begin(), peers->origin_replica_ids.end());
+      if (kept_ids.empty()) {
+        segment_ids.push_back(segment_id);
+      } else if (!partial_reset_times_.emplace(segment_id, now).second) {
+        continue;
+      }
+      std::ranges::copy_if(segment->replicas(), std::back_inserter(replicas),
+                           [&](const pb::Replica& replica) { return !kept_ids.contains(replica.replica_id()); });
     }
-    if (segment_ids.empty()) continue;
+    if (replicas.empty()) continue;
     if (!co_await context_.range.commit_release(std::move(segment_ids))) continue;
     ZS_PROBE("gc.release_committed");
     reset_replicas(replicas);

@@ -7,6 +7,8 @@
 #include "base/metrics.h"
 #include "base/probe.h"
 #include "cluster/node_id.h"
+#include "maintenance/origin_order.h"
+#include "protocol/origins.h"
 #include "segment/restarted_target.h"
 
 namespace zonestore {
@@ -17,6 +19,8 @@ constexpr Duration kScanIntervalPerSegment = 100us;
 constexpr Duration kMinCopyTimeout = 10s;
 constexpr double kSlowestCopyBytesPerSecond = 4e6;
 constexpr double kMoveRateFraction = 0.25;
+constexpr Duration kZoneRetryDelay = 20ms;
+constexpr Duration kOriginEvacuationDelay = 100ms;
 
 Duration get_transfer_time(const pb::Segment& segment, double bytes_per_second) {
   return std::chrono::ceil<Duration>(static_cast<double>(segment.capacity_bytes()) / bytes_per_second * 1s);
@@ -41,17 +45,28 @@ Task<> SegmentRepairer::run() {
   }
 }
 
+// A deferred replica counts as defective: it is readable through its origins, and its replacement frees them.
+ReplicaCondition SegmentRepairer::get_condition(const pb::Segment& segment, const pb::Replica& replica) const {
+  ReplicaCondition condition{.state = get_copy_state(context_.view, segment, replica),
+                             .is_defective = is_deferred(replica) || reconciler_.is_defective(replica)};
+  if (const TargetInfo* target = context_.view.find_target(replica.target_id())) {
+    condition.failure_domain =
+        is_unknown_node_name(target->name) ? std::string_view() : std::string_view(target->failure_domain);
+  }
+  return condition;
+}
+
 ReplacementPlan SegmentRepairer::plan_segment_repair(const pb::Segment& segment) const {
   boost::container::small_vector<ReplicaCondition, kReplicaCount> conditions;
-  for (const pb::Replica& replica : segment.replicas()) {
-    conditions.push_back(
-        {.state = context_.view.get_replica_state(replica), .is_defective = reconciler_.is_defective(replica)});
-    if (const TargetInfo* target = context_.view.find_target(replica.target_id())) {
-      conditions.back().failure_domain =
-          is_unknown_node_name(target->name) ? std::string_view() : std::string_view(target->failure_domain);
-    }
-  }
+  for (const pb::Replica& replica : segment.replicas()) conditions.push_back(get_condition(segment, replica));
   return plan_replacements({conditions.data(), conditions.size()});
+}
+
+// True if the data has three copies, and the target of the origins can write the deferred replica from its own zones.
+bool SegmentRepairer::can_compact_origins(const pb::Segment& segment, const ReplacementPlan& plan) const {
+  if (plan.is_urgent() || segment.origins().empty()) return false;
+  const pb::Replica& replica = segment.replicas(plan.replaced_indexes.front());
+  return is_deferred(replica) && get_copy_state(context_.view, segment, replica) == ReplicaState::kHealthy;
 }
 
 Task<> SegmentRepairer::scan_segment_table() {
@@ -60,9 +75,12 @@ Task<> SegmentRepairer::scan_segment_table() {
   RepairQueue urgent_queue;
   RepairQueue paced_queue;
   std::vector<SegmentId> evicted_ids;
+  OriginGraph origin_graph;
   co_await context_.scan_segments([&](const pb::Segment& segment) {
     const SegmentId segment_id = segment.segment_id();
     const bool is_primary = context_.range.is_primary(segment);
+    // It may remain in the table as an origin, with its other replicas reset.
+    if (is_primary && collector_.is_dead(segment)) return;
     count_live_data(segment, statistics);
     if (is_primary) report.set_segment_count(report.segment_count() + 1);
     const ReplacementPlan plan = plan_segment_repair(segment);
@@ -83,13 +101,18 @@ Task<> SegmentRepairer::scan_segment_table() {
     }
     if (plan.replaced_indexes.empty() || !is_primary) return;
     if (context_.is_in_use(segment_id)) {
-      if (!plan.is_urgent() && collector_.is_two_copy_stream(segment_id) && context_.space.lacks_repair_space()) return;
+      // GC closes a segment with a deferred replica once repair can write that replica.
+      if (!plan.is_urgent() && (!segment.origins().empty() || collector_.is_evacuating(segment_id))) return;
       // The log replaces its unused standby segments by itself.
       if (segment.record_limit() > 0) evicted_ids.push_back(segment_id);
+    } else if (can_compact_origins(segment, plan)) {
+      for (const pb::Origin& origin : segment.origins()) origin_graph[segment_id].insert(origin.source_segment_id());
     } else {
-      (plan.is_urgent() ? urgent_queue : paced_queue).emplace(plan.intact_count, segment_id);
+      (plan.is_urgent() ? urgent_queue : paced_queue).emplace(plan.intact_count, 0, segment_id);
     }
   });
+  for (const SegmentId segment_id : order_by_freed_origins(origin_graph))
+    paced_queue.emplace(kReplicaCount, paced_queue.size(), segment_id);
   for (const SegmentId segment_id : evicted_ids) {
     if (active_ids_.contains(segment_id)) continue;
     ZS_PROBE("repair.segment_evicted");
@@ -108,8 +131,11 @@ void SegmentRepairer::count_live_data(const pb::Segment& segment, SegmentStatist
   const uint64_t live_bytes =
       std::min(usage.record_count * estimate_record_footprint(segment, usage), segment.capacity_bytes());
   for (const pb::Replica& replica : segment.replicas()) {
-    const ReplicaState state = context_.view.get_replica_state(replica);
-    if (state == ReplicaState::kLost || state == ReplicaState::kUnreachable) continue;
+    const ReplicaState state = get_copy_state(context_.view, segment, replica);
+    if (state == ReplicaState::kLost || state == ReplicaState::kUnreachable) {
+      statistics.report.set_missing_bytes(statistics.report.missing_bytes() + live_bytes);
+      continue;
+    }
     statistics.report.set_live_bytes(statistics.report.live_bytes() + live_bytes);
     statistics.live_zones[replica.target_id()] +=
         static_cast<double>(live_bytes) / static_cast<double>(segment.capacity_bytes());
@@ -122,11 +148,12 @@ Task<> SegmentRepairer::process_queue(bool is_urgent) {
   while (true) {
     while (queue.empty()) co_await queues_filled_.wait();
     co_await runtime.yield();
-    const Semaphore::Permit slot = co_await (is_urgent ? budget_.urgent_slots : budget_.paced_slot).acquire();
+    Semaphore::Permit slot = co_await (is_urgent ? budget_.urgent_slots : budget_.paced_slot).acquire();
     // Waits for the urgent repairs of every range on this thread.
     if (!is_urgent) co_await budget_.urgent_slots.acquire(RepairBudget::kUrgentSlotCount);
     if (queue.empty()) continue;
-    const SegmentId segment_id = queue.extract(queue.begin()).value().second;
+    auto entry = queue.extract(queue.begin());
+    const SegmentId segment_id = std::get<SegmentId>(entry.value());
     const pb::Segment* segment = context_.find_segment(segment_id);
     if (segment == nullptr || context_.is_in_use(segment_id)) continue;
     // A dead segment may have a release in flight, which the commit of a repair would undo.
@@ -134,9 +161,20 @@ Task<> SegmentRepairer::process_queue(bool is_urgent) {
     const ReplacementPlan plan = plan_segment_repair(*segment);
     if (plan.replaced_indexes.empty() || (is_urgent && !plan.is_urgent())) continue;
     const std::optional<Replacement> replacement = choose_replacement(*segment, plan);
+    if (!replacement && can_compact_origins(*segment, plan) &&
+        context_.space.accepts_copies(segment->origins(0).source().target_id())) {
+      slot.reset();
+      const SegmentId origin_id = segment->origins(0).source_segment_id();
+      queue.insert(std::move(entry));
+      // Usually the origins of the previous repair are about to be reset.
+      if (runtime.get_time() - placement_failure_time_.value_or(runtime.get_time()) >= kOriginEvacuationDelay)
+        co_await collector_.evacuate_origin(origin_id);
+      co_await runtime.sleep_for(kZoneRetryDelay);
+    }
     if (!replacement) continue;
 
-    const TimePoint resume_time = runtime.get_time() + get_repair_interval(*segment);
+    const TimePoint resume_time =
+        runtime.get_time() + get_transfer_time(*segment, static_cast<double>(context_.config.repair_bytes_per_second));
     active_ids_.insert(segment_id);
     const Result<void> outcome = co_await replace_replica(*segment, *replacement);
     active_ids_.erase(segment_id);
@@ -176,34 +214,29 @@ Task<bool> SegmentRepairer::move_replica(SegmentId segment_id, Replacement repla
   co_return is_moved;
 }
 
-// The cluster's live bytes lag by a scan and a heartbeat, so repair slows down as it nears the fill ceiling.
-Duration SegmentRepairer::get_repair_interval(const pb::Segment& segment) const {
-  const pb::ClusterSpace& cluster = context_.space.get_cluster_space();
-  const double remaining_bytes = (context_.config.repair_fill_ceiling - context_.space.get_live_fraction()) *
-                                 static_cast<double>(cluster.capacity_bytes());
-  const double range_bytes =
-      std::max(remaining_bytes / std::max(cluster.range_count(), 1U), static_cast<double>(segment.capacity_bytes()));
-  const Duration lag = context_.config.scan_interval + 1s;
-  return get_transfer_time(
-      segment, std::min(range_bytes / to_seconds(lag), static_cast<double>(context_.config.repair_bytes_per_second)));
-}
-
 std::optional<SegmentRepairer::Replacement> SegmentRepairer::choose_replacement(const pb::Segment& segment,
                                                                                 const ReplacementPlan& plan) {
   // Without writes, GC may settle at the throttle watermark. Taking one more zone raises its pressure.
   constexpr Duration kMaxPlacementDelay = 5s;
   const TimePoint now = context_.runtime.get_time();
   const bool is_overdue = plan.is_urgent() || now - placement_failure_time_.value_or(now) >= kMaxPlacementDelay;
-  const auto has_space = [&](const TargetInfo& target) {
-    const Watermarks watermarks = context_.space.get_watermarks(target);
-    return context_.targets.get_free_zone_count(target) > (is_overdue ? watermarks.reserve : watermarks.throttle);
-  };
   for (const int replica_index : plan.replaced_indexes) {
+    const pb::Replica& replaced = segment.replicas(replica_index);
+    const ReplicaCondition condition = get_condition(segment, replaced);
+    const uint32_t previous_target_id =
+        (is_deferred(replaced) && !segment.origins().empty() ? segment.origins(0).source() : replaced).target_id();
     // Replacing a defective replica frees its zone, so the fill ceiling does not apply.
-    if (!plan.is_urgent() && !reconciler_.is_defective(segment.replicas(replica_index)) &&
-        context_.space.get_live_fraction() >= context_.config.repair_fill_ceiling) {
-      continue;
-    }
+    const bool frees_zone = condition.is_defective && condition.state == ReplicaState::kHealthy;
+    if (!plan.is_urgent() && !frees_zone && context_.space.lacks_repair_space()) continue;
+    const bool is_compaction = is_deferred(replaced) && can_compact_origins(segment, plan);
+    if (is_compaction && !context_.space.accepts_copies(previous_target_id)) continue;
+    const auto has_space = [&](const TargetInfo& target) {
+      const uint32_t free_zone_count = context_.targets.get_usable_zone_count(target);
+      if (is_compaction && target.target_id == previous_target_id) return free_zone_count > kRepairReserveZoneCount;
+      const Watermarks watermarks = context_.space.get_watermarks(target);
+      return is_overdue ? free_zone_count > watermarks.reserve
+                        : !is_compaction && free_zone_count > watermarks.throttle;
+    };
     std::vector<uint32_t> kept_targets;
     for (int index = 0; index < segment.replicas_size(); ++index) {
       const pb::Replica& replica = segment.replicas(index);
@@ -213,7 +246,8 @@ std::optional<SegmentRepairer::Replacement> SegmentRepairer::choose_replacement(
       if (index != replica_index && !is_removed) kept_targets.push_back(replica.target_id());
     }
     PlacementState& state = context_.range.get_allocator().get_placement_state();
-    if (const auto target_id = context_.placement.choose_replacement(state, kept_targets, has_space)) {
+    if (const auto target_id =
+            context_.placement.choose_replacement(state, kept_targets, previous_target_id, has_space)) {
       placement_failure_time_.reset();
       return Replacement{replica_index, *target_id};
     }
@@ -230,6 +264,7 @@ Task<Result<void>> SegmentRepairer::replace_replica(pb::Segment segment, Replace
                co_await allocator.allocate_repair_replica(segment, replacement.target_id));
   // Unreachable replicas are listed too, so that the copy fails rather than omit a record that only they hold.
   *request.mutable_sources() = segment.replicas();
+  *request.mutable_origins() = segment.origins();
   request.set_record_limit(segment.record_limit());
   const Duration timeout = kMinCopyTimeout + get_transfer_time(segment, kSlowestCopyBytesPerSecond);
   const auto reply =
@@ -243,11 +278,14 @@ Task<Result<void>> SegmentRepairer::replace_replica(pb::Segment segment, Replace
   ZS_PROBE("repair.replica_copied");
 
   const std::array replaced{std::exchange(*segment.mutable_replicas(replacement.replica_index), request.destination())};
+  if (is_deferred(replaced.front())) segment.clear_origins();
   segment.set_replica_version(segment.replica_version() + 1);
   ZS_CO_TRY(co_await context_.range.commit_segments(std::vector{segment}));
   ZS_PROBE("repair.committed");
   // The replica of a shared segment becomes an orphan once the other ranges have adopted its replacement.
-  if (!context_.is_shared(segment)) releaser_.reset_replicas(replaced);
+  // An origin becomes one when no segment names it.
+  if (!context_.is_shared(segment) && !context_.list_origin_replicas().contains(segment.segment_id()))
+    releaser_.reset_replicas(replaced);
   co_return {};
 }
 

@@ -52,13 +52,15 @@ class SegmentRepairer {
 
  private:
   // Ordered by the number of intact copies.
-  using RepairQueue = std::set<std::pair<int, SegmentId>>;
+  // Ordered by the count of intact copies, and then by a rank.
+  using RepairQueue = std::set<std::tuple<int, uint32_t, SegmentId>>;
 
   ReplacementPlan plan_segment_repair(const pb::Segment& segment) const;
   Task<> scan_segment_table();
   void count_live_data(const pb::Segment& segment, SegmentStatistics& statistics) const;
   Task<> process_queue(bool is_urgent);
-  Duration get_repair_interval(const pb::Segment& segment) const;
+  ReplicaCondition get_condition(const pb::Segment& segment, const pb::Replica& replica) const;
+  bool can_compact_origins(const pb::Segment& segment, const ReplacementPlan& plan) const;
   std::optional<Replacement> choose_replacement(const pb::Segment& segment, const ReplacementPlan& plan);
   Task<Result<void>> replace_replica(pb::Segment segment, Replacement replacement);
 

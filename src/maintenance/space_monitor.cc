@@ -2,10 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
-#include <ranges>
 #include <set>
 
+#include "base/probe.h"
 #include "cluster/placeable_space.h"
 #include "protocol/zone_reserve.h"
 
@@ -18,12 +17,18 @@ constexpr double kReserveFraction = 0.003;
 constexpr double kThrottleFraction = 0.005;
 // After a restart of all gateways, every range needs a new log, checkpoint and survivor segment before GC frees any.
 constexpr double kReservedSegmentsPerRange = 3;
+constexpr double kSegmentsPerAddedRange = 2 * kReservedSegmentsPerRange;
 constexpr double kMinReserveZoneCount = kMinFreeZoneCount - 1;
 constexpr double kMaxReserveFraction = 0.3;
-constexpr double kFullLiveFraction = 0.92;
+constexpr double kFullLiveFraction = 0.96;
 // A small cluster is full at a lower live fraction. Ranges report no garbage during a failover, hence the duration.
 constexpr double kFullGarbageFraction = 0.01;
 constexpr Duration kFullDuration = 3s;
+constexpr Duration kSilenceTimeout = 150ms;
+// While GC is behind, this many consecutive late copies exclude a target from GC for a time.
+constexpr int kMaxLateCopyCount = 2;
+constexpr double kLateCopyPressure = 0.4;
+constexpr Duration kExclusionDuration = 5s;
 
 }  // namespace
 
@@ -41,29 +46,26 @@ void SpaceMonitor::set_cluster_space(pb::ClusterSpace space) {
   }
   placeable_segment_count_ = compute_placeable_space(zone_counts);
 
-  const auto& garbage = cluster_space_.gc().reclaimable_bytes();
-  const bool has_garbage = std::accumulate(garbage.begin(), garbage.end(), 0.0) >=
+  const bool has_garbage = static_cast<double>(cluster_space_.gc().reclaimable_bytes()) >=
                            kFullGarbageFraction * static_cast<double>(cluster_space_.capacity_bytes());
-  const bool can_collect = has_garbage && survivor_domains.size() >= kReplicaCount;
-  if (can_collect || cluster_space_.is_provisional() || get_headroom().get_pressure() == 0) {
+  can_collect_ = has_garbage && survivor_domains.size() >= kReplicaCount;
+  if (can_collect_ || cluster_space_.is_provisional() || get_headroom().get_pressure() == 0) {
     space_seen_time_ = services_.runtime.get_time();
   }
 }
 
 bool SpaceMonitor::is_cluster_full() const {
-  if (cluster_space_.is_provisional()) return false;
+  if (cluster_space_.is_provisional() || can_collect_) return false;
   return get_live_fraction() > kFullLiveFraction || services_.runtime.get_time() - space_seen_time_ >= kFullDuration;
 }
 
-bool SpaceMonitor::lacks_repair_space() {
-  // Garbage in segments with two copies may exhaust the free zones below the ceiling.
-  constexpr double kUnreclaimableGarbageFraction = 0.05;
-  const bool is_throttled = get_headroom().bytes < get_headroom().throttle_bytes;
-  return get_live_fraction() >= config_.repair_fill_ceiling - (is_throttled ? kUnreclaimableGarbageFraction : 0);
+bool SpaceMonitor::lacks_repair_space() const {
+  return get_live_fraction() >= config_.partial_repair_fill_ceiling &&
+         static_cast<double>(cluster_space_.live_bytes() + cluster_space_.missing_bytes()) >=
+             config_.repair_fill_ceiling * static_cast<double>(cluster_space_.capacity_bytes());
 }
 
 Result<void> SpaceMonitor::admit_ranges(uint32_t added_count) {
-  constexpr double kSegmentsPerAddedRange = 2 * kReservedSegmentsPerRange;
   // GC keeps little headroom, so a cluster with many ranges lends a part of their reserve.
   constexpr double kLentSegmentsPerRange = 0.5;
   const double zone_bytes = std::max<double>(1, static_cast<double>(cluster_space_.capacity_bytes())) /
@@ -97,12 +99,35 @@ Watermarks SpaceMonitor::get_watermarks(const TargetInfo& target) const {
   return watermarks;
 }
 
-double SpaceMonitor::get_target_pressure(uint32_t target_id) const {
-  const TargetInfo* target = services_.view.find_target(target_id);
-  if (target == nullptr || !is_writable(*target) || services_.targets.is_slow(target_id)) return 0;
-  const Watermarks watermarks = get_watermarks(*target);
-  const double shortage = watermarks.collect - services_.targets.get_usable_zone_count(*target);
-  return std::clamp(shortage / (watermarks.collect - watermarks.reserve), 0.0, 1.0);
+SpaceMonitor::TargetSpace SpaceMonitor::get_target_space(uint32_t target_id) {
+  get_headroom();
+  const auto entry = target_spaces_.find(target_id);
+  return entry == target_spaces_.end() ? TargetSpace() : entry->second;
+}
+
+SpaceMonitor::TargetSpace SpaceMonitor::compute_target_space(const TargetInfo& target, const Watermarks& watermarks,
+                                                             double free_zone_count) const {
+  const TimePoint now = services_.runtime.get_time();
+  // The view learns of a failure seconds later. A target that answers probes is suspected only briefly.
+  const bool is_silent = services_.targets.is_suspected(target.target_id) &&
+                         now - services_.targets.get_last_reply_time(target.target_id) > kSilenceTimeout;
+  const auto late = late_copies_.find(target.target_id);
+  return {.pressure =
+              std::clamp((watermarks.collect - free_zone_count) / (watermarks.collect - watermarks.reserve), 0.0, 1.0),
+          .spare_zone_count =
+              std::max(0.0, free_zone_count - std::max<double>(kMinFreeZoneCount + 1, watermarks.reserve / 2)),
+          .accepts_copies = !is_silent && (late == late_copies_.end() || now >= late->second.exclusion_end_time),
+          .is_above_throttle = free_zone_count > watermarks.throttle};
+}
+
+void SpaceMonitor::record_copy(uint32_t target_id, bool is_late) {
+  if (!is_late) {
+    if (late_copies_.contains(target_id)) late_copies_[target_id].count = 0;
+  } else if (++late_copies_[target_id].count >= kMaxLateCopyCount &&
+             get_headroom().get_pressure() > kLateCopyPressure) {
+    ZS_PROBE("gc.late_target_excluded");
+    late_copies_[target_id].exclusion_end_time = services_.runtime.get_time() + kExclusionDuration;
+  }
 }
 
 double SpaceMonitor::get_segment_pressure(const pb::Segment& segment) {
@@ -111,16 +136,6 @@ double SpaceMonitor::get_segment_pressure(const pb::Segment& segment) {
     pressure = std::max(pressure, get_target_pressure(replica.target_id()));
   // Writes can avoid a full target, so it justifies expensive victims only as far as it limits the cluster.
   return std::min(2 * pressure, (pressure + get_headroom().get_pressure()) / 2);
-}
-
-double SpaceMonitor::count_spare_zones(const pb::Segment& segment) const {
-  return std::ranges::min(segment.replicas() | std::views::transform([&](const pb::Replica& replica) {
-                            const TargetInfo* target = services_.view.find_target(replica.target_id());
-                            if (target == nullptr || !is_writable(*target)) return 0.0;
-                            const double kept_count =
-                                std::max<double>(kMinFreeZoneCount + 1, get_watermarks(*target).reserve / 2);
-                            return std::max(0.0, services_.targets.get_usable_zone_count(*target) - kept_count);
-                          }));
 }
 
 const Headroom& SpaceMonitor::get_headroom() {
@@ -132,10 +147,12 @@ const Headroom& SpaceMonitor::get_headroom() {
   std::map<std::string_view, double> gc_zone_counts;
   std::map<std::string_view, double> collect_bytes;
   bool needs_collection = false;
+  target_spaces_.clear();
   for (const auto& [target_id, target] : services_.view.get_targets()) {
     if (!is_writable(target) || services_.targets.is_slow(target_id)) continue;
     const Watermarks watermarks = get_watermarks(target);
     const double free_zone_count = services_.targets.get_usable_zone_count(target);
+    target_spaces_[target_id] = compute_target_space(target, watermarks, free_zone_count);
     gc_zone_counts[target.failure_domain] += std::max(0.0, free_zone_count - (watermarks.reserve / 2));
     const auto zone_bytes = static_cast<double>(target.zone_capacity_bytes);
     free_bytes[target.failure_domain] += std::max(0.0, free_zone_count - watermarks.reserve) * zone_bytes;

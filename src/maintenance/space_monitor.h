@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 
 #include "maintenance/maintenance_config.h"
@@ -40,26 +41,49 @@ class SpaceMonitor {
   // True if waiting for GC is pointless: only deletes or more drives can provide space.
   bool is_cluster_full() const;
   // True if the cluster cannot afford the third copy of data that has lost one.
-  bool lacks_repair_space();
+  bool lacks_repair_space() const;
   // Errors: kNoSpace, if the free zones cannot supply the first segments and the reserve of that many more ranges.
   Result<void> admit_ranges(uint32_t added_count);
 
   Watermarks get_watermarks(const TargetInfo& target) const;
   // Rises from 0 at the target's collect watermark to 1 at its reserve. 0 if it accepts no writes.
-  double get_target_pressure(uint32_t target_id) const;
+  double get_target_pressure(uint32_t target_id) { return get_target_space(target_id).pressure; }
   // In [0, 1]: how much the segment's targets need its zones.
   double get_segment_pressure(const pb::Segment& segment);
-  // How many zones GC may fill on each of the segment's targets before it frees one. 0 if one accepts no writes.
-  double count_spare_zones(const pb::Segment& segment) const;
+  // How many zones GC may fill on the target before it frees one. 0 if it accepts no writes.
+  double count_spare_zones(uint32_t target_id) { return get_target_space(target_id).spare_zone_count; }
+  // False if a copy to the target would fail, or would hold up GC.
+  bool accepts_copies(uint32_t target_id) { return get_target_space(target_id).accepts_copies; }
+  bool is_above_throttle(uint32_t target_id) { return get_target_space(target_id).is_above_throttle; }
+  // `is_late` means that the target took much longer than the others for the same copy.
+  void record_copy(uint32_t target_id, bool is_late);
   // At most a few milliseconds old.
   const Headroom& get_headroom();
 
  private:
+  struct TargetSpace {
+    double pressure = 0;
+    double spare_zone_count = 0;
+    bool accepts_copies = false;
+    bool is_above_throttle = false;
+  };
+  struct LateCopies {
+    int count = 0;  // Consecutive ones.
+    TimePoint exclusion_end_time;
+  };
+
+  TargetSpace get_target_space(uint32_t target_id);
+  TargetSpace compute_target_space(const TargetInfo& target, const Watermarks& watermarks,
+                                   double free_zone_count) const;
+
   SegmentServices& services_;
   const MaintenanceConfig& config_;
   pb::ClusterSpace cluster_space_;
   double placeable_segment_count_ = 0;
+  bool can_collect_ = true;
+  std::map<uint32_t, LateCopies> late_copies_;
   Headroom headroom_;
+  boost::unordered_flat_map<uint32_t, TargetSpace> target_spaces_;  // Computed with headroom_.
   TimePoint headroom_expiry_time_;
   TimePoint space_seen_time_ = services_.runtime.get_time();  // When the cluster last had headroom or garbage.
 };

@@ -1,15 +1,18 @@
 #include "maintenance/survivor_writer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <ranges>
 
 #include "base/metrics.h"
 #include "base/probe.h"
+#include "protocol/origins.h"
 
 namespace zonestore {
 namespace {
 
-// An open segment is half empty on average, so streams cost at most 1/128 of a range's capacity.
-constexpr size_t kSegmentsPerStream = 64;
+// An open segment is half empty on average, so streams cost at most 1/64 of a range's capacity.
+constexpr size_t kSegmentsPerStream = 32;
 constexpr size_t kMaxStreamCount = 6;  // Each holds three active zone slots.
 constexpr double kNetworkShare = 0.08;
 
@@ -17,31 +20,29 @@ constexpr double kNetworkShare = 0.08;
 constexpr uint64_t kMaxBatchBytes = uint64_t{2} << 20;
 constexpr size_t kMaxBatchMetadataBytes = size_t{32} << 10;
 constexpr size_t kMoveMetadataBytes = 48;  // Without the key.
+constexpr size_t kMaxRecordOriginBytes = 72;
 // Per evacuation. Concurrent batches delay log appends, so they are used only while GC is behind.
 constexpr uint64_t kMaxConcurrentBatches = 2;
 constexpr double kConcurrentBatchPressure = 0.7;
 constexpr Duration kCopyTimeout = 5s;
 constexpr Duration kSuspicionDelay = 30ms;
+constexpr Duration kSpareZoneTimeout = 60ms;
+constexpr Duration kSpareZonePollInterval = 5ms;
+constexpr Duration kDeferredIdleTimeout = 1s;
+// A copy is late if it takes this much longer than on the other targets.
+constexpr Duration kLateCopyDelay = 50ms;
+constexpr int kLateCopyFactor = 3;
 
-// See PlacementHint::lost_target_id.
-bool is_omitted(const pb::Replica& replica) { return replica.drive_id() == 0; }
-
-// A silent target or a failed drive may return with its data, so only an operator can declare a replica gone.
-bool is_permanently_lost(const ClusterView& view, const pb::Replica& replica) {
-  if (view.get_replica_state(replica) != ReplicaState::kLost) return false;
-  const TargetInfo* target = view.find_target(replica.target_id());
-  return is_omitted(replica) || target == nullptr || (!target->is_up && target->is_draining);
-}
-
-// Returns the longest prefix of `survivors` that is a valid batch and fits in `free_bytes`.
-std::span<Survivor> select_batch(std::span<Survivor> survivors, uint64_t free_bytes, uint32_t block_size) {
+// Returns the longest prefix of `survivors` that is a valid batch and fits in `free_bytes` of `destination`.
+std::span<Survivor> select_batch(std::span<Survivor> survivors, uint64_t free_bytes, const pb::Segment& destination) {
+  const size_t origin_bytes = std::ranges::any_of(destination.replicas(), is_deferred) ? kMaxRecordOriginBytes : 0;
   uint64_t footprint = 0;
   size_t metadata_bytes = 0;
   size_t count = 0;
   for (; count < survivors.size() && metadata_bytes < kMaxBatchMetadataBytes; ++count) {
-    footprint += survivors[count].get_footprint(block_size);
+    footprint += survivors[count].get_footprint(destination.block_size());
     if (footprint > std::min(free_bytes, kMaxBatchBytes)) break;
-    metadata_bytes += survivors[count].chunk.key.size() + kMoveMetadataBytes;
+    metadata_bytes += survivors[count].chunk.key.size() + kMoveMetadataBytes + origin_bytes;
   }
   return survivors.first(count);
 }
@@ -51,7 +52,7 @@ google::protobuf::RepeatedPtrField<pb::Replica> select_sources(const TargetMonit
                                                                const pb::Segment& victim) {
   google::protobuf::RepeatedPtrField<pb::Replica> sources;
   for (const pb::Replica& replica : victim.replicas()) {
-    if (!targets.is_suspected(replica)) *sources.Add() = replica;
+    if (!is_deferred(replica) && !targets.is_suspected(replica)) *sources.Add() = replica;
   }
   return sources.empty() ? victim.replicas() : sources;
 }
@@ -63,20 +64,9 @@ prometheus::Counter& get_copy_counter(const char* source) {
 
 }  // namespace
 
-StreamKey make_stream_key(const MaintenanceContext& context, const pb::Segment& victim) {
-  StreamKey key;
-  std::ranges::transform(victim.replicas() | std::views::take(kReplicaCount), key.target_ids.begin(),
-                         &pb::Replica::target_id);
-  std::ranges::sort(key.target_ids);
-  if (!context.space.lacks_repair_space() || count_healthy_replicas(context.view, victim) != kReplicaCount - 1)
-    return key;
-  for (const pb::Replica& replica : victim.replicas()) {
-    if (is_permanently_lost(context.view, replica)) key.lost_target_id = replica.target_id();
-  }
-  return key;
-}
-
 struct SurvivorWriter::Stream : AllocatedSegment {
+  explicit Stream(AllocatedSegment allocated) : AllocatedSegment(std::move(allocated)) {}
+
   // Excludes the block that the next batch may need for padding.
   uint64_t get_free_bytes() const {
     return segment.capacity_bytes() - std::min(segment.capacity_bytes(), used_bytes + segment.block_size());
@@ -85,7 +75,7 @@ struct SurvivorWriter::Stream : AllocatedSegment {
   // The bytes that cross the network if victims with `key` fill this stream.
   uint64_t count_remote_bytes(const StreamKey& key) const {
     return get_free_bytes() * std::ranges::count_if(segment.replicas(), [&](const pb::Replica& replica) {
-             return std::ranges::count(key.target_ids, replica.target_id()) == 0;
+             return !is_deferred(replica) && std::ranges::count(key.target_ids, replica.target_id()) == 0;
            });
   }
 
@@ -93,8 +83,11 @@ struct SurvivorWriter::Stream : AllocatedSegment {
   uint64_t payload_bytes = 0;
   uint32_t record_count = 0;
   uint32_t pending_batch_count = 0;
+  TimePoint write_time;
+  bool has_logged_moves = false;  // They may not have committed.
   bool is_full = false;
   bool is_closed = false;
+  Semaphore writer_lock{1};  // Interleaved evacuations would mix lifetimes and fragment the origins.
 };
 
 struct SurvivorWriter::Batch {
@@ -102,58 +95,93 @@ struct SurvivorWriter::Batch {
   pb::Segment destination;  // With the record_limit that follows this batch.
   pb::CopyRecordsRequest request;
   std::vector<LiveChunk> chunks;
+  Semaphore::Permit slot;  // Held during the copy. The commit overlaps the next batch.
 };
 
-Task<Result<void>> SurvivorWriter::copy_survivors(std::vector<pb::Segment> victims, std::vector<Survivor> survivors) {
+struct SurvivorWriter::Evacuation {
+  std::vector<pb::Segment> victims;
+  std::span<Survivor> remaining;
+  StreamKey key;
+  std::vector<SegmentPin> pins;  // Of the victims, once a replica is deferred.
+  std::shared_ptr<Stream> stream;
+  Semaphore::Permit stream_lock;
+};
+
+Task<Result<void>> SurvivorWriter::copy_survivors(std::vector<pb::Segment> victims, std::vector<Survivor> survivors,
+                                                  TargetTriple target_ids, bool may_defer) {
   Result<void> outcome;
   const bool is_behind = context_.space.get_segment_pressure(victims.front()) > kConcurrentBatchPressure;
   Semaphore batch_slots(is_behind ? kMaxConcurrentBatches : 1);
+  Evacuation evacuation{.victims = std::move(victims), .remaining = survivors, .key = {.target_ids = target_ids}};
   TaskScope scope;
-  for (std::span remaining(survivors); !remaining.empty();) {
+  while (!evacuation.remaining.empty()) {
     Semaphore::Permit slot = co_await batch_slots.acquire();
+    // Other evacuations are about to free zones.
+    const TimePoint deadline = context_.runtime.get_time() + kSpareZoneTimeout;
+    while (evacuation.victims.size() > 1 && count_spare_zones(context_.space, evacuation.key) == 0 &&
+           context_.runtime.get_time() < deadline) {
+      co_await context_.runtime.sleep_for(kSpareZonePollInterval);
+    }
+    Result<void> prepared = may_defer ? update_plan(evacuation) : Result<void>();
+    if (evacuation.remaining.empty() || !outcome) break;
+    if (prepared) prepared = co_await acquire_stream(&evacuation);
+    if (outcome) outcome = std::move(prepared);
     if (!outcome) break;
-    if (victims.size() > 1 && context_.space.count_spare_zones(victims.front()) == 0) {
-      ZS_PROBE("gc.group_abandoned");
-      victims.resize(1);
-      const auto removed = std::ranges::remove_if(remaining, [&](const Survivor& survivor) {
-        return survivor.chunk.location.segment_id != victims.front().segment_id();
-      });
-      remaining = remaining.first(remaining.size() - removed.size());
-      continue;
-    }
-    StreamKey key = make_stream_key(context_, victims.front());
-    if (std::ranges::any_of(victims, [&](const auto& victim) { return make_stream_key(context_, victim) != key; })) {
-      key.lost_target_id.reset();
-    }
-    const auto stream = co_await acquire_stream(key, remaining.data());
-    if (!stream) {
-      outcome = std::unexpected(stream.error());
-      break;
-    }
-    const std::span selected = select_batch(remaining, (*stream)->get_free_bytes(), (*stream)->segment.block_size());
-    remaining = remaining.subspan(selected.size());
-    scope.spawn([this, &outcome, batch = prepare_batch(*stream, victims, selected),
-                 slot = std::move(slot)]() mutable -> Task<> {
+    Batch batch = prepare_batch(evacuation);
+    batch.slot = std::move(slot);
+    scope.spawn([this, &outcome, batch = std::move(batch)]() mutable -> Task<> {
       if (Result<void> copied = co_await copy_batch(&batch); !copied) {
         outcome = std::move(copied);
         close_stream(batch.destination.segment_id());
       }
-      if (--batch.stream->pending_batch_count == 0 && batch.stream->is_closed) {
-        context_.range.get_allocator().seal_segment(batch.destination);
-      }
+      if (--batch.stream->pending_batch_count == 0 && batch.stream->is_closed) finish_stream(*batch.stream);
     });
   }
+  evacuation.stream_lock.reset();
   co_await scope.join_tasks();
   co_return outcome;
 }
 
-bool SurvivorWriter::is_within_network_budget(const pb::Segment& victim) const {
-  const StreamKey key = make_stream_key(context_, victim);
+// Adapts the evacuation to the current free zones and failures.
+Result<void> SurvivorWriter::update_plan(Evacuation& evacuation) const {
+  auto& [victims, remaining, key, pins, stream, stream_lock] = evacuation;
+  // Survivors with a deferred replica stay on the targets of their victim.
+  const StreamKey own_key = make_stream_key(context_, victims.front());
+  if (own_key.deferred_target_id || key.deferred_target_id) key = own_key;
+  const auto has_other_key = [&](const pb::Segment& victim) {
+    return make_stream_key(context_, victim).deferred_target_id != key.deferred_target_id;
+  };
+  if (victims.size() > 1 &&
+      (count_spare_zones(context_.space, key) == 0 || std::ranges::any_of(victims, has_other_key))) {
+    ZS_PROBE("gc.group_abandoned");
+    victims.resize(1);
+    const auto removed = std::ranges::remove_if(remaining, [&](const Survivor& survivor) {
+      return survivor.chunk.location.segment_id != victims.front().segment_id();
+    });
+    remaining = remaining.first(remaining.size() - removed.size());
+  }
+  if (!key.deferred_target_id || !pins.empty()) return {};
+  // This order needs the fewest origins, and lets repair free them one by one.
+  std::ranges::sort(remaining, {}, [](const Survivor& survivor) { return survivor.chunk.location; });
+  return pin_victims(evacuation);
+}
+
+// Keeps repair and releases from resetting the victims' replicas before the origins that name them are committed.
+Result<void> SurvivorWriter::pin_victims(Evacuation& evacuation) const {
+  for (const pb::Segment& victim : evacuation.victims) {
+    ZS_TRY(context_.check_unchanged(victim));
+    evacuation.pins.push_back(context_.range.get_allocator().pin_segment(victim.segment_id()));
+  }
+  return {};
+}
+
+bool SurvivorWriter::is_within_network_budget(const StreamKey& key) const {
   if (has_suspected_target(key)) return false;
   const std::shared_ptr<Stream> stream = find_stream(key);
-  return stream == nullptr ||
-         static_cast<double>(stream->count_remote_bytes(key)) <=
-             network_budget_ * static_cast<double>(stream->segment.capacity_bytes() * kReplicaCount);
+  // A target without spare zones is substituted.
+  if (stream == nullptr) return count_spare_zones(context_.space, key) > 0;
+  return static_cast<double>(stream->count_remote_bytes(key)) <=
+         network_budget_ * static_cast<double>(stream->segment.capacity_bytes() * kReplicaCount);
 }
 
 double SurvivorWriter::get_free_fraction(const StreamKey& key) const {
@@ -165,14 +193,16 @@ double SurvivorWriter::get_free_fraction(const StreamKey& key) const {
 void SurvivorWriter::close_unusable_streams() {
   for (const auto& [key, stream] : std::map(streams_)) {
     const SegmentId segment_id = stream->segment.segment_id();
+    if (stream->pending_batch_count > 0 || stream->writer_lock.get_available_units() == 0) continue;
     const bool is_sparse =
-        stream->pending_batch_count == 0 &&
         2 * context_.range.get_index().get_segment_usage(segment_id).record_count <= stream->record_count;
-    const int copy_count = kReplicaCount - (key.lost_target_id ? 1 : 0);
-    const bool is_slow = std::ranges::any_of(
-        stream->segment.replicas(), [&](const pb::Replica& replica) { return context_.targets.is_slow(replica); });
-    if (is_sparse || is_slow || count_healthy_replicas(context_.view, stream->segment) < copy_count)
-      close_stream(segment_id);
+    const bool is_current =
+        key.deferred_target_id
+            ? find_absent_target(context_, stream->segment) == key.deferred_target_id
+            : std::ranges::all_of(stream->segment.replicas(), std::bind_front(is_collectable, std::cref(context_)));
+    const bool delays_repair = key.deferred_target_id && context_.space.accepts_copies(*key.deferred_target_id) &&
+                               context_.runtime.get_time() - stream->write_time > kDeferredIdleTimeout;
+    if (is_sparse || !is_current || delays_repair) close_stream(segment_id);
   }
 }
 
@@ -182,7 +212,7 @@ void SurvivorWriter::close_stream(SegmentId segment_id) {
   if (entry == streams_.end()) return;
   Stream& stream = *entry->second;
   stream.is_closed = true;
-  if (stream.pending_batch_count == 0) context_.range.get_allocator().seal_segment(stream.segment);
+  if (stream.pending_batch_count == 0) finish_stream(stream);
   on_segment_closed_(segment_id,
                      {.record_overhead_bytes = static_cast<double>(stream.used_bytes - stream.payload_bytes) /
                                                std::max(stream.record_count, 1U),
@@ -190,17 +220,21 @@ void SurvivorWriter::close_stream(SegmentId segment_id) {
   streams_.erase(entry);
 }
 
-bool SurvivorWriter::is_two_copy_stream(SegmentId segment_id) const {
-  return std::ranges::any_of(streams_, [&](const auto& entry) {
-    return entry.first.lost_target_id && entry.second->segment.segment_id() == segment_id;
-  });
+// Orphan collection would take seconds to find the zones of a failed first batch, when GC needs them most.
+void SurvivorWriter::finish_stream(const Stream& stream) const {
+  if (stream.has_logged_moves) {
+    context_.range.get_allocator().seal_segment(stream.segment);
+  } else {
+    releaser_.reset_replicas(std::vector(stream.segment.replicas().begin(), stream.segment.replicas().end()));
+  }
 }
 
 // Ignores targets that the view has down.
 bool SurvivorWriter::has_suspected_target(const StreamKey& key) const {
   return std::ranges::any_of(key.target_ids, [&](uint32_t target_id) {
     const TargetInfo* target = context_.view.find_target(target_id);
-    return target != nullptr && target->is_up && context_.targets.is_suspected(target_id);
+    return target_id != key.deferred_target_id && target != nullptr && target->is_up &&
+           context_.targets.is_suspected(target_id);
   });
 }
 
@@ -211,50 +245,66 @@ size_t SurvivorWriter::get_stream_limit() const {
 
 std::shared_ptr<SurvivorWriter::Stream> SurvivorWriter::find_stream(const StreamKey& key) const {
   if (const auto entry = streams_.find(key); entry != streams_.end()) return entry->second;
-  // A stream with two copies takes only survivors whose lost replica is in the failure domain that it omits.
-  const auto get_lost_domain = [&](const StreamKey& other) {
-    return other.lost_target_id.transform([&](uint32_t id) { return get_failure_domain(context_.view, id); });
+  // All origins of a segment are in one failure domain.
+  const auto get_deferred_domain = [&](const StreamKey& other) {
+    return other.deferred_target_id.transform([&](uint32_t id) { return get_failure_domain(context_.view, id); });
   };
   auto eligible = streams_ | std::views::filter([&](const auto& entry) {
-                    return get_lost_domain(entry.first) == get_lost_domain(key);
+                    return get_deferred_domain(entry.first) == get_deferred_domain(key);
                   });
-  if (streams_.size() < get_stream_limit() || eligible.empty()) return nullptr;
+  if (streams_.size() + opening_keys_.size() < get_stream_limit() || eligible.empty()) return nullptr;
   return std::ranges::min_element(eligible, {},
                                   [&](const auto& entry) { return entry.second->count_remote_bytes(key); })
       ->second;
 }
 
-// Returns a stream that has capacity for `first_survivor`.
-Task<Result<std::shared_ptr<SurvivorWriter::Stream>>> SurvivorWriter::acquire_stream(StreamKey key,
-                                                                                     const Survivor* first_survivor) {
-  const Semaphore::Permit lock = co_await allocation_lock_.acquire();
-  const auto has_capacity = [&](const Stream& stream) {
-    return first_survivor->get_footprint(stream.segment.block_size()) <= stream.get_free_bytes();
+// Returns the stream that victims with `key` fill next, after allocating it if necessary.
+Task<Result<std::shared_ptr<SurvivorWriter::Stream>>> SurvivorWriter::open_stream(StreamKey key) {
+  while (opening_keys_.contains(key) || opening_keys_.size() >= get_stream_limit()) co_await stream_opened_.wait();
+  if (const std::shared_ptr<Stream> stream = find_stream(key)) co_return stream;
+  opening_keys_.insert(key);
+  const absl::Cleanup end_opening = [&] {
+    opening_keys_.erase(key);
+    stream_opened_.notify_all();
   };
-  while (const std::shared_ptr<Stream> stream = find_stream(key)) {
-    if (has_capacity(*stream)) co_return stream;
-    stream->is_full = true;
-    close_stream(stream->segment.segment_id());
-  }
   // Most suspicions end within milliseconds, and a substitute target would pull every survivor over the network.
   if (has_suspected_target(key)) co_await context_.runtime.sleep_for(kSuspicionDelay);
-  PlacementHint hint{.lost_target_id = key.lost_target_id};
-  std::ranges::remove_copy(key.target_ids, std::back_inserter(hint.preferred_targets), key.lost_target_id);
+  PlacementHint hint{.deferred_target_id = key.deferred_target_id};
+  std::ranges::remove_copy(key.target_ids, std::back_inserter(hint.preferred_targets), key.deferred_target_id);
   ZS_CO_ASSIGN(AllocatedSegment allocated,
                co_await context_.range.get_allocator().allocate_segment(pb::SEGMENT_KIND_SURVIVOR, hint));
-  const auto stream = std::make_shared<Stream>(Stream{std::move(allocated)});
-  if (!has_capacity(*stream)) {
-    co_return make_error(ErrorCode::kTooLarge, "a chunk of length={} does not fit in capacity_bytes={}",
-                         first_survivor->chunk.location.length, stream->segment.capacity_bytes());
-  }
-  streams_.emplace(key, stream);
-  co_return stream;
+  co_return streams_[key] = std::make_shared<Stream>(std::move(allocated));
 }
 
-// Reserves capacity and record numbers in `stream`.
-SurvivorWriter::Batch SurvivorWriter::prepare_batch(const std::shared_ptr<Stream>& stream,
-                                                    std::span<const pb::Segment> victims,
-                                                    std::span<Survivor> survivors) {
+// Locks a stream that has capacity for the next survivor.
+Task<Result<void>> SurvivorWriter::acquire_stream(Evacuation* evacuation) {
+  auto& [victims, remaining, key, pins, stream, stream_lock] = *evacuation;
+  while (true) {
+    if (stream == nullptr || find_stream(key) != stream) {
+      stream_lock.reset();
+      ZS_CO_ASSIGN(stream, co_await open_stream(key));
+      stream_lock = co_await stream->writer_lock.acquire();
+    }
+    if (stream->is_closed) continue;
+    const pb::Segment& segment = stream->segment;
+    if (remaining.front().get_footprint(segment.block_size()) <= stream->get_free_bytes() &&
+        segment.ByteSizeLong() < kMaxOriginBytes) {
+      co_return {};
+    }
+    stream->is_full = true;
+    close_stream(segment.segment_id());
+    if (stream->record_count == 0) {
+      co_return make_error(ErrorCode::kTooLarge, "a chunk of length={} does not fit in capacity_bytes={}",
+                           remaining.front().chunk.location.length, segment.capacity_bytes());
+    }
+  }
+}
+
+// Takes the next survivors, and reserves capacity and record numbers for them.
+SurvivorWriter::Batch SurvivorWriter::prepare_batch(Evacuation& evacuation) {
+  auto& [victims, remaining, key, pins, stream, stream_lock] = evacuation;
+  const std::span survivors = select_batch(remaining, stream->get_free_bytes(), stream->segment);
+  remaining = remaining.subspan(survivors.size());
   Batch batch{.stream = stream};
   for (const pb::Segment& victim : victims)
     *batch.request.add_sources()->mutable_replicas() = select_sources(context_.targets, victim);
@@ -263,26 +313,48 @@ SurvivorWriter::Batch SurvivorWriter::prepare_batch(const std::shared_ptr<Stream
   for (Survivor& survivor : survivors) {
     const auto victim = std::ranges::find(victims, survivor.chunk.location.segment_id, &pb::Segment::segment_id);
     account_survivor(*stream, *victim, survivor);
+    if (key.deferred_target_id) {
+      const auto replica = std::ranges::find(victim->replicas(), *key.deferred_target_id, &pb::Replica::target_id);
+      append_origin(stream->segment, *victim, *replica, survivor.chunk.location.record_number);
+    }
     batch.request.add_source_indexes(victim - victims.begin());
     batch.request.add_source_record_numbers(survivor.chunk.location.record_number);
     batch.chunks.push_back(std::move(survivor.chunk));
   }
   stream->used_bytes += stream->segment.block_size();
   ++stream->pending_batch_count;
+  stream->write_time = context_.runtime.get_time();
   batch.destination = stream->segment;
   batch.destination.set_record_limit(stream->record_count);
   return batch;
 }
 
-Task<Result<void>> SurvivorWriter::copy_batch(Batch* batch) {
-  auto& [stream, destination, request, chunks] = *batch;
-  std::vector<Task<Result<WithPayload<pb::CopyRecordsResponse>>>> calls;
-  for (const pb::Replica& replica : destination.replicas()) {
-    if (is_omitted(replica)) continue;
-    *request.mutable_destination() = replica;
-    calls.push_back(context_.targets.call_responsive_target(replica, kCopyRecords, request, kCopyTimeout));
+Task<Result<void>> SurvivorWriter::copy_to_replicas(Batch* batch) {
+  const TimePoint start_time = context_.runtime.get_time();
+  std::vector<std::pair<uint32_t, Duration>> durations;  // By target id, in ascending order of duration.
+  const auto copy_to_replica = [&](const pb::Replica* replica) -> Task<Result<void>> {
+    *batch->request.mutable_destination() = *replica;
+    ZS_CO_TRY(co_await context_.targets.call_responsive_target(*replica, kCopyRecords, batch->request, kCopyTimeout));
+    durations.emplace_back(replica->target_id(), context_.runtime.get_time() - start_time);
+    co_return {};
+  };
+  std::vector<Task<Result<void>>> calls;
+  for (const pb::Replica& replica : batch->destination.replicas()) {
+    if (!is_deferred(replica)) calls.push_back(copy_to_replica(&replica));
   }
   for (auto& reply : co_await when_all(std::move(calls))) ZS_CO_TRY(std::move(reply));
+  for (const auto& [target_id, duration] : durations) {
+    const Duration second_longest = durations[std::max<size_t>(durations.size(), 2) - 2].second;
+    context_.space.record_copy(target_id, duration > kLateCopyDelay + (kLateCopyFactor * second_longest));
+  }
+  co_return {};
+}
+
+Task<Result<void>> SurvivorWriter::copy_batch(Batch* batch) {
+  auto& [stream, destination, request, chunks, slot] = *batch;
+  ZS_CO_TRY(co_await copy_to_replicas(batch));
+  slot.reset();
+  stream->has_logged_moves = true;
   ZS_PROBE("gc.survivors_copied");
   ZS_CO_TRY(co_await context_.range.commit_moves(destination, request.first_record_number(), std::move(chunks)));
   ZS_PROBE("gc.moves_committed");
@@ -304,7 +376,7 @@ void SurvivorWriter::account_survivor(Stream& stream, const pb::Segment& victim,
   thread_local auto& remote_counter = get_copy_counter("remote");
   const double replica_share = copied_bytes / static_cast<double>(segment.capacity_bytes() * kReplicaCount);
   for (const pb::Replica& replica : segment.replicas()) {
-    if (is_omitted(replica)) continue;
+    if (is_deferred(replica)) continue;
     const bool is_local = has_target(victim, replica.target_id());
     (is_local ? local_counter : remote_counter).Increment(copied_bytes);
     network_budget_ = std::clamp(network_budget_ + (replica_share * (is_local ? kNetworkShare : -1)), 0.0, 2.0);

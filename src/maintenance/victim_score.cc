@@ -9,8 +9,10 @@ namespace {
 constexpr size_t kTypicalMetadataSize = 128;
 constexpr double kMaxScore = 399;
 constexpr double kMinUtilization = 1.0 / 256;
-// The threshold at a pressure of one half.
-constexpr double kMidpointFraction = 0.005;
+// For a victim with the cluster's mean score, per halving of the score, and for any victim.
+constexpr double kTypicalPressure = 0.25;
+constexpr double kPressurePerHalving = 0.4;
+constexpr double kMaxRequiredPressure = 0.9;
 
 }  // namespace
 
@@ -41,21 +43,11 @@ double compute_victim_score(VictimPolicy policy, double utilization, int64_t age
                     kMaxScore);
 }
 
-void add_reclaimable_bytes(pb::GcSummary& summary, double score, uint64_t byte_count) {
-  auto& classes = *summary.mutable_reclaimable_bytes();
-  const int class_index = static_cast<int>(score);
-  if (class_index >= classes.size()) classes.Resize(class_index + 1, 0);
-  classes[class_index] += byte_count;
+double get_required_pressure(const pb::GcSummary& cluster, double score) {
+  if (cluster.segment_count() == 0) return kTypicalPressure;
+  const double mean_score = cluster.weighted_score() / static_cast<double>(cluster.segment_count());
+  return std::min(kTypicalPressure + (kPressurePerHalving * (mean_score - score) / kScorePerDoubling),
+                  kMaxRequiredPressure);
 }
-
-double count_better_bytes(const pb::GcSummary& summary, double score) {
-  double byte_count = 0;
-  for (int class_index = static_cast<int>(score); class_index < summary.reclaimable_bytes_size(); ++class_index) {
-    byte_count += static_cast<double>(summary.reclaimable_bytes(class_index)) * std::min(1.0, class_index + 1 - score);
-  }
-  return byte_count;
-}
-
-double get_threshold_fraction(double pressure) { return kMidpointFraction * pressure / std::max(1 - pressure, 1e-3); }
 
 }  // namespace zonestore

@@ -21,16 +21,12 @@ uint64_t estimate_record_footprint(const pb::Segment& segment, SegmentUsage usag
 // Returns the fraction of a new segment that the live records would fill.
 double estimate_utilization(const pb::Segment& segment, SegmentUsage usage, const std::optional<SegmentLayout>& layout);
 
-// A higher score is a better victim. The scale is logarithmic, and the integer part is the class in pb::GcSummary.
+// A higher score is a better victim. The scale is logarithmic.
 inline constexpr double kScorePerDoubling = 8;
 double compute_victim_score(VictimPolicy policy, double utilization, int64_t age_ms);
 
-void add_reclaimable_bytes(pb::GcSummary& summary, double score, uint64_t byte_count);
-// Returns the space that victims with a higher score would free.
-double count_better_bytes(const pb::GcSummary& summary, double score);
-
-// The cluster-wide threshold. At `pressure` in [0, 1], a victim is collected only if all better victims together would
-// free less than the returned fraction of the capacity.
-double get_threshold_fraction(double pressure);
+// Returns the pressure, below 1, above which a victim is collected. It is lower the more the victim's score exceeds
+// that of the best victims of the cluster's other ranges, so the ranges with the most garbage do the most GC.
+double get_required_pressure(const pb::GcSummary& cluster, double score);
 
 }  // namespace zonestore

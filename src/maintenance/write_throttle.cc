@@ -1,5 +1,7 @@
 #include "maintenance/write_throttle.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/metrics.h"
@@ -13,41 +15,69 @@ constexpr double kMinHorizonSeconds = 0.06;
 constexpr double kMaxHorizonSeconds = 1;
 // While GC limits the write rate, the horizon settles where the pressure has this value. At a higher pressure GC
 // accepts worse victims, which would lower the rate further.
-constexpr double kSaturationPressure = 0.55;
+constexpr double kSaturationPressure = 0.65;
 constexpr double kHorizonGainPerSecond = 8;
 constexpr Duration kBurstDuration = 20ms;
 constexpr Duration kMaxWait = 1s;
 constexpr Duration kMaxSleep = 10ms;
 constexpr Duration kMaxSpaceAge = 100ms;
 constexpr double kRecordOverheadBytes = 512;
+// A staged body loses its seniority at this rate, so that a large one does not starve other writes.
+constexpr double kBodyBytesPerSecond = 4 << 20;
 
 }  // namespace
 
-Task<Result<Semaphore::Permit>> WriteThrottle::admit_write(uint64_t payload_bytes, bool continues_body,
-                                                           size_t range_count) {
+Task<Result<Semaphore::Permit>> WriteThrottle::admit_write(std::string_view key, uint64_t payload_bytes,
+                                                           bool continues_body, size_t range_count) {
   Runtime& runtime = services_.runtime;
-  // Under overload a write reaches the head of the queue at about kMaxWait. A continuation then stays there.
-  const TimePoint deadline = runtime.get_time() + (continues_body ? 2 : 1) * kMaxWait;
-  Semaphore::Permit lock = queue_lock_.try_acquire();
-  if (!lock) lock = co_await queue_lock_.acquire();
-  while (true) {
-    const double local_count = std::max(1.0, static_cast<double>(range_count));
-    const double share = local_count / std::max<double>(local_count, space_.get_cluster_space().range_count());
-    const double rate = refill_tokens(share);
-    if (token_bytes_ > 0 && has_headroom(payload_bytes, share)) break;
-    services_.targets.refresh_space(kMaxSpaceAge);
-    const bool is_exhausted = exhaustion_time_ && runtime.get_time() - *exhaustion_time_ >= kMaxWait;
-    if (runtime.get_time() >= deadline || (is_exhausted && space_.is_cluster_full()))
-      co_return std::unexpected(make_refusal());
-    ZS_PROBE("admission.write_delayed");
-    const double delay_s = std::clamp(rate > 0 ? -token_bytes_ / rate : 1, to_seconds(500us), to_seconds(kMaxSleep));
-    thread_local auto& delay_counter =
-        get_counter("zonestore_write_throttle_seconds_total", "Time during which writes waited for free zones.");
-    delay_counter.Increment(delay_s);
-    co_await runtime.sleep_for(std::chrono::ceil<Duration>(delay_s * 1s));
+  if (!queue_.empty() || compute_delay(payload_bytes, range_count) > 0s) {
+    const TimePoint now = runtime.get_time();
+    const TimePoint deadline = now + (continues_body ? 2 : 1) * kMaxWait;
+    ZS_CO_TRY(co_await wait_in_queue(arrival_times_.find_or_add(key, now), deadline, payload_bytes, range_count));
+    TimePoint& arrival_time = arrival_times_.find_or_add(key, runtime.get_time());
+    const auto penalty = std::chrono::ceil<Duration>(static_cast<double>(payload_bytes) / kBodyBytesPerSecond * 1s);
+    arrival_time = std::min(arrival_time + penalty, runtime.get_time());
   }
+  if (!continues_body) arrival_times_.remove_key(key);
   token_bytes_ -= static_cast<double>(payload_bytes) + kRecordOverheadBytes;
   co_return uncommitted_bytes_.try_acquire(payload_bytes);
+}
+
+Task<Result<void>> WriteThrottle::wait_in_queue(TimePoint arrival_time, TimePoint deadline, uint64_t payload_bytes,
+                                                size_t range_count) {
+  Runtime& runtime = services_.runtime;
+  Condition became_first;
+  const auto position = queue_.emplace(arrival_time, &became_first);
+  const absl::Cleanup leave_queue = [&] {
+    const bool was_first = position == queue_.begin();
+    queue_.erase(position);
+    if (was_first && !queue_.empty()) queue_.begin()->second->notify_all();
+  };
+  while (true) {
+    const TimePoint now = runtime.get_time();
+    const bool is_first = position == queue_.begin();
+    const Duration delay = is_first ? compute_delay(payload_bytes, range_count) : kMaxWait;
+    if (delay == 0s) co_return {};
+    const bool is_exhausted = exhaustion_time_ && now - *exhaustion_time_ >= kMaxWait;
+    if (now >= deadline || (is_exhausted && space_.is_cluster_full())) co_return std::unexpected(make_refusal());
+    if (is_first) {
+      ZS_PROBE("admission.write_delayed");
+      services_.targets.refresh_space(kMaxSpaceAge);
+      thread_local auto& delay_counter =
+          get_counter("zonestore_write_throttle_seconds_total", "Time during which writes waited for free zones.");
+      delay_counter.Increment(to_seconds(delay));
+    }
+    co_await became_first.wait_until(runtime, std::min(deadline, now + delay));
+  }
+}
+
+Duration WriteThrottle::compute_delay(uint64_t payload_bytes, size_t range_count) {
+  const double local_count = std::max(1.0, static_cast<double>(range_count));
+  const double share = local_count / std::max<double>(local_count, space_.get_cluster_space().range_count());
+  const double rate = refill_tokens(share);
+  if (token_bytes_ > 0 && has_headroom(payload_bytes, share)) return 0s;
+  const double delay_s = std::clamp(rate > 0 ? -token_bytes_ / rate : 1, to_seconds(500us), to_seconds(kMaxSleep));
+  return std::chrono::ceil<Duration>(delay_s * 1s);
 }
 
 bool WriteThrottle::has_headroom(uint64_t payload_bytes, double share) {

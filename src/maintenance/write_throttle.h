@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
+#include "maintenance/arrival_times.h"
 #include "maintenance/space_monitor.h"
 #include "runtime/task.h"
 
@@ -15,9 +17,14 @@ class WriteThrottle {
 
   // See WriteAdmission::admit_write(). Also fails with kUnavailable if fewer than three failure domains are up.
   // `range_count` is the number of ranges on this thread.
-  Task<Result<Semaphore::Permit>> admit_write(uint64_t payload_bytes, bool continues_body, size_t range_count);
+  Task<Result<Semaphore::Permit>> admit_write(std::string_view key, uint64_t payload_bytes, bool continues_body,
+                                              size_t range_count);
 
  private:
+  // Returns zero if the write may proceed, and otherwise the time until the next check.
+  Duration compute_delay(uint64_t payload_bytes, size_t range_count);
+  Task<Result<void>> wait_in_queue(TimePoint arrival_time, TimePoint deadline, uint64_t payload_bytes,
+                                   size_t range_count);
   // Returns the current rate limit in bytes per second. `share` is this thread's fraction of the headroom.
   double refill_tokens(double share);
   bool has_headroom(uint64_t payload_bytes, double share);
@@ -29,8 +36,9 @@ class WriteThrottle {
   double horizon_s_ = 0;    // All threads together take at least this long to use the headroom.
   TimePoint refill_time_;
   std::optional<TimePoint> exhaustion_time_;  // Since when the headroom has been zero.
-  Semaphore queue_lock_{1};
-  Semaphore uncommitted_bytes_{UINT64_MAX};  // Only counts them.
+  ArrivalTimes arrival_times_;
+  std::multimap<TimePoint, Condition*> queue_;  // The waiting writes, by the arrival of their first attempt.
+  Semaphore uncommitted_bytes_{UINT64_MAX};     // Only counts them.
 };
 
 }  // namespace zonestore

@@ -8,6 +8,7 @@ namespace zonestore {
 // record, and the log needs recovery's rewrite or a checkpoint. Those two may take the last zone.
 inline constexpr uint32_t kLogReserveZoneCount = 1;
 inline constexpr uint32_t kSurvivorReserveZoneCount = 2;
+inline constexpr uint32_t kRepairReserveZoneCount = 3;
 // A target with fewer free zones is used only if three failure domains cannot be had otherwise, so that it still has a
 // reserve if a failure makes it indispensable.
 inline constexpr uint32_t kMinFreeZoneCount = 6;

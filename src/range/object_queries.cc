@@ -1,8 +1,10 @@
 #include "range/object_queries.h"
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "protocol/list_entries.h"
+#include "protocol/origins.h"
 #include "range/content_tag.h"
 #include "range/write_rules.h"
 
@@ -38,6 +40,7 @@ Result<pb::RangeResponse> read_object(RangeState& state, const std::string& key,
   page.set_first_offset(chunks.front().object_offset);
   uint64_t offset = page.first_offset();
   boost::unordered_flat_map<SegmentId, uint32_t> segment_indexes;
+  boost::container::small_vector<const pb::Segment*, 4> segments;
   for (const ObjectChunk& chunk : chunks) {
     if (chunk.object_offset != offset)
       return make_error(ErrorCode::kCorruption, "the index has no chunk at offset={}", offset);
@@ -45,9 +48,14 @@ Result<pb::RangeResponse> read_object(RangeState& state, const std::string& key,
     const auto [entry, is_new] = segment_indexes.try_emplace(chunk.location.segment_id, page.segments_size());
     if (is_new) {
       ZS_ASSIGN(const pb::Segment* segment, state.find_segment(chunk.location.segment_id));
+      segments.push_back(segment);
       pb::Segment& copy = *page.add_segments();
       copy.set_segment_id(segment->segment_id());
       *copy.mutable_replicas() = segment->replicas();
+    }
+    if (const pb::Origin* origin = find_origin(segments[entry->second]->origins(), chunk.location.record_number)) {
+      Origins& origins = *page.mutable_segments(static_cast<int>(entry->second))->mutable_origins();
+      if (find_origin(origins, chunk.location.record_number) == nullptr) *origins.Add() = *origin;
     }
     page.add_lengths(chunk.location.length);
     page.add_segment_indexes(entry->second);

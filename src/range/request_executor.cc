@@ -70,7 +70,8 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_mutation(const pb
                                                                         const BufferChain& payload) {
   // A refusal matters only if the request turns out to write: a retried append succeeds on a full cluster.
   Result<Semaphore::Permit> admission;
-  if (adds_data(request)) admission = co_await admission_.admit_write(payload.size(), continues_body(request));
+  if (adds_data(request))
+    admission = co_await admission_.admit_write(request.key(), payload.size(), continues_body(request));
 
   std::optional lock = co_await locks_.lock_key(request.key());
   const bool is_pipelined = is_unconditional_put(request);

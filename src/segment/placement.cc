@@ -22,6 +22,13 @@ constexpr double kMinWeightFactor = 0.1;
 constexpr double kMaxWeightFactor = 2;
 // Added to both sides of the live data ratio, so that a thread with few segments does not react to rounding.
 constexpr double kLiveZonePrior = 16;
+// A range with fewer segments per triple of a layer uses only some of the targets.
+constexpr double kSegmentsPerHome = 128;
+constexpr double kMinHomeCount = 5;
+constexpr size_t kMinInheritedSegmentCount = 24;  // Per triple.
+// The unit of HomeTriples::SurplusFunction: a fraction of the target, and at least a number of zones.
+constexpr double kSurplusUnitFraction = 0.005;
+constexpr double kSurplusUnitZoneCount = 3;
 
 // Returns a value in (0, 1].
 double draw_uniform(Runtime& runtime) {
@@ -72,6 +79,10 @@ void complete_triple(std::vector<Candidate>& chosen, const std::vector<Candidate
   }
 }
 
+std::unexpected<Error> make_unknown_domain_error(uint32_t target_id) {
+  return make_error(ErrorCode::kUnavailable, "the failure domain of target_id={} is unknown", target_id);
+}
+
 }  // namespace
 
 Result<TargetTriple> Placement::choose_targets(PlacementState& state, const PlacementHint& hint) {
@@ -86,6 +97,11 @@ Result<TargetTriple> Placement::choose_targets(PlacementState& state, const Plac
   remove_avoided_targets(candidates, hint.avoided_targets);
 
   Candidates chosen;
+  if (hint.deferred_target_id) {
+    const TripleMember* member = find_candidate(members_, *hint.deferred_target_id);
+    if (member == nullptr) return make_unknown_domain_error(*hint.deferred_target_id);
+    chosen.push_back({.target_id = member->target_id, .domain_index = member->domain_index});
+  }
   for (const uint32_t target_id : hint.preferred_targets) {
     const Candidate* candidate = find_candidate(candidates, target_id);
     if (candidate != nullptr && chosen.size() < kReplicaCount && !contains_domain(chosen, candidate->domain_index)) {
@@ -94,6 +110,7 @@ Result<TargetTriple> Placement::choose_targets(PlacementState& state, const Plac
   }
   // A preferred target receives data that it already holds, which does not count toward its share.
   const size_t preferred_count = chosen.size();
+  if (chosen.empty() && hint.avoided_targets.empty()) chosen = choose_home_triple(candidates, state.homes);
   if (chosen.empty()) {
     chosen = choose_bounded_triple(candidates, state.layer_seed);
   }
@@ -109,15 +126,14 @@ Result<TargetTriple> Placement::choose_targets(PlacementState& state, const Plac
 }
 
 Result<uint32_t> Placement::choose_replacement(PlacementState& state, std::span<const uint32_t> kept_targets,
+                                               uint32_t preferred_target_id,
                                                absl::FunctionRef<bool(const TargetInfo&)> has_space) {
   Candidates candidates = list_candidates(state);
   const size_t usable_count = candidates.size();
   std::vector<TripleMember> kept;
   for (const uint32_t target_id : kept_targets) {
     const TripleMember* member = find_candidate(members_, target_id);
-    if (member == nullptr) {
-      return make_error(ErrorCode::kUnavailable, "the failure domain of target_id={} is unknown", target_id);
-    }
+    if (member == nullptr) return make_unknown_domain_error(target_id);
     kept.push_back(*member);
   }
   std::erase_if(candidates, [&](const Candidate& candidate) {
@@ -126,10 +142,27 @@ Result<uint32_t> Placement::choose_replacement(PlacementState& state, std::span<
   if (candidates.empty()) {
     return make_error(ErrorCode::kUnavailable, "no usable target in another failure domain has enough free zones");
   }
+  if (find_candidate(candidates, preferred_target_id) != nullptr) return preferred_target_id;
   const Candidate chosen = std::ranges::min(candidates, {}, &Candidate::pass);
   state.passes[chosen.target_id] += chosen.stride;
   state.mean_pass += 1.0 / static_cast<double>(usable_count);
   return chosen.target_id;
+}
+
+void Placement::inherit_triples(PlacementState& state, std::span<const CountedTriple> triples) {
+  while (!triples.empty() && triples.back().segment_count < kMinInheritedSegmentCount)
+    triples = triples.first(triples.size() - 1);
+  if (std::exchange(state.has_inherited_triples, true) || triples.empty() || !has_enough_domains(members_)) return;
+  state.homes.inherit_triples(triples);
+  const auto count_segments = [&](uint64_t layer_seed) {
+    size_t total = 0;
+    for (const auto& [triple, count] : triples)
+      total += std::ranges::count(get_layer(layer_seed), triple) > 0 ? count : 0;
+    return total;
+  };
+  for (uint64_t layer_seed = 0; layer_seed < layers_.size(); ++layer_seed) {
+    if (count_segments(layer_seed) > count_segments(state.layer_seed)) state.layer_seed = layer_seed;
+  }
 }
 
 size_t Placement::count_writable_domains() const {
@@ -200,13 +233,47 @@ void Placement::assign_strides(Candidates& candidates) const {
     const double expected_live_zones = live_zones * capacity / total_zones;
     const double live_deficit =
         (expected_live_zones - get_live_zones(candidate)) / (expected_live_zones + kLiveZonePrior);
-    const double free_surplus = (candidate.free_zone_count / capacity) - (free_zones / total_zones);
-    const double weight =
-        capacity * std::clamp(1 + (kFillGain * (live_deficit + free_surplus)), kMinWeightFactor, kMaxWeightFactor);
+    candidate.free_surplus = (candidate.free_zone_count / capacity) - (free_zones / total_zones);
+    const double weight = capacity * std::clamp(1 + (kFillGain * (live_deficit + candidate.free_surplus)),
+                                                kMinWeightFactor, kMaxWeightFactor);
     candidate.stride = 1 / weight;
     total_weight += weight;
   }
   for (Candidate& candidate : candidates) candidate.stride *= total_weight / static_cast<double>(candidates.size());
+}
+
+// Returns nothing if ranges are large enough to use every target.
+Placement::Candidates Placement::choose_home_triple(const Candidates& candidates, HomeTriples& homes) {
+  double zone_count = 0;
+  for (const auto& [target_id, target] : view_.get_targets()) zone_count += target.total_zone_count;
+  const auto home_count =
+      static_cast<size_t>(std::max(kMinHomeCount, zone_count / kReplicaCount / range_count_ / kSegmentsPerHome));
+  if (members_.size() <= (home_count + 1) * kReplicaCount) return {};
+
+  const auto get_surplus = [&](uint32_t target_id) -> std::optional<double> {
+    const Candidate* candidate = find_candidate(candidates, target_id);
+    if (candidate == nullptr) return std::nullopt;
+    return candidate->free_surplus /
+           std::max(kSurplusUnitFraction, kSurplusUnitZoneCount / candidate->total_zone_count);
+  };
+  const auto propose_triples = [&] {
+    // Not the emptiest of all targets, because many ranges would adopt it at once.
+    constexpr int kSampleCount = 4;
+    const Candidate* emptiest = nullptr;
+    for (int count = 0; count < kSampleCount; ++count) {
+      const Candidate& sample = candidates[runtime_.generate_random() % candidates.size()];
+      if (emptiest == nullptr || sample.free_surplus > emptiest->free_surplus) emptiest = &sample;
+    }
+    std::vector<TargetTriple> triples;
+    for (uint32_t seed = runtime_.generate_random(); triples.size() < layers_.size(); ++seed)
+      triples.push_back(get_layer(seed)[emptiest->member_index]);
+    return triples;
+  };
+  Candidates chosen;
+  if (const std::optional<TargetTriple> triple = homes.choose_triple(home_count, get_surplus, propose_triples)) {
+    for (const uint32_t target_id : *triple) chosen.push_back(*find_candidate(candidates, target_id));
+  }
+  return chosen;
 }
 
 // Returns the cheapest among the triples of the range's layer, and those of the target with the lowest pass.

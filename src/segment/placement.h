@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
+#include "segment/home_triples.h"
 #include "segment/target_monitor.h"
 #include "segment/target_triples.h"
 
@@ -35,13 +36,22 @@ inline std::ptrdiff_t count_healthy_replicas(const ClusterView& view, const pb::
   });
 }
 
+// In ascending order.
+inline TargetTriple get_target_triple(const pb::Segment& segment) {
+  TargetTriple triple{};
+  for (int index = 0; index < std::min(kReplicaCount, segment.replicas_size()); ++index)
+    triple.at(index) = segment.replicas(index).target_id();
+  std::ranges::sort(triple);
+  return triple;
+}
+
 struct PlacementHint {
   // Best effort; earlier elements matter most. The result may be outside the bounded set of triples.
   std::vector<uint32_t> avoided_targets;
   // Each is used if it is usable, not avoided, and in a failure domain that no earlier one is in.
   std::vector<uint32_t> preferred_targets;
-  // The segment may have only two replicas, and list a lost one on this target in place of the third.
-  std::optional<uint32_t> lost_target_id;
+  // One replica is deferred on this target, and the other two are outside its failure domain.
+  std::optional<uint32_t> deferred_target_id;
 };
 
 // What Placement remembers about one range.
@@ -51,6 +61,8 @@ struct PlacementState {
   // the lowest pass is next. `mean_pass` is the pass of a target that has received exactly its share.
   double mean_pass = 0;
   std::map<uint32_t, double> passes;
+  HomeTriples homes;
+  bool has_inherited_triples = false;
 };
 
 // Chooses targets for one gateway thread. Each range rotates over all targets in proportion to their weights, through
@@ -64,14 +76,22 @@ class Placement {
   // Errors: kUnavailable if fewer than three failure domains are usable.
   Result<TargetTriple> choose_targets(PlacementState& state, const PlacementHint& hint = {});
 
-  // Chooses a target that satisfies `has_space`, outside the failure domains of `kept_targets`.
+  // Chooses a target that satisfies `has_space`, outside the failure domains of `kept_targets`. It is
+  // `preferred_target_id` if that qualifies.
   // Errors: kUnavailable.
   Result<uint32_t> choose_replacement(PlacementState& state, std::span<const uint32_t> kept_targets,
+                                      uint32_t preferred_target_id,
                                       absl::FunctionRef<bool(const TargetInfo&)> has_space);
+
+  // The first call makes the range keep to the triples on which earlier epochs left it many segments.
+  // Requires: `triples` is in descending order of segment count.
+  void inherit_triples(PlacementState& state, std::span<const CountedTriple> triples);
 
   // Sets the live data of this thread's ranges by target id, in zones. GC equalizes free zones, so in steady state only
   // live data shows which targets are overfilled.
   void set_live_zones(std::map<uint32_t, double> live_zones) { live_zones_ = std::move(live_zones); }
+
+  void set_range_count(uint32_t range_count) { range_count_ = std::max(range_count, 1U); }
 
   // Counts the failure domains that the view allows writes to, ignoring suspicions.
   size_t count_writable_domains() const;
@@ -83,6 +103,7 @@ class Placement {
     uint32_t domain_index = 0;
     uint32_t free_zone_count = 0;
     uint32_t total_zone_count = 0;
+    double free_surplus = 0;  // Its free fraction, less the mean.
     double stride = 0;
     double pass = 0;
   };
@@ -92,6 +113,7 @@ class Placement {
   const std::vector<TargetTriple>& get_layer(uint64_t layer_seed);
   Candidates list_candidates(PlacementState& state);
   void assign_strides(Candidates& candidates) const;
+  Candidates choose_home_triple(const Candidates& candidates, HomeTriples& homes);
   Candidates choose_bounded_triple(const Candidates& candidates, uint64_t layer_seed);
 
   Runtime& runtime_;
@@ -101,6 +123,7 @@ class Placement {
   std::vector<TripleMember> members_;              // Every target in the view, up or down.
   std::vector<std::vector<TargetTriple>> layers_;  // Each is built on first use.
   std::map<uint32_t, double> live_zones_;
+  uint32_t range_count_ = 1;
 };
 
 }  // namespace zonestore

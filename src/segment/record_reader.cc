@@ -7,6 +7,7 @@
 #include "base/crc.h"
 #include "base/probe.h"
 #include "format/record_limits.h"
+#include "protocol/origins.h"
 #include "segment/zone_report.h"
 
 namespace zonestore {
@@ -83,9 +84,12 @@ class RecordReader::BatchRead {
     bool is_finished = false;
   };
 
-  const pb::Replica& get_replica(Item item) const {
-    return batch_.segments[batch_.records[item.record_index].segment_index].replicas(item.replica_index);
+  RecordCopy get_copy(Item item) const {
+    const RecordRead& record = batch_.records[item.record_index];
+    const pb::Segment& segment = batch_.segments[record.segment_index];
+    return locate_copy(segment.origins(), segment.replicas(item.replica_index), record.record_number);
   }
+  const pb::Replica& get_replica(Item item) const { return *get_copy(item).replica; }
 
   // Assigns each unsent record to a replica, and sends the requests. Fails if a record has no replica left.
   Result<void> send_requests() {
@@ -183,7 +187,7 @@ class RecordReader::BatchRead {
     pb::ReadExtentsRequest::Extent* extent = nullptr;
     for (const Item item : request.items) {
       const pb::Replica& replica = get_replica(item);
-      const uint32_t record_number = batch_.records[item.record_index].record_number;
+      const uint32_t record_number = get_copy(item).record_number;
       if (extent == nullptr || extent->replica_id() != replica.replica_id() ||
           extent->first_record_number() + extent->record_count() != record_number) {
         extent = message.add_extents();
@@ -243,7 +247,7 @@ class RecordReader::BatchRead {
     const RecordRead& record = batch_.records[item.record_index];
     RecordState& state = states_[item.record_index];
     if (state.is_complete) return;
-    if (header.record_number() == record.record_number && payload.size() == record.length &&
+    if (header.record_number() == get_copy(item).record_number && payload.size() == record.length &&
         header.content_tag() == record.content_tag.value_or(header.content_tag()) &&
         compute_crc32c(payload) == header.payload_crc32c()) {
       state.is_complete = true;
@@ -255,7 +259,7 @@ class RecordReader::BatchRead {
     if (state.error_code == ErrorCode::kNotFound) state.error_code = ErrorCode::kCorruption;
     pb::VerifyRecordRequest request;
     *request.mutable_replica() = get_replica(item);
-    request.set_record_number(record.record_number);
+    request.set_record_number(get_copy(item).record_number);
     last_failure_ = fmt::format("target_id={} returned a wrong CRC, length or tag", request.replica().target_id());
     reader_.targets_.notify_target(request.replica().target_id(), kVerifyRecord, request);
   }

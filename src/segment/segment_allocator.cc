@@ -79,7 +79,7 @@ Task<Result<AllocatedSegment>> SegmentAllocator::allocate_segment(pb::SegmentKin
         // If only suspicions are in the way, a probe may clear them before the deadline.
         if (services_.placement.count_writable_domains() < kReplicaCount) break;
       } else if (attempts.size() < kMaxAttemptCount) {
-        start_attempt(attempts.emplace_back(), kind, *triple, hint.lost_target_id, progress);
+        start_attempt(attempts.emplace_back(), kind, *triple, hint.deferred_target_id, progress);
       }
     }
     co_await progress.wait_until(runtime, hedge_time);
@@ -107,7 +107,7 @@ void SegmentAllocator::seal_segment(const pb::Segment& segment) {
 }
 
 void SegmentAllocator::start_attempt(Attempt& attempt, pb::SegmentKind kind, const TargetTriple& triple,
-                                     std::optional<uint32_t> lost_target_id, Condition& progress) {
+                                     std::optional<uint32_t> deferred_target_id, Condition& progress) {
   pb::Segment& segment = attempt.allocated.segment;
   segment.set_segment_id(next_segment_id_++);
   segment.set_kind(kind);
@@ -115,20 +115,14 @@ void SegmentAllocator::start_attempt(Attempt& attempt, pb::SegmentKind kind, con
   *segment.mutable_interval() = interval_;
   segment.set_data_time_ms(services_.runtime.get_unix_time_ms());
   attempt.allocated.pin = pin_segment(segment.segment_id());
-  std::span<const uint32_t> target_ids = triple;
-  const auto is_in_lost_domain = [&](uint32_t target_id) {
-    return lost_target_id &&
-           get_failure_domain(services_.view, target_id) == get_failure_domain(services_.view, *lost_target_id);
-  };
-  if (lost_target_id && std::ranges::none_of(target_ids.first(kReplicaCount - 1), is_in_lost_domain)) {
-    ZS_PROBE("allocator.replica_omitted");
-    target_ids = target_ids.first(kReplicaCount - 1);
-    // It names no drive, so it counts as lost even if its target returns.
-    pb::Replica& replica = *segment.add_replicas();
-    replica.set_replica_id(services_.runtime.generate_random());
-    replica.set_target_id(*lost_target_id);
-  }
-  for (const uint32_t target_id : target_ids) {
+  for (const uint32_t target_id : triple) {
+    if (target_id == deferred_target_id) {
+      ZS_PROBE("allocator.replica_deferred");
+      pb::Replica& replica = *segment.add_replicas();
+      replica.set_replica_id(services_.runtime.generate_random());
+      replica.set_target_id(target_id);
+      continue;
+    }
     attempt.pending_targets.insert(target_id);
     attempt.scope.spawn([this, &attempt, &segment, &progress, target_id]() -> Task<> {
       const Result<Allocation> allocation = co_await allocate_replica(segment, target_id, /*is_repair_copy=*/false);

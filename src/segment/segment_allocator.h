@@ -48,7 +48,7 @@ class SegmentAllocator {
   using Allocation = pb::AllocateZoneResponse::Allocation;
 
   void start_attempt(Attempt& attempt, pb::SegmentKind kind, const TargetTriple& triple,
-                     std::optional<uint32_t> lost_target_id, Condition& progress);
+                     std::optional<uint32_t> deferred_target_id, Condition& progress);
   Task<Result<Allocation>> allocate_replica(const pb::Segment& segment, uint32_t target_id, bool is_repair_copy);
 
   SegmentServices& services_;

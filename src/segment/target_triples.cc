@@ -5,11 +5,14 @@
 #include <algorithm>
 #include <numeric>
 #include <optional>
+#include <utility>
 
 #include "base/log.h"
 
 namespace zonestore {
 namespace {
+
+using Group = std::vector<size_t>;  // Indexes of members in different failure domains.
 
 uint64_t hash_target_pair(uint32_t first_id, uint32_t second_id, uint32_t layer_index) {
   const std::array ids{first_id, second_id};
@@ -21,24 +24,33 @@ bool shares_domain(std::span<const TripleMember> members, std::span<const size_t
                              [&](size_t other) { return members[other].domain_index == members[index].domain_index; });
 }
 
-// Returns the index of the member outside the domains of `group` with the lowest rendezvous hash, unassigned if
-// possible.
-size_t find_partner(std::span<const TripleMember> members, const std::vector<bool>& is_assigned,
-                    std::span<const size_t> group, uint32_t layer_index) {
-  size_t best_index = members.size();
-  std::pair<bool, uint64_t> best_rank{true, UINT64_MAX};
+// Adds the unassigned member outside the domains of `group` that has the lowest rendezvous hash, if there is any.
+bool add_partner(std::span<const TripleMember> members, std::vector<bool>& is_assigned, Group& group,
+                 uint32_t layer_index) {
+  std::optional<std::pair<uint64_t, size_t>> best;
   for (size_t index = 0; index < members.size(); ++index) {
-    if (is_assigned[index] && !best_rank.first) continue;
-    if (shares_domain(members, group, index)) continue;
-    const std::pair<bool, uint64_t> rank{
-        is_assigned[index], hash_target_pair(members[group[0]].target_id, members[index].target_id, layer_index)};
-    if (rank <= best_rank) {
-      best_rank = rank;
-      best_index = index;
+    if (is_assigned[index] || shares_domain(members, group, index)) continue;
+    const std::pair rank{hash_target_pair(members[group[0]].target_id, members[index].target_id, layer_index), index};
+    best = std::min(best.value_or(rank), rank);
+  }
+  if (best) is_assigned[group.emplace_back(best->second)] = true;
+  return best.has_value();
+}
+
+// Adds a member of one of the complete `groups`, if an unassigned member can replace it there.
+bool add_exchanged_partner(std::span<const TripleMember> members, std::vector<bool>& is_assigned, Group& group,
+                           std::vector<Group>& groups) {
+  for (size_t index = 0; index < members.size(); ++index) {
+    if (is_assigned[index]) continue;
+    for (Group& other : groups) {
+      if (shares_domain(members, other, index)) continue;
+      size_t& partner = *std::ranges::find_if(other, [&](size_t own) { return !shares_domain(members, group, own); });
+      group.push_back(std::exchange(partner, index));
+      is_assigned[index] = true;
+      return true;
     }
   }
-  ZS_CHECK(best_index < members.size(), "member_count={} spans fewer than three failure domains", members.size());
-  return best_index;
+  return false;
 }
 
 TargetTriple make_triple(std::span<const TripleMember> members, std::span<const size_t> group) {
@@ -49,10 +61,10 @@ TargetTriple make_triple(std::span<const TripleMember> members, std::span<const 
 }
 
 // Appends the triples that complete `leftover` with each rotation of the group `host`.
-void append_rotations(std::span<const TripleMember> members, const std::vector<size_t>& leftover,
-                      std::span<const size_t> host, std::vector<TargetTriple>& triples) {
+void append_rotations(std::span<const TripleMember> members, const Group& leftover, std::span<const size_t> host,
+                      std::vector<TargetTriple>& triples) {
   for (size_t rotation = 0; rotation < host.size(); ++rotation) {
-    std::vector<size_t> group = leftover;
+    Group group = leftover;
     for (size_t step = 0; step < host.size() && group.size() < kReplicaCount; ++step) {
       const size_t index = host[(rotation + step) % host.size()];
       if (!shares_domain(members, group, index)) group.push_back(index);
@@ -72,22 +84,27 @@ std::vector<TargetTriple> build_triple_layer(std::span<const TripleMember> membe
     return hash_target_pair(members[index].target_id, members[index].target_id, layer_index);
   });
 
-  std::vector<TargetTriple> triples(members.size());
   std::vector<bool> is_assigned(members.size());
-  std::vector<std::vector<size_t>> groups(members.size());
+  std::vector<Group> groups;
+  std::vector<Group> leftovers;
   for (const size_t first_index : order) {
     if (is_assigned[first_index]) continue;
-    std::vector<size_t> group{first_index};
-    while (group.size() < kReplicaCount) group.push_back(find_partner(members, is_assigned, group, layer_index));
-    std::vector<size_t> leftover;
-    for (const size_t index : group) {
-      if (is_assigned[index]) continue;
-      is_assigned[index] = true;
-      groups[index] = group;
-      triples[index] = make_triple(members, group);
-      leftover.push_back(index);
+    Group group{first_index};
+    is_assigned[first_index] = true;
+    while (group.size() < kReplicaCount && (add_partner(members, is_assigned, group, layer_index) ||
+                                            add_exchanged_partner(members, is_assigned, group, groups))) {
     }
-    if (leftover.size() < kReplicaCount) append_rotations(members, leftover, groups[group.back()], triples);
+    (group.size() == kReplicaCount ? groups : leftovers).push_back(std::move(group));
+  }
+  ZS_CHECK(!groups.empty(), "member_count={} spans fewer than three failure domains", members.size());
+
+  std::vector<TargetTriple> triples(members.size());
+  for (const Group& group : groups) {
+    for (const size_t index : group) triples[index] = make_triple(members, group);
+  }
+  for (size_t position = 0; position < leftovers.size(); ++position) {
+    append_rotations(members, leftovers[position], groups[position % groups.size()], triples);
+    for (const size_t index : leftovers[position]) triples[index] = triples.back();
   }
   return triples;
 }

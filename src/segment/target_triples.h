@@ -12,6 +12,11 @@ namespace zonestore {
 // Target ids in three failure domains.
 using TargetTriple = std::array<uint32_t, kReplicaCount>;
 
+struct CountedTriple {
+  TargetTriple triple{};
+  size_t segment_count = 0;
+};
+
 struct TripleMember {
   uint32_t target_id = 0;
   uint32_t domain_index = 0;

@@ -12,6 +12,8 @@ constexpr int kWorkerCount = 3;
 // Record sizes are unknown until they are read, so each batch is sized from the previous one.
 constexpr size_t kBatchBytes = size_t{512} << 10;
 constexpr size_t kMaxBatchRecordCount = 128;
+// A batch whose source has stalled gives up its slot, so that it does not block the drive's other copies.
+constexpr Duration kFetchStallTimeout = 300ms;
 
 }  // namespace
 
@@ -38,10 +40,9 @@ Task<Result<pb::CopyRecordsResponse>> CopyService::copy_records(pb::CopyRecordsR
   job.item_count = record_count;
   job.make_item = [&](size_t position) {
     const auto index = static_cast<int>(position);
-    CopyItem item{.record_number = request.source_record_numbers(index),
-                  .destination_record_number = request.first_record_number() + index};
+    CopyItem item{.destination_record_number = request.first_record_number() + index};
     for (const pb::Replica& source : request.sources(static_cast<int>(request.source_indexes(index))).replicas()) {
-      item.sources.push_back(&source);
+      item.sources.push_back({&source, request.source_record_numbers(index)});
     }
     return item;
   };
@@ -108,9 +109,15 @@ Task<Result<void>> CopyService::copy_batches(CopyJob& job) {
     while (items.size() < batch_record_count && job.next_index < job.item_count) {
       items.push_back(job.make_item(job.next_index++));
     }
-    const Semaphore::Permit permit = co_await job.destination.drive->get_copy_batch_slots().acquire();
+    Semaphore::Permit permit = co_await job.destination.drive->get_copy_batch_slots().acquire();
     co_await wait_for_turn();
+    TaskScope stall_timer;
+    stall_timer.spawn([&]() -> Task<> {
+      co_await context_.runtime.sleep_for(kFetchStallTimeout);
+      permit.reset();
+    });
     co_await job.fetcher.fetch_records(items);
+    stall_timer.cancel_tasks();
 
     std::vector<ZoneRecord> records;
     size_t size = 1;
@@ -120,7 +127,8 @@ Task<Result<void>> CopyService::copy_batches(CopyJob& job) {
         size += item.record->fields.get_record_size();
         records.push_back(*std::move(item.record));
       } else if (item.is_required) {
-        co_return make_error(ErrorCode::kUnavailable, "no source supplies record_number={}", item.record_number);
+        co_return make_error(ErrorCode::kUnavailable, "no source supplies destination record_number={}",
+                             item.destination_record_number);
       }
     }
     ZS_CO_TRY(co_await job.destination.drive->append_records(job.destination.replica, records));

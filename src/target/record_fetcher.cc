@@ -10,8 +10,8 @@ namespace zonestore {
 
 Task<> RecordFetcher::fetch_records(std::span<CopyItem> items) {
   // The last key spreads copies over equally good peers, and keeps the records of one segment on one of them.
-  const auto get_rank = [&](const pb::Replica* source) {
-    return std::pair(get_source_cost(*source), source->replica_id() * context_.boot_id);
+  const auto get_rank = [&](RecordCopy source) {
+    return std::pair(get_source_cost(*source.replica), source.replica->replica_id() * context_.boot_id);
   };
   while (true) {
     // The source of this round moves to the back of CopyItem::sources.
@@ -19,7 +19,7 @@ Task<> RecordFetcher::fetch_records(std::span<CopyItem> items) {
     for (CopyItem& item : items) {
       if (item.record || item.sources.empty()) continue;
       std::swap(*std::ranges::min_element(item.sources, {}, get_rank), item.sources.back());
-      items_by_target[item.sources.back()->target_id()].push_back(&item);
+      items_by_target[item.sources.back().replica->target_id()].push_back(&item);
     }
     if (items_by_target.empty()) co_return;
     TaskScope scope;
@@ -57,8 +57,9 @@ Task<> RecordFetcher::fetch_from_drives(std::vector<CopyItem*> items) {
   std::vector<ZoneRecordRead> reads;
   reads.reserve(items.size());
   for (const CopyItem* item : items) {
-    const pb::Replica& source = *item->sources.back();
-    reads.push_back(directory_.prepare_read(source.drive_id(), source.replica_id(), item->record_number));
+    const pb::Replica& source = *item->sources.back().replica;
+    reads.push_back(
+        directory_.prepare_read(source.drive_id(), source.replica_id(), item->sources.back().record_number));
   }
   if (!co_await read_verified_records(reads, IoPriority::kBackground)) co_return;
   for (size_t index = 0; index < reads.size(); ++index) {
@@ -74,9 +75,9 @@ Task<> RecordFetcher::fetch_from_peer(uint32_t target_id, std::vector<CopyItem*>
   request.set_include_metadata(true);
   for (const CopyItem* item : items) {
     pb::ReadExtentsRequest::Extent& extent = *request.add_extents();
-    extent.set_replica_id(item->sources.back()->replica_id());
-    extent.set_drive_id(item->sources.back()->drive_id());
-    extent.set_first_record_number(item->record_number);
+    extent.set_replica_id(item->sources.back().replica->replica_id());
+    extent.set_drive_id(item->sources.back().replica->drive_id());
+    extent.set_first_record_number(item->sources.back().record_number);
     extent.set_record_count(1);
   }
   const int record_count = request.extents_size();
@@ -99,11 +100,11 @@ Task<> RecordFetcher::fetch_from_peer(uint32_t target_id, std::vector<CopyItem*>
 }
 
 Task<> RecordFetcher::report_corruption(const CopyItem& item) {
-  const pb::Replica& source = *item.sources.back();
+  const pb::Replica& source = *item.sources.back().replica;
   if (failed_target_ids_.contains(source.target_id())) co_return;
   pb::VerifyRecordRequest request;
   *request.mutable_replica() = source;
-  request.set_record_number(item.record_number);
+  request.set_record_number(item.sources.back().record_number);
   const auto reply = co_await call_target(source.target_id(), kVerifyRecord, std::move(request));
   if (!reply) log_debug("cannot report damage of replica_id={:016x}: {}", source.replica_id(), reply.error().message);
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
+#include "protocol/origins.h"
 #include "protocol/target_methods.h"
 #include "target/replica_directory.h"
 
@@ -15,9 +16,8 @@ namespace zonestore {
 
 // One record that a copy operation writes.
 struct CopyItem {
-  // The replicas that may hold the record. Each attempt removes one.
-  boost::container::small_vector<const pb::Replica*, kReplicaCount> sources;
-  uint32_t record_number = 0;
+  // The copies that may exist. Each attempt removes one.
+  boost::container::small_vector<RecordCopy, kReplicaCount> sources;
   uint32_t destination_record_number = 0;
   bool is_required = true;           // If false, it is skipped when no source supplies it.
   std::optional<ZoneRecord> record;  // The output, with verified checksums.

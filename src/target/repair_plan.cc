@@ -19,6 +19,7 @@ bool is_short(const std::vector<uint32_t>& record_numbers, uint32_t record_limit
 Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fetcher,
                                             const pb::CopyReplicaRequest& request) {
   RepairPlan plan;
+  plan.origins_ = &request.origins();
   for (const pb::Replica& replica : request.sources()) plan.sources_.push_back({.replica = &replica});
   size_t pending_count = plan.sources_.size();
   size_t responsive_pending_count = 0;
@@ -28,7 +29,7 @@ Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fet
     const bool is_responsive = fetcher.is_responsive(source.replica->target_id());
     if (is_responsive) ++responsive_pending_count;
     scope.spawn([&, is_responsive]() -> Task<> {
-      co_await read_source(fetcher, source, request.record_limit());
+      co_await read_source(fetcher, source, request.origins(), request.record_limit());
       --pending_count;
       if (is_responsive) --responsive_pending_count;
       source_ended.notify_all();
@@ -46,7 +47,15 @@ Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fet
   co_return plan;
 }
 
-Task<> RepairPlan::read_source(RecordFetcher& fetcher, Source& source, uint32_t record_limit) {
+Task<> RepairPlan::read_source(RecordFetcher& fetcher, Source& source, const Origins& origins, uint32_t record_limit) {
+  if (is_deferred(*source.replica)) {
+    for (const pb::Origin& origin : origins) {
+      for (uint32_t index = 0; index < origin.record_count(); ++index)
+        source.record_numbers.push_back(origin.first_record_number() + index);
+    }
+    source.state = Source::State::kIncomplete;
+    co_return;
+  }
   pb::ReadSummaryRequest request;
   *request.mutable_replica() = *source.replica;
   request.set_seal(true);
@@ -92,13 +101,13 @@ Result<void> RepairPlan::merge_sources(uint32_t record_limit) {
 
 CopyItem RepairPlan::make_item(size_t index) const {
   const uint32_t record_number = record_numbers_[index];
-  CopyItem item{.record_number = record_number, .destination_record_number = record_number};
+  CopyItem item{.destination_record_number = record_number};
   // A committed record is on every replica. So one is uncommitted if a complete source lacks it, or two torn ones do.
   int torn_source_count = 0;
   for (const Source& source : sources_) {
     if (source.state == Source::State::kUnreachable ||
         std::ranges::binary_search(source.record_numbers, record_number)) {
-      item.sources.push_back(source.replica);
+      item.sources.push_back(locate_copy(*origins_, *source.replica, record_number));
     } else if (source.state == Source::State::kComplete) {
       item.is_required = false;
     } else if (source.state == Source::State::kTornTail) {

@@ -26,10 +26,11 @@ class RepairPlan {
     std::vector<uint32_t> record_numbers;  // Ascending.
   };
 
-  static Task<> read_source(RecordFetcher& fetcher, Source& source, uint32_t record_limit);
+  static Task<> read_source(RecordFetcher& fetcher, Source& source, const Origins& origins, uint32_t record_limit);
   bool has_source(Source::State state) const;
   Result<void> merge_sources(uint32_t record_limit);
 
+  const Origins* origins_ = nullptr;
   std::vector<Source> sources_;
   std::vector<uint32_t> record_numbers_;
 };

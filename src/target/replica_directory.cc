@@ -35,7 +35,10 @@ pb::TargetSpace ReplicaDirectory::get_space() const {
       std::max<Duration>(kSlowWriteLatency, kSlowLatencyRatio * 1ms * space.write_latency_ms());
   if (max_latency_ms * 1ms < slow_latency) return space;
   for (const auto& drive : drives_) {
-    if (!drive->is_healthy() || drive->get_scheduler().get_write_latency() < slow_latency) continue;
+    // A drive may stall with only reads in flight.
+    const DriveScheduler& scheduler = drive->get_scheduler();
+    if (!drive->is_healthy() || std::max(scheduler.get_write_latency(), scheduler.get_stall_duration()) < slow_latency)
+      continue;
     space.add_slow_drive_ids(drive->get_drive_id());
     space.set_slow_free_zone_count(space.slow_free_zone_count() + drive->get_free_zone_count());
   }

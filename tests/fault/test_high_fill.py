@@ -33,5 +33,4 @@ def test_ingest_continues_after_one_of_eight_domains_is_lost(start_cluster):
         kill_nodes(cluster, ["target-0"])
         wait_until(lambda: "capacity_missing" in str(cluster.get_status()["problems"]), "status reports the capacity")
         load.wait_until_steady()
-        cluster.run_command("drain", "target-0")
         load.wait_until_steady(duration_s=20, timeout_s=120)

@@ -4,7 +4,6 @@
 #include "cluster/node_id.h"
 #include "format/zone_header.h"
 #include "format/zone_scanner.h"
-#include "protocol/log.pb.h"
 
 namespace zonestore::simulation {
 namespace {
@@ -91,8 +90,6 @@ void DurabilityChecker::parse_records(Zone& zone, std::string_view bytes) {
   if (!decode_envelope(bytes, replica.format.envelope_key)) bytes = joined.append(bytes);
   while (const std::optional<RecordView> record = decode_record(bytes, replica.format)) {
     if (record->envelope.has_flag(RecordEnvelope::kFooterPart)) break;
-    if (replica.header.kind() == pb::SEGMENT_KIND_LOG && record->payload.empty())
-      record_omitted_replicas(record->metadata);
     const ChunkDigest chunk{record->envelope.fields.payload_crc32c, record->envelope.fields.payload_length};
     if (replica.chunks.insert(chunk).second) replicas_by_chunk_[chunk].push_back(&replica);
     bytes.remove_prefix(record->envelope.fields.get_record_size());
@@ -112,16 +109,6 @@ void DurabilityChecker::check_visible_write(std::string_view event, const Operat
         cluster_.get_simulator().report_violation(fmt::format("{} with a chunk flushed in domain_count={}: {}", event,
                                                               domain_count, format_operation(write)));
       }
-    }
-  }
-}
-
-void DurabilityChecker::record_omitted_replicas(std::string_view log_metadata) {
-  pb::LogRecord record;
-  if (!record.ParseFromString(std::string(log_metadata))) return;
-  for (const pb::Segment& segment : record.put_segments()) {
-    for (const pb::Replica& replica : segment.replicas()) {
-      if (replica.drive_id() == 0) omitted_target_ids_[segment.segment_id()] = replica.target_id();
     }
   }
 }
@@ -155,30 +142,18 @@ void DurabilityChecker::check_reset(Drive& drive, ZoneId zone_id) {
                         replica->header.segment_id());
   if (checks_roots_ && list_root_replica_ids().contains(replica->header.replica_id()))
     report_reset("which a root lists");
-  const SegmentId segment_id = replica->header.segment_id();
-  const bool had_two_copies = omitted_target_ids_.contains(segment_id) ||
-                              std::ranges::any_of(replicas_by_segment_[segment_id], &Replica::is_damaged);
   for (const ChunkDigest& chunk : replica->chunks) {
     const auto write = acknowledged_chunks_.find(chunk);
     if (write == acknowledged_chunks_.end()) continue;
     std::set<size_t> domains;
-    size_t required_count = kReplicaCount;
     for (const Replica* other : replicas_by_chunk_[chunk]) {
       if (other->is_reset) continue;
-      // Two copies suffice if GC gave up this segment's replica on a lost target, or if it moved data that had only
-      // two.
-      const auto omitted = omitted_target_ids_.find(other->header.segment_id());
-      if (omitted != omitted_target_ids_.end() &&
-          (std::ranges::count(replicas_by_segment_[segment_id], omitted->second, &Replica::target_id) > 0 ||
-           had_two_copies)) {
-        required_count = kReplicaCount - 1;
-      }
       domains.insert(other->failure_domain);
       for (const Replica* sibling : replicas_by_segment_[other->header.segment_id()]) {
         if (sibling->is_damaged) domains.insert(sibling->failure_domain);
       }
     }
-    if (domains.size() < required_count && history_.is_certainly_live(*write->second)) {
+    if (domains.size() < kReplicaCount && history_.is_certainly_live(*write->second)) {
       report_reset(
           fmt::format("which leaves domain_count={} for {}", domains.size(), format_operation(*write->second)));
     }

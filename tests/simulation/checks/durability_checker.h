@@ -69,14 +69,12 @@ class DurabilityChecker {
   void check_visible_write(std::string_view event, const Operation& write);
   void parse_records(Zone& zone, std::string_view bytes);
   size_t count_domains_in_best_segment(const ChunkDigest& chunk);
-  void record_omitted_replicas(std::string_view log_metadata);
   void check_reset(Drive& drive, ZoneId zone_id);
   std::set<uint64_t> list_root_replica_ids() const;
   static std::set<ChunkDigest> list_intact_chunks(const Drive& drive, ZoneId zone_id);
 
   SimulatedCluster& cluster_;
   const History& history_;
-  std::map<SegmentId, uint32_t> omitted_target_ids_;  // Of the survivor segments that were written with two copies.
   bool checks_roots_ = true;
   std::deque<Drive> drives_;
   std::map<uint64_t, Replica> replicas_;

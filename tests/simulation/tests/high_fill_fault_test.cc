@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/runner/test_harness.h"
+#include "simulation/tests/scenario_seed.h"
 #include "simulation/workload/workload.h"
 
 namespace zonestore::simulation {
@@ -47,7 +48,7 @@ struct Fault {
 // Overwrites at a constant rate, which uses the free zones above the reserve in about two seconds.
 class HighFillFaultTest : public testing::TestWithParam<Fault>, public TestHarness {
  protected:
-  HighFillFaultTest() : TestHarness(7, make_config()) { run_task(create_bucket(kMainBucket)); }
+  HighFillFaultTest() : TestHarness(get_scenario_seed(), make_config()) { run_task(create_bucket(kMainBucket)); }
 
   static std::string make_small_key(uint64_t index) { return fmt::format("{:02}/{}", index % 97, index); }
 
@@ -71,7 +72,7 @@ class HighFillFaultTest : public testing::TestWithParam<Fault>, public TestHarne
   }
 
   Task<> fill_cluster() {
-    const auto object_limit =
+    auto object_limit =
         static_cast<uint64_t>(kFillFraction * static_cast<double>(make_config().get_usable_bytes()) / kSmallObjectSize);
     TaskScope writers;
     for (int count = 0; count < 16; ++count) {
@@ -116,6 +117,7 @@ TEST_P(HighFillFaultTest, NoWriteWaitsLongerThanTenSeconds) {
   run_task(overwrite_objects(kWarmupDuration + fault.duration + kRecoveryDuration));
   EXPECT_LE(to_seconds(longest_wait), to_seconds(kMaxWait));
   EXPECT_EQ(no_space_count, 0);
+  run_task(wait_for_redundancy(30s));
   EXPECT_EQ(simulator.get_violation().value_or(""), "");
 }
 
@@ -142,6 +144,10 @@ void slow_drives_slightly(SimulatedCluster& cluster, bool is_active) {
   set_drive_latency(get_node(cluster, Role::kTarget), is_active ? 40ms : kDriveLatency);
 }
 
+void slow_drives_moderately(SimulatedCluster& cluster, bool is_active) {
+  set_drive_latency(get_node(cluster, Role::kTarget), is_active ? 100ms : kDriveLatency);
+}
+
 void pause_drive(SimulatedCluster& cluster, bool is_active) {
   get_node(cluster, Role::kTarget).drives.front().get_faults().is_paused = is_active;
 }
@@ -157,6 +163,13 @@ void power_off_all_nodes(SimulatedCluster& cluster, bool is_active) {
   for (Node& node : cluster.get_nodes()) set_powered_off(cluster, node, is_active);
 }
 
+// Its two targets are a sixth of the capacity.
+void pause_failure_domain(SimulatedCluster& cluster, bool is_active) {
+  for (Node* target : cluster.get_nodes(Role::kTarget)) {
+    if (target->failure_domain == 0) set_paused(*target, is_active);
+  }
+}
+
 void remove_etcd_quorum(SimulatedCluster& cluster, bool is_active) {
   cluster.get_coordinator_store().has_quorum = !is_active;
 }
@@ -166,7 +179,8 @@ INSTANTIATE_TEST_SUITE_P(Faults, HighFillFaultTest,
                                          Fault{"SlowDrives", slow_drives},
                                          Fault{"SlightlySlowDrives", slow_drives_slightly},
                                          Fault{"PausedDrive", pause_drive},
-
+                                         Fault{"ModeratelySlowDrives", slow_drives_moderately},
+                                         Fault{"PausedFailureDomain", pause_failure_domain, 30s},
                                          Fault{"PowerLossOfFourNodes", power_off_four_nodes, 12s},
                                          Fault{"PowerLossOfAllNodes", power_off_all_nodes, 3s, true},
                                          Fault{"NoEtcdQuorum", remove_etcd_quorum, 8s, true}),

@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "base/probe.h"
 #include "simulation/runner/test_harness.h"
+#include "simulation/tests/scenario_seed.h"
 #include "simulation/workload/workload.h"
 
 namespace zonestore::simulation {
@@ -31,13 +32,15 @@ double get_copied_bytes(const char* source) {
 // Eight failure domains that hold equally sized objects.
 class MaintenanceScenarioTest : public testing::Test, public TestHarness {
  protected:
-  MaintenanceScenarioTest() : TestHarness(7, make_config()) { run_task(create_bucket(kMainBucket)); }
+  MaintenanceScenarioTest() : TestHarness(get_scenario_seed(), make_config()) { run_task(create_bucket(kMainBucket)); }
 
   void TearDown() override {
     EXPECT_EQ(run_task(read_all_objects(10s)).size(), object_count);
     check_history();
     EXPECT_EQ(simulator.get_violation().value_or(""), "");
   }
+
+  static ObjectName make_name(uint64_t index) { return {kMainBucket, fmt::format("{:02}/{}", index % 97, index)}; }
 
   // Every PUT must succeed at its first attempt.
   Task<> put_objects(double capacity_fraction, bool overwrites) {
@@ -48,7 +51,7 @@ class MaintenanceScenarioTest : public testing::Test, public TestHarness {
       writers.spawn([&]() -> Task<> {
         while (remaining_count-- > 0) {
           const uint64_t index = overwrites ? simulator.get_random().draw_integer(0, object_count - 1) : object_count++;
-          const ObjectName name{kMainBucket, fmt::format("{:02}/{}", index % 97, index)};
+          const ObjectName name = make_name(index);
           const Request request{.kind = RequestKind::kPut,
                                 .writer_id = client.allocate_id(),
                                 .body = make_body(client.allocate_id(), kObjectSize)};
@@ -58,6 +61,16 @@ class MaintenanceScenarioTest : public testing::Test, public TestHarness {
       });
     }
     co_await writers.join_tasks();
+  }
+
+  // Fills the cluster to 85%, and returns the target, which is still down. No operator drains it.
+  Node& overwrite_without_one_target(double capacity_fraction) {
+    run_task(put_objects(0.85, /*overwrites=*/false));
+    Node& target = cluster.draw_node(Role::kTarget);
+    cluster.cut_power(target);
+    simulator.run_for(20s);
+    run_task(put_objects(capacity_fraction, /*overwrites=*/true));
+    return target;
   }
 
   pb::ClusterStatus get_status() {
@@ -78,30 +91,29 @@ TEST_F(MaintenanceScenarioTest, OverwritesAt85PercentAreNeverRefused) {
 }
 
 TEST_F(MaintenanceScenarioTest, IngestContinuesAt85PercentAfterLossOfOneDomain) {
-  run_task(put_objects(0.85, /*overwrites=*/false));
-  Node& target = cluster.draw_node(Role::kTarget);
-  cluster.cut_power(target);
-  simulator.on_probe = [](Process&, std::string_view name) { EXPECT_NE(name, "allocator.replica_omitted"); };
-  simulator.run_for(20s);
-  run_task(put_objects(0.03, /*overwrites=*/true));
-  simulator.on_probe = nullptr;
-
-  ASSERT_TRUE(run_task(cluster.get_admin_client().drain_node(target.process.get_name())));
-  run_task(put_objects(0.27, /*overwrites=*/true));
+  overwrite_without_one_target(0.4);
   EXPECT_GT(get_status().under_replicated_segments(), 0);
 }
 
 TEST_F(MaintenanceScenarioTest, LostDomainReturnsAndSurvivorsRegainThreeCopies) {
-  run_task(put_objects(0.85, /*overwrites=*/false));
-  Node& target = cluster.draw_node(Role::kTarget);
-  cluster.cut_power(target);
-  simulator.run_for(20s);
-  ASSERT_TRUE(run_task(cluster.get_admin_client().drain_node(target.process.get_name())));
-  run_task(put_objects(0.05, /*overwrites=*/true));
-  ASSERT_TRUE(run_task(cluster.get_admin_client().undrain_node(target.process.get_name())));
-  target.process.start_process();
-  simulator.run_for(2s);
+  overwrite_without_one_target(0.3).process.start_process();
+  simulator.run_for(500ms);
   EXPECT_GT(get_status().under_replicated_segments(), 0);
+  run_task(wait_for_redundancy(30s));
+}
+
+// Without origins, the data that GC moved during the outage would be only on the two destroyed targets.
+TEST_F(MaintenanceScenarioTest, DataMovedDuringOutageSurvivesLossOfBothNewCopies) {
+  Node& returning = overwrite_without_one_target(0.1);
+  std::vector<Node*> targets;
+  for (uint64_t index = 0; targets.size() != 2; ++index) targets = locate_first_segment(make_name(index));
+  for (Node* target : targets) {
+    target->process.crash_process();
+    for (SimulatedMedia& drive : target->drives) durability.replace_drive(drive, [&] { drive.wipe_content(); });
+    target->process.start_process();
+  }
+  returning.process.start_process();
+  EXPECT_EQ(run_task(read_all_objects(10s)).size(), object_count);
   run_task(wait_for_redundancy(120s));
 }
 

@@ -153,11 +153,10 @@ TEST_F(MembershipTest, DrainsOneDrive) {
 }
 
 TEST_F(MembershipTest, SumsGcSummariesOfAllThreads) {
-  workload_.gc.add_reclaimable_bytes(5);
-  workload_.gc.add_reclaimable_bytes(7);
+  workload_.gc.set_reclaimable_bytes(7);
   start_cluster({.thread_count = 2});
   const pb::ClusterSpace& space = gateways_["gateway-2:1"]->get_membership().get_directives().space();
-  EXPECT_THAT(space.gc().reclaimable_bytes(), ElementsAre(30, 42));
+  EXPECT_EQ(space.gc().reclaimable_bytes(), 42);
   EXPECT_EQ(space.free_zone_count(), 12 * shape_.zones_per_drive);
 }
 

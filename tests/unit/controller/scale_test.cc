@@ -9,7 +9,7 @@ using ScaleTest = ControllerFixture;
 TEST_F(ScaleTest, BoundsControlTrafficAtProductionCounts) {
   constexpr int kRangeCount = 1536;
   constexpr int kDurationSeconds = 10;
-  workload_.gc.mutable_reclaimable_bytes()->Resize(400, uint64_t{1} << 32);
+  workload_.gc.set_reclaimable_bytes(uint64_t{1} << 32);
   start_cluster({.gateway_count = 48,
                  .thread_count = 4,
                  .target_count = 320,

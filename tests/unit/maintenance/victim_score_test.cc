@@ -34,13 +34,14 @@ TEST(VictimScoreTest, CheckpointSegmentFullOfPaddedBlocksIsFullyUtilized) {
   EXPECT_EQ(estimate_utilization(segment, {.record_count = 60, .payload_bytes = 18'000}, std::nullopt), 1);
 }
 
-TEST(VictimScoreTest, CountsBytesOfBetterVictims) {
-  pb::GcSummary summary;
-  add_reclaimable_bytes(summary, 10.2, 100);
-  add_reclaimable_bytes(summary, 30.7, 40);
-  EXPECT_EQ(count_better_bytes(summary, 31), 0);
-  EXPECT_EQ(count_better_bytes(summary, 20), 40);
-  EXPECT_EQ(count_better_bytes(summary, 10.5), 90);
+TEST(VictimScoreTest, WorseVictimsNeedMorePressureButNeverAllOfIt) {
+  pb::GcSummary cluster;
+  cluster.set_weighted_score(100 * 50);
+  cluster.set_segment_count(50);
+  EXPECT_LT(get_required_pressure(cluster, 120), 0);
+  EXPECT_GT(get_required_pressure(cluster, 100), 0);
+  EXPECT_GT(get_required_pressure(cluster, 95), get_required_pressure(cluster, 100));
+  EXPECT_LT(get_required_pressure(cluster, 0), 1);
 }
 
 }  // namespace

@@ -23,7 +23,7 @@ class WriteThrottleTest : public testing::Test, protected SegmentServicesFixture
     cluster.set_total_zone_count(uint64_t{kTargetCount} * kZoneCount);
     cluster.set_capacity_bytes(cluster.total_zone_count() * StaticClusterView::kZoneCapacityBytes);
     cluster.set_live_bytes(cluster.capacity_bytes() * live_percent / 100);
-    cluster.mutable_gc()->add_reclaimable_bytes(cluster.capacity_bytes() - cluster.live_bytes());
+    cluster.mutable_gc()->set_reclaimable_bytes(cluster.capacity_bytes() - cluster.live_bytes());
     cluster.set_range_count(1);
     cluster.set_is_provisional(is_provisional);
     space.set_cluster_space(cluster);
@@ -39,7 +39,7 @@ class WriteThrottleTest : public testing::Test, protected SegmentServicesFixture
   }
 
   Result<Semaphore::Permit> admit_write() {
-    return runtime.run_task(throttle.admit_write(65536, /*continues_body=*/false, /*range_count=*/1));
+    return runtime.run_task(throttle.admit_write("key", 65536, /*continues_body=*/false, /*range_count=*/1));
   }
 
   size_t count_writes_in(Duration duration) {
@@ -76,13 +76,30 @@ TEST_F(WriteThrottleTest, UncommittedPayloadsCountAsOccupiedSpace) {
   EXPECT_TRUE(admit_write());
 }
 
+TEST_F(WriteThrottleTest, RetryOfRefusedWritePrecedesNewerWrites) {
+  set_zones_above_reserve(0);
+  ASSERT_FALSE(admit_write());
+  std::vector<std::string> admitted_keys;
+  TaskScope scope;
+  for (const char* key : {"newer", "key", "newest"}) {
+    scope.spawn([&, key]() -> Task<> {
+      if (co_await throttle.admit_write(key, 65536, /*continues_body=*/false, /*range_count=*/1))
+        admitted_keys.emplace_back(key);
+    });
+    runtime.run_for(10ms);
+  }
+  set_zones_above_reserve(5);
+  runtime.run_for(100ms);
+  EXPECT_EQ(admitted_keys, (std::vector<std::string>{"key", "newer", "newest"}));
+}
+
 TEST_F(WriteThrottleTest, ExhaustionWithGarbageIsOverloadNotNoSpace) {
   set_zones_above_reserve(0);
   EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded));
 }
 
 TEST_F(WriteThrottleTest, FullClusterRefusesPromptlyAndResumes) {
-  set_live_percent(97);
+  set_live_percent(100);
   set_zones_above_reserve(0);
   EXPECT_TRUE(has_error(admit_write(), ErrorCode::kNoSpace));
   const TimePoint start_time = runtime.get_time();
@@ -93,7 +110,7 @@ TEST_F(WriteThrottleTest, FullClusterRefusesPromptlyAndResumes) {
 }
 
 TEST_F(WriteThrottleTest, ProvisionalTotalsNeverMeanFull) {
-  set_live_percent(97, /*is_provisional=*/true);
+  set_live_percent(100, /*is_provisional=*/true);
   set_zones_above_reserve(0);
   EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded));
 }

@@ -54,6 +54,14 @@ TEST_F(PlacementTest, RangeUsesDisjointTriplesOfEqualTargets) {
   expect_even_fill(0.5, 0.002);
 }
 
+TEST_F(PlacementTest, EveryLayerPartitionsDomainsOfTwoTargets) {
+  add_domains(std::vector<size_t>(6, 2));
+  for (uint32_t layer_index = 0; layer_index < get_layer_count(12); ++layer_index) {
+    state = {.layer_seed = layer_index};
+    EXPECT_EQ(place_segments(200, placement).size(), 4) << layer_index;
+  }
+}
+
 TEST_F(PlacementTest, RangeUsesFiveTriplesOfEightTargets) {
   add_domains(std::vector<size_t>(8, 1));
   EXPECT_EQ(place_segments(2000, placement).size(), 5);
@@ -113,7 +121,7 @@ TEST_F(PlacementTest, ReplacementIsInAnotherDomainAndHasSpace) {
   add_domains({2, 2, 2});
   const std::vector<uint32_t> kept_targets{1, 3};
   const auto choose_below = [&](uint32_t id_limit) {
-    return placement.choose_replacement(state, kept_targets,
+    return placement.choose_replacement(state, kept_targets, /*preferred_target_id=*/2,
                                         [&](const TargetInfo& target) { return target.target_id < id_limit; });
   };
   EXPECT_EQ(choose_below(6).value(), 5);

@@ -1,0 +1,53 @@
+#include "maintenance/stream_key.h"
+
+#include <limits>
+
+#include "protocol/origins.h"
+
+namespace zonestore {
+
+ReplicaState get_copy_state(const ClusterView& view, const pb::Segment& segment, const pb::Replica& replica) {
+  if (!is_deferred(replica)) return view.get_replica_state(replica);
+  ReplicaState worst = ReplicaState::kHealthy;
+  for (const pb::Origin& origin : segment.origins()) worst = std::max(worst, view.get_replica_state(origin.source()));
+  return worst;
+}
+
+bool is_collectable(const MaintenanceContext& context, const pb::Replica& replica) {
+  return context.space.accepts_copies(replica.target_id()) &&
+         context.view.get_replica_state(replica) == ReplicaState::kHealthy && !context.targets.is_slow(replica);
+}
+
+std::optional<uint32_t> find_absent_target(const MaintenanceContext& context, const pb::Segment& segment) {
+  const pb::Replica* absent = nullptr;
+  for (const pb::Replica& replica : segment.replicas()) {
+    if (!is_collectable(context, replica) && std::exchange(absent, &replica) != nullptr) return std::nullopt;
+  }
+  if (absent == nullptr || context.view.find_target(absent->target_id()) == nullptr) return std::nullopt;
+  const uint32_t target_id = absent->target_id();
+  const ReplicaState state = get_copy_state(context.view, segment, *absent);
+  // GC then does a part of the repair or the drain.
+  const bool is_replaceable =
+      (state == ReplicaState::kLost || state == ReplicaState::kDraining) && !context.space.lacks_repair_space();
+  // The target has returned, or only one of its drives is slow or has failed.
+  const bool has_free_zones = context.space.accepts_copies(target_id) && context.space.is_above_throttle(target_id);
+  return is_replaceable || has_free_zones ? std::nullopt : std::optional(target_id);
+}
+
+StreamKey make_stream_key(const MaintenanceContext& context, const pb::Segment& victim) {
+  StreamKey key{get_target_triple(victim), find_absent_target(context, victim)};
+  // A survivor segment that ends at kMaxOriginBytes must have emptied more than one victim.
+  if (key.deferred_target_id && victim.ByteSizeLong() + (victim.record_limit() / CHAR_BIT) > kMaxOriginBytes / 3)
+    key.deferred_target_id.reset();
+  return key;
+}
+
+double count_spare_zones(SpaceMonitor& space, const StreamKey& key) {
+  double zone_count = std::numeric_limits<double>::max();
+  for (const uint32_t target_id : key.target_ids) {
+    if (target_id != key.deferred_target_id) zone_count = std::min(zone_count, space.count_spare_zones(target_id));
+  }
+  return zone_count;
+}
+
+}  // namespace zonestore

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "maintenance/maintenance_context.h"
+
+namespace zonestore {
+
+// Where the survivors of a victim belong.
+struct StreamKey {
+  TargetTriple target_ids{};  // In ascending order.
+  // Set if GC works without this target. The victim's replica there then remains the third copy of the survivors.
+  std::optional<uint32_t> deferred_target_id;
+
+  auto operator<=>(const StreamKey&) const = default;
+};
+
+// A survivor segment ends when its origins reach this size, because each log record of a move repeats them.
+inline constexpr size_t kMaxOriginBytes = size_t{48} << 10;
+
+// Like ClusterView::get_replica_state(), but a deferred replica has the worst state among its origins.
+ReplicaState get_copy_state(const ClusterView& view, const pb::Segment& segment, const pb::Replica& replica);
+
+// True if GC can write to the replica's target at the usual speed, and gains a zone by resetting the replica.
+bool is_collectable(const MaintenanceContext& context, const pb::Replica& replica);
+
+// Returns the one target of `segment` that GC has to work without, if the other two replicas are collectable.
+std::optional<uint32_t> find_absent_target(const MaintenanceContext& context, const pb::Segment& segment);
+
+StreamKey make_stream_key(const MaintenanceContext& context, const pb::Segment& victim);
+
+// How many zones GC may fill on each target that it writes to, before it frees one.
+double count_spare_zones(SpaceMonitor& space, const StreamKey& key);
+
+}  // namespace zonestore

@@ -1,0 +1,59 @@
+#include "maintenance/survey.h"
+
+#include <boost/container/flat_set.hpp>
+
+#include "protocol/origins.h"
+#include "segment/summary_reader.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kSummaryTimeout = 5s;
+constexpr size_t kLookupsPerStep = 256;
+
+// The replicas that are likely to answer quickly are first.
+std::vector<const pb::Replica*> list_summary_sources(const MaintenanceContext& context, const pb::Segment& segment) {
+  std::vector<const pb::Replica*> replicas;
+  for (const pb::Replica& replica : segment.replicas()) {
+    if (!is_deferred(replica)) replicas.push_back(&replica);
+  }
+  std::ranges::partition(replicas, [&](const pb::Replica* replica) {
+    return !context.targets.is_suspected(*replica) && context.space.accepts_copies(replica->target_id());
+  });
+  return replicas;
+}
+
+}  // namespace
+
+Task<Result<Survey>> survey_segment(const MaintenanceContext& context, const pb::Segment& segment) {
+  const SegmentId segment_id = segment.segment_id();
+  std::vector<Survivor> survivors;
+  boost::container::flat_set<uint32_t> record_numbers;
+  const auto is_complete = [&] {
+    return survivors.size() >= context.range.get_index().get_segment_usage(segment_id).record_count;
+  };
+  for (const pb::Replica* replica : list_summary_sources(context, segment)) {
+    if (is_complete()) break;
+    pb::ReadSummaryRequest request;
+    *request.mutable_replica() = *replica;
+    const auto summary =
+        co_await context.targets.supervise_call(*replica, fetch_summary(context.targets, request, kSummaryTimeout));
+    if (!summary) continue;
+    for (const pb::RecordHeader& record : summary->records()) {
+      if (record.payload_length() == 0 || !record_numbers.insert(record.record_number()).second) continue;
+      ZS_CO_ASSIGN(std::optional<LiveChunk> chunk, context.range.find_live_chunk(segment_id, record));
+      if (chunk) {
+        ZS_CO_ASSIGN(const auto object, context.range.get_index().find_object(chunk->key));
+        survivors.push_back({*std::move(chunk), record.metadata().size(), object ? object->modified_ms() : INT64_MAX});
+      }
+      if (record_numbers.size() % kLookupsPerStep == 0) co_await context.runtime.yield();
+    }
+  }
+  if (survivors.empty() && !is_complete())
+    co_return make_error(ErrorCode::kUnavailable, "no summary lists a live chunk");
+  std::sort(survivors.begin(), survivors.end());
+  const size_t listed_count = record_numbers.index_of(record_numbers.lower_bound(segment.record_limit()));
+  co_return Survey{std::move(survivors), listed_count == segment.record_limit()};
+}
+
+}  // namespace zonestore

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "maintenance/stream_key.h"
+
+namespace zonestore {
+
+// The triples that hold most of a range's segments. GC needs an open segment per triple, so it moves the data of the
+// other triples, which hedges, repairs and earlier ranges leave behind, to these.
+class TripleCounts {
+ public:
+  explicit TripleCounts(const MaintenanceContext& context) : context_(context) {}
+
+  void add_segment(const pb::Segment& segment) { ++next_counts_[get_target_triple(segment)]; }
+  // Replaces the main triples with those of the segments added since the last call.
+  void finish_scan();
+
+  // By descending segment count.
+  const std::vector<CountedTriple>& get_main_triples() const { return main_triples_; }
+  StreamKey choose_destination(const pb::Segment& victim) const;
+
+ private:
+  const MaintenanceContext& context_;
+  std::map<TargetTriple, size_t> next_counts_;
+  std::vector<CountedTriple> main_triples_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "protocol/controller.pb.h"
+
+namespace zonestore {
+
+inline void add_gc_summary(pb::GcSummary& total, const pb::GcSummary& summary) {
+  total.set_reclaimable_bytes(total.reclaimable_bytes() + summary.reclaimable_bytes());
+  total.set_weighted_score(total.weighted_score() + summary.weighted_score());
+  total.set_segment_count(total.segment_count() + summary.segment_count());
+}
+
+}  // namespace zonestore

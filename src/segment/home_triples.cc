@@ -1,0 +1,89 @@
+#include "segment/home_triples.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace zonestore {
+namespace {
+
+constexpr size_t kMinUsableCount = 3;   // The log's standbys must survive any two failures.
+constexpr size_t kReviewInterval = 16;  // In segments.
+// Weights do not correct a larger surplus or deficit of one target, so a home is replaced.
+constexpr double kReplacementSurplus = 4;
+constexpr double kMaxWeightExponent = 20;
+
+std::optional<double> sum_surplus(const TargetTriple& triple, HomeTriples::SurplusFunction get_surplus) {
+  double sum = 0;
+  for (const uint32_t target_id : triple) {
+    const std::optional<double> surplus = get_surplus(target_id);
+    if (!surplus) return std::nullopt;
+    sum += *surplus;
+  }
+  return sum;
+}
+
+}  // namespace
+
+void HomeTriples::inherit_triples(std::span<const CountedTriple> triples) {
+  for (size_t index = 0; index < std::min(triples.size(), homes_.size()); ++index) {
+    homes_[index] = {triples[index].triple};
+  }
+}
+
+std::optional<TargetTriple> HomeTriples::choose_triple(size_t home_count, SurplusFunction get_surplus,
+                                                       ProposalFunction propose_triples) {
+  const auto is_usable = [&](const Home& home) { return sum_surplus(home.triple, get_surplus).has_value(); };
+  for (size_t count = homes_.size(); count < home_count; ++count) add_home(propose_triples(), get_surplus);
+  if (++choice_count_ % kReviewInterval == 0) review_homes(home_count, get_surplus, propose_triples);
+  if (std::cmp_less(std::ranges::count_if(homes_, is_usable), kMinUsableCount))
+    add_home(propose_triples(), get_surplus);
+
+  const auto get_weight = [&](const Home& home) {
+    const std::optional<double> surplus = sum_surplus(home.triple, get_surplus);
+    return surplus ? std::exp(std::clamp(*surplus, -kMaxWeightExponent, kMaxWeightExponent)) : 0;
+  };
+  double total_weight = 0;
+  for (const Home& home : homes_) total_weight += get_weight(home);
+  Home* chosen = nullptr;
+  for (Home& home : homes_) {
+    if (!is_usable(home)) continue;
+    home.credit += get_weight(home) / total_weight;
+    if (chosen == nullptr || home.credit > chosen->credit) chosen = &home;
+  }
+  if (chosen == nullptr) return std::nullopt;
+  --chosen->credit;
+  return chosen->triple;
+}
+
+// Adds the usable proposal that shares the fewest targets with the homes, and among those the emptiest.
+void HomeTriples::add_home(std::span<const TargetTriple> proposals, SurplusFunction get_surplus) {
+  std::optional<std::tuple<std::ptrdiff_t, double, TargetTriple>> best;
+  for (const TargetTriple& triple : proposals) {
+    const std::optional<double> surplus = sum_surplus(triple, get_surplus);
+    if (!surplus || std::ranges::count(homes_, triple, &Home::triple) > 0) continue;
+    const auto overlap_count = std::ranges::count_if(
+        homes_, [&](const Home& home) { return std::ranges::find_first_of(triple, home.triple) != triple.end(); });
+    if (!best || std::pair(overlap_count, -*surplus) < std::pair(std::get<0>(*best), std::get<1>(*best)))
+      best = {overlap_count, -*surplus, triple};
+  }
+  if (best) homes_.push_back({std::get<TargetTriple>(*best)});
+}
+
+void HomeTriples::review_homes(size_t home_count, SurplusFunction get_surplus, ProposalFunction propose_triples) {
+  const auto is_too_full = [&](uint32_t target_id) {
+    return get_surplus(target_id).value_or(0) < -kReplacementSurplus;
+  };
+  const auto is_too_empty = [&](uint32_t target_id) { return get_surplus(target_id) > kReplacementSurplus; };
+  std::vector<TargetTriple> proposals = propose_triples();
+  if (std::ranges::none_of(homes_, [&](const Home& home) { return std::ranges::any_of(home.triple, is_too_full); })) {
+    std::erase_if(proposals, [&](const TargetTriple& triple) { return std::ranges::none_of(triple, is_too_empty); });
+  }
+  add_home(proposals, get_surplus);
+  while (homes_.size() > home_count) {
+    homes_.erase(
+        std::ranges::min_element(homes_, {}, [&](const Home& home) { return sum_surplus(home.triple, get_surplus); }));
+  }
+}
+
+}  // namespace zonestore

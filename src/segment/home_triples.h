@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "segment/target_triples.h"
+
+namespace zonestore {
+
+// The few triples that a range writes to if it has too few segments to spread them over a whole layer. Other ranges
+// share each target, and all weight their triples by free zones, which keeps the targets evenly filled.
+class HomeTriples {
+ public:
+  // How far a target's free zones are above the mean, in units that change a triple's weight by a factor of e.
+  // Nothing if the target is unusable.
+  using SurplusFunction = absl::FunctionRef<std::optional<double>(uint32_t target_id)>;
+  // Returns the triples of a random target, preferably an empty one.
+  using ProposalFunction = absl::FunctionRef<std::vector<TargetTriple>()>;
+
+  // Replaces homes with the first elements of `triples`.
+  void inherit_triples(std::span<const CountedTriple> triples);
+  // Returns the triple of the next segment, or nothing if neither a home nor a proposal is usable.
+  std::optional<TargetTriple> choose_triple(size_t home_count, SurplusFunction get_surplus,
+                                            ProposalFunction propose_triples);
+
+ private:
+  struct Home {
+    TargetTriple triple{};
+    double credit = 0;  // Of smooth weighted round robin.
+  };
+
+  void add_home(std::span<const TargetTriple> proposals, SurplusFunction get_surplus);
+  void review_homes(size_t home_count, SurplusFunction get_surplus, ProposalFunction propose_triples);
+
+  std::vector<Home> homes_;
+  size_t choice_count_ = 0;
+};
+
+}  // namespace zonestore

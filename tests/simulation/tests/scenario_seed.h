@@ -1,0 +1,14 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <cstdint>
+
+namespace zonestore::simulation {
+
+// Fixed by default. `--gtest_shuffle --gtest_random_seed=N --gtest_repeat=COUNT` runs consecutive seeds from N.
+inline uint64_t get_scenario_seed() {
+  return GTEST_FLAG_GET(random_seed) == 0 ? 7 : testing::UnitTest::GetInstance()->random_seed();
+}
+
+}  // namespace zonestore::simulation
