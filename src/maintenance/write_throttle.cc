@@ -15,7 +15,7 @@ constexpr double kMinHorizonSeconds = 0.06;
 constexpr double kMaxHorizonSeconds = 1;
 // While GC limits the write rate, the horizon settles where the pressure has this value. At a higher pressure GC
 // accepts worse victims, which would lower the rate further.
-constexpr double kSaturationPressure = 0.65;
+constexpr double kSaturationPressure = 0.6;
 constexpr double kHorizonGainPerSecond = 8;
 constexpr Duration kBurstDuration = 20ms;
 constexpr Duration kMaxWait = 1s;

@@ -54,15 +54,18 @@ bool has_enough_domains(const auto& candidates, std::optional<uint32_t> ignored_
   return false;
 }
 
-// Removes nearly full targets, fullest first, and then `avoided_targets`, as long as three failure domains remain.
-void remove_avoided_targets(auto& candidates, std::span<const uint32_t> avoided_targets) {
+// Removes nearly full targets, fullest first, and then the avoided ones, as long as three failure domains remain.
+void remove_avoided_targets(auto& candidates, const PlacementHint& hint) {
   std::vector<uint32_t> target_ids;
   for (uint32_t free_zone_count = 0; free_zone_count < kMinFreeZoneCount; ++free_zone_count) {
     for (const auto& candidate : candidates) {
-      if (candidate.free_zone_count == free_zone_count) target_ids.push_back(candidate.target_id);
+      // GC frees a zone on a preferred target right after it takes one.
+      const bool is_kept = free_zone_count > kRepairReserveZoneCount &&
+                           std::ranges::count(hint.preferred_targets, candidate.target_id) > 0;
+      if (candidate.free_zone_count == free_zone_count && !is_kept) target_ids.push_back(candidate.target_id);
     }
   }
-  target_ids.insert(target_ids.end(), avoided_targets.begin(), avoided_targets.end());
+  target_ids.insert(target_ids.end(), hint.avoided_targets.begin(), hint.avoided_targets.end());
   for (const uint32_t target_id : target_ids) {
     if (!has_enough_domains(candidates, target_id)) continue;
     std::erase_if(candidates, [&](const auto& candidate) { return candidate.target_id == target_id; });
@@ -94,7 +97,7 @@ Result<TargetTriple> Placement::choose_targets(PlacementState& state, const Plac
                       kReplicaCount, count_writable_domains(), candidates.size());
   }
   const double mean_stride = 1.0 / static_cast<double>(candidates.size());
-  remove_avoided_targets(candidates, hint.avoided_targets);
+  remove_avoided_targets(candidates, hint);
 
   Candidates chosen;
   if (hint.deferred_target_id) {
