@@ -102,6 +102,7 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
     // The first checkpoint shortens the pause, and proves that the targets and etcd can take the last one.
     if (co_await parts_->checkpointer.write_checkpoint(/*is_final=*/false)) break;
     parts_->is_close_requested = false;
+    parts_->checkpoint_store.set_urgent(false);
     parts_->phase_changed.notify_all();
   }
   const Result<void> result = co_await write_closed_root();
@@ -128,6 +129,8 @@ Task<> Range::wait_for_state(pb::RangeState state) {
 
 Task<Result<pb::CloseRangeResponse>> Range::close() {
   parts_->is_close_requested = true;
+  // The other ranges of the same change may already have closed, so requests wait for every checkpoint from now on.
+  parts_->checkpoint_store.set_urgent(true);
   parts_->phase_changed.notify_all();
   while (parts_->is_close_requested && parts_->phase != pb::RANGE_STATE_STOPPED) co_await parts_->phase_changed.wait();
   if (get_root().has_owner())

@@ -136,7 +136,8 @@ Task<Result<void>> SegmentWriter::append_records(std::shared_ptr<OpenSegment> op
     auto call = services_.targets.call_target(replica.target_id(), kAppendBulkRecords, request, timeout, payload);
     // Requests wait for a closing range's checkpoint, so the first attempt leaves a silent target early.
     const bool is_first_attempt = timeout == kFirstAppendTimeout;
-    calls.push_back(is_first_attempt ? services_.targets.supervise_call(replica, std::move(call)) : std::move(call));
+    calls.push_back(is_first_attempt ? services_.targets.supervise_call(replica, std::move(call), &is_urgent_)
+                                     : std::move(call));
   }
   ++open->pending_append_count;
   const auto replies = co_await when_all(std::move(calls));

@@ -29,6 +29,8 @@ class SegmentWriter {
 
   // If the segment is open, later records go to another, and it is sealed and unpinned once its appends have ended.
   void retire_segment(SegmentId segment_id);
+  // While it is set, writes leave a silent target sooner, at the risk of wasting zones. That includes writes in flight.
+  void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
 
  private:
   struct OpenSegment;
@@ -45,6 +47,7 @@ class SegmentWriter {
   Semaphore bytes_in_flight_;
   Semaphore allocation_lock_{1};
   std::shared_ptr<OpenSegment> open_;
+  bool is_urgent_ = false;
   std::vector<uint32_t> failed_targets_;  // Since the last successful append, latest first.
 };
 

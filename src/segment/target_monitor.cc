@@ -181,6 +181,16 @@ Result<void> TargetMonitor::check_responsiveness(const pb::Replica& replica, Tim
   return {};
 }
 
+Result<void> TargetMonitor::check_urgent_call(uint32_t target_id, TimePoint start_time) {
+  const TimePoint probe_time = std::max(start_time, get_last_reply_time(target_id)) + kUrgentSupervisionInterval;
+  if (runtime_.get_time() < probe_time) return {};
+  request_reply_since(target_id, probe_time);
+  if (runtime_.get_time() < probe_time + kMaxExpectedProbeLatency) return {};
+  if (!is_suspected(target_id) && !has_unanswered_probe(target_id)) return {};
+  suspect_target(target_id);
+  return make_error(ErrorCode::kTimeout, "target_id={} has not answered a probe", target_id);
+}
+
 Result<std::string> TargetMonitor::find_address(uint32_t target_id) {
   if (const TargetInfo* target = view_.find_target(target_id)) return target->address;
   view_.request_refresh();

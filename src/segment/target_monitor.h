@@ -27,9 +27,9 @@ class TargetMonitor {
   }
 
   // Runs `call`, which may take long on a healthy target. Cancels it with kTimeout if the target stops answering
-  // probes, or if it or the drive of `replica` is slow.
+  // probes, or if it or the drive of `replica` is slow. While `*is_urgent` is true, a shorter silence suffices.
   template <typename T>
-  Task<Result<T>> supervise_call(pb::Replica replica, Task<Result<T>> call) {
+  Task<Result<T>> supervise_call(pb::Replica replica, Task<Result<T>> call, const bool* is_urgent = nullptr) {
     std::optional<Result<T>> result;
     Condition ended;
     TaskScope scope;
@@ -41,7 +41,9 @@ class TargetMonitor {
     const TimePoint start_time = runtime_.get_time();
     while (!result) {
       ZS_CO_TRY(check_responsiveness(replica, start_time));
-      co_await ended.wait_for(runtime_, kSupervisionInterval);
+      const bool is_urgent_now = is_urgent != nullptr && *is_urgent;
+      if (is_urgent_now) ZS_CO_TRY(check_urgent_call(replica.target_id(), start_time));
+      co_await ended.wait_for(runtime_, is_urgent_now ? kUrgentSupervisionInterval : kSupervisionInterval);
     }
     record_supervised_duration(runtime_.get_time() - start_time);
     co_return *std::move(result);
@@ -74,7 +76,7 @@ class TargetMonitor {
   TimePoint get_last_reply_time(uint32_t target_id) const;
   // Sends a probe in the background, unless the target is suspected, or has replied or been probed since `time`.
   void request_reply_since(uint32_t target_id, TimePoint time);
-  // Weaker evidence of a failure than a suspicion. It only orders the replicas of a read.
+  // Weaker evidence of a failure than a suspicion: placement and the log ignore it.
   bool has_unanswered_probe(uint32_t target_id) const;
 
   void record_space(uint32_t target_id, const pb::TargetSpace& space);
@@ -90,6 +92,7 @@ class TargetMonitor {
  private:
   static constexpr Duration kNotificationTimeout = 2s;
   static constexpr Duration kSupervisionInterval = 50ms;
+  static constexpr Duration kUrgentSupervisionInterval = 10ms;
 
   struct TargetState {
     bool is_suspected = false;
@@ -120,6 +123,7 @@ class TargetMonitor {
   }
   bool has_faster_alternatives(uint32_t target_id, uint32_t latency_ms) const;
   Result<void> check_responsiveness(const pb::Replica& replica, TimePoint start_time);
+  Result<void> check_urgent_call(uint32_t target_id, TimePoint start_time);
   const pb::TargetSpace* find_recent_space(uint32_t target_id) const;
   Result<std::string> find_address(uint32_t target_id);
   void record_outcome(uint32_t target_id, const Result<RpcMessage>& reply);

@@ -132,6 +132,15 @@ TEST_F(SegmentIoTest, WriterLeavesSegmentOfPausedTarget) {
   }
 }
 
+TEST_F(SegmentIoTest, UrgentWriterLeavesTwoPausedTargetsAfterOneProbe) {
+  const pb::Segment first = runtime.run_task(write_records(1)).segments[0];
+  for (const int index : {0, 1}) pause_target(first.replicas(index).target_id());
+  writer.set_urgent(true);
+  const TimePoint start_time = runtime.get_time();
+  EXPECT_NE(runtime.run_task(write_records(1)).segments[0].segment_id(), first.segment_id());
+  EXPECT_LT(runtime.get_time() - start_time, 40ms);
+}
+
 TEST_F(SegmentIoTest, RetiredSegmentIsUnpinnedAndUnused) {
   const SegmentId segment_id = runtime.run_task(write_records(1)).segments[0].segment_id();
   writer.retire_segment(segment_id);
