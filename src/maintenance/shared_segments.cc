@@ -133,6 +133,10 @@ pb::PollSegmentsResponse SharedSegments::answer_poll(const pb::PollSegmentsReque
 }
 
 Task<> SharedSegments::adopt_replicas(std::vector<pb::Segment> segments) {
+  // GC may be passing a pinned victim's origins on to its survivors, so the table must name them until it has finished.
+  const SegmentAllocator& allocator = context_.range.get_allocator();
+  std::erase_if(segments, [&](const pb::Segment& segment) { return allocator.is_pinned(segment.segment_id()); });
+  if (segments.empty()) co_return;
   if (co_await context_.range.commit_segments(std::move(segments))) ZS_PROBE("shared_segments.replicas_adopted");
 }
 

@@ -139,6 +139,8 @@ Task<Result<void>> SurvivorWriter::copy_survivors(std::vector<pb::Segment> victi
   }
   evacuation.stream_lock.reset();
   co_await scope.join_tasks();
+  for (const pb::Segment& victim : evacuation.victims | std::views::take(evacuation.pins.size()))
+    ZS_CHECK(context_.range.get_segments().at(victim.segment_id()).replica_version() == victim.replica_version());
   co_return outcome;
 }
 
@@ -200,7 +202,9 @@ void SurvivorWriter::close_unusable_streams() {
         key.deferred_target_id
             ? find_absent_target(context_, stream->segment) == key.deferred_target_id
             : std::ranges::all_of(stream->segment.replicas(), std::bind_front(is_collectable, std::cref(context_)));
-    const bool delays_repair = key.deferred_target_id && context_.space.accepts_copies(*key.deferred_target_id) &&
+    // They may be on another target of the deferred one's failure domain.
+    const Origins& origins = stream->segment.origins();
+    const bool delays_repair = !origins.empty() && context_.space.accepts_copies(origins[0].source().target_id()) &&
                                context_.runtime.get_time() - stream->write_time > kDeferredIdleTimeout;
     if (is_sparse || !is_current || delays_repair) close_stream(segment_id);
   }

@@ -1,6 +1,7 @@
 #include "rebuild/range_replay.h"
 
 #include "base/probe.h"
+#include "protocol/origins.h"
 #include "range/checkpoint_store.h"
 #include "range/range_state.h"
 #include "range/recovery_plan.h"
@@ -153,7 +154,9 @@ class RangeReplay {
   }
 
   void add_drives(const pb::Segment& segment) {
-    for (const pb::Replica& replica : segment.replicas()) range_.target_ids[replica.drive_id()] = replica.target_id();
+    for (const pb::Replica& replica : segment.replicas()) {
+      if (!is_deferred(replica)) range_.target_ids[replica.drive_id()] = replica.target_id();
+    }
   }
 
   void read_tables() {
