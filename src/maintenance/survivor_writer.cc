@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "base/log.h"
 #include "base/metrics.h"
 #include "base/probe.h"
 #include "protocol/origins.h"
