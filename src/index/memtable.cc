@@ -19,37 +19,44 @@ void copy_string(std::string_view& view, std::string& storage) {
 
 class Memtable::MemtableCursor final : public Cursor {
  public:
-  explicit MemtableCursor(const KeyMap& keys) : keys_(keys) {}
+  MemtableCursor(const Memtable& memtable, Section section)
+      : memtable_(memtable), section_(section), keys_(memtable.sections_[section]) {}
 
   void seek_entry(const EntryKey& target) override {
-    key_ = keys_.lower_bound(target.name);
-    load_first_slot();
-    if (key_ == keys_.end() || !current_.is_before(target)) return;
+    key_.reset();
+    entries_ = section_ == kContentSection ? memtable_.find_content_entries(target.name) : nullptr;
+    if (entries_ == nullptr) {
+      load_key(keys_.lower_bound(target.name));
+      if (get_entry() == nullptr || entries_->name != target.name) return;
+    }
     // The predecessor may be a chunk or a link that contains the offset.
-    slot_ = std::prev(key_->second->slots.upper_bound(target.position));
+    slot_ = entries_->slots.upper_bound(target.position);
+    if (slot_ != entries_->slots.begin()) --slot_;
     load_slot();
     if (current_.is_before(target)) move_next();
   }
 
   void move_next() override {
-    if (++slot_ != key_->second->slots.end()) {
+    if (++slot_ != entries_->slots.end()) {
       load_slot();
     } else {
-      ++key_;
-      load_first_slot();
+      load_key(key_ ? std::next(*key_) : keys_.upper_bound(std::string_view(entries_->name)));
     }
   }
 
  private:
-  void load_first_slot() {
-    set_entry(key_ == keys_.end() ? nullptr : &current_);
-    if (key_ == keys_.end()) return;
-    slot_ = key_->second->slots.begin();
+  void load_key(KeyMap::const_iterator key) {
+    key_ = key;
+    set_entry(nullptr);
+    if (key == keys_.end()) return;
+    entries_ = key->second.get();
+    slot_ = entries_->slots.begin();
     load_slot();
   }
 
   void load_slot() {
-    current_.key = {.name = key_->first, .position = slot_->first};
+    set_entry(&current_);
+    current_.key = {.name = entries_->name, .position = slot_->first};
     if (slot_->second.owned) {
       current_.value = slot_->second.owned->value;
     } else {
@@ -58,8 +65,11 @@ class Memtable::MemtableCursor final : public Cursor {
     }
   }
 
+  const Memtable& memtable_;
+  const Section section_;
   const KeyMap& keys_;
-  KeyMap::const_iterator key_;
+  std::optional<KeyMap::const_iterator> key_;  // Of entries_, unless a hash lookup found them.
+  KeyEntries* entries_ = nullptr;
   SlotMap::iterator slot_;
   Entry current_;
 };
@@ -101,6 +111,7 @@ const EntryValue* Memtable::find_object_value(std::string_view name) {
 
 void Memtable::discard_entries(size_t entry_count) {
   recent_entries_ = nullptr;
+  content_by_name_ = decltype(content_by_name_)();
   size_t discarded_count = 0;
   for (KeyMap& keys : sections_) {
     while (!keys.empty() && discarded_count < entry_count) {
@@ -112,7 +123,12 @@ void Memtable::discard_entries(size_t entry_count) {
 }
 
 std::unique_ptr<Cursor> Memtable::create_cursor(Section section, MissingBlocks& /*missing*/) const {
-  return std::make_unique<MemtableCursor>(sections_[section]);
+  return std::make_unique<MemtableCursor>(*this, section);
+}
+
+bool Memtable::may_contain(std::string_view name, uint64_t min_version) const {
+  const KeyEntries* entries = find_content_entries(name);
+  return entries != nullptr && min_version <= entries->slots.rbegin()->first.id.version;
 }
 
 void Memtable::sample_keys(size_t sample_count, std::vector<KeySample>& samples) const {
@@ -126,19 +142,19 @@ void Memtable::sample_keys(size_t sample_count, std::vector<KeySample>& samples)
   }
 }
 
-Memtable::KeyEntries* Memtable::find_content_entries(std::string_view name) {
+Memtable::KeyEntries* Memtable::find_content_entries(std::string_view name) const {
   if (recent_entries_ == nullptr || recent_entries_->name != name) {
-    const auto found = sections_[kContentSection].find(name);
-    if (found == sections_[kContentSection].end()) return nullptr;
-    recent_entries_ = found->second.get();
+    const auto found = content_by_name_.find(name);
+    if (found == content_by_name_.end()) return nullptr;
+    recent_entries_ = found->second;
   }
   return recent_entries_;
 }
 
 Memtable::KeyEntries& Memtable::get_or_create_entries(const EntryKey& key) {
   const Section section = get_section(key.position.kind);
-  if (section == kContentSection && recent_entries_ != nullptr && recent_entries_->name == key.name) {
-    return *recent_entries_;
+  if (section == kContentSection) {
+    if (KeyEntries* entries = find_content_entries(key.name)) return *entries;
   }
   KeyMap& keys = sections_[section];
   auto found = keys.lower_bound(key.name);
@@ -149,12 +165,15 @@ Memtable::KeyEntries& Memtable::get_or_create_entries(const EntryKey& key) {
     found = keys.try_emplace(found, name, std::move(entries));
     memory_bytes_ += sizeof(KeyMap::value_type) + sizeof(KeyEntries) + name.size();
   }
-  if (section == kContentSection) recent_entries_ = found->second.get();
+  if (section == kContentSection) {
+    recent_entries_ = found->second.get();
+    content_by_name_.emplace(found->first, recent_entries_);
+    memory_bytes_ += 2 * sizeof(decltype(content_by_name_)::value_type);
+  }
   return *found->second;
 }
 
 Memtable::Slot& Memtable::get_or_create_slot(KeyEntries& entries, const Position& position) {
-  max_version_ = std::max(max_version_, position.id.version);
   const size_t previous_size = entries.slots.size();
   Slot& slot =
       entries.slots

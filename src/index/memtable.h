@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <optional>
 #include <string>
@@ -29,9 +30,7 @@ class Memtable final : public Layer {
   void discard_entries(size_t entry_count);
 
   std::unique_ptr<Cursor> create_cursor(Section section, MissingBlocks& missing) const override;
-  bool may_contain(std::string_view /*name*/, uint64_t min_version) const override {
-    return min_version <= max_version_;
-  }
+  bool may_contain(std::string_view name, uint64_t min_version) const override;
   void sample_keys(size_t sample_count, std::vector<KeySample>& samples) const override;
 
  private:
@@ -59,13 +58,14 @@ class Memtable final : public Layer {
 
   using KeyMap = absl::btree_map<std::string_view, std::unique_ptr<KeyEntries>>;
 
-  KeyEntries* find_content_entries(std::string_view name);
+  KeyEntries* find_content_entries(std::string_view name) const;
   KeyEntries& get_or_create_entries(const EntryKey& key);
   Slot& get_or_create_slot(KeyEntries& entries, const Position& position);
 
   std::array<KeyMap, kSectionCount> sections_;
-  KeyEntries* recent_entries_ = nullptr;  // In the content section. Consecutive calls usually name one key.
-  uint64_t max_version_ = 0;
+  // The content section again, because each comparison in a tree search is a cache miss.
+  boost::unordered_flat_map<std::string_view, KeyEntries*, std::hash<std::string_view>> content_by_name_;
+  mutable KeyEntries* recent_entries_ = nullptr;  // In the content section. Consecutive calls usually name one key.
   uint64_t memory_bytes_ = 0;
 };
 
