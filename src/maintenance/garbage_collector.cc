@@ -39,7 +39,7 @@ constexpr uint64_t kMaxGroupRecordCount = 65536;  // Bounds the memory of an eva
 
 struct GarbageCollector::ScanResult {
   double reclaimable_bytes = 0;
-  std::optional<double> best_score;
+  std::optional<std::pair<double, double>> best;  // The highest priority, and its score.
   std::vector<Candidate> candidates;
   uint64_t tail_garbage = 0;          // The dead records of the log segments in the root.
   double tail_reclaimable_count = 0;  // In segments.
@@ -103,16 +103,17 @@ Task<> GarbageCollector::refresh_candidates() {
   co_await context_.scan_segments([&](const pb::Segment& segment) { evaluate_segment(segment, scan); });
 
   triples_.finish_scan();
-  context_.placement.inherit_triples(context_.range.get_allocator().get_placement_state(), triples_.get_main_triples());
   summary_.set_reclaimable_bytes(static_cast<uint64_t>(scan.reclaimable_bytes));
-  summary_.set_segment_count(scan.best_score ? context_.range.get_segments().size() : 0);
-  summary_.set_weighted_score(scan.best_score.value_or(0) * static_cast<double>(summary_.segment_count()));
+  summary_.set_segment_count(scan.best ? context_.range.get_segments().size() : 0);
+  summary_.set_weighted_score((scan.best ? scan.best->second : 0) * static_cast<double>(summary_.segment_count()));
   group_candidates_.clear();
   for (const Candidate& candidate : scan.candidates) {
     if (candidate.is_groupable) group_candidates_[candidate.key].push_back(candidate);
   }
   candidates_.resize(std::min(scan.candidates.size(), kMaxCandidateCount));
-  std::ranges::partial_sort_copy(scan.candidates, candidates_, std::greater(), &Candidate::score, &Candidate::score);
+  std::ranges::partial_sort_copy(scan.candidates, candidates_, std::greater(), &Candidate::priority,
+                                 &Candidate::priority);
+  std::ranges::sort(candidates_, std::greater(), &Candidate::score);
 
   // In a small cluster most garbage may be in the log's tail, which only a checkpoint makes collectable.
   const Headroom& headroom = context_.space.get_headroom();
@@ -150,11 +151,14 @@ void GarbageCollector::evaluate_segment(const pb::Segment& segment, ScanResult& 
   if (active_ids_.contains(segment_id) || retry_times_.contains(segment_id)) return;
   const double score = compute_victim_score(context_.config.victim_policy, utilization,
                                             context_.runtime.get_unix_time_ms() - segment.data_time_ms());
-  scan.best_score = std::max(score, scan.best_score.value_or(0));
+  const double pressure = context_.space.get_segment_pressure(segment);
+  const double priority = pressure == 0 ? score - kMaxVictimScore : score + (pressure * kScorePerPressure);
+  scan.best = std::max(scan.best, std::optional(std::pair(priority, score)));
   if (context_.space.get_headroom().needs_collection) {
     scan.candidates.push_back({.segment_id = segment_id,
                                .score = score,
                                .utilization = utilization,
+                               .priority = priority,
                                .key = triples_.choose_destination(segment),
                                .is_groupable = is_groupable(segment)});
   }

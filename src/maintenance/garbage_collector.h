@@ -45,6 +45,7 @@ class GarbageCollector {
     SegmentId segment_id = 0;
     double score = 0;
     double utilization = 0;
+    double priority = 0;  // The score, raised by the pressure on its targets at the time of the scan.
     StreamKey key;
     bool is_groupable = false;  // It may be evacuated together with other victims that have its key.
   };

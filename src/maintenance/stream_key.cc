@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "cluster/node_id.h"
 #include "protocol/origins.h"
 
 namespace zonestore {
@@ -23,8 +24,11 @@ std::optional<uint32_t> find_absent_target(const MaintenanceContext& context, co
   for (const pb::Replica& replica : segment.replicas()) {
     if (!is_collectable(context, replica) && std::exchange(absent, &replica) != nullptr) return std::nullopt;
   }
-  if (absent == nullptr || context.view.find_target(absent->target_id()) == nullptr) return std::nullopt;
+  if (absent == nullptr) return std::nullopt;
   const uint32_t target_id = absent->target_id();
+  // The new copies must avoid its failure domain, which a rebuild does not know for a missing target.
+  const TargetInfo* target = context.view.find_target(target_id);
+  if (target == nullptr || is_unknown_node_name(target->name)) return std::nullopt;
   const ReplicaState state = get_copy_state(context.view, segment, *absent);
   // GC then does a part of the repair or the drain.
   const bool is_replaceable =

@@ -42,7 +42,9 @@ Task<Result<Survey>> survey_segment(const MaintenanceContext& context, const pb:
     for (const pb::RecordHeader& record : summary->records()) {
       if (record.payload_length() == 0 || !record_numbers.insert(record.record_number()).second) continue;
       ZS_CO_ASSIGN(std::optional<LiveChunk> chunk, context.range.find_live_chunk(segment_id, record));
-      if (chunk) {
+      if (chunk && !survivors.empty() && chunk->key == survivors.back().chunk.key) {
+        survivors.push_back({*std::move(chunk), record.metadata().size(), survivors.back().modified_ms});
+      } else if (chunk) {
         ZS_CO_ASSIGN(const auto object, context.range.get_index().find_object(chunk->key));
         survivors.push_back({*std::move(chunk), record.metadata().size(), object ? object->modified_ms() : INT64_MAX});
       }

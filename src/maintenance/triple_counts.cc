@@ -3,35 +3,46 @@
 namespace zonestore {
 namespace {
 
-// A main triple has at least the largest segment count divided by this.
+// A main triple is a home, or has this many segments, or the largest count divided by kMainTripleDivisor.
+constexpr size_t kMainTripleSegmentCount = 16;
 constexpr size_t kMainTripleDivisor = 5;
-// Data moves only to targets that have at least this share of the spare zones of its current ones.
-constexpr double kMinSpareZoneRatio = 0.5;
+// Data does not move to much fuller targets, which would undo what placement does to fill them evenly.
+constexpr double kMaxAddedPressure = 0.25;
+
+double sum_pressures(SpaceMonitor& space, const TargetTriple& triple) {
+  double sum = 0;
+  for (const uint32_t target_id : triple) sum += space.get_target_pressure(target_id);
+  return sum;
+}
 
 }  // namespace
 
 void TripleCounts::finish_scan() {
-  main_triples_.clear();
-  for (const auto& [triple, count] : std::exchange(next_counts_, {})) main_triples_.push_back({triple, count});
-  if (main_triples_.empty()) return;
-  std::ranges::sort(main_triples_, std::greater(), &CountedTriple::segment_count);
-  const size_t max_count = main_triples_.front().segment_count;
-  std::erase_if(main_triples_,
-                [&](const CountedTriple& entry) { return entry.segment_count * kMainTripleDivisor < max_count; });
+  std::vector<CountedTriple> triples;
+  for (const auto& [triple, count] : std::exchange(next_counts_, {})) triples.push_back({triple, count});
+  std::ranges::sort(triples, std::greater(), &CountedTriple::segment_count);
+  PlacementState& state = context_.range.get_allocator().get_placement_state();
+  context_.placement.inherit_triples(state, triples);
+
+  main_triples_ = state.homes.list_triples();
+  for (const auto& [triple, count] : triples) {
+    if (count < kMainTripleSegmentCount && count * kMainTripleDivisor < triples.front().segment_count) break;
+    if (std::ranges::count(main_triples_, triple) == 0) main_triples_.push_back(triple);
+  }
 }
 
 StreamKey TripleCounts::choose_destination(const pb::Segment& victim) const {
   const StreamKey own = make_stream_key(context_, victim);
-  if (own.deferred_target_id || std::ranges::count(main_triples_, own.target_ids, &CountedTriple::triple) > 0)
-    return own;
+  if (own.deferred_target_id || std::ranges::count(main_triples_, own.target_ids) > 0) return own;
   SpaceMonitor& space = context_.space;
-  const double min_zone_count = kMinSpareZoneRatio * count_spare_zones(space, own);
+  const double max_pressure = sum_pressures(space, own.target_ids) + kMaxAddedPressure;
   StreamKey best = own;
   std::pair<std::ptrdiff_t, double> best_rank;
-  for (const auto& [triple, segment_count] : main_triples_) {
-    const std::pair rank{std::ranges::count_if(triple, std::bind_front(has_target, std::cref(victim))),
-                         count_spare_zones(space, {.target_ids = triple})};
-    if (rank > best_rank && rank.second > min_zone_count &&
+  for (const TargetTriple& triple : main_triples_) {
+    const auto local_count = std::ranges::count_if(triple, std::bind_front(has_target, std::cref(victim)));
+    if (local_count < best_rank.first) continue;
+    const std::pair rank{local_count, max_pressure - sum_pressures(space, triple)};
+    if (rank > best_rank && rank.second > 0 && count_spare_zones(space, {.target_ids = triple}) > 0 &&
         std::ranges::all_of(triple, std::bind_front(&SpaceMonitor::accepts_copies, &space))) {
       best = {.target_ids = triple};
       best_rank = rank;

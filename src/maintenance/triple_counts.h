@@ -17,14 +17,12 @@ class TripleCounts {
   // Replaces the main triples with those of the segments added since the last call.
   void finish_scan();
 
-  // By descending segment count.
-  const std::vector<CountedTriple>& get_main_triples() const { return main_triples_; }
   StreamKey choose_destination(const pb::Segment& victim) const;
 
  private:
   const MaintenanceContext& context_;
   std::map<TargetTriple, size_t> next_counts_;
-  std::vector<CountedTriple> main_triples_;
+  std::vector<TargetTriple> main_triples_;
 };
 
 }  // namespace zonestore

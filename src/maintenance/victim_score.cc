@@ -7,11 +7,9 @@ namespace zonestore {
 namespace {
 
 constexpr size_t kTypicalMetadataSize = 128;
-constexpr double kMaxScore = 399;
 constexpr double kMinUtilization = 1.0 / 256;
-// For a victim with the cluster's mean score, per halving of the score, and for any victim.
+// For a victim with the cluster's mean score, and for any victim.
 constexpr double kTypicalPressure = 0.25;
-constexpr double kPressurePerHalving = 0.4;
 constexpr double kMaxRequiredPressure = 0.9;
 
 }  // namespace
@@ -40,14 +38,13 @@ double compute_victim_score(VictimPolicy policy, double utilization, int64_t age
   const double cost = std::clamp(utilization, kMinUtilization, 1 - kMinUtilization);
   const double age = policy == VictimPolicy::kGreedy ? 1 : std::max(1.0, static_cast<double>(age_ms));
   return std::clamp(kScorePerDoubling * std::log2((1 - cost) / cost * std::sqrt(age) / kMinUtilization), 0.0,
-                    kMaxScore);
+                    kMaxVictimScore);
 }
 
 double get_required_pressure(const pb::GcSummary& cluster, double score) {
   if (cluster.segment_count() == 0) return kTypicalPressure;
   const double mean_score = cluster.weighted_score() / static_cast<double>(cluster.segment_count());
-  return std::min(kTypicalPressure + (kPressurePerHalving * (mean_score - score) / kScorePerDoubling),
-                  kMaxRequiredPressure);
+  return std::min(kTypicalPressure + ((mean_score - score) / kScorePerPressure), kMaxRequiredPressure);
 }
 
 }  // namespace zonestore

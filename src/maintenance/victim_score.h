@@ -23,6 +23,9 @@ double estimate_utilization(const pb::Segment& segment, SegmentUsage usage, cons
 
 // A higher score is a better victim. The scale is logarithmic.
 inline constexpr double kScorePerDoubling = 8;
+inline constexpr double kMaxVictimScore = 399;
+// How far the score of an acceptable victim falls while the pressure rises by 1.
+inline constexpr double kScorePerPressure = 2.5 * kScorePerDoubling;
 double compute_victim_score(VictimPolicy policy, double utilization, int64_t age_ms);
 
 // Returns the pressure, below 1, above which a victim is collected. It is lower the more the victim's score exceeds

@@ -22,6 +22,8 @@ constexpr Duration kMaxWait = 1s;
 constexpr Duration kMaxSleep = 10ms;
 constexpr Duration kMaxSpaceAge = 100ms;
 constexpr double kRecordOverheadBytes = 512;
+constexpr double kAgeSecondsPerShare = 0.5;
+constexpr double kMaxShareFactor = 8;
 // A staged body loses its seniority at this rate, so that a large one does not starve other writes.
 constexpr double kBodyBytesPerSecond = 4 << 20;
 
@@ -30,7 +32,7 @@ constexpr double kBodyBytesPerSecond = 4 << 20;
 Task<Result<Semaphore::Permit>> WriteThrottle::admit_write(std::string_view key, uint64_t payload_bytes,
                                                            bool continues_body, size_t range_count) {
   Runtime& runtime = services_.runtime;
-  if (!queue_.empty() || compute_delay(payload_bytes, range_count) > 0s) {
+  if (!queue_.empty() || compute_delay(payload_bytes, range_count, /*age=*/0s) > 0s) {
     const TimePoint now = runtime.get_time();
     const TimePoint deadline = now + (continues_body ? 2 : 1) * kMaxWait;
     ZS_CO_TRY(co_await wait_in_queue(arrival_times_.find_or_add(key, now), deadline, payload_bytes, range_count));
@@ -56,7 +58,7 @@ Task<Result<void>> WriteThrottle::wait_in_queue(TimePoint arrival_time, TimePoin
   while (true) {
     const TimePoint now = runtime.get_time();
     const bool is_first = position == queue_.begin();
-    const Duration delay = is_first ? compute_delay(payload_bytes, range_count) : kMaxWait;
+    const Duration delay = is_first ? compute_delay(payload_bytes, range_count, now - arrival_time) : kMaxWait;
     if (delay == 0s) co_return {};
     const bool is_exhausted = exhaustion_time_ && now - *exhaustion_time_ >= kMaxWait;
     if (now >= deadline || (is_exhausted && space_.is_cluster_full())) co_return std::unexpected(make_refusal());
@@ -71,10 +73,11 @@ Task<Result<void>> WriteThrottle::wait_in_queue(TimePoint arrival_time, TimePoin
   }
 }
 
-Duration WriteThrottle::compute_delay(uint64_t payload_bytes, size_t range_count) {
+Duration WriteThrottle::compute_delay(uint64_t payload_bytes, size_t range_count, Duration age) {
   const double local_count = std::max(1.0, static_cast<double>(range_count));
   const double share = local_count / std::max<double>(local_count, space_.get_cluster_space().range_count());
-  const double rate = refill_tokens(share);
+  // Threads with older writes get a larger share, so waits are similar on all of them.
+  const double rate = refill_tokens(share * std::min(1 + (to_seconds(age) / kAgeSecondsPerShare), kMaxShareFactor));
   if (token_bytes_ > 0 && has_headroom(payload_bytes, share)) return 0s;
   const double delay_s = std::clamp(rate > 0 ? -token_bytes_ / rate : 1, to_seconds(500us), to_seconds(kMaxSleep));
   return std::chrono::ceil<Duration>(delay_s * 1s);

@@ -22,7 +22,7 @@ class WriteThrottle {
 
  private:
   // Returns zero if the write may proceed, and otherwise the time until the next check.
-  Duration compute_delay(uint64_t payload_bytes, size_t range_count);
+  Duration compute_delay(uint64_t payload_bytes, size_t range_count, Duration age);
   Task<Result<void>> wait_in_queue(TimePoint arrival_time, TimePoint deadline, uint64_t payload_bytes,
                                    size_t range_count);
   // Returns the current rate limit in bytes per second. `share` is this thread's fraction of the headroom.

@@ -12,6 +12,7 @@ constexpr size_t kReviewInterval = 16;  // In segments.
 // Weights do not correct a larger surplus or deficit of one target, so a home is replaced.
 constexpr double kReplacementSurplus = 4;
 constexpr double kMaxWeightExponent = 20;
+constexpr double kUsageDecay = 0.95;  // Per review.
 
 std::optional<double> sum_surplus(const TargetTriple& triple, HomeTriples::SurplusFunction get_surplus) {
   double sum = 0;
@@ -27,16 +28,15 @@ std::optional<double> sum_surplus(const TargetTriple& triple, HomeTriples::Surpl
 
 void HomeTriples::inherit_triples(std::span<const CountedTriple> triples) {
   for (size_t index = 0; index < std::min(triples.size(), homes_.size()); ++index) {
-    homes_[index] = {triples[index].triple};
+    homes_[index] = {.triple = triples[index].triple, .usage = static_cast<double>(triples[index].segment_count)};
   }
 }
 
 std::optional<TargetTriple> HomeTriples::choose_triple(size_t home_count, SurplusFunction get_surplus,
                                                        ProposalFunction propose_triples) {
-  const auto is_usable = [&](const Home& home) { return sum_surplus(home.triple, get_surplus).has_value(); };
   for (size_t count = homes_.size(); count < home_count; ++count) add_home(propose_triples(), get_surplus);
   if (++choice_count_ % kReviewInterval == 0) review_homes(home_count, get_surplus, propose_triples);
-  if (std::cmp_less(std::ranges::count_if(homes_, is_usable), kMinUsableCount))
+  if (count_usable_homes(get_surplus) < kMinUsableCount && homes_.size() < 2 * home_count)
     add_home(propose_triples(), get_surplus);
 
   const auto get_weight = [&](const Home& home) {
@@ -47,12 +47,13 @@ std::optional<TargetTriple> HomeTriples::choose_triple(size_t home_count, Surplu
   for (const Home& home : homes_) total_weight += get_weight(home);
   Home* chosen = nullptr;
   for (Home& home : homes_) {
-    if (!is_usable(home)) continue;
+    if (get_weight(home) == 0) continue;
     home.credit += get_weight(home) / total_weight;
     if (chosen == nullptr || home.credit > chosen->credit) chosen = &home;
   }
   if (chosen == nullptr) return std::nullopt;
   --chosen->credit;
+  ++chosen->usage;
   return chosen->triple;
 }
 
@@ -79,11 +80,25 @@ void HomeTriples::review_homes(size_t home_count, SurplusFunction get_surplus, P
   if (std::ranges::none_of(homes_, [&](const Home& home) { return std::ranges::any_of(home.triple, is_too_full); })) {
     std::erase_if(proposals, [&](const TargetTriple& triple) { return std::ranges::none_of(triple, is_too_empty); });
   }
+  const auto previous_count = std::ssize(homes_);
   add_home(proposals, get_surplus);
-  while (homes_.size() > home_count) {
-    homes_.erase(
-        std::ranges::min_element(homes_, {}, [&](const Home& home) { return sum_surplus(home.triple, get_surplus); }));
+  // GC has to move the data of a former home over the network, so the least used one goes.
+  const auto added_count = std::ssize(homes_) - previous_count;
+  while (homes_.size() > (count_usable_homes(get_surplus) > kMinUsableCount ? home_count : (2 * home_count) - 1)) {
+    homes_.erase(std::ranges::min_element(homes_.begin(), homes_.end() - added_count, {}, &Home::usage));
   }
+  for (Home& home : homes_) home.usage *= kUsageDecay;
+}
+
+size_t HomeTriples::count_usable_homes(SurplusFunction get_surplus) const {
+  return std::ranges::count_if(homes_,
+                               [&](const Home& home) { return sum_surplus(home.triple, get_surplus).has_value(); });
+}
+
+std::vector<TargetTriple> HomeTriples::list_triples() const {
+  std::vector<TargetTriple> triples(homes_.size());
+  std::ranges::transform(homes_, triples.begin(), &Home::triple);
+  return triples;
 }
 
 }  // namespace zonestore

@@ -25,13 +25,16 @@ class HomeTriples {
   // Returns the triple of the next segment, or nothing if neither a home nor a proposal is usable.
   std::optional<TargetTriple> choose_triple(size_t home_count, SurplusFunction get_surplus,
                                             ProposalFunction propose_triples);
+  std::vector<TargetTriple> list_triples() const;
 
  private:
   struct Home {
     TargetTriple triple{};
     double credit = 0;  // Of smooth weighted round robin.
+    double usage = 0;   // A decaying count of its segments.
   };
 
+  size_t count_usable_homes(SurplusFunction get_surplus) const;
   void add_home(std::span<const TargetTriple> proposals, SurplusFunction get_surplus);
   void review_homes(size_t home_count, SurplusFunction get_surplus, ProposalFunction propose_triples);
 

@@ -23,12 +23,18 @@ constexpr double kMaxWeightFactor = 2;
 // Added to both sides of the live data ratio, so that a thread with few segments does not react to rounding.
 constexpr double kLiveZonePrior = 16;
 // A range with fewer segments per triple of a layer uses only some of the targets.
-constexpr double kSegmentsPerHome = 128;
-constexpr double kMinHomeCount = 5;
+constexpr double kSegmentsPerHome = 96;
+constexpr double kMinHomeCount = 9;
 constexpr size_t kMinInheritedSegmentCount = 24;  // Per triple.
-// The unit of HomeTriples::SurplusFunction: a fraction of the target, and at least a number of zones.
+// The unit of HomeTriples::SurplusFunction is the largest of a fraction of the target's zones, a fraction of its free
+// zones, which the cluster map rounds, and a count. Standby segments delay the feedback, so a smaller one oscillates.
 constexpr double kSurplusUnitFraction = 0.005;
-constexpr double kSurplusUnitZoneCount = 3;
+constexpr double kSurplusUnitFreeFraction = 0.1;
+constexpr double kSurplusUnitZoneCount = 8;
+// A target with more than this multiple of the mean free fraction gets a discount on its pass, so that ranges leave
+// their layers for the partners of a failed target.
+constexpr double kFreeRatioThreshold = 1.5;
+constexpr double kPassesPerFreeRatio = 8;
 
 // Returns a value in (0, 1].
 double draw_uniform(Runtime& runtime) {
@@ -240,6 +246,8 @@ void Placement::assign_strides(Candidates& candidates) const {
     const double weight = capacity * std::clamp(1 + (kFillGain * (live_deficit + candidate.free_surplus)),
                                                 kMinWeightFactor, kMaxWeightFactor);
     candidate.stride = 1 / weight;
+    const double free_ratio = candidate.free_zone_count / capacity * total_zones / std::max(1.0, free_zones);
+    candidate.pass -= kPassesPerFreeRatio * std::clamp(free_ratio - kFreeRatioThreshold, 0.0, 1.0);
     total_weight += weight;
   }
   for (Candidate& candidate : candidates) candidate.stride *= total_weight / static_cast<double>(candidates.size());
@@ -251,13 +259,16 @@ Placement::Candidates Placement::choose_home_triple(const Candidates& candidates
   for (const auto& [target_id, target] : view_.get_targets()) zone_count += target.total_zone_count;
   const auto home_count =
       static_cast<size_t>(std::max(kMinHomeCount, zone_count / kReplicaCount / range_count_ / kSegmentsPerHome));
-  if (members_.size() <= (home_count + 1) * kReplicaCount) return {};
+  // A layer balances exactly, which is worth more triples.
+  if (members_.size() <= 5 * home_count) return {};
 
   const auto get_surplus = [&](uint32_t target_id) -> std::optional<double> {
     const Candidate* candidate = find_candidate(candidates, target_id);
     if (candidate == nullptr) return std::nullopt;
     return candidate->free_surplus /
-           std::max(kSurplusUnitFraction, kSurplusUnitZoneCount / candidate->total_zone_count);
+           std::max(kSurplusUnitFraction,
+                    std::max(kSurplusUnitZoneCount, kSurplusUnitFreeFraction * candidate->free_zone_count) /
+                        candidate->total_zone_count);
   };
   const auto propose_triples = [&] {
     // Not the emptiest of all targets, because many ranges would adopt it at once.
