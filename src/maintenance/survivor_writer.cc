@@ -140,8 +140,11 @@ Task<Result<void>> SurvivorWriter::copy_survivors(std::vector<pb::Segment> victi
   }
   evacuation.stream_lock.reset();
   co_await scope.join_tasks();
-  for (const pb::Segment& victim : evacuation.victims | std::views::take(evacuation.pins.size()))
-    ZS_CHECK(context_.range.get_segments().at(victim.segment_id()).replica_version() == victim.replica_version());
+  for (const pb::Segment& victim : evacuation.victims | std::views::take(evacuation.pins.size())) {
+    // A checkpoint removes a shared victim once it is empty.
+    const pb::Segment* entry = context_.find_segment(victim.segment_id());
+    ZS_CHECK(entry == nullptr || entry->replica_version() == victim.replica_version());
+  }
   co_return outcome;
 }
 
