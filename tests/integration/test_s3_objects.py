@@ -83,7 +83,9 @@ def test_conditional_writes_and_deletes(s3, bucket):
     for operation, condition in [
         (s3.put_object, {"IfNoneMatch": "*"}),
         (s3.put_object, {"IfMatch": '"other"'}),
+        (s3.put_object, {"IfMatch": ""}),
         (s3.delete_object, {"IfMatch": '"other"'}),
+        (s3.delete_object, {"IfMatch": ""}),
         (s3.delete_object, {"IfMatchSize": 2}),
         (s3.delete_object, {"IfMatchLastModifiedTime": "2015-01-01"}),
     ]:

@@ -28,6 +28,7 @@ std::optional<uint64_t> parse_byte_position(std::string_view text) {
 }
 
 void add_etags(std::optional<std::string_view> list, google::protobuf::RepeatedPtrField<std::string>& etags) {
+  if (list == "") etags.Add("");  // An empty If-Match header must not make a write unconditional.
   while (list && !list->empty()) etags.Add(std::string(unquote_etag(take_token(*list, ','))));
   for (std::string& etag : etags) {
     if (!is_valid_utf8(etag)) etag.clear();  // A protobuf string must be UTF-8, and an empty ETag matches nothing.
