@@ -24,6 +24,22 @@ struct StructureCheck : pugi::xml_tree_walker {
   }
 };
 
+// pugixml decodes a reference modulo 2^32 and truncates a value at NUL, so DeleteObjects would delete another key.
+Result<void> check_character_references(std::string_view text) {
+  for (size_t index = text.find("&#"); index != std::string_view::npos; index = text.find("&#", index + 1)) {
+    const bool is_hexadecimal = text.substr(index).starts_with("&#x");
+    const size_t start = index + (is_hexadecimal ? 3 : 2);
+    const size_t end = text.find_first_not_of("0123456789abcdefABCDEF", start);
+    if (end == std::string_view::npos || text[end] != ';') continue;
+    const uint32_t code_point =
+        parse_integer<uint32_t>(text.substr(start, end - start), is_hexadecimal ? 16 : 10).value_or(0);
+    if (code_point == 0 || (code_point >= 0xd800 && code_point <= 0xdfff) || code_point > 0x10ffff) {
+      return make_error(S3Error::kMalformedXML, "the reference at offset={} is NUL or not a Unicode character", index);
+    }
+  }
+  return {};
+}
+
 // NOLINTNEXTLINE(misc-no-recursion): parse_xml() limits the depth.
 void add_children(XmlWriter& xml, pugi::xml_node parent) {
   for (const pugi::xml_node child : parent.children()) {
@@ -106,13 +122,7 @@ Result<pugi::xml_node> parse_xml(pugi::xml_document& document, std::string_view 
   if (!is_valid_utf8(text) || std::ranges::count(text, '<') > kMaxTagCount) {
     return make_error(S3Error::kMalformedXML, "the body is not UTF-8 or has more than {} tags", kMaxTagCount);
   }
-  // pugixml would truncate a value at a NUL character, and DeleteObjects would then delete another key.
-  for (size_t index = text.find("&#"); index != std::string_view::npos; index = text.find("&#", index + 1)) {
-    const size_t end = text.find_first_not_of("x0", index + 2);
-    if (end != std::string_view::npos && text[end] == ';') {
-      return make_error(S3Error::kMalformedXML, "NUL character reference at offset={}", index);
-    }
-  }
+  ZS_TRY(check_character_references(text));
   const pugi::xml_parse_result parsed = document.load_buffer(
       text.data(), text.size(), pugi::parse_default | pugi::parse_ws_pcdata_single, pugi::encoding_utf8);
   if (!parsed) return make_error(S3Error::kMalformedXML, "{} at offset={}", parsed.description(), parsed.offset);

@@ -92,7 +92,16 @@ def test_invalid_lifecycle_rules(s3, bucket, rules, status, code):
         s3.put_bucket_lifecycle_configuration(Bucket=bucket, LifecycleConfiguration={"Rules": rules})
 
 
-@pytest.mark.parametrize("condition", ["<Prefx>a</Prefx>", "a", "<And><Prefix/><Prefix>a</Prefix></And>"])
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "<Prefx>a</Prefx>",
+        "a",
+        "<And><Prefix/><Prefix>a</Prefix></And>",
+        "<Prefix><Value>a</Value></Prefix>",
+        "<Prefix>&#x100000000;a</Prefix>",
+    ],
+)
 def test_misspelled_lifecycle_filter_does_not_select_everything(raw_client, bucket, condition):
     rule = f"<Status>Enabled</Status><Filter>{condition}</Filter><Expiration><Days>1</Days></Expiration>"
     body = f"<LifecycleConfiguration><Rule>{rule}</Rule></LifecycleConfiguration>".encode()

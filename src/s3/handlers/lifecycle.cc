@@ -45,13 +45,18 @@ Result<int64_t> parse_midnight(std::string_view text) {
   return make_error(S3Error::kInvalidArgument, "Date={} is not midnight UTC in ISO 8601 format", text);
 }
 
+Result<void> parse_prefix(pugi::xml_node parent, pb::LifecycleRule& rule) {
+  rule.set_prefix(parent.child_value("Prefix"));
+  return check_child_names(parent.child("Prefix"), {});
+}
+
 Result<void> parse_filter(pugi::xml_node filter, pb::LifecycleRule& rule) {
   if (filter.first_child() != filter.last_child()) {
     return make_error(S3Error::kMalformedXML, "a Filter with several conditions needs And");
   }
   if (!filter.child("And").empty()) filter = filter.child("And");
   ZS_TRY(check_distinct_children(filter, {"Prefix", "Tag", "ObjectSizeGreaterThan", "ObjectSizeLessThan"}));
-  rule.set_prefix(filter.child_value("Prefix"));
+  ZS_TRY(parse_prefix(filter, rule));
   for (const pugi::xml_node tag : filter.children("Tag")) ZS_TRY(parse_tag_element(tag, *rule.mutable_tags()));
   ZS_TRY(validate_tags(*rule.mutable_tags(), kMaxObjectTagCount));
   ZS_ASSIGN(const auto lower_bound, parse_number_element<int64_t>(filter.child("ObjectSizeGreaterThan"), 0));
@@ -103,8 +108,8 @@ Result<pb::LifecycleRule> parse_rule(pugi::xml_node element) {
       element, {"ID", "Status", "Prefix", "Filter", "Expiration", "Transition", "AbortIncompleteMultipartUpload",
                 "NoncurrentVersionExpiration", "NoncurrentVersionTransition"}));
   const std::string_view status = element.child_value("Status");
-  const auto prefix = find_child_text(element, "Prefix");
-  if ((status != "Enabled" && status != "Disabled") || prefix.has_value() != element.child("Filter").empty()) {
+  const bool has_prefix = !element.child("Prefix").empty();
+  if ((status != "Enabled" && status != "Disabled") || has_prefix != element.child("Filter").empty()) {
     return make_error(S3Error::kMalformedXML, "a Rule needs Status Enabled or Disabled, and either Filter or Prefix");
   }
   pb::LifecycleRule rule;
@@ -113,11 +118,7 @@ Result<pb::LifecycleRule> parse_rule(pugi::xml_node element) {
     return make_error(S3Error::kInvalidArgument, "a rule ID has at most {} bytes", kMaxRuleIdLength);
   }
   rule.set_is_enabled(status == "Enabled");
-  if (prefix) {
-    rule.set_prefix(std::string(*prefix));
-  } else {
-    ZS_TRY(parse_filter(element.child("Filter"), rule));
-  }
+  ZS_TRY(has_prefix ? parse_prefix(element, rule) : parse_filter(element.child("Filter"), rule));
   ZS_TRY(parse_rule_actions(element, rule));
   return rule;
 }

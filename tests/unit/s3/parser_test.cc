@@ -68,6 +68,18 @@ TEST(XmlTest, PreservesText) {
   }
 }
 
+TEST(XmlTest, AcceptsOnlyReferencesToUnicodeScalarValues) {
+  const auto parse_key = [](std::string_view markup) {
+    pugi::xml_document document;
+    const auto root = parse_xml(document, fmt::format("<Delete><Key>{}</Key></Delete>", markup), "Delete");
+    return std::string(root ? root->child_value("Key") : "rejected");
+  };
+  EXPECT_EQ(parse_key("&#0097;&#x10FFFF;&amp;#0;"), "a\U0010FFFF&#0;");
+  for (const char* markup :
+       {"a&#x00;b", "a&#4294967296;b", "a&#x100000000;b", "&#x100000061;", "&#x110000;", "&#xD800;"})
+    EXPECT_EQ(parse_key(markup), "rejected") << markup;
+}
+
 TEST(XmlTest, RejectsDocumentsThatCouldBeMisread) {
   for (const std::string_view text :
        {"", "<Other/>", "<Delete>", "<Delete>\xff</Delete>", "<Delete><Key>a&#0;b</Key></Delete>",
