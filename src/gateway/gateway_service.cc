@@ -4,6 +4,7 @@
 
 #include "gateway/object_writer.h"
 #include "protocol/keys.h"
+#include "protocol/origins.h"
 
 namespace zonestore {
 namespace {
@@ -20,6 +21,20 @@ std::optional<std::string> get_list_start(const ListQuery& query) {
   std::string start = get_prefix_end(query.start_after.substr(0, position + query.delimiter.size()));
   if (start.empty() || !start.starts_with(query.prefix)) return std::nullopt;
   return start;
+}
+
+pb::ObjectPlacement::Segment locate_record(const ClusterView& view, const pb::Segment& segment,
+                                           uint32_t record_number) {
+  pb::ObjectPlacement::Segment located;
+  for (const pb::Replica& listed : segment.replicas()) {
+    const pb::Replica& replica = *locate_copy(segment.origins(), listed, record_number).replica;
+    const TargetInfo* target = view.find_target(replica.target_id());
+    if (target == nullptr || view.get_replica_state(replica) == ReplicaState::kLost) continue;
+    pb::ObjectPlacement::Replica& entry = *located.add_replicas();
+    entry.set_target(target->name);
+    entry.set_failure_domain(target->failure_domain);
+  }
+  return located;
 }
 
 }  // namespace
@@ -108,22 +123,18 @@ Task<Result<pb::ObjectPlacement>> GatewayService::locate_object(ObjectName name)
   pb::ReadOperation& read = *request.mutable_read();
   read.set_end_offset(ByteRange().end_offset);
   pb::ObjectPlacement placement;
-  std::set<uint64_t> segment_ids;
+  std::set<std::pair<uint64_t, uint64_t>> located_ids;  // Of a segment, and of the drive of an origin or 0.
   while (read.start_offset() < read.end_offset()) {
     ZS_CO_ASSIGN(const pb::RangeResponse response, co_await client.send_request(name.key, request));
     read.set_version(response.object().version());
     read.set_end_offset(std::min(read.end_offset(), response.object().size()));
-    for (const uint32_t length : response.chunks().lengths()) read.set_start_offset(read.start_offset() + length);
-    for (const pb::Segment& segment : response.chunks().segments()) {
-      if (!segment_ids.insert(segment.segment_id()).second) continue;
-      pb::ObjectPlacement::Segment& located = *placement.add_segments();
-      for (const pb::Replica& replica : segment.replicas()) {
-        const TargetInfo* target = view_.find_target(replica.target_id());
-        if (target == nullptr || view_.get_replica_state(replica) == ReplicaState::kLost) continue;
-        pb::ObjectPlacement::Replica& entry = *located.add_replicas();
-        entry.set_target(target->name);
-        entry.set_failure_domain(target->failure_domain);
-      }
+    const pb::ChunkPage& page = response.chunks();
+    for (int index = 0; index < page.lengths_size(); ++index) {
+      read.set_start_offset(read.start_offset() + page.lengths(index));
+      const pb::Segment& segment = page.segments(static_cast<int>(page.segment_indexes(index)));
+      const pb::Origin* origin = find_origin(segment.origins(), page.record_numbers(index));
+      if (located_ids.emplace(segment.segment_id(), origin == nullptr ? 0 : origin->source().drive_id()).second)
+        *placement.add_segments() = locate_record(view_, segment, page.record_numbers(index));
     }
   }
   if (const RangeRoute* route = view_.find_route(request.key())) placement.set_owner(route->owner_name);
