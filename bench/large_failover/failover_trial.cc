@@ -46,9 +46,13 @@ Task<Result<pb::ClusterStatus>> wait_for_indexes(NodeEnvironment environment, co
 
 class FailoverTrial {
  public:
-  FailoverTrial(EventLoop& loop, NodeEnvironment environment, const ClientOptions& client, const Dataset& dataset,
-                const TrialOptions& options)
-      : environment_(environment), dataset_(dataset), options_(options), s3_(loop, client, pool_, recorder_) {}
+  FailoverTrial(EventLoop& loop, NodeEnvironment environment, const ClientOptions& client,
+                const ClientOptions& victim_client, const Dataset& dataset, const TrialOptions& options)
+      : environment_(environment),
+        dataset_(dataset),
+        options_(options),
+        s3_(loop, client, pool_, recorder_),
+        victim_s3_(loop, victim_client, pool_, recorder_) {}
 
   Task<Result<nlohmann::ordered_json>> run_trial() {
     recorder_.start_phase(runtime_.get_time());
@@ -113,7 +117,7 @@ class FailoverTrial {
     TaskScope scope;
     for (uint64_t index = 0; index < std::min(kFillBatchSize, group.vehicle_count); ++index) {
       TrackedObject* trip = &trips_[group.first_vehicle + ((first_index + index) % group.vehicle_count)];
-      scope.spawn([this, trip]() -> Task<> { co_await client_.append_chunk(trip); });
+      scope.spawn([this, trip]() -> Task<> { co_await victim_client_.append_chunk(trip); });
     }
     co_await scope.join_tasks();
   }
@@ -227,6 +231,9 @@ class FailoverTrial {
   Recorder recorder_{"append", 1s, nullptr};
   S3Client s3_;
   VerifyingClient client_{s3_, recorder_};
+  // Fills the tails without forwarding, to finish before their age starts a checkpoint.
+  S3Client victim_s3_;
+  VerifyingClient victim_client_{victim_s3_, recorder_};
   std::vector<TrackedObject> trips_;  // By vehicle.
   std::vector<VehicleGroup> groups_;
 
@@ -249,12 +256,14 @@ Task<Result<nlohmann::ordered_json>> run_failover_trial(EventLoop& loop, NodeEnv
   log_info("gateway={} has loaded range_count={}", options.victim_name, status.ranges_size());
   // Gateways hold a request during a failover, so a shorter timeout would only add retries.
   ClientOptions client{.credentials = std::move(credentials), .bucket = dataset.bucket, .attempt_timeout_s = 10};
+  ClientOptions victim_client = client;
   for (const pb::ClusterStatus::Node& node : status.nodes()) {
-    if (node.role() != "gateway" || node.name() == options.victim_name || node.state() == "down") continue;
-    ZS_CO_ASSIGN(client.endpoints.emplace_back(), parse_http_endpoint("http://" + node.endpoint()));
+    if (node.role() != "gateway" || node.state() == "down") continue;
+    auto& endpoints = (node.name() == options.victim_name ? victim_client : client).endpoints;
+    ZS_CO_ASSIGN(endpoints.emplace_back(), parse_http_endpoint("http://" + node.endpoint()));
   }
   if (client.endpoints.empty()) co_return make_error(ErrorCode::kUnavailable, "no other gateway is running");
-  FailoverTrial trial(loop, environment, client, dataset, options);
+  FailoverTrial trial(loop, environment, client, victim_client, dataset, options);
   co_return co_await trial.run_trial();
 }
 

@@ -7,7 +7,15 @@
 
 namespace zonestore {
 
+bool ClusterMap::has_gap_before(const pb::MapDelta& delta) const {
+  return !delta.is_complete() &&
+         (delta.version().map_id() != version_.map_id() || delta.base_version() > version_.version());
+}
+
 bool ClusterMap::apply_delta(const pb::MapDelta& delta) {
+  const bool is_outdated =
+      delta.version().map_id() == version_.map_id() && delta.version().version() < version_.version();
+  if (is_outdated || has_gap_before(delta)) return false;
   const uint64_t previous_topology_version = topology_version_;
   bool has_route = false;
   if (delta.is_complete()) remove_unlisted_targets(delta);

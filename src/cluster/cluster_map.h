@@ -11,7 +11,9 @@ namespace zonestore {
 // A node's copy of the targets and routes, built from the controller's deltas. See ClusterView for the accessors.
 class ClusterMap {
  public:
-  // Returns whether the topology or a route changed.
+  // Returns whether this map lacks changes that precede `delta`.
+  bool has_gap_before(const pb::MapDelta& delta) const;
+  // Ignores a delta that follows a gap or is older than this map. Returns whether the topology or a route changed.
   bool apply_delta(const pb::MapDelta& delta);
 
   const pb::MapVersion& get_version() const { return version_; }

@@ -1,11 +1,15 @@
 #include "cluster/controller_locator.h"
 
 #include "cluster/coordinator_keys.h"
+#include "cluster/jitter.h"
 
 namespace zonestore {
 namespace {
 
-constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kMinRetryDelay = 100ms;
+// A node that has never reached a controller does not know the cluster's size, so its delay grows with each round.
+constexpr Duration kRetryDelayStep = 20ms;
+constexpr int64_t kMaxRetryDelayStepCount = 50;
 constexpr Duration kReloadInterval = 3s;
 
 }  // namespace
@@ -14,13 +18,18 @@ Task<Result<std::string>> ControllerLocator::find_controller() {
   if (current_address_.empty() && failure_count_ >= addresses_.size()) {
     failure_count_ = 0;
     if (scope_.empty() && environment_.runtime.get_time() >= next_load_time_) scope_.spawn(load_addresses());
-    co_await changed_.wait_for(environment_.runtime, kRetryDelay);
+    co_await changed_.wait_for(environment_.runtime, draw_retry_delay());
   }
   if (current_address_.empty() && !addresses_.empty()) current_address_ = addresses_[next_index_++ % addresses_.size()];
   if (current_address_.empty()) {
     co_return make_error(ErrorCode::kUnavailable, "no controller address is known: {}", load_error_);
   }
   co_return current_address_;
+}
+
+Duration ControllerLocator::draw_retry_delay() {
+  const Duration backoff = kRetryDelayStep * std::min(failed_round_count_++, kMaxRetryDelayStepCount);
+  return kMinRetryDelay + draw_jitter(environment_.runtime, std::max(backoff, retry_delay_extension_));
 }
 
 void ControllerLocator::record_failure(const std::string& address) {
@@ -32,6 +41,7 @@ void ControllerLocator::record_failure(const std::string& address) {
 void ControllerLocator::set_active_controller(const std::string& address) {
   current_address_ = address;
   failure_count_ = 0;
+  failed_round_count_ = 0;
   // An election normally ends, and its winner contacts this node, before the next load.
   if (!addresses_.empty()) next_load_time_ = environment_.runtime.get_time() + kReloadInterval;
   changed_.notify_all();

@@ -28,10 +28,13 @@ class ControllerLocator {
   }
 
   void set_active_controller(const std::string& address);
+  // Lengthens the delay that follows a failure of every controller by up to `extension`.
+  void set_retry_delay_extension(Duration extension) { retry_delay_extension_ = extension; }
 
  private:
   // Returns the address to try next, after a short delay if every controller has just failed. Errors: kUnavailable.
   Task<Result<std::string>> find_controller();
+  Duration draw_retry_delay();
   void record_failure(const std::string& address);
   Task<> load_addresses();
 
@@ -41,6 +44,8 @@ class ControllerLocator {
   std::string load_error_ = "etcd has not answered";
   size_t next_index_ = 0;
   size_t failure_count_ = 0;
+  int64_t failed_round_count_ = 0;
+  Duration retry_delay_extension_{};
   TimePoint next_load_time_;
   Condition changed_;
   TaskScope scope_;

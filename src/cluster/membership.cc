@@ -1,15 +1,18 @@
 #include "cluster/membership.h"
 
 #include "base/log.h"
+#include "base/probe.h"
+#include "cluster/jitter.h"
 
 namespace zonestore {
 namespace {
 
 constexpr Duration kRegistrationTimeout = 2s;
-// Exceeds the time for which a controller delays its reply.
 constexpr Duration kHeartbeatTimeout = 1500ms;
 constexpr Duration kMinHeartbeatInterval = 5ms;
 constexpr Duration kMinReportInterval = 150ms;
+// Spreads the reports of a failure that every gateway observes. It adds to the failover time.
+constexpr Duration kMaxUrgentHeartbeatDelay = 200ms;
 constexpr Duration kWarningInterval = 10s;
 
 }  // namespace
@@ -18,7 +21,8 @@ Membership::Membership(NodeEnvironment environment, MembershipConfig config)
     : environment_(environment),
       config_(std::move(config)),
       locator_(environment),
-      peer_monitor_(environment, [this] { request_heartbeat(); }) {}
+      peer_monitor_(environment, [this] { schedule_early_heartbeat(kMaxUrgentHeartbeatDelay); }),
+      map_relay_(environment.transport) {}
 
 void Membership::register_handlers(RpcDispatcher& dispatcher) {
   dispatcher.register_handler(kProbeNode, [this](pb::ProbeNodeRequest request) -> Task<Result<pb::ProbeNodeResponse>> {
@@ -30,6 +34,11 @@ void Membership::register_handlers(RpcDispatcher& dispatcher) {
     pb::ProbeNodeResponse response;
     response.set_boot_id(config_.boot_id);
     co_return response;
+  });
+  dispatcher.register_handler(kUpdateMap, [this](pb::UpdateMapRequest request) -> Task<Result<pb::UpdateMapResponse>> {
+    if (request.cluster_id() == identity_.cluster_id) handle_map_update(request);
+    map_relay_.forward_update(std::move(request));
+    co_return {};
   });
 }
 
@@ -86,7 +95,35 @@ void Membership::request_heartbeat() {
   heartbeat_requested_.notify_all();
 }
 
-// A heartbeat is always pending at the controller. To send a new one early, this cancels the pending one.
+void Membership::schedule_early_heartbeat(Duration max_delay) {
+  if (!early_heartbeat_scope_.empty()) return;
+  const Duration delay = draw_jitter(environment_.runtime, std::min(max_delay, interval_extension_));
+  const TimePoint send_time =
+      std::max(environment_.runtime.get_time() + delay, last_early_heartbeat_time_ + interval_extension_);
+  early_heartbeat_scope_.spawn([this, send_time]() -> Task<> {
+    co_await environment_.runtime.sleep_until(send_time);
+    last_early_heartbeat_time_ = send_time;
+    request_heartbeat();
+  });
+}
+
+void Membership::handle_map_update(const pb::UpdateMapRequest& request) {
+  if (request.term() < controller_term_) return;
+  const bool is_new_term = std::exchange(controller_term_, request.term()) < request.term();
+  if (is_new_term) locator_.set_active_controller(request.controller_address());
+  // A target's directives change with its own entry.
+  const bool has_own_entry = std::ranges::any_of(request.map().entries(), [&](const pb::MapEntry& entry) {
+    return entry.target().target_id() == identity_.node_id;
+  });
+  if (is_new_term || has_own_entry || is_departing_) schedule_early_heartbeat(interval_extension_);
+  if (map_.has_gap_before(request.map())) {
+    ZS_PROBE("membership.map_update_missed");
+    schedule_early_heartbeat(kMaxUrgentHeartbeatDelay);
+  }
+  if (map_.apply_delta(request.map())) changed_.notify_all();
+}
+
+// An early heartbeat cancels the pending one, which may be lost or addressed to a replaced controller.
 Task<> Membership::supervise_heartbeats() {
   while (true) {
     const uint64_t first_sequence = heartbeat_sequence_ + 1;
@@ -105,19 +142,23 @@ Task<> Membership::supervise_heartbeats() {
 Task<> Membership::send_heartbeats() {
   while (true) {
     const auto response = co_await locator_.call_controller(kHeartbeat, make_heartbeat(), kHeartbeatTimeout);
+    Duration interval = kMinHeartbeatInterval;
     if (response) {
+      round_trip_time_ = environment_.runtime.get_time() - last_heartbeat_time_;
+      interval = std::max<Duration>(interval, response->interval_ms() * 1ms);
       apply_response(*response);
     } else {
       next_report_time_ = {};
       log_failure(response.error());
     }
-    co_await environment_.runtime.sleep_until(last_heartbeat_time_ + kMinHeartbeatInterval);
+    co_await environment_.runtime.sleep_until(last_heartbeat_time_ + interval);
   }
 }
 
 pb::HeartbeatRequest Membership::make_heartbeat() {
   last_heartbeat_time_ = environment_.runtime.get_time();
   is_heartbeat_requested_ = false;
+  early_heartbeat_scope_.cancel_tasks();
   pb::HeartbeatRequest request;
   request.set_cluster_id(identity_.cluster_id);
   request.set_node_id(identity_.node_id);
@@ -126,6 +167,7 @@ pb::HeartbeatRequest Membership::make_heartbeat() {
   request.set_sequence(++heartbeat_sequence_);
   request.set_is_departing(is_departing_);
   request.set_coordinator_revision(coordinator_revision_);
+  request.set_round_trip_us(std::min(std::exchange(round_trip_time_, {}), kHeartbeatTimeout) / 1us);
   *request.mutable_map_version() = map_.get_version();
   for (const auto& address : peer_monitor_.get_unresponsive_addresses()) request.add_unresponsive_addresses(address);
   if (last_heartbeat_time_ >= next_report_time_) {
@@ -142,6 +184,8 @@ void Membership::apply_response(const pb::HeartbeatResponse& response) {
   controller_term_ = response.term();
   coordinator_revision_ = std::max(coordinator_revision_, response.coordinator_revision());
   may_exit_ = response.may_exit();
+  interval_extension_ = response.interval_extension_ms() * 1ms;
+  locator_.set_retry_delay_extension(2 * interval_extension_);
   if (map_.apply_delta(response.map()) || halt_reason_ != response.halt_reason()) changed_.notify_all();
   halt_reason_ = response.halt_reason();
   for (const std::string& address : response.suspect_addresses()) peer_monitor_.suspect_peer(address);

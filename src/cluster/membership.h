@@ -7,6 +7,7 @@
 #include "cluster/cluster_map.h"
 #include "cluster/cluster_view.h"
 #include "cluster/controller_locator.h"
+#include "cluster/map_relay.h"
 #include "cluster/node_environment.h"
 #include "cluster/peer_monitor.h"
 #include "protocol/controller_methods.h"
@@ -40,7 +41,7 @@ class Membership final : public ClusterView {
 
   Membership(NodeEnvironment environment, MembershipConfig config);
 
-  // Serves kProbeNode. A node that does not answer it never counts as up.
+  // Serves kUpdateMap and kProbeNode. A node that answers no probe never counts as up.
   void register_handlers(RpcDispatcher& dispatcher);
 
   // Retries until a controller answers. Registering a new boot_id ends the membership of the name's previous run.
@@ -48,7 +49,7 @@ class Membership final : public ClusterView {
   Task<Result<NodeIdentity>> register_node();
   const NodeIdentity& get_identity() const { return identity_; }
 
-  // Both functions are called a few times per second, until this object is destroyed.
+  // Both functions are called at the heartbeat interval, which the controller sets, until this object is destroyed.
   void start_heartbeats(ReportFunction make_report, DirectivesFunction apply_directives = {});
   // Sends a new report within milliseconds. Call it when a range or drive changes state.
   void request_report();
@@ -65,7 +66,7 @@ class Membership final : public ClusterView {
   const RangeRoute* find_route(std::string_view key) const override { return map_.find_route(key); }
   const std::string& get_halt_reason() const override { return halt_reason_; }
   Condition& get_change_condition() override { return changed_; }
-  // The controller answers the pending heartbeat as soon as the map changes, so there is nothing to request.
+  // The controller broadcasts each change of the map, so there is nothing to request.
   void request_refresh() override {}
   void report_unresponsive_peer(const std::string& address) override { peer_monitor_.suspect_peer(address); }
 
@@ -73,6 +74,9 @@ class Membership final : public ClusterView {
   Task<> supervise_heartbeats();
   Task<> send_heartbeats();
   void request_heartbeat();
+  // For events that many nodes observe at once. In a large cluster it delays the heartbeat and limits its rate.
+  void schedule_early_heartbeat(Duration max_delay);
+  void handle_map_update(const pb::UpdateMapRequest& request);
   pb::HeartbeatRequest make_heartbeat();
   void apply_response(const pb::HeartbeatResponse& response);
   void log_failure(const Error& error);
@@ -90,7 +94,10 @@ class Membership final : public ClusterView {
   int64_t coordinator_revision_ = 0;
 
   uint64_t heartbeat_sequence_ = 0;
+  Duration interval_extension_{};
+  Duration round_trip_time_{};
   TimePoint last_heartbeat_time_;
+  TimePoint last_early_heartbeat_time_;
   TimePoint next_report_time_;
   TimePoint next_warning_time_;
   bool is_heartbeat_requested_ = false;
@@ -102,6 +109,8 @@ class Membership final : public ClusterView {
 
   ControllerLocator locator_;
   PeerMonitor peer_monitor_;
+  MapRelay map_relay_;
+  TaskScope early_heartbeat_scope_;
   TaskScope scope_;
 };
 

@@ -67,6 +67,9 @@ Task<uint32_t> ActiveController::manage_cluster() {
   Runtime& runtime = state_.environment.runtime;
   TimePoint tick_time = runtime.get_time();
   detector_.check_members({});
+  for (const pb::NodeRole role : {pb::NODE_ROLE_GATEWAY, pb::NODE_ROLE_TARGET}) {
+    scope_.spawn(broadcaster_.broadcast_changes(role));
+  }
   while (!should_resign()) {
     publish_targets(state_);
     assigner_.assign_ranges();
@@ -86,7 +89,7 @@ Task<uint32_t> ActiveController::manage_cluster() {
 bool ActiveController::should_resign() {
   if (state_.uptime > Duration() && detector_.get_isolation_time() == Duration()) resignation_count_ = 0;
   const Duration timeout =
-      state_.config.isolation_timeout * (1 << std::min(resignation_count_, kMaxResignationDoublings));
+      detector_.get_isolation_timeout() * (1 << std::min(resignation_count_, kMaxResignationDoublings));
   return was_halt_cleared_ || (controller_count_ > 1 && detector_.get_isolation_time() >= timeout);
 }
 
@@ -151,10 +154,6 @@ Task<Result<pb::HeartbeatResponse>> ActiveController::handle_heartbeat(pb::Heart
       detector_.record_heartbeat(*member, request);
       if (request.has_report()) record_report(*member, request);
     }
-    if (!state_.map.has_urgent_change(request.map_version(), member->role)) {
-      Condition& map_changed = state_.map.get_change_condition(member->role);
-      co_await map_changed.wait_for(runtime, state_.get_heartbeat_interval(member->role));
-    }
   } else {
     ZS_CO_TRY(co_await registry_.reload_node(request.node_id()));
     if (find_sender(request) == nullptr) co_await runtime.sleep_for(kPollInterval);  // Limits the reads of etcd.
@@ -211,9 +210,10 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
   response.set_halt_reason(state_.halt_reason);
   response.set_may_exit(member.is_departing && may_exit(member));
   response.set_coordinator_revision(election_.get_highest_revision());
-  if (member.role == pb::NODE_ROLE_GATEWAY && member.id.thread_index == 0) {
-    for (const std::string& address : detector_.get_suspect_addresses()) response.add_suspect_addresses(address);
-  }
+  response.set_interval_ms((state_.get_base_interval(member.role) + member.interval_extension) / 1ms);
+  response.set_interval_extension_ms(member.interval_extension / 1ms);
+  for (std::string& address : detector_.list_suspect_addresses(member))
+    response.add_suspect_addresses(std::move(address));
   return response;
 }
 

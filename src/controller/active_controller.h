@@ -4,6 +4,7 @@
 #include "controller/cluster_summary.h"
 #include "controller/election.h"
 #include "controller/failure_detector.h"
+#include "controller/map_broadcaster.h"
 #include "controller/node_registry.h"
 #include "controller/range_assigner.h"
 
@@ -53,6 +54,7 @@ class ActiveController {
   FailureDetector detector_{state_, scope_};
   RangeAssigner assigner_{state_, scope_};
   Balancer balancer_{state_, assigner_};
+  MapBroadcaster broadcaster_{state_};
   TaskScope scope_;
 };
 

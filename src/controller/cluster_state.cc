@@ -154,19 +154,44 @@ const Member* ClusterState::find_member(const std::string& address) const {
   return id == nullptr ? nullptr : find_value(members, *id);
 }
 
+std::vector<Member*> ClusterState::list_members(uint32_t node_id) {
+  std::vector<Member*> node_members;
+  for (auto entry = members.lower_bound({node_id, 0}); entry != members.end() && entry->first.node_id == node_id;
+       ++entry) {
+    node_members.push_back(&entry->second);
+  }
+  return node_members;
+}
+
 bool ClusterState::is_serving(const RangeEntry& range) const {
   const Member* owner = find_owner(range);
   return owner != nullptr && owner->liveness == Liveness::kUp && range.has_report() &&
          range.report.state() == pb::RANGE_STATE_SERVING && range.confirmation_report_count == owner->report_count;
 }
 
-Duration ClusterState::get_heartbeat_interval(pb::NodeRole role) const {
+Duration ClusterState::get_base_interval(pb::NodeRole role) const {
   return role == pb::NODE_ROLE_TARGET ? config.target_heartbeat_interval : config.gateway_heartbeat_interval;
 }
 
-bool ClusterState::is_overdue(const Member& member) const {
+Duration ClusterState::get_interval_extension(pb::NodeRole role) const {
+  return std::chrono::round<Duration>(get_base_interval(role) * (heartbeat_interval_factor - 1));
+}
+
+bool ClusterState::is_silent(const Member& member, Duration extension) const {
   return !member.heartbeat_time ||
-         uptime - *member.heartbeat_time > get_heartbeat_interval(member.role) + kTickInterval * 3 / 2;
+         uptime - *member.heartbeat_time > get_base_interval(member.role) + extension + kTickInterval * 3 / 2;
+}
+
+bool ClusterState::is_overdue(const Member& member) const {
+  return is_silent(member, member.accusation_time > member.heartbeat_time ? Duration() : member.interval_extension);
+}
+
+size_t ClusterState::count_overdue_nodes() const {
+  std::set<uint32_t> node_ids;
+  for (const auto& [id, member] : members) {
+    if (member.liveness != Liveness::kDown && is_overdue(member)) node_ids.insert(id.node_id);
+  }
+  return node_ids.size();
 }
 
 bool ClusterState::has_unreachable_target(const Member& member) const {

@@ -33,9 +33,15 @@ struct Member {
 
   Liveness liveness = Liveness::kDown;
   std::optional<Duration> heartbeat_time;
+  Duration interval_extension{};  // From the last reply to its heartbeats.
+  double round_trip_us = 0;       // A moving geometric mean over its heartbeats. 0 if unknown.
+  // Since when peers have reported it as unresponsive.
+  std::optional<Duration> accusation_time;
+  size_t accuser_count = 0;    // The other nodes that have done so since its last heartbeat.
   Duration resumption_time{};  // Of the last heartbeat that was overdue.
   Duration down_duration{};
   Duration next_probe_time{};
+  std::optional<Duration> failed_probe_time;  // The start of the last probe, if it failed.
   bool is_probing = false;
   bool is_partitioned = false;  // It sends heartbeats, but most gateways cannot reach it.
 
@@ -125,9 +131,17 @@ struct ClusterState {
   // Returns null if the range has no owner, or if its owner's process has been replaced or removed.
   const Member* find_owner(const RangeEntry& range) const;
   const Member* find_member(const std::string& address) const;
+  std::vector<Member*> list_members(uint32_t node_id);
   bool is_serving(const RangeEntry& range) const;
-  Duration get_heartbeat_interval(pb::NodeRole role) const;
+  Duration get_base_interval(pb::NodeRole role) const;
+  // Returns what a member adds to the base interval between heartbeats.
+  Duration get_interval_extension(pb::NodeRole role) const;
+  // Returns whether the last heartbeat is clearly older than the base interval plus `extension`.
+  bool is_silent(const Member& member, Duration extension) const;
+  // The interval extension does not apply to a member that has sent no heartbeat since its accusation_time.
   bool is_overdue(const Member& member) const;
+  // Counts the nodes with a member that is overdue and not down.
+  size_t count_overdue_nodes() const;
   // Returns whether `member` cannot reach a target that sends heartbeats and that most gateways reach.
   bool has_unreachable_target(const Member& member) const;
 
@@ -137,6 +151,10 @@ struct ClusterState {
   // clock jump expires none.
   Duration uptime{};
   uint64_t written_bytes = 0;  // By clients, during this term.
+
+  double heartbeat_interval_factor = 1;
+  // So many members are overdue, or recently were, that the controller's own processor or link may be the cause.
+  bool is_congested = false;
 
   uint64_t term = 0;
   uint64_t cluster_id = 0;

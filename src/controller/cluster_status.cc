@@ -50,6 +50,13 @@ class StatusBuilder {
     std::map<std::string, uint32_t> node_ids;
     for (const auto& [node_id, node] : state_.nodes) node_ids[node.record.name()] = node_id;
     for (const auto& [name, node_id] : node_ids) add_node(node_id, state_.nodes.at(node_id));
+    const auto overdue_count = state_.count_overdue_nodes();
+    if (state_.is_congested && overdue_count > 0) {
+      add_problem(
+          Health::kDegraded, "heartbeats_overdue",
+          fmt::format("the heartbeats of {} nodes are late, and no peer confirms that they are down", overdue_count),
+          "If this persists, check the processor and the network of the active controller.");
+    }
     if (health_ == Health::kOk && !summary_.is_complete) {
       add_problem(Health::kDegraded, "reports_pending", "some ranges have not reported since the last topology change",
                   "Wait a few seconds.");

@@ -42,6 +42,9 @@ struct ControllerConfig {
   // How long a controller that hears fewer than half of the nodes distrusts itself, before it resigns.
   Duration isolation_timeout = 2s;
 
+  // Both intervals grow by one factor if the members would otherwise send more heartbeats per second than this. A
+  // heartbeat costs the controller three packets.
+  double max_heartbeat_rate = 600;
   Duration gateway_heartbeat_interval = 200ms;
   Duration gateway_failure_timeout = 1200ms;
   Duration target_heartbeat_interval = 400ms;

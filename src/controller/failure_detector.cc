@@ -1,5 +1,8 @@
 #include "controller/failure_detector.h"
 
+#include <algorithm>
+#include <cmath>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "protocol/controller_methods.h"
@@ -9,56 +12,147 @@ namespace {
 
 constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kDownMemberProbeInterval = 2s;
-// Each probe causes a heartbeat. Without a limit, probes would keep an overloaded controller overloaded.
-constexpr int64_t kProbesPerTick = 32;
+constexpr Duration kProbeTokenInterval = 20ms;
+constexpr int kMaxProbeTokenCount = 64;
 constexpr size_t kMaxSuspectCount = 16;
 // Peers need this long to clear their suspicion of a member that was paused or restarted.
 constexpr Duration kPeerSuspicionGracePeriod = 600ms;
+
+// With more overdue nodes than this, the controller is congested for kCongestionDuration.
+constexpr size_t kMaxOverdueNodeCount = 24;
+constexpr Duration kCongestionDuration = 10s;
+constexpr double kCongestedIntervalFactor = 2;
+constexpr size_t kWitnessCount = 4;
+constexpr size_t kRequiredAccuserCount = 2;
 
 bool is_voter(const Member& member) {
   return member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_partitioned;
 }
 
+void record_round_trip(Member& member, double round_trip_us) {
+  constexpr double kSampleWeight = 0.2;
+  if (round_trip_us == 0) return;
+  if (member.round_trip_us == 0) member.round_trip_us = round_trip_us;
+  member.round_trip_us *= std::pow(round_trip_us / member.round_trip_us, kSampleWeight);
+}
+
 }  // namespace
+
+bool FailureDetector::ProbeBudget::try_consume(Duration uptime) {
+  if (refill_time_ >= uptime + kMaxProbeTokenCount * kProbeTokenInterval) return false;
+  refill_time_ = std::max(refill_time_, uptime) + kProbeTokenInterval;
+  return true;
+}
 
 void FailureDetector::record_heartbeat(Member& member, const pb::HeartbeatRequest& request) {
   state_.member_ids[member.address] = member.id;
-  if (state_.is_overdue(member)) member.resumption_time = state_.uptime;
+  if (state_.is_silent(member, member.interval_extension) || member.failed_probe_time > member.heartbeat_time) {
+    member.resumption_time = state_.uptime;
+  }
   member.heartbeat_time = state_.uptime;
+  member.interval_extension = state_.get_interval_extension(member.role);
+  member.accuser_count = 0;
   member.is_departing = request.is_departing();
+  record_round_trip(member, request.round_trip_us());
   if (member.liveness == Liveness::kUnknown) member.liveness = Liveness::kUp;
-  const bool may_probe =
-      probe_interval_ == kTickInterval || state_.uptime >= member.next_probe_time - kDownMemberProbeInterval;
-  if (member.liveness == Liveness::kDown && may_probe) start_probe(member);
+  if (member.liveness == Liveness::kDown) start_probe(member, /*requests_heartbeat=*/false);
 
   const auto& addresses = request.unresponsive_addresses();
   member.unresponsive_addresses.assign(addresses.begin(), addresses.end());
   for (const std::string& address : addresses) {
-    const Member* peer = state_.find_member(address);
-    if (peer != nullptr && state_.uptime >= peer->next_probe_time) start_probe(state_.members.at(peer->id));
+    const Member* found = state_.find_member(address);
+    if (found == nullptr || found->liveness == Liveness::kDown) continue;
+    Member& peer = state_.members.at(found->id);
+    if (!peer.accusation_time) peer.accusation_time = state_.uptime;
+    ProbeBudget& budget = peer.role == pb::NODE_ROLE_GATEWAY ? accused_gateway_budget_ : general_budget_;
+    if (!peer.is_probing && state_.uptime >= peer.next_probe_time && budget.try_consume(state_.uptime)) {
+      start_probe(peer, /*requests_heartbeat=*/true);
+    }
   }
 }
 
 void FailureDetector::check_members(Duration elapsed) {
   isolation_time_ = hears_most_nodes() ? Duration() : isolation_time_ + elapsed;
-  suspects_itself_ = isolation_time_ > Duration() && isolation_time_ - elapsed < state_.config.isolation_timeout;
-  const int64_t probed_count = std::ranges::count_if(state_.members, [&](const auto& entry) {
-    return state_.is_overdue(entry.second) || entry.second.liveness == Liveness::kDown;
-  });
-  probe_interval_ = kTickInterval * std::max<int64_t>(1, probed_count / kProbesPerTick);
+  update_heartbeat_interval();
+  suspects_itself_ = isolation_time_ > Duration() && isolation_time_ - elapsed < get_isolation_timeout();
+  count_accusers();
+  probe_overdue_members();
   for (auto& [id, member] : state_.members) {
-    if (state_.is_overdue(member) && state_.uptime >= member.next_probe_time) start_probe(member);
-    if (suspects_itself_) continue;
-    const Duration timeout = member.role == pb::NODE_ROLE_TARGET ? state_.config.target_failure_timeout
-                                                                 : state_.config.gateway_failure_timeout;
     if (member.liveness == Liveness::kDown) {
-      member.down_duration += elapsed;
-    } else if (state_.uptime - member.heartbeat_time.value_or(Duration()) >= timeout) {
+      if (!suspects_itself_) member.down_duration += elapsed;
+    } else if (has_timed_out(member) &&
+               (state_.is_congested ? member.accuser_count >= kRequiredAccuserCount : !suspects_itself_)) {
       ZS_PROBE("controller.heartbeat_timeout");
       set_liveness(member, Liveness::kDown, "its heartbeats stopped");
+      // The other threads are overdue unless they were heard recently.
+      for (Member* thread : state_.list_members(id.node_id)) thread->interval_extension = {};
     }
   }
   detect_partitioned_members();
+}
+
+// A congested controller has each overdue member probed by the nearest responsive nodes that precede it in id order.
+std::vector<std::string> FailureDetector::list_suspect_addresses(const Member& witness) const {
+  if (witness.id.thread_index != 0) return {};
+  std::vector<std::string> addresses;
+  auto entry = state_.members.find(witness.id);
+  for (size_t nearer_count = 0;
+       state_.is_congested && nearer_count < kWitnessCount && addresses.size() < kMaxSuspectCount;) {
+    if (++entry == state_.members.end()) entry = state_.members.begin();
+    const auto& [id, member] = *entry;
+    if (id == witness.id) break;
+    if (member.liveness == Liveness::kDown) continue;
+    if (state_.is_overdue(member)) {
+      addresses.push_back(member.address);
+    } else if (id.thread_index == 0) {
+      ++nearer_count;
+    }
+  }
+  if (witness.role == pb::NODE_ROLE_GATEWAY) std::ranges::copy(suspect_addresses_, std::back_inserter(addresses));
+  return addresses;
+}
+
+Duration FailureDetector::get_isolation_timeout() const {
+  return state_.config.isolation_timeout + state_.get_interval_extension(pb::NODE_ROLE_TARGET);
+}
+
+void FailureDetector::update_heartbeat_interval() {
+  if (const size_t overdue_count = state_.count_overdue_nodes(); overdue_count > kMaxOverdueNodeCount) {
+    if (!state_.is_congested) log_warning("node_count={} are overdue; peers must confirm each failure", overdue_count);
+    congestion_end_time_ = state_.uptime + kCongestionDuration;
+  }
+  state_.is_congested = state_.uptime < congestion_end_time_;
+  double base_rate = 0;
+  for (const auto& [id, member] : state_.members) base_rate += 1 / to_seconds(state_.get_base_interval(member.role));
+  if (state_.is_congested) base_rate *= kCongestedIntervalFactor;
+  state_.heartbeat_interval_factor = std::max(1.0, base_rate / state_.config.max_heartbeat_rate);
+}
+
+void FailureDetector::count_accusers() {
+  std::map<MemberId, std::set<uint32_t>> accusers;
+  for (const auto& [id, member] : state_.members) {
+    if (member.liveness != Liveness::kUp) continue;
+    for (const std::string& address : member.unresponsive_addresses) {
+      const Member* peer = state_.find_member(address);
+      if (peer == nullptr) continue;
+      std::set<uint32_t>& node_ids = accusers[peer->id];
+      if (id.node_id != peer->id.node_id && member.heartbeat_time > peer->heartbeat_time) node_ids.insert(id.node_id);
+    }
+  }
+  for (auto& [id, member] : state_.members) {
+    const std::set<uint32_t>* node_ids = find_value(accusers, id);
+    member.accuser_count = node_ids == nullptr ? 0 : node_ids->size();
+    if (node_ids == nullptr) member.accusation_time.reset();
+  }
+}
+
+bool FailureDetector::has_timed_out(const Member& member) const {
+  Duration timeout = member.role == pb::NODE_ROLE_TARGET ? state_.config.target_failure_timeout
+                                                         : state_.config.gateway_failure_timeout;
+  const bool has_failed_probes = member.accuser_count > 0 && member.failed_probe_time > member.heartbeat_time;
+  if (!has_failed_probes)
+    timeout += 2 * std::max(member.interval_extension, state_.get_interval_extension(member.role));
+  return state_.uptime - member.heartbeat_time.value_or(Duration()) >= timeout;
 }
 
 // Nodes that have been down for long, or that announced their departure, say nothing about this controller's network.
@@ -86,6 +180,7 @@ void FailureDetector::detect_partitioned_members() {
     }
   }
   suspect_addresses_.clear();
+  const Duration grace_period = kPeerSuspicionGracePeriod + state_.get_interval_extension(pb::NODE_ROLE_GATEWAY);
   for (auto& [id, member] : state_.members) {
     const std::set<uint32_t>* accusers = find_value(votes, id);
     if (accusers == nullptr || member.liveness != Liveness::kUp) {
@@ -93,7 +188,7 @@ void FailureDetector::detect_partitioned_members() {
       continue;
     }
     if (state_.is_overdue(member)) continue;  // The failure timeout decides.
-    if (!member.is_partitioned && state_.uptime - member.resumption_time < kPeerSuspicionGracePeriod) continue;
+    if (!member.is_partitioned && state_.uptime - member.resumption_time < grace_period) continue;
     if (suspect_addresses_.size() < kMaxSuspectCount) suspect_addresses_.push_back(member.address);
     const size_t vote_count = std::ranges::count_if(*accusers, [&](uint32_t node) { return voters.contains(node); });
     const bool is_partitioned = 2 * vote_count > voters.size() - voters.count(id.node_id);
@@ -106,18 +201,37 @@ void FailureDetector::detect_partitioned_members() {
   }
 }
 
-void FailureDetector::start_probe(Member& member) {
-  if (std::exchange(member.is_probing, true)) return;
-  member.next_probe_time =
-      state_.uptime + probe_interval_ + (member.liveness == Liveness::kDown ? kDownMemberProbeInterval : Duration());
-  scope_.spawn(probe_member(member.id, member.boot_id, member.address));
+void FailureDetector::probe_overdue_members() {
+  std::vector<Member*> members;
+  for (auto& [id, member] : state_.members) {
+    if (state_.is_overdue(member) && !member.is_probing && state_.uptime >= member.next_probe_time) {
+      members.push_back(&member);
+    }
+  }
+  std::ranges::sort(members, {}, [](const Member* member) {
+    return std::tuple(member->liveness == Liveness::kDown, member->next_probe_time, member->id);
+  });
+  if (state_.is_congested && !members.empty()) members.resize(1);
+  for (Member* member : members) {
+    if (general_budget_.try_consume(state_.uptime)) start_probe(*member, /*requests_heartbeat=*/true);
+  }
 }
 
-Task<> FailureDetector::probe_member(MemberId id, uint64_t boot_id, std::string address) {
-  RpcTransport& transport = state_.environment.transport;
+void FailureDetector::start_probe(Member& member, bool requests_heartbeat) {
+  if (std::exchange(member.is_probing, true)) return;
+  member.next_probe_time = state_.uptime + kTickInterval;
+  if (member.liveness == Liveness::kDown) {
+    member.next_probe_time += std::chrono::round<Duration>(kDownMemberProbeInterval * state_.heartbeat_interval_factor);
+  }
   pb::ProbeNodeRequest request;
-  request.set_controller_address(transport.get_address());
+  if (requests_heartbeat) request.set_controller_address(state_.environment.transport.get_address());
   request.set_term(state_.term);
+  scope_.spawn(probe_member(member.id, member.boot_id, member.address, std::move(request)));
+}
+
+Task<> FailureDetector::probe_member(MemberId id, uint64_t boot_id, std::string address, pb::ProbeNodeRequest request) {
+  RpcTransport& transport = state_.environment.transport;
+  const Duration start_time = state_.uptime;
   auto reply = co_await call_rpc(transport, address, kProbeNode, request, kProbeTimeout);
   // If the process has exited, a second connection is refused.
   if (has_error(reply, ErrorCode::kConnectionLost)) {
@@ -126,9 +240,15 @@ Task<> FailureDetector::probe_member(MemberId id, uint64_t boot_id, std::string 
   Member* member = find_value(state_.members, id);
   if (member == nullptr || member->boot_id != boot_id) co_return;
   member->is_probing = false;
-  if (has_error(reply, ErrorCode::kUnreachable) && !suspects_itself_) {
+  member->failed_probe_time = reply ? std::nullopt : std::optional(start_time);
+  // On a congested link, a connection also fails by its timeout.
+  const bool is_conclusive = state_.is_congested ? member->accusation_time.has_value() : !suspects_itself_;
+  if (has_error(reply, ErrorCode::kUnreachable) && is_conclusive) {
     ZS_PROBE("controller.connection_refused");
-    set_liveness(*member, Liveness::kDown, reply.error().message);
+    if (member->liveness == Liveness::kDown) co_return;
+    // The process has exited, so its other threads must not receive the ranges.
+    for (Member* thread : state_.list_members(id.node_id))
+      set_liveness(*thread, Liveness::kDown, reply.error().message);
   } else if (reply && reply->message.boot_id() != boot_id) {
     set_liveness(*member, Liveness::kDown, "another process has its address");
   } else if (reply && !state_.is_overdue(*member)) {

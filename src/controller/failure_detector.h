@@ -8,8 +8,10 @@
 
 namespace zonestore {
 
-// Decides which members are up. A member is down when it refuses a connection or sends no heartbeat for its failure
-// timeout, and up when it both sends heartbeats and answers a probe.
+// Decides which members are up, and sets the heartbeat interval. A member is down when it refuses a connection, when
+// it sends no heartbeat for its failure timeout, or sooner when neither a peer nor the controller can probe it. While
+// the controller is congested, peers must confirm each of these. A member is up when it both sends heartbeats and
+// answers a probe.
 class FailureDetector {
  public:
   // Probes run in `scope`.
@@ -19,24 +21,40 @@ class FailureDetector {
   // Called once per tick, with the growth of ClusterState::uptime.
   void check_members(Duration elapsed);
 
-  // Members that send heartbeats although a peer cannot reach them.
-  const std::vector<std::string>& get_suspect_addresses() const { return suspect_addresses_; }
+  // Returns the members that `witness` should probe.
+  std::vector<std::string> list_suspect_addresses(const Member& witness) const;
   // How long the controller has heard fewer than half of the nodes.
   Duration get_isolation_time() const { return isolation_time_; }
+  Duration get_isolation_timeout() const;
 
  private:
+  // A token bucket. Each probe causes a heartbeat, so without a limit they would keep a controller overloaded.
+  class ProbeBudget {
+   public:
+    bool try_consume(Duration uptime);
+
+   private:
+    Duration refill_time_{};  // When the bucket is full again.
+  };
+
+  void update_heartbeat_interval();
   bool hears_most_nodes() const;
+  void count_accusers();
+  bool has_timed_out(const Member& member) const;
   void detect_partitioned_members();
-  void start_probe(Member& member);
-  Task<> probe_member(MemberId id, uint64_t boot_id, std::string address);
+  void probe_overdue_members();
+  void start_probe(Member& member, bool requests_heartbeat);
+  Task<> probe_member(MemberId id, uint64_t boot_id, std::string address, pb::ProbeNodeRequest request);
   void set_liveness(Member& member, Liveness liveness, std::string_view reason);
 
   ClusterState& state_;
   TaskScope& scope_;
-  std::vector<std::string> suspect_addresses_;
+  std::vector<std::string> suspect_addresses_;  // Members that send heartbeats although a peer cannot reach them.
   Duration isolation_time_{};
-  Duration probe_interval_ = kTickInterval;  // It grows with the number of members that need probes.
-  bool suspects_itself_ = false;             // If so, it declares no member down.
+  Duration congestion_end_time_{};
+  bool suspects_itself_ = false;  // If so, it declares no member down.
+  ProbeBudget accused_gateway_budget_;
+  ProbeBudget general_budget_;
 };
 
 }  // namespace zonestore

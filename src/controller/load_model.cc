@@ -34,14 +34,17 @@ ResourceUsage get_range_usage(const RangeEntry& range) {
 }
 
 LoadModel::LoadModel(const ClusterState& state) {
-  // Only the best non-empty class is used: unimpaired threads, then impaired ones, then those of draining gateways.
+  // Only the best non-empty class is used: unimpaired threads, then those that cannot reach a target, then those of
+  // draining gateways, then overdue ones.
   std::map<int, std::vector<MemberId>> classes;
   for (const auto& [id, member] : state.members) {
-    if (can_own_ranges(state, member)) {
-      classes[state.is_overdue(member) || state.has_unreachable_target(member) ? 1 : 0].push_back(id);
+    if (can_own_ranges(state, member) && state.is_overdue(member)) {
+      classes[3].push_back(id);
+    } else if (can_own_ranges(state, member)) {
+      classes[state.has_unreachable_target(member) ? 1 : 0].push_back(id);
     } else if (member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_partitioned &&
                !member.is_departing) {
-      classes[2].push_back(id);
+      classes[state.is_overdue(member) ? 4 : 2].push_back(id);
     }
   }
   if (classes.empty()) return;

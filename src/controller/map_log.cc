@@ -28,7 +28,8 @@ pb::MapDelta MapLog::make_delta(const pb::MapVersion& known, pb::NodeRole role) 
   pb::MapDelta delta;
   *delta.mutable_version() = version_;
   delta.set_is_complete(!is_at_least(known, removal_version_));
-  for (auto entry = entries_.upper_bound(delta.is_complete() ? 0 : known.version()); entry != entries_.end(); ++entry) {
+  delta.set_base_version(delta.is_complete() ? 0 : known.version());
+  for (auto entry = entries_.upper_bound(delta.base_version()); entry != entries_.end(); ++entry) {
     if (role == pb::NODE_ROLE_GATEWAY || entry->second.has_target()) *delta.add_entries() = entry->second;
   }
   return delta;

@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kMaxNameLength = 255;
 constexpr uint32_t kMaxThreadCount = 1024;
 constexpr Duration kProbeTimeout = 500ms;
+constexpr Duration kRegistrationQueueTimeout = 1500ms;
 constexpr Duration kWatermarkCheckInterval = 500ms;
 
 Result<void> validate_registration(const pb::RegisterNodeRequest& request) {
@@ -86,6 +87,10 @@ Task<Result<pb::RegisterNodeResponse>> NodeRegistry::register_node(pb::RegisterN
   ZS_CO_TRY(validate_registration(request));
   if (state_.cluster_id == 0) co_return make_error(ErrorCode::kUnavailable, "halted: {}", state_.halt_reason);
   const uint32_t node_id = compute_node_id(request.name());
+  // When every node starts at once, unlimited registrations would delay each other's probes beyond their timeout.
+  ZS_CO_ASSIGN(
+      const Semaphore::Permit slot,
+      co_await run_with_timeout(state_.environment.runtime, kRegistrationQueueTimeout, acquire_registration_slot()));
   Result<void> stored;
   do {  // The threads of one gateway register concurrently.
     stored = co_await store_registration(node_id, request);
@@ -99,8 +104,18 @@ Task<Result<pb::RegisterNodeResponse>> NodeRegistry::register_node(pb::RegisterN
   co_return response;
 }
 
+bool NodeRegistry::is_registered(uint32_t node_id, const pb::RegisterNodeRequest& request) const {
+  const Member* member = find_value(state_.members, {node_id, request.thread_index()});
+  return member != nullptr && member->boot_id == request.boot_id() && member->address == request.address();
+}
+
+Task<Result<Semaphore::Permit>> NodeRegistry::acquire_registration_slot() {
+  co_return co_await registration_slots_.acquire();
+}
+
 Task<Result<void>> NodeRegistry::store_registration(uint32_t node_id, pb::RegisterNodeRequest request) {
   ZS_CO_TRY(co_await reload_node(node_id));
+  if (is_registered(node_id, request)) co_return {};
   NodeEntry node = state_.nodes.contains(node_id) ? state_.nodes[node_id] : NodeEntry();
   pb::NodeRecord& record = node.record;
   if (node.revision != 0 && record.name() != make_unknown_node_name(node_id))

@@ -21,12 +21,17 @@ class NodeRegistry {
   Task<> persist_watermarks();
 
  private:
+  bool is_registered(uint32_t node_id, const pb::RegisterNodeRequest& request) const;
+  Task<Result<Semaphore::Permit>> acquire_registration_slot();
   Task<Result<void>> store_registration(uint32_t node_id, pb::RegisterNodeRequest request);
   Task<bool> is_process_running(std::string address, uint64_t boot_id);
   Task<Result<void>> store_node(uint32_t node_id, NodeEntry node);
   Result<void> check_removal(uint32_t node_id, const pb::AdministerNodeRequest& request) const;
 
+  static constexpr uint64_t kMaxConcurrentRegistrations = 32;
+
   ClusterState& state_;
+  Semaphore registration_slots_{kMaxConcurrentRegistrations};
 };
 
 }  // namespace zonestore

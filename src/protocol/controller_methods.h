@@ -14,5 +14,7 @@ inline constexpr RpcMethod<pb::AdministerNodeRequest, pb::AdministerNodeResponse
 
 // Served by every gateway thread, target and controller.
 inline constexpr RpcMethod<pb::ProbeNodeRequest, pb::ProbeNodeResponse> kProbeNode{304};
+// Served by every gateway thread and target.
+inline constexpr RpcMethod<pb::UpdateMapRequest, pb::UpdateMapResponse> kUpdateMap{305};
 
 }  // namespace zonestore

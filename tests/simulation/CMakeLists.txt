@@ -13,9 +13,10 @@ target_link_libraries(simulation_test PRIVATE zonestore_simulation zonestore_tes
 set(sample_seed_count 400)
 if(ZONESTORE_SANITIZERS)
   set(sample_seed_count 40)
+  set(test_filter --gtest_filter=-ControlPlaneTest.*) # It runs 1,000 nodes. ScaleTest covers the same code.
 endif()
 foreach(shard_index RANGE 7)
-  add_test(NAME simulation_test_${shard_index} COMMAND simulation_test)
+  add_test(NAME simulation_test_${shard_index} COMMAND simulation_test ${test_filter})
   set_tests_properties(simulation_test_${shard_index} PROPERTIES
     ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard_index}")
 endforeach()

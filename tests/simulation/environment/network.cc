@@ -19,6 +19,20 @@ Network::Link* Network::find_faulty_link(const Process& source, const Process& d
   return link == faulty_links_.end() ? nullptr : &link->second;
 }
 
+std::optional<Duration> Network::enqueue_message(const Process& process) {
+  constexpr double kPacketsPerMessage = 1.5;
+  constexpr Duration kMaxQueueDelay = 2s;
+  const auto entry = limited_interfaces_.find(process.get_name());
+  if (entry == limited_interfaces_.end()) return Duration();
+  LimitedInterface& interface = entry->second;
+  interface.packet_count += kPacketsPerMessage;
+  const Duration now = simulator_.get_time();
+  if (interface.idle_time > now + kMaxQueueDelay) return std::nullopt;
+  interface.idle_time = std::max(interface.idle_time, now) +
+                        std::chrono::round<Duration>(1s * kPacketsPerMessage / interface.packets_per_second);
+  return interface.idle_time - now;
+}
+
 Duration Network::draw_latency() {
   Random& random = simulator_.get_random();
   if (random.draw_boolean(faults_.long_delay_probability)) return random.draw_duration(5ms, faults_.max_long_delay);
@@ -77,7 +91,11 @@ void Network::transmit_message(Process& source, Process& destination, Simulator:
     return;
   }
   if (simulator_.get_random().draw_boolean(faults_.loss_probability)) return;
-  source.emit_output(draw_latency(), [this, &source, &destination, on_arrival = std::move(on_arrival)]() mutable {
+  const std::optional<Duration> source_delay = enqueue_message(source);
+  const std::optional<Duration> destination_delay = enqueue_message(destination);
+  if (!source_delay || !destination_delay) return;
+  const Duration latency = draw_latency() + *source_delay + *destination_delay;
+  source.emit_output(latency, [this, &source, &destination, on_arrival = std::move(on_arrival)]() mutable {
     Link* link = find_faulty_link(source, destination);
     if (link == nullptr) {
       on_arrival();

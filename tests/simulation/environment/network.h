@@ -41,6 +41,16 @@ class Network {
   // Until the process listens again, its host neither refuses nor resets connections. Call it before the crash.
   void power_off_host(const Process& process) { powered_off_hosts_.insert(process.get_name()); }
 
+  // Puts the messages to and from `process` in one queue that passes `packets_per_second`. A message counts as 1.5
+  // packets, because TCP acknowledges about every second one separately. Messages beyond the queue's limit are lost.
+  void limit_packet_rate(const Process& process, double packets_per_second) {
+    limited_interfaces_[process.get_name()].packets_per_second = packets_per_second;
+  }
+  // Requires: the packet rate of `process` is limited. The count includes lost packets.
+  double get_packet_count(const Process& process) const {
+    return limited_interfaces_.at(process.get_name()).packet_count;
+  }
+
   // Called with the method id of each idempotent request, and an action that delivers a duplicate of that request.
   std::function<void(uint16_t, Simulator::Action)> on_idempotent_request;
 
@@ -57,6 +67,14 @@ class Network {
     std::vector<Simulator::Action> buffered_messages;
   };
 
+  struct LimitedInterface {
+    double packets_per_second = 0;
+    double packet_count = 0;
+    Duration idle_time{};  // When its queue is empty.
+  };
+
+  // Returns the time that a message spends in the queue of `process`, or nothing if the queue is full.
+  std::optional<Duration> enqueue_message(const Process& process);
   Link* find_faulty_link(const Process& source, const Process& destination);
   Duration draw_latency();
   void send_request(const std::string& address, const RpcTransport::CallOptions& options, RpcMessage request,
@@ -73,6 +91,7 @@ class Network {
   NetworkFaults faults_;
   std::unordered_map<std::string, Endpoint> endpoints_;
   std::set<std::string_view> powered_off_hosts_;
+  std::map<std::string_view, LimitedInterface> limited_interfaces_;
   // Keyed by the names of the source and the destination.
   std::map<std::pair<std::string_view, std::string_view>, Link> faulty_links_;
 };

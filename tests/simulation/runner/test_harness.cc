@@ -113,7 +113,7 @@ void TestHarness::check_history(std::optional<Duration> min_expiry_age) {
 Node& TestHarness::get_gateway(bool is_owner) {
   const std::string address = cluster.read_roots().at(0).owner().address();
   return **std::ranges::find_if(cluster.get_nodes(Role::kGateway), [&](const Node* node) {
-    return address.starts_with(node->process.get_name()) == is_owner;
+    return address.starts_with(node->process.get_name() + ':') == is_owner;
   });
 }
 

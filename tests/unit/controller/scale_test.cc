@@ -32,8 +32,8 @@ TEST_F(ScaleTest, BoundsControlTrafficAtProductionCounts) {
     runtime_.run_for(1s);
   }
   EXPECT_EQ(read_epochs(), epochs);
-  EXPECT_LT(rpc_count_ / kDurationSeconds, 2'000);
-  EXPECT_LT(rpc_bytes_ / kDurationSeconds, 6'000'000);
+  EXPECT_LT(rpc_count_ / kDurationSeconds, 650);
+  EXPECT_LT(rpc_bytes_ / kDurationSeconds, 2'500'000);
   EXPECT_LT((coordinator_.get_state().revision - revision) / kDurationSeconds, 5);
   RecordProperty("rpcs_per_second", std::to_string(rpc_count_ / kDurationSeconds));
   RecordProperty("bytes_per_second", std::to_string(rpc_bytes_ / kDurationSeconds));
@@ -41,6 +41,8 @@ TEST_F(ScaleTest, BoundsControlTrafficAtProductionCounts) {
   ASSERT_EQ(count_ranges("gateway-7"), 32);
   revision = coordinator_.get_state().revision;
   kill_node("gateway-7");
+  for (int index = 0; index < shape_.thread_count; ++index)
+    get_view().report_unresponsive_peer(fmt::format("gateway-7:{}", index));
   EXPECT_TRUE(wait_until([&] { return !has_route_to("gateway-7"); }, 500ms));
   EXPECT_LE(coordinator_.get_state().revision - revision, 6);
   for (const auto& [address, gateway] : gateways_) EXPECT_LE(gateway->ranges.size(), 9) << address;
