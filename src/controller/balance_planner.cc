@@ -21,6 +21,7 @@ constexpr double kMaxMemoryRatio = 1.25;
 // Each change loads the index again. This bounds the mean rate at which a range does so because of its load.
 constexpr double kMaxReloadBytesPerSecond = 8e6;
 constexpr double kUrgentRangeLoadRatio = 2;
+constexpr double kGrowthLoadRatio = 0.35;
 constexpr int kUrgentMergeFactor = 15;
 
 }  // namespace
@@ -124,6 +125,26 @@ void BalancePlanner::plan_memory_move() {
   if (best != nullptr) add_move(*best, destination);
 }
 
+void BalancePlanner::reserve_growth(MemberId source) {
+  for (const RangeEntry* range : get_rebalanceable_ranges(source)) {
+    if (!range->meter.has_ascending_keys()) continue;
+    const double load = reserved_loads_[range->root.range_id()] = kGrowthLoadRatio * model_.get_mean().load;
+    model_.add_usage(source, {.load = load});
+    return;
+  }
+}
+
+double BalancePlanner::get_reserved_load(uint64_t range_id) const {
+  const double* load = find_value(reserved_loads_, range_id);
+  return load == nullptr ? 0 : *load;
+}
+
+ResourceUsage BalancePlanner::get_usage(const RangeEntry& range) const {
+  ResourceUsage usage = get_range_usage(range);
+  usage.load += get_reserved_load(range.root.range_id());
+  return usage;
+}
+
 bool BalancePlanner::plan_load_move(MemberId source) {
   const auto& threads = model_.get_threads();
   const auto& [destination, usage] =
@@ -132,8 +153,8 @@ bool BalancePlanner::plan_load_move(MemberId source) {
   double best_peak = kRequiredLoadRatio * source_load;
   const RangeEntry* best = nullptr;
   for (const RangeEntry* range : get_rebalanceable_ranges(source)) {
-    const double destination_load = usage.load + range->meter.get_load();
-    const double peak = std::max(source_load - range->meter.get_load(), destination_load);
+    const double destination_load = usage.load + get_usage(*range).load;
+    const double peak = std::max(source_load - get_usage(*range).load, destination_load);
     if (peak < best_peak && destination_load <= config_.overload_ratio * model_.get_mean().load) {
       best_peak = peak;
       best = range;
@@ -171,8 +192,8 @@ BalancePlanner::Destinations BalancePlanner::choose_destinations(const std::vect
   double total_load = 0;
   for (const uint64_t range_id : window) {
     const RangeEntry& range = state_.ranges.at(range_id);
-    remainder.add_usage(range.get_owner_id(), get_range_usage(range), -1);
-    total_load += range.meter.get_load();
+    remainder.add_usage(range.get_owner_id(), get_usage(range), -1);
+    total_load += get_usage(range).load;
   }
   // Among idle threads, the thread index comes first, so that a few partitions reach different gateways.
   std::set<std::tuple<double, uint32_t, MemberId>> candidates;
@@ -249,7 +270,7 @@ void BalancePlanner::add_change(RangeChange change) {
   double child_index_bytes = 0;
   for (const uint64_t range_id : change.range_ids) {
     const RangeEntry& range = state_.ranges.at(range_id);
-    model_.add_usage(range.get_owner_id(), get_range_usage(range), -1);
+    model_.add_usage(range.get_owner_id(), get_usage(range), -1);
     child_index_bytes += get_range_usage(range).index_bytes / static_cast<double>(change.children.size());
     planned_range_ids_.insert(range_id);
   }

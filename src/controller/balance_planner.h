@@ -26,6 +26,10 @@ class BalancePlanner {
   // Moves one range to a thread that has none, or away from the gateway whose indexes use the most memory.
   void plan_memory_move();
 
+  // Adds the expected growth to the load of the range of `source` whose keys ascend, so that a change leaves its next
+  // owner room for it.
+  void reserve_growth(MemberId source);
+  double get_reserved_load(uint64_t range_id) const;
   // Moves one whole range away from `source`. Returns false if no move lowers the peak load enough.
   bool plan_load_move(MemberId source);
   // Returns the fewest adjacent ranges, around the busiest one of `source`, that a repartition can bring close to the
@@ -42,6 +46,7 @@ class BalancePlanner {
     double level = 0;                // The load of each thread after a perfect division.
   };
 
+  ResourceUsage get_usage(const RangeEntry& range) const;
   bool is_changeable(uint64_t range_id) const;
   bool is_measured(uint64_t range_id) const;
   bool is_rebalanceable(uint64_t range_id) const;
@@ -58,6 +63,7 @@ class BalancePlanner {
   size_t affordable_range_count_ = 0;
   size_t capacity_range_limit_ = 0;
   size_t load_range_limit_ = 0;
+  std::map<uint64_t, double> reserved_loads_;  // By range id.
   std::set<uint64_t> planned_range_ids_;
   std::vector<RangeChange> changes_;
 };

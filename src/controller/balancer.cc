@@ -1,7 +1,6 @@
 #include "controller/balancer.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/log.h"
 #include "cluster/placeable_space.h"
@@ -20,10 +19,8 @@ constexpr double kSufficientFreeSegmentsPerChangedRange = 32;
 constexpr Duration kBacklogDuration = 10s;
 constexpr int kBurstRoundCount = 5;
 constexpr Duration kSampleTimeout = 300ms;
-constexpr double kSevereOverloadRatio = 2;
+constexpr double kAscendingKeysPeriodCount = 0.25;
 constexpr double kColdLoadRatio = 0.1;
-// A load that is averaged over a few seconds of Poisson arrivals has a standard deviation of half its square root.
-constexpr double kNoiseFactor = 1.5;
 
 }  // namespace
 
@@ -31,11 +28,15 @@ Task<> Balancer::balance_ranges() {
   TaskScope changes;
   while (true) {
     co_await state_.environment.runtime.sleep_for(config_.interval);
-    if (summarize_cluster(state_).has_down_target) backlog_end_time_ = state_.uptime + kBacklogDuration;
+    const ClusterSummary summary = summarize_cluster(state_);
+    if (summary.has_down_target || summary.under_replicated_segments > 0)
+      backlog_end_time_ = state_.uptime + kBacklogDuration;
     BalancePlanner planner(state_);
     if (!can_change_ranges(planner.get_model())) continue;
     planner.plan_evacuations();
-    if (changes.empty() && planner.get_changes().empty() && state_.uptime >= retry_time_) co_await plan_round(&planner);
+    if (changes.empty() && planner.get_changes().empty() && state_.uptime >= retry_time_ && !state_.is_congested) {
+      co_await plan_round(&planner);
+    }
     for (const RangeChange& change : planner.get_changes()) changes.spawn(execute_change(change));
   }
 }
@@ -58,52 +59,41 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
     if (range.meter.get_load() > cold_load) range.last_warm_time = state_.uptime;
   }
 
-  const std::vector<MemberId> sources = find_overloaded_threads(model);
-  const double free_segment_count = count_free_segments();
-  // While a target is down, GC gains nothing from its segments, and may be unable to replace the zones of a change.
-  // After its return, retries of refused writes distort the load.
+  const std::vector<Overload> overloads = overload_detector_.find_overloads(model);
+  // While a target is down or under repair, GC may be unable to replace the zones of a change. Afterwards, retries of
+  // refused writes distort the load.
   const double required_count_per_range =
       state_.uptime < backlog_end_time_ ? kSufficientFreeSegmentsPerChangedRange : kScarceFreeSegmentsPerRange;
-  if (free_segment_count >= required_count_per_range * static_cast<double>(state_.ranges.size()) &&
+  if (count_free_segments() >= required_count_per_range * static_cast<double>(state_.ranges.size()) &&
       rate_limit_time_ <= state_.uptime + (kBurstRoundCount - 1) * config_.rebalance_period) {
-    for (const MemberId source : sources) {
-      if (is_overloaded(model, source) && !planner->plan_load_move(source)) co_await plan_repartition(planner, source);
-      overload_start_times_.erase(source);
-    }
-    size_t changed_count = 0;
-    for (const RangeChange& change : planner->get_changes()) changed_count += change.range_ids.size();
-    if (changed_count > 0) {
-      const double period_count = std::max(
-          1.0, kSufficientFreeSegmentsPerChangedRange * static_cast<double>(changed_count) / free_segment_count);
-      rate_limit_time_ = std::max(rate_limit_time_, state_.uptime) +
-                         std::chrono::round<Duration>(period_count * config_.rebalance_period);
-    }
+    co_await plan_load_changes(planner, overloads);
   }
   planner->plan_size_splits();
-  planner->plan_merges(/*keeps_range_per_thread=*/sources.empty());
+  planner->plan_merges(/*keeps_range_per_thread=*/overloads.empty());
   if (planner->get_changes().empty()) planner->plan_memory_move();
 }
 
-bool Balancer::is_overloaded(const LoadModel& model, MemberId thread) const {
-  const double mean = model.get_mean().load;
-  return model.get_threads().at(thread).load >
-         std::max({config_.min_thread_load, config_.overload_ratio * mean, mean + (kNoiseFactor * std::sqrt(mean))});
-}
-
-// Returns the busiest thread first.
-std::vector<MemberId> Balancer::find_overloaded_threads(const LoadModel& model) {
-  std::erase_if(overload_start_times_, [&](const auto& entry) {
-    return !model.get_threads().contains(entry.first) || !is_overloaded(model, entry.first);
-  });
-  std::vector<MemberId> sources;
-  for (const auto& [id, usage] : model.get_threads()) {
-    if (!is_overloaded(model, id)) continue;
-    const Duration start_time = overload_start_times_.try_emplace(id, state_.uptime).first->second;
-    const bool is_severe = usage.load >= kSevereOverloadRatio * model.get_mean().load;
-    if (is_severe || state_.uptime - start_time >= config_.overload_duration) sources.push_back(id);
+Task<> Balancer::plan_load_changes(BalancePlanner* planner, std::vector<Overload> overloads) {
+  std::set<Overload::Cause> causes;
+  for (const auto& [source, cause] : overloads) {
+    const size_t change_count = planner->get_changes().size();
+    planner->reserve_growth(source);
+    if (overload_detector_.is_overloaded(planner->get_model(), source) && !planner->plan_load_move(source)) {
+      co_await plan_repartition(planner, source);
+    }
+    overload_detector_.record_attempt(source);
+    if (planner->get_changes().size() > change_count) causes.insert(cause);
   }
-  std::ranges::sort(sources, std::greater(), [&](MemberId id) { return model.get_threads().at(id).load; });
-  return sources;
+  if (causes.empty()) co_return;
+  overload_detector_.record_round(causes);
+  size_t changed_count = 0;
+  for (const RangeChange& change : planner->get_changes()) changed_count += change.range_ids.size();
+  const double period_count =
+      std::max(causes == std::set{Overload::Cause::kAscendingKeys} ? kAscendingKeysPeriodCount : 1,
+               kSufficientFreeSegmentsPerChangedRange * static_cast<double>(changed_count) /
+                   std::max(1.0, count_free_segments()));
+  rate_limit_time_ =
+      std::max(rate_limit_time_, state_.uptime) + std::chrono::round<Duration>(period_count * config_.rebalance_period);
 }
 
 Task<> Balancer::plan_repartition(BalancePlanner* planner, MemberId source) {
@@ -123,6 +113,7 @@ Task<> Balancer::plan_repartition(BalancePlanner* planner, MemberId source) {
     if (is_ascending_sequence(keys)) keys = {std::ranges::max(keys)};
     if (keys.empty()) keys = {range->root.interval().start()};
     for (const std::string& key : keys) key_loads[key] += range->meter.get_load() / static_cast<double>(keys.size());
+    key_loads[std::ranges::max(keys)] += planner->get_reserved_load(window[index]);
     sample_count += keys.size();
   }
   planner->plan_repartition(source, window, key_loads, sample_count);

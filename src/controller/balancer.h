@@ -1,9 +1,9 @@
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "controller/balance_planner.h"
+#include "controller/overload_detector.h"
 
 namespace zonestore {
 
@@ -21,8 +21,7 @@ class Balancer {
   double count_free_segments() const;
   bool can_change_ranges(const LoadModel& model) const;
   Task<> plan_round(BalancePlanner* planner);
-  bool is_overloaded(const LoadModel& model, MemberId thread) const;
-  std::vector<MemberId> find_overloaded_threads(const LoadModel& model);
+  Task<> plan_load_changes(BalancePlanner* planner, std::vector<Overload> overloads);
   Task<> plan_repartition(BalancePlanner* planner, MemberId source);
   Task<std::vector<std::string>> sample_keys(uint64_t range_id);
   Task<> execute_change(RangeChange change);
@@ -30,7 +29,7 @@ class Balancer {
   ClusterState& state_;
   const BalancerConfig& config_;
   RangeAssigner& assigner_;
-  std::map<MemberId, Duration> overload_start_times_;
+  OverloadDetector overload_detector_{state_};
   Duration retry_time_{};  // Set by a change that failed.
   Duration backlog_end_time_{};
   Duration rate_limit_time_{};  // Each round advances it by rebalance_period.

@@ -45,6 +45,8 @@ struct Member {
   bool is_probing = false;
   bool is_partitioned = false;  // It sends heartbeats, but most gateways cannot reach it.
 
+  double load_penalty = 0;  // Added to the load of a slow gateway thread, as a multiple of the mean load.
+
   uint64_t heartbeat_sequence = 0;
   uint64_t report_count = 0;
   bool is_departing = false;
@@ -87,6 +89,8 @@ class LoadMeter {
   // Returns the initial estimate until reports replace it.
   double get_load() const;
   Duration get_measured_time() const { return measured_time_; }
+  // Returns whether the range keeps receiving keys above all earlier ones, so that its load is likely to grow.
+  bool has_ascending_keys() const { return has_ascending_keys_; }
 
  private:
   double estimate_;
@@ -95,6 +99,7 @@ class LoadMeter {
   double total_work_ = 0;
   std::optional<TimePoint> report_time_;
   Duration measured_time_{};
+  bool has_ascending_keys_ = false;
 };
 
 struct RangeEntry {

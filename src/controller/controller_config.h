@@ -14,7 +14,7 @@ struct BalancerConfig {
   Duration min_measurement_time = 750ms;
 
   // A thread is overloaded above both min_thread_load and overload_ratio times the mean. Unless it has twice the
-  // mean, it must stay so for overload_duration.
+  // mean, it must stay so for overload_duration, or longer after repeated changes.
   double min_thread_load = 100;
   double overload_ratio = 1.18;
   Duration overload_duration = 2s;

@@ -55,6 +55,12 @@ LoadModel::LoadModel(const ClusterState& state) {
     }
     accumulate_usage(mean_, get_range_usage(range), 1 / static_cast<double>(threads_.size()));
   }
+  const double mean_range_load = mean_.load;
+  for (auto& [id, usage] : threads_) {
+    const double penalty = state.members.at(id).load_penalty * mean_range_load;
+    usage.load += penalty;
+    mean_.load += penalty / static_cast<double>(threads_.size());
+  }
 }
 
 ResourceUsage LoadModel::get_gateway_mean(uint32_t node_id) const {

@@ -1,3 +1,5 @@
+#include <random>
+
 #include "unit/controller/controller_fixture.h"
 
 namespace zonestore {
@@ -16,6 +18,17 @@ class BalancerTest : public ControllerFixture, public testing::WithParamInterfac
   void set_uniform_load(const std::string& prefix, int key_count = kKeyCount) {
     workload_.keys.clear();
     for (int index = 0; index < key_count; ++index) workload_.keys[prefix + make_key(index)].request_rate = 10;
+  }
+
+  std::map<std::string, double> get_gateway_load_ratios() {
+    std::map<std::string, double> ratios;
+    double total_load = 0;
+    for (const auto& [name, key] : workload_.keys) {
+      total_load += key.request_rate;
+      ratios[get_view().find_route(name)->owner_name] += key.request_rate;
+    }
+    for (auto& [name, ratio] : ratios) ratio *= shape_.gateway_count / total_load;
+    return ratios;
   }
 
   // Returns the load of the busiest thread divided by the mean.
@@ -101,6 +114,46 @@ TEST_P(BalancerTest, SpreadsOpenTripsWithAscendingKeys) {
   RecordProperty("changed_range_count", std::to_string(get_status().planned_change_count()));
 }
 
+// Every 5 s, each of 24 groups of adjacent keys draws a new rate. No change can improve the balance for long.
+TEST_P(BalancerTest, StopsFollowingFluctuations) {
+  set_uniform_load("");
+  ASSERT_TRUE(wait_until_balanced());
+  std::minstd_rand random(runtime_.generate_random());
+  const auto count_changes = [&](Duration duration) {
+    const uint64_t initial_count = get_status().planned_change_count();
+    for (; duration > 0s; duration -= 5s) {
+      double rate = 0;
+      for (int index = 0; auto& [name, key] : workload_.keys) {
+        if (index++ % (kKeyCount / 24) == 0) rate = std::uniform_real_distribution(6.0, 14.0)(random);
+        key.request_rate = rate;
+      }
+      runtime_.run_for(5s);
+    }
+    return get_status().planned_change_count() - initial_count;
+  };
+  RecordProperty("early_change_count", std::to_string(count_changes(5min)));
+  const uint64_t change_count = count_changes(10min);
+  EXPECT_LE(change_count, 40);
+  RecordProperty("late_change_count", std::to_string(change_count));
+  set_uniform_load("new/");
+  EXPECT_TRUE(wait_until_balanced());
+}
+
+// gateway-1 has 60% of the capacity that an equal share needs. Above it, its queues delay every message.
+TEST_P(BalancerTest, MovesLoadAwayFromSaturatedGateway) {
+  set_uniform_load("");
+  ASSERT_TRUE(wait_until_balanced());
+  for (int second = 0; second < 40; ++second) {
+    const bool is_saturated = get_gateway_load_ratios()["gateway-1"] > 0.6;
+    for (int index = 0; index < shape_.thread_count; ++index) {
+      send_delays_[fmt::format("gateway-1:{}", index)] = is_saturated ? 50ms : 0ms;
+    }
+    runtime_.run_for(1s);
+  }
+  EXPECT_THAT(get_gateway_load_ratios()["gateway-1"], testing::AllOf(testing::Gt(0.3), testing::Le(0.6)));
+  EXPECT_EQ(get_status().failover_count(), 0);
+}
+
 TEST_P(BalancerTest, RebalancesAfterGatewayLeavesAndReturns) {
   set_uniform_load("");
   runtime_.run_for(30s);
@@ -134,6 +187,38 @@ class LargeBalancerTest : public BalancerTest {
 };
 
 INSTANTIATE_TEST_SUITE_P(ZonesPerDrive, LargeBalancerTest, testing::Values(64));
+
+// Trips last 10 to 20 minutes, and 1% are 20 times faster, so the last range gains a thread's share in 9 s.
+TEST_P(LargeBalancerTest, SpreadsShortTripsWithAscendingKeys) {
+  constexpr int kTripCount = 12'288;
+  std::minstd_rand random(runtime_.generate_random());
+  std::multimap<int, std::string> trips;  // By the second in which they end.
+  int key_count = 0;
+  const auto start_trip = [&](int earliest_end, int latest_end) {
+    const std::string key = make_key(key_count++);
+    workload_.keys[key].request_rate = random() % 100 == 0 ? 100 : 5;
+    trips.emplace(std::uniform_int_distribution(earliest_end, latest_end)(random), key);
+  };
+  while (key_count < kTripCount) start_trip(0, 900);
+  std::multiset<double> peak_ratios;
+  for (int second = 0; second < 330; ++second) {
+    while (trips.begin()->first == second) {
+      workload_.keys.erase(trips.extract(trips.begin()).mapped());
+      start_trip(second + 600, second + 1200);
+    }
+    runtime_.run_for(1s);
+    double peak_ratio = 0;
+    for (const auto& [name, ratio] : get_gateway_load_ratios()) peak_ratio = std::max(peak_ratio, ratio);
+    if (second >= 30) peak_ratios.insert(peak_ratio);
+  }
+  const auto get_percentile = [&](int percent) {
+    return *std::next(peak_ratios.begin(), (std::ssize(peak_ratios) - 1) * percent / 100);
+  };
+  EXPECT_LE(get_percentile(95), 1.25);
+  for (const int percent : {50, 95, 100})
+    RecordProperty(fmt::format("p{}", percent), std::to_string(get_percentile(percent)));
+  RecordProperty("changed_range_count", std::to_string(get_status().planned_change_count()));
+}
 
 TEST_P(LargeBalancerTest, SpreadsEachNewDateWithin30Seconds) {
   for (int day = 10; day < 15; ++day) {

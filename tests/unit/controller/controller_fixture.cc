@@ -12,12 +12,14 @@ namespace {
 
 class CountingTransport : public RpcTransport {
  public:
-  CountingTransport(RpcTransport& inner, uint64_t& rpc_count, uint64_t& rpc_bytes)
-      : inner_(inner), rpc_count_(rpc_count), rpc_bytes_(rpc_bytes) {}
+  CountingTransport(RpcTransport& inner, uint64_t& rpc_count, uint64_t& rpc_bytes, Runtime& runtime,
+                    const Duration& send_delay)
+      : inner_(inner), rpc_count_(rpc_count), rpc_bytes_(rpc_bytes), runtime_(runtime), send_delay_(send_delay) {}
 
   const std::string& get_address() const override { return inner_.get_address(); }
   void set_dispatcher(RpcDispatcher* dispatcher) override { inner_.set_dispatcher(dispatcher); }
   Task<Result<RpcMessage>> send_request(std::string address, CallOptions options, RpcMessage request) override {
+    if (send_delay_ > 0s) co_await runtime_.sleep_for(send_delay_);
     ++rpc_count_;
     rpc_bytes_ += request.header.size();
     Result<RpcMessage> reply = co_await inner_.send_request(std::move(address), options, std::move(request));
@@ -29,6 +31,8 @@ class CountingTransport : public RpcTransport {
   RpcTransport& inner_;
   uint64_t& rpc_count_;
   uint64_t& rpc_bytes_;
+  Runtime& runtime_;
+  const Duration& send_delay_;
 };
 
 }  // namespace
@@ -69,7 +73,8 @@ NodeEnvironment ControllerFixture::make_environment(const std::string& address) 
   network_.set_fault(address, Fault::kNone);
   std::unique_ptr<RpcTransport>& transport = transports_[address];
   if (!transport)
-    transport = std::make_unique<CountingTransport>(network_.get_transport(address), rpc_count_, rpc_bytes_);
+    transport = std::make_unique<CountingTransport>(network_.get_transport(address), rpc_count_, rpc_bytes_, runtime_,
+                                                    send_delays_[address]);
   return {runtime_, *transport, coordinator_};
 }
 

@@ -64,6 +64,7 @@ class ControllerFixture : public testing::Test {
   Shape shape_;
   uint64_t rpc_count_ = 0;
   uint64_t rpc_bytes_ = 0;
+  std::map<std::string, Duration> send_delays_;  // By the sender's address.
   std::map<std::string, std::unique_ptr<RpcTransport>> transports_;
   std::map<std::string, std::unique_ptr<ControllerNode>> controllers_;
   std::map<std::string, std::unique_ptr<FakeTarget>> targets_;

@@ -1,0 +1,118 @@
+#include "controller/overload_detector.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/log.h"
+
+namespace zonestore {
+namespace {
+
+constexpr double kSevereOverloadRatio = 2;
+// A load that is averaged over a few seconds of Poisson arrivals has a standard deviation of half its square root.
+constexpr double kNoiseFactor = 1.5;
+
+// After an abrupt change of the load, the moving averages of the ranges that lost it are too high for this long.
+constexpr Duration kSettlingTime = 4s;
+constexpr double kUndelayedRoundCount = 3;
+constexpr double kMaxRecentRoundCount = 11;
+constexpr Duration kRoundLifetime = 5min;
+
+// A thread is saturated if its heartbeats take this much longer than those of the median thread. They wait in the same
+// queues as its requests, whether its processor or its link is the limit.
+constexpr double kSaturatedRoundTripRatio = 3;
+constexpr double kSaturatedRoundTripExcessUs = 5000;
+constexpr double kPenaltyStep = 0.25;
+constexpr double kMaxPenalty = 0.75;
+constexpr Duration kPenaltyStepLifetime = 10min;
+
+}  // namespace
+
+std::vector<Overload> OverloadDetector::find_overloads(const LoadModel& model) {
+  const Duration elapsed = std::min(state_.uptime - std::exchange(update_time_, state_.uptime), 2 * config_.interval);
+  recent_round_count_ = std::max(0.0, recent_round_count_ - (to_seconds(elapsed) / to_seconds(kRoundLifetime)));
+  const size_t owner_count =
+      std::ranges::count_if(state_.members, [&](const auto& entry) { return can_own_ranges(state_, entry.second); });
+  if (std::exchange(owner_count_, owner_count) != owner_count) recent_round_count_ = 0;
+  std::erase_if(threads_, [&](const auto& entry) { return !state_.members.contains(entry.first); });
+
+  std::set<MemberId> growing_threads;
+  for (const auto& [range_id, range] : state_.ranges) {
+    if (range.meter.has_ascending_keys()) growing_threads.insert(range.get_owner_id());
+  }
+  std::vector<Overload> overloads;
+  for (const auto& [id, usage] : model.get_threads()) {
+    const std::optional<Overload::Cause> cause = classify_thread(model, id, elapsed);
+    if (cause != Overload::Cause::kSevere && growing_threads.contains(id) && is_overloaded(model, id)) {
+      overloads.push_back({id, Overload::Cause::kAscendingKeys});
+    } else if (cause) {
+      overloads.push_back({id, *cause});
+    }
+  }
+  std::ranges::sort(overloads, std::greater(),
+                    [&](const Overload& overload) { return model.get_threads().at(overload.thread).load; });
+  if (state_.uptime >= settled_time_) update_penalties(model, elapsed);
+  return overloads;
+}
+
+bool OverloadDetector::is_overloaded(const LoadModel& model, MemberId thread) const {
+  const double mean = model.get_mean().load;
+  return model.get_threads().at(thread).load >
+         std::max({config_.min_thread_load, config_.overload_ratio * mean, mean + (kNoiseFactor * std::sqrt(mean))});
+}
+
+void OverloadDetector::record_round(const std::set<Overload::Cause>& causes) {
+  if (causes.contains(Overload::Cause::kSevere)) {
+    recent_round_count_ = 0;
+    settled_time_ = state_.uptime + kSettlingTime;
+  } else if (causes.contains(Overload::Cause::kPersistent)) {
+    recent_round_count_ = std::min(recent_round_count_ + 1, kMaxRecentRoundCount);
+  }
+}
+
+std::optional<Overload::Cause> OverloadDetector::classify_thread(const LoadModel& model, MemberId id,
+                                                                 Duration elapsed) {
+  ThreadState& thread = threads_[id];
+  if (!is_overloaded(model, id)) {
+    thread.overload_duration = {};
+    thread.evidence_seconds = std::max(0.0, thread.evidence_seconds - to_seconds(elapsed));
+    return std::nullopt;
+  }
+  const double ratio = model.get_threads().at(id).load / model.get_mean().load;
+  thread.overload_duration += elapsed;
+  thread.evidence_seconds += to_seconds(elapsed) * std::pow((ratio - 1) / (config_.overload_ratio - 1), 2);
+  if (ratio >= kSevereOverloadRatio) return Overload::Cause::kSevere;
+  if (state_.uptime < settled_time_) return std::nullopt;
+  if (thread.has_new_penalty) return Overload::Cause::kSaturation;
+  const double required_seconds =
+      to_seconds(config_.overload_duration) * std::exp2(recent_round_count_ - kUndelayedRoundCount);
+  if (thread.overload_duration < config_.overload_duration || thread.evidence_seconds < required_seconds)
+    return std::nullopt;
+  return Overload::Cause::kPersistent;
+}
+
+void OverloadDetector::update_penalties(const LoadModel& model, Duration elapsed) {
+  std::vector<double> round_trips_us;
+  for (const auto& [id, usage] : model.get_threads()) round_trips_us.push_back(state_.members.at(id).round_trip_us);
+  std::ranges::sort(round_trips_us);
+  const double median_us = round_trips_us[(round_trips_us.size() - 1) / 2];
+  for (const auto& [id, usage] : model.get_threads()) {
+    Member& member = state_.members.at(id);
+    ThreadState& thread = threads_[id];
+    member.load_penalty =
+        std::max(0.0, member.load_penalty - (kPenaltyStep * to_seconds(elapsed) / to_seconds(kPenaltyStepLifetime)));
+    // An overloaded thread first gives up its excess.
+    const bool is_saturated =
+        usage.load > config_.min_thread_load && !is_overloaded(model, id) &&
+        member.round_trip_us > (kSaturatedRoundTripRatio * median_us) + kSaturatedRoundTripExcessUs;
+    thread.saturation_duration = is_saturated ? thread.saturation_duration + elapsed : Duration();
+    if (thread.saturation_duration < config_.overload_duration || member.load_penalty + kPenaltyStep > kMaxPenalty)
+      continue;
+    member.load_penalty += kPenaltyStep;
+    thread = {.has_new_penalty = true};
+    log_info("address={} is saturated, with round_trip_us={:.0f} against a median of {:.0f}: load_penalty={:.2f}",
+             member.address, member.round_trip_us, median_us, member.load_penalty);
+  }
+}
+
+}  // namespace zonestore

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "controller/load_model.h"
+
+namespace zonestore {
+
+struct Overload {
+  enum class Cause : uint8_t {
+    kSevere,         // The thread has twice the mean load.
+    kAscendingKeys,  // Its load is about to exceed the limit.
+    kSaturation,     // Its load_penalty has just grown.
+    kPersistent,
+  };
+
+  MemberId thread;
+  Cause cause = Cause::kPersistent;
+};
+
+// Decides which gateway threads should give up load (journal/range-balancing.md).
+class OverloadDetector {
+ public:
+  explicit OverloadDetector(ClusterState& state) : state_(state), config_(state.config.balancer) {}
+
+  // Returns the busiest thread first. It also updates Member::load_penalty, which the next model includes.
+  std::vector<Overload> find_overloads(const LoadModel& model);
+  bool is_overloaded(const LoadModel& model, MemberId thread) const;
+
+  void record_attempt(MemberId thread) { threads_.erase(thread); }
+  // Each round with the cause kPersistent doubles the evidence that the next one needs, because an imbalance that
+  // keeps returning is fluctuation. A severe overload shows that the load has really changed.
+  void record_round(const std::set<Overload::Cause>& causes);
+
+ private:
+  struct ThreadState {
+    Duration overload_duration{};    // Without interruption.
+    double evidence_seconds = 0;     // Time above the limit, weighted by the excess, less the time below it.
+    Duration saturation_duration{};  // Without interruption.
+    bool has_new_penalty = false;
+  };
+
+  void update_penalties(const LoadModel& model, Duration elapsed);
+  std::optional<Overload::Cause> classify_thread(const LoadModel& model, MemberId id, Duration elapsed);
+
+  ClusterState& state_;
+  const BalancerConfig& config_;
+  std::map<MemberId, ThreadState> threads_;
+  Duration update_time_{};
+  Duration settled_time_{};
+  size_t owner_count_ = 0;
+  double recent_round_count_ = 0;
+};
+
+}  // namespace zonestore
