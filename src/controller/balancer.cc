@@ -16,6 +16,7 @@ constexpr double kMinFreeSegmentCount = 3;  // And one more per range.
 // zones are near the reserve at which writes stop, and fewer changes below the higher threshold.
 constexpr double kScarceFreeSegmentsPerRange = 5;
 constexpr double kSufficientFreeSegmentsPerChangedRange = 32;
+constexpr uint64_t kMaxZonesPerRepairedSegment = 100;  // About 3% of the segments await repair.
 constexpr Duration kBacklogDuration = 10s;
 constexpr int kBurstRoundCount = 5;
 constexpr Duration kSampleTimeout = 300ms;
@@ -29,8 +30,8 @@ Task<> Balancer::balance_ranges() {
   while (true) {
     co_await state_.environment.runtime.sleep_for(config_.interval);
     const ClusterSummary summary = summarize_cluster(state_);
-    if (summary.has_down_target || summary.under_replicated_segments > 0)
-      backlog_end_time_ = state_.uptime + kBacklogDuration;
+    const bool is_repairing = summary.under_replicated_segments * kMaxZonesPerRepairedSegment > summary.zone_count;
+    if (summary.has_down_target || is_repairing) backlog_end_time_ = state_.uptime + kBacklogDuration;
     BalancePlanner planner(state_);
     if (!can_change_ranges(planner.get_model())) continue;
     planner.plan_evacuations();

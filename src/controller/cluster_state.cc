@@ -12,8 +12,7 @@ namespace {
 constexpr double kBytesPerLoadUnit = 64 * 1024;
 constexpr double kLoadTimeConstantSeconds = 2;
 constexpr double kAscendingLoadTimeConstantSeconds = 0.5;
-constexpr double kMinAscendingKeyCount = 6;
-constexpr double kMinAscendingKeysPerSecond = 0.2;
+constexpr float kMinAscendingKeyShare = 0.1F;
 constexpr Duration kMinMeasuredTime = 300ms;
 
 void remove_members(ClusterState& state, uint32_t node_id) {
@@ -76,8 +75,7 @@ void LoadMeter::add_report(const pb::RangeReport& report, TimePoint now) {
       static_cast<double>(report.request_count()) + (static_cast<double>(report.written_bytes()) / kBytesPerLoadUnit);
   if (report_time_) {
     const Duration elapsed = now - *report_time_;
-    has_ascending_keys_ = static_cast<double>(report.new_highest_key_count()) >=
-                          kMinAscendingKeyCount + (kMinAscendingKeysPerSecond * to_seconds(measured_time_));
+    has_ascending_keys_ = report.higher_key_share() >= kMinAscendingKeyShare;
     const double time_constant = has_ascending_keys_ ? kAscendingLoadTimeConstantSeconds : kLoadTimeConstantSeconds;
     const double decay = std::exp(-to_seconds(elapsed) / time_constant);
     weighted_work_ = (weighted_work_ * decay) + std::max(0.0, work - total_work_);

@@ -89,7 +89,7 @@ class LoadMeter {
   // Returns the initial estimate until reports replace it.
   double get_load() const;
   Duration get_measured_time() const { return measured_time_; }
-  // Returns whether the range keeps receiving keys above all earlier ones, so that its load is likely to grow.
+  // Returns whether much of the load is on keys above the earlier ones, so that it is likely to keep growing.
   bool has_ascending_keys() const { return has_ascending_keys_; }
 
  private:
@@ -167,7 +167,7 @@ struct ClusterState {
   uint64_t live_bytes_estimate = 0;
   std::map<uint32_t, NodeEntry> nodes;
   std::map<MemberId, Member> members;
-  std::map<std::string, MemberId> member_ids;  // By address. Heartbeats add the entries.
+  std::map<std::string, MemberId> member_ids;  // By address. The last member heard from it wins.
   std::map<uint64_t, RangeEntry> ranges;
   std::map<std::string, uint64_t> range_ids;  // By start key.
   MapLog map;

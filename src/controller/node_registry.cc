@@ -66,7 +66,10 @@ Task<Result<void>> NodeRegistry::load_nodes() {
     ZS_CO_ASSIGN(const pb::NodeRecord record, parse_entry<pb::NodeRecord>(entry));
     state_.install_node(compute_node_id(record.name()), record, entry.revision);
   }
-  for (auto& [id, member] : state_.members) member.liveness = Liveness::kUnknown;
+  for (auto& [id, member] : state_.members) {
+    member.liveness = Liveness::kUnknown;
+    state_.member_ids[member.address] = id;
+  }
   co_return {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <string>
 #include <vector>
@@ -14,28 +15,27 @@ class KeySampler {
   void observe_key(Runtime& runtime, const std::string& key) {
     if (skip_count_-- > 0) return;
     keys_.push_back(key);
-    if (key > highest_key_) {
-      highest_key_ = key;
-      if (keys_.size() > kWarmupCount) ++new_highest_key_count_;
-    }
+    if (keys_.size() <= kInitialKeyCount && key > highest_initial_key_) highest_initial_key_ = key;
     const bool is_full = keys_.size() > kSampleSize;
     if (is_full) keys_.pop_front();
     skip_count_ = is_full ? runtime.generate_random() % kMaxSkipCount : 0;
   }
 
   std::vector<std::string> get_keys() const { return {keys_.begin(), keys_.end()}; }
-  // It grows linearly with time if new keys ascend, and logarithmically otherwise.
-  uint64_t get_new_highest_key_count() const { return new_highest_key_count_; }
+  // Returns the share of a full sample that exceeds the first keys observed. It stays near 0 unless new keys ascend.
+  float compute_higher_key_share() const {
+    const auto count = std::ranges::count_if(keys_, [&](const std::string& key) { return key > highest_initial_key_; });
+    return static_cast<float>(count) / kSampleSize;
+  }
 
  private:
   static constexpr size_t kSampleSize = 1024;
   static constexpr uint64_t kMaxSkipCount = 8;
-  static constexpr size_t kWarmupCount = 64;
+  static constexpr size_t kInitialKeyCount = 256;
 
   std::deque<std::string> keys_;
   uint64_t skip_count_ = 0;
-  std::string highest_key_;
-  uint64_t new_highest_key_count_ = 0;
+  std::string highest_initial_key_;
 };
 
 }  // namespace zonestore

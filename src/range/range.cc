@@ -191,7 +191,7 @@ pb::RangeReport Range::make_report() const {
   if (parts_->log.get_stall_duration() > 250ms) report.set_stall_reason(parts_->log.get_stall_reason());
   report.set_request_count(parts_->request_count);
   report.set_written_bytes(parts_->written_bytes);
-  report.set_new_highest_key_count(parts_->key_sampler.get_new_highest_key_count());
+  report.set_higher_key_share(parts_->key_sampler.compute_higher_key_share());
   const ObjectIndex& index = parts_->state.get_index();
   const IndexStatistics statistics = index.get_statistics();
   report.set_object_count(statistics.object_count);

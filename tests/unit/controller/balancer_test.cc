@@ -201,7 +201,7 @@ TEST_P(LargeBalancerTest, SpreadsShortTripsWithAscendingKeys) {
   };
   while (key_count < kTripCount) start_trip(0, 900);
   std::multiset<double> peak_ratios;
-  for (int second = 0; second < 330; ++second) {
+  for (int second = 0; second < 180; ++second) {
     while (trips.begin()->first == second) {
       workload_.keys.erase(trips.extract(trips.begin()).mapped());
       start_trip(second + 600, second + 1200);

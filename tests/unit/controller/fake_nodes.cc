@@ -59,12 +59,14 @@ pb::RangeReport FakeGateway::make_range_report(Range& range) {
     expected_count += key.request_rate * elapsed_seconds;
     report.set_index_bytes(report.index_bytes() + key.index_bytes);
   }
-  for (auto key = keys.end();
-       key != keys.begin() && !range.highest_key.empty() && (--key)->first > range.highest_key;) {
-    ++range.new_highest_key_count;
+  if (expected_count > 0) {
+    if (range.highest_initial_key.empty()) range.highest_initial_key = keys.back().first;
+    double higher_count = 0;
+    for (auto key = keys.end(); key != keys.begin() && (--key)->first > range.highest_initial_key;) {
+      higher_count += key->second.request_rate * elapsed_seconds;
+    }
+    report.set_higher_key_share(static_cast<float>(higher_count / expected_count));
   }
-  if (!keys.empty()) range.highest_key = std::max(range.highest_key, keys.back().first);
-  report.set_new_highest_key_count(range.new_highest_key_count);
   std::minstd_rand random(environment_.runtime.generate_random());
   if (expected_count > 0) range.request_count += std::poisson_distribution<int>(expected_count)(random);
   if (!keys.empty()) report.set_median_key(std::next(keys.begin(), std::distance(keys.begin(), keys.end()) / 2)->first);

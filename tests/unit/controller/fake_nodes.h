@@ -64,8 +64,7 @@ class FakeGateway : public FakeNode {
     TimePoint report_time;
     pb::RangeState state = pb::RANGE_STATE_SERVING;
     double request_count = 0;
-    std::string highest_key;
-    uint64_t new_highest_key_count = 0;
+    std::string highest_initial_key;
   };
 
   FakeGateway(NodeEnvironment environment, MembershipConfig config, const FakeWorkload& workload);
