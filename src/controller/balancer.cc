@@ -18,6 +18,7 @@ constexpr double kScarceFreeSegmentsPerRange = 5;
 constexpr double kSufficientFreeSegmentsPerChangedRange = 32;
 constexpr uint64_t kMaxZonesPerRepairedSegment = 100;  // About 3% of the segments await repair.
 constexpr Duration kBacklogDuration = 10s;
+constexpr size_t kMinNodesPerOverdueNode = 40;
 constexpr int kBurstRoundCount = 5;
 constexpr Duration kSampleTimeout = 300ms;
 constexpr double kAscendingKeysPeriodCount = 0.25;
@@ -35,11 +36,16 @@ Task<> Balancer::balance_ranges() {
     BalancePlanner planner(state_);
     if (!can_change_ranges(planner.get_model())) continue;
     planner.plan_evacuations();
-    if (changes.empty() && planner.get_changes().empty() && state_.uptime >= retry_time_ && !state_.is_congested) {
+    if (changes.empty() && planner.get_changes().empty() && state_.uptime >= retry_time_ && !has_undecided_failures()) {
       co_await plan_round(&planner);
     }
     for (const RangeChange& change : planner.get_changes()) changes.spawn(execute_change(change));
   }
+}
+
+// A change that meets a silent node pauses its ranges for several hedge delays.
+bool Balancer::has_undecided_failures() const {
+  return state_.is_congested || state_.count_overdue_nodes() * kMinNodesPerOverdueNode > state_.nodes.size();
 }
 
 double Balancer::count_free_segments() const {

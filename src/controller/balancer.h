@@ -18,6 +18,7 @@ class Balancer {
   Task<> balance_ranges();
 
  private:
+  bool has_undecided_failures() const;
   double count_free_segments() const;
   bool can_change_ranges(const LoadModel& model) const;
   Task<> plan_round(BalancePlanner* planner);
