@@ -1,3 +1,5 @@
+#include <absl/algorithm/container.h>
+
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
 #include "simulation/runner/random_run.h"
@@ -154,12 +156,22 @@ TEST_F(ScenarioTest, FullClusterFailsOverAndAcceptsWritesAfterDelete) {
 
 TEST_F(ScenarioTest, RecoveryRewritesMoreSegmentsThanAreFree) {
   append_chunks(285);
-  // Two targets of different triples hold a replica of most segments.
-  const std::vector<Node*> triple = locate_trip();
-  Node* const other = *std::ranges::find_if(cluster.get_nodes(Role::kTarget),
-                                            [&](Node* target) { return std::ranges::count(triple, target) == 0; });
+  const pb::ObjectPlacement placement = run_task(cluster.call_gateway<pb::ObjectPlacement>([&](GatewayThread thread) {
+                                          return thread.service.locate_object(trip);
+                                        })).value();
+  std::map<int64_t, std::array<Node*, 2>> pairs;  // By the count of segments with a replica on either target.
+  for (Node* first : cluster.get_nodes(Role::kTarget)) {
+    for (Node* second : cluster.get_nodes(Role::kTarget)) {
+      const auto is_on_pair = [&](const pb::ObjectPlacement::Replica& replica) {
+        return replica.target() == first->process.get_name() || replica.target() == second->process.get_name();
+      };
+      pairs[absl::c_count_if(placement.segments(), [&](const auto& segment) {
+        return absl::c_any_of(segment.replicas(), is_on_pair);
+      })] = {first, second};
+    }
+  }
   for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.crash_process();
-  for (Node* target : {triple.front(), other}) {
+  for (Node* target : pairs.rbegin()->second) {
     SimulatedMedia& drive = target->drives.front();
     for (ZoneId zone_id = 0; zone_id < ClusterConfig().geometry.zone_count; ++zone_id) {
       if (drive.get_zone_table().get_zone_info(zone_id).state != ZoneState::kFull) continue;
