@@ -219,6 +219,18 @@ Result<void> close_active_zones(DriveFile& file) {
   return check_system_call(fdatasync(file.descriptor.get()) == 0, "fdatasync");
 }
 
+// File systems report preallocated blocks as holes until they are written.
+std::vector<uint64_t> find_initialized_bytes(int descriptor, const DriveGeometry& geometry) {
+  std::vector<uint64_t> lengths;
+  uint64_t hole_offset = 0;
+  for (ZoneId zone_id = 0; zone_id < geometry.zone_count; ++zone_id) {
+    const uint64_t zone_offset = get_zone_file_offset(geometry, zone_id);
+    if (hole_offset < zone_offset) hole_offset = lseek(descriptor, static_cast<off_t>(zone_offset), SEEK_HOLE);
+    lengths.push_back(std::min(hole_offset - zone_offset, geometry.zone_capacity_bytes));
+  }
+  return lengths;
+}
+
 Result<DriveFile> open_and_load(const std::filesystem::path& path, const DriveGeometry& geometry) {
   ZS_TRY(validate_geometry(geometry));
   const int descriptor = open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_CLOEXEC, 0600);
@@ -234,6 +246,7 @@ Result<DriveFile> open_and_load(const std::filesystem::path& path, const DriveGe
   } else {
     ZS_TRY(initialize_file(file, path));
   }
+  file.initialized_bytes = find_initialized_bytes(descriptor, geometry);
   return file;
 }
 

@@ -39,7 +39,8 @@ struct DriveFile {
   FileDescriptor descriptor;  // Locked, and open for direct I/O.
   ZoneTable table;            // Every active zone is Closed, with an exact write pointer.
   uint64_t marker_key = 0;
-  std::map<ZoneId, Buffer> partial_pages;  // Per active zone, the bytes from the last page boundary to its pointer.
+  std::vector<uint64_t> initialized_bytes;  // Per zone, the length of the prefix that has ever been written.
+  std::map<ZoneId, Buffer> partial_pages;   // Per active zone, the bytes from the last page boundary to its pointer.
 };
 
 // See open_file_drive().

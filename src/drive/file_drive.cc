@@ -19,6 +19,10 @@ using boost::alignment::align_down;
 
 constexpr size_t kMaxBatchBytes = size_t{2} << 20;
 static_assert(kMaxBatchBytes / kDriveFilePageSize < IOV_MAX - 1);
+// A durable write to blocks that were never written also writes file system metadata. A short one is therefore extended
+// with zeroes, which spares the next writes that cost. A busy disk has long writes, so it loses no bandwidth.
+constexpr size_t kMaxExtendedWriteBytes = size_t{80} << 10;
+constexpr size_t kExtensionFactor = 8;
 // Covers the commands in flight and the read results that wait to be sent or copied.
 constexpr size_t kBufferPoolBytes = size_t{32} << 20;
 static_assert(IoBufferPool::kPageSize == kDriveFilePageSize);
@@ -32,6 +36,7 @@ class FileDrive final : public EmulatedDrive {
         table_(opened.table),
         stored_table_(opened.table),
         marker_key_(opened.marker_key),
+        initialized_bytes_(std::move(opened.initialized_bytes)),
         file_(std::move(file)),
         buffer_pool_(std::move(buffer_pool)) {
     for (auto& [zone_id, partial_page] : opened.partial_pages) {
@@ -162,6 +167,7 @@ class FileDrive final : public EmulatedDrive {
     while (!writer.batches.empty()) {
       const std::shared_ptr<WriteBatch> batch = std::move(writer.batches.front());
       writer.batches.pop_front();
+      initialize_following_pages(zone_id, *batch);
       const uint64_t file_offset = get_zone_file_offset(get_geometry(), zone_id) + batch->start;
       const bool is_full = batch->end == get_geometry().zone_capacity_bytes;
       const ZoneInfo zone{is_full ? ZoneState::kFull : writer.stored_state, batch->end};
@@ -180,6 +186,18 @@ class FileDrive final : public EmulatedDrive {
       });
     }
     writer.is_running = false;
+  }
+
+  void initialize_following_pages(ZoneId zone_id, WriteBatch& batch) {
+    const uint64_t end = batch.start + batch.pages.size();
+    if (end <= initialized_bytes_[zone_id]) return;
+    const size_t length = std::min(kExtensionFactor * batch.pages.size(), get_geometry().zone_capacity_bytes - end);
+    if (batch.pages.size() <= kMaxExtendedWriteBytes && length > 0) {
+      Buffer zeroes = buffer_pool_.allocate_pages(length);
+      std::memset(zeroes.mutable_data(), 0, length);
+      batch.pages.append(std::move(zeroes));
+    }
+    initialized_bytes_[zone_id] = batch.start + batch.pages.size();
   }
 
   // Whether a restart would derive `zone` from the stored table and the end marker.
@@ -223,6 +241,7 @@ class FileDrive final : public EmulatedDrive {
   std::set<size_t> dirty_page_indexes_;
   Semaphore table_mutex_{1};
   uint64_t marker_key_;
+  std::vector<uint64_t> initialized_bytes_;
   // A failure is permanent, because it may be that of a cache flush, which the kernel reports only once.
   Result<void> write_status_;
   std::unique_ptr<AsyncFile> file_;

@@ -138,6 +138,17 @@ TEST_F(FileDriveTest, StoresADeferredAppendWithTheNextCommandToItsZone) {
   EXPECT_EQ(drive->get_zone_info(4).state, ZoneState::kEmpty);
 }
 
+TEST_F(FileDriveTest, ZeroesBehindShortWritesStayWithinTheZone) {
+  ASSERT_TRUE(append_bytes(1, page));
+  const std::string content = make_random_bytes(geometry.zone_capacity_bytes);
+  constexpr size_t kLength = 16 << 10;
+  for (size_t offset = 0; offset < content.size(); offset += kLength) {
+    ASSERT_TRUE(append_bytes(0, content.substr(offset, kLength)));
+  }
+  EXPECT_EQ(read_bytes(0, 0, content.size()), content);
+  EXPECT_EQ(read_bytes(1, 0, page.size()), page);
+}
+
 TEST_F(FileDriveTest, PreallocatesEveryBlock) {
   struct stat status{};
   ASSERT_EQ(stat(path.c_str(), &status), 0);
