@@ -101,3 +101,92 @@ of 64 KiB took 0.15 to 0.19 ms.
   cost could not be measured.
 - The table write could be replaced by an end marker behind each write, which recovery would search for. At most 0.2 ms
   did not justify a format change.
+
+Both were adopted later, for the reason in the next section.
+
+## Sequential round trips
+
+File drives still wrote only 49% of fio's best bandwidth. The figures below are from another VM (Zen 5), whose virtual
+disk has one queue, no FUA, and ext4 without a journal. Servers had 8 cores to themselves, but other jobs used the disk, so
+runs differ by 20% or more.
+
+| fio with `O_DSYNC` | 4 KiB | 64 KiB | 256 KiB | 1 MiB | 256 KiB, new file |
+| --- | --- | --- | --- | --- | --- |
+| MB/s at depth 1 | 27 | 249 | 765 | 1,314 | |
+| MB/s at depth 64 | 217 | 1,666 | 2,820 | 3,516 | 1,374 |
+
+| Suspect | Finding |
+| --- | --- |
+| CPU | No: the servers used under 4 of their 8 cores |
+| Bounce copies, pinning of pages | 7% and 0.4% of the targets' CPU. Registered buffers were therefore not built |
+| io_uring worker threads | 13% of the targets' CPU, mostly for `fdatasync` |
+| Short requests | Yes. The disk saw 210 KB per write, with 16 requests in flight; fio's best job has 128 of 1 MiB |
+| Sequential round trips | Yes. A range has 4 MiB in flight. Each batch waited for its data, the table and the flush in turn, and each zone began with the same three steps for its header. GC wrote 128 KiB at a time |
+| The first pass over a file | Yes: half the bandwidth. Free zones were used in FIFO order, so even a nearly empty cluster paid for every zone |
+| Reads | `fleet` reads from the same disk, whose limit is for both directions. Its 1.15 bytes read per 3 written cap its writes at 72% of fio. The row now also reports the sum |
+
+### Changes
+
+1. **One `RWF_DSYNC` write per batch** (f3a5f5d). An end marker in the same write stands for the write pointer. Every
+   marker that survives, even one from before a reset, lies at or above the end of the completed appends, so markers need
+   no generation. A bound in place of the exact pointer, which was rejected above, is now used only after a torn write.
+   The table follows the data: otherwise a torn header would look like a long zone without one, which counts as damage.
+   A failed write now fails the drive, because it cannot be told from a failed flush.
+2. **Commands of up to 2 MiB** (f3a5f5d), so a batch of GC is one write.
+3. **LIFO reuse of zones** (e8d21fe).
+4. **The header shares the first records' write** (46a006b). The zone is Empty until the table follows, so that is atomic.
+5. **Zeroes behind short writes to new blocks.**
+
+### Results
+
+`file-drives` with `--server-cores 8`, in two series. Each figure is against the fio run just before it.
+
+| | Before | Changes 1 to 3 | With 4, then twice with 4 and 5 |
+| --- | --- | --- | --- |
+| Appends: writes against fio | 59%; 65% | 67% | 73%; 71%; 59% |
+| target CPU per append, µs | 228; 196 | 155 | 139; 120; 121 |
+| p99, ms | 174; 158 | 137 | 125; 101; 118 |
+| `fleet`: writes against fio | 50%; 54% | 56% | 59%; 56%; 41% |
+| writes and reads | 70%; 72% | 75% | 79%; 75%; 55% |
+| target CPU per append, µs | 292; 234 | 206 | 205; 184; 177 |
+
+The gain in CPU is clear. That in bandwidth is about a tenth, and within the noise. The p99 is mostly queueing: a closed
+loop of 512 appends at 10,000/s has a mean latency of 51 ms. Part of the CPU gain is a transfer, because the kernel runs
+the flush of `RWF_DSYNC` in a worker that is not charged to the target.
+
+Single runs on 6 targets with 2 drives of 512 MiB, with 256 appends in flight or with one. The run with changes 1 and 2
+alone gave 1,332 MB/s while other jobs doubled the disk's request rate, so the last row does not separate 2 from 3.
+
+| Variant | MB/s | Target CPU, µs | One in flight: median, ms |
+| --- | --- | --- | --- |
+| Before | 2,184 | 169 | 1.60 |
+| `RWF_DSYNC` and change 2, but a table write per batch | 1,874 | 163 | 1.55 |
+| Change 1 | 2,420 | 161 | 1.09 |
+| Changes 1 to 3 | 2,945 | 129 | 0.84 |
+
+On that cluster the main job at 85% went from 700 and 650 appends/s, at 2,595 and 2,854 µs of target CPU, to 987/s at 1,287 µs
+(one run). GC took most of the disk there. `cluster up` with new files takes 0.5 to 1.6 s, before and after.
+
+Change 5, on new files, as the median latency in ms:
+
+| File system | Appends in flight | Before all changes | Without 5 | With 5 |
+| --- | --- | --- | --- | --- |
+| ext4 with a journal, on a loop device | 1 | 2.40; 2.37 | 2.50; 2.59 | 1.44; 1.52 |
+| | 16 | 5.05; 5.12 | 4.09; 4.74 | 4.42; 4.74 |
+| ext4 without a journal | 1 | | 1.84; 1.87; 2.03 | 2.21; 1.85; 1.84 |
+| | 16 | | 4.74; 4.67; 4.67 | 4.93; 4.48; 5.31 |
+
+It stays because most file systems have a journal. It writes up to twice the bytes, during the first pass only.
+
+## The CPU of a target with memory drives
+
+A replica write costs 31 to 38 µs, which makes targets a third of an append: `recv` 33%, the CRC 10%, the copy into the drive
+10%, `epoll_wait` 9%, the reply 8%, building the append 5%, and footers 1%.
+
+| Attempt | Result |
+| --- | --- |
+| No flush, fewer coroutine frames and allocations, a hash index of replicas (5c8f1a0) | 112, 115, 114 µs of target CPU per append against 111, 112, 117, side by side on busy cores: no measurable gain |
+| Running each request's handler before the next socket read, to keep its payload in the cache | 111, 108, 116, and the CRC's share did not fall. The prototype was not committed |
+| `rep movsb`, or 16- or 64-byte non-temporal stores | 3.4, 4.0 to 4.1, and 3.0 to 3.4 µs per CRC and copy of 64 KiB, against 3.4 to 3.5 for `memcpy`, in a separate program |
+
+Receiving directly into the drive, or fusing the CRC with the copy, could each save at most 3% of an append, and neither was built.

@@ -60,3 +60,35 @@ Three targets with one file drive each; a failover, a fill, another failover, an
 
 Garbage now counts against 507 only if survivors can be placed. The write amplification of 14 that a small-scale
 `large-zones` run had shown did not recur: 16 zones of 32 MiB at 12.5% fill gave 1.09.
+
+## Two failed targets
+
+With two targets killed or paused, the longest wait was 297 ms against a goal of 250, although two hedges of the log
+take 50 ms. `target_failure_wait_test.cc` showed 260 ms in virtual time, and its trace and a run on real processes gave these
+chains:
+
+| Chain | Fix |
+| --- | --- |
+| Spares that avoid every pair of targets cannot be placed while targets are down, and the next attempt came up to 30 s later | The pool tests whether placement is possible before it allocates, and needs no long back-off |
+| Without a healthy segment, the log sent its records to a suspected target, and waited there for a doubled hedge delay even after a healthy segment was listed | It resends them as soon as one is listed |
+| New standbys were listed only after their spares had been allocated, one by one | A stalled log lists them first |
+| A read waited 60 ms for each silent replica | It probes the other replicas' targets after 30 ms, and hedges to one that answered |
+| In a change of two ranges, one had closed while the other's checkpoint waited 150 ms for a paused target | From the close request on, a checkpoint leaves a target after one unanswered probe, in 30 ms |
+
+No timeout of the log or of reads was shortened, and an unanswered probe alone makes no target suspected for them, so load
+causes no earlier hedges. Probing every target at the first suspicion was rejected, because 320 targets make that a burst.
+
+The longest append and GET over 20 simulated trials, in ms, without the last fix. A GET of 123 ms waited for one hedge in each
+of two batches.
+
+| Targets x drives | Paused, before | after | Power loss, before | after |
+| --- | --- | --- | --- | --- |
+| 12 x 2 | 53, 123 | 53, 65 | 77, 122 | 53, 123 |
+| 6 x 4 | 137, 64 | 102, 63 | 107, 123 | 95, 65 |
+| 6 x 2 | 161, 122 | 139, 88 | 260, 123 | 151, 113 |
+
+In the last row, 12 ranges move to 8 drives, whose active zone slots run out, so appends also wait for Finish commands.
+
+On real processes with 12 cores to themselves, the first four fixes gave at most 195 ms in 20 trials with two paused targets.
+That trial led to the fifth; the next longest was 95 ms. On cores with a load average of 20, the old code had waits of over 100 ms
+even before the first fault, so part of the 297 ms was probably scheduling delay.
