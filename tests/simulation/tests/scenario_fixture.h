@@ -49,6 +49,34 @@ class ScenarioTest : public testing::Test, public TestHarness {
     EXPECT_EQ(response.observation.bytes.size(), trip_size);
   }
 
+  void put_object(std::string key, uint64_t size) {
+    const uint64_t id = client.allocate_id();
+    const Request request{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, size)};
+    ASSERT_EQ(run_task(client.execute_request({kMainBucket, std::move(key)}, request)).outcome, Outcome::kSucceeded);
+  }
+
+  Response delete_object(std::string key) {
+    return run_task(
+        client.execute_request({kMainBucket, std::move(key)}, {.kind = RequestKind::kDelete}, {.timeout = 100ms}));
+  }
+
+  // Calls `on_probe` in the first process that executes the probe.
+  void run_until_probe(std::string_view probe_name, const std::function<void(Process&)>& on_probe) {
+    bool has_run = false;
+    simulator.on_probe = [&](Process& process, std::string_view name) {
+      if (name == probe_name && !std::exchange(has_run, true)) on_probe(process);
+    };
+    EXPECT_TRUE(simulator.run_until([&] { return has_run; }, 30s)) << probe_name;
+    simulator.on_probe = nullptr;
+  }
+
+  void run_until_request(uint16_t method_id) {
+    bool is_sent = false;
+    cluster.get_network().on_idempotent_request = [&](uint16_t id, Simulator::Action) { is_sent |= id == method_id; };
+    EXPECT_TRUE(simulator.run_until([&] { return is_sent; }, 30s)) << method_id;
+    cluster.get_network().on_idempotent_request = nullptr;
+  }
+
   std::vector<Node*> locate_trip() { return locate_first_segment(trip); }
 
   void destroy_target(Node& target) {

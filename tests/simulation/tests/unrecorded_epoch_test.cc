@@ -19,27 +19,6 @@ class UnrecordedEpochTest : public RebuildTest {
  protected:
   explicit UnrecordedEpochTest(const ClusterConfig& config = make_config(3)) : RebuildTest(config) {}
 
-  void put_object(std::string key, uint64_t size) {
-    const uint64_t id = client.allocate_id();
-    const Request request{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, size)};
-    ASSERT_EQ(run_task(client.execute_request({kMainBucket, std::move(key)}, request)).outcome, Outcome::kSucceeded);
-  }
-
-  Response delete_object(std::string key) {
-    return run_task(
-        client.execute_request({kMainBucket, std::move(key)}, {.kind = RequestKind::kDelete}, {.timeout = 100ms}));
-  }
-
-  // Calls `on_probe` in the first process that executes the probe.
-  void run_until_probe(std::string_view probe_name, const std::function<void(Process&)>& on_probe) {
-    bool has_run = false;
-    simulator.on_probe = [&](Process& process, std::string_view name) {
-      if (name == probe_name && !std::exchange(has_run, true)) on_probe(process);
-    };
-    EXPECT_TRUE(simulator.run_until([&] { return has_run; }, 30s)) << probe_name;
-    simulator.on_probe = nullptr;
-  }
-
   // Runs until the new owner has reset what it takes for garbage, or for long enough to do so.
   void lose_coordinator_after_resets() {
     bool has_released = false;
@@ -216,12 +195,7 @@ TEST_F(DroppedMoveTest, KeepsDestinationThatTheTableListsAsEmpty) {
   put_object("third", kChunkSize);
 
   // The destination loses its only chunk while the second one is being copied to it.
-  bool is_copying = false;
-  cluster.get_network().on_idempotent_request = [&](uint16_t method_id, Simulator::Action) {
-    is_copying |= method_id == kCopyRecords.id;
-  };
-  ASSERT_TRUE(simulator.run_until([&] { return is_copying; }, 10s));
-  cluster.get_network().on_idempotent_request = nullptr;
+  run_until_request(kCopyRecords.id);
   TaskScope scope;
   cluster.get_client_process().deliver_input([&] {
     scope.spawn([&]() -> Task<> {
