@@ -20,6 +20,7 @@ struct TargetInfo {
   bool is_up = false;
   bool is_draining = false;
   // Of the healthy drives that are not draining. The free count may be seconds old.
+  uint32_t drive_count = 0;
   uint32_t total_zone_count = 0;
   uint32_t free_zone_count = 0;
   uint64_t zone_capacity_bytes = 0;

@@ -23,6 +23,8 @@ class Cursor {
   // Moves to the first entry that is not before `target` (Entry::is_before), which must not refer to this cursor's
   // entry.
   virtual void seek_entry(const EntryKey& target) = 0;
+  // Like seek_entry(), but the cursor may end after the last entry with the name of `target`.
+  virtual void seek_within_name(const EntryKey& target) { seek_entry(target); }
   // Requires: get_entry() is not null.
   virtual void move_next() = 0;
   // Null at the end, and at a missing block. A movement invalidates the key's name, but not the value's strings.

@@ -28,7 +28,7 @@ std::optional<EntryValue> Lookup::find_value(const EntryKey& key) {
   for (const auto& layer : layers_) {
     if (key.position.kind == EntryKind::kObject && !layer->may_contain(key.name, 0)) continue;
     const auto cursor = layer->create_cursor(get_section(key.position.kind), missing_);
-    cursor->seek_entry(key);
+    cursor->seek_within_name(key);
     const Entry* entry = cursor->get_entry();
     if (entry == nullptr || entry->key != key) continue;
     if (value) {
@@ -46,7 +46,7 @@ ChunkSearchResult Lookup::find_chunk(const EntryKey& key) {
   for (auto layer = layers_.begin(); layer != layers_.end(); ++layer) {
     if (!(*layer)->may_contain(key.name, key.position.id.version)) continue;
     const auto cursor = (*layer)->create_cursor(kContentSection, missing_);
-    cursor->seek_entry(key);
+    cursor->seek_within_name(key);
     while (cursor->get_entry() != nullptr && cursor->get_entry()->key < key) cursor->move_next();
     const Entry* entry = cursor->get_entry();
     if (entry == nullptr || !is_same_sequence(entry->key, key)) continue;
@@ -65,7 +65,7 @@ bool Lookup::has_stream_tombstone(const Layer& layer, std::string_view name, Str
   const auto cursor = layer.create_cursor(kContentSection, missing_);
   const auto has_tombstone = [&](StreamId dropped_id) {
     const EntryKey key = make_entry_key(name, dropped_id, EntryKind::kStreamTombstone);
-    cursor->seek_entry(key);
+    cursor->seek_within_name(key);
     return cursor->get_entry() != nullptr && cursor->get_entry()->key == key;
   };
   return has_tombstone({.version = id.version}) || (id.stream != 0 && has_tombstone(id));

@@ -23,6 +23,28 @@ class Memtable::MemtableCursor final : public Cursor {
       : memtable_(memtable), section_(section), keys_(memtable.sections_[section]) {}
 
   void seek_entry(const EntryKey& target) override {
+    ends_with_name_ = false;
+    seek_slot(target);
+  }
+
+  // Saves a search of the ordered map for the next name.
+  void seek_within_name(const EntryKey& target) override {
+    ends_with_name_ = true;
+    seek_slot(target);
+  }
+
+  void move_next() override {
+    if (++slot_ != entries_->slots.end()) {
+      load_slot();
+    } else if (ends_with_name_) {
+      set_entry(nullptr);
+    } else {
+      load_key(key_ ? std::next(*key_) : keys_.upper_bound(std::string_view(entries_->name)));
+    }
+  }
+
+ private:
+  void seek_slot(const EntryKey& target) {
     key_.reset();
     entries_ = section_ == kContentSection ? memtable_.find_content_entries(target.name) : nullptr;
     if (entries_ == nullptr) {
@@ -36,15 +58,6 @@ class Memtable::MemtableCursor final : public Cursor {
     if (current_.is_before(target)) move_next();
   }
 
-  void move_next() override {
-    if (++slot_ != entries_->slots.end()) {
-      load_slot();
-    } else {
-      load_key(key_ ? std::next(*key_) : keys_.upper_bound(std::string_view(entries_->name)));
-    }
-  }
-
- private:
   void load_key(KeyMap::const_iterator key) {
     key_ = key;
     set_entry(nullptr);
@@ -72,6 +85,7 @@ class Memtable::MemtableCursor final : public Cursor {
   KeyEntries* entries_ = nullptr;
   SlotMap::iterator slot_;
   Entry current_;
+  bool ends_with_name_ = false;
 };
 
 void Memtable::put_value(const EntryKey& key, EntryValue value) {

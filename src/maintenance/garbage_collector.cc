@@ -25,14 +25,15 @@ constexpr double kMaxUtilization = 0.97;
 constexpr double kMaxCheckpointUtilization = 0.5;
 // A victim needs this much more pressure if it would exceed the network budget, and for each running evacuation.
 constexpr double kNetworkPenalty = 0.2;
-constexpr double kConcurrencyPenalty = 0.15;
+constexpr double kConcurrencyPenalty = 0.2;
 constexpr double kMaxPenalizedPressure = 0.95;
 // A victim joins a group if its score is at most this far below that of the group's leader: a factor of three.
 constexpr double kGroupScoreRange = 1.6 * kScorePerDoubling;
 // A group prefers to end near the end of a survivor segment: leaving one empty costs as much as this many victims gain.
 constexpr double kOpenSpacePenalty = 6;
 constexpr double kUtilizationError = 0.04;
-constexpr double kGroupSpareZoneShare = 0.67;     // Other ranges use the same spare zones.
+constexpr double kGroupSpareZoneShare = 0.9;      // Other ranges use the same spare zones.
+constexpr double kZoneBudgetFactor = 2;           // The groups of all ranges do not peak at the same time.
 constexpr uint64_t kMaxGroupRecordCount = 65536;  // Bounds the memory of an evacuation.
 
 }  // namespace
@@ -103,6 +104,7 @@ Task<> GarbageCollector::refresh_candidates() {
   co_await context_.scan_segments([&](const pb::Segment& segment) { evaluate_segment(segment, scan); });
 
   triples_.finish_scan();
+  writer_.set_main_triple_count(triples_.get_main_triple_count());
   summary_.set_reclaimable_bytes(static_cast<uint64_t>(scan.reclaimable_bytes));
   summary_.set_segment_count(scan.best ? context_.range.get_segments().size() : 0);
   summary_.set_weighted_score((scan.best ? scan.best->second : 0) * static_cast<double>(summary_.segment_count()));
@@ -266,9 +268,9 @@ GarbageCollector::Group GarbageCollector::choose_group(const Candidate& leader) 
   std::vector<Candidate>& candidates = group_candidates_[leader.key];
   std::ranges::sort(candidates, std::greater(), &Candidate::score);
 
-  const double max_zone_count =
-      std::min(kGroupSpareZoneShare * count_spare_zones(context_.space, leader.key),
-               static_cast<double>(context_.space.get_headroom().gc_segment_count) - pending_zone_count_);
+  const double max_zone_count = std::min(
+      kGroupSpareZoneShare * count_spare_zones(context_.space, leader.key),
+      (kZoneBudgetFactor * static_cast<double>(context_.space.get_headroom().gc_segment_count)) - pending_zone_count_);
   double zone_count = leader.utilization;
   uint64_t record_count = context_.find_segment(leader.segment_id)->record_limit();
   const double free_fraction = writer_.get_free_fraction(leader.key);

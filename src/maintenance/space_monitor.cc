@@ -19,6 +19,7 @@ constexpr double kThrottleFraction = 0.005;
 constexpr double kReservedSegmentsPerRange = 3;
 constexpr double kSegmentsPerAddedRange = 2 * kReservedSegmentsPerRange;
 constexpr double kMinReserveZoneCount = kMinFreeZoneCount - 1;
+constexpr double kReservedZonesPerDrive = 1;
 constexpr double kMaxReserveFraction = 0.3;
 constexpr double kFullLiveFraction = 0.96;
 // A small cluster is full at a lower live fraction. Ranges report no garbage during a failover, hence the duration.
@@ -38,8 +39,10 @@ void SpaceMonitor::set_cluster_space(pb::ClusterSpace space) {
   if (space.capacity_bytes() > 0) cluster_space_ = std::move(space);
   std::map<std::string_view, double> zone_counts;
   std::set<std::string_view> survivor_domains;
+  bool has_slow_target = false;
   for (const auto& [target_id, target] : services_.view.get_targets()) {
     if (!is_writable(target)) continue;
+    has_slow_target |= !accepts_copies(target_id);
     zone_counts[target.failure_domain] += target.total_zone_count;
     if (services_.targets.get_free_zone_count(target) > kSurvivorReserveZoneCount)
       survivor_domains.insert(target.failure_domain);
@@ -48,7 +51,8 @@ void SpaceMonitor::set_cluster_space(pb::ClusterSpace space) {
 
   const bool has_garbage = static_cast<double>(cluster_space_.gc().reclaimable_bytes()) >=
                            kFullGarbageFraction * static_cast<double>(cluster_space_.capacity_bytes());
-  can_collect_ = has_garbage && survivor_domains.size() >= kReplicaCount;
+  // The garbage on a slow target is not in the total.
+  can_collect_ = (has_garbage || has_slow_target) && survivor_domains.size() >= kReplicaCount;
   if (can_collect_ || cluster_space_.is_provisional() || get_headroom().get_pressure() == 0) {
     space_seen_time_ = services_.runtime.get_time();
   }
@@ -87,9 +91,12 @@ Watermarks SpaceMonitor::get_watermarks(const TargetInfo& target) const {
   // The fraction of all segments that may need a replica on this target.
   const double share = zone_count / std::max(zone_count, placeable_segment_count_);
   const double range_reserve = kReservedSegmentsPerRange * cluster_space_.range_count() * share;
+  // A replica is bound to a drive before its first write, which fails if that drive has no zone by then.
+  const double drive_reserve = kReservedZonesPerDrive * target.drive_count;
   Watermarks watermarks;
-  watermarks.reserve = std::round(std::min(
-      std::max(kMinReserveZoneCount + range_reserve, kReserveFraction * zone_count), kMaxReserveFraction * zone_count));
+  watermarks.reserve = std::round(
+      std::min(std::max(std::max(kMinReserveZoneCount, drive_reserve) + range_reserve, kReserveFraction * zone_count),
+               kMaxReserveFraction * zone_count));
   // A target with very few zones still keeps one that survivors may take.
   watermarks.reserve = std::max<double>(watermarks.reserve, kSurvivorReserveZoneCount + 1);
   watermarks.throttle = watermarks.reserve + std::max(1.0, kThrottleFraction * zone_count);

@@ -14,7 +14,9 @@ namespace {
 
 // An open segment is half empty on average, so streams cost at most 1/64 of a range's capacity.
 constexpr size_t kSegmentsPerStream = 32;
-constexpr size_t kMaxStreamCount = 6;  // Each holds three active zone slots.
+// Each stream holds three active zone slots. A range exceeds this count only if it has more main triples, and then uses
+// at most half of its share of the slots.
+constexpr size_t kUsualStreamCount = 6;
 constexpr double kNetworkShare = 0.08;
 
 // A batch is one CopyRecords request to each target, and one log record.
@@ -24,7 +26,7 @@ constexpr size_t kMoveMetadataBytes = 48;  // Without the key.
 constexpr size_t kMaxRecordOriginBytes = 72;
 // Per evacuation. Concurrent batches delay log appends, so they are used only while GC is behind.
 constexpr uint64_t kMaxConcurrentBatches = 2;
-constexpr double kConcurrentBatchPressure = 0.7;
+constexpr double kConcurrentBatchPressure = 0.5;
 constexpr Duration kCopyTimeout = 5s;
 constexpr Duration kSuspicionDelay = 30ms;
 constexpr Duration kSpareZoneTimeout = 60ms;
@@ -248,7 +250,10 @@ bool SurvivorWriter::has_suspected_target(const StreamKey& key) const {
 
 size_t SurvivorWriter::get_stream_limit() const {
   if (context_.space.get_headroom().gc_segment_count == 0) return 1;
-  return std::clamp<size_t>(context_.range.get_segments().size() / kSegmentsPerStream, 1, kMaxStreamCount);
+  const pb::ClusterSpace& cluster = context_.space.get_cluster_space();
+  const size_t slot_limit = cluster.active_zone_limit() / std::max(cluster.range_count(), 1U) / kReplicaCount / 2;
+  const size_t max_count = std::max(kUsualStreamCount, std::min(main_triple_count_ + 1, slot_limit));
+  return std::clamp<size_t>(context_.range.get_segments().size() / kSegmentsPerStream, 1, max_count);
 }
 
 std::shared_ptr<SurvivorWriter::Stream> SurvivorWriter::find_stream(const StreamKey& key) const {

@@ -35,6 +35,8 @@ class SurvivorWriter {
   // Returns the free fraction of the stream that victims with `key` would fill first, or 0 if they would open one.
   double get_free_fraction(const StreamKey& key) const;
 
+  void set_main_triple_count(size_t count) { main_triple_count_ = count; }
+
   // Closes the streams that are mostly dead or have lost the health of a replica.
   void close_unusable_streams();
   void close_stream(SegmentId segment_id);
@@ -66,6 +68,7 @@ class SurvivorWriter {
   std::map<StreamKey, std::shared_ptr<Stream>> streams_;
   std::set<StreamKey> opening_keys_;
   Condition stream_opened_;
+  size_t main_triple_count_ = 0;
   double network_budget_ = 0;  // In segments.
 };
 

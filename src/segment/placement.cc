@@ -26,8 +26,9 @@ constexpr double kLiveZonePrior = 16;
 constexpr double kSegmentsPerHome = 96;
 constexpr double kMinHomeCount = 9;
 constexpr size_t kMinInheritedSegmentCount = 24;  // Per triple.
-// The unit of HomeTriples::SurplusFunction is the largest of a fraction of the target's zones, a fraction of its free
-// zones, which the cluster map rounds, and a count. Standby segments delay the feedback, so a smaller one oscillates.
+// The unit of HomeTriples::SurplusFunction is the largest of a fraction of the target's zones, a fraction of the mean
+// free zones, which the cluster map rounds, and a count. Standby segments delay the feedback, so a smaller one
+// oscillates.
 constexpr double kSurplusUnitFraction = 0.005;
 constexpr double kSurplusUnitFreeFraction = 0.1;
 constexpr double kSurplusUnitZoneCount = 8;
@@ -265,10 +266,10 @@ Placement::Candidates Placement::choose_home_triple(const Candidates& candidates
   const auto get_surplus = [&](uint32_t target_id) -> std::optional<double> {
     const Candidate* candidate = find_candidate(candidates, target_id);
     if (candidate == nullptr) return std::nullopt;
-    return candidate->free_surplus /
-           std::max(kSurplusUnitFraction,
-                    std::max(kSurplusUnitZoneCount, kSurplusUnitFreeFraction * candidate->free_zone_count) /
-                        candidate->total_zone_count);
+    const double capacity = candidate->total_zone_count;
+    const double mean_free_fraction = (candidate->free_zone_count / capacity) - candidate->free_surplus;
+    return candidate->free_surplus / std::max({kSurplusUnitFraction, kSurplusUnitFreeFraction * mean_free_fraction,
+                                               kSurplusUnitZoneCount / capacity});
   };
   const auto propose_triples = [&] {
     // Not the emptiest of all targets, because many ranges would adopt it at once.

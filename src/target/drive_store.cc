@@ -100,7 +100,7 @@ DriveStore::AllocationScore DriveStore::get_allocation_score(WriteKind kind) con
                              scheduler_.get_write_latency() < kSlowWriteLatency;
   const bool has_spare_slot = allocator_.get_free_slot_count() + finishing_zone_count_ > 1;
   // A log replica is written after the standbys that precede it. Any other is written at once.
-  const double claimed_zone_count = kind == WriteKind::kLog ? pending_replica_count_ : pending_replica_count_ / 8.0;
+  const double claimed_zone_count = pending_other_count_ + (pending_log_count_ / (kind == WriteKind::kLog ? 1.0 : 8.0));
   const double unclaimed_zone_count = get_free_zone_count() - claimed_zone_count;
   return {get_free_zone_count() > 0, is_responsive, has_spare_slot, unclaimed_zone_count / get_geometry().zone_count};
 }
@@ -120,7 +120,7 @@ pb::ReplicaLoss DriveStore::get_replica_loss(uint64_t replica_id, uint64_t boot_
 void DriveStore::add_replica(const pb::ReplicaHeader& header) {
   insert_replica(header, context_.boot_id);
   ++unbound_replica_count_;
-  ++pending_replica_count_;
+  ++get_pending_count(header);
 }
 
 std::shared_ptr<StoredReplica> DriveStore::insert_replica(const pb::ReplicaHeader& header, uint64_t boot_id) {
@@ -183,7 +183,7 @@ Task<Result<void>> DriveStore::bind_zone(std::shared_ptr<StoredReplica> replica)
   if (replica->is_sealed) {
     start_finishing(replica);
   } else {
-    --pending_replica_count_;
+    --get_pending_count(replica->header);
     open_replicas_[replica->header.replica_id()] = replica;
   }
   co_return {};
@@ -230,7 +230,7 @@ void DriveStore::seal_replica(std::shared_ptr<StoredReplica> replica) {
     open_replicas_.erase(replica->header.replica_id());
     start_finishing(std::move(replica));
   } else {
-    --pending_replica_count_;
+    --get_pending_count(replica->header);
   }
 }
 

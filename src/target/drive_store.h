@@ -86,6 +86,9 @@ class DriveStore {
 
  private:
   std::shared_ptr<StoredReplica> insert_replica(const pb::ReplicaHeader& header, uint64_t boot_id);
+  uint32_t& get_pending_count(const pb::ReplicaHeader& header) {
+    return get_write_kind(header) == WriteKind::kLog ? pending_log_count_ : pending_other_count_;
+  }
   void attach_zone(StoredReplica& replica, ZoneId zone_id, ReplicaZone::Origin origin);
   Task<Result<void>> bind_zone(std::shared_ptr<StoredReplica> replica);
   Task<Result<void>> wait_for_slot(std::shared_ptr<StoredReplica> replica);
@@ -107,7 +110,9 @@ class DriveStore {
   absl::flat_hash_map<uint64_t, std::shared_ptr<StoredReplica>> replica_index_;  // The same entries, for lookups.
   ReplicaMap open_replicas_;                                                     // Unsealed, with a zone.
   uint32_t unbound_replica_count_ = 0;
-  uint32_t pending_replica_count_ = 0;  // Unsealed, without a zone.
+  // Of the replicas that are unsealed and have no zone yet.
+  uint32_t pending_log_count_ = 0;
+  uint32_t pending_other_count_ = 0;
   uint32_t finishing_zone_count_ = 0;
   uint64_t in_flight_append_bytes_ = 0;
   Semaphore copy_batch_slots_{8};

@@ -10,7 +10,6 @@ namespace {
 constexpr uint64_t kSmallObjectSize = 31'000;
 constexpr uint64_t kLargeObjectSize = 3 << 20;
 constexpr uint64_t kLargeObjectCount = 4;
-constexpr double kFillFraction = 0.8;
 constexpr Duration kSmallPutInterval = 5ms;
 constexpr Duration kLargePutInterval = 2s;
 constexpr Duration kDriveLatency = 2ms;
@@ -42,7 +41,9 @@ struct Fault {
   // Starts the fault if `is_active`, and otherwise ends it.
   void (*set_state)(SimulatedCluster& cluster, bool is_active);
   Duration duration = kFaultDuration;
-  bool stops_writes = false;  // The failure model promises no writes until it ends.
+  bool stops_writes = false;   // The failure model promises no writes until it ends.
+  double fill_fraction = 0.8;  // Zones hold 16 objects and 5% unusable space, so 0.8 fills 85% of the zones.
+  bool erases_drives = false;  // Of the targets that it stops.
 };
 
 // Overwrites at a constant rate, which uses the free zones above the reserve in about two seconds.
@@ -72,8 +73,8 @@ class HighFillFaultTest : public testing::TestWithParam<Fault>, public TestHarne
   }
 
   Task<> fill_cluster() {
-    auto object_limit =
-        static_cast<uint64_t>(kFillFraction * static_cast<double>(make_config().get_usable_bytes()) / kSmallObjectSize);
+    auto object_limit = static_cast<uint64_t>(GetParam().fill_fraction *
+                                              static_cast<double>(make_config().get_usable_bytes()) / kSmallObjectSize);
     TaskScope writers;
     for (int count = 0; count < 16; ++count) {
       writers.spawn([&]() -> Task<> {
@@ -97,6 +98,13 @@ class HighFillFaultTest : public testing::TestWithParam<Fault>, public TestHarne
     co_await puts.join_tasks();
   }
 
+  void erase_stopped_targets() {
+    for (Node* target : cluster.get_nodes(Role::kTarget)) {
+      if (target->process.is_running()) continue;
+      for (SimulatedMedia& drive : target->drives) durability.replace_drive(drive, [&] { drive.wipe_content(); });
+    }
+  }
+
   uint64_t object_count = 0;
   Duration outage_end_time{};
   Duration longest_wait{};
@@ -112,6 +120,7 @@ TEST_P(HighFillFaultTest, NoWriteWaitsLongerThanTenSeconds) {
   simulator.schedule_event(kWarmupDuration, [&] {
     if (fault.stops_writes) outage_end_time = simulator.get_time() + fault.duration;
     fault.set_state(cluster, true);
+    if (fault.erases_drives) erase_stopped_targets();
   });
   simulator.schedule_event(kWarmupDuration + fault.duration, [&] { fault.set_state(cluster, false); });
   run_task(overwrite_objects(kWarmupDuration + fault.duration + kRecoveryDuration));
@@ -174,17 +183,19 @@ void remove_etcd_quorum(SimulatedCluster& cluster, bool is_active) {
   cluster.get_coordinator_store().has_quorum = !is_active;
 }
 
-INSTANTIATE_TEST_SUITE_P(Faults, HighFillFaultTest,
-                         testing::Values(Fault{"PausedNodeOfEachRole", pause_node_of_each_role},
-                                         Fault{"SlowDrives", slow_drives},
-                                         Fault{"SlightlySlowDrives", slow_drives_slightly},
-                                         Fault{"PausedDrive", pause_drive},
-                                         Fault{"ModeratelySlowDrives", slow_drives_moderately},
-                                         Fault{"PausedFailureDomain", pause_failure_domain, 30s},
-                                         Fault{"PowerLossOfFourNodes", power_off_four_nodes, 12s},
-                                         Fault{"PowerLossOfAllNodes", power_off_all_nodes, 3s, true},
-                                         Fault{"NoEtcdQuorum", remove_etcd_quorum, 8s, true}),
-                         [](const auto& test) { return test.param.name; });
+INSTANTIATE_TEST_SUITE_P(
+    Faults, HighFillFaultTest,
+    testing::Values(
+        Fault{"PausedNodeOfEachRole", pause_node_of_each_role}, Fault{"SlowDrives", slow_drives},
+        Fault{"SlightlySlowDrives", slow_drives_slightly}, Fault{"PausedDrive", pause_drive},
+        Fault{.name = "ModeratelySlowDrives", .set_state = slow_drives_moderately, .fill_fraction = 0.83},
+        Fault{"PausedFailureDomain", pause_failure_domain, 30s},
+        Fault{"PowerLossOfFourNodes", power_off_four_nodes, 12s},
+        Fault{"PowerLossOfAllNodes", power_off_all_nodes, 3s, true},
+        Fault{"PowerLossOfAllNodesAt83Percent", power_off_all_nodes, 7s, true, 0.83},
+        Fault{.name = "TwoDestroyedTargets", .set_state = power_off_four_nodes, .duration = 30s, .erases_drives = true},
+        Fault{"NoEtcdQuorum", remove_etcd_quorum, 8s, true}),
+    [](const auto& test) { return test.param.name; });
 
 }  // namespace
 }  // namespace zonestore::simulation

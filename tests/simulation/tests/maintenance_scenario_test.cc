@@ -113,7 +113,10 @@ TEST_F(MaintenanceScenarioTest, LocateListsTheOriginOfADeferredReplica) {
 TEST_F(MaintenanceScenarioTest, DataMovedDuringOutageSurvivesLossOfBothNewCopies) {
   Node& returning = overwrite_without_one_target(0.1);
   std::vector<Node*> targets;
-  for (uint64_t index = 0; targets.size() != 2; ++index) targets = locate_first_segment(make_name(index));
+  for (uint64_t index = 0; targets.size() != 2; ++index) {
+    ASSERT_TRUE(index < object_count && !simulator.get_violation());
+    targets = locate_first_segment(make_name(index));
+  }
   for (Node* target : targets) {
     target->process.crash_process();
     for (SimulatedMedia& drive : target->drives) durability.replace_drive(drive, [&] { drive.wipe_content(); });

@@ -68,6 +68,22 @@ TEST_F(PlacementTest, RangeUsesFiveTriplesOfEightTargets) {
   expect_even_fill(0.75, 0.005);
 }
 
+TEST_F(PlacementTest, SmallRangesUseFewTriplesAndTogetherFillEvenly) {
+  constexpr size_t kRangeCount = 60;
+  add_domains(std::vector<size_t>(8, 15));
+  placement.set_range_count(kRangeCount);
+  std::vector<PlacementState> states(kRangeCount);
+  std::vector<std::set<TargetTriple>> triples(kRangeCount);
+  for (size_t count = 0; count < 36'000; ++count) {
+    std::swap(state, states[count % kRangeCount]);
+    triples[count % kRangeCount].merge(place_segments(1, placement));
+    std::swap(state, states[count % kRangeCount]);
+  }
+  // A layer has 40 triples.
+  EXPECT_THAT(triples, testing::Each(testing::SizeIs(testing::Le(16))));
+  expect_even_fill(0.9, 0.05);
+}
+
 TEST_F(PlacementTest, FillsUnequalDomainsEvenly) {
   add_domains({5, 4, 3, 2, 1, 1});
   place_segments(4800, placement);
