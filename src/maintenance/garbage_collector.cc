@@ -32,8 +32,9 @@ constexpr double kGroupScoreRange = 1.6 * kScorePerDoubling;
 // A group prefers to end near the end of a survivor segment: leaving one empty costs as much as this many victims gain.
 constexpr double kOpenSpacePenalty = 6;
 constexpr double kUtilizationError = 0.04;
-constexpr double kGroupSpareZoneShare = 0.9;      // Other ranges use the same spare zones.
-constexpr double kZoneBudgetFactor = 2;           // The groups of all ranges do not peak at the same time.
+constexpr double kGroupSpareZoneShare = 0.9;  // Other ranges use the same spare zones.
+constexpr double kZoneBudgetFactor = 2;       // The groups of all ranges do not peak at the same time.
+constexpr uint64_t kMaxBudgetFactor = 3;
 constexpr uint64_t kMaxGroupRecordCount = 65536;  // Bounds the memory of an evacuation.
 
 }  // namespace
@@ -182,10 +183,17 @@ double GarbageCollector::get_utilization(const pb::Segment& segment, const PeerU
   return zone_count == 0 ? 1 : utilization * copy_count / static_cast<double>(zone_count);
 }
 
+// Headroom::gc_segment_count, raised for a range that is the primary of more than its share of the garbage.
+size_t GarbageCollector::get_segment_budget() const {
+  const pb::ClusterSpace& cluster = context_.space.get_cluster_space();
+  const uint64_t mean_bytes = cluster.gc().reclaimable_bytes() / std::max(cluster.range_count(), 1U);
+  const uint64_t factor = mean_bytes == 0 ? 1 : summary_.reclaimable_bytes() / mean_bytes;
+  return context_.space.get_headroom().gc_segment_count * std::clamp<uint64_t>(factor, 1, kMaxBudgetFactor);
+}
+
 void GarbageCollector::start_evacuations() {
   // Each evacuation may take a segment from the reserve before it frees one.
-  const size_t limit =
-      std::clamp<size_t>(context_.space.get_headroom().gc_segment_count, 1, context_.config.max_concurrent_evacuations);
+  const size_t limit = std::clamp<size_t>(get_segment_budget(), 1, context_.config.max_concurrent_evacuations);
   const auto start_evacuation = [&](Group group) {
     ++evacuation_count_;
     pending_zone_count_ += group.zone_count;
@@ -268,9 +276,9 @@ GarbageCollector::Group GarbageCollector::choose_group(const Candidate& leader) 
   std::vector<Candidate>& candidates = group_candidates_[leader.key];
   std::ranges::sort(candidates, std::greater(), &Candidate::score);
 
-  const double max_zone_count = std::min(
-      kGroupSpareZoneShare * count_spare_zones(context_.space, leader.key),
-      (kZoneBudgetFactor * static_cast<double>(context_.space.get_headroom().gc_segment_count)) - pending_zone_count_);
+  const double max_zone_count =
+      std::min(kGroupSpareZoneShare * count_spare_zones(context_.space, leader.key),
+               (kZoneBudgetFactor * static_cast<double>(get_segment_budget())) - pending_zone_count_);
   double zone_count = leader.utilization;
   uint64_t record_count = context_.find_segment(leader.segment_id)->record_limit();
   const double free_fraction = writer_.get_free_fraction(leader.key);

@@ -60,6 +60,7 @@ class GarbageCollector {
   Task<> refresh_candidates();
   void evaluate_segment(const pb::Segment& segment, ScanResult& scan);
   double get_utilization(const pb::Segment& segment, const PeerUsage& peers) const;
+  size_t get_segment_budget() const;
   void start_evacuations();
   bool is_groupable(const pb::Segment& segment) const;
   bool is_available(SegmentId segment_id) const;

@@ -18,7 +18,7 @@ struct MaintenanceConfig {
   VictimPolicy victim_policy = VictimPolicy::kCostBenefit;
   // GC copies while a target has less than this fraction of its zones free above the level at which writes slow down.
   double gc_free_fraction = 0.015;
-  size_t max_concurrent_evacuations = 4;  // Per range. Each needs more pressure than the previous one.
+  size_t max_concurrent_evacuations = 8;  // Per range. Each needs more pressure than the previous one.
   // One evacuation sorts the survivors of up to this many victims together.
   size_t max_group_size = 8;
   // The period of the scans of a range's segment table while nothing is urgent.

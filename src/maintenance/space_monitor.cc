@@ -113,27 +113,34 @@ SpaceMonitor::TargetSpace SpaceMonitor::get_target_space(uint32_t target_id) {
 }
 
 SpaceMonitor::TargetSpace SpaceMonitor::compute_target_space(const TargetInfo& target, const Watermarks& watermarks,
-                                                             double free_zone_count) const {
+                                                             double free_zone_count) {
   const TimePoint now = services_.runtime.get_time();
   // The view learns of a failure seconds later. A target that answers probes is suspected only briefly.
-  const bool is_silent = services_.targets.is_suspected(target.target_id) &&
-                         now - services_.targets.get_last_reply_time(target.target_id) > kSilenceTimeout;
-  const auto late = late_copies_.find(target.target_id);
+  TargetHistory& history = histories_[target.target_id];
+  if (!services_.targets.is_suspected(target.target_id)) {
+    history.suspicion_time.reset();
+  } else if (!history.suspicion_time) {
+    history.suspicion_time = now;
+  }
+  const bool is_silent =
+      history.suspicion_time &&
+      now - std::max(*history.suspicion_time, services_.targets.get_last_reply_time(target.target_id)) >
+          kSilenceTimeout;
   return {.pressure =
               std::clamp((watermarks.collect - free_zone_count) / (watermarks.collect - watermarks.reserve), 0.0, 1.0),
           .spare_zone_count =
               std::max(0.0, free_zone_count - std::max<double>(kMinFreeZoneCount + 1, watermarks.reserve / 2)),
-          .accepts_copies = !is_silent && (late == late_copies_.end() || now >= late->second.exclusion_end_time),
+          .accepts_copies = !is_silent && now >= history.exclusion_end_time,
           .is_above_throttle = free_zone_count > watermarks.throttle};
 }
 
 void SpaceMonitor::record_copy(uint32_t target_id, bool is_late) {
+  TargetHistory& history = histories_[target_id];
   if (!is_late) {
-    if (late_copies_.contains(target_id)) late_copies_[target_id].count = 0;
-  } else if (++late_copies_[target_id].count >= kMaxLateCopyCount &&
-             get_headroom().get_pressure() > kLateCopyPressure) {
+    history.late_copy_count = 0;
+  } else if (++history.late_copy_count >= kMaxLateCopyCount && get_headroom().get_pressure() > kLateCopyPressure) {
     ZS_PROBE("gc.late_target_excluded");
-    late_copies_[target_id].exclusion_end_time = services_.runtime.get_time() + kExclusionDuration;
+    history.exclusion_end_time = services_.runtime.get_time() + kExclusionDuration;
   }
 }
 

@@ -67,21 +67,21 @@ class SpaceMonitor {
     bool accepts_copies = false;
     bool is_above_throttle = false;
   };
-  struct LateCopies {
-    int count = 0;  // Consecutive ones.
+  struct TargetHistory {
+    std::optional<TimePoint> suspicion_time;
+    int late_copy_count = 0;  // Consecutive ones.
     TimePoint exclusion_end_time;
   };
 
   TargetSpace get_target_space(uint32_t target_id);
-  TargetSpace compute_target_space(const TargetInfo& target, const Watermarks& watermarks,
-                                   double free_zone_count) const;
+  TargetSpace compute_target_space(const TargetInfo& target, const Watermarks& watermarks, double free_zone_count);
 
   SegmentServices& services_;
   const MaintenanceConfig& config_;
   pb::ClusterSpace cluster_space_;
   double placeable_segment_count_ = 0;
   bool can_collect_ = true;
-  std::map<uint32_t, LateCopies> late_copies_;
+  boost::unordered_flat_map<uint32_t, TargetHistory> histories_;
   Headroom headroom_;
   boost::unordered_flat_map<uint32_t, TargetSpace> target_spaces_;  // Computed with headroom_.
   TimePoint headroom_expiry_time_;

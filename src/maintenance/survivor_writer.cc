@@ -357,6 +357,11 @@ Task<Result<void>> SurvivorWriter::copy_to_replicas(Batch* batch) {
   }
   for (auto& reply : co_await when_all(std::move(calls))) ZS_CO_TRY(std::move(reply));
   for (const auto& [target_id, duration] : durations) {
+    const auto is_local = [&](const pb::CopyRecordsRequest::Source& source) {
+      return std::ranges::count(source.replicas(), target_id, &pb::Replica::target_id) > 0;
+    };
+    // A remote copy is expected to take longer.
+    if (!std::ranges::all_of(batch->request.sources(), is_local)) continue;
     const Duration second_longest = durations[std::max<size_t>(durations.size(), 2) - 2].second;
     context_.space.record_copy(target_id, duration > kLateCopyDelay + (kLateCopyFactor * second_longest));
   }

@@ -136,6 +136,7 @@ TEST_F(WriteThrottleTest, NeedsFreeZonesInThreeDomains) {
 
 TEST_F(WriteThrottleTest, TwoDomainsAreUnavailableNotFull) {
   for (uint32_t target_id = 3; target_id <= kTargetCount; ++target_id) view.edit_target(target_id).is_up = false;
+  runtime.run_for(10ms);
   EXPECT_TRUE(has_error(admit_write(), ErrorCode::kUnavailable));
 }
 
