@@ -9,6 +9,9 @@ namespace {
 
 // After this long without a commit, new mutations are refused, so that their outcome is known.
 constexpr Duration kMaxLogStall = 2s;
+// The records of one request commit together, so they must fit in the free zones of a full cluster. LifecycleWorker
+// aborts the other uploads of a deleted bucket.
+constexpr size_t kMaxForgottenUploadCount = 64;
 
 // These errors say nothing about the range's objects.
 bool is_retryable(ErrorCode code) {
@@ -145,7 +148,7 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::forget_bucket(const pb::R
       pb::LogRecord& record = writes.emplace_back().record;
       record.mutable_key()->assign(key);
       *record.add_drop_streams() = upload.id();
-      return true;
+      return writes.size() <= kMaxForgottenUploadCount;
     });
   }));
   if (get_object_key(request.key()).empty()) {
