@@ -19,7 +19,7 @@ constexpr Duration kMaxRetryDelay = 100ms;
 // Refusing at once would let clients that retry without a delay use up the CPU.
 constexpr int kMaxQueuedIntervalCount = 2;
 // None is refused while the thread has at most its share of this many requests in progress, or at most the minimum.
-constexpr uint32_t kGuaranteedRequestCount = 512;
+constexpr uint32_t kGuaranteedRequestCount = 1024;
 constexpr uint32_t kMinGuaranteedRequestsPerThread = 64;
 
 bool did_not_execute(const Error& error) {
