@@ -18,6 +18,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | Requests | [io-layer.md](io-layer.md) | The event loop, sockets and TLS |
 | | [baseline.md](baseline.md) | The first figures, and the gain since the tag `baseline` |
 | | [hot-path.md](hot-path.md) | CPU per request, and the gain of each change |
+| | [overload.md](overload.md) | Load shedding, TLS reconnects and stalled readers |
 | | [s3-front-end.md](s3-front-end.md) | Slow clients, credentials, conformance and pipelined PUTs |
 | Testing | [simulation.md](simulation.md) | The simulator, and the bugs that it found |
 | | [planted-bugs.md](planted-bugs.md) | Whether the simulator detects known bugs |

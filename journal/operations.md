@@ -32,3 +32,10 @@ been the leader. The procedure now waits for a leader first.
 
 The first generator overwrote one object beside a growing trip until GC had copied 1 MiB. That took 5 minutes and gave
 955 KB. Deleting large objects between small appends, and stopping at GC's first copy, takes 22 s and gives 429 KB.
+
+## The units under systemd
+
+The tests run each unit's command, not systemd. So the .deb was installed once in a new Debian 12 root and booted with
+`systemd-nspawn`. `systemd-analyze verify` reported nothing. Under `fleet` at 100 appends/s, a reload of all units, a
+restart of the gateway (0.5 s) and SIGKILL of each role gave no error, and systemd restarted each. Removing the package
+stopped and disabled them. No change was needed.

@@ -22,6 +22,10 @@ revocation needs only the id and can be pruned later. Added keys are derived fro
 under it was considered, and would protect no more. Signing keys are cached in a small direct-mapped table, since a miss
 costs only five HMACs. None of these alternatives was measured.
 
+Only an appended object's deletion used to be remembered, so a PUT before or after the deletion let a vehicle's late retry
+recreate the trip. Remembering every deletion would keep 3.5 billion entries at 40,000 deletes per second. Instead an
+object inherits one flag from the trip or the deletion that it replaces, which costs a new key a second index lookup.
+
 ## Unknown subresources
 
 A list of unimplemented subresources would go stale, and an unlisted one turns `DELETE /bucket?feature` into
@@ -59,6 +63,29 @@ suite; Amazon S3's own answers were not checked. These still differ:
 | Two lifecycle filters with several conditions and no `And`; five for Ceph's unordered listing and usage | The suite marks them as failing on Amazon S3 |
 | Non-ASCII metadata; a key with a C1 control character | Both are stored as sent. The suite marks them as failing on Ceph |
 | Two that expect a part's ETag from GET with `partNumber` | Later versions of the suite reportedly expect the object's ETag |
+
+A second reading, of a later version, covered multipart uploads, copies, checksums, object attributes, conditional
+requests, CORS, atomicity and most of `test_headers.py`, and about 50 doubtful requests were tried with boto3. It found
+no new difference outside ACL and SigV2 cases. Comparing the handlers with S3 found two that the suite does not test: a
+full-object checksum got `BadDigest` if the parts had none, and copies and completions lacked `x-amz-expiration`.
+
+Form uploads were not built. The suite's cases sign the policy with SigV2 or upload anonymously, so a SigV4
+implementation would still fail them, and it would parse request bodies before authentication.
+
+## CPU per request
+
+Shares of one gateway thread's samples, with all ranges local and the access log on. One profile each:
+
+| | HEAD | 4 KiB GET | `fleet` |
+| --- | --- | --- | --- |
+| Kernel | 46% | 39% | 45% |
+| SigV4, without the SHA-256 in libcrypto | 3.0% | 2.2% | 1.2% |
+| Parsing the head and the target | 2.8% | 2.1% | 1.2% |
+| Common response headers and the response head | 2.3% | 2.2% | 1.1% |
+| Access log | 2.2% | 1.7% | 0.8% |
+
+Caching the peer address removed a system call per logged request. Copying unescaped text in runs took percent-encoding
+and decoding from 1.3% to 0.7% of a HEAD. No other front-end function reaches 2%.
 
 ## Work before authentication
 
@@ -114,5 +141,6 @@ over a million of them blocked the owner's thread. It now continues in a new req
 | One scan per range | 61 to 83 ms | 55 ms |
 | Bounded scans (chosen) | 150 ms | 7 ms |
 
-The LIST is still linear in the day's deletions, and so is DeleteBucket's check, which is not bounded. Keeping deletion
-times in an index section of their own would remove both; that was not built.
+The LIST is still linear in the day's deletions, and so is DeleteBucket's check, which continues in the same way at the
+cost of one log record per request. Keeping deletion times in an index section of their own would remove both; that was
+not built.

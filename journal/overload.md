@@ -1,0 +1,98 @@
+# Overload
+
+All figures are from 2 gateways of 3 threads and 6 targets on 8 cores, with clients on 4 more, on a host whose other
+cores were busy. Sequential runs varied by about 20%.
+
+## Timeouts instead of 503
+
+At twice the capacity, clients with a 0.5 s timeout never saw a 503. The guess was that requests waited in socket buffers,
+ahead of admission. It was wrong for `fleet`: HEAD took 25 ms while appends took 900. Writes waited for their owner's
+window, which was treated like a failover and held for 4 s, and then up to 1 s in the write throttle.
+
+| Option | Decision |
+| --- | --- |
+| A lower limit on requests per thread | Not built: requests held during a failover would use it up and block healthy ranges |
+| Refuse at the owner, by the throttle's delay | Not built: the payload has already been forwarded |
+| Refuse on arrival when the queue is long | Not built: a client that retries at once would resend 64 KiB continuously |
+| Refuse after 200 ms in the window's queue, counting only time in which the owner served others; shrink the window while latency exceeds 100 ms | Chosen. The two parts were not measured apart |
+
+`bench/compare overload`, 16,000 appends/s offered with up to 4,096 in flight:
+
+| Version | Goodput / closed loop | 503s | Timeouts | Longest wait | Gateway memory |
+| --- | --- | --- | --- | --- | --- |
+| Before | 106% | 0 | 26,133 | 3.5 s | 254 MiB |
+| After | 110% | 78,392 | 145 | 3.2 s | 403 MiB |
+| Before | 105% | 0 | 29,587 | 3.5 s | 389 MiB |
+| After | 116% | 65,346 | 1,597 | 3.5 s | 883 MiB |
+| Before | 95% | 0 | 28,720 | 4.2 s | 250 MiB |
+| After | 109% | 63,295 | 608 | 2.8 s | 874 MiB |
+
+The longest wait includes retries, so refusing does not shorten it. Memory rose, probably because requests are now read
+instead of timing out. The last two "After" runs include unrelated changes to GC and buffers; their memory was 330 MiB
+before the overload, and constant during it.
+
+### When the event loop is the bottleneck
+
+With appends alone the backlog is in the kernel. An eventfd that queues behind the clients in epoll measures it. At 40,000
+appends/s offered on 8,192 connections, nearly three times the capacity, that is only a partial remedy:
+
+| Requests ahead before refusing | Delay before the 503 | Listener prioritized | Goodput / closed loop | 503s | Timeouts |
+| --- | --- | --- | --- | --- | --- |
+| 512 (chosen) | None | No | 88% | 40,163 | 28,713 |
+| 512 | None | Yes | 82% | 40,255 | 22,778 |
+| 256 | None | Yes | 81% | 45,583 | 21,041 |
+| 256 | 200 ms | Yes | 85% | 31,274 | 25,842 |
+| 128 | None | Yes | 90% | 48,240 | 19,415 |
+| 128 | 200 ms | Yes | 93% | 40,564 | 21,455 |
+
+Each is one run, and none is clearly better. A new connection needs two or three passes through epoll's queue, which
+probably explains the timeouts. In two other runs goodput was near zero for 2 to 3 s while the connections opened; the
+cause was not found. In a run on a slower host the windows shrank and took over, with 913 timeouts. A lower target
+latency might therefore help, but would limit slow drives; it was not tried.
+
+On a single thread, a closed `fleet` loop of 256 appends got no 503. One of 512, with its reads and deletes on top, got
+1,836 in 6 s.
+
+## TLS reconnects
+
+Pacing the start of handshakes ([io-layer.md](io-layer.md)) left 64 ClientHellos in one iteration. Now the step that
+answers one waits in a queue, and runs alone or for a quarter of the iteration. Worker threads would isolate the loop
+completely, and were not built. 15,000 prepared ClientHellos to one gateway, beside 100 vehicles that send 500 appends/s:
+
+| Key exchange | Version | Failovers | Vehicles' p99 | Longest wait | CPU per ClientHello |
+| --- | --- | --- | --- | --- | --- |
+| P-384 | Before | 4 | 7,078 ms | 9,815 ms | 3.7 ms |
+| | Queue | 0 | 68 ms | 149 ms | 3.5 ms |
+| | Queue, descriptor table | 0 | 29 ms | 148 ms | 2.9 ms |
+| P-256 | Before | 0 | 664 ms | 1,339 ms | 0.58 ms |
+| | Queue | 0 | 50 ms | 139 ms | 0.46 ms |
+| | Queue, descriptor table | 0 | 7 ms | 33 ms | 0.49 ms |
+
+- **The cost is the group.** The host's OpenSSL configuration prefers P-384, for which OpenSSL 3.0 has only generic
+  arithmetic. That is the operator's policy, so ZoneStore does not override it. With P-384, three threads answered only
+  7,000 to 9,000 within the 10 s limit.
+- Each handshake also searched the trust store's directory for issuers. The "Queue" rows include that fix.
+- **Descriptor table.** A stall of 120 to 165 ms preceded the handshakes. In a process with threads, doubling the table
+  waits for an RCU grace period. It is now grown at startup.
+
+`bench/compare tls-reconnects` with 7,500 vehicles had no failover, but took 25 s with 3,995 retries. The generator used
+47 s of CPU on its four cores, so its own P-384 handshakes probably set that time.
+
+## Stalled readers
+
+The `connections` row mixed three causes. Appends at 3,000/s to one gateway, one run of 5 s each:
+
+| Clients | p99 | Resident memory of the gateways |
+| --- | --- | --- |
+| 500 vehicles | 8.8 ms | 86 MiB |
+| 15,000 vehicles | 12.0 ms | 116 MiB |
+| 500 and 100 slow senders | 7.6 ms | 114 MiB |
+| 500 and 100 stalled readers | 80 ms | 405 MiB |
+| The same with `TCP_NOTSENT_LOWAT` of 128 KiB (chosen) | 19 ms | 140 MiB |
+
+Read-ahead grows with the bytes that a client has accepted, but the kernel accepted 4 MiB for a client that read nothing.
+One stream's trip read was not slower with the limit: 2.3 and 2.4 GB/s against 1.8 and 2.0.
+
+Later runs of 10 s on a quieter host gave a p99 of 1.36 ms for 500 vehicles, 1.47 for 15,000, 1.34 with slow senders and
+2.05 with stalled readers, which all start in the first second. All three together gave 3.9 and 5.0 ms against 1.1, so
+the target of 1.2 times is still missed, and the parts do not explain the whole.
