@@ -146,3 +146,10 @@ At 9538848, three seeds failed, all in or after a rebuild of etcd.
 - **5182** failed only with the fix for 67161: the rebuild refused, because the reachable log ended below a committed LSN.
 
 [etcd-rebuild.md](etcd-rebuild.md#epochs-that-the-zones-do-not-record) has the causes and the fixes.
+
+## Focused runs
+
+`--rebuilds` and `--full` make every run do what about one in seven does. Minutes after GC began to defer third copies, 1,000 such
+seeds found two bugs in it: a range adopted the repaired replicas of a victim while its survivors inherited the old origins, which
+left two copies (304485), and a survivor segment stayed open and unrepaired (304477). A third option, with eager GC and more slow
+drives, was tried and dropped: it gave 1.4 times as many moves, and fewer repairs and adoptions.

@@ -40,9 +40,13 @@ ReplacementPlan plan_replacements(std::span<const ReplicaCondition> conditions) 
   append_matches(plan.replaced_indexes, [&](ReplicaCondition replica) {
     return replica.state == ReplicaState::kDraining && is_intact(replica);
   });
+  const auto has_unknown_domain = [](ReplicaCondition replica) { return replica.failure_domain == std::string_view(); };
   // Moving a readable replica into the unknown failure domain of another would leave fewer domains than before.
-  if (plan.intact_count > 0 && std::ranges::count(replicas, std::string_view(), &ReplicaCondition::failure_domain) > 0)
-    boost::remove_erase_if(plan.replaced_indexes, [&](int index) { return is_readable(replicas[index]); });
+  if (plan.intact_count > 0 && std::ranges::any_of(replicas, has_unknown_domain)) {
+    boost::remove_erase_if(plan.replaced_indexes, [&](int index) {
+      return is_readable(replicas[index]) && !has_unknown_domain(replicas[index]);
+    });
+  }
   return plan;
 }
 

@@ -32,6 +32,8 @@ TEST(ReplacementPlanTest, KeepsReadableReplicasWhileAFailureDomainIsUnknown) {
   EXPECT_THAT(plan_replacements(std::array{unknown, kDraining, kIntact}).replaced_indexes, IsEmpty());
   unknown.state = ReplicaState::kLost;
   EXPECT_THAT(plan_replacements(std::array{kDraining, unknown, kIntact}).replaced_indexes, ElementsAre(1));
+  const ReplicaCondition deferred{.is_defective = true, .failure_domain = ""};
+  EXPECT_THAT(plan_replacements(std::array{kDraining, deferred, kIntact}).replaced_indexes, ElementsAre(1));
 }
 
 TEST(ReplacementPlanTest, ReplacesTheSecondReplicaInAFailureDomain) {
