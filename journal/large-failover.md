@@ -69,6 +69,15 @@ and took 0.98 s, with a longest append of 1.03 s. So the full tail leaves no mar
 its tails took 36 s, so age-based checkpoints and splits shortened them again. A second kill at 30 million had not ended when the machines
 were released.
 
+### Ranges assigned to the dead process
+
+The trial now fills the tails through the owner itself, which takes 12 to 18 s instead of up to 36. On a new set of machines, with
+two cores for etcd and the controller, a kill at 300 million took 0.76 s (longest append 0.90 s). Its log showed that 20 of the 32 ranges
+were assigned twice. The controller had seen some of the owner's eight threads refuse a connection, and gave their ranges to the
+others, because they ranked above the drained survivors. That cost 130 ms. One refusal now marks the whole process down, and an overdue
+thread ranks below a drained one. The next kill took 0.53 s (0.75 s), and a pause with a median tail of 7,500 records 1.60 s (1.74 s).
+These are single trials, and they differ by more than the 130 ms that the change explains.
+
 ## On one machine
 
 One 32-core machine ran the owner, 3 survivors of 4 threads, 12 targets with memory drives, and the client. **Other jobs kept its load
