@@ -92,6 +92,13 @@ A target that is missing at a rebuild is registered without its failure domain. 
 by one in that domain. It now replaces the unknown target's replica first. With two such targets a collision is still possible, so
 repair also replaces the second of two replicas in one domain.
 
+## A bucket that was observed but never acknowledged
+
+The manual allowed a rebuild to undo an interrupted CreateBucket, and random runs avoided bucket requests just before the loss of
+etcd. Seed 316558 hit the case anyway, because the periodic refresh had not yet recorded the bucket after a long failover. It also
+affected a client that retried the creation and was told that the bucket exists. Each thread now records or confirms the
+definition before its first answer that shows the bucket, other than an object.
+
 ## Silent targets after a restore
 
 The restore check gave up after 5 s, and a scenario showed that the range then served an old object and later reset the newer

@@ -39,6 +39,7 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::load_bucket(std::strin
   if (entry ? !is_hint : entry.error().code == ErrorCode::kNoSuchBucket)
     ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
   ZS_CO_TRY(entry);
+  if (!is_hint) ZS_CO_TRY(co_await ensure_recorded(entry->bucket));
   co_return entry->bucket;
 }
 
@@ -62,6 +63,9 @@ Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets(bool is_re
     const auto entry = entries_.find(bucket->name());
     if (entry != entries_.end() && entry->second.read_number < read_number) entries_.erase(entry);
   }
+  for (const pb::Bucket& bucket : buckets) {
+    if (!is_refresh) ZS_CO_TRY(co_await ensure_recorded(std::make_shared<pb::Bucket>(bucket)));
+  }
   co_return buckets;
 }
 
@@ -72,9 +76,10 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::create_bucket(std::str
   bucket.set_generation(1);
   bucket.set_created_ms(runtime_.get_unix_time_ms());
   Result<BucketPointer> created = co_await store_bucket(std::move(bucket), /*revision=*/0);
-  if (has_error(created, ErrorCode::kConflict))
-    co_return make_error(ErrorCode::kAlreadyExists, "bucket {} already exists", name);
-  co_return created;
+  if (!has_error(created, ErrorCode::kConflict)) co_return created;
+  const Result<BucketPointer> existing = co_await load_bucket(name);
+  if (!has_error(existing, ErrorCode::kNoSuchBucket)) ZS_CO_TRY(existing);
+  co_return make_error(ErrorCode::kAlreadyExists, "bucket {} already exists", name);
 }
 
 Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::update_settings(
@@ -128,11 +133,22 @@ Task<Result<void>> BucketCatalog::record_bucket(BucketPointer bucket) {
   request.set_key(make_index_key(bucket->bucket_id(), ""));
   request.set_bucket_generation(bucket->generation());
   *request.mutable_record_bucket() = *bucket;
-  ZS_CO_TRY(co_await ranges_.send_request(request, {}));
+  const Result<pb::RangeResponse> response = co_await ranges_.send_request(request, {});
+  // A deletion records the bucket before it closes any range.
+  if (!has_error(response, ErrorCode::kBucketClosed)) ZS_CO_TRY(response);
   if (const auto entry = entries_.find(bucket->name()); entry != entries_.end()) {
     entry->second.recorded_bucket_id = bucket->bucket_id();
   }
+  ZS_CO_TRY(response);
   co_return {};
+}
+
+Task<Result<void>> BucketCatalog::ensure_recorded(BucketPointer bucket) {
+  if (is_recorded(*bucket)) co_return {};
+  const Result<void> recorded = co_await record_bucket(bucket);
+  if (recorded || recorded.error().code == ErrorCode::kBucketClosed) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "cannot confirm that the drives record bucket {}: {}", bucket->name(),
+                       recorded.error().message);
 }
 
 Task<Result<int64_t>> BucketCatalog::commit_change(CoordinatorTransaction transaction) {

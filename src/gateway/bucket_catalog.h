@@ -41,8 +41,11 @@ class BucketCatalog {
 
   // Logs the definition in the bucket's first range, from which etcd can be rebuilt.
   Task<Result<void>> record_bucket(BucketPointer bucket);
-  // True if this thread has done so.
+  // True if this thread knows that a definition of the bucket has been logged.
   bool is_recorded(const pb::Bucket& bucket) const;
+  // Precedes every answer that shows the bucket to exist, because its creation may have been interrupted.
+  // Errors: kUnavailable.
+  Task<Result<void>> ensure_recorded(BucketPointer bucket);
 
  private:
   struct Entry {

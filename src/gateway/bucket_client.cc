@@ -13,15 +13,11 @@ Task<Result<pb::RangeResponse>> BucketClient::send_request(std::string_view obje
     const BucketCatalog::BucketPointer bucket = bucket_;
     request.set_key(make_index_key(bucket->bucket_id(), object_key));
     request.set_bucket_generation(bucket->generation());
-    Result<pb::RangeResponse> response;
-    // The creation of the bucket may have been interrupted, and an object must not outlast its bucket's definition.
-    if ((request.has_write() || request.has_create_multipart()) && !catalog_->is_recorded(*bucket)) [[unlikely]] {
-      if (Result<void> recorded = co_await catalog_->record_bucket(bucket); !recorded) {
-        if (recorded.error().is_outcome_unknown()) recorded.error().code = ErrorCode::kUnavailable;
-        response = std::unexpected(recorded.error());
-      }
-    }
-    if (response) response = co_await ranges_->send_request(request, payload);
+    if (!request.has_read() && !catalog_->is_recorded(*bucket)) ZS_CO_TRY(co_await catalog_->ensure_recorded(bucket));
+    Result<pb::RangeResponse> response = co_await ranges_->send_request(request, payload);
+    // An object proves that its bucket is recorded, so reading one does not depend on the bucket's first range.
+    if (request.has_read() && has_error(response, ErrorCode::kNoSuchKey))
+      ZS_CO_TRY(co_await catalog_->ensure_recorded(bucket));
     is_bound_ |= response.has_value();
     if (!has_error(response, ErrorCode::kBucketClosed)) co_return response;
 

@@ -92,6 +92,39 @@ TEST_F(RebuildTest, DropsDefinitionOfBucketWhoseDeletionWasInterrupted) {
   EXPECT_THAT(expect_rebuild().bucket_names, testing::ElementsAre(kMainBucket));
 }
 
+class ObservedBucketTest : public RebuildTest {
+ protected:
+  // No periodic refresh records the bucket.
+  ObservedBucketTest() : RebuildTest({.gateway{.bucket_refresh_interval = 1h}}) {
+    TaskScope scope;
+    cluster.get_client_process().deliver_input([&] {
+      scope.spawn([&]() -> Task<> { co_await client.execute_bucket_request(kTemporaryBucket, RequestKind::kPut); });
+    });
+    simulator.run_until([&] { return !read_value(make_bucket_key(kTemporaryBucket)).empty(); }, 1s);
+    cluster.get_coordinator_store().has_quorum = false;
+    simulator.run_until([&] { return scope.empty(); }, 20s);
+    cluster.get_coordinator_store().has_quorum = true;
+  }
+
+  void expect_bucket_after_rebuild(const Response& observation) {
+    ASSERT_TRUE(observation.is_definite());
+    lose_coordinator();
+    EXPECT_THAT(expect_rebuild().bucket_names, testing::Contains(kTemporaryBucket));
+  }
+};
+
+TEST_F(ObservedBucketTest, ReturnsAfterNoSuchKey) {
+  expect_bucket_after_rebuild(run_task(client.get_object({kTemporaryBucket, "missing"})));
+}
+
+TEST_F(ObservedBucketTest, ReturnsAfterHeadBucket) {
+  expect_bucket_after_rebuild(run_task(client.execute_bucket_request(kTemporaryBucket, RequestKind::kRead)));
+}
+
+TEST_F(ObservedBucketTest, ReturnsAfterRepeatedCreation) {
+  expect_bucket_after_rebuild(run_task(client.execute_bucket_request(kTemporaryBucket, RequestKind::kPut)));
+}
+
 TEST_F(RebuildTest, RefusesThreeMissingTargetsAndAcceptsTwo) {
   append_chunks(3);
   const std::vector<Node*> targets = locate_trip();
