@@ -19,6 +19,8 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [baseline.md](baseline.md) | The first figures, and the gain since the tag `baseline` |
 | | [hot-path.md](hot-path.md) | CPU per request, and the gain of each change |
 | | [overload.md](overload.md) | Load shedding, TLS reconnects and stalled readers |
+| | [read-path.md](read-path.md) | The chunk cache, zero-copy replies and vectorized MD5 |
+| | [build-flags.md](build-flags.md) | Profile-guided and link-time optimization |
 | | [s3-front-end.md](s3-front-end.md) | Slow clients, credentials, conformance and pipelined PUTs |
 | Testing | [simulation.md](simulation.md) | The simulator, and the bugs that it found |
 | | [planted-bugs.md](planted-bugs.md) | Whether the simulator detects known bugs |

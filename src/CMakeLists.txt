@@ -1,3 +1,5 @@
+include(${PROJECT_SOURCE_DIR}/cmake/optimization.cmake)
+
 set(generated_directory ${PROJECT_BINARY_DIR}/generated)
 file(MAKE_DIRECTORY ${generated_directory})
 file(GLOB_RECURSE proto_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.proto)
@@ -39,6 +41,9 @@ add_module(gateway maintenance)
 add_module(s3 gateway)
 add_module(bench s3)
 add_module(cli bench controller rebuild target)
+# These modules serve no S3 request, and would only lengthen link-time optimization.
+set_property(TARGET zonestore_bench zonestore_cli zonestore_controller zonestore_rebuild APPEND PROPERTY
+  COMPILE_OPTIONS -fno-lto -Wno-unused-command-line-argument)
 set_source_files_properties(cli/command_line.cc PROPERTIES COMPILE_DEFINITIONS ZONESTORE_VERSION="${PROJECT_VERSION}")
 
 foreach(extension IN ITEMS css html js)
@@ -49,3 +54,4 @@ configure_file(cli/monitoring/web_assets.h.in ${generated_directory}/cli/monitor
 
 add_executable(zonestore main.cc allocator.cc)
 target_link_libraries(zonestore PRIVATE zonestore_cli)
+target_link_options(zonestore PRIVATE ${ZONESTORE_LTO_LINK_OPTIONS})
