@@ -28,7 +28,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [fault-test-review.md](fault-test-review.md) | Which changes made a fault test less strict |
 | | [independent-check.md](independent-check.md) | An audit of the promises on separate machines |
 | | [deferred-replicas.md](deferred-replicas.md) | GC without a down or slow target, and fair admission |
-| | [stalls-under-faults.md](stalls-under-faults.md) | GC and write admission during faults, even filling, and few large zones |
+| | [stalls-under-faults.md](stalls-under-faults.md) | GC and write admission during faults, even filling, few large zones, and hedges |
 | | [production-shape.md](production-shape.md) | What failed with 48 gateways and 320 targets, and on 1,000 machines |
 | Tools | [load-generator.md](load-generator.md) | Verified load and history checking |
 | | [operations.md](operations.md) | Build time, the status page and etcd restarts |

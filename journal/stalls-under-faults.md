@@ -90,5 +90,6 @@ of two batches.
 In the last row, 12 ranges move to 8 drives, whose active zone slots run out, so appends also wait for Finish commands.
 
 On real processes with 12 cores to themselves, the first four fixes gave at most 195 ms in 20 trials with two paused targets.
-That trial led to the fifth; the next longest was 95 ms. On cores with a load average of 20, the old code had waits of over 100 ms
-even before the first fault, so part of the 297 ms was probably scheduling delay.
+That trial led to the fifth; the next longest was 95 ms. With all five, 20 trials each gave at most 87 ms for paused and 25 ms
+for killed targets. The old code was not run on those cores. On cores with a load average of 20, the old code had waits of
+over 100 ms even before the first fault, so part of the 297 ms was probably scheduling delay.
