@@ -178,6 +178,18 @@ Change 5, on new files, as the median latency in ms:
 
 It stays because most file systems have a journal. It writes up to twice the bytes, during the first pass only.
 
+### What remains
+
+The benchmark shape on the otherwise idle machine, at 3d368d6, gave 53% for appends (60% with reads) and 41% for `fleet`, against
+4,887 MB/s. The target is missed there, and the remaining gap is not fully explained:
+
+- The drives wrote 2,000 to 2,600 MB/s in every run of the row, while fio's best varied from 2,900 to 4,900.
+- Appends alone cause reads, because GC copies a tenth of the bytes even at 30% fill, and the scrubber reads up to 4 MiB/s per drive.
+- 45% of the targets' writes have at most 16 KiB: per zone a footer, three table writes and the erased first page. fio with
+  36 files and 36 writes in flight reached 95% and 59% of its one-file figure with 772 KiB, and 78% and 48% with 4 KiB writes mixed in.
+  Other jobs disturbed the second run, and a mix with 400 KiB gave 97% in the first, so this does not prove that short writes matter.
+  Deferring the table write of a Finish would remove one of the five, and was not tried.
+
 ## The CPU of a target with memory drives
 
 A replica write costs 31 to 38 µs, which makes targets a third of an append: `recv` 33%, the CRC 10%, the copy into the drive
