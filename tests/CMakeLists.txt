@@ -13,6 +13,11 @@ foreach(module IN LISTS modules)
   add_test(NAME ${module}_test COMMAND ${module}_test)
 endforeach()
 target_link_libraries(target_test PRIVATE zonestore_controller)
+
+add_executable(file_drive_power_loss_test audit/file_drive_power_loss_test.cc)
+target_link_libraries(file_drive_power_loss_test PRIVATE zonestore_drive zonestore_test_support)
+add_test(NAME file_drive_power_loss_test COMMAND file_drive_power_loss_test)
+
 add_subdirectory(simulation)
 
 add_subdirectory(fuzz)

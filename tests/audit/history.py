@@ -10,6 +10,7 @@ from pathlib import Path
 MAX_BODY_SIZE = 8 << 20
 STATUS_NOT_SENT = -1
 STATUS_NO_RESPONSE = 0
+OVERLOAD_MESSAGE = "is overloaded"  # docs/s3-api.md promises that such a 503 has had no effect.
 MUTATIONS = ("put", "append", "delete", "complete_upload")
 
 
@@ -63,7 +64,7 @@ class Response:
 
     @property
     def is_outcome_unknown(self) -> bool:
-        return self.status in (STATUS_NO_RESPONSE, 503)
+        return self.status in (STATUS_NO_RESPONSE, 503) and OVERLOAD_MESSAGE not in self.message
 
 
 @dataclass(slots=True)

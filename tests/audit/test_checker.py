@@ -79,6 +79,7 @@ INVALID_HISTORIES = {
     "ignored If-Match": [PUT_FIRST, make_put(SECOND, "b", if_match="other")],
     "ignored If-None-Match": [PUT_FIRST, make_put(SECOND, "b", if_none_match=True)],
     "refused write applied": [make_put(FIRST, "a", Response(507)), GET_FIRST],
+    "shed write applied": [make_put(FIRST, "a", Response(503, message="the gateway is overloaded")), GET_FIRST],
     "unknown write applied twice": [PUT_UNKNOWN, GET_SECOND, DELETE, GET_SECOND],
     "unknown write undone": [PUT_FIRST, PUT_UNKNOWN, GET_SECOND, GET_FIRST],
     "LIST omits a key": [PUT_FIRST, make_list()],

@@ -3,7 +3,15 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from support.faults import crash_nodes, find_busiest_gateway, list_names, pause_nodes, wait_until_ranges_leave
+from support.faults import (
+    crash_nodes,
+    find_busiest_gateway,
+    kill_nodes,
+    list_names,
+    pause_nodes,
+    start_nodes,
+    wait_until_ranges_leave,
+)
 from support.process import BINARY, wait_until
 
 from audit.checker import check_history
@@ -32,6 +40,11 @@ def test_promises_hold_while_gateways_and_targets_fail(start_cluster, tmp_path):
         with crash_nodes(cluster, [gateway, *list_names(cluster, "target")[:2]]):
             wait_until_ranges_leave(cluster, gateway)
         clients.result()
+    gateways = list_names(cluster, "gateway")
+    assert sum(cluster.sum_metric(name, "zonestore_chunk_cache_hit_bytes_total") for name in gateways) > 0
+    # A cached chunk would hide the loss of its replicas.
+    kill_nodes(cluster, gateways)
+    start_nodes(cluster, gateways)
     read_back_objects(workload)
 
     history = load_history(tmp_path)
