@@ -97,7 +97,8 @@ repair also replaces the second of two replicas in one domain.
 The manual allowed a rebuild to undo an interrupted CreateBucket, and random runs avoided bucket requests just before the loss of
 etcd. Seed 316558 hit the case anyway, because the periodic refresh had not yet recorded the bucket after a long failover. It also
 affected a client that retried the creation and was told that the bucket exists. Each thread now records or confirms the
-definition before its first answer that shows the bucket, other than an object.
+definition before its first answer that shows the bucket, other than an object. Random runs now send bucket requests until the loss,
+which showed in 1,500 seeds that a request waiting to reopen a bucket reported its removal before that was recorded.
 
 ## Silent targets after a restore
 

@@ -35,12 +35,11 @@ std::vector<BucketCatalog::BucketPointer> BucketCatalog::list_cached_buckets() c
 }
 
 Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::load_bucket(std::string name, bool is_hint) {
-  const Result<Entry> entry = co_await read_entry(std::move(name));
-  if (entry ? !is_hint : entry.error().code == ErrorCode::kNoSuchBucket)
-    ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
-  ZS_CO_TRY(entry);
-  if (!is_hint) ZS_CO_TRY(co_await ensure_recorded(entry->bucket));
-  co_return entry->bucket;
+  ZS_CO_ASSIGN(const Entry entry, co_await read_entry(std::move(name)));
+  if (is_hint) co_return entry.bucket;
+  ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
+  ZS_CO_TRY(co_await ensure_recorded(entry.bucket));
+  co_return entry.bucket;
 }
 
 Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets(bool is_refresh) {
@@ -167,6 +166,7 @@ Task<Result<int64_t>> BucketCatalog::commit_change(CoordinatorTransaction transa
 Task<Result<BucketCatalog::Entry>> BucketCatalog::read_entry(std::string name) {
   Result<Entry> entry = co_await run_with_timeout(runtime_, kRequestHoldTimeout, read_entry_in_turn(std::move(name)));
   if (!entry && entry.error().code != ErrorCode::kNoSuchBucket) co_return make_read_error(entry.error());
+  if (!entry) ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
   co_return entry;
 }
 

@@ -145,8 +145,6 @@ class RandomRun {
       is_step_reached |= name == step && random_.draw_boolean();
       inject_fault(process, name);
     };
-    // A bucket change that is not yet acknowledged is visible in etcd, and is lost with it.
-    workload_.disable_action(Action::kBucket);
     cluster_.get_client_process().deliver_input([&] { clients.spawn(workload_.run_clients(config_.fault_duration)); });
     simulator_.run_until([&] { return is_step_reached; }, config_.fault_duration);
     const bool blocks_writes = random_.draw_boolean(0.3);

@@ -92,14 +92,36 @@ TEST_F(RebuildTest, DropsDefinitionOfBucketWhoseDeletionWasInterrupted) {
   EXPECT_THAT(expect_rebuild().bucket_names, testing::ElementsAre(kMainBucket));
 }
 
+TEST_F(RebuildTest, DropsBucketWhoseRemovalAWaitingRequestObserved) {
+  run_task(create_bucket(kTemporaryBucket));
+  Node& owner = get_gateway(/*is_owner=*/true);
+  Node& deleter = get_gateway(/*is_owner=*/false);
+  TaskScope scope;
+  start_task(scope, [&]() -> Task<> {
+    co_await client.execute_bucket_request(kTemporaryBucket, RequestKind::kDelete, {.gateway = &deleter});
+  });
+  run_until_probe("bucket.closed", [&](Process&) { deleter.process.pause_process(); });
+  Response response;
+  start_task(scope, [&]() -> Task<> {
+    response = co_await client.get_object({kTemporaryBucket, "key"}, {}, {.gateway = &owner});
+  });
+  // The request has found the bucket closed, and waits before it reopens it.
+  simulator.run_for(40ms);
+  deleter.process.resume_process();
+  ASSERT_TRUE(simulator.run_until([&] { return read_value(make_bucket_key(kTemporaryBucket)).empty(); }, 1s));
+  deleter.process.crash_process();
+  ASSERT_TRUE(simulator.run_until([&] { return scope.empty(); }, 1s));
+  ASSERT_TRUE(response.has_error(ErrorCode::kNoSuchBucket));
+  lose_coordinator();
+  EXPECT_THAT(expect_rebuild().bucket_names, testing::ElementsAre(kMainBucket));
+}
+
 class ObservedBucketTest : public RebuildTest {
  protected:
   // No periodic refresh records the bucket.
   ObservedBucketTest() : RebuildTest({.gateway{.bucket_refresh_interval = 1h}}) {
     TaskScope scope;
-    cluster.get_client_process().deliver_input([&] {
-      scope.spawn([&]() -> Task<> { co_await client.execute_bucket_request(kTemporaryBucket, RequestKind::kPut); });
-    });
+    start_task(scope, [&]() -> Task<> { co_await client.execute_bucket_request(kTemporaryBucket, RequestKind::kPut); });
     simulator.run_until([&] { return !read_value(make_bucket_key(kTemporaryBucket)).empty(); }, 1s);
     cluster.get_coordinator_store().has_quorum = false;
     simulator.run_until([&] { return scope.empty(); }, 20s);

@@ -70,6 +70,10 @@ class ScenarioTest : public testing::Test, public TestHarness {
     simulator.on_probe = nullptr;
   }
 
+  void start_task(TaskScope& scope, std::function<Task<>()> task) {
+    cluster.get_client_process().deliver_input([&] { scope.spawn(std::move(task)); });
+  }
+
   void run_until_request(uint16_t method_id) {
     bool is_sent = false;
     cluster.get_network().on_idempotent_request = [&](uint16_t id, Simulator::Action) { is_sent |= id == method_id; };

@@ -197,11 +197,9 @@ TEST_F(DroppedMoveTest, KeepsDestinationThatTheTableListsAsEmpty) {
   // The destination loses its only chunk while the second one is being copied to it.
   run_until_request(kCopyRecords.id);
   TaskScope scope;
-  cluster.get_client_process().deliver_input([&] {
-    scope.spawn([&]() -> Task<> {
-      co_await client.execute_request({kMainBucket, "first"}, {.kind = RequestKind::kDelete},
-                                      {.gateway = &get_gateway(/*is_owner=*/true)});
-    });
+  start_task(scope, [&]() -> Task<> {
+    co_await client.execute_request({kMainBucket, "first"}, {.kind = RequestKind::kDelete},
+                                    {.gateway = &get_gateway(/*is_owner=*/true)});
   });
   run_until_probe("gc.survivors_copied", [&](Process&) { fail_appends(targets.first(1)); });
   simulator.run_for(10ms);

@@ -162,10 +162,10 @@ Task<Result<ListPage>> Client::list_multipart_uploads(std::string bucket) {
   });
 }
 
-Task<Response> Client::execute_bucket_request(std::string bucket, RequestKind kind) {
+Task<Response> Client::execute_bucket_request(std::string bucket, RequestKind kind, CallOptions options) {
   const History::Timestamp invocation = history_.take_timestamp();
   Response response =
-      co_await record_call({bucket, ""}, {.kind = kind, .if_absent = kind == RequestKind::kPut}, {},
+      co_await record_call({bucket, ""}, {.kind = kind, .if_absent = kind == RequestKind::kPut}, options,
                            [=](GatewayThread thread) { return serve_bucket_request(thread, bucket, kind); });
   if (kind == RequestKind::kDelete && response.outcome == Outcome::kSucceeded) {
     record_absent_keys(bucket, invocation, [](const std::string&) { return true; });

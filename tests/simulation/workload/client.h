@@ -49,7 +49,7 @@ class Client {
   Task<Result<ListPage>> list_multipart_uploads(std::string bucket);
 
   // kPut creates the bucket, kDelete deletes it and kRead looks it up.
-  Task<Response> execute_bucket_request(std::string bucket, RequestKind kind);
+  Task<Response> execute_bucket_request(std::string bucket, RequestKind kind, CallOptions options = {});
   // Expires objects with Tags::matches_expiry_rule, and aborts multipart uploads, after one day.
   Task<Result<void>> enable_expiry(std::string bucket);
 

@@ -44,7 +44,6 @@ class Workload {
   void start_burst() { burst_started_.notify_all(); }
   const std::vector<ObjectName>& get_names() const { return names_; }
   ObjectName add_key();
-  void disable_action(Action action) { std::erase(config_.actions, action); }
 
  private:
   Task<> run_client(TimePoint deadline);
