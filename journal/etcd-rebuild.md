@@ -84,7 +84,9 @@ Considered and not built:
 - **No reset at all until the epoch is recorded.** The zones of failed rounds are often those that the first record needs.
 
 The price: a range that fails over with no free zone at all can no longer free its last log zone. In 6,000 seeds that fill the
-cluster to 85% or more, as many as 40,000 ordinary seeds contain, none then failed.
+cluster to 85% or more, as many as 40,000 ordinary seeds contain, none then failed. A later one did (319421 with `--full`): two
+recoveries each rewrote the same record next to a silent replica, and both copies stayed in the root and held a target's last
+zones. Recovery now trusts a rewrite that the root lists, and one intact summary suffices to unlist a closed segment.
 
 ## Repair next to a target of unknown failure domain
 

@@ -51,9 +51,8 @@ std::span<const RecordCopy> take_location(std::span<const RecordCopy>& copies) {
   return take_group(copies, [](const RecordCopy& copy) { return std::pair(copy.segment_index, copy.record_number); });
 }
 
-bool is_running_witness(const auto& summary) {
-  return summary && !summary->damaged() && !summary->torn_tail() && !summary->restarted();
-}
+bool is_intact(const auto& summary) { return summary && !summary->damaged() && !summary->torn_tail(); }
+bool is_running_witness(const auto& summary) { return is_intact(summary) && !summary->restarted(); }
 
 // Returns whether each location of a record has a replica that certainly never stored it. `copies` are those of one
 // LSN.
@@ -79,24 +78,38 @@ bool may_have_unseen_location(uint64_t lsn, std::span<const SealedSegment> segme
   });
 }
 
+size_t count_replies(const SealedSegment& segment) {
+  return std::ranges::count_if(segment.summaries, [](const auto& summary) { return summary.has_value(); });
+}
+
+// A root lists a rewritten record only once it has three copies. `group` is one location of a record of `epoch`.
+bool is_intact_rewrite(std::span<const RecordCopy> group, uint64_t epoch, std::span<const SealedSegment> segments) {
+  const SealedSegment& sealed = segments[group.front().segment_index];
+  const pb::Segment& segment = sealed.listing.segment();
+  return segment.epoch() > epoch && group.front().record_number < segment.record_limit() &&
+         group.size() == count_replies(sealed);
+}
+
 // `copies` are those of one LSN.
 void choose_location(RecoveredRecord& recovered, std::span<const RecordCopy> copies, bool is_reported_committed,
                      std::span<const SealedSegment> segments, uint64_t recovered_epoch) {
+  const auto count_copies = [&](std::span<const RecordCopy> group) -> size_t {
+    return !group.empty() && is_intact_rewrite(group, recovered.record.epoch(), segments) ? kReplicaCount
+                                                                                          : group.size();
+  };
   std::span<const RecordCopy> best;
   for (std::span<const RecordCopy> remaining = copies; !remaining.empty();) {
     const auto group = take_location(remaining);
-    if (group.size() > best.size()) best = group;
+    if (count_copies(group) > count_copies(best)) best = group;
   }
   const SealedSegment& sealed = segments[best.front().segment_index];
   const pb::Segment& segment = sealed.listing.segment();
   recovered.location = {segment.segment_id(), best.front().record_number, best.front().header->payload_length()};
   recovered.is_rewritten = segment.epoch() > recovered_epoch;
-  if (best.size() == kReplicaCount) return;
+  if (count_copies(best) == kReplicaCount) return;
 
   // A committed record has three copies at some location. If no other location appears, the silent replicas hold it.
-  const size_t reply_count =
-      std::ranges::count_if(sealed.summaries, [](const auto& summary) { return summary.has_value(); });
-  if (is_reported_committed && best.size() == copies.size() && best.size() == reply_count &&
+  if (is_reported_committed && best.size() == copies.size() && best.size() == count_replies(sealed) &&
       !may_have_unseen_location(best.front().lsn, segments)) {
     ZS_PROBE("recovery.record_kept_with_silent_replica");
     return;
@@ -187,14 +200,20 @@ Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, st
 // A second complete copy of a record does not supersede the first: a manifest that was never installed may refer to
 // either, and a rebuild may select it. A rewritten copy does, because it shows the rebuild that the manifest is void.
 bool is_superseded(const SealedSegment& segment, const pb::RangeRoot& root, std::span<const RecoveredRecord> records) {
-  // Recovery does not wait for the summaries of a closed segment.
-  if (segment.listing.has_last_lsn() && get_witness_strength(segment) != WitnessStrength::kComplete) return false;
+  // Recovery does not wait for the summaries of a closed segment. One suffices if every record has three copies.
+  const auto is_replicated = [](const RecoveredRecord& record) {
+    return record.location.segment_id != 0 && record.rewrite_sources.empty();
+  };
+  const bool has_witness =
+      std::ranges::any_of(segment.summaries, [](const auto& summary) { return is_intact(summary); }) &&
+      std::ranges::all_of(records, is_replicated);
+  if (segment.listing.has_last_lsn() && !has_witness && get_witness_strength(segment) != WitnessStrength::kComplete)
+    return false;
   const auto is_needed = [&](const pb::RecordHeader& header) {
     const uint64_t index = header.lsn() - root.checkpoint_lsn() - 1;
     if (index >= records.size()) return false;
     const RecoveredRecord& record = records[index];
-    const bool is_inline = record.location.segment_id == 0;
-    return is_inline || !record.rewrite_sources.empty() || (record.location.length > 0 && !record.is_rewritten) ||
+    return !is_replicated(record) || (record.location.length > 0 && !record.is_rewritten) ||
            record.location.segment_id == segment.listing.segment().segment_id();
   };
   return std::ranges::none_of(segment.summaries, [&](const auto& summary) {

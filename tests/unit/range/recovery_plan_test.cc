@@ -78,6 +78,10 @@ TEST(RecoveryPlanTest, SegmentIsSupersededOnlyOnceEachOfItsRecordsIsRewritten) {
   EXPECT_TRUE(is_superseded(segments[1], /*root=*/{}, records));
   segments[1].listing.set_last_lsn(2);
   EXPECT_FALSE(is_superseded(segments[1], /*root=*/{}, records));
+  records[1] = records[0];
+  EXPECT_TRUE(is_superseded(segments[1], /*root=*/{}, records));
+  segments[1].summaries[0].emplace().set_damaged(true);
+  EXPECT_FALSE(is_superseded(segments[1], /*root=*/{}, records));
 }
 
 TEST(RecoveryPlanTest, OnlyARewriteSupersedesACopyOfAChunk) {
@@ -93,6 +97,17 @@ TEST(RecoveryPlanTest, OnlyARewriteSupersedesACopyOfAChunk) {
   };
   EXPECT_TRUE(is_first_superseded(1));
   EXPECT_FALSE(is_first_superseded(2));
+}
+
+TEST(RecoveryPlanTest, DoesNotRepeatARewriteForASilentReplica) {
+  const auto plan_after_rewrite = [](const Reply& third_reply) {
+    SealedSegment rewrite = make_segment(8, {make_reply({{1}}), kSilent, third_reply});
+    rewrite.listing.mutable_segment()->set_epoch(2);
+    rewrite.listing.mutable_segment()->set_record_limit(2);
+    return plan_locations({make_segment(7, {make_reply({{1}}), make_reply({{1}}), kSilent}), rewrite});
+  };
+  EXPECT_THAT(plan_after_rewrite(kSilent), ElementsAre(8));
+  EXPECT_THAT(plan_after_rewrite(kEmpty), ElementsAre(kRewritten));
 }
 
 TEST(RecoveryPlanTest, TrustsSilentReplicasOnlyForCommittedRecords) {
