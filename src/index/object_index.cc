@@ -231,11 +231,11 @@ Task<Result<IndexCheckpoint>> ObjectIndex::write_checkpoint() {
   co_return state.runs.create_checkpoint();
 }
 
-Task<Result<bool>> ObjectIndex::merge_runs() {
+Task<Result<bool>> ObjectIndex::merge_runs(bool may_merge) {
   Implementation& state = *implementation_;
   if (!has_exact_usage()) co_return false;
   if (state.memtable->empty() && state.frozen_memtables.empty()) state.stored_live_count = state.live.get_entry_count();
-  co_return co_await state.runs.rewrite_next_table(state.stored_live_count);
+  co_return co_await state.runs.rewrite_next_table(state.stored_live_count, may_merge);
 }
 
 void ObjectIndex::request_block_relocation(SegmentId segment_id) {

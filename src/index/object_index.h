@@ -137,8 +137,8 @@ class ObjectIndex {
   Task<Result<IndexCheckpoint>> write_checkpoint();
   // Performs one merge if any is due, in short steps, and returns whether it did. One call at a time; it may overlap
   // write_checkpoint(). The next checkpoint names the merged run. A large merge takes several calls, and none is due
-  // before has_exact_usage().
-  Task<Result<bool>> merge_runs();
+  // before has_exact_usage(). Without `may_merge`, it only relocates blocks.
+  Task<Result<bool>> merge_runs(bool may_merge = true);
   // Makes merge_runs() move the blocks that are stored in the segment.
   void request_block_relocation(SegmentId segment_id);
 

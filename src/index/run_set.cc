@@ -87,9 +87,9 @@ Task<Result<void>> RunSet::add_run(LayerList memtables) {
   co_return {};
 }
 
-Task<Result<bool>> RunSet::rewrite_next_table(std::optional<uint64_t> live_count) {
+Task<Result<bool>> RunSet::rewrite_next_table(std::optional<uint64_t> live_count, bool may_merge) {
   ZS_CO_ASSIGN(const bool has_relocated, co_await relocate_next_table());
-  if (has_relocated) co_return true;
+  if (has_relocated || !may_merge) co_return has_relocated;
   if (jobs_.empty() && live_count && has_excess_garbage(*live_count)) {
     jobs_.push_back({.end_index = runs_.size(), .next_name = interval_.start()});
   }

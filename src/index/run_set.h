@@ -30,7 +30,7 @@ class RunSet {
 
   // Relocates or merges one table, and returns false if nothing is due. `live_count` is the number of live objects and
   // chunks in the runs, if it is known. Requires: every block is resident.
-  Task<Result<bool>> rewrite_next_table(std::optional<uint64_t> live_count);
+  Task<Result<bool>> rewrite_next_table(std::optional<uint64_t> live_count, bool may_merge);
   void request_relocation(SegmentId segment_id) { relocated_segments_.insert(segment_id); }
 
  private:

@@ -14,6 +14,8 @@ constexpr Duration kRetryInterval = 200ms;
 // network.
 constexpr Duration kIndexLoadDelay = 1s;
 constexpr uint64_t kMinDelayedIndexBytes = uint64_t{4} << 20;
+// A merge frees its inputs only after a checkpoint, so it waits during a zone shortage, up to this many runs.
+constexpr size_t kMaxUnmergedRunCount = 16;
 
 }  // namespace
 
@@ -66,7 +68,8 @@ Task<> Checkpointer::maintain_index() {
   }
   while (!co_await index.load_all_blocks()) co_await runtime_.sleep_for(kRetryInterval);
   while (true) {
-    if ((co_await index.merge_runs()).value_or(false)) {
+    const bool may_merge = !pool_.has_zone_shortage() || index.get_statistics().run_count > kMaxUnmergedRunCount;
+    if ((co_await index.merge_runs(may_merge)).value_or(false)) {
       has_merged_runs_ = true;
     } else {
       co_await checkpoint_installed_.wait_for(runtime_, 1s);
@@ -78,6 +81,7 @@ Task<Result<void>> Checkpointer::write_checkpoint(bool is_final) {
   const Semaphore::Permit permit = co_await checkpoint_lock_.acquire();
   if (!root_store_.get_root().has_owner()) co_return make_error(ErrorCode::kNotOwner, "the range is closed");
   const uint64_t lsn = log_.get_committed_lsn();
+  const uint64_t index_bytes = log_.get_committed_index_bytes();
   state_.get_index().freeze_mutations();
   ZS_CO_ASSIGN(IndexCheckpoint checkpoint, co_await state_.get_index().write_checkpoint());
   ZS_PROBE("checkpoint.run_written");
@@ -115,6 +119,7 @@ Task<Result<void>> Checkpointer::write_checkpoint(bool is_final) {
     }
   }));
   ZS_PROBE("checkpoint.installed");
+  checkpointed_index_bytes_ = index_bytes;
   manifest_segment_ids_ = std::move(manifest_ids);
   index_segment_ids_ = {checkpoint.segment_ids.begin(), checkpoint.segment_ids.end()};
   for (const SegmentId segment_id : removed_ids) pool_.remove_unlisted_segment(segment_id);
@@ -142,6 +147,9 @@ uint64_t Checkpointer::get_tail_record_count() const {
 }
 
 bool Checkpointer::has_reached_tail_bound() const {
+  // The next checkpoint must fit in the reserve, also with long keys or large attributes.
+  const uint64_t index_bytes = log_.get_committed_index_bytes() - checkpointed_index_bytes_;
+  if (pool_.is_space_scarce() && index_bytes >= pool_.get_zone_capacity_bytes() / 2) return true;
   return get_tail_record_count() >= config_.max_tail_records || pool_.get_retired_count() >= config_.max_tail_segments;
 }
 

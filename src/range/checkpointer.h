@@ -46,6 +46,7 @@ class Checkpointer {
 
   std::set<SegmentId> manifest_segment_ids_;
   std::set<SegmentId> index_segment_ids_;
+  uint64_t checkpointed_index_bytes_ = 0;  // RangeLog::get_committed_index_bytes() at the last checkpoint.
   bool is_requested_ = false;
   bool has_merged_runs_ = false;  // Since the last checkpoint.
   Semaphore checkpoint_lock_{1};

@@ -177,6 +177,8 @@ void LogSegmentPool::update_space_scarcity() {
     if (!is_writable(target)) continue;
     free_count += services_.targets.get_free_zone_count(target);
     total_count += target.total_zone_count;
+    if (target.zone_capacity_bytes > 0)
+      zone_capacity_bytes_ = std::min(zone_capacity_bytes_, target.zone_capacity_bytes);
   }
   is_space_scarce_ = 4 * free_count < total_count;
 }
@@ -223,6 +225,8 @@ bool LogSegmentPool::has_space(const WritableSegment& segment) const {
   const uint32_t count = get_min_free_zone_count(segment);
   return count >= kMinFreeZoneCount || (count > get_reserve_zone_count() && !can_place_segment(kMinFreeZoneCount));
 }
+
+bool LogSegmentPool::has_zone_shortage() const { return !can_place_segment(kMinFreeZoneCount) && can_place_segment(0); }
 
 bool LogSegmentPool::can_place_segment(uint32_t min_free_zone_count,
                                        std::span<const uint32_t> excluded_target_ids) const {

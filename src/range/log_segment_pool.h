@@ -69,6 +69,10 @@ class LogSegmentPool {
 
   // Whether three failure domains have a responsive target with that many free zones, outside `excluded_target_ids`.
   bool can_place_segment(uint32_t min_free_zone_count, std::span<const uint32_t> excluded_target_ids = {}) const;
+  // Whether new segments take the last zones, which GC and checkpoints need in order to free others.
+  bool has_zone_shortage() const;
+  // The smallest that a writable target has reported.
+  uint64_t get_zone_capacity_bytes() const { return zone_capacity_bytes_; }
   bool has_healthy_segment() const { return !list_healthy_segments().empty(); }
   // The zones that the log leaves on each target. It is 0 once checkpoints have had time to use them and have freed
   // nothing, because then only a delete can.
@@ -109,6 +113,7 @@ class LogSegmentPool {
   std::vector<SegmentId> spare_ids_;  // Among the latest result of allocate_standbys().
   std::set<SegmentId> failed_ids_;    // Retired segments whose zones hold only failed rounds, and are not yet reset.
   size_t minimum_count_;
+  uint64_t zone_capacity_bytes_ = UINT64_MAX;
   bool is_space_scarce_ = false;
   size_t filled_count_ = 0;  // Since rate_start_time_.
   TimePoint rate_start_time_;

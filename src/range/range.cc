@@ -46,7 +46,7 @@ struct Range::Components {
   Checkpointer checkpointer{runtime, config, root_store, checkpoint_store, state, pool, log};
   Recovery recovery{services, config, allocator, root_store, state, pool, checkpointer};
   RebuildGuard rebuild_guard{root_store, state, log};
-  RequestExecutor executor{runtime, assigned_root.interval(), admission, state, locks, log};
+  RequestExecutor executor{runtime, assigned_root.interval(), admission, state, locks, pool, log};
 
   const TimePoint start_time = runtime.get_time();
   pb::RangeState phase = pb::RANGE_STATE_RECOVERING;

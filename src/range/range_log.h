@@ -44,6 +44,8 @@ class RangeLog {
 
   uint64_t get_next_lsn() const { return committed_lsn_ + entries_.size() + 1; }
   uint64_t get_committed_lsn() const { return committed_lsn_; }
+  // The metadata of this epoch's committed records that have a key: an estimate of what they add to the index.
+  uint64_t get_committed_index_bytes() const { return committed_index_bytes_; }
 
   // Assigns consecutive LSNs to `writes`, which commit together or not at all, and returns the last. `lock` is held
   // until then. Errors: kTooLarge; kNotOwner, after reject_new_records().
@@ -114,6 +116,7 @@ class RangeLog {
   bool is_accepting_ = false;
   bool is_stopped_ = false;
   uint64_t committed_lsn_ = 0;
+  uint64_t committed_index_bytes_ = 0;
   uint64_t next_send_lsn_ = 1;  // Every lower LSN is durable or in a timely round.
   std::deque<Entry> entries_;   // From committed_lsn_ + 1.
   std::list<Round> rounds_;

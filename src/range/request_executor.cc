@@ -33,10 +33,11 @@ bool adds_data(const pb::RangeRequest& request) {
 }  // namespace
 
 RequestExecutor::RequestExecutor(Runtime& runtime, pb::KeyInterval interval, WriteAdmission& admission,
-                                 RangeState& state, KeyLocks& locks, RangeLog& log)
+                                 RangeState& state, KeyLocks& locks, const LogSegmentPool& pool, RangeLog& log)
     : runtime_(runtime),
       interval_(std::move(interval)),
       admission_(admission),
+      reserve_throttle_(runtime, pool),
       state_(state),
       locks_(locks),
       log_(log) {}
@@ -73,8 +74,11 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_mutation(const pb
                                                                         const BufferChain& payload) {
   // A refusal matters only if the request turns out to write: a retried append succeeds on a full cluster.
   Result<Semaphore::Permit> admission;
-  if (adds_data(request))
+  if (adds_data(request)) {
     admission = co_await admission_.admit_write(request.key(), payload.size(), continues_body(request));
+  } else if (Result<void> paced = co_await reserve_throttle_.admit_mutation(request.ByteSizeLong()); !paced) {
+    admission = std::unexpected(std::move(paced).error());
+  }
 
   std::optional lock = co_await locks_.lock_key(request.key());
   const bool is_pipelined = is_unconditional_put(request);

@@ -2,6 +2,7 @@
 
 #include "range/key_locks.h"
 #include "range/mutation_plan.h"
+#include "range/reserve_throttle.h"
 #include "range/write_admission.h"
 
 namespace zonestore {
@@ -11,7 +12,7 @@ namespace zonestore {
 class RequestExecutor {
  public:
   RequestExecutor(Runtime& runtime, pb::KeyInterval interval, WriteAdmission& admission, RangeState& state,
-                  KeyLocks& locks, RangeLog& log);
+                  KeyLocks& locks, const LogSegmentPool& pool, RangeLog& log);
 
   Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload);
 
@@ -34,6 +35,7 @@ class RequestExecutor {
   Runtime& runtime_;
   const pb::KeyInterval interval_;
   WriteAdmission& admission_;
+  ReserveThrottle reserve_throttle_;
   RangeState& state_;
   KeyLocks& locks_;
   RangeLog& log_;
