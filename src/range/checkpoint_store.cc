@@ -5,6 +5,29 @@
 #include "segment/record_reader.h"
 
 namespace zonestore {
+namespace {
+
+// The segments of one epoch are adjacent and share an interval, whose two keys would be most of a manifest.
+void clear_repeated_intervals(pb::Manifest& manifest) {
+  const pb::KeyInterval* previous = nullptr;
+  for (pb::Segment& segment : *manifest.mutable_segments()) {
+    const pb::KeyInterval* interval = segment.mutable_interval();
+    if (previous != nullptr && previous->start() == interval->start() && previous->end() == interval->end()) {
+      segment.clear_interval();
+    } else {
+      previous = interval;
+    }
+  }
+}
+
+void restore_repeated_intervals(pb::Manifest& manifest) {
+  for (int index = 1; index < manifest.segments_size(); ++index) {
+    if (!manifest.segments(index).has_interval())
+      *manifest.mutable_segments(index)->mutable_interval() = manifest.segments(index - 1).interval();
+  }
+}
+
+}  // namespace
 
 CheckpointStore::CheckpointStore(SegmentServices& services, SegmentAllocator& allocator,
                                  std::function<RangeState&()> get_state)
@@ -37,6 +60,7 @@ Task<Result<std::vector<BufferChain>>> CheckpointStore::read_blocks(std::vector<
 
 Task<Result<pb::ManifestReference>> CheckpointStore::write_manifest(pb::Manifest manifest, pb::ManifestPart part) {
   manifest.set_format_version(kManifestFormatVersion);
+  clear_repeated_intervals(manifest);
   BufferChain bytes = Buffer::copy_from(manifest.SerializeAsString());
   part.set_manifest_id(services_.runtime.generate_random());
   part.set_part_count((bytes.size() + kMaxRecordPayloadSize - 1) / kMaxRecordPayloadSize);
@@ -80,6 +104,7 @@ Task<Result<pb::Manifest>> CheckpointStore::read_manifest(pb::ManifestReference 
                          "the manifest has format_version={}, but this gateway reads {}: upgrade it",
                          manifest.format_version(), kManifestFormatVersion);
   }
+  restore_repeated_intervals(manifest);
   co_return manifest;
 }
 
