@@ -49,7 +49,7 @@ class FullClusterTest : public testing::Test, public TestHarness {
 TEST_F(FullClusterTest, DeletesABucketOfAbandonedUploads) {
   run_task(run_clients(8, [&]() -> Task<> {
     while (true) {
-      const ObjectName name{kFullBucket, make_key()};
+      const ObjectName name{kFullBucket, fmt::format("{:01000}", client.allocate_id())};
       const Result<uint64_t> multipart_id = co_await client.create_multipart(name, {});
       if (has_error(multipart_id, ErrorCode::kNoSpace)) co_return;
       if (multipart_id) co_await client.upload_part(name, *multipart_id, 1, make_body(client.allocate_id(), 4000));
