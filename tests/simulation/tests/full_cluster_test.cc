@@ -14,7 +14,8 @@ constexpr const char* kFullBucket = "full";
 // The keys are long and the values short, so the records that delete them need more space than the reserve has.
 class FullClusterTest : public testing::Test, public TestHarness {
  protected:
-  FullClusterTest() : TestHarness(get_scenario_seed(), {.geometry{.zone_count = 64, .zone_capacity_bytes = 1 << 20}}) {
+  FullClusterTest()
+      : TestHarness(get_scenario_seed(), {.geometry{.zone_count = 96, .zone_capacity_bytes = 512 << 10}}) {
     run_task(create_bucket(kMainBucket));
     run_task(create_bucket(kFullBucket));
   }
