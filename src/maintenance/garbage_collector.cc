@@ -25,7 +25,7 @@ constexpr double kMaxUtilization = 0.97;
 constexpr double kMaxCheckpointUtilization = 0.5;
 // A victim needs this much more pressure if it would exceed the network budget, and for each running evacuation.
 constexpr double kNetworkPenalty = 0.2;
-constexpr double kConcurrencyPenalty = 0.2;
+constexpr double kConcurrencyPenalty = 0.15;
 constexpr double kMaxPenalizedPressure = 0.95;
 // A victim joins a group if its score is at most this far below that of the group's leader: a factor of three.
 constexpr double kGroupScoreRange = 1.6 * kScorePerDoubling;

@@ -46,6 +46,12 @@ StreamKey make_stream_key(const MaintenanceContext& context, const pb::Segment& 
   return key;
 }
 
+double sum_pressures(SpaceMonitor& space, const TargetTriple& triple) {
+  double sum = 0;
+  for (const uint32_t target_id : triple) sum += space.get_target_pressure(target_id);
+  return sum;
+}
+
 double count_spare_zones(SpaceMonitor& space, const StreamKey& key) {
   double zone_count = std::numeric_limits<double>::max();
   for (const uint32_t target_id : key.target_ids) {

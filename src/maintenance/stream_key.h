@@ -29,6 +29,11 @@ std::optional<uint32_t> find_absent_target(const MaintenanceContext& context, co
 
 StreamKey make_stream_key(const MaintenanceContext& context, const pb::Segment& victim);
 
+// Survivors avoid targets whose pressures sum to this much more than those of their current ones. Repeated moves would
+// otherwise undo what placement does to fill the targets evenly.
+inline constexpr double kMaxAddedPressure = 0.25;
+double sum_pressures(SpaceMonitor& space, const TargetTriple& triple);
+
 // How many zones GC may fill on each target that it writes to, before it frees one.
 double count_spare_zones(SpaceMonitor& space, const StreamKey& key);
 

@@ -265,10 +265,17 @@ std::shared_ptr<SurvivorWriter::Stream> SurvivorWriter::find_stream(const Stream
   auto eligible = streams_ | std::views::filter([&](const auto& entry) {
                     return get_deferred_domain(entry.first) == get_deferred_domain(key);
                   });
-  if (streams_.size() + opening_keys_.size() < get_stream_limit() || eligible.empty()) return nullptr;
-  return std::ranges::min_element(eligible, {},
-                                  [&](const auto& entry) { return entry.second->count_remote_bytes(key); })
-      ->second;
+  const size_t stream_count = streams_.size() + opening_keys_.size();
+  const size_t limit = get_stream_limit();
+  if (stream_count < limit || eligible.empty()) return nullptr;
+  const double max_pressure = sum_pressures(context_.space, key.target_ids) + kMaxAddedPressure;
+  const auto is_fuller = [&](const StreamKey& other) {
+    return sum_pressures(context_.space, other.target_ids) > max_pressure;
+  };
+  const auto cheapest = std::ranges::min_element(eligible, {}, [&](const auto& entry) {
+    return std::pair(is_fuller(entry.first), entry.second->count_remote_bytes(key));
+  });
+  return is_fuller(cheapest->first) && stream_count < limit + (limit / 3) ? nullptr : cheapest->second;
 }
 
 // Returns the stream that victims with `key` fill next, after allocating it if necessary.

@@ -6,14 +6,6 @@ namespace {
 // A main triple is a home, or has this many segments, or the largest count divided by kMainTripleDivisor.
 constexpr size_t kMainTripleSegmentCount = 16;
 constexpr size_t kMainTripleDivisor = 5;
-// Data does not move to much fuller targets, which would undo what placement does to fill them evenly.
-constexpr double kMaxAddedPressure = 0.25;
-
-double sum_pressures(SpaceMonitor& space, const TargetTriple& triple) {
-  double sum = 0;
-  for (const uint32_t target_id : triple) sum += space.get_target_pressure(target_id);
-  return sum;
-}
 
 }  // namespace
 

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kTypicalMetadataSize = 128;
 constexpr double kMinUtilization = 1.0 / 256;
 // For a victim with the cluster's mean score, and for any victim.
-constexpr double kTypicalPressure = 0.25;
+constexpr double kTypicalPressure = 0.35;
 constexpr double kMaxRequiredPressure = 0.9;
 
 }  // namespace

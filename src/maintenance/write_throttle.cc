@@ -42,6 +42,7 @@ Task<Result<Semaphore::Permit>> WriteThrottle::admit_write(std::string_view key,
   }
   if (!continues_body) arrival_times_.remove_key(key);
   token_bytes_ -= static_cast<double>(payload_bytes) + kRecordOverheadBytes;
+  if (payload_bytes > 0) admission_time_ = runtime.get_time();
   co_return uncommitted_bytes_.try_acquire(payload_bytes);
 }
 
@@ -120,7 +121,8 @@ Error WriteThrottle::make_refusal() {
     return {ErrorCode::kUnavailable,
             fmt::format("a write needs {} failure domains, and writable_domain_count={}", kReplicaCount, domain_count)};
   }
-  if (space_.is_cluster_full()) {
+  // GC may keep up a lower rate with very little garbage.
+  if (space_.is_cluster_full() && services_.runtime.get_time() >= admission_time_ + kMaxWait) {
     ZS_PROBE("admission.cluster_full");
     count_refusal("full");
     return {ErrorCode::kNoSpace,

@@ -35,7 +35,8 @@ class WriteThrottle {
   double token_bytes_ = 0;  // Negative after a write that was larger than the balance.
   double horizon_s_ = 0;    // All threads together take at least this long to use the headroom.
   TimePoint refill_time_;
-  std::optional<TimePoint> exhaustion_time_;  // Since when the headroom has been zero.
+  TimePoint admission_time_ = TimePoint::min();  // Of the last write with a payload.
+  std::optional<TimePoint> exhaustion_time_;     // Since when the headroom has been zero.
   ArrivalTimes arrival_times_;
   std::multimap<TimePoint, Condition*> queue_;  // The waiting writes, by the arrival of their first attempt.
   Semaphore uncommitted_bytes_{UINT64_MAX};     // Only counts them.
