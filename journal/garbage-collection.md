@@ -136,3 +136,29 @@ histogram shows under 1% of garbage) answered 507 on a cluster with 18% garbage,
 Repair overshot its fill ceiling in the simulator (94.5% against 90%) because the live total lags by a second. It now
 slows as it nears the ceiling, which was also lowered to 88%: garbage in a segment with two copies is worth collecting
 only below two thirds live.
+
+## Pacing by pressure
+
+The threshold came from a histogram of scores that heartbeats summed. It was a heartbeat old, so GC alternated between 10
+and 200 MB in consecutive 2 s. After a split, one range's backlog also made every other victim look bad. A range now compares
+its victim with the mean of the ranges' best scores, and that difference sets the pressure it needs (b63d819).
+
+Single closed-loop `fleet` runs on 8 server cores: 4 gateways of 2 threads, 12 targets of 768 zones of 2 MiB, 84% full.
+They were not alternated, the host's speed varied by 20%, and warm-ups were 1.2 to 2 turnovers.
+
+| Variant | `mixed`: WA | Remote | µs per append | `random`: WA | Remote | µs per append |
+| --- | --- | --- | --- | --- | --- | --- |
+| Histogram | 2.88 | 9.3% | 750 | 4.55 | 6.5% | 1,191 |
+| With twice the concurrency under pressure | 4.30 | 7.1% | 1,009 | 12.5 | 6.3% | 2,594 |
+| Pacing by pressure, and a zone budget per range | 2.35 | 1.7% | 670 | 4.99 | 2.6% | 1,194 |
+| Also resetting a failed first batch at once, and keeping nearly full targets | | | | 4.19 | 0.9% | 1,095 |
+| Also larger groups, fewer at a time | 2.27 | 2.2% | 632 | 3.93 | 1.7% | 949 |
+
+Wrong guess: that GC needed more concurrency. Its groups took the last zones and failed, and 5% of the capacity was in no
+segment table, most likely as orphans of those failures.
+
+At 7,000 appends/s, starting at a pressure of 0.35 instead of 0.25 lowered WA from 4.20 to 3.89 (`random`, with a smaller
+step per evacuation) and from 2.47 to 2.20 (`mixed`, with lower watermarks too, which were not kept). With `random` that
+rate saturates these cores: p99 was 83 ms, against 9.6 ms at 30% fill. Each unit of WA cost 67 µs per append, of which 45
+were on targets. The profile is flat apart from checksums (5.6%) and copies (4.7%). Point lookups in the memtable no longer
+search for the next key, and a survey looks an object up once per run of chunks; neither gain was measured.

@@ -49,3 +49,27 @@ appends/s, and the remote share from 28% to 35%. With it, on 12 targets and a lo
 3,200 appends/s; random had 32% remote bytes against 5%, and 359 us of target CPU per append against 312.
 
 Open: a range with many more triples than open survivor segments, as on those 48 targets, misses the 10% budget.
+
+## Locality at any size
+
+- With two targets per domain, the greedy layers left targets over, and a range used 9 triples instead of 4. An exchange
+  step now completes the partition.
+- Placement replaced a victim's target once it had under 6 free zones. Keeping it down to 4 cut the remote share on eight
+  simulated targets from 14% to 2%.
+- GC kept every stray triple alive by opening a segment on it. Its survivors now go to a main triple.
+
+For ranges with few segments per triple, single simulated runs with random overwrites at 85%, on changing code:
+
+| Targets | Placement | Remote | WA |
+| --- | --- | --- | --- |
+| 36 | A whole layer of 12 triples | 10% | 4.8 |
+| 36 | Five home triples, and GC moves all data to them | 36% | 5.1 |
+| 60 | A whole layer of 20 triples | 17.5% | 5.5 |
+| 60 | Nine homes, and data stays on former ones | 21% | 4.9 |
+| 60 | The same with an open segment per home, and 8 drives instead of 4 | 13% | 6.4 |
+
+Five homes could not balance the targets, so they were replaced often. Nine were kept because their share should not grow with
+the cluster, which these sizes do not show. The 10% target is still missed there.
+
+The last row had 400 failed copies, and a target had about as many free zones as drives. Reserving a zone per drive
+cut the failed log rounds on 12 targets of 12 drives from 65 to 16, and raised the rate from 1,324 to 1,600 writes/s.

@@ -31,6 +31,8 @@ replica, which caused 615 refusals with 507 beside a slightly slow target, so th
 
 ## Open
 
+[deferred-replicas.md](deferred-replicas.md) follows up on all of these.
+
 - **Two targets down.** About 45% of the segments have a replica there, the garbage of the others lasts for about 5 s, and
   urgent repair takes part of it. Survivors with two copies would give up a replica that is likely to return.
 - **83% fill**, one other seed, before the last two fixes: a paused target, gateway and controller gave 16.8 s. A target with

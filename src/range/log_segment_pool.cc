@@ -190,6 +190,7 @@ void LogSegmentPool::retire_unusable_segments() {
   };
   const auto is_slow = [&](const pb::Replica& replica) { return services_.targets.is_slow(replica); };
   size_t unhealthy_count = 0;
+  size_t standby_count = 0;
   std::set<bool> open_classes;
   for (const auto& writable : std::vector(writable_)) {
     // Segments on a suspected target are kept for its return, up to a bound on the size of the root.
@@ -204,7 +205,11 @@ void LogSegmentPool::retire_unusable_segments() {
     const bool is_idle = writable->occupies_zones() && is_healthy(*writable) &&
                          !open_classes.insert(writable->age_class == AgeClass::kOld).second &&
                          services_.runtime.get_time() - writable->last_progress_time > kIdleHedgeTimeout;
-    if (is_excess || is_sealed || blocks_standbys || is_idle ||
+    // After a failure, the standbys that remain from a higher write rate all avoid the failed target's partners.
+    const bool is_outdated = !writable->occupies_zones() && !writable->is_spare && is_healthy(*writable) &&
+                             ++standby_count > 2 * minimum_count_ &&
+                             writable->topology_version != services_.view.get_topology_version();
+    if (is_excess || is_outdated || is_sealed || blocks_standbys || is_idle ||
         std::ranges::any_of(writable->segment.replicas(), is_leaving)) {
       retire_segment(writable->segment.segment_id());
     }

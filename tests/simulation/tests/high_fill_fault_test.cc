@@ -73,8 +73,8 @@ class HighFillFaultTest : public testing::TestWithParam<Fault>, public TestHarne
   }
 
   Task<> fill_cluster() {
-    auto object_limit = static_cast<uint64_t>(GetParam().fill_fraction *
-                                              static_cast<double>(make_config().get_usable_bytes()) / kSmallObjectSize);
+    const auto object_limit = static_cast<uint64_t>(
+        GetParam().fill_fraction * static_cast<double>(make_config().get_usable_bytes()) / kSmallObjectSize);
     TaskScope writers;
     for (int count = 0; count < 16; ++count) {
       writers.spawn([&]() -> Task<> {
