@@ -109,3 +109,11 @@ zones. If the only newer segment is on three silent targets, no other node diffe
 bounded wait is safe. Always waiting would let three failed targets of 320 stop every failover and planned move. The wait is
 therefore unbounded only if no target that answers has run since the range last served, which the restore procedure guarantees.
 Exempting lost targets would only have delayed the wrong answer by the grace period, so the exemption needs an operator's drain.
+
+That was too strict: an independent check lost three targets one at a time, each fully repaired, and a later power loss then needed
+an operator. The controller now records in etcd that a lost target's repair has finished. After a restore it cannot do so for a
+target that hides a zone, because the waiting range sends no report.
+
+In random runs, the other faults stop before the failovers without writes. A drive wiped during them can hold the only copy of an
+inlined, unacknowledged delete that a read has observed. Preventing that would mean refusing reads of that key whenever fewer than
+three failure domains are writable, so it is a documented limit. No seed had failed this way; the order was chosen by reasoning.

@@ -71,6 +71,7 @@ void ClusterMap::apply_target(const pb::MapEntry::Target& entry) {
             .boot_id = entry.boot_id(),
             .is_up = entry.state() == pb::TARGET_STATE_UP,
             .is_draining = entry.is_draining(),
+            .is_evacuated = entry.is_evacuated(),
             .drive_count = static_cast<uint32_t>(entry.healthy_drive_ids_size()),
             .total_zone_count = entry.total_zone_count(),
             .free_zone_count = target.free_zone_count,

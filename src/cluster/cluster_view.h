@@ -19,6 +19,7 @@ struct TargetInfo {
   uint64_t boot_id = 0;
   bool is_up = false;
   bool is_draining = false;
+  bool is_evacuated = false;  // See pb::NodeRecord.
   // Of the healthy drives that are not draining. The free count may be seconds old.
   uint32_t drive_count = 0;
   uint32_t total_zone_count = 0;

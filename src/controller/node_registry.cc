@@ -229,6 +229,25 @@ Task<> NodeRegistry::persist_watermarks() {
   }
 }
 
+Task<> NodeRegistry::persist_evacuations() {
+  while (true) {
+    co_await state_.environment.runtime.sleep_for(kWatermarkCheckInterval);
+    std::optional<bool> is_cluster_evacuated;
+    std::vector<std::pair<uint32_t, NodeEntry>> changed_nodes;
+    for (const auto& [node_id, node] : state_.nodes) {
+      const bool was_evacuated = node.record.is_evacuated();
+      const pb::TargetState next_state = was_evacuated ? pb::TARGET_STATE_UP : pb::TARGET_STATE_LOST;
+      if (!node.is_target() || get_target_state(state_, node_id) != next_state) continue;
+      if (!is_cluster_evacuated) is_cluster_evacuated = summarize_cluster(state_).is_evacuated();
+      if (was_evacuated || *is_cluster_evacuated) changed_nodes.emplace_back(node_id, node);
+    }
+    for (auto& [node_id, node] : changed_nodes) {
+      node.record.set_is_evacuated(!node.record.is_evacuated());
+      if (!co_await store_node(node_id, std::move(node))) std::ignore = co_await reload_node(node_id);
+    }
+  }
+}
+
 Task<Result<void>> NodeRegistry::store_node(uint32_t node_id, NodeEntry node) {
   node.record.clear_drives();
   for (const auto& [drive_id, drive] : node.drive_watermarks) *node.record.add_drives() = drive;

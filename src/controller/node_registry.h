@@ -19,6 +19,8 @@ class NodeRegistry {
   Task<Result<pb::AdministerNodeResponse>> administer_node(pb::AdministerNodeRequest request);
   // Runs until it is cancelled.
   Task<> persist_watermarks();
+  // Keeps NodeRecord.is_evacuated current, so that no range waits for such a target after a restart. Never ends.
+  Task<> persist_evacuations();
 
  private:
   bool is_registered(uint32_t node_id, const pb::RegisterNodeRequest& request) const;

@@ -34,6 +34,7 @@ pb::MapEntry make_target_entry(uint32_t target_id, const NodeEntry& node, pb::Ta
   target.set_boot_id(node.record.boot_id());
   target.set_state(target_state);
   target.set_is_draining(node.record.is_draining());
+  target.set_is_evacuated(node.record.is_evacuated());
   for (const pb::DriveReport& drive : node.drives) {
     if (node.is_drive_writable(drive)) {
       target.add_healthy_drive_ids(drive.drive_id());

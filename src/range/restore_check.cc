@@ -17,14 +17,18 @@ constexpr Duration kManySilentTargetsTimeout = 5s;
 
 using TargetsByDomain = std::map<std::string, std::set<uint32_t>>;
 
-// Returns one target of each failure domain, other than those that are down and that an operator has drained, removed
-// or left out of a rebuild.
+// Whether the target is down, and repair has replaced it, or an operator has drained it or left it out of a rebuild.
+bool is_out_of_service(const TargetInfo& target) {
+  return !target.is_up && (target.is_evacuated || target.is_draining || is_unknown_node_name(target.name));
+}
+
+// Returns one target of each failure domain that is neither removed nor out of service.
 std::vector<std::string> list_expected_targets(const ClusterView& view, const TargetsByDomain& targets) {
   std::vector<std::string> names;
   for (const auto& [domain, target_ids] : targets) {
     const auto expected = std::ranges::find_if(target_ids, [&](uint32_t target_id) {
       const TargetInfo* target = view.find_target(target_id);
-      return target != nullptr && (target->is_up || (!target->is_draining && !is_unknown_node_name(target->name)));
+      return target != nullptr && !is_out_of_service(*target);
     });
     if (expected != target_ids.end()) names.push_back(view.find_target(*expected)->name);
   }

@@ -206,7 +206,8 @@ TEST_F(RebuildTest, FencesOwnerThatWasPausedThroughout) {
 // Three of twelve targets do not start after a restart of the cluster.
 class SilentTargetsTest : public RebuildTest {
  protected:
-  SilentTargetsTest() : RebuildTest({.target_count = 12, .failure_domain_count = 12}) {
+  SilentTargetsTest()
+      : RebuildTest({.target_count = 12, .failure_domain_count = 12, .controller{.restart_grace_period = 15s}}) {
     append_chunks(1);
     std::erase_if(silent_targets,
                   [holders = locate_trip()](Node* target) { return std::ranges::count(holders, target) > 0; });
@@ -257,6 +258,18 @@ TEST_F(SilentTargetsTest, CurrentCoordinatorServesOnceOneOfThemIsDrained) {
                   testing::Property(&pb::ClusterStatus::Problem::description, testing::HasSubstr("drain those"))));
   cluster.request_drain(*silent_targets[0], true);
   expect_complete_trip();
+}
+
+TEST_F(SilentTargetsTest, DoNotBlockARestartOnceTheirDataIsRepaired) {
+  for (Node* target : silent_targets) target->process.crash_process();
+  simulator.run_for(60s);
+  restart_other_nodes(cluster.get_coordinator_store().get_snapshot());
+  expect_complete_trip();
+
+  for (Node* target : silent_targets) target->process.start_process();
+  simulator.run_for(10s);
+  restart_other_nodes(cluster.get_coordinator_store().get_snapshot());
+  EXPECT_FALSE(run_task(client.get_object(trip)).is_definite());
 }
 
 TEST_F(SilentTargetsTest, DoNotBlockFailoverInARunningCluster) {
