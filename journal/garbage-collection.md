@@ -162,3 +162,6 @@ step per evacuation) and from 2.47 to 2.20 (`mixed`, with lower watermarks too, 
 rate saturates these cores: p99 was 83 ms, against 9.6 ms at 30% fill. Each unit of WA cost 67 µs per append, of which 45
 were on targets. The profile is flat apart from checksums (5.6%) and copies (4.7%). Point lookups in the memtable no longer
 search for the next key, and a survey looks an object up once per run of chunks; neither gain was measured.
+
+Open: a full cluster of 4 kB objects with 1,000-byte keys [uses up its reserve](full-cluster-deletes.md). Counting the keys of
+the move records in a victim's cost did not prevent that, and was not kept.
