@@ -1,6 +1,5 @@
 """Expiration on real processes, with a day of DAY_S seconds."""
 
-import signal
 import time
 
 import pytest
@@ -15,11 +14,7 @@ DAY_S = 1
 def cluster(tmp_path_factory):
     options = {"gateways": 2, "targets": 3, "drives": 1, "drive_size": "256MiB", "backend": "memory"}
     with run_cluster(tmp_path_factory.mktemp("lifecycle"), **options) as cluster:
-        for gateway in cluster.list_nodes("gateway"):
-            path = cluster.directory / "config" / f"{gateway['name']}.toml"
-            path.write_text(path.read_text().replace("[gateway]", f"[gateway]\nlifecycle_day_seconds = {DAY_S}"))
-            cluster.signal_node(gateway["name"], signal.SIGTERM)
-            cluster.start_node(gateway["name"])
+        cluster.configure_gateways("lifecycle_day_seconds", DAY_S)
         yield cluster
 
 
