@@ -153,3 +153,8 @@ At 9538848, three seeds failed, all in or after a rebuild of etcd.
 seeds found two bugs in it: a range adopted the repaired replicas of a victim while its survivors inherited the old origins, which
 left two copies (304485), and a survivor segment stayed open and unrepaired (304477). A third option, with eager GC and more slow
 drives, was tried and dropped: it gave 1.4 times as many moves, and fewer repairs and adoptions.
+
+Two `--full` seeds remain open (323675 at 304a282, and 327640 at 0763375). Deletes time out because an indispensable target has no
+free zone. Rewrites, failed appends and evictions for repair each opened a log or checkpoint segment that freed none, and a wipe
+then closed those that were open. Freeing a log zone by moving its durable records into the root might have resolved the first, but
+a rebuild could lose those records.
