@@ -183,6 +183,8 @@ void ActiveController::record_report(Member& member, const pb::HeartbeatRequest&
   for (const pb::RangeReport& range : request.report().ranges()) assigner_.record_report(member, range);
   if (member.role != pb::NODE_ROLE_TARGET) {
     member.gc = request.report().gc();
+    const auto& addresses = request.report().backlogged_addresses();
+    member.backlogged_addresses.assign(addresses.begin(), addresses.end());
     if (is_first_report) state_.assignment_needed.notify_all();
     return;
   }

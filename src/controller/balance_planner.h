@@ -17,6 +17,7 @@ class BalancePlanner {
 
   const LoadModel& get_model() const { return model_; }
   const std::vector<RangeChange>& get_changes() const { return changes_; }
+  size_t get_changed_range_count() const { return planned_range_ids_.size(); }
 
   // Moves the ranges of draining and departing gateways.
   void plan_evacuations();

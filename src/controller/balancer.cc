@@ -19,6 +19,8 @@ constexpr double kSufficientFreeSegmentsPerChangedRange = 32;
 constexpr uint64_t kMaxZonesPerRepairedSegment = 100;  // About 3% of the segments await repair.
 constexpr Duration kBacklogDuration = 10s;
 constexpr size_t kMinNodesPerOverdueNode = 40;
+// Each range that opens sends a request to every target, so a round without a severe overload stops at this count.
+constexpr size_t kMaxChangedRangeCount = 32;
 constexpr int kBurstRoundCount = 5;
 constexpr Duration kSampleTimeout = 300ms;
 constexpr double kAscendingKeysPeriodCount = 0.25;
@@ -83,6 +85,7 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
 Task<> Balancer::plan_load_changes(BalancePlanner* planner, std::vector<Overload> overloads) {
   std::set<Overload::Cause> causes;
   for (const auto& [source, cause] : overloads) {
+    if (cause != Overload::Cause::kSevere && planner->get_changed_range_count() >= kMaxChangedRangeCount) continue;
     const size_t change_count = planner->get_changes().size();
     planner->reserve_growth(source);
     if (overload_detector_.is_overloaded(planner->get_model(), source) && !planner->plan_load_move(source)) {
@@ -93,8 +96,7 @@ Task<> Balancer::plan_load_changes(BalancePlanner* planner, std::vector<Overload
   }
   if (causes.empty()) co_return;
   overload_detector_.record_round(causes);
-  size_t changed_count = 0;
-  for (const RangeChange& change : planner->get_changes()) changed_count += change.range_ids.size();
+  const size_t changed_count = planner->get_changed_range_count();
   const double period_count =
       std::max(causes == std::set{Overload::Cause::kAscendingKeys} ? kAscendingKeysPeriodCount : 1,
                kSufficientFreeSegmentsPerChangedRange * static_cast<double>(changed_count) /

@@ -51,6 +51,7 @@ struct Member {
   uint64_t report_count = 0;
   bool is_departing = false;
   std::vector<std::string> unresponsive_addresses;
+  std::vector<std::string> backlogged_addresses;
   pb::GcSummary gc;
   pb::MapVersion reported_version;  // The map whose topology its last report reflects.
 };

@@ -26,6 +26,21 @@ constexpr double kPenaltyStep = 0.25;
 constexpr double kMaxPenalty = 0.75;
 constexpr Duration kPenaltyStepLifetime = 10min;
 
+// Load counts only the requests that reach an owner, so it hides the demand that waits in other gateways. This returns
+// the owners for which over a tenth of the threads have such a backlog, or none if a quarter of all owners do.
+std::set<std::string> find_backlogged_addresses(const ClusterState& state, const LoadModel& model) {
+  const size_t thread_count = model.get_threads().size();
+  std::map<std::string_view, size_t> report_counts;
+  std::set<std::string> addresses;
+  for (const auto& [id, usage] : model.get_threads()) {
+    for (const std::string& address : state.members.at(id).backlogged_addresses) {
+      if (10 * ++report_counts[address] > thread_count) addresses.insert(address);
+    }
+  }
+  if (4 * addresses.size() > thread_count) addresses.clear();
+  return addresses;
+}
+
 }  // namespace
 
 std::vector<Overload> OverloadDetector::find_overloads(const LoadModel& model) {
@@ -93,18 +108,24 @@ std::optional<Overload::Cause> OverloadDetector::classify_thread(const LoadModel
 
 void OverloadDetector::update_penalties(const LoadModel& model, Duration elapsed) {
   std::vector<double> round_trips_us;
-  for (const auto& [id, usage] : model.get_threads()) round_trips_us.push_back(state_.members.at(id).round_trip_us);
+  double common_penalty = kMaxPenalty;  // It changes no thread's share.
+  for (const auto& [id, usage] : model.get_threads()) {
+    round_trips_us.push_back(state_.members.at(id).round_trip_us);
+    common_penalty = std::min(common_penalty, state_.members.at(id).load_penalty);
+  }
   std::ranges::sort(round_trips_us);
+  const std::set<std::string> backlogged_addresses = find_backlogged_addresses(state_, model);
   const double median_us = round_trips_us[(round_trips_us.size() - 1) / 2];
   for (const auto& [id, usage] : model.get_threads()) {
     Member& member = state_.members.at(id);
     ThreadState& thread = threads_[id];
-    member.load_penalty =
-        std::max(0.0, member.load_penalty - (kPenaltyStep * to_seconds(elapsed) / to_seconds(kPenaltyStepLifetime)));
-    // An overloaded thread first gives up its excess.
-    const bool is_saturated =
-        usage.load > config_.min_thread_load && !is_overloaded(model, id) &&
-        member.round_trip_us > (kSaturatedRoundTripRatio * median_us) + kSaturatedRoundTripExcessUs;
+    member.load_penalty = std::max(0.0, member.load_penalty - common_penalty -
+                                            (kPenaltyStep * to_seconds(elapsed) / to_seconds(kPenaltyStepLifetime)));
+    // The previous step takes effect first.
+    const bool is_slow = member.round_trip_us > (kSaturatedRoundTripRatio * median_us) + kSaturatedRoundTripExcessUs;
+    const bool is_saturated = usage.load > config_.min_thread_load &&
+                              !(thread.has_new_penalty && is_overloaded(model, id)) &&
+                              (is_slow || backlogged_addresses.contains(member.address));
     thread.saturation_duration = is_saturated ? thread.saturation_duration + elapsed : Duration();
     if (thread.saturation_duration < config_.overload_duration || member.load_penalty + kPenaltyStep > kMaxPenalty)
       continue;

@@ -37,10 +37,11 @@ struct GatewayNode::Components {
   RpcDispatcher dispatcher{environment.transport};
   TaskScope scope{};
 
-  pb::NodeReport make_report() const {
+  pb::NodeReport make_report() {
     pb::NodeReport report;
     host.fill_report(report);
     maintenance.fill_report(report);
+    for (const std::string& address : ranges.take_backlogged_addresses()) report.add_backlogged_addresses(address);
     return report;
   }
 

@@ -100,7 +100,10 @@ Task<Result<Semaphore::Permit>> RangeClient::wait_for_window(const pb::RangeRequ
     const OwnerWindow::ResponseCounts counts = window.get_response_counts();
     if (counts.served == previous_counts.served || counts.unavailable != previous_counts.unavailable) {
       view_.request_refresh();  // The owner is failing or recovering, not overloaded.
-    } else if (++queued_interval_count >= kMaxQueuedIntervalCount && !was_held && may_shed_request(request)) {
+      continue;
+    }
+    backlogged_addresses_.insert(address);
+    if (++queued_interval_count >= kMaxQueuedIntervalCount && !was_held && may_shed_request(request)) {
       ZS_PROBE("gateway.request_shed");
       co_return make_error(ErrorCode::kOverloaded, "the owner of the key's range is overloaded");
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/cluster_view.h"
 #include "cluster/node_environment.h"
@@ -25,6 +26,9 @@ class RangeClient {
 
   void set_gateway_thread_count(uint32_t count) { gateway_thread_count_ = std::max(count, 1U); }
 
+  // Returns the owners whose window has delayed a request since the last call.
+  std::set<std::string> take_backlogged_addresses() { return std::exchange(backlogged_addresses_, {}); }
+
  private:
   // Requests without a payload have their own window, because writes may wait for free zones.
   struct Windows {
@@ -46,6 +50,7 @@ class RangeClient {
   ClusterView& view_;
   RangeHost& host_;
   uint32_t gateway_thread_count_ = 1;
+  std::set<std::string> backlogged_addresses_;
   uint32_t active_request_count_ = 0;
   std::map<std::string, Windows> windows_;  // By owner address.
 };

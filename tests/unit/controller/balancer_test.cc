@@ -154,6 +154,19 @@ TEST_P(BalancerTest, MovesLoadAwayFromSaturatedGateway) {
   EXPECT_EQ(get_status().failover_count(), 0);
 }
 
+TEST_P(BalancerTest, MovesLoadAwayFromBackloggedOwnersUnlessMostAre) {
+  set_uniform_load("");
+  runtime_.run_for(60s);
+  const auto epochs = read_epochs();
+  for (const auto& [address, gateway] : gateways_) workload_.backlogged_addresses.push_back(address);
+  runtime_.run_for(20s);
+  EXPECT_EQ(read_epochs(), epochs);
+
+  workload_.backlogged_addresses = {"gateway-1:0", "gateway-1:1", "gateway-1:2"};
+  runtime_.run_for(20s);
+  EXPECT_LT(get_gateway_load_ratios()["gateway-1"], 0.7);
+}
+
 TEST_P(BalancerTest, RebalancesAfterGatewayLeavesAndReturns) {
   set_uniform_load("");
   runtime_.run_for(30s);

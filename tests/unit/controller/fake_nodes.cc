@@ -45,6 +45,7 @@ pb::NodeReport FakeGateway::make_report() {
   pb::NodeReport report;
   for (auto& [range_id, range] : ranges) *report.add_ranges() = make_range_report(range);
   *report.mutable_gc() = workload_.gc;
+  for (const std::string& address : workload_.backlogged_addresses) report.add_backlogged_addresses(address);
   if (workload_.topology_version) report.set_topology_version(*workload_.topology_version);
   return report;
 }

@@ -23,6 +23,7 @@ struct FakeWorkload {
   uint32_t draining_segments = 0;
   std::optional<uint64_t> topology_version;
   pb::GcSummary gc;
+  std::vector<std::string> backlogged_addresses;
   Duration root_update_interval = 1h;
 };
 
