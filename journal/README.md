@@ -6,7 +6,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | Area | File | Subject |
 | --- | --- | --- |
 | Protocol | [range-protocol.md](range-protocol.md) | Standbys, key locks, splits, shared segments and bucket deletion |
-| | [failure-detection.md](failure-detection.md) | Fast failover without false suspicions under load |
+| | [failure-detection.md](failure-detection.md) | Fast failover without false suspicions, with 1,000 nodes on one controller |
 | | [range-balancing.md](range-balancing.md) | Balancing load with few ranges |
 | | [large-failover.md](large-failover.md) | Failover time against index size |
 | | [etcd-rebuild.md](etcd-rebuild.md) | Reconstructing etcd from the zones |

@@ -7,7 +7,8 @@ one controller must serve 1,000 nodes.
 
 ## Decisions
 
-The alternatives in this table were rejected by reasoning. They were not built.
+The alternatives in this table were rejected by reasoning. They were not built. The long polls of its first row were
+replaced later: see the last section.
 
 | Decision | Alternative | Reason |
 | --- | --- | --- |
@@ -49,3 +50,32 @@ longest wait was 1.37 s, there was no other failover, and planned changes took 2
 - `failover_count` first counted each verdict. Three tests showed that this included ranges that another controller had
   already replaced. It now counts committed assignments.
 - etcd parses every PEM block of `--trusted-ca-file` as a certificate, so that file cannot also hold a private key.
+
+## A bounded packet rate
+
+The controller failed on 1,000 one-core machines ([production-shape.md](production-shape.md)). A heartbeat costs three
+packets, so 3,200 per second were about 10,000. Each route change also completed every gateway's long poll, each late node
+was probed, and a node that found no controller retried ten times per second.
+
+| Decision | Alternative, not built | Reason |
+| --- | --- | --- |
+| One factor stretches all intervals to 600 heartbeats/s | One heartbeat per process | It saves nothing with one thread per gateway, and hides a stuck thread |
+| The same | Relays aggregate heartbeats | The bytes stay the same, and a failed relay looks like many failed nodes |
+| Heartbeats are answered at once, and changes go down a tree of fan-out 8 | Keep long polls for small clusters | Every test then runs the one mechanism. The round trip also became a signal for the balancer |
+| Peers with pending requests report a failure, at a random time within 200 ms | Each member has fixed observers | Nobody waits for a gateway that gets no requests |
+| With over 24 late nodes, a verdict needs two peers. Each late node is probed by its four responsive predecessors | Declare nothing down then | A failure domain of 77 targets is late too, and a gateway may fail meanwhile |
+
+| Packets/s at the active controller's machine | Before | After |
+| --- | --- | --- |
+| 48 gateways and 320 targets | About 8,000 (11,300 less an etcd member's 3,300) | 2,100 |
+| About 1,000 nodes | 10,000, and no append served | 1,700 to 2,900, as processes on 368 machines |
+
+The changes were measured only together. [docs/scale.md](../docs/scale.md) has the failover times.
+
+- A gateway that failed together with the controller took 14 s to fail over in the simulator, and 11 s with 128 real
+  processes. Every node is late at the start of a term, so verdicts needed peers, but the controller learned addresses only
+  from heartbeats and so ignored the reports. It now takes them from etcd: 3.9 s in the simulator.
+- The first simulator test passed with failovers of 5 ms. It found the owner by a name prefix, so it killed `gateway1` for
+  `gateway123`. An assertion on the failover count exposed that.
+- Killed gateways were found within 500 ms by their missing heartbeats. In a large cluster that now takes a peer's report,
+  so `ScaleTest` sends one.

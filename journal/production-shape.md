@@ -31,12 +31,41 @@ The roles were divided by estimated CPU time per append: 1.6 ms on a gateway, 1.
 I estimated that 3,200 heartbeats/s would fit on the controller's core, tunnel included. The hypervisor took up to 40%
 of that core. Heartbeats became late, each late node was probed up to ten times per second, each probe caused another
 heartbeat, and the two controllers resigned in turn. Controllers with heartbeat intervals of about a second had not
-recovered after 20 s, when the run ended. Probes are now limited to about 320/s, which only a unit test covers (1,040 probes in 2 s instead of 9,360). On such
-machines the intervals would still have to be longer, or the gateways fewer.
+recovered after 20 s, when the run ended. A limit on probes alone would not have sufficed.
+[failure-detection.md](failure-detection.md) has the redesign, which then served 1,024 processes from one core.
+
+## The second series
+
+I first read two waits of the first series as slow failovers: 11.5 s around a gateway's restart, and 8.1 s for a pause of
+8 s. The logs showed neither. The killed gateway's ranges were reassigned 2 ms after its refused connection, and the paused
+one's 8.3 s before it was up again. The wait of 8.1 s began before the pause. Of the requests that waited over 10 s, nearly
+all had last been refused for lack of free zones, the one of 11.5 s included.
+
+| 48 gateways and 320 targets | First series | Second | Main change |
+| --- | --- | --- | --- |
+| Main job | 9,100/s | 27,000/s | Few triples per range: 8% of GC's bytes remote instead of 57% |
+| Appends with a failure domain cut off | 200 to 2,000/s, and 507s | 14,000/s or more | GC defers the third copy |
+| Appends of 2 KiB; their p99 | 213,000/s; 3 s | 264,000/s; 0.45 s | Load shedding, round pacing and balancing by round trip. The clients' timeout was also 5 s instead of 1 s |
+
+The second series also kept every tunnel open with a datagram every 15 s, and it killed target processes instead of
+destroying their machines.
+
+Round pacing was compared by itself on 6 gateways, alternately, with chunks of 2 KiB:
+
+| `max_round_interval` | Appends/s | Packets/s per target | Per gateway |
+| --- | --- | --- | --- |
+| 0 | 63,500, 66,900 | 1,220, 1,210 | 35,300, 36,700 |
+| 3 ms | 68,000, 65,200 | 810, 730 | 33,900, 32,600 |
+| 8 ms | 63,400 | 560 | 30,700 |
+
+It saves a third of the targets' packets and gains no throughput there, because the clients' packets dominate.
 
 ## Open
 
-- Balancing by a gateway's saturation rather than by its request rate.
-- GC with 320 small targets. A range has about 450 segments on 100 triples, so 57% of the copies were remote. Production
-  has 12 times the segments per range, which is untested.
-- A failure domain that is cut off at 85% full. Writes starve meanwhile and during the repair that follows.
+- 400,000 appends/s. Balancing by backlog came after that run.
+- Repair time does not fall with the cluster's size. It would need several paced repairs in flight per thread, and a rate
+  that grows as the share of threads with segments on the lost target falls.
+- Saturating reads delay heartbeats and log writes enough to cause failovers. A thread may read 256 MiB ahead, which is
+  over a second of these links. A limit on the bytes in flight is untried.
+- Each range that opens asks every target for its highest root sequence, so 383 new ranges sent 245,000 requests, many on
+  new connections.

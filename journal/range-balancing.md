@@ -42,3 +42,52 @@ a key that carries half of it.
 - After a burst of five rounds, load causes at most one round in 4 s.
 - If the last third of a sample mostly exceeds the whole first third, the keys ascend. Every future request then falls
   beyond any split key, so that range's load counts as indivisible.
+
+## Fluctuation
+
+Those rules were not enough on real processes: 30 minutes of the main job at saturation on 3 gateways changed 214 ranges.
+A trace showed shares that wandered between 0.6 and 1.5 within tens of seconds, and repartitions that often left the peak
+no lower. Now each such round, from the fourth, doubles the time that the next overload must last, weighted by the square
+of its excess.
+
+| | Before | After |
+| --- | --- | --- |
+| `StopsFollowingFluctuations`, ranges changed in 10 minutes, with limits of 13 and 48 | 609, 113 | 4, 3; with the final constants 15, 4 |
+| Real processes, ranges changed in 30 minutes | 214 | 45, of which 28 in the first 4 minutes |
+| Their busiest / mean load, median and 90th percentile | 1.16, 1.28 (a run of 4 minutes) | 1.20, 1.34 |
+
+The real runs were of different versions, on a busy machine. A delay from the third round, without a settling time
+of 4 s after a severe overload, left one of 20 new dates unbalanced after 15 s.
+
+## Ascending keys
+
+With trips of 15 minutes on 96 threads, the last range gains a thread's share every 9 s. A moving average of 2 s, a wait
+of 2 s and a round every 4 s cannot follow that. A range whose keys ascend now has an average of 0.5 s, no wait, a round
+every second, and a reserve of 35% of the mean load on its highest key.
+
+| Busiest gateway / mean | Before | After |
+| --- | --- | --- |
+| `SpreadsShortTripsWithAscendingKeys` for 300 s: median, 95th percentile, maximum | 1.17, 1.40, 1.58 | 1.08, 1.12, 1.16 |
+| The same: ranges changed | 426 | 548 |
+| 48 machines: median, maximum | 1.39, 2.24 | 1.13, 1.18 |
+
+The earlier run on machines began at the range limit, with the ranges of older buckets, so that pair overstates the gain.
+The first detector, which the first two rows used, counted new highest keys. With it the real processes kept changing
+about 4 ranges per minute, probably because the last vehicle's trip names ascend. The owner now reports the share of its
+requests above its first keys.
+
+## Saturation
+
+Equal request rates let the slowest gateway set the pace. A saturated thread now gets a penalty, which the model adds to
+its load, so the planners did not change. Thread CPU time was not used: on the virtual machines the threads were half
+idle while the tunnels were the limit. Nor was request latency, which GC throttling raises wherever the range is.
+
+| Signal, main job on 48 gateways | Appends/s in the first minute | Longest wait then | Longest wait while filling |
+| --- | --- | --- | --- |
+| Heartbeat round trip | 24,500 | 11.5 s | 25.5 s |
+| Also the backlog in other gateways' forwarding windows | 26,100 | 6.4 s | 5.0 s |
+
+I expected the round trip to suffice. It penalized two threads during the fill. But the long waits fell on a few key
+intervals, of up to 4% of the key space each. Load counts only served requests, and the rest waited or were refused in
+other gateways, so their owners looked almost average. Each row is one run, on the same machines. In a closed loop some
+owner is always the bottleneck, so these runs kept changing about one range per second.
