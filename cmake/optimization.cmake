@@ -18,8 +18,10 @@ elseif(ZONESTORE_PROFILE STREQUAL use)
   string(REPLACE " " "\n" fields "${fields}")
   string(MD5 counts_hash "${fields}")
   set(profile ${PROJECT_BINARY_DIR}/profile/${counts_hash})
-  file(WRITE ${profile}.proftext ":ir\n${fields}\n")
-  execute_process(COMMAND llvm-profdata-19 merge ${profile}.proftext -o ${profile}.profdata COMMAND_ERROR_IS_FATAL ANY)
+  if(NOT EXISTS ${profile}.profdata) # A concurrent clang-tidy may be reading it.
+    file(WRITE ${profile}.proftext ":ir\n${fields}\n")
+    execute_process(COMMAND llvm-profdata-19 merge ${profile}.proftext -o ${profile}.profdata COMMAND_ERROR_IS_FATAL ANY)
+  endif()
   # A function whose control flow has changed is compiled without its counts, which needs no warning.
   # Ninja compiles in the build directory, and a relative path lets checkouts share ccache entries.
   add_compile_options(-fprofile-use=profile/${counts_hash}.profdata -mllvm=-disable-vp -Wno-backend-plugin)

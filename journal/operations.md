@@ -9,6 +9,8 @@ cores. All figures here come from a machine with a load average between 35 and 6
 | --- | --- | --- |
 | A precompiled header with the standard library, fmt, protobuf and Boost | CPU time of six files: 23.4 s without, 14.5 s with | Not used. That is under half a minute per build on 32 cores, and it would hide missing includes and need looser ccache settings |
 | All of clang-tidy's `bugprone` checks but the noisiest | 18 to 29 s per file, mostly in the checks and not in parsing | Nine checks were dropped, among them four of the five slowest. `bugprone-use-after-move`, the slowest, stays |
+| All stages in sequence | 19 minutes. clang-tidy alone takes 40 CPU minutes, and the integration and fault stages mostly wait for 5 minutes | Lint and the sanitizer builds run during those two stages, with `SCHED_IDLE` |
+| Eight fixed shards of the simulation scenarios | Eleven high-fill scenarios take 15 to 47 CPU seconds and 6.3 GiB each, so three shards had two of them. The job count assumed 2 GiB per test | One test per scenario, and 8 GiB per job |
 
 ## Where the status page gets latencies
 

@@ -4,6 +4,7 @@
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/../.."
 export PATH=$PATH:/usr/sbin:/sbin
+mib_per_compiler=1024
 
 # Prints the number of parallel jobs that the cores and the available memory allow; at least 1.
 get_job_count() {
@@ -39,9 +40,14 @@ install_build_packages() {
 }
 
 # Usage: build_targets PRESET TARGET...
+# Locks the build directory, which Ninja does not.
 build_targets() {
   local preset=$1
   shift
-  cmake --preset "$preset" --log-level=WARNING >/dev/null
-  cmake --build --preset "$preset" --parallel "$(get_job_count 1 1024)" --target "$@"
+  mkdir -p "build/$preset"
+  {
+    flock 9
+    cmake --preset "$preset" --log-level=WARNING >/dev/null
+    cmake --build --preset "$preset" --parallel "$(get_job_count 1 "$mib_per_compiler")" --target "$@"
+  } 9<"build/$preset"
 }

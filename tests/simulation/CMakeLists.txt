@@ -13,13 +13,11 @@ target_link_libraries(simulation_test PRIVATE zonestore_simulation zonestore_tes
 set(sample_seed_count 400)
 if(ZONESTORE_SANITIZERS)
   set(sample_seed_count 40)
-  set(test_filter --gtest_filter=-ControlPlaneTest.*) # It runs 1,000 nodes. ScaleTest covers the same code.
+  set(test_filter TEST_FILTER -ControlPlaneTest.*) # It runs 1,000 nodes. ScaleTest covers the same code.
 endif()
-foreach(shard_index RANGE 7)
-  add_test(NAME simulation_test_${shard_index} COMMAND simulation_test ${test_filter})
-  set_tests_properties(simulation_test_${shard_index} PROPERTIES
-    ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard_index}")
-endforeach()
+include(GoogleTest)
+gtest_discover_tests(simulation_test TEST_PREFIX simulation_test. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+  NO_PRETTY_VALUES ${test_filter})
 add_test(NAME simulation_sample COMMAND zonestore_simulator --seeds 1:${sample_seed_count})
 add_test(NAME simulation_takeovers COMMAND zonestore_simulator --takeovers --seeds 1:${sample_seed_count} --seed 612)
 add_test(NAME simulation_planted_bugs_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted_bugs/run.py --check)
