@@ -89,7 +89,7 @@ auto assign_integer(uint64_t& field, uint64_t minimum, uint64_t maximum) {
 
 auto assign_size(uint64_t& field, uint64_t minimum = 1) {
   return [&field, minimum](const Values& values) -> Result<void> {
-    ZS_ASSIGN(field, parse_size(values.back()));
+    ZS_ASSIGN(field, values.back() == "0" ? Result<uint64_t>(0) : parse_size(values.back()));
     if (field >= minimum) return {};
     return make_error(ErrorCode::kInvalidArgument, "expected at least {} bytes", minimum);
   };

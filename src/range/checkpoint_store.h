@@ -29,6 +29,7 @@ class CheckpointStore : public BlockStore {
   Task<Result<pb::Manifest>> read_manifest(pb::ManifestReference reference);
 
   void retire_segment(SegmentId segment_id) { writer_.retire_segment(segment_id); }
+  bool is_open(SegmentId segment_id) const { return writer_.is_open(segment_id); }
   void set_urgent(bool is_urgent) { writer_.set_urgent(is_urgent); }
 
  private:

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "protocol/keys.h"
+#include "protocol/zone_reserve.h"
 
 namespace zonestore {
 namespace {
@@ -16,6 +17,7 @@ constexpr Duration kIndexLoadDelay = 1s;
 constexpr uint64_t kMinDelayedIndexBytes = uint64_t{4} << 20;
 // A merge frees its inputs only after a checkpoint, so it waits during a zone shortage, up to this many runs.
 constexpr size_t kMaxUnmergedRunCount = 16;
+constexpr uint64_t kMaxEvacuatedBytes = uint64_t{64} << 20;  // Bounds the delay of a checkpoint.
 
 }  // namespace
 
@@ -69,7 +71,7 @@ Task<> Checkpointer::maintain_index() {
   while (!co_await index.load_all_blocks()) co_await runtime_.sleep_for(kRetryInterval);
   while (true) {
     const bool may_merge = !pool_.has_zone_shortage() || index.get_statistics().run_count > kMaxUnmergedRunCount;
-    if ((co_await index.merge_runs(may_merge)).value_or(false)) {
+    if (co_await rewrite_next_table(may_merge)) {
       has_merged_runs_ = true;
     } else {
       co_await checkpoint_installed_.wait_for(runtime_, 1s);
@@ -77,9 +79,29 @@ Task<> Checkpointer::maintain_index() {
   }
 }
 
+Task<bool> Checkpointer::rewrite_next_table(bool may_merge) {
+  const Semaphore::Permit permit = co_await rewrite_lock_.acquire();
+  co_return (co_await state_.get_index().merge_runs(may_merge)).value_or(false);
+}
+
+// Each failed append or failover leaves a checkpoint segment with few blocks. A checkpoint may take a target's last
+// zone, so it must free those segments itself.
+Task<> Checkpointer::evacuate_sparse_segments() {
+  ObjectIndex& index = state_.get_index();
+  uint64_t remaining_bytes = std::min(pool_.get_zone_capacity_bytes() / 4, kMaxEvacuatedBytes);
+  for (const SegmentId segment_id : index_segment_ids_) {
+    const uint64_t live_bytes = index.get_segment_usage(segment_id).payload_bytes;
+    if (store_.is_open(segment_id) || live_bytes > remaining_bytes) continue;
+    remaining_bytes -= live_bytes;
+    index.request_block_relocation(segment_id);
+  }
+  while (co_await rewrite_next_table(/*may_merge=*/false)) ZS_PROBE("checkpoint.sparse_segment_evacuated");
+}
+
 Task<Result<void>> Checkpointer::write_checkpoint(bool is_final) {
   const Semaphore::Permit permit = co_await checkpoint_lock_.acquire();
   if (!root_store_.get_root().has_owner()) co_return make_error(ErrorCode::kNotOwner, "the range is closed");
+  if (!is_final && !pool_.can_place_segment(kMinFreeZoneCount)) co_await evacuate_sparse_segments();
   const uint64_t lsn = log_.get_committed_lsn();
   const uint64_t index_bytes = log_.get_committed_index_bytes();
   state_.get_index().freeze_mutations();

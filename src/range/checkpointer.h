@@ -35,6 +35,9 @@ class Checkpointer {
   uint64_t get_tail_record_count() const;
   bool has_reached_tail_bound() const;
   void remove_unreferenced_shared_segments();
+  // Relocates or merges one table. Returns false if there is none, or after an error.
+  Task<bool> rewrite_next_table(bool may_merge);
+  Task<> evacuate_sparse_segments();
 
   Runtime& runtime_;
   const RangeConfig& config_;
@@ -50,6 +53,7 @@ class Checkpointer {
   bool is_requested_ = false;
   bool has_merged_runs_ = false;  // Since the last checkpoint.
   Semaphore checkpoint_lock_{1};
+  Semaphore rewrite_lock_{1};
   Condition checkpoint_due_;
   Condition checkpoint_installed_;
 };

@@ -78,8 +78,12 @@ Task<Result<std::vector<RecordLocation>>> SegmentWriter::write_records(std::vect
   co_return std::move(call.locations);
 }
 
+bool SegmentWriter::is_open(SegmentId segment_id) const {
+  return open_ != nullptr && open_->segment.segment_id() == segment_id;
+}
+
 void SegmentWriter::retire_segment(SegmentId segment_id) {
-  if (open_ == nullptr || open_->segment.segment_id() != segment_id) return;
+  if (!is_open(segment_id)) return;
   if (open_->pending_append_count == 0) allocator_.seal_segment(open_->segment);
   open_.reset();
 }

@@ -29,6 +29,7 @@ class SegmentWriter {
 
   // If the segment is open, later records go to another, and it is sealed and unpinned once its appends have ended.
   void retire_segment(SegmentId segment_id);
+  bool is_open(SegmentId segment_id) const;
   // While it is set, writes leave a silent target sooner, at the risk of wasting zones. That includes writes in flight.
   void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
 
