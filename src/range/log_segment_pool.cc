@@ -375,6 +375,8 @@ uint32_t LogSegmentPool::get_reserve_zone_count() const {
   constexpr Duration kCheckpointPriorityTime = 3s;
   const auto& start_time = zone_shortage_start_time_;
   if (!start_time || services_.runtime.get_time() - *start_time < kCheckpointPriorityTime) return kLogReserveZoneCount;
+  // Only a checkpoint can free the retired segments, and a failed append would leave it no zone.
+  if (get_retired_count() > 0) return kLogReserveZoneCount;
   ZS_PROBE("log.last_zone_allowed");
   return 0;
 }

@@ -9,9 +9,9 @@ namespace {
 
 // Each failed append ends a checkpoint segment that holds a few live blocks, and every segment needs all three targets.
 TEST(ReserveExhaustionTest, FullClusterDeletesAfterManyFailedAppends) {
-  TestHarness harness(get_scenario_seed(), {.target_count = 3,
-                                            .failure_domain_count = 3,
-                                            .geometry{.zone_count = 80, .zone_capacity_bytes = 256 << 10}});
+  TestHarness harness(
+      get_scenario_seed(),
+      {.target_count = 3, .failure_domain_count = 3, .geometry{.zone_count = 80, .zone_capacity_bytes = 256 << 10}});
   auto& client = harness.client;
   Runtime& runtime = harness.cluster.get_client_process();
   std::vector<ObjectName> names;
