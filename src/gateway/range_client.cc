@@ -27,6 +27,13 @@ bool did_not_execute(const Error& error) {
          error.code == ErrorCode::kUnavailable;
 }
 
+// Writes that wait for space must queue at the owner, where a retry keeps the position of its first attempt.
+Duration subtract_space_wait(Duration latency, const Result<pb::RangeResponse>& response) {
+  if (response) return latency - (response->space_wait_ms() * 1ms);
+  const bool was_refused = has_error(response, ErrorCode::kOverloaded) || has_error(response, ErrorCode::kNoSpace);
+  return was_refused ? Duration() : latency;
+}
+
 // Refusing such a request would waste the earlier ones of its upload or download.
 bool continues_transfer(const pb::RangeRequest& request) {
   return continues_body(request) || request.read().version() != 0;
@@ -77,7 +84,7 @@ Task<Result<pb::RangeResponse>> RangeClient::send_to_owner(const pb::RangeReques
   if (!response && (did_not_execute(response.error()) || response.error().is_outcome_unknown())) {
     window.record_unavailable_response();
   } else {
-    window.record_served_response(environment_.runtime.get_time() - send_time);
+    window.record_served_response(subtract_space_wait(environment_.runtime.get_time() - send_time, response));
   }
   co_return response;
 }

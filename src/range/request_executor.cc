@@ -74,11 +74,14 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_mutation(const pb
                                                                         const BufferChain& payload) {
   // A refusal matters only if the request turns out to write: a retried append succeeds on a full cluster.
   Result<Semaphore::Permit> admission;
+  const TimePoint arrival_time = runtime_.get_time();
   if (adds_data(request)) {
     admission = co_await admission_.admit_write(request.key(), payload.size(), continues_body(request));
   } else if (Result<void> paced = co_await reserve_throttle_.admit_mutation(request.ByteSizeLong()); !paced) {
     admission = std::unexpected(std::move(paced).error());
   }
+
+  const Duration space_wait = runtime_.get_time() - arrival_time;
 
   std::optional lock = co_await locks_.lock_key(request.key());
   const bool is_pipelined = is_unconditional_put(request);
@@ -97,6 +100,7 @@ Task<Result<RequestExecutor::Answer>> RequestExecutor::execute_mutation(const pb
                           is_previous_pending() ? previous.version : 0},
                          request, payload);
   }));
+  plan.response.set_space_wait_ms(space_wait / 1ms);
   if (plan.writes.empty()) co_return Answer{.response = std::move(plan.response)};
   if (!admission) co_return std::unexpected(std::move(admission).error());
   if (log_.get_stall_duration() > kMaxLogStall) {
