@@ -1,5 +1,6 @@
 """The sequential specification of one key, as docs/s3-api.md states it."""
 
+import bisect
 import functools
 import itertools
 import zlib
@@ -54,6 +55,18 @@ def find_failed_condition(state: State, request: Request) -> Outcome | None:
     return None
 
 
+def split_write(state: State, end: int) -> tuple[State, int]:
+    """Returns equal content with a write that ends at offset `end`, and that write's index."""
+    ends = list(itertools.accumulate(write.length for write in state.writes))
+    index = bisect.bisect_left(ends, end)
+    if suffix_length := ends[index] - end:
+        write = state.writes[index]
+        prefix = Write(write.content_id, write.length - suffix_length, "")
+        suffix = Write(write.content_id + prefix.length, suffix_length, write.etag)
+        state = state._replace(writes=(*state.writes[:index], prefix, suffix, *state.writes[index + 1 :]))
+    return state, index
+
+
 def predict_append_below_size(state: State, request: Request) -> Outcome:
     stored = b"".join(iterate_content(state, request.offset, request.length))
     if stored != bytes(get_content(request.content_id, len(stored))):
@@ -61,8 +74,8 @@ def predict_append_below_size(state: State, request: Request) -> Outcome:
     if len(stored) < request.length:
         return Outcome(state, 400, state.size, offset_error="overlap")
     end = request.offset + request.length
-    ends = list(itertools.accumulate(write.length for write in state.writes))
-    return Outcome(state, 200, end, ends.index(end) if end in ends else None)
+    state, index = split_write(state, end)
+    return Outcome(state, 200, end, index)
 
 
 def predict_append(state: State, request: Request) -> Outcome:

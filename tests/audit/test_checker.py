@@ -50,6 +50,7 @@ def make_sequential_history(exchanges):
 
 PUT_FIRST, PUT_SECOND = make_put(FIRST, "a"), make_put(SECOND, "b")
 APPEND_FIRST, APPEND_SECOND = make_append(FIRST, 0, "a"), make_append(SECOND, 10, "b")
+REPEAT_PREFIX = make_append((1000, 9), 0, "p")
 GET_FIRST, GET_SECOND = make_get([FIRST], "a"), make_get([SECOND], "b")
 PUT_UNKNOWN = make_put(SECOND, "b", UNKNOWN)
 CONFLICT = Response(400, "InvalidWriteOffset", offset_error="conflict", size=10)
@@ -60,6 +61,7 @@ VALID_HISTORIES = {
     "unknown write applied late": [PUT_UNKNOWN, PUT_FIRST, GET_FIRST, GET_SECOND],
     "unknown write never applied": [PUT_UNKNOWN, GET_MISSING],
     "range with an earlier ETag": [APPEND_FIRST, APPEND_SECOND, make_range_read(12, (2002, 5), 30, "b", "a")],
+    "range with the ETag of a repeated prefix": [APPEND_FIRST, REPEAT_PREFIX, make_range_read(0, FIRST, 10, "a", "p")],
     "key after a truncated page": [PUT_FIRST, make_list(is_truncated=True)],
 }
 INVALID_HISTORIES = {
@@ -79,6 +81,8 @@ INVALID_HISTORIES = {
     "ignored If-Match": [PUT_FIRST, make_put(SECOND, "b", if_match="other")],
     "ignored If-None-Match": [PUT_FIRST, make_put(SECOND, "b", if_none_match=True)],
     "refused write applied": [make_put(FIRST, "a", Response(507)), GET_FIRST],
+    "range with an ETag that no response had": [APPEND_FIRST, REPEAT_PREFIX, make_range_read(0, FIRST, 10, "a", "q")],
+    "two ETags for one prefix": [APPEND_FIRST, REPEAT_PREFIX, make_append((1000, 9), 0, "q")],
     "shed write applied": [make_put(FIRST, "a", Response(503, message="the gateway is overloaded")), GET_FIRST],
     "unknown write applied twice": [PUT_UNKNOWN, GET_SECOND, DELETE, GET_SECOND],
     "unknown write undone": [PUT_FIRST, PUT_UNKNOWN, GET_SECOND, GET_FIRST],
