@@ -231,11 +231,16 @@ Task<Result<IndexCheckpoint>> ObjectIndex::write_checkpoint() {
   co_return state.runs.create_checkpoint();
 }
 
-Task<Result<bool>> ObjectIndex::merge_runs(bool may_merge) {
+Task<Result<bool>> ObjectIndex::merge_runs(MergeMode mode, size_t max_table_bytes) {
   Implementation& state = *implementation_;
   if (!has_exact_usage()) co_return false;
   if (state.memtable->empty() && state.frozen_memtables.empty()) state.stored_live_count = state.live.get_entry_count();
-  co_return co_await state.runs.rewrite_next_table(state.stored_live_count, may_merge);
+  co_return co_await state.runs.rewrite_next_table(state.stored_live_count, mode, max_table_bytes);
+}
+
+uint64_t ObjectIndex::estimate_garbage_bytes() const {
+  const Implementation& state = *implementation_;
+  return state.stored_live_count ? state.runs.estimate_garbage_bytes(*state.stored_live_count) : 0;
 }
 
 void ObjectIndex::request_block_relocation(SegmentId segment_id) {

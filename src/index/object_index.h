@@ -72,6 +72,9 @@ struct IndexStatistics {
   uint64_t run_count = 0;
 };
 
+// Which merges are due. Block relocations always are.
+enum class MergeMode : uint8_t { kNone, kAmortized, kAllRuns };
+
 // Tests reduce these values so that a small index has many blocks, tables and steps.
 struct IndexOptions {
   size_t block_bytes = 65'280;           // A block ends at this size, so it usually fits a 64 KiB allocation.
@@ -137,8 +140,10 @@ class ObjectIndex {
   Task<Result<IndexCheckpoint>> write_checkpoint();
   // Performs one merge if any is due, in short steps, and returns whether it did. One call at a time; it may overlap
   // write_checkpoint(). The next checkpoint names the merged run. A large merge takes several calls, and none is due
-  // before has_exact_usage(). Without `may_merge`, it only relocates blocks.
-  Task<Result<bool>> merge_runs(bool may_merge = true);
+  // before has_exact_usage(). `max_table_bytes` lowers IndexOptions::table_bytes for this call.
+  Task<Result<bool>> merge_runs(MergeMode mode = MergeMode::kAmortized, size_t max_table_bytes = SIZE_MAX);
+  // Returns about how many bytes a merge of all runs would free.
+  uint64_t estimate_garbage_bytes() const;
   // Makes merge_runs() move the blocks that are stored in the segment.
   void request_block_relocation(SegmentId segment_id);
 

@@ -87,43 +87,51 @@ Task<Result<void>> RunSet::add_run(LayerList memtables) {
   co_return {};
 }
 
-Task<Result<bool>> RunSet::rewrite_next_table(std::optional<uint64_t> live_count, bool may_merge) {
-  ZS_CO_ASSIGN(const bool has_relocated, co_await relocate_next_table());
-  if (has_relocated || !may_merge) co_return has_relocated;
-  if (jobs_.empty() && live_count && has_excess_garbage(*live_count)) {
+Task<Result<bool>> RunSet::rewrite_next_table(std::optional<uint64_t> live_count, MergeMode mode,
+                                              size_t max_table_bytes) {
+  // Requests may never stop, so a merge follows the current ones.
+  bool has_relocated = false;
+  for (const SegmentId segment_id : std::set(relocated_segments_)) {
+    ZS_CO_ASSIGN(const bool had_blocks, co_await relocate_blocks(segment_id));
+    has_relocated |= had_blocks;
+  }
+  if (mode == MergeMode::kNone) co_return has_relocated;
+  if (jobs_.empty() && live_count &&
+      (mode == MergeMode::kAllRuns ? count_entries(*live_count).dead_count > 0 : has_excess_garbage(*live_count))) {
     jobs_.push_back({.end_index = runs_.size(), .next_name = interval_.start()});
   }
   if (jobs_.empty()) schedule_size_merge(0);
-  if (jobs_.empty()) co_return false;
-  ZS_CO_TRY(co_await merge_next_table());
+  if (jobs_.empty()) co_return has_relocated;
+  ZS_CO_TRY(co_await merge_next_table(max_table_bytes));
   co_return true;
 }
 
-Task<Result<bool>> RunSet::relocate_next_table() {
-  // A request stays while the segment holds blocks of a run that is still being written.
-  std::erase_if(relocated_segments_, [&](SegmentId id) { return store_.get_usage(id).record_count == 0; });
-  for (size_t index = 0; index < runs_.size() && !relocated_segments_.empty(); ++index) {
-    for (const TablePointer& table : runs_[index]->get_tables()) {
-      const auto segment_id =
-          std::ranges::find_if(table->segment_ids, [&](SegmentId id) { return relocated_segments_.contains(id); });
-      if (segment_id == table->segment_ids.end()) continue;
-      ZS_CO_ASSIGN(const TablePointer copy, co_await store_.relocate_table(*table, *segment_id));
+Task<Result<bool>> RunSet::relocate_blocks(SegmentId segment_id) {
+  bool has_relocated = false;
+  for (size_t index = 0; index < runs_.size(); ++index) {  // NOLINT(modernize-loop-convert): add_run() may append.
+    for (const TablePointer& table : TableList(runs_[index]->get_tables())) {
+      if (!table->segment_ids.contains(segment_id)) continue;
+      ZS_CO_ASSIGN(const TablePointer copy, co_await store_.relocate_table(*table, segment_id));
       runs_[index] = runs_[index]->replace_interval(copy->interval, copy);
       on_change_();
       ZS_PROBE("index.table_relocated");
-      co_return true;
+      has_relocated = true;
     }
   }
-  co_return false;
+  // A request stays while the segment holds blocks of a run that is still being written.
+  if (store_.get_usage(segment_id).record_count == 0) relocated_segments_.erase(segment_id);
+  co_return has_relocated;
 }
 
-Task<Result<void>> RunSet::merge_next_table() {
+Task<Result<void>> RunSet::merge_next_table(size_t max_table_bytes) {
+  IndexOptions options = options_;
+  options.table_bytes = std::min(options.table_bytes, max_table_bytes);
   const MergeJob job = jobs_.back();
   MergeInput input{.interval = make_interval(job.next_name, interval_.end()),
                    .includes_oldest_layer = job.first_index == 0};
   for (size_t index = job.end_index; index > job.first_index; --index) input.layers.push_back(runs_[index - 1]);
   ZS_CO_ASSIGN(const TablePointer table,
-               co_await store_.write_table(co_await build_table(runtime_, std::move(input), options_)));
+               co_await store_.write_table(co_await build_table(runtime_, std::move(input), options)));
 
   for (size_t index = job.first_index; index < job.end_index; ++index) {
     runs_[index] = runs_[index]->replace_interval(table->interval, index == job.first_index ? table : nullptr);
@@ -153,7 +161,7 @@ void RunSet::schedule_size_merge(size_t min_index) {
   }
 }
 
-bool RunSet::has_excess_garbage(uint64_t live_count) const {
+RunSet::EntryCounts RunSet::count_entries(uint64_t live_count) const {
   const EntrySummary total = get_summary();
   const int64_t expiry_cutoff_ms = runtime_.get_unix_time_ms() - kDeletionRetentionMs;
   uint64_t expired_count = 0;
@@ -164,8 +172,18 @@ bool RunSet::has_excess_garbage(uint64_t live_count) const {
   }
   const uint64_t stored_count = total.object_count + total.chunk_count;
   const uint64_t hidden_count = runs_.size() > 1 ? stored_count - std::min(stored_count, live_count) : 0;
-  const uint64_t dead_count = hidden_count + total.tombstone_count + expired_count;
-  return dead_count * kLiveEntriesPerDeadEntry > live_count + total.timed_deletion_count - expired_count;
+  return {.retained_count = live_count + total.timed_deletion_count - expired_count,
+          .dead_count = hidden_count + total.tombstone_count + expired_count};
+}
+
+bool RunSet::has_excess_garbage(uint64_t live_count) const {
+  const auto [retained_count, dead_count] = count_entries(live_count);
+  return dead_count * kLiveEntriesPerDeadEntry > retained_count;
+}
+
+uint64_t RunSet::estimate_garbage_bytes(uint64_t live_count) const {
+  const auto [retained_count, dead_count] = count_entries(live_count);
+  return dead_count == 0 ? 0 : get_summary().byte_count / (retained_count + dead_count) * dead_count;
 }
 
 }  // namespace zonestore::lsm

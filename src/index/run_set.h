@@ -28,9 +28,10 @@ class RunSet {
   // Stores `memtables` as the newest run.
   Task<Result<void>> add_run(LayerList memtables);
 
-  // Relocates or merges one table, and returns false if nothing is due. `live_count` is the number of live objects and
-  // chunks in the runs, if it is known. Requires: every block is resident.
-  Task<Result<bool>> rewrite_next_table(std::optional<uint64_t> live_count, bool may_merge);
+  // Performs the requested relocations, merges one table, and returns false if nothing is due. `live_count` is the
+  // number of live objects and chunks in the runs, if it is known. Requires: every block is resident.
+  Task<Result<bool>> rewrite_next_table(std::optional<uint64_t> live_count, MergeMode mode, size_t max_table_bytes);
+  uint64_t estimate_garbage_bytes(uint64_t live_count) const;
   void request_relocation(SegmentId segment_id) { relocated_segments_.insert(segment_id); }
 
  private:
@@ -41,9 +42,15 @@ class RunSet {
     std::string next_name;
   };
 
-  Task<Result<bool>> relocate_next_table();
-  Task<Result<void>> merge_next_table();
+  struct EntryCounts {
+    uint64_t retained_count = 0;
+    uint64_t dead_count = 0;
+  };
+
+  Task<Result<bool>> relocate_blocks(SegmentId segment_id);
+  Task<Result<void>> merge_next_table(size_t max_table_bytes);
   void schedule_size_merge(size_t min_index);
+  EntryCounts count_entries(uint64_t live_count) const;
   bool has_excess_garbage(uint64_t live_count) const;
 
   Runtime& runtime_;

@@ -34,7 +34,9 @@ class TableBuilder {
          cursor.move_next()) {
       if (!is_before_end(entry->key.name, table_.interval.end())) break;
       if (section == kContentSection && final_name_ && entry->key.name != *final_name_) {
-        table_.interval.set_end(std::string(entry->key.name));
+        // Every manifest stores the boundary twice, so it is the shortest key that separates the two names.
+        const std::string_view name = entry->key.name;
+        table_.interval.set_end(std::string(name.begin(), std::ranges::mismatch(name, *final_name_).in1 + 1));
         break;
       }
       if (!is_obsolete(*entry)) block_builder_.add_entry(*entry);

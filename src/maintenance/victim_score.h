@@ -13,6 +13,7 @@ namespace zonestore {
 struct SegmentLayout {
   double record_overhead_bytes = 0;    // The mean footprint of a live record, less its payload.
   std::optional<uint64_t> full_bytes;  // The sum of all footprints, if GC wrote records until one did not fit.
+  double key_fraction = 0;             // The distinct keys of the live records, relative to their footprints.
 };
 
 // Returns the mean footprint of the live records, assuming typical metadata. Requires: usage.record_count > 0.

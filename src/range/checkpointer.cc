@@ -18,6 +18,9 @@ constexpr uint64_t kMinDelayedIndexBytes = uint64_t{4} << 20;
 // A merge frees its inputs only after a checkpoint, so it waits during a zone shortage, up to this many runs.
 constexpr size_t kMaxUnmergedRunCount = 16;
 constexpr uint64_t kMaxEvacuatedBytes = uint64_t{64} << 20;  // Bounds the delay of a checkpoint.
+// The exception is a compaction of an index with much garbage. A step and its checkpoint need these free zones.
+constexpr uint32_t kMinCompactionZoneCount = 2;
+constexpr Duration kMergeStepTimeout = 1s;
 
 }  // namespace
 
@@ -53,6 +56,7 @@ Task<> Checkpointer::write_due_checkpoints() {
     const bool has_changes = get_tail_record_count() > 0 || pool_.get_retired_count() > 0 || has_merged_runs_;
     if (!std::exchange(is_requested_, false) && !has_changes) continue;
     const Result<void> result = co_await write_checkpoint(/*is_final=*/false);
+    has_failed_ = !result;
     if (!result) {
       log_debug("checkpoint of range={:016x} failed: {}", root_store_.get_root().range_id(), result.error().message);
       is_requested_ = true;
@@ -70,18 +74,37 @@ Task<> Checkpointer::maintain_index() {
   }
   while (!co_await index.load_all_blocks()) co_await runtime_.sleep_for(kRetryInterval);
   while (true) {
-    const bool may_merge = !pool_.has_zone_shortage() || index.get_statistics().run_count > kMaxUnmergedRunCount;
-    if (co_await rewrite_next_table(may_merge)) {
-      has_merged_runs_ = true;
-    } else {
+    const bool has_shortage = pool_.has_zone_shortage();
+    const bool needs_compaction = has_shortage && has_index_garbage();
+    MergeMode mode = MergeMode::kNone;
+    if (needs_compaction && !has_failed_ && !has_large_memtable() && pool_.can_place_segment(kMinCompactionZoneCount)) {
+      mode = MergeMode::kAllRuns;
+    } else if (!has_shortage || index.get_statistics().run_count > kMaxUnmergedRunCount) {
+      mode = MergeMode::kAmortized;
+    }
+    if (!co_await rewrite_next_table(mode)) {
+      co_await checkpoint_installed_.wait_for(runtime_, needs_compaction ? kRetryInterval : 1s);
+      continue;
+    }
+    has_merged_runs_ = true;
+    if (mode == MergeMode::kNone) continue;
+    merge_deadline_ = runtime_.get_time() + kMergeStepTimeout;
+    if (pool_.has_zone_shortage()) {
+      ZS_PROBE("checkpoint.follows_merge");
+      request_checkpoint();
       co_await checkpoint_installed_.wait_for(runtime_, 1s);
     }
   }
 }
 
-Task<bool> Checkpointer::rewrite_next_table(bool may_merge) {
+Task<bool> Checkpointer::rewrite_next_table(MergeMode mode) {
   const Semaphore::Permit permit = co_await rewrite_lock_.acquire();
-  co_return (co_await state_.get_index().merge_runs(may_merge)).value_or(false);
+  // One step must fit in the free zones, which other ranges use too.
+  const uint64_t zone_bytes = pool_.get_zone_capacity_bytes();
+  const bool is_limited = pool_.is_space_scarce() ||
+                          !pool_.can_place_segment(kMinFreeZoneCount + (2 * config_.index.table_bytes / zone_bytes));
+  const size_t max_table_bytes = is_limited ? zone_bytes / 3 * 2 : SIZE_MAX;
+  co_return (co_await state_.get_index().merge_runs(mode, max_table_bytes)).value_or(false);
 }
 
 // Each failed append or failover leaves a checkpoint segment with few blocks. A checkpoint may take a target's last
@@ -95,7 +118,7 @@ Task<> Checkpointer::evacuate_sparse_segments() {
     remaining_bytes -= live_bytes;
     index.request_block_relocation(segment_id);
   }
-  while (co_await rewrite_next_table(/*may_merge=*/false)) ZS_PROBE("checkpoint.sparse_segment_evacuated");
+  while (co_await rewrite_next_table(MergeMode::kNone)) ZS_PROBE("checkpoint.sparse_segment_evacuated");
 }
 
 Task<Result<void>> Checkpointer::write_checkpoint(bool is_final) {
@@ -168,10 +191,37 @@ uint64_t Checkpointer::get_tail_record_count() const {
   return log_.get_committed_lsn() - root_store_.get_root().checkpoint_lsn();
 }
 
+bool Checkpointer::has_index_backlog() const {
+  return pool_.has_zone_shortage() && (has_large_memtable() || has_index_garbage());
+}
+
+bool Checkpointer::needs_free_zones() const {
+  if (has_failed_) return false;
+  const bool is_merging = runtime_.get_time() < merge_deadline_ && has_index_garbage();
+  if (!is_merging && !has_large_memtable()) return false;
+  const uint64_t zone_bytes = pool_.get_zone_capacity_bytes();
+  uint64_t zone_count = kRepairReserveZoneCount + 1 + (get_memtable_bytes() / zone_bytes);
+  if (is_merging) {
+    // A merge keeps a partly read segment of each run, and the number of large runs grows with the garbage.
+    const ObjectIndex& index = state_.get_index();
+    zone_count += std::min(index.get_statistics().run_count, index.estimate_garbage_bytes() / zone_bytes / 2);
+  }
+  return !pool_.can_place_segment(zone_count) && pool_.can_place_segment(0);
+}
+
+uint64_t Checkpointer::get_memtable_bytes() const {
+  return log_.get_committed_index_bytes() - checkpointed_index_bytes_;
+}
+
+bool Checkpointer::has_index_garbage() const {
+  return state_.get_index().estimate_garbage_bytes() >= pool_.get_zone_capacity_bytes() / 2;
+}
+
+bool Checkpointer::has_large_memtable() const { return get_memtable_bytes() >= pool_.get_zone_capacity_bytes() / 2; }
+
 bool Checkpointer::has_reached_tail_bound() const {
   // The next checkpoint must fit in the reserve, also with long keys or large attributes.
-  const uint64_t index_bytes = log_.get_committed_index_bytes() - checkpointed_index_bytes_;
-  if (pool_.is_space_scarce() && index_bytes >= pool_.get_zone_capacity_bytes() / 2) return true;
+  if (pool_.is_space_scarce() && has_large_memtable()) return true;
   return get_tail_record_count() >= config_.max_tail_records || pool_.get_retired_count() >= config_.max_tail_segments;
 }
 

@@ -24,6 +24,10 @@ class Checkpointer {
   void request_checkpoint();
   // Starts a checkpoint if the tail has reached a bound.
   void check_tail_bounds();
+  // Whether a zone shortage coincides with half a zone of index entries that await a checkpoint or a merge.
+  bool has_index_backlog() const;
+  // Whether a checkpoint or merge that is making progress needs the remaining zones, so that deletes must wait.
+  bool needs_free_zones() const;
 
   // Both cover the installed checkpoint and one that is being installed.
   bool holds_manifest(SegmentId segment_id) const { return manifest_segment_ids_.contains(segment_id); }
@@ -33,10 +37,13 @@ class Checkpointer {
 
  private:
   uint64_t get_tail_record_count() const;
+  uint64_t get_memtable_bytes() const;
+  bool has_index_garbage() const;
+  bool has_large_memtable() const;
   bool has_reached_tail_bound() const;
   void remove_unreferenced_shared_segments();
   // Relocates or merges one table. Returns false if there is none, or after an error.
-  Task<bool> rewrite_next_table(bool may_merge);
+  Task<bool> rewrite_next_table(MergeMode mode);
   Task<> evacuate_sparse_segments();
 
   Runtime& runtime_;
@@ -52,6 +59,8 @@ class Checkpointer {
   uint64_t checkpointed_index_bytes_ = 0;  // RangeLog::get_committed_index_bytes() at the last checkpoint.
   bool is_requested_ = false;
   bool has_merged_runs_ = false;  // Since the last checkpoint.
+  bool has_failed_ = false;       // The latest checkpoint.
+  TimePoint merge_deadline_;      // Merges count as making progress until then.
   Semaphore checkpoint_lock_{1};
   Semaphore rewrite_lock_{1};
   Condition checkpoint_due_;

@@ -46,7 +46,8 @@ struct Range::Components {
   Checkpointer checkpointer{runtime, config, root_store, checkpoint_store, state, pool, log};
   Recovery recovery{services, config, allocator, root_store, state, pool, checkpointer};
   RebuildGuard rebuild_guard{root_store, state, log};
-  RequestExecutor executor{runtime, assigned_root.interval(), admission, state, locks, pool, log};
+  ReserveThrottle reserve_throttle{runtime, pool, checkpointer};
+  RequestExecutor executor{runtime, assigned_root.interval(), admission, state, locks, reserve_throttle, log};
 
   const TimePoint start_time = runtime.get_time();
   pb::RangeState phase = pb::RANGE_STATE_RECOVERING;
@@ -217,6 +218,10 @@ bool Range::is_referenced(SegmentId segment_id) const {
   return parts_->checkpointer.is_referenced(segment_id) || parts_->allocator.is_pinned(segment_id) ||
          parts_->rebuild_guard.is_retained(segment_id);
 }
+
+bool Range::has_index_backlog() const { return parts_->checkpointer.has_index_backlog(); }
+
+bool Range::needs_zones_for_index() const { return parts_->checkpointer.needs_free_zones(); }
 
 void Range::evict_segment(SegmentId segment_id) {
   parts_->pool.retire_segment(segment_id);

@@ -280,6 +280,7 @@ void RangeLog::commit_durable_prefix() {
     ZS_CHECK(entry.durable_location.has_value());
     state_.apply_record(entry.record, *entry.durable_location);
     if (!entry.record.key().empty()) committed_index_bytes_ += entry.header.metadata().size();
+    for (const pb::ChunkMoves& moves : entry.record.moves()) committed_index_bytes_ += moves.key().size();
     entry.committed.notify_all();
     entries_.pop_front();
     ++committed_lsn_;

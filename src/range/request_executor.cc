@@ -33,11 +33,11 @@ bool adds_data(const pb::RangeRequest& request) {
 }  // namespace
 
 RequestExecutor::RequestExecutor(Runtime& runtime, pb::KeyInterval interval, WriteAdmission& admission,
-                                 RangeState& state, KeyLocks& locks, const LogSegmentPool& pool, RangeLog& log)
+                                 RangeState& state, KeyLocks& locks, ReserveThrottle& reserve_throttle, RangeLog& log)
     : runtime_(runtime),
       interval_(std::move(interval)),
       admission_(admission),
-      reserve_throttle_(runtime, pool),
+      reserve_throttle_(reserve_throttle),
       state_(state),
       locks_(locks),
       log_(log) {}

@@ -12,7 +12,7 @@ namespace zonestore {
 class RequestExecutor {
  public:
   RequestExecutor(Runtime& runtime, pb::KeyInterval interval, WriteAdmission& admission, RangeState& state,
-                  KeyLocks& locks, const LogSegmentPool& pool, RangeLog& log);
+                  KeyLocks& locks, ReserveThrottle& reserve_throttle, RangeLog& log);
 
   Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload);
 
@@ -35,7 +35,7 @@ class RequestExecutor {
   Runtime& runtime_;
   const pb::KeyInterval interval_;
   WriteAdmission& admission_;
-  ReserveThrottle reserve_throttle_;
+  ReserveThrottle& reserve_throttle_;
   RangeState& state_;
   KeyLocks& locks_;
   RangeLog& log_;

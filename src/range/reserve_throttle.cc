@@ -15,11 +15,16 @@ constexpr Duration kPollInterval = 10ms;
 
 }  // namespace
 
+bool ReserveThrottle::must_wait() const {
+  if (checkpointer_.needs_free_zones()) return true;
+  return refill_time_ > runtime_.get_time() + kBurstDuration && pool_.has_zone_shortage();
+}
+
 Task<Result<void>> ReserveThrottle::admit_mutation(size_t request_bytes) {
-  if (!pool_.has_zone_shortage()) co_return {};
+  if (!pool_.has_zone_shortage() && !checkpointer_.needs_free_zones()) co_return {};
   const TimePoint deadline = runtime_.get_time() + kMaxWait;
   const Semaphore::Permit lock = co_await queue_lock_.acquire();
-  while (refill_time_ > runtime_.get_time() + kBurstDuration && pool_.has_zone_shortage()) {
+  while (must_wait()) {
     if (runtime_.get_time() >= deadline)
       co_return make_error(ErrorCode::kOverloaded, "garbage collection has not yet restored the reserve of free zones");
     ZS_PROBE("admission.delete_delayed");

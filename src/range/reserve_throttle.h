@@ -1,5 +1,6 @@
 #pragma once
 
+#include "range/checkpointer.h"
 #include "range/log_segment_pool.h"
 
 namespace zonestore {
@@ -8,14 +9,18 @@ namespace zonestore {
 // entries take zones before GC frees any, so a burst would otherwise take those that GC and checkpoints need.
 class ReserveThrottle {
  public:
-  ReserveThrottle(Runtime& runtime, const LogSegmentPool& pool) : runtime_(runtime), pool_(pool) {}
+  ReserveThrottle(Runtime& runtime, const LogSegmentPool& pool, const Checkpointer& checkpointer)
+      : runtime_(runtime), pool_(pool), checkpointer_(checkpointer) {}
 
   // Errors: kOverloaded, after a wait of two seconds.
   Task<Result<void>> admit_mutation(size_t request_bytes);
 
  private:
+  bool must_wait() const;
+
   Runtime& runtime_;
   const LogSegmentPool& pool_;
+  const Checkpointer& checkpointer_;
   Semaphore queue_lock_{1};
   TimePoint refill_time_;  // When the token bucket will be full again.
 };

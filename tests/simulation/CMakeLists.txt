@@ -13,7 +13,8 @@ target_link_libraries(simulation_test PRIVATE zonestore_simulation zonestore_tes
 set(sample_seed_count 400)
 if(ZONESTORE_SANITIZERS)
   set(sample_seed_count 40)
-  set(test_filter TEST_FILTER -ControlPlaneTest.*) # It runs 1,000 nodes. ScaleTest covers the same code.
+  # These run 1,000 nodes or write 50,000 objects. ScaleTest and FullClusterTest cover the same code.
+  set(test_filter TEST_FILTER -ControlPlaneTest.*:*SmallZoneFullClusterTest.*)
 endif()
 include(GoogleTest)
 gtest_discover_tests(simulation_test TEST_PREFIX simulation_test. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60

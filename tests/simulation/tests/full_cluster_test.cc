@@ -14,8 +14,9 @@ constexpr const char* kFullBucket = "full";
 // The keys are long and the values short, so the records that delete them need more space than the reserve has.
 class FullClusterTest : public testing::Test, public TestHarness {
  protected:
-  FullClusterTest()
-      : TestHarness(get_scenario_seed(), {.geometry{.zone_count = 96, .zone_capacity_bytes = 512 << 10}}) {
+  explicit FullClusterTest(uint64_t seed = get_scenario_seed(), uint32_t zone_count = 96,
+                           uint64_t zone_capacity_bytes = 512 << 10)
+      : TestHarness(seed, {.geometry{.zone_count = zone_count, .zone_capacity_bytes = zone_capacity_bytes}}) {
     run_task(create_bucket(kMainBucket));
     run_task(create_bucket(kFullBucket));
   }
@@ -45,12 +46,29 @@ class FullClusterTest : public testing::Test, public TestHarness {
     for (int count = 0; count < client_count; ++count) scope.spawn(run_client());
     co_await scope.join_tasks();
   }
+
+  void fill_and_delete_objects(size_t object_size) {
+    std::set<std::string> keys;
+    run_task(run_clients(8, [&]() -> Task<> {
+      while (true) {
+        const Response response = co_await put_object({kFullBucket, *keys.insert(make_key()).first}, object_size);
+        if (response.has_error(ErrorCode::kNoSpace)) co_return;
+      }
+    }));
+    run_task(run_clients(128, [&]() -> Task<> {
+      while (!keys.empty()) {
+        const ObjectName name{kFullBucket, keys.extract(keys.begin()).value()};
+        co_await retry_until_definite("delete an object", 10s,
+                                      [&] { return client.execute_request(name, {.kind = RequestKind::kDelete}); });
+      }
+    }));
+  }
 };
 
 TEST_F(FullClusterTest, DeletesABucketOfAbandonedUploads) {
   run_task(run_clients(8, [&]() -> Task<> {
     while (true) {
-      const ObjectName name{kFullBucket, fmt::format("{:01000}", client.allocate_id())};
+      const ObjectName name{kFullBucket, make_key()};
       const Result<uint64_t> multipart_id = co_await client.create_multipart(name, {});
       if (has_error(multipart_id, ErrorCode::kNoSpace)) co_return;
       if (multipart_id) co_await client.upload_part(name, *multipart_id, 1, make_body(client.allocate_id(), 4000));
@@ -60,22 +78,22 @@ TEST_F(FullClusterTest, DeletesABucketOfAbandonedUploads) {
                                 [&] { return client.execute_bucket_request(kFullBucket, RequestKind::kDelete); }));
 }
 
-TEST_F(FullClusterTest, DeletesEveryObjectInABurst) {
-  std::set<std::string> keys;
-  run_task(run_clients(8, [&]() -> Task<> {
-    while (true) {
-      const Response response = co_await put_object({kFullBucket, *keys.insert(make_key()).first}, 4000);
-      if (response.has_error(ErrorCode::kNoSpace)) co_return;
-    }
-  }));
-  run_task(run_clients(128, [&]() -> Task<> {
-    while (!keys.empty()) {
-      const ObjectName name{kFullBucket, keys.extract(keys.begin()).value()};
-      co_await retry_until_definite("delete an object", 10s,
-                                    [&] { return client.execute_request(name, {.kind = RequestKind::kDelete}); });
-    }
-  }));
-}
+TEST_F(FullClusterTest, DeletesEveryObjectInABurst) { fill_and_delete_objects(4000); }
+
+// The parameters are an offset of the seed, and the object size. An index table is larger than the reserve.
+class SmallZoneFullClusterTest : public FullClusterTest,
+                                 public testing::WithParamInterface<std::tuple<uint64_t, size_t>> {
+ protected:
+  SmallZoneFullClusterTest()
+      : FullClusterTest(get_scenario_seed() + std::get<0>(GetParam()),
+                        /*zone_count=*/std::get<1>(GetParam()) < 4000 ? 96 : 256,
+                        /*zone_capacity_bytes=*/256 << 10) {}
+};
+
+TEST_P(SmallZoneFullClusterTest, DeletesEveryObjectInABurst) { fill_and_delete_objects(std::get<1>(GetParam())); }
+
+INSTANTIATE_TEST_SUITE_P(SeedsAndSizes, SmallZoneFullClusterTest,
+                         testing::Combine(testing::Values(0, 1, 2), testing::Values(0, 500, 4000)));
 
 }  // namespace
 }  // namespace zonestore::simulation
