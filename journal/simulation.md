@@ -158,3 +158,20 @@ Two `--full` seeds remain open (323675 at 304a282, and 327640 at 0763375). Delet
 free zone. Rewrites, failed appends and evictions for repair each opened a log or checkpoint segment that freed none, and a wipe
 then closed those that were open. Freeing a log zone by moving its durable records into the root might have resolved the first, but
 a rebuild could lose those records.
+
+## The last zones of a full cluster
+
+Seed 327640 ended with eight nearly empty checkpoint segments. Each failed append had closed one, and each held a few live index
+blocks. `ReserveExhaustionTest` makes that common: three targets are filled until the first 507, one drive fails 30% of its appends
+for 60 s, and then every delete must succeed within 10 s.
+
+| Version | Failing seeds of 40 |
+| --- | --- |
+| Before | 32 |
+| A checkpoint during a zone shortage first relocates the blocks of sparse segments | 18 |
+| The log also leaves the last zone to the checkpoint while the root lists retired segments | 3 (seeds 9, 16 and 19) |
+
+Never giving the log the last zone failed the same three. With a limit of 200 s, only seed 16 still failed. In those three, a checkpoint
+wrote blocks and failed before its manifest, and the index in memory then held those zones until the next failover. Failures in bursts
+of 2 s with pauses of 3 s failed no seed of 28, with or without the changes. After them, one of about 14,000 `--full` seeds still ended
+with an indispensable target at zero free zones (411720, at 83f8a77).
