@@ -57,8 +57,16 @@ GarbageCollector::GarbageCollector(const MaintenanceContext& context, SharedSegm
       shared_(shared),
       releaser_(releaser),
       evacuation_ended_(evacuation_ended),
-      writer_(context, releaser,
-              [this](SegmentId segment_id, const SegmentLayout& layout) { layouts_[segment_id] = layout; }) {}
+      writer_(context, releaser, std::bind_front(&GarbageCollector::record_closed_segment, this)) {}
+
+void GarbageCollector::record_closed_segment(SegmentId segment_id, const SegmentLayout& layout) {
+  layouts_[segment_id] = layout;
+  // A segment that closes early for repair is sparse. Collecting it first would defer its replica again.
+  const pb::Segment* segment = context_.find_segment(segment_id);
+  if (layout.full_bytes || segment == nullptr || segment->origins().empty()) return;
+  if (context_.space.accepts_copies(segment->origins(0).source().target_id()))
+    retry_times_[segment_id] = context_.runtime.get_time() + kRetryDelay + (2 * context_.config.scan_interval);
+}
 
 Task<> GarbageCollector::run() {
   Runtime& runtime = context_.runtime;

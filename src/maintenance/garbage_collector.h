@@ -57,6 +57,7 @@ class GarbageCollector {
   };
   struct ScanResult;
 
+  void record_closed_segment(SegmentId segment_id, const SegmentLayout& layout);
   Task<> refresh_candidates();
   void evaluate_segment(const pb::Segment& segment, ScanResult& scan);
   double get_utilization(const pb::Segment& segment, const PeerUsage& peers) const;
