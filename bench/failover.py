@@ -95,7 +95,10 @@ def measure_fault(name: str, arguments: argparse.Namespace) -> JsonObject:
     shape = dict(option.split("=") for option in arguments.shape.split(","))
     directory = Path(tempfile.mkdtemp(prefix=f"zonestore-{name}-"))
     print(f"{name}: logs are in {directory}", file=sys.stderr)
-    start_cluster = run_partitionable_cluster if FAULTS[name][0] is isolate_nodes else run_cluster
+    is_partition = FAULTS[name][0] is isolate_nodes
+    if is_partition:
+        shape["backend"] = "file"  # Every node restarts in its namespace, which would erase memory drives.
+    start_cluster = run_partitionable_cluster if is_partition else run_cluster
     with start_cluster(directory, coordinators=3, **shape) as cluster:
         return run_trials(cluster, name, arguments)
 
