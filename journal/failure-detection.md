@@ -79,3 +79,9 @@ The changes were measured only together. [docs/scale.md](../docs/scale.md) has t
   `gateway123`. An assertion on the failover count exposed that.
 - Killed gateways were found within 500 ms by their missing heartbeats. In a large cluster that now takes a peer's report,
   so `ScaleTest` sends one.
+
+## 30 minutes at saturation
+
+At b67122a, 4 gateways of 3 threads and 12 targets with four 512 MiB drives shared 8 cores, under `fleet` at 85% full with 256
+requests in flight. They took 10,855 appends/s with no failover and no error, and the longest wait was 352 ms. The log's only
+reassignment preceded the load: the first range had waited 7 s for targets that were still allocating their memory drives.

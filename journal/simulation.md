@@ -175,3 +175,17 @@ Never giving the log the last zone failed the same three. With a limit of 200 s,
 wrote blocks and failed before its manifest, and the index in memory then held those zones until the next failover. Failures in bursts
 of 2 s with pauses of 3 s failed no seed of 28, with or without the changes. After them, one of about 14,000 `--full` seeds still ended
 with an indispensable target at zero free zones (411720, at 83f8a77).
+
+## Seeds 1 to 100,000 again
+
+A run at bd1dc06 was stopped after about 40,000 seeds, because 11739 and 30736 never regained three copies. GC closed a nearly
+empty survivor segment so that repair could write its deferred replica, then collected it first, and deferred the replica again.
+GC now leaves such a segment alone for two of repair's scans. Only those two seeds test that.
+
+At b58f4ee, two seeds fail. In both, only three failure domains are left, and one of their targets has no free zone.
+
+- **56541.** Drive faults on two of three targets left 35 log segments with one copy. Recovery must rewrite four zones of records,
+  the third target has one free, and the first rewritten zone supersedes no segment. I guessed that a segment of the checkpoint came
+  first in the order, and was wrong.
+- **78425.** A failover's rewrite, checkpoint and log took the last three zones. Their third target then failed, before a second
+  checkpoint could free the previous epoch's segments.

@@ -95,3 +95,14 @@ On real processes with 12 cores to themselves, the first four fixes gave at most
 That trial led to the fifth; the next longest was 95 ms. With all five, 20 trials each gave at most 87 ms for paused and 25 ms
 for killed targets. The old code was not run on those cores. On cores with a load average of 20, the old code had waits of
 over 100 ms even before the first fault, so part of the 297 ms was probably scheduling delay.
+
+## Trials on the benchmark shape
+
+At 304a282, with 1 GiB drives and 4,000 appends/s, three clusters shared 32 cores at first, and then two. Two paused targets gave a median of
+65 ms and **a maximum of 347 ms**; that trial's logs were not kept. The series for two killed targets and for all roles killed hit
+a limit of 300 s that I had set. The series for a gateway that is cut off never had 3 s without a retry on its file drives. On a second machine,
+the same load had latencies of several hundred milliseconds on a shared disk.
+
+At bd1dc06, four clusters with 256 MiB drives shared 10 cores. Two paused targets gave at most 110 ms. Two killed targets gave at most
+70 ms in 19 trials, and **5.2 s in the first**. The other three clusters were starting and filling on the same cores then, and the
+generator's own progress lines came up to 1.7 s late.
