@@ -65,3 +65,41 @@ ETags of appended objects could repeat in the same way. 20762d9 fixes both, by a
 
 It accepted a closed connection but not a reset one, and a close with an unread ClientHello is a reset. It now accepts both. A second
 author confirmed that the test was wrong, and asked for a final GET from the owner, which it now has.
+
+## Second review: cc7d890 to 25f0d5c
+
+### Weaker
+
+| Change | Finding | Now |
+| --- | --- | --- |
+| The gateways got a chunk cache (7a02652), and `tests/fault` did not change | The read-back after the loss of two more targets came partly from memory: about 4 MB of 50 in one run. The simulator was not affected, because it restarts the gateways first | The drive and process fault tests disable the cache, and the local audit restarts the gateways |
+| The test of abandoned uploads uses keys in write order, to be shorter (b9e1db1), and then smaller zones (8eb2c9b) | Each change alone passes. With the original keys and the smaller zones, the last 20 MB of free zones are gone within 5 s of DeleteBucket, and the ranges are still stalled 240 s later | 05fefc1 restores the keys, after fixes to the product |
+| Other faults stop before the failovers without writes, which three in ten rebuilds have instead of four (c007b97) | The phase was 11 minutes old. With both reverted, 1 of 800 `--rebuilds` seeds failed, for an unrelated bug that 5393efb fixed | Kept. It avoids a limit that docs/rebuild.md states |
+
+### Stricter
+
+| Change | Finding |
+| --- | --- |
+| The reset check had come to exempt a whole victim from the third copy | Never reviewed, and weaker. b63d819 removes every two-copy exemption, including that for seed 548 above |
+| The lost-domain tests had come to drain the lost target | Never reviewed, and weaker, because that needs an operator. b63d819 removes all three drains. The scenario overwrites 40% of the capacity instead of 30% |
+| The returning domain misses 30% instead of 5%, and repair has 30 s instead of 120 s | The status is read after 0.5 s instead of 2 s, but that only shows that there was something to repair |
+| The scenarios at high fill also wait for three copies | Four faults are new. The limit, the fill and the default seed of the others are unchanged |
+| Random runs send bucket requests until etcd is lost | This ends an exception of the first review |
+
+### As strict
+
+| Change | Reason |
+| --- | --- |
+| The rewrite scenario damages the two targets with the most segments | More damage, and it still requires the probe of a partial rewrite |
+| The durability checker parses several appends in one write | It follows the format. A record that it missed would count as a missing copy |
+| Two new rebuild scenarios gained a wait and an object | They now reach the loss that they test |
+| The scenarios with silent targets have a grace period of 15 s instead of 20 s | The targets count as lost within their 30 s either way |
+| Sanitizer builds skip the scenarios with 1,000 nodes or 50,000 objects | Those are new, and run in the release build |
+| The audit's model remembers the ETag of a repeated append that ends inside a write (2034814) | It had rejected two correct ranged reads that were conditional on such an ETag. It now also rejects two ETags for one prefix. A second author accepted this and the change for the cache |
+| `ReserveExhaustionTest` and `SmallZoneFullClusterTest` are new | Both keep the 10 s limit. The second runs three seeds, and [a known failing seed](full-cluster-deletes.md) is not among them |
+
+### A new test that asserted a regression
+
+`SilentTargetsTest` expected a restarted cluster to wait until an operator drains one of three silent targets. On real processes,
+three targets that were lost and repaired one at a time therefore kept every range from serving after a later power loss.
+8d33507 exempts repaired targets, and the same sequence then passed.

@@ -18,7 +18,7 @@ gateway; a minority with a controller, a gateway and two targets; between two ga
 per second while a gateway loses power; a control machine, a gateway and a target paused at once; power loss on every
 server. Its load was `fleet` at 250 appends/s and 72% fill, plus the audit, which raised the fill to 83%.
 
-## Results
+## Runs 1 to 8
 
 **No run lost data or gave a stale or wrong answer. Every run had writes that waited longer than 10 s.**
 
@@ -92,14 +92,60 @@ of the loss already waited up to 16 s. `fleet` fell to about 110 of its 250 appe
 `ok` with no operator command. The live data equalled 99% of the ten remaining targets, so the 507s are expected, but the
 long waits began well before them. Run 8 is no better than run 3, although their loads are not comparable.
 
+## Runs 9 to 16
+
+These follow [deferred replicas](deferred-replicas.md), the chunk cache, load shedding and the new file format. The shape and
+the rate are unchanged. The audit adds about 0.7% of fill every 10 s, so each run ends fuller than its fault began. Waits
+count from the restart if every server was off.
+
+| Run | Commit | Faults, and the fill at the last one | Audit attempts | `fleet` requests | Longest audit wait, and count over 10 s | The same for `fleet` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9 | e0b7ee9 | S, 83% | 134,755 | 139,989 | 6.6 s | 5.7 s |
+| 10 | e0b7ee9 | Total power loss during the first pass over the files; one of six domains cut off for 30 s, 83% | 64,001 | 103,955 | 4.7 s | **13.4 s, 16** |
+| 11 | e0b7ee9 | Two targets and a gateway destroyed and replaced, 83% | 28,047 | 119,571 | **62 s (timeout), 24** | **34 s (timeout), 3,036** |
+| 12 | 7888110 | 18 random faults, with waits of up to 2.9 s; then as run 11, 80% | 128,942 | 138,488 | **62 s (timeout), 48** | **34 s (timeout), 3,473** |
+| 13 | 2034814 | The domain cut off, 83% | 76,534 | 103,387 | 6.6 s | 2.6 s |
+| 14 | 2034814 | As run 11 | 43,408 | 109,678 | **61 s (timeout), 86** | **33 s (timeout), 2,693** |
+| 15 | bd1dc06 | S, 81% | 125,541 | 140,310 | 4.7 s | 6.8 s |
+| 16 | bd1dc06 | The domain cut off, 83% | 82,946 | 103,024 | 2.0 s | 1.5 s |
+
+`bench check` includes the 7 s for which every server was off. It therefore reported 2 waits of up to 10.8 s in run 9, and 32 of
+up to 13.7 s in run 15. The destroyed targets were not repeated at bd1dc06.
+
+No run lost data or returned stale or wrong bytes. After runs 9, 11 and 15 every audit key was also read with two targets off and
+with restarted gateways, whose caches were empty. The safety checks reported:
+
+| Run | Report | Verdict |
+| --- | --- | --- |
+| 14 | A retried CompleteMultipartUpload returned the ETag of a later append by another client | **A wrong answer.** The first attempt had applied, and its gateway was destroyed. The content was right |
+| 12 | Two ranged reads succeeded with an unknown `If-Match` | The [model was wrong](fault-test-review.md): the store had issued those ETags for repeated appends |
+| 13, 16 | `locate` showed two replicas of one object, 23 s into the partition | It omits lost targets. The objects were last written 5 s before and 0.8 s after the partition began, and had three replicas at the end. The check is unchanged |
+
+**Run 10** had no wait above 1.9 s during the partition. The long ones began just after it, at 87% fill, while `fleet` still got its
+rate on average. Each had 9 to 12 failed attempts. The owner orders throttled writes by their first attempt, but its slow responses
+shrank the senders' windows, where a retry loses its position. b1d86a1 changed that before run 13.
+
+**Two destroyed targets still break the 10 s.** The empty replacements started after about 51 s and 96 s.
+
+| Run | Writes first waited over 10 s if they began | After the first replacement |
+| --- | --- | --- |
+| 11 | 20 to 30 s after the loss, with the ten others 90% full | About 70 appends/s. The 507s began only now, at 86% fill |
+| 12 | 4 s after the loss. The reported fill rose from 81% to 87% in 5 s, possibly through the repair of segments with one copy | About 100 appends/s, and 507s |
+| 14 | About 40 s after the loss, at 91% | From 190 down to 75 appends/s, and 507s. The load then filled the repaired cluster to 92%, where writes got 507 |
+
+While a target is lost, one empty replacement therefore does not relieve the others. Reads and deletes waited up to 9.5 s in run 11.
+
+## Power loss of a file drive
+
+The machines' power loss keeps every `O_DIRECT` write and tears no block, so it says little about end markers.
+`file_drive_power_loss_test.cc` tears all writes in flight, those of the zone table included, among concurrent appends, finishes
+and resets. 11,700 power losses lost nothing. Each of five planted bugs failed it within 60 power losses: no upper bound without
+a marker, completion before an earlier table write, no table write at 4 MiB, concurrent table writes, and erasure before the
+Empty state is stored.
+
 ## Open
 
-[stalls-under-faults.md](stalls-under-faults.md) follows up on the first two.
-
-- The free zones above the reserve were about 60 MB of user data, or two seconds of this load. Any longer pause of GC
-  stops writes, and the retried backlog then takes 10 to 40 s to drain. Untried: a collect watermark that follows the
-  ingest rate, and the same schedule on larger drives.
-- A staged body fails if one piece is refused, and its retry starts from the first byte. Every audit wait above 25 s in
-  run 6 was for a body of over 2 MB.
+- The waits after the loss of two of twelve targets. The data turns over in under three minutes here; larger drives were not tried.
+- The ETag of the retried completion.
+- A large body that exceeds the client's 1.5 s timeout restarts from its first byte. The longest audit waits are of that kind.
 - The audit's clients do not avoid a silent gateway, so their rate falls during such a fault.
-- The slow drain of run 7 and the waits of run 8 are not fixed. Destroying targets at a lower fill was not tried here.

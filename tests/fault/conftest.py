@@ -14,7 +14,7 @@ def coordinators():
 @pytest.fixture
 def cluster(start_cluster, coordinators):
     cluster = start_cluster(**CLUSTER_SHAPE, coordinators=coordinators)
-    cluster.configure_gateways("chunk_cache_size", 1)  # A cached chunk would hide the loss of its replicas.
+    cluster.configure_gateways("chunk_cache_size", 0)  # A cached chunk would hide the loss of its replicas.
     return cluster
 
 
