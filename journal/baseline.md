@@ -14,6 +14,43 @@ backends. The cluster had 6 targets of 2 drives of 512 MiB, on a loaded machine.
 
 The test stages had passed separately on neighbouring commits, not as one run on the tag.
 
+## The baseline against bd1dc06
+
+`bench/compare closed-loop` ran alternately, in this order, on a dedicated virtual machine with 32 EPYC cores. Both sides
+used the generator of bd1dc06.
+
+| Servers | CPU per append, µs | In R | Appends/s | p99, ms | WA |
+| --- | --- | --- | --- | --- | --- |
+| `baseline` | 1,330 | 5.20 | 9,924 | 47.6 | 3.57 |
+| bd1dc06 | 819 | 3.58 | 15,766 | 25.9 | 2.28 |
+| `baseline` | 1,307 | 5.79 | 11,193 | 33.3 | 3.96 |
+| bd1dc06 | 767 | 3.31 | 18,180 | 21.0 | 2.30 |
+| `baseline` | 1,458 | 6.78 | 9,798 | 40.4 | 3.92 |
+| bd1dc06 | 877 | 3.77 | 15,677 | 24.6 | 2.34 |
+
+By the medians, CPU per append fell by 38% and throughput rose by 59%. The ranges do not overlap. The host was contended
+during the first run of `baseline`. Two of the three closed loops of bd1dc06 are below the peak rate of 16,806/s that
+118c07d reached on another virtual machine.
+
+### Runs that performance.md does not tabulate
+
+| Row | Commit | Result |
+| --- | --- | --- |
+| `tails-mixed` | bd1dc06 | p99 2.42x (16.4 / 6.8 ms), p99.9 2.71x (29.4 / 10.9 ms), WA 2.14 |
+| | bd1dc06 | p99 3.64x (18.2 / 5.0 ms), p99.9 4.18x (30.2 / 7.2 ms), WA 2.24 |
+| `overload` | 118c07d | 99.4% (16,726 / 16,823/s), 1,759 MiB, longest wait 4.2 s, 178,765 503s, 3,237 timeouts |
+| `appends`, 256 in flight | 118c07d | Random: 362 µs = 1.73 R, 40,345/s, p99 13.4 ms. Owner: 310 µs = 1.48 R, 47,129/s, p99 12.0 ms |
+| `appends`, 512 in flight | 118c07d | Random: 363 µs = 1.79 R, 41,655/s, p99 25.6 ms |
+
+### Figures that became worse
+
+- At feea8e8, `tails-mixed` met its p99 target with 1.14x (7.7 / 6.8 ms, on a contended host), and `tails-expiry` with
+  1.03x (4.4 / 4.3 ms). Both now miss it. Their load follows the peak rate, so it rose from 9,100 to 11,800 appends/s. We
+  did not separate that from the changes to GC's pacing.
+- At 7,200 appends/s, the p99 of `main` was 4.4 ms at 1bbee32 and 9.2 ms at 118c07d, in one run each. So the load is
+  probably not the only cause.
+- Under overload, the gateways' memory rose from at most 766 MiB at feea8e8 to 1,794 MiB; see [overload.md](overload.md).
+
 ## The baseline against 1bbee32
 
 `bench/compare closed-loop` ran alternately, in this order, on a dedicated virtual machine with 32 EPYC cores. Both sides
@@ -33,8 +70,8 @@ By the medians, CPU per append fell by 32% and throughput rose by 47%. The range
 
 ## With and without round pacing
 
-The rows marked † in performance.md ran at feea8e8, with round pacing, and the others at 1bbee32, without it. Three rows
-ran at both. They do not measure pacing: the virtual machines differed, and the first had a contended host (R was 235 to
+Three rows ran both at feea8e8, with round pacing, and at 1bbee32, without it.
+They do not measure pacing: the virtual machines differed, and the first had a contended host (R was 235 to
 253 µs against 213 to 219).
 
 | Figure | feea8e8 | 1bbee32 |
