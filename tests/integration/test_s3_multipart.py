@@ -39,6 +39,8 @@ def test_upload_becomes_visible_once_complete(s3, bucket):
     assert "Uploads" not in s3.list_multipart_uploads(Bucket=bucket)
     append_object(s3, bucket, "key", len(CONTENT), b"appended")
     assert read_object(s3, bucket, "key") == CONTENT + b"appended"
+    with expect_error(404, "NoSuchUpload"):
+        complete_upload(s3, upload, parts)
 
 
 def test_parts_of_object_are_readable(s3, bucket):

@@ -200,7 +200,9 @@ Task<Result<void>> complete_multipart_upload(S3Request& request) {
   Result<pb::ObjectInfo> object = co_await commit_upload(request, root, operation);
   if (has_error(object, ErrorCode::kNoSuchUpload)) {
     const Result<pb::ObjectInfo> current = co_await request.objects.head_object(request.name);
-    const bool is_retry = current && current->version() == multipart_id && current->md5() == operation.md5();
+    // After an append, the ETag would be that of bytes which this client has not seen.
+    const bool is_retry =
+        current && current->version() == multipart_id && current->md5() == operation.md5() && !current->is_appended();
     if (is_retry || (!current && current.error().code != ErrorCode::kNoSuchKey)) object = current;
   }
   if (!object) co_return std::unexpected(object.error());
