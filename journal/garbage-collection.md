@@ -165,3 +165,16 @@ search for the next key, and a survey looks an object up once per run of chunks;
 
 Open: a full cluster of 4 kB objects with 1,000-byte keys [uses up its reserve](full-cluster-deletes.md). Counting the keys of
 the move records in a victim's cost did not prevent that, and was not kept.
+
+## Tails with the larger groups
+
+`tails-mixed` at 11,800 appends/s missed its target after GC got more concurrency, larger groups and a later start. A trial restored
+five constants together: two evacuations per range instead of eight, concurrent batches above a pressure of 0.7 instead of 0.5, a typical
+pressure of 0.25 instead of 0.35, a spare zone share of 0.67 instead of 0.9, and a zone budget factor of 1 instead of 2.
+
+| Three alternating runs | p99 at 85% full, ms | Ratio to 30% full | WA |
+| --- | --- | --- | --- |
+| 7d10ccb | 12.5, 7.6, 21.0 | 3.7, 2.1, 6.4 | 2.26, 2.15, 2.24 |
+| The trial | 9.7, 10.1, 7.5 | 2.8, 3.0, 2.2 | 2.15, 2.36, 2.13 |
+
+Its median lies inside the other's range, it still misses 1.5, and it was not tested under faults, so it is not kept.

@@ -149,3 +149,6 @@ Empty state is stored.
 - The ETag of the retried completion.
 - A large body that exceeds the client's 1.5 s timeout restarts from its first byte. The longest audit waits are of that kind.
 - The audit's clients do not avoid a silent gateway, so their rate falls during such a fault.
+
+Since 7d10ccb, a completion that is repeated after an append gets `NoSuchUpload`. An integration test covers that; the audit on
+separate machines was not repeated.

@@ -189,3 +189,5 @@ At b58f4ee, two seeds fail. In both, only three failure domains are left, and on
   first in the order, and was wrong.
 - **78425.** A failover's rewrite, checkpoint and log took the last three zones. Their third target then failed, before a second
   checkpoint could free the previous epoch's segments.
+
+Seed 17709 exceeded the limit of 120 CPU seconds in the search for a linearization. With a higher limit it passes, after 122 s.
