@@ -212,6 +212,7 @@ void add_cluster_up_options(CLI::App& up, ClusterShape& shape) {
       [](std::string& text) {
         const Result<uint64_t> size = parse_size(text);
         if (!size) return fmt::format("{}, but found {}", size.error().message, text);
+        if (*size == 0) return fmt::format("expected at least 1 byte, but found {}", text);
         text = std::to_string(*size);
         return std::string();
       },

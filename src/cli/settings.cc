@@ -89,7 +89,7 @@ auto assign_integer(uint64_t& field, uint64_t minimum, uint64_t maximum) {
 
 auto assign_size(uint64_t& field, uint64_t minimum = 1) {
   return [&field, minimum](const Values& values) -> Result<void> {
-    ZS_ASSIGN(field, values.back() == "0" ? Result<uint64_t>(0) : parse_size(values.back()));
+    ZS_ASSIGN(field, parse_size(values.back()));
     if (field >= minimum) return {};
     return make_error(ErrorCode::kInvalidArgument, "expected at least {} bytes", minimum);
   };
@@ -201,7 +201,7 @@ Result<uint64_t> parse_size(std::string_view text) {
     if (unit.substr(1) == "IB" || unit.size() == 1) factor = std::pow(1024, index + 1);
   }
   double number = 0;
-  if (!absl::SimpleAtod(std::string(text.substr(0, unit_start)), &number) || number * factor < 1 ||
+  if (factor == 0 || !absl::SimpleAtod(std::string(text.substr(0, unit_start)), &number) || number < 0 ||
       number * factor > 0x1p53) {
     return make_error(ErrorCode::kInvalidArgument, "expected a size such as 4096, 64MiB or 1GiB");
   }

@@ -29,6 +29,13 @@ def test_byte_order_mark_and_crlf_are_accepted(tmp_path):
     assert run_command(BINARY, "check-config", path) == run_command(BINARY, "check-config", SAMPLE_PATH)
 
 
+@pytest.mark.parametrize("size", ["0", "0MiB", "0.0 GB"])
+def test_zero_size_is_accepted_with_any_unit(tmp_path, size):
+    path = tmp_path / "zero.toml"
+    path.write_text(f'[gateway]\nchunk_cache_size = "{size}"')
+    assert f"gateway.chunk_cache_size = {size}" in run_command(BINARY, "check-config", path)
+
+
 @pytest.mark.parametrize(
     ("text", "expected_error"),
     [
@@ -39,6 +46,9 @@ def test_byte_order_mark_and_crlf_are_accepted(tmp_path):
         ('[gateway]\nlisten = "localhost"', "line 2: gateway.listen: expected HOST:PORT"),
         ('[gateway]\nsmall_body_budget = "1KiB"', "line 2: gateway.small_body_budget: expected at least"),
         ('[target]\n\ndrive_size = "1,5GiB"', "line 3: target.drive_size: expected a size"),
+        ('[target]\nzone_size = "0MiB"', "line 2: target.zone_size: expected at least 1"),
+        ('[gateway]\nchunk_cache_size = "-1MiB"', "line 2: gateway.chunk_cache_size: expected a size"),
+        ('[gateway]\nchunk_cache_size = "1XiB"', "line 2: gateway.chunk_cache_size: expected a size"),
         ("[target]\nblock_size = 1000", "line 2: target.block_size: expected 512 or 4096"),
         ('[target]\ndrives = ["a", "a"]', "line 2: target.drives: expected one or more distinct"),
         ('etcd_endpoints = ["localhost:2379"]', "line 1: etcd_endpoints: expected a list of http://"),
@@ -71,6 +81,7 @@ def test_invalid_secret_in_environment_is_named():
         ("cluster up --dir d --failure-domains 7", "--failure-domains 7 exceeds --targets 6"),
         ("cluster up --dir d --drive-size large", "expected a size"),
         ("cluster up --dir d --drive-size 4MiB", "are not usable"),
+        ("cluster up --dir d --zone-size 0MiB", "expected at least 1 byte"),
         ("cluster up --dir d --backend tape", "--backend"),
         ("cluster down --dir d", "d has no cluster.json"),
         ("status", "--dir or --config is required"),
