@@ -20,10 +20,11 @@ struct BodyDigests {
   pb::Checksum checksum;
 };
 
-// A request body of known size.
+// A request body.
 class BodySource {
  public:
   virtual ~BodySource() = default;
+  // Except in an append, it may be a lower bound while more than kMaxRequestPayloadSize bytes of it are unread.
   virtual uint64_t get_size() const = 0;
   // Returns exactly the next `length` bytes.
   virtual Task<Result<BufferChain>> read_bytes(size_t length) = 0;

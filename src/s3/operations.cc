@@ -26,6 +26,7 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"ListObjects", "GET", kListing, "", "", kActionList, list_objects},
     {"ListObjectVersions", "GET", kListing, "versions", "", kActionList, list_object_versions},
     {"DeleteObjects", "POST", kBucket, "delete", "", kActionDelete, delete_objects},
+    {"PostObject", "POST", kForm, "", "", kActionWrite, post_object},
     {"GetObjectAttributes", "GET", kObject, "attributes", "", kActionRead, get_object_attributes},
     {"GetObjectTagging", "GET", kObject, "tagging", "", kActionRead, get_object_tagging},
     {"PutObjectTagging", "PUT", kObject, "tagging", "", kActionWrite, put_object_tagging},
@@ -76,7 +77,7 @@ bool is_subresource(std::string_view name, std::string_view value) {
 
 bool matches_resource(Resource resource, const ObjectName& name) {
   if (!name.key.empty()) return resource == kObject;
-  return name.bucket.empty() ? resource == kService : resource == kBucket || resource == kListing;
+  return name.bucket.empty() ? resource == kService : resource != kService && resource != kObject;
 }
 
 Result<void> check_header_support(std::string_view name, std::string_view value) {
@@ -122,9 +123,6 @@ Result<const Operation*> find_operation(const S3Request& request) {
   }
   if (!subresource.empty())
     return make_error(S3Error::kNotImplemented, "{} ?{} is not implemented", method, subresource);
-  if (method == "POST" && matches_resource(kBucket, request.name)) {
-    return make_error(S3Error::kNotImplemented, "form uploads are not implemented; use a presigned PUT");
-  }
   return make_error(S3Error::kMethodNotAllowed, "the method {} is not allowed on this resource", method);
 }
 

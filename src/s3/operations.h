@@ -13,6 +13,7 @@ enum class Resource : uint8_t {
   kBucket,   // The bucket's name alone is checked.
   kListing,  // The `prefix` parameter is checked too.
   kObject,
+  kForm,  // The URL names a bucket. The key and the signature are form fields.
 };
 
 struct Operation {

@@ -29,6 +29,7 @@ namespace zonestore {
   X(InvalidDigest, 400)                     \
   X(InvalidPart, 400)                       \
   X(InvalidPartOrder, 400)                  \
+  X(InvalidPolicyDocument, 400)             \
   X(InvalidRange, 416)                      \
   X(InvalidRequest, 400)                    \
   X(InvalidStorageClass, 400)               \
@@ -37,9 +38,11 @@ namespace zonestore {
   X(InvalidURI, 400)                        \
   X(InvalidWriteOffset, 400)                \
   X(KeyTooLongError, 400)                   \
+  X(MalformedPOSTRequest, 400)              \
   X(MalformedTrailerError, 400)             \
   X(MalformedXML, 400)                      \
   X(MaxMessageLengthExceeded, 400)          \
+  X(MaxPostPreDataLengthExceededError, 400) \
   X(MetadataTooLarge, 400)                  \
   X(MethodNotAllowed, 405)                  \
   X(MissingContentLength, 411)              \

@@ -75,6 +75,31 @@ void S3Request::add_query_headers() {
   }
 }
 
+Result<void> S3Request::set_form(Form form) {
+  form.fields["bucket"] = name.bucket;
+  form_ = std::make_unique<const Form>(std::move(form));
+  // A precondition can only make the upload fail, whereas ignoring it could overwrite an object.
+  merged_headers_ = http.headers;
+  std::erase_if(merged_headers_, [](const HttpHeader& header) { return !header.name.starts_with("if-"); });
+  for (const auto& [field_name, value] : form_->fields) {
+    merged_headers_.push_back(
+        {.name = field_name == "acl" ? "x-amz-acl" : std::string_view(field_name), .value = value});
+  }
+  std::ranges::reverse(merged_headers_);  // A field takes precedence over a header.
+  headers_ = merged_headers_;
+  const std::string_view key = form_->find_field("key").value_or("");
+  ZS_TRY(validate_object_key(key));
+  name.key = key;
+  return {};
+}
+
+std::string S3Request::format_url() const {
+  std::string url =
+      fmt::format("{}://{}", exchange.is_encrypted() ? "https" : "http", http.find_header("host").value_or(""));
+  append_percent_encoded(url, path, /*keep_slashes=*/true);
+  return url;
+}
+
 std::optional<std::string_view> S3Request::find_parameter(std::string_view parameter_name) const {
   const auto found = std::ranges::find(parameters, parameter_name, &QueryParameters::value_type::first);
   if (found == parameters.end()) return std::nullopt;

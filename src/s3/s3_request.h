@@ -10,6 +10,7 @@
 #include "s3/admission.h"
 #include "s3/auth/signature_v4.h"
 #include "s3/body/md5_batcher.h"
+#include "s3/form/form_parser.h"
 #include "s3/s3_config.h"
 #include "s3/s3_error.h"
 #include "s3/text.h"
@@ -52,6 +53,11 @@ class S3Request {
 
   // Sets `path`, `parameters` and `name`.
   Result<void> parse_target();
+  // Sets `name.key`, and replaces the headers by the form's fields, because its signature covers no header.
+  Result<void> set_form(Form form);
+  const Form& get_form() const { return *form_; }
+  // Returns the request's URL without the query.
+  std::string format_url() const;
 
   // The headers, followed by those x-amz-* and x-zonestore-* query parameters that presigners move into the URL.
   std::span<const HttpHeader> get_headers() const { return headers_; }
@@ -104,6 +110,7 @@ class S3Request {
   std::span<const HttpHeader> headers_;
   std::vector<HttpHeader> merged_headers_;
   std::forward_list<std::string> query_header_names_;
+  std::unique_ptr<const Form> form_;
   int response_status_ = 0;
   uint64_t sent_bytes_ = 0;
 };

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "s3/auth/authenticator.h"
+#include "s3/form/form_body.h"
 #include "s3/handlers/handlers.h"
 #include "s3/operations.h"
 
@@ -104,12 +105,23 @@ class S3RequestProcessor final : public S3Service {
         s3_handlers::add_cors_headers(request);
       }
       if (!authenticator_.has_loaded_keys()) co_await authenticator_.wait_for_keys(kKeyLoadTimeout);
-      ZS_CO_TRY(authenticator_.authenticate_request(request));
+      if (found && (*found)->resource == Resource::kForm) {
+        ZS_CO_TRY(co_await authenticate_form_upload(request, **found));
+      } else {
+        ZS_CO_TRY(authenticator_.authenticate_request(request));
+      }
     }
     ZS_CO_ASSIGN(const Operation* operation, found);
     if (!is_preflight) ZS_CO_TRY(authorize_operation(request, *operation));
     ZS_CO_TRY(validate_request(request, *operation));
     co_return co_await operation->handler(request);
+  }
+
+  Task<Result<void>> authenticate_form_upload(S3Request& request, const Operation& operation) const {
+    // The form's fields replace the headers, so an unsupported header would go unnoticed afterwards.
+    ZS_CO_TRY(validate_request(request, operation));
+    ZS_CO_TRY(co_await read_form_fields(request));
+    co_return authenticator_.authenticate_form(request);
   }
 
   void log_failure(const S3Request& request, const Error& error) {

@@ -58,7 +58,8 @@ void add_children(XmlWriter& xml, pugi::xml_node parent) {
 XmlWriter::XmlWriter(std::string_view root_name, size_t expected_size) : root_name_(root_name) {
   output_.reserve(expected_size);
   (output_ += "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<") += root_name;
-  output_ += root_name == "Error" ? ">" : R"( xmlns="http://s3.amazonaws.com/doc/2006-03-01/">)";
+  const bool has_namespace = root_name != "Error" && root_name != "PostResponse";
+  output_ += has_namespace ? R"( xmlns="http://s3.amazonaws.com/doc/2006-03-01/">)" : ">";
 }
 
 void XmlWriter::append_text(std::string_view text) {

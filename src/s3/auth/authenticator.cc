@@ -86,14 +86,20 @@ Result<std::string> check_signing_time(const S3Request& request, const Signature
   return text ? std::string(*text) : format_amz_time(*time_s);
 }
 
-Result<void> parse_credential(const SignatureFields& fields, Authentication& authentication) {
-  std::string_view remainder = fields.credential;
+// Returns whether `credential` is KEY/DATE/REGION/s3/aws4_request, with the date of `authentication.amz_time`.
+bool split_credential(std::string_view credential, Authentication& authentication) {
+  std::string_view remainder = credential;
   authentication.access_key_id = take_token(remainder, '/').substr(0, kMaxCredentialLength);
   authentication.credential_scope = remainder;
   const std::string_view date = take_token(remainder, '/');
   take_token(remainder, '/');  // Any region is accepted.
-  if (date.size() == 8 && authentication.amz_time.starts_with(date) && remainder == "s3/aws4_request" &&
-      fields.credential.size() <= kMaxCredentialLength && !fields.signed_headers.empty() && !fields.signature.empty()) {
+  return date.size() == 8 && authentication.amz_time.starts_with(date) && remainder == "s3/aws4_request" &&
+         credential.size() <= kMaxCredentialLength;
+}
+
+Result<void> parse_credential(const SignatureFields& fields, Authentication& authentication) {
+  if (split_credential(fields.credential, authentication) && !fields.signed_headers.empty() &&
+      !fields.signature.empty()) {
     return {};
   }
   return make_error(
@@ -151,6 +157,12 @@ Result<Sha256Digest> hash_canonical_request(const S3Request& request, const Sign
     return make_error(S3Error::kAccessDenied, "There were headers present in the request which were not signed");
   }
   return canonical.finish_digest(fields.signed_headers, request.authentication.payload_hash);
+}
+
+Result<void> check_expiration(const Identity& identity, int64_t now_s) {
+  if (!identity.scope || now_s < identity.scope->expiration_unix_s) return {};
+  return make_error(S3Error::kExpiredToken, "the credentials expired at {}",
+                    format_amz_time(identity.scope->expiration_unix_s));
 }
 
 }  // namespace
@@ -223,11 +235,33 @@ Result<void> Authenticator::authenticate_request(S3Request& request) {
     return make_error(S3Error::kSignatureDoesNotMatch,
                       "the signature does not match: check the secret key, and that proxies keep the Host header");
   }
-  if (identity->scope && now_s >= identity->scope->expiration_unix_s) {
-    return make_error(S3Error::kExpiredToken, "the credentials expired at {}",
-                      format_amz_time(identity->scope->expiration_unix_s));
-  }
+  ZS_TRY(check_expiration(*identity, now_s));
   if (!is_cached) cached = {.key = cache_key_, .identity = identity};
+  authentication.identity = std::move(identity);
+  return {};
+}
+
+Result<void> Authenticator::authenticate_form(S3Request& request) const {
+  const auto get_field = [&](std::string_view name) { return request.get_form().find_field(name).value_or(""); };
+  if (!get_field("awsaccesskeyid").empty()) return make_signature_v2_error();
+  const std::string_view policy = get_field("policy");
+  if (policy.empty()) return make_error(S3Error::kAccessDenied, "the form has no signed policy");
+  Authentication& authentication = request.authentication;
+  authentication.amz_time = get_field("x-amz-date");
+  authentication.signature = get_field("x-amz-signature");
+  if (!split_credential(get_field("x-amz-credential"), authentication) || authentication.signature.empty() ||
+      get_field("x-amz-algorithm") != kSignatureAlgorithm) {
+    return make_error(S3Error::kInvalidArgument,
+                      "expected the fields x-amz-algorithm={}, x-amz-credential=KEY/DATE/REGION/s3/aws4_request, "
+                      "x-amz-date and x-amz-signature before the file",
+                      kSignatureAlgorithm);
+  }
+  ZS_ASSIGN(auto identity, derive_identity(authentication, get_field("x-amz-security-token")));
+  if (!matches_signature(identity->signing_key.sign_message(policy), authentication.signature)) {
+    return make_error(S3Error::kSignatureDoesNotMatch,
+                      "x-amz-signature does not match the policy: check the secret key");
+  }
+  ZS_TRY(check_expiration(*identity, runtime_.get_unix_time_ms() / 1000));
   authentication.identity = std::move(identity);
   return {};
 }

@@ -11,7 +11,7 @@
 
 namespace zonestore {
 
-// Verifies SigV4 signatures, in the Authorization header or in a presigned URL, against a copy of the KeyRegistry
+// Verifies SigV4 signatures, in the Authorization header, a presigned URL or a form, against a copy of the KeyRegistry
 // that it refreshes in the background. While the coordinator is unreachable the last copy stays in use.
 class Authenticator {
  public:
@@ -21,8 +21,10 @@ class Authenticator {
   bool has_loaded_keys() const { return keys_.has_value(); }
   Task<> wait_for_keys(Duration timeout);
 
-  // Sets `request.authentication`.
+  // These set `request.authentication`.
   Result<void> authenticate_request(S3Request& request);
+  // Verifies the signature of the form's policy. The handler checks the other fields against the policy.
+  Result<void> authenticate_form(S3Request& request) const;
 
  private:
   struct CacheEntry {

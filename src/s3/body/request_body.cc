@@ -16,13 +16,29 @@ void compact_fragments(BufferChain& chain) {
   if (count > kMaxFragmentCount && chain.size() < count * kMinMeanFragmentSize) chain = chain.flatten();
 }
 
+}  // namespace
+
 std::unexpected<Error> translate_read_error(const Error& error) {
   if (error.code == ErrorCode::kOverloaded) return std::unexpected(error);
   return make_error(error.code == ErrorCode::kTimeout ? S3Error::kRequestTimeout : S3Error::kIncompleteBody, "{}",
                     error.message);
 }
 
-}  // namespace
+Result<std::string> parse_content_md5(std::string_view text) {
+  constexpr size_t kMd5Size = 16;
+  std::string md5 = decode_base64(text).value_or("");
+  if (md5.size() == kMd5Size) return md5;
+  return make_error(S3Error::kInvalidDigest, "Content-MD5={} is invalid", text);
+}
+
+Result<void> compare_digests(const BodyDigests& sent, const BodyDigests& computed) {
+  if (!sent.md5.empty() && sent.md5 != computed.md5) {
+    return make_error(S3Error::kBadDigest, "Content-MD5 does not match the body");
+  }
+  if (sent.checksum.algorithm() == pb::CHECKSUM_NONE || sent.checksum.value() == computed.checksum.value()) return {};
+  return make_error(S3Error::kBadDigest, "{} does not match the body",
+                    get_checksum_definition(sent.checksum.algorithm()).header_name);
+}
 
 Result<pb::Checksum> parse_checksum_header(const S3Request& request) {
   pb::Checksum checksum;
@@ -67,9 +83,7 @@ Result<void> RequestBody::parse_payload_hash() {
 
 Result<void> RequestBody::parse_digest_headers(const Options& options) {
   if (const auto text = request_.find_header("content-md5")) {
-    constexpr size_t kMd5Size = 16;
-    digests_.md5 = decode_base64(*text).value_or("");
-    if (digests_.md5.size() != kMd5Size) return make_error(S3Error::kInvalidDigest, "Content-MD5={} is invalid", *text);
+    ZS_ASSIGN(digests_.md5, parse_content_md5(*text));
   }
   if (!options.ignores_checksum) {
     ZS_ASSIGN(digests_.checksum, parse_checksum_header(request_));
@@ -159,23 +173,16 @@ Result<void> RequestBody::verify_digests() {
       !equals_ignoring_case(encode_hex(payload_hash_->finish_digest().view()), request_.authentication.payload_hash)) {
     return make_error(S3Error::kXAmzContentSHA256Mismatch, "x-amz-content-sha256 does not match the body");
   }
-  BodyDigests computed = hasher_.finish_digests();
-  if (!digests_.md5.empty() && digests_.md5 != computed.md5) {
-    return make_error(S3Error::kBadDigest, "Content-MD5 does not match the body");
-  }
-  digests_.md5 = std::move(computed.md5);
-  if (digests_.checksum.algorithm() == pb::CHECKSUM_NONE) {
-    digests_.checksum = std::move(computed.checksum);
-    return {};
-  }
-  const std::string_view name = get_checksum_definition(computed.checksum.algorithm()).header_name;
-  if (digests_.checksum.value().empty()) {
+  if (digests_.checksum.algorithm() != pb::CHECKSUM_NONE && digests_.checksum.value().empty()) {
+    const std::string_view name = get_checksum_definition(digests_.checksum.algorithm()).header_name;
     const auto trailer = decoder_->find_trailer(name).and_then(decode_base64);
     if (!trailer) return make_error(S3Error::kMalformedTrailerError, "the trailer {} is missing or malformed", name);
     digests_.checksum.set_value(*trailer);
   }
-  if (digests_.checksum.value() == computed.checksum.value()) return {};
-  return make_error(S3Error::kBadDigest, "{} does not match the body", name);
+  BodyDigests computed = hasher_.finish_digests();
+  ZS_TRY(compare_digests(digests_, computed));
+  digests_ = std::move(computed);
+  return {};
 }
 
 Task<Result<std::string>> read_document(S3Request& request, uint64_t max_size, bool ignores_checksum) {

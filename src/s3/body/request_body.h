@@ -55,6 +55,11 @@ class RequestBody final : public BodySource {
   BodyDigests digests_;  // Those that the client sent, until finish_body().
 };
 
+// Converts an error of HttpExchange::read_body().
+std::unexpected<Error> translate_read_error(const Error& error);
+Result<std::string> parse_content_md5(std::string_view text);
+// Errors: BadDigest if the client sent a digest that differs.
+Result<void> compare_digests(const BodyDigests& sent, const BodyDigests& computed);
 // Returns the value of the request's x-amz-checksum-ALGORITHM header, or CHECKSUM_NONE.
 Result<pb::Checksum> parse_checksum_header(const S3Request& request);
 

@@ -53,6 +53,9 @@ Task<Result<void>> put_object(S3Request& request);
 Task<Result<void>> append_object(S3Request& request);
 Task<Result<void>> upload_part(S3Request& request);
 
+// object_post.cc
+Task<Result<void>> post_object(S3Request& request);
+
 // object_copy.cc
 Task<Result<void>> copy_object(S3Request& request);
 Task<Result<void>> upload_part_copy(S3Request& request);

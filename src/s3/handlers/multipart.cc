@@ -207,11 +207,8 @@ Task<Result<void>> complete_multipart_upload(S3Request& request) {
   }
   if (!object) co_return std::unexpected(object.error());
 
-  std::string location = fmt::format("{}://{}", request.exchange.is_encrypted() ? "https" : "http",
-                                     request.find_header("host").value_or(""));
-  append_percent_encoded(location, request.path, /*keep_slashes=*/true);
   XmlWriter xml = start_upload_result(request, "CompleteMultipartUploadResult");
-  xml.add_text("Location", location);
+  xml.add_text("Location", request.format_url());
   xml.add_text("ETag", quote_etag(format_etag(*object)));
   add_object_checksum_elements(*object, xml);
   add_expiration_header(request, *object, request.common_headers);

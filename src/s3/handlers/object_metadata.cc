@@ -140,6 +140,18 @@ Result<void> validate_tags(TagList& tags, size_t max_count) {
   return {};
 }
 
+Result<TagList> parse_tagging_document(std::string_view text, size_t max_count) {
+  pugi::xml_document document;
+  ZS_ASSIGN(const pugi::xml_node root, parse_xml(document, text, "Tagging"));
+  const pugi::xml_node tag_set = root.child("TagSet");
+  if (tag_set.empty()) return make_error(S3Error::kMalformedXML, "Tagging needs a TagSet");
+  ZS_TRY(check_child_names(tag_set, {"Tag"}));
+  TagList tags;
+  for (const pugi::xml_node tag : tag_set.children("Tag")) ZS_TRY(parse_tag_element(tag, tags));
+  ZS_TRY(validate_tags(tags, max_count));
+  return tags;
+}
+
 void add_checksum_header(const pb::Checksum& checksum, HttpHeaders& headers, uint32_t part_count) {
   if (checksum.value().empty()) return;
   headers.add_header(get_checksum_definition(checksum.algorithm()).header_name, format_checksum(checksum, part_count));

@@ -18,6 +18,7 @@ void add_attribute_headers(const S3Request& request, const pb::ObjectAttributes&
 Result<void> parse_tag_element(pugi::xml_node tag, TagList& tags);
 // Also sorts `tags` by key. Errors: InvalidTag.
 Result<void> validate_tags(TagList& tags, size_t max_count);
+Result<TagList> parse_tagging_document(std::string_view text, size_t max_count);
 
 // These add nothing for an empty checksum.
 void add_checksum_header(const pb::Checksum& checksum, HttpHeaders& headers, uint32_t part_count = 0);

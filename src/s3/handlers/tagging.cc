@@ -10,15 +10,7 @@ constexpr std::string_view kDocumentName = "tagging";
 
 Task<Result<TagList>> read_tags(S3Request& request, size_t max_count) {
   ZS_CO_ASSIGN(const std::string text, co_await read_document(request));
-  pugi::xml_document document;
-  ZS_CO_ASSIGN(const pugi::xml_node root, parse_xml(document, text, "Tagging"));
-  const pugi::xml_node tag_set = root.child("TagSet");
-  if (tag_set.empty()) co_return make_error(S3Error::kMalformedXML, "Tagging needs a TagSet");
-  ZS_CO_TRY(check_child_names(tag_set, {"Tag"}));
-  TagList tags;
-  for (const pugi::xml_node tag : tag_set.children("Tag")) ZS_CO_TRY(parse_tag_element(tag, tags));
-  ZS_CO_TRY(validate_tags(tags, max_count));
-  co_return tags;
+  co_return parse_tagging_document(text, max_count);
 }
 
 std::string format_tags(const TagList& tags) {

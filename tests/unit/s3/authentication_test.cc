@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "s3/auth/key_registry.h"
 #include "s3/xml.h"
 #include "support/fake_s3_environment.h"
@@ -82,6 +84,35 @@ TEST_F(AuthenticationTest, CachedCredentialsExpire) {
   EXPECT_EQ(send_signed(credentials), kAccepted);
   runtime.run_for(601s);
   EXPECT_EQ(send_signed(credentials), "ExpiredToken");
+}
+
+TEST_F(AuthenticationTest, FormIsRefusedOnceItsCredentialsExpireOrAreRevoked) {
+  const Credentials credentials = issue_scoped(kActionWrite);
+  const std::string scope = "20130524/us-east-1/s3/aws4_request";
+  std::map<std::string, std::string> fields = {{"bucket", "bucket"},
+                                               {"key", "key"},
+                                               {"x-amz-algorithm", "AWS4-HMAC-SHA256"},
+                                               {"x-amz-credential", credentials.access_key_id + "/" + scope},
+                                               {"x-amz-date", "20130524T000000Z"},
+                                               {"x-amz-security-token", credentials.session_token}};
+  std::string conditions;
+  for (const auto& [name, value] : fields) conditions += fmt::format(R"(,{{"{}":"{}"}})", name, value);
+  fields["policy"] =
+      encode_base64(fmt::format(R"({{"expiration":"2014-01-01T00:00:00Z","conditions":[{}]}})", conditions.substr(1)));
+  fields["x-amz-signature"] =
+      encode_hex(derive_signing_key(credentials.secret_access_key, scope).sign_message(fields["policy"]).view());
+  FakeRequest request{
+      .method = "POST", .target = "/bucket", .headers = {{"content-type", "multipart/form-data; boundary=b"}}};
+  constexpr std::string_view kPart = "--b\r\nContent-Disposition: form-data; name={}\r\n\r\n{}\r\n";
+  for (const auto& [name, value] : fields) request.body += fmt::format(kPart, name, value);
+  request.body += fmt::format(kPart, "file", "content") + "--b--";
+
+  EXPECT_EQ(get_error_code(request), kAccepted);
+  runtime.run_for(601s);
+  EXPECT_EQ(get_error_code(request), "ExpiredToken");
+  ASSERT_TRUE(runtime.run_task(registry_.revoke_credentials(credentials.access_key_id, kExampleTimeSeconds)));
+  runtime.run_for(2s);
+  EXPECT_EQ(get_error_code(request), "InvalidAccessKeyId");
 }
 
 TEST_F(AuthenticationTest, RevocationAffectsOneCredentialAndIsPrunedAfterExpiration) {

@@ -1,0 +1,78 @@
+#include "s3/form/form_body.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "protocol/range_methods.h"
+#include "s3/body/request_body.h"
+
+namespace zonestore {
+namespace {
+
+// Appends the next bytes of the request's body to `text`. Returns false at the end of the body.
+Task<Result<bool>> receive_text(S3Request& request, std::string& text) {
+  const Result<BufferChain> received = co_await request.ticket.wait_for_client(request.exchange.read_body());
+  if (!received) co_return translate_read_error(received.error());
+  request.ticket.record_progress(received->size());
+  for (const Buffer& buffer : *received) text += buffer.view();
+  co_return !received->empty();
+}
+
+}  // namespace
+
+// Like a request head, the fields are bounded by the connection limit and charged to no body budget, so an
+// unauthenticated client cannot displace other bodies.
+Task<Result<void>> read_form_fields(S3Request& request) {
+  std::string text;
+  for (bool has_more = true; has_more && text.size() < kMaxFormFieldsSize;) {
+    ZS_CO_ASSIGN(has_more, co_await receive_text(request, text));
+  }
+  ZS_CO_ASSIGN(Form form, parse_form(request.find_header("content-type").value_or(""), text));
+  co_return request.set_form(std::move(form));
+}
+
+Task<Result<void>> FormBody::open_body() {
+  if (const auto text = request_.find_header("content-md5")) {
+    ZS_CO_ASSIGN(sent_digests_.md5, parse_content_md5(*text));
+  }
+  ZS_CO_ASSIGN(sent_digests_.checksum, parse_checksum_header(request_));
+  hasher_ = BodyHasher(/*needs_md5=*/true, sent_digests_.checksum.algorithm());
+  ZS_CO_TRY(request_.ticket.reserve_body(request_.http.content_length.value_or(kMaxBodySize)));
+  co_return co_await read_ahead();
+}
+
+Task<Result<void>> FormBody::read_ahead() {
+  const std::string& delimiter = request_.get_form().delimiter;
+  while (true) {
+    const size_t end_index = pending_.find(delimiter, size_ - offset_);
+    const bool has_ended = end_index != std::string::npos;
+    size_ = offset_ + (has_ended ? end_index : pending_.size() - std::min(pending_.size(), delimiter.size() - 1));
+    if (size_ > limits_.max_size) {
+      co_return make_error(S3Error::kEntityTooLarge, "the file exceeds the limit of {} bytes", limits_.max_size);
+    }
+    if (has_ended || size_ - offset_ > kMaxRequestPayloadSize) co_return {};
+    ZS_CO_ASSIGN(const bool has_more, co_await receive_text(request_, pending_));
+    if (!has_more) co_return make_error(S3Error::kMalformedPOSTRequest, "no boundary follows the file");
+  }
+}
+
+Task<Result<BufferChain>> FormBody::read_bytes(size_t length) {
+  BufferChain bytes = Buffer::copy_from(std::string_view(pending_).substr(0, length));
+  pending_.erase(0, length);
+  offset_ += length;
+  co_await hasher_.add_bytes(bytes, request_.context.md5_batcher);
+  ZS_CO_TRY(co_await read_ahead());
+  co_return bytes;
+}
+
+Task<Result<BodyDigests>> FormBody::finish_body() {
+  ZS_CHECK(offset_ == size_);
+  if (size_ < limits_.min_size) {
+    co_return make_error(S3Error::kEntityTooSmall, "the file has {} bytes; the minimum is {}", size_, limits_.min_size);
+  }
+  BodyDigests computed = hasher_.finish_digests();
+  ZS_CO_TRY(compare_digests(sent_digests_, computed));
+  co_return computed;
+}
+
+}  // namespace zonestore
