@@ -15,6 +15,7 @@ constexpr Duration kDownMemberProbeInterval = 2s;
 constexpr Duration kProbeTokenInterval = 20ms;
 constexpr int kMaxProbeTokenCount = 64;
 constexpr size_t kMaxSuspectCount = 16;
+constexpr int kExtensionPerPhaseStep = 8;
 // Peers need this long to clear their suspicion of a member that was paused or restarted.
 constexpr Duration kPeerSuspicionGracePeriod = 600ms;
 
@@ -50,7 +51,7 @@ void FailureDetector::record_heartbeat(Member& member, const pb::HeartbeatReques
     member.resumption_time = state_.uptime;
   }
   member.heartbeat_time = state_.uptime;
-  member.interval_extension = state_.get_interval_extension(member.role);
+  member.interval_extension = compute_staggered_extension(member);
   member.accuser_count = 0;
   member.is_departing = request.is_departing();
   record_round_trip(member, request.round_trip_us());
@@ -126,6 +127,19 @@ void FailureDetector::update_heartbeat_interval() {
   for (const auto& [id, member] : state_.members) base_rate += 1 / to_seconds(state_.get_base_interval(member.role));
   if (state_.is_congested) base_rate *= kCongestedIntervalFactor;
   state_.heartbeat_interval_factor = std::max(1.0, base_rate / state_.config.max_heartbeat_rate);
+}
+
+// Moves each member's heartbeats toward its own phase, so that those of a gateway's threads are evenly spaced. One of
+// them is then overdue soon after the process ends, however long the interval is. The mean rate does not change.
+Duration FailureDetector::compute_staggered_extension(const Member& member) const {
+  const Duration extension = state_.get_interval_extension(member.role);
+  const Duration interval = state_.get_base_interval(member.role) + extension;
+  const double thread_count = state_.nodes.at(member.id.node_id).record.addresses_size();
+  const double phase = std::ldexp(member.id.node_id, -32) + (member.id.thread_index / thread_count);
+  const Duration now = state_.environment.runtime.get_time().time_since_epoch();
+  const double phase_error = std::remainder((to_seconds(now) / to_seconds(interval)) - phase, 1);
+  const Duration max_step = extension / kExtensionPerPhaseStep;
+  return extension - std::clamp(std::chrono::round<Duration>(interval * phase_error), -max_step, max_step);
 }
 
 void FailureDetector::count_accusers() {

@@ -38,6 +38,7 @@ class FailureDetector {
   };
 
   void update_heartbeat_interval();
+  Duration compute_staggered_extension(const Member& member) const;
   bool hears_most_nodes() const;
   void count_accusers();
   bool has_timed_out(const Member& member) const;

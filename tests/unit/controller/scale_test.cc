@@ -41,11 +41,20 @@ TEST_F(ScaleTest, BoundsControlTrafficAtProductionCounts) {
   ASSERT_EQ(count_ranges("gateway-7"), 32);
   revision = coordinator_.get_state().revision;
   kill_node("gateway-7");
-  for (int index = 0; index < shape_.thread_count; ++index)
-    get_view().report_unresponsive_peer(fmt::format("gateway-7:{}", index));
   EXPECT_TRUE(wait_until([&] { return !has_route_to("gateway-7"); }, 500ms));
   EXPECT_LE(coordinator_.get_state().revision - revision, 6);
   for (const auto& [address, gateway] : gateways_) EXPECT_LE(gateway->ranges.size(), 9) << address;
+}
+
+TEST_F(ScaleTest, DetectsKilledGatewayAtEveryPhaseOfTheHeartbeatInterval) {
+  start_cluster({.gateway_count = 48, .thread_count = 4, .target_count = 320, .range_count = 192});
+  for (int index = 1; index <= 12; ++index) {
+    runtime_.run_for(5s + (index * 50ms));
+    const std::string name = fmt::format("gateway-{}", 10 + index);
+    ASSERT_TRUE(has_route_to(name));
+    kill_node(name);
+    EXPECT_TRUE(wait_until([&] { return !has_route_to(name); }, 500ms)) << name;
+  }
 }
 
 TEST_F(ScaleTest, ProbesDoNotAmplifyControllerOverload) {
