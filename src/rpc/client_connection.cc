@@ -62,7 +62,7 @@ Task<> ClientConnection::run_sessions() {
     log_info("RPC: {}", message);
     fail_calls(sent_calls_, {.code = ErrorCode::kConnectionLost, .message = message});
     if (drain_scope_.empty() && sender_.has_retained_batches())
-      drain_scope_.spawn(sender_.drain_stream(*std::move(stream)));
+      drain_scope_.spawn(sender_.drain_stream(loop_, *std::move(stream)));
   }
 }
 

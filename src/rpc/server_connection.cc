@@ -82,7 +82,7 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
   }
 
   Task<> drain_stream(std::unique_ptr<Stream> stream) {
-    if (sender_.has_retained_batches()) co_await sender_.drain_stream(std::move(stream));
+    if (sender_.has_retained_batches()) co_await sender_.drain_stream(loop_, std::move(stream));
   }
 
  private:

@@ -32,6 +32,9 @@ struct TcpTransportOptions {
   Duration keepalive_interval = 5s;
   // A connection is closed when its peer accepts no bytes for this long, or its client is this late with a ping.
   Duration stall_timeout = 20s;
+  // How long an abandoned connection waits for its peer to read zero-copy messages. It exceeds the 15 minutes after
+  // which Linux reports a dead host, because only that frees their memory.
+  Duration drain_timeout = 20min;
   // Per connection. Above it, requests fail with kOverloaded, and a server stops reading requests.
   size_t max_queued_bytes = size_t{64} << 20;
   size_t max_concurrent_calls = 16384;

@@ -247,6 +247,23 @@ TEST_F(TransportTest, RetainsAbandonedPayloadUntilPausedServerCloses) {
   expect_payload_release();
 }
 
+TEST_F(TransportTest, ClosesAbandonedConnectionAtDrainTimeoutAndRetainsPayload) {
+  enable_zero_copy();
+  options.silence_timeout = options.drain_timeout = 40ms;
+  address = start_listener();
+  spawn_failing_call(ErrorCode::kConnectionLost, send_request("", mebibyte));
+  const auto stream = accept_as_paused_server();
+  loop.run_task(scope.join_tasks());
+
+  // Only a closed socket resets the connection. Received bytes must not extend the timeout.
+  Result<void> written;
+  for (const TimePoint deadline = get_deadline(); written && loop.get_time() < deadline; run_for(1ms)) {
+    written = loop.run_task(stream->write_all(Buffer::copy_from("x"), kTestTimeout));
+  }
+  EXPECT_TRUE(has_error(written, ErrorCode::kConnectionLost));
+  EXPECT_TRUE(mebibyte.is_shared());
+}
+
 TEST_F(TransportTest, ReleasesZeroCopyPayloadAtReply) {
   enable_zero_copy();
   start_server();
