@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kForwardTimeout = 5s;
 constexpr Duration kOwnerCheckInterval = 100ms;
 constexpr Duration kMinRetryDelay = 2ms;
-constexpr Duration kMaxRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 80ms;  // From the start of an attempt, which a recovering range holds that long.
 // A request is refused after it has waited for this many check intervals behind others that its owner was serving.
 // Refusing at once would let clients that retry without a delay use up the CPU.
 constexpr int kMaxQueuedIntervalCount = 2;
@@ -49,6 +49,7 @@ Task<Result<pb::RangeResponse>> RangeClient::send_request(const pb::RangeRequest
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     if (!view_.get_halt_reason().empty())
       co_return make_error(ErrorCode::kUnavailable, "the cluster is halted: {}", view_.get_halt_reason());
+    const TimePoint retry_time = runtime.get_time() + delay;
     Result<pb::RangeResponse> response =
         co_await send_to_owner(request, payload, deadline, /*was_held=*/delay > kMinRetryDelay);
     if (response) co_return response;
@@ -58,7 +59,7 @@ Task<Result<pb::RangeResponse>> RangeClient::send_request(const pb::RangeRequest
       co_return make_error(ErrorCode::kUnavailable, "the key's range is unavailable: {}", error.message);
     ZS_PROBE("gateway.request_held");
     view_.request_refresh();
-    co_await view_.get_change_condition().wait_for(runtime, delay);
+    co_await view_.get_change_condition().wait_until(runtime, retry_time);
   }
 }
 

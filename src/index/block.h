@@ -32,7 +32,8 @@ struct Block {
   BlockContent content;
   NameFilter filter;
   StoredRecordsPointer records;  // Null until the block is stored.
-  bool is_loading = false;
+  bool is_loading_in_foreground = false;
+  bool is_loading_in_background = false;
   Condition load_ended;
 };
 

@@ -22,6 +22,11 @@ bool is_step_complete(size_t& step_bytes, size_t parsed_bytes) {
   return true;
 }
 
+// A background read has a low priority and a long hedge delay, so a request must not wait for it.
+bool should_await_load(const Block& block, bool is_background) {
+  return block.is_loading_in_foreground || (is_background && block.is_loading_in_background);
+}
+
 }  // namespace
 
 Task<Result<RunList>> TableStore::open_runs(std::vector<IndexSource> sources, pb::KeyInterval interval) {
@@ -55,28 +60,32 @@ Task<Result<void>> TableStore::load_blocks(BlockList blocks, bool is_background)
   while (!blocks.empty()) {
     ZS_CO_TRY(co_await read_unclaimed_blocks(blocks, is_background));
     std::erase_if(blocks, [](const auto& block) { return block->is_resident(); });
-    if (!blocks.empty() && blocks.front()->is_loading) co_await blocks.front()->load_ended.wait();
+    if (!blocks.empty() && should_await_load(*blocks.front(), is_background))
+      co_await blocks.front()->load_ended.wait();
   }
   co_return {};
 }
 
 Task<Result<void>> TableStore::read_unclaimed_blocks(BlockList blocks, bool is_background) {
+  const auto is_loading = is_background ? &Block::is_loading_in_background : &Block::is_loading_in_foreground;
   BlockList claimed;
   std::vector<StoredRecordsPointer> records;
   for (const auto& block : blocks) {
-    if (block->is_resident() || std::exchange(block->is_loading, true)) continue;
+    if (block->is_resident() || should_await_load(*block, is_background)) continue;
+    (*block).*is_loading = true;
     claimed.push_back(block);
     records.push_back(block->records);
   }
   const absl::Cleanup release_claims = [&] {
     for (const auto& block : claimed) {
-      block->is_loading = false;
+      (*block).*is_loading = false;
       block->load_ended.notify_all();
     }
   };
   ZS_CO_ASSIGN(const auto contents, co_await read_records(std::move(records), is_background));
   size_t step_bytes = 0;
   for (size_t index = 0; index < claimed.size(); ++index) {
+    if (claimed[index]->is_resident()) continue;
     // A slice would keep the whole receive buffer in memory.
     Buffer bytes = Buffer::allocate(contents[index].size());
     contents[index].copy_to(bytes.mutable_data());

@@ -15,6 +15,7 @@ class TableStore {
   // Reads the directories of the tables that overlap `interval`, in one BlockStore call.
   Task<Result<RunList>> open_runs(std::vector<IndexSource> sources, pb::KeyInterval interval);
   // Makes `blocks` resident. A block that another call is reading is awaited, and read only if that call fails.
+  // A foreground call does not await a background call.
   Task<Result<void>> load_blocks(BlockList blocks, bool is_background);
   // Writes the blocks that are not yet stored, then a new directory.
   Task<Result<TablePointer>> write_table(Table table);

@@ -54,6 +54,7 @@ Recovery::Recovery(SegmentServices& services, const RangeConfig& config, Segment
 
 Task<Result<uint64_t>> Recovery::recover_range() {
   const TimePoint start_time = services_.runtime.get_time();
+  services_.targets.detect_silent_targets();
   TaskScope checkpoint_scope;
   checkpoint_scope.spawn(load_checkpoint());
 

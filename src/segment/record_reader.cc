@@ -1,6 +1,7 @@
 #include "segment/record_reader.h"
 
 #include <algorithm>
+#include <bit>
 #include <list>
 #include <numeric>
 
@@ -8,6 +9,7 @@
 #include "base/probe.h"
 #include "format/record_limits.h"
 #include "protocol/origins.h"
+#include "segment/placement.h"
 #include "segment/zone_report.h"
 
 namespace zonestore {
@@ -66,6 +68,7 @@ class RecordReader::BatchRead {
     uint32_t tried_replicas = 0;  // A bit for each replica index.
     uint8_t pending_count = 0;
     bool is_complete = false;
+    bool is_absent = false;  // From at least one replica.
     ErrorCode error_code = ErrorCode::kNotFound;
   };
 
@@ -91,6 +94,11 @@ class RecordReader::BatchRead {
   }
   const pb::Replica& get_replica(Item item) const { return *get_copy(item).replica; }
 
+  bool is_silent(Item item) const {
+    const uint32_t target_id = get_replica(item).target_id();
+    return reader_.targets_.is_suspected(target_id) || reader_.targets_.has_unanswered_probe(target_id);
+  }
+
   // Assigns each unsent record to a replica, and sends the requests. Fails if a record has no replica left.
   Result<void> send_requests() {
     std::map<uint32_t, Request*> open_requests;
@@ -98,8 +106,13 @@ class RecordReader::BatchRead {
       RecordState& state = states_[record_index];
       if (state.is_complete) continue;
       const std::optional<Item> item = choose_replica(record_index, open_requests);
+      if (batch_.fails_fast_if_absent && state.is_absent && (!item || is_silent(*item))) {
+        return make_read_error(record_index);
+      }
       if (!item) {
-        if (batch_.search_all_targets && start_search(batch_.records[record_index].segment_index)) continue;
+        if (batch_.search_all_targets && has_failed_replica(record_index) &&
+            start_search(batch_.records[record_index].segment_index))
+          continue;
         if (state.pending_count == 0) return make_read_error(record_index);
         continue;
       }
@@ -234,7 +247,9 @@ class RecordReader::BatchRead {
       const pb::RecordHeader& header = reply.records(index);
       if (reply.presences(index) == pb::PRESENCE_PRESENT) {
         accept_record(item, header, payloads.take_prefix(std::min<size_t>(header.payload_length(), payloads.size())));
-      } else if (reply.presences(index) != pb::PRESENCE_ABSENT) {
+      } else if (reply.presences(index) == pb::PRESENCE_ABSENT) {
+        states_[item.record_index].is_absent = true;
+      } else {
         ZS_PROBE("reader.presence_unknown");
         states_[item.record_index].error_code = ErrorCode::kUnavailable;
         last_failure_ = fmt::format("target_id={} has a damaged replica or an unhealthy drive", request.target_id);
@@ -262,6 +277,13 @@ class RecordReader::BatchRead {
     request.set_record_number(get_copy(item).record_number);
     last_failure_ = fmt::format("target_id={} returned a wrong CRC, length or tag", request.replica().target_id());
     reader_.targets_.notify_target(request.replica().target_id(), kVerifyRecord, request);
+  }
+
+  // If the replicas are merely slow, a request to every target would add to the congestion.
+  bool has_failed_replica(uint32_t record_index) const {
+    const RecordState& state = states_[record_index];
+    return state.pending_count < std::popcount(state.tried_replicas) ||
+           count_healthy_replicas(reader_.view_, batch_.segments[batch_.records[record_index].segment_index]) == 0;
   }
 
   // Starts the search for the segment's unlisted replicas, once. Returns whether it is still running.

@@ -25,6 +25,9 @@ struct RecordBatch {
   // If the listed replicas fail, asks every target for other replicas of the segment. For replica lists that a repair
   // may have outdated.
   bool search_all_targets = false;
+  // Fails a record that one replica lacks, instead of waiting for the replicas on silent targets. For a caller that can
+  // ask whether GC has moved or deleted the record.
+  bool fails_fast_if_absent = false;
 };
 
 // Reads records from targets for one gateway thread. It must outlive the tasks that it returns.

@@ -20,6 +20,7 @@ constexpr Duration kMaxSilenceTimeout = 2s;
 constexpr int kSilenceTimeoutFactor = 10;
 constexpr Duration kLatencyComparisonInterval = 50ms;
 constexpr size_t kMaxSpaceRequestCount = 16;
+constexpr size_t kMaxSmallClusterTargetCount = 32;
 // Bounds a thread's mean request rate at any target count. The cluster map supplies the counts that are not recent.
 constexpr Duration kMinSpaceRequestInterval = 8ms;
 
@@ -63,6 +64,19 @@ bool TargetMonitor::has_unanswered_probe(uint32_t target_id) const {
   const TargetState& state = entry->second;
   return state.reply_time < state.space_request_time &&
          runtime_.get_time() - state.space_request_time >= kMaxExpectedProbeLatency;
+}
+
+void TargetMonitor::detect_silent_targets() {
+  if (view_.get_targets().size() > kMaxSmallClusterTargetCount) return;
+  for (const uint32_t target_id : std::views::keys(view_.get_targets()))
+    request_reply_since(target_id, runtime_.get_time());
+  scope_.spawn([this, start_time = runtime_.get_time()]() -> Task<> {
+    co_await runtime_.sleep_for(kMaxExpectedProbeLatency);
+    co_await runtime_.yield();  // If this thread was the slow one, the replies are already in its sockets.
+    for (const uint32_t target_id : std::views::keys(view_.get_targets())) {
+      if (get_last_reply_time(target_id) < start_time) suspect_target(target_id);
+    }
+  });
 }
 
 void TargetMonitor::record_space(uint32_t target_id, const pb::TargetSpace& space) {

@@ -78,6 +78,9 @@ class TargetMonitor {
   void request_reply_since(uint32_t target_id, TimePoint time);
   // Weaker evidence of a failure than a suspicion: placement and the log ignore it.
   bool has_unanswered_probe(uint32_t target_id) const;
+  // Probes all targets of a small cluster in the background, and suspects the silent ones. A sequence of calls would
+  // otherwise spend one hedge delay on each. In a large cluster it rarely meets more than one.
+  void detect_silent_targets();
 
   void record_space(uint32_t target_id, const pb::TargetSpace& space);
   // Returns the count in a recent reply, or else the count in the view.
