@@ -14,6 +14,7 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kBlockedRepairTimeout = 60s;
+constexpr Duration kMaxPlannedChangeDuration = 3s;  // A longer one degrades the health.
 constexpr Duration kPollInterval = 500ms;
 constexpr uint32_t kMaxResignationDoublings = 10;
 // The watermarks of drives that a target no longer reports are kept up to this count, in case the drives return.
@@ -119,6 +120,8 @@ void ActiveController::update_summary() {
   const uint64_t previous_repair_count = summary_.under_replicated_segments;
   summary_ = summarize_cluster(state_);
   state_.live_bytes_estimate = summary_.estimate_live_bytes(state_.live_bytes_estimate);
+  if (summary_.is_fully_replicated()) last_replicated_ = {state_.uptime, summary_.map_version, state_.failover_count};
+  if (summary_.under_replicated_segments > 0) last_replicated_.reset();
   space_ = make_cluster_space(state_, summary_);
   plan_fill_balance(state_, summary_);
   if (!summary_.is_fully_readable() || summary_.under_replicated_segments != previous_repair_count)
@@ -143,7 +146,11 @@ Task<Result<pb::AdministerNodeResponse>> ActiveController::administer_node(pb::A
 }
 
 Task<Result<pb::ClusterStatus>> ActiveController::get_status(pb::GetClusterStatusRequest /*request*/) {
-  co_return make_cluster_status(state_, election_.get_renewal_error());
+  const bool was_recently_replicated = last_replicated_ &&
+                                       state_.uptime - last_replicated_->uptime < kMaxPlannedChangeDuration &&
+                                       last_replicated_->failover_count == state_.failover_count &&
+                                       state_.map.has_current_topology(last_replicated_->map_version);
+  co_return make_cluster_status(state_, election_.get_renewal_error(), was_recently_replicated);
 }
 
 Task<Result<pb::HeartbeatResponse>> ActiveController::handle_heartbeat(pb::HeartbeatRequest request) {

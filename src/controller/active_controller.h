@@ -28,6 +28,13 @@ class ActiveController {
   Task<Result<pb::AdministerNodeResponse>> administer_node(pb::AdministerNodeRequest request);
 
  private:
+  // A moment at which every range served and every segment had three replicas.
+  struct ReplicatedState {
+    Duration uptime;
+    pb::MapVersion map_version;
+    uint64_t failover_count;
+  };
+
   Task<Result<void>> create_cluster();
   Task<> poll_coordinator();
   bool should_resign();
@@ -41,6 +48,7 @@ class ActiveController {
   Election& election_;
   ClusterState state_;
   ClusterSummary summary_;
+  std::optional<ReplicatedState> last_replicated_;
   pb::ClusterSpace space_;
   // The last uptime at which a stale drive may have held a needed copy.
   Duration repair_progress_time_{};

@@ -30,7 +30,8 @@ uint64_t compute_usable_capacity(const ClusterSummary& summary) {
 
 class StatusBuilder {
  public:
-  explicit StatusBuilder(const ClusterState& state) : state_(state), summary_(summarize_cluster(state)) {
+  StatusBuilder(const ClusterState& state, bool was_recently_replicated)
+      : state_(state), summary_(summarize_cluster(state)), was_recently_replicated_(was_recently_replicated) {
     summary_.live_bytes = summary_.estimate_live_bytes(state.live_bytes_estimate);
   }
 
@@ -57,7 +58,7 @@ class StatusBuilder {
           fmt::format("the heartbeats of {} nodes are late, and no peer confirms that they are down", overdue_count),
           "If this persists, check the processor and the network of the active controller.");
     }
-    if (health_ == Health::kOk && !summary_.is_complete) {
+    if (health_ == Health::kOk && !summary_.is_complete && !was_recently_replicated_) {
       add_problem(Health::kDegraded, "reports_pending", "some ranges have not reported since the last topology change",
                   "Wait a few seconds.");
     }
@@ -161,7 +162,7 @@ class StatusBuilder {
     } else if (range.report.stalled_ms() * 1ms >= state_.config.partitioned_stall_timeout || range.abort_count > 1) {
       add_problem(Health::kUnavailable, "range_stalled", std::move(description),
                   "Start the targets that are down, and read the log of the range's owner.");
-    } else {
+    } else if (!was_recently_replicated_) {
       add_problem(Health::kDegraded, "range_in_transition", std::move(description), "Wait a few seconds.");
     }
   }
@@ -224,6 +225,7 @@ class StatusBuilder {
 
   const ClusterState& state_;
   ClusterSummary summary_;
+  bool was_recently_replicated_;
   pb::ClusterStatus status_;
   Health health_ = Health::kOk;
   std::map<std::string, int> problem_counts_;
@@ -232,8 +234,9 @@ class StatusBuilder {
 
 }  // namespace
 
-pb::ClusterStatus make_cluster_status(const ClusterState& state, std::string_view coordinator_error) {
-  return StatusBuilder(state).build_status(coordinator_error);
+pb::ClusterStatus make_cluster_status(const ClusterState& state, std::string_view coordinator_error,
+                                      bool was_recently_replicated) {
+  return StatusBuilder(state, was_recently_replicated).build_status(coordinator_error);
 }
 
 }  // namespace zonestore

@@ -7,6 +7,8 @@
 namespace zonestore {
 
 // `coordinator_error` is empty if etcd accepts writes.
-pb::ClusterStatus make_cluster_status(const ClusterState& state, std::string_view coordinator_error);
+// If the cluster `was_recently_replicated` in its current topology, ranges in transition are not a problem.
+pb::ClusterStatus make_cluster_status(const ClusterState& state, std::string_view coordinator_error,
+                                      bool was_recently_replicated);
 
 }  // namespace zonestore

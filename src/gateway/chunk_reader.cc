@@ -60,6 +60,7 @@ Task<Result<BufferChain>> ChunkReader::read_next() {
     scope_.cancel_tasks();
     batches_.clear();
     page_.Clear();
+    refetch_position_ = position_;
     next_chunk_index_ = 0;
     is_scheduling_ = false;
     const Error& error = batch.outcome.error();
@@ -112,7 +113,7 @@ Task<> ChunkReader::schedule_batches() {
     const bool is_below_batch_limit =
         batches_.size() < std::min(3 + (returned_bytes / (4 * kMaxBatchBytes)), kMaxBatchCount);
     Semaphore::Permit memory;
-    if (is_below_batch_limit)
+    if (is_below_batch_limit && (batches_.empty() || !services_.window.has_backlog()))
       memory = services_.read_ahead_bytes.try_acquire(std::min(batch_bytes, end_offset_ - offset));
     if (!memory && !batches_.empty()) {
       co_await batch_returned_.wait();
@@ -140,7 +141,7 @@ Task<Result<void>> ChunkReader::fetch_page(uint64_t offset) {
 
 // Takes the page's next chunks, and advances `offset` past them.
 ChunkReader::Batch ChunkReader::take_batch(uint64_t max_bytes, uint64_t& offset) {
-  Batch batch{.start_offset = offset};
+  Batch batch{.start_offset = offset, .uncached = {.fails_fast_if_absent = offset > refetch_position_}};
   std::vector<pb::Segment>& segments = batch.uncached.segments;
   for (const uint64_t end = offset + max_bytes; offset < end && next_chunk_index_ < page_.lengths_size();
        ++next_chunk_index_) {
@@ -170,7 +171,7 @@ Task<Result<void>> ChunkReader::read_uncached_chunks(Batch& batch) {
   for (const RecordRead& record : batch.uncached.records) {
     keys.push_back(make_chunk_key(batch.uncached.segments[record.segment_index], record));
   }
-  ZS_CO_ASSIGN(std::vector<BufferChain> payloads, co_await services_.records.read_records(std::move(batch.uncached)));
+  ZS_CO_ASSIGN(std::vector<BufferChain> payloads, co_await services_.window.read_records(std::move(batch.uncached)));
   size_t index = 0;
   for (BufferChain& chunk : batch.chunks) {
     if (!chunk.empty()) continue;

@@ -5,14 +5,14 @@
 #include "gateway/bucket_client.h"
 #include "gateway/chunk_cache.h"
 #include "gateway/object_service.h"
-#include "segment/record_reader.h"
+#include "gateway/read_window.h"
 
 namespace zonestore {
 
 // What the readers of one thread share.
 struct ReadServices {
   Runtime& runtime;
-  RecordReader& records;
+  ReadWindow& window;
   ChunkCache& cache;
   Semaphore& read_ahead_bytes;
 };
@@ -58,6 +58,7 @@ class ChunkReader final : public ObjectReader {
   uint64_t position_ = 0;  // Of the next byte to return.
 
   pb::ChunkPage page_;
+  std::optional<uint64_t> refetch_position_;  // The last one at which a read failed.
   int next_chunk_index_ = 0;
   std::list<Batch> batches_;
   Semaphore::Permit returned_memory_;  // The caller holds the previous batch until its next call.

@@ -30,7 +30,8 @@ struct GatewayNode::Components {
   BucketManager buckets{environment, membership, catalog, ranges};
   ChunkCache chunk_cache{config.chunk_cache_bytes};
   Semaphore read_ahead_bytes{config.read_ahead_bytes};
-  GatewayService service{{runtime, reader, chunk_cache, read_ahead_bytes}, membership, catalog, buckets, ranges};
+  ReadWindow read_window{runtime, reader};
+  GatewayService service{{runtime, read_window, chunk_cache, read_ahead_bytes}, membership, catalog, buckets, ranges};
 
   std::optional<Result<void>> join_result{};
   Condition joined{};

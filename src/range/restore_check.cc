@@ -14,6 +14,10 @@ namespace {
 
 constexpr Duration kRequestTimeout = 1s;
 constexpr Duration kManySilentTargetsTimeout = 5s;
+// Most requests of a large cluster need a new connection. All at once, they would delay this gateway's heartbeats.
+// Each failure domain has its own share, so that a silent one delays no other.
+constexpr size_t kMaxConcurrentRequestCount = 64;
+constexpr size_t kMinConcurrentRequestsPerDomain = 3;
 
 using TargetsByDomain = std::map<std::string, std::set<uint32_t>>;
 
@@ -58,8 +62,15 @@ Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInte
   bool has_running_witness = false;
   TargetsByDomain silent_targets;
   Condition domain_answered;
+  std::map<std::string, Semaphore> request_slots;  // By failure domain.
+  size_t queued_request_count = services.view.get_targets().size();
+  TimePoint last_request_time;
 
   const auto ask_target = [&](uint32_t target_id, std::string domain) -> Task<> {
+    Semaphore::Permit slot = co_await request_slots.at(domain).acquire();
+    --queued_request_count;
+    last_request_time = services.runtime.get_time();
+    if (services.targets.is_suspected(target_id)) slot.reset();
     while (true) {
       if (const auto reply =
               co_await services.targets.call_target(target_id, kGetRootSequence, request, kRequestTimeout)) {
@@ -67,6 +78,7 @@ Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInte
         has_running_witness |= reply->message.has_replica_of_this_boot();
         break;
       }
+      slot.reset();
       co_await services.runtime.sleep_for(200ms);
     }
     silent_targets[domain].erase(target_id);
@@ -74,16 +86,21 @@ Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInte
     silent_targets.erase(domain);
     domain_answered.notify_all();
   };
+  for (const auto& [target_id, target] : services.view.get_targets())
+    silent_targets[target.failure_domain].insert(target_id);
+  const size_t slot_count =
+      std::max(kMinConcurrentRequestsPerDomain, kMaxConcurrentRequestCount / silent_targets.size());
   TaskScope scope;
   for (const auto& [target_id, target] : services.view.get_targets()) {
-    silent_targets[target.failure_domain].insert(target_id);
+    request_slots.try_emplace(target.failure_domain, slot_count);
     scope.spawn(ask_target(target_id, target.failure_domain));
   }
 
-  const TimePoint start_time = services.runtime.get_time();
   while (silent_targets.size() >= kReplicaCount) {
     co_await domain_answered.wait_for(services.runtime, 50ms);
-    if (!has_timed_out(services, silent_targets, services.runtime.get_time() - start_time)) continue;
+    if (queued_request_count > 0 ||
+        !has_timed_out(services, silent_targets, services.runtime.get_time() - last_request_time))
+      continue;
     const std::vector<std::string> names = list_expected_targets(services.view, silent_targets);
     if (has_running_witness || names.size() < kReplicaCount) break;
     ZS_PROBE("recovery.restore_check_blocked");

@@ -19,7 +19,7 @@ Network::Link* Network::find_faulty_link(const Process& source, const Process& d
   return link == faulty_links_.end() ? nullptr : &link->second;
 }
 
-std::optional<Duration> Network::enqueue_message(const Process& process) {
+std::optional<Duration> Network::enqueue_message(const Process& process, size_t payload_size) {
   constexpr double kPacketsPerMessage = 1.5;
   constexpr Duration kMaxQueueDelay = 2s;
   const auto entry = limited_interfaces_.find(process.get_name());
@@ -28,8 +28,9 @@ std::optional<Duration> Network::enqueue_message(const Process& process) {
   interface.packet_count += kPacketsPerMessage;
   const Duration now = simulator_.get_time();
   if (interface.idle_time > now + kMaxQueueDelay) return std::nullopt;
-  interface.idle_time = std::max(interface.idle_time, now) +
-                        std::chrono::round<Duration>(1s * kPacketsPerMessage / interface.packets_per_second);
+  const auto transmission_time =
+      (1s * kPacketsPerMessage / interface.packets_per_second) + (1s * payload_size / interface.bytes_per_second);
+  interface.idle_time = std::max(interface.idle_time, now) + std::chrono::round<Duration>(transmission_time);
   return interface.idle_time - now;
 }
 
@@ -70,7 +71,8 @@ void Network::send_request(const std::string& address, const RpcTransport::CallO
 
 void Network::transmit_request(Endpoint& endpoint, uint16_t method_id, RpcMessage request, const Reply& reply) {
   const uint64_t incarnation = endpoint.process->get_incarnation();
-  transmit_message(reply.get_caller(), *endpoint.process,
+  const size_t payload_size = request.payload.size();
+  transmit_message(reply.get_caller(), *endpoint.process, payload_size,
                    [this, &endpoint, incarnation, method_id, request = std::move(request), reply]() mutable {
                      if (endpoint.process->get_incarnation() == incarnation && endpoint.transport != nullptr) {
                        endpoint.transport->receive_request(method_id, std::move(request), reply);
@@ -81,18 +83,20 @@ void Network::transmit_request(Endpoint& endpoint, uint16_t method_id, RpcMessag
 }
 
 void Network::transmit_reply(Process& server, const Reply& reply, Result<RpcMessage> result) {
-  transmit_message(server, reply.get_caller(),
+  const size_t payload_size = result ? result->payload.size() : 0;
+  transmit_message(server, reply.get_caller(), payload_size,
                    [reply, result = std::move(result)]() mutable { reply.deliver_result(std::move(result)); });
 }
 
-void Network::transmit_message(Process& source, Process& destination, Simulator::Action on_arrival) {
+void Network::transmit_message(Process& source, Process& destination, size_t payload_size,
+                               Simulator::Action on_arrival) {
   if (&source == &destination) {
     source.emit_output(5us, std::move(on_arrival));
     return;
   }
   if (simulator_.get_random().draw_boolean(faults_.loss_probability)) return;
-  const std::optional<Duration> source_delay = enqueue_message(source);
-  const std::optional<Duration> destination_delay = enqueue_message(destination);
+  const std::optional<Duration> source_delay = enqueue_message(source, payload_size);
+  const std::optional<Duration> destination_delay = enqueue_message(destination, payload_size);
   if (!source_delay || !destination_delay) return;
   const Duration latency = draw_latency() + *source_delay + *destination_delay;
   source.emit_output(latency, [this, &source, &destination, on_arrival = std::move(on_arrival)]() mutable {

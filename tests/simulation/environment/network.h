@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <functional>
 #include <map>
 #include <set>
@@ -46,6 +47,10 @@ class Network {
   void limit_packet_rate(const Process& process, double packets_per_second) {
     limited_interfaces_[process.get_name()].packets_per_second = packets_per_second;
   }
+  // The same for the bytes of payloads.
+  void limit_bandwidth(const Process& process, double bytes_per_second) {
+    limited_interfaces_[process.get_name()].bytes_per_second = bytes_per_second;
+  }
   // Requires: the packet rate of `process` is limited. The count includes lost packets.
   double get_packet_count(const Process& process) const {
     return limited_interfaces_.at(process.get_name()).packet_count;
@@ -68,20 +73,21 @@ class Network {
   };
 
   struct LimitedInterface {
-    double packets_per_second = 0;
+    double packets_per_second = INFINITY;
+    double bytes_per_second = INFINITY;
     double packet_count = 0;
     Duration idle_time{};  // When its queue is empty.
   };
 
   // Returns the time that a message spends in the queue of `process`, or nothing if the queue is full.
-  std::optional<Duration> enqueue_message(const Process& process);
+  std::optional<Duration> enqueue_message(const Process& process, size_t payload_size);
   Link* find_faulty_link(const Process& source, const Process& destination);
   Duration draw_latency();
   void send_request(const std::string& address, const RpcTransport::CallOptions& options, RpcMessage request,
                     const Reply& reply);
   void transmit_request(Endpoint& endpoint, uint16_t method_id, RpcMessage request, const Reply& reply);
   void transmit_reply(Process& server, const Reply& reply, Result<RpcMessage> result);
-  void transmit_message(Process& source, Process& destination, Simulator::Action on_arrival);
+  void transmit_message(Process& source, Process& destination, size_t payload_size, Simulator::Action on_arrival);
   void fail_call(const Reply& reply, ErrorCode code);
   // Fails the call if the kernel of `server` can reach the caller.
   void reject_call(const Process& server, const Reply& reply, ErrorCode code);

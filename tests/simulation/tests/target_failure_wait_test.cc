@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "simulation/runner/test_harness.h"
+#include "protocol/range_methods.h"
+#include "simulation/tests/scenario_fixture.h"
+#include "simulation/tests/scenario_seed.h"
 #include "simulation/workload/workload.h"
 
 namespace zonestore::simulation {
@@ -39,7 +41,7 @@ struct Fault {
 // Appends to trips, reads them and deletes them, while random pairs of targets fail and return.
 class TargetFailureWaitTest : public testing::TestWithParam<Fault>, public TestHarness {
  protected:
-  TargetFailureWaitTest() : TestHarness(7, make_config()) { run_task(create_bucket(kMainBucket)); }
+  TargetFailureWaitTest() : TestHarness(get_scenario_seed(), make_config()) { run_task(create_bucket(kMainBucket)); }
 
   Task<> measure_request(const char* kind, Task<Response> request) {
     const Duration start_time = simulator.get_time();
@@ -72,25 +74,52 @@ class TargetFailureWaitTest : public testing::TestWithParam<Fault>, public TestH
     co_await vehicles.join_tasks();
   }
 
-  std::map<std::string, Duration> longest_waits;  // By the kind of request.
-};
-
-TEST_P(TargetFailureWaitTest, TwoFailedTargetsDelayNoRequestBeyondTheLimit) {
-  const Fault& fault = GetParam();
-  for (int trial = 0; trial < kTrialCount; ++trial) {
+  void schedule_two_failures(Duration delay) {
     std::vector<Node*> targets = cluster.get_nodes(Role::kTarget);
     for (int count = 0; count < 2; ++count) {
       Node* target = simulator.get_random().draw_element(targets);
       std::erase(targets, target);
-      const Duration delay = kWarmupDuration + (trial * kTrialDuration) - simulator.get_time();
-      simulator.schedule_event(delay, [&, target] { fault.start(cluster, *target); });
-      simulator.schedule_event(delay + kFaultDuration, [&, target] { fault.end(*target); });
+      simulator.schedule_event(delay, [this, target] { GetParam().start(cluster, *target); });
+      simulator.schedule_event(delay + kFaultDuration, [target] { GetParam().end(*target); });
     }
   }
-  run_task(run_load(kWarmupDuration + (kTrialCount * kTrialDuration)));
-  EXPECT_THAT(longest_waits,
-              testing::AllOf(testing::SizeIs(3), testing::Each(testing::Pair(testing::_, testing::Le(kMaxWait)))));
-  EXPECT_EQ(simulator.get_violation().value_or(""), "");
+
+  void run_load_and_check_waits() {
+    run_task(run_load(kWarmupDuration + (kTrialCount * kTrialDuration)));
+    EXPECT_THAT(longest_waits,
+                testing::AllOf(testing::SizeIs(3), testing::Each(testing::Pair(testing::_, testing::Le(kMaxWait)))));
+    EXPECT_EQ(simulator.get_violation().value_or(""), "");
+  }
+
+  std::map<std::string, Duration> longest_waits;  // By the kind of request.
+};
+
+TEST_P(TargetFailureWaitTest, TwoFailedTargetsDelayNoRequestBeyondTheLimit) {
+  for (int trial = 0; trial < kTrialCount; ++trial) {
+    schedule_two_failures(kWarmupDuration + (trial * kTrialDuration) - simulator.get_time());
+  }
+  run_load_and_check_waits();
+}
+
+// Requests wait for the old owner's last checkpoint and for the new owner's recovery, and each meets the failures anew.
+TEST_P(TargetFailureWaitTest, TwoTargetsFailDuringARangeChange) {
+  bool is_armed = false;
+  int fault_count = 0;
+  for (int trial = 0; trial < kTrialCount; ++trial) {
+    simulator.schedule_event(kWarmupDuration + (trial * kTrialDuration) - simulator.get_time(), [&, trial] {
+      cluster.request_drain(*cluster.get_nodes(Role::kGateway).front(), /*is_draining=*/trial % 2 == 0);
+      is_armed = true;
+      simulator.schedule_event(1s, [&] { is_armed = false; });
+    });
+  }
+  cluster.get_network().on_idempotent_request = [&](uint16_t method_id, Simulator::Action) {
+    if (method_id != kCloseRange.id || !std::exchange(is_armed, false)) return;
+    schedule_two_failures(simulator.get_random().draw_integer(0, 20) * 1ms);
+    ++fault_count;
+  };
+  run_load_and_check_waits();
+  cluster.get_network().on_idempotent_request = nullptr;
+  EXPECT_GE(fault_count, kTrialCount / 2);
 }
 
 void restart_target(Node& target) { target.process.start_process(); }
@@ -103,6 +132,28 @@ INSTANTIATE_TEST_SUITE_P(
         Fault{"Pause", [](SimulatedCluster&, Node& target) { target.process.pause_process(); },
               [](Node& target) { target.process.resume_process(); }}),
     [](const auto& test) { return test.param.name; });
+
+using OutdatedLocationTest = ScenarioTest;
+
+TEST_F(OutdatedLocationTest, ReadDoesNotWaitForThePausedReplicaOfAResetSegment) {
+  constexpr Duration kTransferDelay = 40s;  // The deleted trip's zones are reset meanwhile.
+  append_chunks(8);
+  Process& target = locate_trip().front()->process;
+  std::optional<Response> response;
+  TaskScope scope;
+  start_task(scope, [&]() -> Task<> {
+    response = co_await client.get_object(trip, {}, {.timeout = 60s, .transfer_delay = kTransferDelay});
+  });
+  const Duration read_time = simulator.get_time() + kTransferDelay;
+  simulator.run_for(10ms);
+  ASSERT_EQ(delete_object(trip.key).outcome, Outcome::kSucceeded);
+  simulator.run_for(read_time - simulator.get_time());
+  target.pause_process();
+
+  ASSERT_TRUE(simulator.run_until([&] { return response.has_value(); }, 10s));
+  EXPECT_LT((simulator.get_time() - read_time) / 1ms, kMaxWait / 1ms);
+  EXPECT_TRUE(response && response->has_error(ErrorCode::kObjectChanged));
+}
 
 }  // namespace
 }  // namespace zonestore::simulation
