@@ -15,6 +15,7 @@ constexpr Duration kForwardTimeout = 5s;
 constexpr Duration kOwnerCheckInterval = 100ms;
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 80ms;  // From the start of an attempt, which a recovering range holds that long.
+constexpr Duration kMaxFollowUpDelay = 1ms;
 // A request is refused after it has waited for this many check intervals behind others that its owner was serving.
 // Refusing at once would let clients that retry without a delay use up the CPU.
 constexpr int kMaxQueuedIntervalCount = 2;
@@ -46,12 +47,16 @@ Task<Result<pb::RangeResponse>> RangeClient::send_request(const pb::RangeRequest
   const TimePoint deadline = runtime.get_time() + kRequestHoldTimeout;
   ++active_request_count_;
   const absl::Cleanup end_request = [this] { --active_request_count_; };
+  // An operation may consist of several requests, such as the recording of its bucket and then a write.
+  const bool follows_held_request = runtime.get_time() < held_response_time_ + kMaxFollowUpDelay;
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     if (!view_.get_halt_reason().empty())
       co_return make_error(ErrorCode::kUnavailable, "the cluster is halted: {}", view_.get_halt_reason());
     const TimePoint retry_time = runtime.get_time() + delay;
+    const bool is_retry = delay > kMinRetryDelay;
     Result<pb::RangeResponse> response =
-        co_await send_to_owner(request, payload, deadline, /*was_held=*/delay > kMinRetryDelay);
+        co_await send_to_owner(request, payload, deadline, /*was_held=*/is_retry || follows_held_request);
+    if (response && is_retry) held_response_time_ = runtime.get_time();
     if (response) co_return response;
     const Error& error = response.error();
     if (!did_not_execute(error) && !(error.is_outcome_unknown() && is_query(request))) co_return response;

@@ -52,6 +52,7 @@ class RangeClient {
   uint32_t gateway_thread_count_ = 1;
   std::set<std::string> backlogged_addresses_;
   uint32_t active_request_count_ = 0;
+  TimePoint held_response_time_;            // Of the last request that had to wait for an owner.
   std::map<std::string, Windows> windows_;  // By owner address.
 };
 

@@ -68,14 +68,17 @@ bool TargetMonitor::has_unanswered_probe(uint32_t target_id) const {
 
 void TargetMonitor::detect_silent_targets() {
   if (view_.get_targets().size() > kMaxSmallClusterTargetCount) return;
-  for (const uint32_t target_id : std::views::keys(view_.get_targets()))
-    request_reply_since(target_id, runtime_.get_time());
-  scope_.spawn([this, start_time = runtime_.get_time()]() -> Task<> {
+  scope_.spawn([this]() -> Task<> {
+    const TimePoint start_time = runtime_.get_time();
+    const auto keys = std::views::keys(view_.get_targets());
+    std::vector target_ids(keys.begin(), keys.end());
+    for (const uint32_t target_id : target_ids) request_reply_since(target_id, start_time);
     co_await runtime_.sleep_for(kMaxExpectedProbeLatency);
     co_await runtime_.yield();  // If this thread was the slow one, the replies are already in its sockets.
-    for (const uint32_t target_id : std::views::keys(view_.get_targets())) {
-      if (get_last_reply_time(target_id) < start_time) suspect_target(target_id);
-    }
+    const size_t reply_count =
+        std::erase_if(target_ids, [&](uint32_t id) { return get_last_reply_time(id) >= start_time; });
+    if (reply_count <= target_ids.size()) co_return;  // The cause is more likely this gateway's link.
+    for (const uint32_t target_id : target_ids) suspect_target(target_id);
   });
 }
 
