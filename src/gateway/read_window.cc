@@ -9,7 +9,6 @@ namespace {
 
 // The window grows while reads are faster than this, and shrinks while they are slower.
 constexpr Duration kTargetLatency = 50ms;
-constexpr uint64_t kMinWindowBytes = uint64_t{2} << 20;
 constexpr uint64_t kReadBytesPerStepByte = 4;  // The window changes by at most a quarter per round trip.
 constexpr uint64_t kMaxUnlimitedReadBytes = uint64_t{16} << 10;
 constexpr Duration kReadExpiryTimeout = 1s;

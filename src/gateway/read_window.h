@@ -17,7 +17,7 @@ class ReadWindow {
   bool has_backlog() const { return admission_lock_.get_available_units() == 0; }
 
  private:
-  static constexpr uint64_t kInitialWindowBytes = uint64_t{8} << 20;
+  static constexpr uint64_t kMinWindowBytes = uint64_t{2} << 20;
 
   struct Read {
     // A read that takes longer waits for failed targets, and no longer occupies the window.
@@ -30,7 +30,7 @@ class ReadWindow {
 
   Runtime& runtime_;
   RecordReader& reader_;
-  uint64_t window_bytes_ = kInitialWindowBytes;
+  uint64_t window_bytes_ = kMinWindowBytes;
   std::list<Read> reads_;
   Semaphore admission_lock_{1};
   Condition read_ended_;
