@@ -13,6 +13,7 @@ from typing import Any
 
 import boto3
 from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
 
 RANGE_SIZE = 8 * 1024 * 1024
 
@@ -45,10 +46,13 @@ def main() -> None:
     arguments = parser.parse_args()
     config = Config(max_pool_connections=arguments.threads, retries={"mode": "standard", "max_attempts": 10})
     clients = [boto3.client("s3", endpoint_url=endpoint, config=config) for endpoint in arguments.endpoint or [None]]
-    with tempfile.TemporaryDirectory(dir=arguments.output.parent) as temporary_directory:
-        partial_path = Path(temporary_directory) / "partial"
-        download_trip(clients, arguments.bucket, arguments.key, partial_path, arguments.threads)
-        partial_path.replace(arguments.output)
+    try:
+        with tempfile.TemporaryDirectory(dir=arguments.output.parent) as temporary_directory:
+            partial_path = Path(temporary_directory) / "partial"
+            download_trip(clients, arguments.bucket, arguments.key, partial_path, arguments.threads)
+            partial_path.replace(arguments.output)
+    except (BotoCoreError, ClientError, OSError) as error:
+        raise SystemExit(f"cannot download {arguments.bucket}/{arguments.key}: {error}") from error
 
 
 if __name__ == "__main__":

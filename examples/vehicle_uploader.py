@@ -11,7 +11,7 @@ from typing import Any
 
 import boto3
 from botocore.config import Config
-from botocore.exceptions import ClientError
+from botocore.exceptions import BotoCoreError, ClientError
 
 CHUNK_SIZE = 64 * 1024
 
@@ -68,7 +68,10 @@ def main() -> None:
     parser.add_argument("key")
     parser.add_argument("--final", action="store_true", help="the recording is complete: close the trip")
     arguments = parser.parse_args()
-    size = upload_recording(arguments.recording, arguments.bucket, arguments.key, arguments.final)
+    try:
+        size = upload_recording(arguments.recording, arguments.bucket, arguments.key, arguments.final)
+    except (BotoCoreError, ClientError, OSError) as error:
+        raise SystemExit(f"cannot upload {arguments.bucket}/{arguments.key}: {error}") from error
     print(f"{arguments.bucket}/{arguments.key} has {size} bytes")
 
 

@@ -9,7 +9,7 @@ foreach(role IN ITEMS controller gateway target)
 endforeach()
 install(FILES zonestore.toml prometheus/alerts.yml DESTINATION share/zonestore)
 install(FILES ../CHANGELOG.md ../README.md DESTINATION share/doc/zonestore)
-install(DIRECTORY ../docs DESTINATION share/doc/zonestore)
+install(DIRECTORY ../docs ../examples DESTINATION share/doc/zonestore PATTERN __pycache__ EXCLUDE)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

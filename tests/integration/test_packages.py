@@ -36,6 +36,7 @@ def test_deb_runs_fleet_as_a_deployment(package_directory, directory):
     [deb_path] = package_directory.glob("*.deb")
     assert "libisal2" in run_command("dpkg-deb", "--field", deb_path, "Depends")
     run_command("dpkg-deb", "--extract", deb_path, directory)
+    assert (directory / "usr/share/doc/zonestore/examples/vehicle_uploader.py").exists()
     binary = directory / "usr/bin/zonestore"
     secret = os.urandom(16).hex()
     config_path = directory / "zonestore.toml"

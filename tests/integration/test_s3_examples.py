@@ -2,7 +2,7 @@ import random
 import subprocess
 import sys
 
-from support.process import REPOSITORY_ROOT, run_command, wait_until
+from support.process import REPOSITORY_ROOT, run_command, run_failing_command, wait_until
 from support.s3 import MIB, list_keys, make_client_environment
 
 KEY = "vehicle-1/trip"
@@ -36,3 +36,13 @@ def test_uploader_resumes_and_reader_downloads_open_trip(s3, shared_cluster, buc
     assert content.startswith(prefix)
     assert download_trip() == content
     assert s3.head_object(Bucket=bucket, Key=KEY)["ResponseMetadata"]["HTTPHeaders"]["x-zonestore-final"] == "true"
+
+
+def test_examples_report_errors_in_one_line(shared_cluster, bucket, tmp_path):
+    environment = make_client_environment(shared_cluster.endpoints[0], shared_cluster.credentials)
+    path = tmp_path / "missing"
+    for script, *arguments in [("trip_reader.py", bucket, KEY, path), ("vehicle_uploader.py", path, bucket, KEY)]:
+        command = [sys.executable, REPOSITORY_ROOT / "examples" / script, *arguments]
+        [line] = run_failing_command(*command, environment=environment).splitlines()
+        assert f"{bucket}/{KEY}: " in line
+    assert list(tmp_path.iterdir()) == []
