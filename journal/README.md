@@ -22,7 +22,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [overload.md](overload.md) | Load shedding, TLS reconnects and stalled readers |
 | | [read-path.md](read-path.md) | The chunk cache, zero-copy replies and vectorized MD5 |
 | | [build-flags.md](build-flags.md) | Profile-guided and link-time optimization |
-| | [s3-front-end.md](s3-front-end.md) | Slow clients, credentials, conformance and pipelined PUTs |
+| | [s3-front-end.md](s3-front-end.md) | Slow clients, credentials, conformance, form uploads and pipelined PUTs |
 | Testing | [simulation.md](simulation.md) | The simulator, and the bugs that it found |
 | | [planted-bugs.md](planted-bugs.md) | Whether the simulator detects known bugs |
 | | [fault-tests.md](fault-tests.md) | Faults on real processes |
@@ -32,4 +32,4 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [stalls-under-faults.md](stalls-under-faults.md) | GC and write admission during faults, even filling, few large zones, and hedges |
 | | [production-shape.md](production-shape.md) | What failed with 48 gateways and 320 targets, and on 1,000 machines |
 | Tools | [load-generator.md](load-generator.md) | Verified load and history checking |
-| | [operations.md](operations.md) | Build time, the status page and etcd restarts |
+| | [operations.md](operations.md) | Build time, the status page, etcd restarts and operator errors |

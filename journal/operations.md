@@ -41,3 +41,19 @@ The tests run each unit's command, not systemd. So the .deb was installed once i
 `systemd-nspawn`. `systemd-analyze verify` reported nothing. Under `fleet` at 100 appends/s, a reload of all units, a
 restart of the gateway (0.5 s) and SIGKILL of each role gave no error, and systemd restarted each. Removing the package
 stopped and disabled them. No change was needed.
+
+## A new operator's mistakes
+
+The commands were tried with wrong arguments on a running cluster, and the .deb was installed in a minimal Debian root.
+
+| Finding | Change |
+| --- | --- |
+| `key` and `credential` commands accepted any cluster secret, and `key add` then printed a secret that no gateway derives | A controller verifies the secret first. A verifier in etcd would work without one, but would let a reader of etcd test guesses |
+| `credential revoke` succeeded for a mistyped id, and left the real credentials valid | Ids end in a 16-bit checksum |
+| `--bucket s3://trips` issued useless credentials, and `--expires-in 3M` meant three minutes | Both are refused |
+| After `credential issue`, the exports of `cluster up` failed with `InvalidToken` | They unset the token. Exporting an empty one was tried first: s3fs-fuse refuses it |
+| The JavaScript SDK found no region in those exports | `AWS_REGION` is exported too |
+| Without a controller, `status` showed 0 objects and 0 bytes | It omits the totals |
+
+Of 25 variants of the sample configuration file (line endings, encodings, whitespace), none was misread. Four invalid
+ones were refused with their line. s3fs-fuse 1.90 wrote, extended, renamed and truncated a 40 MiB file.

@@ -69,8 +69,50 @@ requests, CORS, atomicity and most of `test_headers.py`, and about 50 doubtful r
 no new difference outside ACL and SigV2 cases. Comparing the handlers with S3 found two that the suite does not test: a
 full-object checksum got `BadDigest` if the parts had none, and copies and completions lacked `x-amz-expiration`.
 
-Form uploads were not built. The suite's cases sign the policy with SigV2 or upload anonymously, so a SigV4
-implementation would still fail them, and it would parse request bodies before authentication.
+### Re-enactment
+
+A third reading covered all of `test_s3.py` (722 KB), `test_headers.py` and the fixtures, and three newer cases. Cases
+that need versioning, ACLs, policies, encryption, object lock, a second account, storage classes, logging or Ceph's
+extensions were set aside. Each of the other 354 was written anew with boto3, with the suite's cleanup after it, and run
+against a local cluster with 10 s lifecycle days. This is not a run of the suite: a misread case would go unnoticed.
+
+| Group | Cases | Pass |
+| --- | --- | --- |
+| Signed with SigV4 | 304 | 293; 292 over TLS |
+| Forms signed with SigV2 | 29 | 12, only because they expect status 400. Signed with SigV4, all 29 pass |
+| Requests signed with SigV2 | 21 | 0 |
+
+| The 11 failures with SigV4 | Why they stay |
+| --- | --- |
+| Five that remove `Authorization` or `Content-Length`; a sixth over TLS | boto3 sends a valid request anyway, so no server can pass them |
+| Anonymous ListBuckets; two lifecycle filters without `And` | The suite marks them as failing on Amazon S3 |
+| Non-ASCII metadata; a key with a C1 control character | The suite marks them as failing on Ceph |
+| GetObjectTorrent | 501, like every unimplemented subresource |
+
+Two passes assume the newer expectation that GET with `partNumber` returns the object's ETag, which SeaweedFS's pull
+request 7622 shows; the version that was read expects the part's. With `awscrt` installed, five more cases failed
+inside the client, which is why a first run passed 288.
+
+### Signature V2
+
+It would gain up to 38 cases, and boto3's default presigning. It was not built. SigV2 uses the long-lived secret itself,
+and signs neither the body, the host, most query parameters nor `x-zonestore-final`, so it cannot be on by default.
+Behind a switch it would be a second authentication path, for clients that need one setting to use SigV4.
+
+## Form uploads
+
+A form does not declare its file's size, and browsers send further fields after the file, such as the submit button.
+
+| Option | Problem |
+| --- | --- |
+| Derive the size from Content-Length | Wrong if any field follows the file |
+| Buffer the file | A limit of a few MiB |
+| Read one staging piece ahead, and report the size seen so far (chosen) | Two more copies of each byte |
+
+The writer only asks whether more than one piece remains, so it needed no change. The fields are parsed once, from the
+first 20 KiB; parsing after each packet would be quadratic before authentication. A 1 GiB form from curl took 5.5 s on a
+loaded machine and raised the gateway's peak resident memory by 7.5 MiB (one run). Chromium's forms were accepted. The
+fuzzer ran 1.4 million inputs in 90 s without a failure.
 
 ## CPU per request
 
