@@ -194,8 +194,8 @@ void add_credential_commands(CLI::App& app) {
   issue->add_option("--prefix", request->prefix, "Ends in /")->required();
   issue->add_option("--actions", request->actions, "Some of read,list,append,write,delete")->required();
   const std::map<std::string, uint64_t> time_units = {{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
-  issue->add_option("--expires-in", request->lifetime_seconds, "Such as 90s, 12h or 7d (default: 1d)")
-      ->transform(CLI::AsNumberWithUnit(time_units))
+  issue->add_option("--expires-in", request->lifetime_seconds, "Such as 90s, 30m, 12h or 7d (default: 1d)")
+      ->transform(CLI::AsNumberWithUnit(time_units, CLI::AsNumberWithUnit::CASE_SENSITIVE))
       ->check(CLI::Range(1, 315'360'000));
   issue->add_option("--parent-key", request->parent_key_id,
                     "The access key to derive it from (default: the configured one)");

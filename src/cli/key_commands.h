@@ -4,6 +4,7 @@
 
 #include "cli/settings.h"
 #include "cluster/node_environment.h"
+#include "s3/auth/credentials.h"
 
 namespace zonestore {
 
@@ -23,5 +24,8 @@ Task<Result<void>> remove_access_key(NodeEnvironment environment, const Settings
 Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings& settings, CredentialRequest request,
                                     bool as_json);
 Task<Result<void>> revoke_credential(NodeEnvironment environment, const Settings& settings, std::string access_key_id);
+
+// Without `as_json`, prints commands for a shell.
+void print_access_key(const AccessKey& key, bool as_json);
 
 }  // namespace zonestore

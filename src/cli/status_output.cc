@@ -102,11 +102,15 @@ std::string format_status_json(const pb::ClusterStatus& status) {
 std::string format_status_text(const pb::ClusterStatus& status) {
   uint64_t object_count = 0;
   for (const pb::ClusterStatus::Range& range : status.ranges()) object_count += range.object_count();
-  std::string text = fmt::format(
-      "Health:     {}\nSpace:      {:.1f}% full: {} live, {} free, {} in all\nObjects:    {} in {} ranges\nController: "
-      "{}\n\n",
-      status.health(), 100 * status.fill(), format_gib(status.live_bytes()), format_gib(status.free_bytes()),
-      format_gib(status.capacity_bytes()), object_count, status.ranges_size(), status.controller_name());
+  std::string text = fmt::format("Health:     {}\n", status.health());
+  // Without a controller's reply the totals are unknown, and zeros would suggest that the data is lost.
+  if (!status.controller_name().empty()) {
+    text += fmt::format("Space:      {:.1f}% full: {} live, {} free, {} in all\n", 100 * status.fill(),
+                        format_gib(status.live_bytes()), format_gib(status.free_bytes()),
+                        format_gib(status.capacity_bytes()));
+    text += fmt::format("Objects:    {} in {} ranges\nController: {}\n\n", object_count, status.ranges_size(),
+                        status.controller_name());
+  }
   for (const pb::ClusterStatus::Node& node : status.nodes())
     text += fmt::format("{:<20} {:<12} {}\n", node.name(), node.state(), describe_node(node));
   for (const pb::ClusterStatus::Problem& problem : status.problems())

@@ -55,8 +55,10 @@ def test_cluster_resumes_with_its_data_and_credentials(cluster):
     error = run_failing_command(BINARY, "cluster", "up", "--targets=3", "--dir", cluster.directory)
     assert "the existing cluster has --targets 4" in error
 
-    script = cluster.run_command("cluster", "up") + "printenv AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY AWS_ENDPOINT_URL"
-    assert run_command("sh", "-ec", script).split() == [*credentials.values(), cluster.endpoints[0]]
+    script = """export AWS_SESSION_TOKEN=earlier AWS_REGION=earlier; eval "$("$0" cluster up --dir "$1")"
+        printenv AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY AWS_ENDPOINT_URL AWS_REGION; echo $AWS_SESSION_TOKEN"""
+    values = run_command("sh", "-ec", script, BINARY, cluster.directory).split()
+    assert values == [*credentials.values(), cluster.endpoints[0], "us-east-1"]
     assert read_object(connect_client(cluster, attempt_count=1), "trips", "trip") == b"footage"
 
 
@@ -79,6 +81,7 @@ def test_status_and_locate(cluster):
     cluster.stop()
     status = cluster.get_status()
     assert (status["health"], status["problems"][0]["code"]) == ("unavailable", "no_controller")
+    assert "Objects:" not in cluster.run_command("status")
 
 
 def test_nodes_are_healthy_but_unready_until_they_join(cluster):

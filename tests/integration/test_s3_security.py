@@ -1,7 +1,9 @@
+import os
+
 import pytest
 import requests
 from botocore.exceptions import ClientError
-from support.process import wait_until
+from support.process import BINARY, run_failing_command, wait_until
 from support.s3 import append_object, create_client, expect_error, list_keys, read_object
 
 TRIP = "vehicle-1/trip"
@@ -90,6 +92,27 @@ def test_keys_rotate_without_restart(shared_cluster, bucket):
     wait_until(lambda: count_accepting_gateways(shared_cluster, key, bucket) == 2, "the key is accepted")
     shared_cluster.run_command("key", "remove", key["access_key_id"])
     wait_until(lambda: count_accepting_gateways(shared_cluster, key, bucket) == 0, "the key is refused")
+
+
+def test_key_commands_need_the_cluster_secret(shared_cluster):
+    key_ids = shared_cluster.run_command("key", "list")
+    command = [BINARY, "key", "add", "--config", shared_cluster.directory / "cluster.toml"]
+    environment = os.environ | {"ZONESTORE_CLUSTER_SECRET": "secret of another cluster"}
+    assert "cluster secrets differ" in run_failing_command(*command, environment=environment)
+    assert shared_cluster.run_command("key", "list") == key_ids
+
+
+def test_mistyped_credential_arguments_are_refused(shared_cluster, bucket):
+    key_id = shared_cluster.issue_credentials(bucket, "a/", "read")["access_key_id"]
+    issue_command = ["issue", "--prefix=a/", "--actions=read"]
+    for arguments, expected_error in [
+        (["revoke", f"{key_id[:20]}{int(key_id[20], 16) ^ 1:X}{key_id[21:]}"], "mistyped"),
+        ([*issue_command, f"--bucket=s3://{bucket}"], "expected a bucket name"),
+        ([*issue_command, f"--bucket={bucket}", "--expires-in=3M"], "unit not recognized"),
+    ]:
+        assert expected_error in run_failing_command(
+            BINARY, "credential", *arguments, "--dir", shared_cluster.directory
+        )
 
 
 def test_presigned_url_allows_only_signed_request(s3, shared_cluster, bucket):

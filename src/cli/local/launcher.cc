@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "cli/cluster_connection.h"
+#include "cli/key_commands.h"
 #include "cli/local/etcd_members.h"
 #include "cli/local/process.h"
 #include "cluster/admin_client.h"
@@ -129,10 +130,12 @@ Result<void> discard_lost_memory_cluster(ClusterDirectory& directory) {
 }
 
 void print_client_settings(ClusterDirectory& directory) {
-  fmt::print("export AWS_ACCESS_KEY_ID={}\n", directory.get_settings().access_key_id);
-  fmt::print("export AWS_SECRET_ACCESS_KEY={}\n", directory.get_settings().secret_access_key);
+  const Settings& settings = directory.get_settings();
+  print_access_key({.access_key_id = settings.access_key_id, .secret_access_key = settings.secret_access_key},
+                   /*as_json=*/false);
   fmt::print("export AWS_ENDPOINT_URL={}\n", directory.list_nodes("gateway").front()->endpoint);
-  fmt::print("export AWS_DEFAULT_REGION=us-east-1\nexport AWS_EC2_METADATA_DISABLED=true\n");
+  fmt::print(
+      "export AWS_REGION=us-east-1\nexport AWS_DEFAULT_REGION=us-east-1\nexport AWS_EC2_METADATA_DISABLED=true\n");
   if (directory.get_shape().tls) {
     fmt::print("export AWS_CA_BUNDLE='{}'\n",
                absl::StrReplaceAll(directory.get_tls_path("ca.crt"), {{"'", R"('\'')"}}));

@@ -201,7 +201,9 @@ Result<std::shared_ptr<const Identity>> Authenticator::derive_identity(const Aut
   if (!keys_) return make_error(ErrorCode::kUnavailable, "the gateway has not loaded the access keys from etcd yet");
   const std::string_view id = authentication.access_key_id;
   const std::optional<SessionToken> token = parse_session_token(id, session_token);
-  if (!session_token.empty() && !token) return make_error(S3Error::kInvalidToken, "the session token is malformed");
+  if (!session_token.empty() && !token) {
+    return make_error(S3Error::kInvalidToken, "the session token is malformed, or access key id {} needs none", id);
+  }
   const auto key = keys_->secrets.find(token ? std::string_view(token->parent_key_id) : id);
   if (key == keys_->secrets.end() || keys_->revoked_ids.contains(id)) {
     return make_error(S3Error::kInvalidAccessKeyId, "access key id {} is unknown, revoked or lacks its session token",

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/crc.h"
 #include "base/log.h"
 #include "s3/auth/session_token.pb.h"
 #include "s3/auth/sha256.h"
@@ -15,10 +16,12 @@
 namespace zonestore {
 namespace {
 
-// The id of scoped credentials is this prefix, the expiration time and a random number, both in hexadecimal.
+// The id of scoped credentials is this prefix, then in hexadecimal the expiration time, a random number and check
+// digits.
 constexpr std::string_view kScopedIdPrefix = "ZT";
 constexpr size_t kExpirationDigitCount = 10;
-constexpr size_t kScopedRandomSize = 10;
+constexpr size_t kScopedRandomSize = 8;
+constexpr size_t kCheckDigitCount = 4;
 constexpr int64_t kMaxExpiration = (int64_t{1} << (4 * kExpirationDigitCount)) - 1;
 constexpr size_t kSecretSize = 20;
 constexpr size_t kMaxKeyIdLength = 128;
@@ -31,6 +34,10 @@ std::string generate_random_hex(size_t byte_count) {
 
 std::string derive_secret(std::string_view key, std::string_view message) {
   return encode_hex(HmacKey(key).sign_message(message).view().substr(0, kSecretSize));
+}
+
+std::string append_check_digits(std::string_view text) {
+  return fmt::format("{}{:0{}X}", text, static_cast<uint16_t>(compute_crc32c(text)), kCheckDigitCount);
 }
 
 }  // namespace
@@ -87,8 +94,9 @@ Result<Credentials> issue_credentials(const AccessKey& parent, const CredentialS
   token.set_bucket(scope.bucket);
   token.set_prefix(scope.prefix);
   token.set_actions(scope.actions);
-  Credentials credentials{.access_key_id = fmt::format("{}{:0{}X}{}", kScopedIdPrefix, scope.expiration_unix_s,
-                                                       kExpirationDigitCount, generate_random_hex(kScopedRandomSize)),
+  const std::string id = fmt::format("{}{:0{}X}{}", kScopedIdPrefix, scope.expiration_unix_s, kExpirationDigitCount,
+                                     generate_random_hex(kScopedRandomSize));
+  Credentials credentials{.access_key_id = append_check_digits(id),
                           .session_token = encode_base64(token.SerializeAsString())};
   credentials.secret_access_key =
       derive_scoped_secret(parent.secret_access_key, credentials.access_key_id, credentials.session_token);
@@ -98,11 +106,16 @@ Result<Credentials> issue_credentials(const AccessKey& parent, const CredentialS
 std::optional<int64_t> parse_credential_expiration(std::string_view access_key_id) {
   if (!access_key_id.starts_with(kScopedIdPrefix)) return std::nullopt;
   const std::string_view digits = access_key_id.substr(kScopedIdPrefix.size());
-  if (digits.size() != kExpirationDigitCount + (2 * kScopedRandomSize) ||
+  if (digits.size() != kExpirationDigitCount + (2 * kScopedRandomSize) + kCheckDigitCount ||
       digits.find_first_not_of("0123456789ABCDEF") != std::string_view::npos) {
     return std::nullopt;
   }
   return parse_integer<int64_t>(digits.substr(0, kExpirationDigitCount), 16);
+}
+
+bool is_issued_credential_id(std::string_view access_key_id) {
+  return parse_credential_expiration(access_key_id) &&
+         access_key_id == append_check_digits(access_key_id.substr(0, access_key_id.size() - kCheckDigitCount));
 }
 
 std::optional<SessionToken> parse_session_token(std::string_view access_key_id, std::string_view token) {

@@ -61,6 +61,8 @@ struct SessionToken {
 
 // Returns the expiration time that is encoded in the id of scoped credentials, or nothing for any other id.
 std::optional<int64_t> parse_credential_expiration(std::string_view access_key_id);
+// Also verifies the check digits, which are the only way to detect a mistyped id, as no id is stored.
+bool is_issued_credential_id(std::string_view access_key_id);
 std::optional<SessionToken> parse_session_token(std::string_view access_key_id, std::string_view token);
 std::string derive_scoped_secret(std::string_view parent_secret, std::string_view access_key_id,
                                  std::string_view token);

@@ -80,9 +80,9 @@ Task<Result<void>> KeyRegistry::remove_key(std::string access_key_id) {
 }
 
 Task<Result<void>> KeyRegistry::revoke_credentials(std::string access_key_id, int64_t unix_time_s) {
-  if (!parse_credential_expiration(access_key_id)) {
-    co_return make_error(ErrorCode::kInvalidArgument, "access_key_id={} is not the id of scoped credentials",
-                         access_key_id);
+  if (!is_issued_credential_id(access_key_id)) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "access_key_id={} is mistyped, or not the id of scoped credentials", access_key_id);
   }
   ZS_CO_ASSIGN(const KeySet keys, co_await read_keys());
   CoordinatorTransaction transaction{.writes = {{.key = make_key(kRevokedPrefix, access_key_id), .value = "1"}}};
