@@ -14,9 +14,23 @@ namespace {
 constexpr uint64_t kMinBatchBytes = uint64_t{256} << 10;
 constexpr uint64_t kMaxBatchBytes = uint64_t{1} << 20;
 constexpr uint64_t kMaxBatchCount = 6;
+// Socket buffers accept less than this for a client that reads nothing. Below it, one short batch is read ahead.
+constexpr uint64_t kSlowStartBytes = uint64_t{512} << 10;
+constexpr uint64_t kSlowStartBatchBytes = uint64_t{128} << 10;
 // Small batches would be much of the cost of a short read, so it skips them while the thread's budget is ample.
 constexpr uint64_t kMaxShortReadBytes = uint64_t{8} << 20;
 constexpr uint64_t kAmpleBudgetBytes = uint64_t{192} << 20;
+
+struct ReadAheadLimit {
+  uint64_t batch_bytes = 0;
+  uint64_t batch_count = 0;
+};
+
+ReadAheadLimit get_read_ahead_limit(uint64_t returned_bytes, bool skips_small_batches) {
+  if (!skips_small_batches && returned_bytes < kSlowStartBytes) return {kSlowStartBatchBytes, 1};
+  return {skips_small_batches ? kMaxBatchBytes : std::min(returned_bytes, kMaxBatchBytes),
+          std::min(3 + (returned_bytes / (4 * kMaxBatchBytes)), kMaxBatchCount)};
+}
 
 ChunkKey make_chunk_key(const pb::Segment& segment, const RecordRead& record) {
   return {.content_tag = record.content_tag.value_or(0),
@@ -105,15 +119,11 @@ Task<> ChunkReader::schedule_batches() {
       }
       offset = page_.first_offset();
     }
-    const uint64_t returned_bytes = position_ - start_offset_;
     const bool skips_small_batches = end_offset_ - start_offset_ <= kMaxShortReadBytes &&
                                      services_.read_ahead_bytes.get_available_units() >= kAmpleBudgetBytes;
-    const uint64_t batch_bytes =
-        skips_small_batches ? kMaxBatchBytes : std::clamp(returned_bytes, kMinBatchBytes, kMaxBatchBytes);
-    const bool is_below_batch_limit =
-        batches_.size() < std::min(3 + (returned_bytes / (4 * kMaxBatchBytes)), kMaxBatchCount);
+    const auto [batch_bytes, batch_count] = get_read_ahead_limit(position_ - start_offset_, skips_small_batches);
     Semaphore::Permit memory;
-    if (is_below_batch_limit && (batches_.empty() || !services_.window.has_backlog()))
+    if (batches_.size() < batch_count && (batches_.empty() || !services_.window.has_backlog()))
       memory = services_.read_ahead_bytes.try_acquire(std::min(batch_bytes, end_offset_ - offset));
     if (!memory && !batches_.empty()) {
       co_await batch_returned_.wait();

@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import random
 import re
+import time
 from pathlib import Path
 
 import pytest
@@ -64,6 +65,30 @@ def test_2_gib_put_and_get_need_at_most_32_mib(large_cluster):
     growth_mib = [(read_peak_memory_bytes(pid) - peak) / MIB for pid, peak in peaks.items()]
     print(f"peak memory growth of the gateways: {growth_mib} MiB")
     assert max(growth_mib) <= 32
+
+
+def test_stalled_reader_causes_at_most_768_kib_of_reads(start_cluster):
+    reader_count = 32
+    cluster = start_cluster(gateways=1, targets=3, drives=1, drive_size="256MiB", backend="memory")
+    client = create_client(cluster.endpoints[0], cluster.credentials)
+    raw_client = RawClient(cluster.endpoints[0], cluster.credentials)
+    client.create_bucket(Bucket=BUCKET)
+    client.put_object(Bucket=BUCKET, Key="trip", Body=random.randbytes(48 * MIB))
+
+    def count_read_bytes():
+        return sum(
+            cluster.sum_metric(node["name"], "zonestore_drive_read_bytes_total")
+            - cluster.sum_metric(node["name"], "zonestore_scrubbed_bytes_total")
+            for node in cluster.list_nodes("target")
+        )
+
+    initial_bytes = count_read_bytes()
+    with contextlib.ExitStack() as stack:
+        for index in range(reader_count):
+            headers = {"Range": f"bytes={index * MIB}-"}  # Distinct offsets miss the chunk cache.
+            assert stack.enter_context(raw_client.start_request("GET", f"/{BUCKET}/trip", headers)).recv(1)
+        time.sleep(0.5)
+        assert (count_read_bytes() - initial_bytes) / reader_count <= 768 * KIB
 
 
 def test_stalled_clients_do_not_starve_others(start_cluster):
