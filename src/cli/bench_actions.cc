@@ -10,6 +10,7 @@
 #include "cli/cluster_connection.h"
 #include "cli/local/process.h"
 #include "cluster/admin_client.h"
+#include "runtime/receive_buffer.h"
 
 namespace zonestore::bench {
 namespace {
@@ -124,6 +125,7 @@ Result<void> run_workload(const WorkloadDefinition& workload, Arguments argument
                           std::map<std::string, std::string> option_values) {
   ZS_TRY(configure_store(arguments));
   if (arguments.run.seed == 0) arguments.run.seed = std::random_device()();
+  prefault_receive_buffers(arguments.run.thread_count);
   ZS_ASSIGN(Report report, run_benchmark(workload, arguments.run));
   report.options.merge(option_values);
   return print_report(report, arguments.output);

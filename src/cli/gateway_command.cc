@@ -10,6 +10,7 @@
 #include "cli/node_commands.h"
 #include "cli/node_process.h"
 #include "gateway/gateway_node.h"
+#include "runtime/receive_buffer.h"
 #include "runtime/task_scope.h"
 #include "s3/s3_service.h"
 
@@ -173,6 +174,7 @@ Result<void> run_gateway(Settings settings) {
   EventLoop loop;
   GatewayProcess process{.settings = settings, .boot_id = loop.generate_random() | 1};
   ZS_TRY(load_s3_configuration(process));
+  prefault_receive_buffers(settings.thread_count);
   std::list<GatewayThread> threads;
   std::vector tls_contexts = {process.s3_tls};
   for (uint32_t index = 0; index < settings.thread_count; ++index) {

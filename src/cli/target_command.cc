@@ -5,6 +5,7 @@
 #include "cli/node_process.h"
 #include "drive/file_drive.h"
 #include "drive/memory_drive.h"
+#include "runtime/receive_buffer.h"
 #include "target/target_node.h"
 
 namespace zonestore {
@@ -29,6 +30,7 @@ Result<void> run_target(Settings settings) {
     return make_error(ErrorCode::kInvalidArgument, "a target requires --drives, or drives in [target]");
   ZS_ASSIGN(const DriveGeometry geometry, make_drive_geometry(settings.drives));
   initialize_node_process(settings, "target", settings.target);
+  prefault_receive_buffers(/*thread_count=*/1);
   EventLoop loop;
   ZS_ASSIGN(const ClusterConnection connection, ClusterConnection::create(loop, settings, settings.target));
   std::vector<std::unique_ptr<ZonedDrive>> drives;

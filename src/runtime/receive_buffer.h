@@ -13,4 +13,8 @@ namespace zonestore {
 std::span<char> get_receive_space();
 Buffer take_received_bytes(size_t size);
 
+// Makes the blocks that `thread_count` threads usually need resident. Call it before the first read. In a virtual
+// machine, the first access to a huge page can stall an event loop for 9 ms (journal/overload.md).
+void prefault_receive_buffers(size_t thread_count);
+
 }  // namespace zonestore
