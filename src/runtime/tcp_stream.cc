@@ -16,6 +16,14 @@ namespace {
 // A stream yields after it has moved this much in one iteration, so that a fast peer cannot starve the others.
 constexpr size_t kMaxBurstBytes = size_t{2} << 20;
 
+// By default connect() tries every even port before an odd one, which takes 1 ms once the even ones are in use. A port
+// range of the socket's own turns that off, from Linux 6.8. The system's range still applies.
+void allow_odd_source_ports(int socket) {
+  constexpr int kLocalPortRangeOption = 51;  // IP_LOCAL_PORT_RANGE, which older headers lack.
+  constexpr uint32_t kAllPorts = uint32_t{UINT16_MAX} << 16;
+  setsockopt(socket, IPPROTO_IP, kLocalPortRangeOption, &kAllPorts, sizeof(kAllPorts));
+}
+
 Task<Result<std::unique_ptr<Stream>>> resolve_and_connect(EventLoop& loop, std::string address, TimePoint deadline,
                                                           std::shared_ptr<TlsContext> tls, StreamPriority priority) {
   ZS_CO_ASSIGN(const HostPort host_port, parse_host_port(address));
@@ -61,6 +69,7 @@ TcpStream::TcpStream(EventLoop& loop, FileDescriptor socket)
 Task<Result<std::unique_ptr<Stream>>> TcpStream::connect(EventLoop& loop, SocketAddress address, TimePoint deadline,
                                                          StreamPriority priority) {
   ZS_CO_ASSIGN(FileDescriptor socket, open_tcp_socket(address));
+  allow_odd_source_ports(socket.get());
   if (::connect(socket.get(), address.get_pointer(), address.size) != 0 && errno != EINPROGRESS) {
     co_return make_error(ErrorCode::kUnreachable, "{}", describe_errno());
   }
