@@ -236,6 +236,8 @@ Result<DriveFile> open_and_load(const std::filesystem::path& path, const DriveGe
   const int descriptor = open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_CLOEXEC, 0600);
   ZS_TRY(check_system_call(descriptor >= 0, "open with O_DIRECT"));
   DriveFile file{.descriptor = FileDescriptor(descriptor), .table = ZoneTable(geometry)};
+  // A read would dirty the inode, which a durable write may then have to store. Only the file's owner may set this.
+  fcntl(descriptor, F_SETFL, O_DIRECT | O_NOATIME);
   ZS_TRY(lock_file(descriptor));
   ZS_ASSIGN(const std::optional<uint64_t> marker_key, validate_header(descriptor, geometry));
   if (marker_key) {
