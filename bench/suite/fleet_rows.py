@@ -2,8 +2,9 @@
 
 import json
 import tempfile
+from operator import itemgetter
 
-from support.cluster import JsonObject
+from support.cluster import JsonObject, format_flags
 from support.process import run_command
 
 from suite.results import CPU_US, Figure
@@ -14,6 +15,15 @@ QUANTILES = ("p50", "p99", "p999")
 QUANTILE_COLUMNS = ("p50", "p99", "p99.9")
 SEARCH_STEP_COUNT = 5
 LOW_RATES_PER_THREAD = (200, 600)  # The left part of the latency curve, which the search does not visit.
+SEQUENTIAL_FIO_JOBS: dict[str, JsonObject] = {
+    f"{size} at depth {depth}": {"bs": size, "iodepth": depth}
+    for size, depth in (("128k", 16), ("128k", 256), ("1m", 4), ("1m", 32), ("1m", 128))
+}
+# The requests that the targets send to the disk, from a trace (journal/drive-write-path.md).
+TRACED_FIO_JOBS: dict[str, JsonObject] = {
+    name: {"rw": "randrw", "rwmixread": read_percent, "bssplit": "68k/100,4k/45:672k/55", "iodepth": depth}
+    for name, read_percent, depth in (("appends", 28, 84), ("fleet", 68, 110))
+}
 
 
 def describe_cpu(name: str, phase: JsonObject, maximum: float | None = None) -> Figure:
@@ -76,24 +86,23 @@ def measure_appends(testbed: Testbed) -> list[Figure]:
     return figures
 
 
-def measure_disk_bandwidth(testbed: Testbed) -> tuple[float, str]:
-    """Returns fio's best bytes per second for O_DSYNC overwrites, and the job that reached it."""
+def measure_disk_bandwidths(testbed: Testbed, jobs: dict[str, JsonObject], file_count: int = 1) -> dict[str, float]:
+    """Returns the bytes per second of O_DSYNC overwrites for each fio job. `jobs` maps names to fio's options."""
     command = ["env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1"]  # Buffers in huge pages, as file drives have.
     command += ["fio", "--output-format=json", "--ioengine=io_uring", "--direct=1", "--sync=dsync", "--rw=write"]
     command += [f"--size={testbed.scale_count(2048)}M", "--overwrite=1", "--time_based", "--runtime=2"]
-    jobs = [
-        argument
-        for size, depth in (("128k", 16), ("128k", 256), ("1m", 4), ("1m", 32), ("1m", 128))
-        for argument in (f"--name={size} at depth {depth}", f"--bs={size}", f"--iodepth={depth}", "--stonewall")
-    ]
+    command += [f"--nrfiles={file_count}", "--filename_format=$filenum", "--norandommap"]
+    flags = [flag for name, job in jobs.items() for flag in format_flags({"name": name, "stonewall": True} | job)]
     with tempfile.TemporaryDirectory() as directory:
-        report = json.loads(run_command(*command, f"--filename={directory}/fio", *jobs))
-    return max((job["write"]["bw_bytes"], job["jobname"]) for job in report["jobs"])
+        report = json.loads(run_command(*command, f"--directory={directory}", *flags))
+    return {job["jobname"]: job["write"]["bw_bytes"] for job in report["jobs"]}
 
 
 def measure_file_drives(testbed: Testbed) -> list[Figure]:
     """The drives have a quarter of the usual size, so that the warm-up writes as many bytes as they hold."""
-    disk_bandwidth, job_name = measure_disk_bandwidth(testbed)
+    drive_count = int(testbed.shape["targets"]) * int(testbed.shape["drives"])
+    traced_bandwidths = measure_disk_bandwidths(testbed, TRACED_FIO_JOBS, drive_count)
+    job_name, disk_bandwidth = max(measure_disk_bandwidths(testbed, SEQUENTIAL_FIO_JOBS).items(), key=itemgetter(1))
     figures = [Figure("fio durable writes", disk_bandwidth / 1e6, "MB/s", detail=job_name)]
     options = {
         "capacity": testbed.capacity_bytes // 4,
@@ -107,6 +116,8 @@ def measure_file_drives(testbed: Testbed) -> list[Figure]:
             [phase] = list_phases(testbed.run_load(cluster, "fleet", cleanup=True, **options, **workload))
             bandwidth = sum(phase["server"]["drive_written_bytes"].values()) / phase["duration_s"]
             figures.append(Figure(f"{name}: drive writes against fio", 100 * bandwidth / disk_bandwidth, "%", None, 70))
+            traced_share = bandwidth / traced_bandwidths[name]
+            figures.append(Figure(f"{name}: drive writes against fio with the same requests", 100 * traced_share, "%"))
             bandwidth += sum(phase["server"]["drive_read_bytes"].values()) / phase["duration_s"]
             figures.append(Figure(f"{name}: drive writes and reads against fio", 100 * bandwidth / disk_bandwidth, "%"))
             figures.append(describe_cpu(f"{name}: append", phase))
