@@ -178,3 +178,33 @@ pressure of 0.25 instead of 0.35, a spare zone share of 0.67 instead of 0.9, and
 | The trial | 9.7, 10.1, 7.5 | 2.8, 3.0, 2.2 | 2.15, 2.36, 2.13 |
 
 Its median lies inside the other's range, it still misses 1.5, and it was not tested under faults, so it is not kept.
+
+## The cause of the tails: an oscillation
+
+A temporary build traced every write, round, loop iteration, evacuation and pressure sample, on 10 server cores with 8 targets
+at 7,000 appends/s. The pressure swung between 0 and 0.8 or more, twice a second. GC was idle for about half of the time and copied at
+three times its mean rate otherwise. The slowest append per 10 ms took 6 ms in the idle phases and 20 to 100 ms in the others, and the
+write throttle acted only at the highest peaks.
+
+An evacuation takes zones before it frees any. That raises the pressure, which all ranges share, so the first evacuation started those
+of every other range, and they then freed too much together. `EvacuationPacer` makes the pressure set a rate instead: a range keeps
+its recent rate at the usual pressure, and doubles it for each 0.25 more.
+
+Variants alternated every 3 s on one cluster of the benchmark shape at 85% and 14,000 appends/s, on an otherwise idle machine. Each
+cell has two runs. A third was disturbed by the host in both series (p99 of 79 to 170 ms in every variant). At 30% full, p99 was 3.6 to 5.4 ms.
+
+| Variant | p99, ms | p99.9, ms | WA | µs per append |
+| --- | --- | --- | --- | --- |
+| No pacing | 20.0, 18.2 | 30.0, 27.6 | 2.26, 2.28 | 870, 846 |
+| **Pacing** | 9.1, 10.0 | 12.5, 14.0 | 2.24, 2.25 | 855, 851 |
+| 0.4 per doubling; concurrent batches only above a pressure of 0.8, as in all rows below | 9.5, 9.6 | 14.3, 14.3 | 2.31, 2.29 | 861, 859 |
+| A typical pressure of 0.5 | 9.0, 8.6 | 13.3, 12.3 | 2.15, 2.25 | 842, 844 |
+| Batches spaced by 200 µs per record | 11.1, 10.0 | 19.5, 15.5 | 2.29, 2.32 | 869, 864 |
+| The same with batches of 1 MiB | 10.0, 10.8 | 14.5, 17.7 | 2.34, 2.32 | 888, 873 |
+| Second series: 0.3 per doubling, a typical pressure of 0.45 | 8.1, 7.9 | 11.5, 11.4 | 2.17, 2.16 | 828, 827 |
+| Rounds paced only above 1.2 ms | 8.6, 7.9 | 14.0, 11.4 | 2.16, 2.19 | 856, 858 |
+| Surveys in steps of 16 lookups, scans in steps of 128 segments | 7.5, 7.9 | 10.8, 12.2 | 2.18, 2.17 | 829, 833 |
+| `sched_yield` between a target's copy batches | 9.0, 8.4 | 13.2, 11.9 | 2.26, 2.23 | 848, 837 |
+| A sleep of 400 µs between them | 7.9, 8.3 | 11.3, 11.8 | 2.29, 2.32 | 855, 864 |
+| Scheduler slices of 500 µs | 7.9, 8.3 | 11.4, 11.9 | 2.16, 2.13 | 823, 823 |
+| Young and old trips in one log segment | 7.0, 7.3 | 9.7, 10.6 | 2.22, 2.13 | 792, 794 |

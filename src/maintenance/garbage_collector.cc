@@ -218,7 +218,9 @@ void GarbageCollector::start_evacuations() {
   while (evacuation_count_ < limit && context_.view.get_halt_reason().empty()) {
     const std::optional<Candidate> leader = choose_victim();
     if (!leader) break;
-    start_evacuation(choose_group(*leader));
+    Group group = choose_group(*leader);
+    pacer_.record_start(context_.runtime.get_time(), static_cast<double>(group.segment_ids.size()) - group.zone_count);
+    start_evacuation(std::move(group));
   }
 }
 
@@ -255,10 +257,12 @@ bool GarbageCollector::is_available(SegmentId segment_id) const {
 std::optional<GarbageCollector::Candidate> GarbageCollector::choose_victim() {
   const pb::GcSummary& cluster = context_.space.get_cluster_space().gc();
   const double max_pressure = (1 + context_.space.get_headroom().get_pressure()) / 2;
+  // As a score, the offset cannot raise the required pressure to 1, which would stop GC on a full cluster.
+  const double score_offset = -kScorePerPressure * pacer_.get_pressure_offset(context_.runtime.get_time());
   auto best = candidates_.end();
   double best_margin = 0;
   for (auto candidate = candidates_.begin(); candidate != candidates_.end(); ++candidate) {
-    const double required = get_required_pressure(cluster, candidate->score) +
+    const double required = get_required_pressure(cluster, candidate->score + score_offset) +
                             (kConcurrencyPenalty * static_cast<double>(evacuation_count_));
     if (max_pressure - required <= best_margin) break;
     const pb::Segment* segment = context_.find_segment(candidate->segment_id);

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "maintenance/evacuation_pacer.h"
 #include "maintenance/maintenance_context.h"
 #include "maintenance/segment_releaser.h"
 #include "maintenance/shared_segments.h"
@@ -85,6 +86,7 @@ class GarbageCollector {
   TripleCounts triples_{context_};
   std::map<SegmentId, SegmentLayout> layouts_;
   SurvivorWriter writer_;
+  EvacuationPacer pacer_;
 
   pb::GcSummary summary_;
   std::vector<Candidate> candidates_;  // The best ones.
