@@ -16,12 +16,13 @@ class FullClusterTest : public testing::Test, public TestHarness {
  protected:
   explicit FullClusterTest(uint64_t seed = get_scenario_seed(), uint32_t zone_count = 96,
                            uint64_t zone_capacity_bytes = 512 << 10)
-      : TestHarness(seed, {.geometry{.zone_count = zone_count, .zone_capacity_bytes = zone_capacity_bytes}}) {
+      : TestHarness(seed, {.geometry{.zone_count = zone_count, .zone_capacity_bytes = zone_capacity_bytes}}, get_scenario_trace_level()) {
     run_task(create_bucket(kMainBucket));
     run_task(create_bucket(kFullBucket));
   }
 
   void TearDown() override {
+    durability.trace_segments();
     run_task(retry_until_success("free the deleted data", 60s, [&]() -> Task<Problem> {
       const Result<pb::ClusterStatus> status = co_await cluster.get_admin_client().get_status();
       if (!status) co_return status.error().message;

@@ -11,7 +11,8 @@ namespace {
 TEST(ReserveExhaustionTest, FullClusterDeletesAfterManyFailedAppends) {
   TestHarness harness(
       get_scenario_seed(),
-      {.target_count = 3, .failure_domain_count = 3, .geometry{.zone_count = 80, .zone_capacity_bytes = 256 << 10}});
+      {.target_count = 3, .failure_domain_count = 3, .geometry{.zone_count = 80, .zone_capacity_bytes = 256 << 10}},
+      get_scenario_trace_level());
   auto& client = harness.client;
   Runtime& runtime = harness.cluster.get_client_process();
   std::vector<ObjectName> names;
@@ -44,6 +45,7 @@ TEST(ReserveExhaustionTest, FullClusterDeletesAfterManyFailedAppends) {
   harness.run_task(fill_cluster());
   harness.run_task(delete_during_failures());
   harness.run_task(delete_all_objects());
+  harness.durability.trace_segments();
   EXPECT_EQ(harness.simulator.get_violation().value_or(""), "");
   EXPECT_TRUE(names.empty());
 }

@@ -2,10 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include <cstdlib>
 #include <span>
 
 #include "simulation/runner/test_harness.h"
+#include "simulation/tests/scenario_seed.h"
 #include "simulation/workload/workload.h"
 
 namespace zonestore::simulation {
@@ -17,8 +17,7 @@ class ScenarioTest : public testing::Test, public TestHarness {
   static constexpr uint64_t kChunkSize = 65536;
 
   explicit ScenarioTest(const ClusterConfig& config = {})
-      // NOLINTNEXTLINE(concurrency-mt-unsafe)
-      : TestHarness(7, config, std::getenv("ZONESTORE_TRACE") == nullptr ? TraceLevel::kNone : TraceLevel::kEvents) {
+      : TestHarness(7, config, get_scenario_trace_level()) {
     run_task(create_bucket(kMainBucket));
   }
 
