@@ -32,6 +32,7 @@ void restore_repeated_intervals(pb::Manifest& manifest) {
 CheckpointStore::CheckpointStore(SegmentServices& services, SegmentAllocator& allocator,
                                  std::function<RangeState&()> get_state)
     : services_(services),
+      allocator_(allocator),
       get_state_(std::move(get_state)),
       writer_(services, allocator, [this](const pb::Segment& segment) { get_state_().put_segment(segment); }) {}
 
@@ -106,6 +107,22 @@ Task<Result<pb::Manifest>> CheckpointStore::read_manifest(pb::ManifestReference 
   }
   restore_repeated_intervals(manifest);
   co_return manifest;
+}
+
+std::vector<std::pair<uint64_t, SegmentId>> CheckpointStore::list_closed_segments() const {
+  std::vector<std::pair<uint64_t, SegmentId>> segments;
+  for (const auto& [segment_id, segment] : get_state_().get_segments()) {
+    if (segment.kind() != pb::SEGMENT_KIND_CHECKPOINT || allocator_.is_pinned(segment_id)) continue;
+    const SegmentUsage usage = get_state_().get_index().get_segment_usage(segment_id);
+    segments.emplace_back(usage.payload_bytes + (usage.record_count * segment.block_size()), segment_id);
+  }
+  std::ranges::sort(segments);
+  return segments;
+}
+
+void CheckpointStore::discard_segment(SegmentId segment_id) {
+  allocator_.discard_segment(get_state_().get_segments().at(segment_id));
+  get_state_().remove_segment(segment_id);
 }
 
 }  // namespace zonestore

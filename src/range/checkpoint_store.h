@@ -29,11 +29,18 @@ class CheckpointStore : public BlockStore {
   Task<Result<pb::Manifest>> read_manifest(pb::ManifestReference reference);
 
   void retire_segment(SegmentId segment_id) { writer_.retire_segment(segment_id); }
-  bool is_open(SegmentId segment_id) const { return writer_.is_open(segment_id); }
+  // Returns the checkpoint segments to which nothing is being written, with the bytes that their current index blocks
+  // occupy, fewest first.
+  std::vector<std::pair<uint64_t, SegmentId>> list_closed_segments() const;
+  // Resets the segment and removes it from the table. See SegmentAllocator::discard_segment().
+  void discard_segment(SegmentId segment_id);
+  uint64_t get_free_bytes() const { return writer_.get_free_bytes(); }
+  uint64_t get_failed_append_count() const { return writer_.get_failed_append_count(); }
   void set_urgent(bool is_urgent) { writer_.set_urgent(is_urgent); }
 
  private:
   SegmentServices& services_;
+  SegmentAllocator& allocator_;
   std::function<RangeState&()> get_state_;
   SegmentWriter writer_;
 };

@@ -17,7 +17,6 @@ constexpr Duration kIndexLoadDelay = 1s;
 constexpr uint64_t kMinDelayedIndexBytes = uint64_t{4} << 20;
 // A merge frees its inputs only after a checkpoint, so it waits during a zone shortage, up to this many runs.
 constexpr size_t kMaxUnmergedRunCount = 16;
-constexpr uint64_t kMaxEvacuatedBytes = uint64_t{64} << 20;  // Bounds the delay of a checkpoint.
 // The exception is a compaction of an index with much garbage. A step and its checkpoint need these free zones.
 constexpr uint32_t kMinCompactionZoneCount = 2;
 constexpr Duration kMergeStepTimeout = 1s;
@@ -82,7 +81,7 @@ Task<> Checkpointer::maintain_index() {
     } else if (!has_shortage || index.get_statistics().run_count > kMaxUnmergedRunCount) {
       mode = MergeMode::kAmortized;
     }
-    if (!co_await rewrite_next_table(mode)) {
+    if (!(co_await rewrite_tables(mode)).value_or(false)) {
       co_await checkpoint_installed_.wait_for(runtime_, needs_compaction ? kRetryInterval : 1s);
       continue;
     }
@@ -97,38 +96,91 @@ Task<> Checkpointer::maintain_index() {
   }
 }
 
-Task<bool> Checkpointer::rewrite_next_table(MergeMode mode) {
+Task<Result<bool>> Checkpointer::rewrite_tables(MergeMode mode) {
   const Semaphore::Permit permit = co_await rewrite_lock_.acquire();
   // One step must fit in the free zones, which other ranges use too.
   const uint64_t zone_bytes = pool_.get_zone_capacity_bytes();
   const bool is_limited = pool_.is_space_scarce() ||
                           !pool_.can_place_segment(kMinFreeZoneCount + (2 * config_.index.table_bytes / zone_bytes));
   const size_t max_table_bytes = is_limited ? zone_bytes / 3 * 2 : SIZE_MAX;
-  co_return (co_await state_.get_index().merge_runs(mode, max_table_bytes)).value_or(false);
-}
-
-// Each failed append or failover leaves a checkpoint segment with few blocks. A checkpoint may take a target's last
-// zone, so it must free those segments itself.
-Task<> Checkpointer::evacuate_sparse_segments() {
-  ObjectIndex& index = state_.get_index();
-  uint64_t remaining_bytes = std::min(pool_.get_zone_capacity_bytes() / 4, kMaxEvacuatedBytes);
-  for (const SegmentId segment_id : index_segment_ids_) {
-    const uint64_t live_bytes = index.get_segment_usage(segment_id).payload_bytes;
-    if (store_.is_open(segment_id) || live_bytes > remaining_bytes) continue;
-    remaining_bytes -= live_bytes;
-    index.request_block_relocation(segment_id);
-  }
-  while (co_await rewrite_next_table(MergeMode::kNone)) ZS_PROBE("checkpoint.sparse_segment_evacuated");
+  co_return co_await state_.get_index().merge_runs(mode, max_table_bytes);
 }
 
 Task<Result<void>> Checkpointer::write_checkpoint(bool is_final) {
   const Semaphore::Permit permit = co_await checkpoint_lock_.acquire();
   if (!root_store_.get_root().has_owner()) co_return make_error(ErrorCode::kNotOwner, "the range is closed");
-  if (!is_final && !pool_.can_place_segment(kMinFreeZoneCount)) co_await evacuate_sparse_segments();
+  std::set<SegmentId> installed_ids = index_segment_ids_;
+  const Result<void> result = co_await write_and_install_checkpoint(is_final);
+  // The root of a later owner may contain this checkpoint.
+  if (!result && pool_.has_zone_shortage() && co_await log_.confirm_ownership()) {
+    index_segment_ids_ = std::move(installed_ids);
+    const Semaphore::Permit rewrite_permit = co_await rewrite_lock_.acquire();
+    discard_uninstalled_segments();
+  }
+  co_return result;
+}
+
+// Their blocks are in memory, from where the next checkpoint writes them again. That must fit in one zone.
+void Checkpointer::discard_uninstalled_segments() {
+  if (!state_.get_index().has_exact_usage()) return;
+  for (const auto [live_bytes, segment_id] : store_.list_closed_segments()) {
+    const bool is_inherited = state_.get_segments().at(segment_id).epoch() != root_store_.get_root().epoch();
+    if (is_inherited || holds_manifest(segment_id) || holds_index_blocks(segment_id)) continue;
+    if (get_discarded_bytes() + live_bytes > pool_.get_zone_capacity_bytes()) return;
+    ZS_PROBE("checkpoint.segment_discarded");
+    discarded_ids_.push_back(segment_id);
+    state_.get_index().request_block_relocation(segment_id);
+    store_.discard_segment(segment_id);
+  }
+}
+
+uint64_t Checkpointer::get_discarded_bytes() const {
+  uint64_t byte_count = 0;
+  for (const SegmentId segment_id : discarded_ids_)
+    byte_count += state_.get_index().get_segment_usage(segment_id).payload_bytes;
+  return byte_count;
+}
+
+// Selects the emptiest checkpoint segments whose blocks fit in the zone that the manifest needs anyway.
+void Checkpointer::request_segment_evacuations() {
+  uint64_t needed_bytes = get_discarded_bytes();
+  for (const pb::ManifestReference& reference : root_store_.get_root().manifests()) {
+    for (const pb::RecordAddress& address : reference.records()) needed_bytes += address.length();
+  }
+  const uint64_t free_bytes =
+      store_.get_free_bytes() > needed_bytes ? store_.get_free_bytes() : pool_.get_zone_capacity_bytes();
+  for (const auto [live_bytes, segment_id] : store_.list_closed_segments()) {
+    needed_bytes += live_bytes;
+    // The rest is for new table directories, and for growth of the manifest.
+    if (needed_bytes > free_bytes / 4 * 3) return;
+    if (live_bytes == 0) continue;
+    ZS_PROBE("checkpoint.sparse_segment_evacuated");
+    state_.get_index().request_block_relocation(segment_id);
+  }
+}
+
+Task<Result<IndexCheckpoint>> Checkpointer::write_index(bool is_final) {
+  ObjectIndex& index = state_.get_index();
+  const auto must_free_zones = [&] { return !is_final && pool_.has_zone_shortage(); };
+  if (must_free_zones() && !index.has_exact_usage())
+    co_return make_error(ErrorCode::kUnavailable, "no zone can be freed before the index is loaded");
+  index.freeze_mutations();
+  ZS_CO_ASSIGN(IndexCheckpoint checkpoint, co_await index.write_checkpoint());
+  if (must_free_zones()) request_segment_evacuations();
+  if (must_free_zones() || !discarded_ids_.empty()) {
+    ZS_CO_TRY(co_await rewrite_tables(MergeMode::kNone));
+    discarded_ids_.clear();
+    ZS_CO_ASSIGN(checkpoint, co_await index.write_checkpoint());
+  }
+  for (const SegmentId segment_id : checkpoint.segment_ids) ZS_CO_TRY(state_.find_segment(segment_id));
+  co_return checkpoint;
+}
+
+Task<Result<void>> Checkpointer::write_and_install_checkpoint(bool is_final) {
+  const uint64_t failed_append_count = store_.get_failed_append_count();
   const uint64_t lsn = log_.get_committed_lsn();
   const uint64_t index_bytes = log_.get_committed_index_bytes();
-  state_.get_index().freeze_mutations();
-  ZS_CO_ASSIGN(IndexCheckpoint checkpoint, co_await state_.get_index().write_checkpoint());
+  ZS_CO_ASSIGN(IndexCheckpoint checkpoint, co_await write_index(is_final));
   ZS_PROBE("checkpoint.run_written");
   has_merged_runs_ = false;
   index_segment_ids_.insert(checkpoint.segment_ids.begin(), checkpoint.segment_ids.end());
@@ -145,6 +197,10 @@ Task<Result<void>> Checkpointer::write_checkpoint(bool is_final) {
   part.set_root_sequence(root_store_.get_root().sequence());
   ZS_CO_ASSIGN(pb::ManifestReference reference, co_await store_.write_manifest(std::move(manifest), part));
   ZS_PROBE("checkpoint.manifest_written");
+  if (!is_final && store_.get_failed_append_count() != failed_append_count &&
+      pool_.has_zone_shortage(kSurvivorReserveZoneCount + 1)) {
+    co_return make_error(ErrorCode::kNoSpace, "a failed append has spread the checkpoint over the last free zones");
+  }
   *reference.mutable_interval() = root_store_.get_root().interval();
   std::set<SegmentId> manifest_ids;
   for (const pb::Segment& segment : reference.segments()) manifest_ids.insert(segment.segment_id());

@@ -8,6 +8,9 @@
 namespace zonestore {
 
 // Loads a range's checkpoint, and writes new ones that bound the log's tail.
+//
+// Only a checkpoint frees log segments, so it may take a target's last zone. During a zone shortage it returns what it
+// takes: a successful one empties earlier checkpoint segments, and a failed one resets its own.
 class Checkpointer {
  public:
   Checkpointer(Runtime& runtime, const RangeConfig& config, RootStore& root_store, CheckpointStore& store,
@@ -42,9 +45,13 @@ class Checkpointer {
   bool has_large_memtable() const;
   bool has_reached_tail_bound() const;
   void remove_unreferenced_shared_segments();
-  // Relocates or merges one table. Returns false if there is none, or after an error.
-  Task<bool> rewrite_next_table(MergeMode mode);
-  Task<> evacuate_sparse_segments();
+  // Performs the requested block relocations and at most one merge step. Returns false if none was due.
+  Task<Result<bool>> rewrite_tables(MergeMode mode);
+  Task<Result<void>> write_and_install_checkpoint(bool is_final);
+  Task<Result<IndexCheckpoint>> write_index(bool is_final);
+  void request_segment_evacuations();
+  void discard_uninstalled_segments();
+  uint64_t get_discarded_bytes() const;
 
   Runtime& runtime_;
   const RangeConfig& config_;
@@ -57,6 +64,7 @@ class Checkpointer {
   std::set<SegmentId> manifest_segment_ids_;
   std::set<SegmentId> index_segment_ids_;
   uint64_t checkpointed_index_bytes_ = 0;  // RangeLog::get_committed_index_bytes() at the last checkpoint.
+  std::vector<SegmentId> discarded_ids_;   // Reset segments whose blocks may still await their relocation.
   bool is_requested_ = false;
   bool has_merged_runs_ = false;  // Since the last checkpoint.
   bool has_failed_ = false;       // The latest checkpoint.

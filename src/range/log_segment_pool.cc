@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/probe.h"
-#include "protocol/zone_reserve.h"
 #include "runtime/task_scope.h"
 #include "segment/restarted_target.h"
 #include "segment/target_monitor.h"
@@ -67,11 +66,8 @@ LogSegmentPool::LogSegmentPool(SegmentServices& services, SegmentAllocator& allo
       rate_start_time_(services.runtime.get_time()) {}
 
 Task<std::vector<AllocatedSegment>> LogSegmentPool::allocate_standbys() {
-  const bool lacks_zones = !can_place_segment(kLogReserveZoneCount + 1) && can_place_segment(0);
-  if (!lacks_zones) zone_shortage_start_time_.reset();
-  if (lacks_zones && !zone_shortage_start_time_) zone_shortage_start_time_ = services_.runtime.get_time();
   // Segments that cannot get zones still serve read barriers, for which a few suffice.
-  if (writable_.size() >= kLowestMinimumCount && !can_place_segment(get_reserve_zone_count() + 1)) {
+  if (writable_.size() >= kLowestMinimumCount && !can_place_segment(kLogReserveZoneCount + 1)) {
     shortage_reason_ = "fewer than three responsive failure domains have free zones";
     services_.targets.refresh_space(200ms);
     co_return {};
@@ -228,10 +224,15 @@ uint32_t LogSegmentPool::get_min_free_zone_count(const WritableSegment& segment)
 bool LogSegmentPool::has_space(const WritableSegment& segment) const {
   if (segment.occupies_zones()) return true;
   const uint32_t count = get_min_free_zone_count(segment);
-  return count >= kMinFreeZoneCount || (count > get_reserve_zone_count() && !can_place_segment(kMinFreeZoneCount));
+  return count >= kMinFreeZoneCount || (count > kLogReserveZoneCount && !can_place_segment(kMinFreeZoneCount));
 }
 
-bool LogSegmentPool::has_zone_shortage() const { return !can_place_segment(kMinFreeZoneCount) && can_place_segment(0); }
+bool LogSegmentPool::has_zone_shortage(uint32_t min_free_zone_count) const {
+  const auto lacks_zones = [&](const auto& entry) {
+    return is_writable(entry.second) && services_.targets.get_usable_zone_count(entry.second) < min_free_zone_count;
+  };
+  return !can_place_segment(min_free_zone_count) && std::ranges::any_of(services_.view.get_targets(), lacks_zones);
+}
 
 bool LogSegmentPool::can_place_segment(uint32_t min_free_zone_count,
                                        std::span<const uint32_t> excluded_target_ids) const {
@@ -249,6 +250,10 @@ bool LogSegmentPool::is_healthy(const WritableSegment& segment) const {
   const auto is_suspected = [&](const pb::Replica& replica) { return services_.targets.is_suspected(replica); };
   return !segment.is_slow && !segment.is_full && has_space(segment) &&
          std::ranges::none_of(segment.segment.replicas(), is_suspected);
+}
+
+bool LogSegmentPool::has_healthy_segment() const {
+  return std::ranges::any_of(writable_, [&](const auto& writable) { return is_healthy(*writable); });
 }
 
 std::vector<const pb::Segment*> LogSegmentPool::list_healthy_segments() const {
@@ -351,11 +356,7 @@ void LogSegmentPool::release_unused_segment(SegmentId segment_id) {
   remove_unlisted_segment(segment_id);
   const Result<const pb::Segment*> segment = state_.find_segment(segment_id);
   if (!segment) return;
-  for (const pb::Replica& replica : (*segment)->replicas()) {
-    pb::ResetZoneRequest request;
-    *request.add_replicas() = replica;
-    services_.targets.notify_target(replica.target_id(), kResetZone, request);
-  }
+  allocator_.discard_segment(**segment);
   state_.remove_segment(segment_id);
 }
 
@@ -369,16 +370,6 @@ void LogSegmentPool::end_round(WritableSegment& segment) {
   if (--segment.pending_round_count > 0) return;
   segment.is_slow = false;
   if (segment.is_retired) seal_retired_segment(segment);
-}
-
-uint32_t LogSegmentPool::get_reserve_zone_count() const {
-  constexpr Duration kCheckpointPriorityTime = 3s;
-  const auto& start_time = zone_shortage_start_time_;
-  if (!start_time || services_.runtime.get_time() - *start_time < kCheckpointPriorityTime) return kLogReserveZoneCount;
-  // Only a checkpoint can free the retired segments, and a failed append would leave it no zone.
-  if (get_retired_count() > 0) return kLogReserveZoneCount;
-  ZS_PROBE("log.last_zone_allowed");
-  return 0;
 }
 
 bool LogSegmentPool::is_listed(SegmentId segment_id) const {

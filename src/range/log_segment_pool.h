@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/zone_reserve.h"
 #include "range/range_state.h"
 #include "range/root_store.h"
 #include "segment/segment_allocator.h"
@@ -69,14 +70,11 @@ class LogSegmentPool {
 
   // Whether three failure domains have a responsive target with that many free zones, outside `excluded_target_ids`.
   bool can_place_segment(uint32_t min_free_zone_count, std::span<const uint32_t> excluded_target_ids = {}) const;
-  // Whether new segments take the last zones, which GC and checkpoints need in order to free others.
-  bool has_zone_shortage() const;
+  // Whether a new segment may need a target with fewer free zones than that.
+  bool has_zone_shortage(uint32_t min_free_zone_count = kMinFreeZoneCount) const;
   // The smallest that a writable target has reported.
   uint64_t get_zone_capacity_bytes() const { return zone_capacity_bytes_; }
-  bool has_healthy_segment() const { return !list_healthy_segments().empty(); }
-  // The zones that the log leaves on each target. It is 0 once checkpoints have had time to use them and have freed
-  // nothing, because then only a delete can.
-  uint32_t get_reserve_zone_count() const;
+  bool has_healthy_segment() const;
   // Whether fewer than a quarter of the cluster's zones are free. It may be a second old.
   bool is_space_scarce() const { return is_space_scarce_; }
   bool is_listed(SegmentId segment_id) const;
@@ -118,7 +116,6 @@ class LogSegmentPool {
   size_t filled_count_ = 0;  // Since rate_start_time_.
   TimePoint rate_start_time_;
   TimePoint next_coverage_time_;
-  std::optional<TimePoint> zone_shortage_start_time_;
   uint64_t allocation_topology_version_ = 0;
   std::string shortage_reason_;
   Condition pool_shrank_;

@@ -85,14 +85,10 @@ Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& roo
 }  // namespace
 
 Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& allocator,
-                                   std::span<RecoveredRecord> records, std::vector<AllocatedSegment>& segments) {
-  std::vector<RecoveredRecord*> rewrites;
-  for (RecoveredRecord& record : records) {
-    if (!record.rewrite_sources.empty()) rewrites.push_back(&record);
-  }
-  for (std::span pending(rewrites); !pending.empty();) {
+                                   std::span<RecoveredRecord*> records, std::vector<AllocatedSegment>& segments) {
+  while (!records.empty()) {
     ZS_CO_ASSIGN(AllocatedSegment allocated, co_await allocator.allocate_segment(pb::SEGMENT_KIND_LOG));
-    Result<void> outcome = co_await fill_segment(services, allocator.get_root_sequence(), allocated.segment, pending);
+    Result<void> outcome = co_await fill_segment(services, allocator.get_root_sequence(), allocated.segment, records);
     allocator.seal_segment(allocated.segment);
     if (allocated.segment.record_limit() > 0) segments.push_back(std::move(allocated));
     ZS_CO_TRY(std::move(outcome));

@@ -101,7 +101,7 @@ Task<Result<Recovery::Tail>> Recovery::recover_tail(TimePoint start_time, TaskSc
   segments.insert(segments.begin(), make_inline_segment(root_store_.get_root()));
   Tail tail;
   ZS_CO_ASSIGN(tail.records, plan_recovery(root_store_.get_root(), segments));
-  const bool lacks_zones = pool_.can_place_segment(0) && !pool_.can_place_segment(kSurvivorReserveZoneCount + 1);
+  const bool lacks_zones = pool_.has_zone_shortage(kSurvivorReserveZoneCount + 1);
   const bool rewrites_payloads = std::ranges::any_of(tail.records, [](const RecoveredRecord& record) {
     return record.location.length > 0 && !record.rewrite_sources.empty();
   });
@@ -117,12 +117,18 @@ Task<Result<Recovery::Tail>> Recovery::recover_tail(TimePoint start_time, TaskSc
 // and resets them. The end of the log stays open, because the remaining records may still be lost.
 Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scope) {
   while (true) {
-    const Result<void> outcome = co_await rewrite_records(services_, allocator_, tail.records, tail.rewrite_segments);
-    if (outcome) co_return {};
+    std::vector<RecoveredRecord*> records = plan_next_segment_rewrite(tail);
+    const bool is_last_step = records.empty();
+    for (RecoveredRecord& record : tail.records) {
+      if (is_last_step && !record.rewrite_sources.empty()) records.push_back(&record);
+    }
+    const Result<void> outcome = co_await rewrite_records(services_, allocator_, records, tail.rewrite_segments);
+    if (outcome && is_last_step) co_return {};
     has_failed_rewrite_ = true;
     co_await checkpoint_scope.join_tasks();
     const std::vector<SegmentId> superseded_ids = take_superseded_segments(tail, /*includes_checkpointed=*/false);
-    if (!superseded_ids.empty()) {
+    const bool has_progressed = outcome || !superseded_ids.empty();
+    if (has_progressed) {
       ZS_CO_TRY(co_await root_store_.update_root([&](pb::RangeRoot& root) {
         remove_log_segments(root, superseded_ids);
         add_log_segments(root, tail.rewrite_segments);
@@ -130,8 +136,24 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
       if (!std::exchange(tail.rewrite_segments, {}).empty()) ZS_PROBE("recovery.partial_rewrite_listed");
     }
     co_await reset_unlisted_segments(services_, root_store_.get_root(), state_);
-    if (superseded_ids.empty()) co_return outcome;
+    if (has_progressed) continue;
+    has_exhausted_zones_ |= has_error(outcome, ErrorCode::kNoSpace);
+    co_return outcome;
   }
+}
+
+// The records to rewrite may be a few of each segment. Copying one whole segment at a time then needs only one free
+// zone.
+std::vector<RecoveredRecord*> Recovery::plan_next_segment_rewrite(Tail& tail) const {
+  if (!has_exhausted_zones_) return {};
+  for (const SealedSegment& source : tail.sealed_segments) {
+    if (has_checkpointed_records(state_, source.listing.segment().segment_id())) continue;
+    auto records = plan_segment_rewrite(source, tail.sealed_segments, root_store_.get_root(), tail.records);
+    if (records.empty()) continue;
+    ZS_PROBE("recovery.whole_segment_rewritten");
+    return records;
+  }
+  return {};
 }
 
 // Removing them from the root keeps repeated failovers from growing it and from holding zones. If one holds a record

@@ -31,6 +31,7 @@ class Recovery {
   Task<> load_checkpoint();
   Task<Result<Tail>> recover_tail(TimePoint start_time, TaskScope& checkpoint_scope);
   Task<Result<void>> rewrite_tail(Tail& tail, TaskScope& checkpoint_scope);
+  std::vector<RecoveredRecord*> plan_next_segment_rewrite(Tail& tail) const;
   std::vector<SegmentId> take_superseded_segments(Tail& tail, bool includes_checkpointed) const;
   Task<Result<void>> install_root(Tail& tail, uint64_t last_lsn);
   Task<> wait_to_retry(Error error);
@@ -45,6 +46,7 @@ class Recovery {
   uint64_t last_epoch_ = 0;
   bool has_attempted_seal_ = false;
   bool has_failed_rewrite_ = false;
+  bool has_exhausted_zones_ = false;  // A rewrite has used up the free zones without superseding a segment.
   std::string stall_reason_ = "waiting for targets";
 };
 

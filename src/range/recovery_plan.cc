@@ -1,8 +1,10 @@
 #include "range/recovery_plan.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
+#include "base/log.h"
 #include "base/probe.h"
 
 namespace zonestore {
@@ -117,6 +119,28 @@ void choose_location(RecoveredRecord& recovered, std::span<const RecordCopy> cop
   for (const RecordCopy& copy : best) recovered.rewrite_sources.push_back(segment.replicas(copy.replica_index));
 }
 
+bool is_inline(const RecoveredRecord& record) { return record.location.segment_id == 0; }
+bool is_replicated(const RecoveredRecord& record) { return !is_inline(record) && record.rewrite_sources.empty(); }
+
+// Returns the indexes of the `records` for which a later recovery or a rebuild may read `segment`.
+std::set<size_t> list_needed_records(const SealedSegment& segment, const pb::RangeRoot& root,
+                                     std::span<const RecoveredRecord> records) {
+  std::set<size_t> indexes;
+  for (const auto& summary : segment.summaries) {
+    if (!summary) continue;
+    for (const pb::RecordHeader& header : summary->records()) {
+      const uint64_t index = header.lsn() - root.checkpoint_lsn() - 1;
+      if (index >= records.size()) continue;
+      const RecoveredRecord& record = records[index];
+      if (!is_replicated(record) || (record.location.length > 0 && !record.is_rewritten) ||
+          record.location.segment_id == segment.listing.segment().segment_id()) {
+        indexes.insert(index);
+      }
+    }
+  }
+  return indexes;
+}
+
 }  // namespace
 
 SealedSegment make_inline_segment(const pb::RangeRoot& root) {
@@ -201,24 +225,35 @@ Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, st
 // either, and a rebuild may select it. A rewritten copy does, because it shows the rebuild that the manifest is void.
 bool is_superseded(const SealedSegment& segment, const pb::RangeRoot& root, std::span<const RecoveredRecord> records) {
   // Recovery does not wait for the summaries of a closed segment. One suffices if every record has three copies.
-  const auto is_replicated = [](const RecoveredRecord& record) {
-    return record.location.segment_id != 0 && record.rewrite_sources.empty();
-  };
   const bool has_witness =
       std::ranges::any_of(segment.summaries, [](const auto& summary) { return is_intact(summary); }) &&
       std::ranges::all_of(records, is_replicated);
   if (segment.listing.has_last_lsn() && !has_witness && get_witness_strength(segment) != WitnessStrength::kComplete)
     return false;
-  const auto is_needed = [&](const pb::RecordHeader& header) {
-    const uint64_t index = header.lsn() - root.checkpoint_lsn() - 1;
-    if (index >= records.size()) return false;
-    const RecoveredRecord& record = records[index];
-    return !is_replicated(record) || (record.location.length > 0 && !record.is_rewritten) ||
-           record.location.segment_id == segment.listing.segment().segment_id();
-  };
-  return std::ranges::none_of(segment.summaries, [&](const auto& summary) {
-    return summary && std::ranges::any_of(summary->records(), is_needed);
-  });
+  return list_needed_records(segment, root, records).empty();
+}
+
+std::vector<RecoveredRecord*> plan_segment_rewrite(const SealedSegment& source, std::span<const SealedSegment> segments,
+                                                   const pb::RangeRoot& root, std::span<RecoveredRecord> records) {
+  const std::set<size_t> indexes = list_needed_records(source, root, records);
+  if (std::ranges::all_of(indexes, [&](size_t index) { return records[index].rewrite_sources.empty(); }) ||
+      std::ranges::any_of(indexes, [&](size_t index) { return is_inline(records[index]); })) {
+    return {};
+  }
+  std::vector<RecoveredRecord*> rewrites;
+  for (const size_t index : indexes) {
+    RecoveredRecord& record = *rewrites.emplace_back(&records[index]);
+    if (!record.rewrite_sources.empty()) continue;
+    const auto holder = std::ranges::find(segments, record.location.segment_id, [](const SealedSegment& segment) {
+      return segment.listing.segment().segment_id();
+    });
+    ZS_CHECK(holder != segments.end());
+    for (int replica_index = 0; replica_index < kReplicaCount; ++replica_index) {
+      if (holder->summaries[replica_index])
+        record.rewrite_sources.push_back(holder->listing.segment().replicas(replica_index));
+    }
+  }
+  return rewrites;
 }
 
 }  // namespace zonestore

@@ -49,4 +49,9 @@ Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, st
 // plan_recovery() for `root`, and may be partly rewritten.
 bool is_superseded(const SealedSegment& segment, const pb::RangeRoot& root, std::span<const RecoveredRecord> records);
 
+// If `source`, one of `segments`, holds a record that must be rewritten, returns all the records whose rewrite
+// supersedes it, and sets their rewrite_sources. Otherwise returns none.
+std::vector<RecoveredRecord*> plan_segment_rewrite(const SealedSegment& source, std::span<const SealedSegment> segments,
+                                                   const pb::RangeRoot& root, std::span<RecoveredRecord> records);
+
 }  // namespace zonestore

@@ -106,6 +106,14 @@ void SegmentAllocator::seal_segment(const pb::Segment& segment) {
   }
 }
 
+void SegmentAllocator::discard_segment(const pb::Segment& segment) {
+  for (const pb::Replica& replica : segment.replicas()) {
+    pb::ResetZoneRequest request;
+    *request.add_replicas() = replica;
+    services_.targets.notify_target(replica.target_id(), kResetZone, request);
+  }
+}
+
 void SegmentAllocator::start_attempt(Attempt& attempt, pb::SegmentKind kind, const TargetTriple& triple,
                                      std::optional<uint32_t> deferred_target_id, Condition& progress) {
   pb::Segment& segment = attempt.allocated.segment;

@@ -40,6 +40,9 @@ class SegmentAllocator {
 
   // Seals the replicas in the background. Best effort: targets also seal idle replicas by themselves.
   void seal_segment(const pb::Segment& segment);
+  // Resets the replicas in the background. Best effort: orphan collection finds the rest. Requires: this epoch
+  // allocated the segment, and neither the root nor its checkpoint needs it.
+  void discard_segment(const pb::Segment& segment);
 
   PlacementState& get_placement_state() { return placement_state_; }
 

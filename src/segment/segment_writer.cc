@@ -78,12 +78,12 @@ Task<Result<std::vector<RecordLocation>>> SegmentWriter::write_records(std::vect
   co_return std::move(call.locations);
 }
 
-bool SegmentWriter::is_open(SegmentId segment_id) const {
-  return open_ != nullptr && open_->segment.segment_id() == segment_id;
+uint64_t SegmentWriter::get_free_bytes() const {
+  return open_ == nullptr ? 0 : open_->segment.capacity_bytes() - open_->used_bytes;
 }
 
 void SegmentWriter::retire_segment(SegmentId segment_id) {
-  if (!is_open(segment_id)) return;
+  if (open_ == nullptr || open_->segment.segment_id() != segment_id) return;
   if (open_->pending_append_count == 0) allocator_.seal_segment(open_->segment);
   open_.reset();
 }
@@ -157,11 +157,12 @@ Task<Result<void>> SegmentWriter::append_records(std::shared_ptr<OpenSegment> op
   if (outcome) {
     failed_targets_.clear();
     segment.set_record_limit(std::max(segment.record_limit(), record_limit));
-    on_segment_written_(segment);
   } else {
     ZS_PROBE("segment_writer.append_failed");
+    ++failed_append_count_;
     retire_segment(segment.segment_id());
   }
+  on_segment_written_(segment);
   co_return outcome;
 }
 

@@ -18,7 +18,7 @@ struct RecordData {
 // Writes the checkpoint segments of one range. It must outlive the tasks that it returns.
 class SegmentWriter {
  public:
-  // `on_segment_written` receives a segment, with its current record_limit, before a location in it is returned.
+  // `on_segment_written` receives a segment, with its current record_limit, after each append, even a failed one.
   SegmentWriter(SegmentServices& services, SegmentAllocator& allocator,
                 std::function<void(const pb::Segment&)> on_segment_written);
 
@@ -29,7 +29,10 @@ class SegmentWriter {
 
   // If the segment is open, later records go to another, and it is sealed and unpinned once its appends have ended.
   void retire_segment(SegmentId segment_id);
-  bool is_open(SegmentId segment_id) const;
+  // The unused capacity of the open segment, or 0 if there is none.
+  uint64_t get_free_bytes() const;
+  // Each failed append ends a segment early.
+  uint64_t get_failed_append_count() const { return failed_append_count_; }
   // While it is set, writes leave a silent target sooner, at the risk of wasting zones. That includes writes in flight.
   void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
 
@@ -49,6 +52,7 @@ class SegmentWriter {
   Semaphore allocation_lock_{1};
   std::shared_ptr<OpenSegment> open_;
   bool is_urgent_ = false;
+  uint64_t failed_append_count_ = 0;
   std::vector<uint32_t> failed_targets_;  // Since the last successful append, latest first.
 };
 

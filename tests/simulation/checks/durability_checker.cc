@@ -11,6 +11,28 @@ namespace {
 // Beside the segments in its root, an empty range needs those of its few remaining index blocks.
 constexpr size_t kMaxIndexSegmentsPerRange = 4;
 
+// Advances `bytes` to the next record, if any. Intact ones may follow the blocks that a power loss has destroyed.
+std::optional<RecordView> seek_record(std::string_view& bytes, const ZoneFormat& format) {
+  for (size_t offset = 0; offset < bytes.size();
+       offset = bytes.find(kEnvelopeMagic.data(), offset + 1, kEnvelopeMagic.size())) {
+    const std::optional<RecordView> record = decode_record(bytes.substr(offset), format);
+    if (!record || (offset > 0 && !record->has_intact_payload())) continue;
+    bytes.remove_prefix(offset);
+    return record;
+  }
+  return std::nullopt;
+}
+
+size_t count_empty_zones(const Node& target) {
+  size_t count = 0;
+  for (const SimulatedMedia& media : target.drives) {
+    const ZoneTable& table = media.get_zone_table();
+    for (ZoneId zone_id = 0; zone_id < table.get_geometry().zone_count; ++zone_id)
+      count += table.get_zone_info(zone_id).state == ZoneState::kEmpty ? 1 : 0;
+  }
+  return count;
+}
+
 }  // namespace
 
 DurabilityChecker::DurabilityChecker(SimulatedCluster& cluster, History& history)
@@ -61,7 +83,13 @@ void DurabilityChecker::parse_header(Drive& drive, ZoneId zone_id) {
                                                 .failure_domain = drive.node->failure_domain,
                                                 .target_id = compute_node_id(drive.node->process.get_name())});
   zone.replica = &entry->second;
-  if (is_new) replicas_by_segment_[header->replica().segment_id()].push_back(zone.replica);
+  if (!is_new) return;
+  replicas_by_segment_[header->replica().segment_id()].push_back(zone.replica);
+  if (cluster_.get_simulator().is_tracing(TraceLevel::kEvents)) {
+    cluster_.get_simulator().write_trace(TraceLevel::kEvents, "segment_id={:x} of kind={} leaves {} free_zone_count={}",
+                                         header->replica().segment_id(), pb::SegmentKind_Name(header->replica().kind()),
+                                         drive.node->process.get_name(), count_empty_zones(*drive.node));
+  }
 }
 
 void DurabilityChecker::parse_flushed_writes(Drive& drive) {
@@ -88,7 +116,7 @@ void DurabilityChecker::parse_records(Zone& zone, std::string_view bytes) {
   const bool may_be_continued = bytes.size() % kGuaranteedAppendSize == 0;
   std::string joined = std::exchange(zone.partial_record, {});
   if (!decode_envelope(bytes, replica.format.envelope_key)) bytes = joined.append(bytes);
-  while (const std::optional<RecordView> record = decode_record(bytes, replica.format)) {
+  while (const std::optional<RecordView> record = seek_record(bytes, replica.format)) {
     if (record->envelope.has_flag(RecordEnvelope::kFooterPart)) break;
     const ChunkDigest chunk{record->envelope.fields.payload_crc32c, record->envelope.fields.payload_length};
     if (replica.chunks.insert(chunk).second) replicas_by_chunk_[chunk].push_back(&replica);
