@@ -4,19 +4,30 @@
 // Operations with unknown outcomes stay pending forever, which would make the set exponential. Two reductions prevent
 // that: a configuration is dropped if an equal one has consumed a subset of its unknown operations, and interchangeable
 // unknown operations are consumed in invocation order. Because any one linearization suffices, a history is first
-// checked with a few configurations, and with all of them only before a violation is reported.
+// checked with a few configurations. It keeps more only for the events that lead up to a failure, and all of them
+// before a violation is reported.
 #include "simulation/checks/linearizability.h"
 
 #include <algorithm>
 #include <array>
 #include <boost/dynamic_bitset.hpp>
 #include <map>
+#include <ranges>
 #include <set>
+#include <span>
 
 namespace zonestore::simulation {
 namespace {
 
 constexpr size_t kReportedOperationCount = 30;
+// After each failure at one event: how many events up to it keep how many configurations. The last retry is exhaustive.
+constexpr auto kRetryLimits = std::to_array<std::pair<ptrdiff_t, size_t>>({{32, 32},
+                                                                           {64, 256},
+                                                                           {PTRDIFF_MAX, 32},
+                                                                           {64, 2048},
+                                                                           {PTRDIFF_MAX, 256},
+                                                                           {PTRDIFF_MAX, 2048},
+                                                                           {PTRDIFF_MAX, SIZE_MAX}});
 
 struct Configuration {
   ObjectModel model;
@@ -42,10 +53,8 @@ class ConfigurationSet {
 
 class Checker {
  public:
-  Checker(size_t unknown_count, std::optional<Duration> min_expiry_age, size_t max_configuration_count)
-      : max_configuration_count_(max_configuration_count),
-        min_expiry_age_(min_expiry_age),
-        configurations_{{.consumed = boost::dynamic_bitset<>(unknown_count)}} {}
+  Checker(size_t unknown_count, std::optional<Duration> min_expiry_age)
+      : min_expiry_age_(min_expiry_age), configurations_{{.consumed = boost::dynamic_bitset<>(unknown_count)}} {}
 
   void invoke_operation(const Operation& operation) {
     if (operation.outcome != Outcome::kUnknown) {
@@ -62,13 +71,13 @@ class Checker {
   }
 
   // Returns false, and keeps the configurations, if none of them can be extended to linearize `operation`.
-  bool complete_operation(const Operation& operation) {
+  bool complete_operation(const Operation& operation, size_t max_configuration_count) {
     ConfigurationSet survivors;
     std::vector<Configuration> next_configurations;
     visited_ = {};
     queue_.clear();
     for (const Configuration& configuration : configurations_) enqueue_configuration(configuration);
-    for (; !queue_.empty() && next_configurations.size() < max_configuration_count_; queue_.pop_front()) {
+    for (; !queue_.empty() && next_configurations.size() < max_configuration_count; queue_.pop_front()) {
       Configuration& configuration = queue_.front();
       if (configuration.linearized.erase(&operation) > 0) {
         if (survivors.insert_configuration(configuration)) next_configurations.push_back(std::move(configuration));
@@ -135,7 +144,6 @@ class Checker {
     }
   }
 
-  size_t max_configuration_count_;
   std::optional<Duration> min_expiry_age_;
   std::vector<Configuration> configurations_;
   std::vector<const Operation*> pending_operations_;
@@ -158,41 +166,53 @@ std::string describe_violation(const KeyHistory& history, const Operation& faile
   return text;
 }
 
-std::optional<std::string> scan_events(const KeyHistory& history,
-                                       const std::multimap<uint64_t, const Operation*>& events, Checker checker) {
-  for (const auto& [index, operation] : events) {
-    if (index == operation->invocation_index) {
-      checker.invoke_operation(*operation);
-    } else if (!checker.complete_operation(*operation)) {
-      return describe_violation(history, *operation, checker);
+struct Event {
+  uint64_t index = 0;  // In the total order of invocations and completions.
+  const Operation* operation = nullptr;
+  size_t max_configuration_count = 4;
+  size_t failure_count = 0;
+};
+
+// Returns the first event that `checker` cannot explain, or the end.
+std::span<Event>::iterator scan_events(std::span<Event> events, Checker& checker) {
+  for (auto event = events.begin(); event != events.end(); ++event) {
+    if (event->index == event->operation->invocation_index) {
+      checker.invoke_operation(*event->operation);
+    } else if (!checker.complete_operation(*event->operation, event->max_configuration_count)) {
+      return event;
     }
   }
-  return std::nullopt;
+  return events.end();
 }
 
 }  // namespace
 
 std::optional<std::string> find_linearizability_violation(const KeyHistory& history,
                                                           std::optional<Duration> min_expiry_age) {
-  std::multimap<uint64_t, const Operation*> events;
+  std::vector<Event> events;
   size_t unknown_count = 0;
   for (const Operation& operation : history) {
     const bool is_unknown = operation.outcome == Outcome::kUnknown;
     if (operation.outcome == Outcome::kNoEffect || (is_unknown && operation.request.kind == RequestKind::kRead))
       continue;
-    events.emplace(operation.invocation_index, &operation);
+    events.push_back({operation.invocation_index, &operation});
     if (is_unknown) {
       ++unknown_count;
     } else {
-      events.emplace(operation.completion_index, &operation);
+      events.push_back({operation.completion_index, &operation});
     }
   }
-  std::optional<std::string> violation;
-  for (const size_t max_configuration_count : std::to_array<size_t>({4, 32, 256, 2048, SIZE_MAX})) {
-    violation = scan_events(history, events, Checker(unknown_count, min_expiry_age, max_configuration_count));
-    if (!violation) break;
+  std::ranges::sort(events, {}, &Event::index);
+  while (true) {
+    Checker checker(unknown_count, min_expiry_age);
+    const std::span<Event> all_events(events);
+    const auto failed = scan_events(all_events, checker);
+    if (failed == all_events.end()) return std::nullopt;
+    if (failed->failure_count == kRetryLimits.size()) return describe_violation(history, *failed->operation, checker);
+    const auto [event_count, configuration_count] = kRetryLimits.at(failed->failure_count++);
+    for (Event& event : std::span(all_events.begin(), failed + 1) | std::views::reverse | std::views::take(event_count))
+      event.max_configuration_count = std::max(event.max_configuration_count, configuration_count);
   }
-  return violation;
 }
 
 }  // namespace zonestore::simulation
