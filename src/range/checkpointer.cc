@@ -197,8 +197,7 @@ Task<Result<void>> Checkpointer::write_and_install_checkpoint(bool is_final) {
   part.set_root_sequence(root_store_.get_root().sequence());
   ZS_CO_ASSIGN(pb::ManifestReference reference, co_await store_.write_manifest(std::move(manifest), part));
   ZS_PROBE("checkpoint.manifest_written");
-  if (!is_final && store_.get_failed_append_count() != failed_append_count &&
-      pool_.has_zone_shortage(kSurvivorReserveZoneCount + 1)) {
+  if (!is_final && store_.get_failed_append_count() != failed_append_count && pool_.has_zone_shortage()) {
     co_return make_error(ErrorCode::kNoSpace, "a failed append has spread the checkpoint over the last free zones");
   }
   *reference.mutable_interval() = root_store_.get_root().interval();

@@ -57,11 +57,12 @@ void remove_log_segments(pb::RangeRoot& root, std::span<const SegmentId> segment
 }
 
 LogSegmentPool::LogSegmentPool(SegmentServices& services, SegmentAllocator& allocator, RootStore& root_store,
-                               RangeState& state)
+                               RangeState& state, std::function<void()> request_checkpoint)
     : services_(services),
       allocator_(allocator),
       root_store_(root_store),
       state_(state),
+      request_checkpoint_(std::move(request_checkpoint)),
       minimum_count_(kLowestMinimumCount),
       rate_start_time_(services.runtime.get_time()) {}
 
@@ -269,7 +270,14 @@ size_t LogSegmentPool::count_regular_segments() const {
                                [&](const auto& segment) { return !segment->is_spare && is_healthy(*segment); });
 }
 
-std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records, AgeClass age_class) {
+bool LogSegmentPool::has_reclaimable_segment(uint64_t committed_lsn) const {
+  return std::ranges::any_of(list_removable_segments(committed_lsn), [&](SegmentId segment_id) {
+    return state_.get_index().get_segment_usage(segment_id).record_count == 0;
+  });
+}
+
+std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records, AgeClass age_class,
+                                                                uint64_t committed_lsn) {
   const auto can_use = [&](const WritableSegment& segment) {
     if (segment.is_slow) return false;
     if (!has_records || segment.occupies_zones()) return true;
@@ -302,7 +310,15 @@ std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records
     selected = std::ranges::find_if(writable_, [&](const auto& segment) { return can_use(*segment); });
     if (!has_healthy_segment()) pool_shrank_.notify_all();
   }
-  return selected == writable_.end() ? nullptr : *selected;
+  if (selected == writable_.end()) return nullptr;
+  // Each fault ends a segment early. Near the last zones, the log therefore returns its zones before it takes more.
+  if (has_records && !(*selected)->occupies_zones() && get_min_free_zone_count(**selected) < kMinFreeZoneCount &&
+      has_reclaimable_segment(committed_lsn)) {
+    ZS_PROBE("log.waits_for_checkpoint");
+    request_checkpoint_();
+    return nullptr;
+  }
+  return *selected;
 }
 
 void LogSegmentPool::mark_slow(WritableSegment& segment) {
@@ -322,7 +338,7 @@ void LogSegmentPool::retire_segment(SegmentId segment_id) {
   if (entry == writable_.end()) return;
   WritableSegment& segment = **entry;
   segment.is_retired = true;
-  if (segment.is_slow && segment.occupies_zones() && !segment.has_durable_records) failed_ids_.insert(segment_id);
+  if (segment.is_slow && segment.occupies_zones() && !segment.has_durable_records()) failed_ids_.insert(segment_id);
   retired_highest_lsns_[segment_id] = segment.highest_lsn;
   if (segment.used_bytes * 2 > segment.segment.capacity_bytes()) ++filled_count_;
   if (segment.pending_round_count == 0) seal_retired_segment(segment);
@@ -345,7 +361,11 @@ void LogSegmentPool::retire_affected_standbys(const pb::Replica& replica, ErrorC
 
 void LogSegmentPool::seal_retired_segment(const WritableSegment& segment) {
   allocator_.seal_segment(segment.segment);
-  if (segment.has_durable_records) return;
+  // The records of its failed rounds commit elsewhere, for which they may need its zones.
+  const auto entry = retired_highest_lsns_.find(segment.segment.segment_id());
+  if (entry != retired_highest_lsns_.end() && segment.has_durable_records() && !segment.has_durable_payload)
+    entry->second = segment.highest_durable_lsn;
+  if (segment.has_durable_records()) return;
   ZS_PROBE("log.unused_segment_retired");
   unused_ids_.push_back(segment.segment.segment_id());
   pool_shrank_.notify_all();
@@ -363,6 +383,7 @@ void LogSegmentPool::release_unused_segment(SegmentId segment_id) {
 void LogSegmentPool::remove_unlisted_segment(SegmentId segment_id) {
   retired_highest_lsns_.erase(segment_id);
   failed_ids_.erase(segment_id);
+  pool_shrank_.notify_all();
 }
 
 void LogSegmentPool::end_round(WritableSegment& segment) {

@@ -24,16 +24,18 @@ struct WritableSegment {
   uint64_t topology_version = 0;  // Of the cluster view before it was allocated.
   uint64_t used_bytes = 0;
   uint32_t next_record_number = 0;
-  uint64_t highest_lsn = 0;  // Among the records sent to it.
+  uint64_t highest_lsn = 0;          // Among the records sent to it.
+  uint64_t highest_durable_lsn = 0;  // Among the records of its successful rounds.
   size_t pending_round_count = 0;
   TimePoint last_progress_time;
   bool is_slow = false;  // It passed the hedge delay, and is not used until its rounds have ended.
   bool is_full = false;  // It serves read barriers only.
   bool is_retired = false;
   AgeClass age_class = AgeClass::kAny;
-  bool is_spare = false;             // It exists to survive two failures, and is used only if no other standby can be.
-  bool has_durable_records = false;  // A round with records has succeeded.
+  bool is_spare = false;  // It exists to survive two failures, and is used only if no other standby can be.
+  bool has_durable_payload = false;
 
+  bool has_durable_records() const { return highest_durable_lsn > 0; }
   // A replica takes its zone with its first record.
   bool occupies_zones() const { return next_record_number > 0; }
 };
@@ -47,7 +49,8 @@ void remove_log_segments(pb::RangeRoot& root, std::span<const SegmentId> segment
 // Keeps standby segments listed in the root ahead of the log's need.
 class LogSegmentPool {
  public:
-  LogSegmentPool(SegmentServices& services, SegmentAllocator& allocator, RootStore& root_store, RangeState& state);
+  LogSegmentPool(SegmentServices& services, SegmentAllocator& allocator, RootStore& root_store, RangeState& state,
+                 std::function<void()> request_checkpoint);
 
   // Allocates the standbys that are missing. They are usable only after a root lists them and add_listed_segments().
   Task<std::vector<AllocatedSegment>> allocate_standbys();
@@ -58,7 +61,7 @@ class LogSegmentPool {
   Task<> maintain_standbys(std::function<void()> on_segments_added);
 
   // Returns the segment for the next round, or null.
-  std::shared_ptr<WritableSegment> select_segment(bool has_records, AgeClass age_class);
+  std::shared_ptr<WritableSegment> select_segment(bool has_records, AgeClass age_class, uint64_t committed_lsn);
   void mark_slow(WritableSegment& segment);
   // Retires the segment. The last one stays until there are new standbys, so that reads do not depend on etcd.
   void mark_full(WritableSegment& segment);
@@ -89,6 +92,7 @@ class LogSegmentPool {
   Task<> allocate_spares(std::vector<AllocatedSegment>& allocated);
   uint32_t get_min_free_zone_count(const WritableSegment& segment) const;
   bool has_space(const WritableSegment& segment) const;
+  bool has_reclaimable_segment(uint64_t committed_lsn) const;
 
   bool is_healthy(const WritableSegment& segment) const;
   void seal_retired_segment(const WritableSegment& segment);
@@ -103,6 +107,7 @@ class LogSegmentPool {
   SegmentAllocator& allocator_;
   RootStore& root_store_;
   RangeState& state_;
+  std::function<void()> request_checkpoint_;
 
   std::vector<std::shared_ptr<WritableSegment>> writable_;  // Oldest first.
   std::map<SegmentId, uint64_t> retired_highest_lsns_;

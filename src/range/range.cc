@@ -41,7 +41,7 @@ struct Range::Components {
   CheckpointStore checkpoint_store{services, allocator, [this]() -> RangeState& { return state; }};
   RangeState state{runtime, checkpoint_store, assigned_root.interval(), config.index};
   KeyLocks locks{};
-  LogSegmentPool pool{services, allocator, root_store, state};
+  LogSegmentPool pool{services, allocator, root_store, state, [this] { checkpointer.request_checkpoint(); }};
   RangeLog log{services, config, root_store, pool, state};
   Checkpointer checkpointer{runtime, config, root_store, checkpoint_store, state, pool, log};
   Recovery recovery{services, config, allocator, root_store, state, pool, checkpointer};

@@ -162,7 +162,8 @@ bool RangeLog::is_round_due(bool has_records) const {
 bool RangeLog::start_round(TaskScope& scope) {
   const bool has_records = has_unsent_records();
   const AgeClass age_class = has_records ? find_entry(next_send_lsn_)->age_class : AgeClass::kAny;
-  Round round{.segment = pool_.select_segment(has_records, age_class), .start_time = services_.runtime.get_time()};
+  Round round{.segment = pool_.select_segment(has_records, age_class, committed_lsn_),
+              .start_time = services_.runtime.get_time()};
   if (!round.segment) {
     ZS_PROBE("log.no_segment");
     if (confirmed_round_id_ < required_round_id_ && !std::exchange(is_confirming_through_root_, true)) {
@@ -234,7 +235,7 @@ Task<> RangeLog::await_replica(std::list<Round>::iterator round, int replica_ind
     round->has_failed = true;
     pool_.mark_slow(segment);
     pool_.retire_segment(segment.segment.segment_id());
-    if (!segment.has_durable_records) {
+    if (!segment.has_durable_records()) {
       pool_.retire_affected_standbys(segment.segment.replicas(replica_index), reply.error().code);
     }
     resend_records(segment);
@@ -250,7 +251,7 @@ Task<> RangeLog::await_replica(std::list<Round>::iterator round, int replica_ind
 
 void RangeLog::complete_round(const Round& round) {
   if (!round.lsns.empty()) {
-    round.segment->has_durable_records = true;
+    round.segment->highest_durable_lsn = std::max(round.segment->highest_durable_lsn, round.lsns.back());
     // One long pause must not raise the hedge delay for the next one.
     const Duration latency = std::min(services_.runtime.get_time() - round.start_time, get_hedge_delay());
     latency_deviation_ += (std::chrono::abs(latency - mean_latency_) - latency_deviation_) / 16;
@@ -262,6 +263,7 @@ void RangeLog::complete_round(const Round& round) {
     Entry* entry = find_entry(lsn);
     if (entry != nullptr && !entry->durable_location) {
       entry->durable_location = {round.segment->segment.segment_id(), record_number, entry->header.payload_length()};
+      round.segment->has_durable_payload |= !entry->payload.empty();
     }
     ++record_number;
   }

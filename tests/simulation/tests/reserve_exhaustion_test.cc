@@ -7,16 +7,27 @@
 namespace zonestore::simulation {
 namespace {
 
-// Each failed append ends a checkpoint segment that holds a few live blocks, and every segment needs all three targets.
-TEST(ReserveExhaustionTest, FullClusterDeletesAfterManyFailedAppends) {
-  TestHarness harness(
-      get_scenario_seed(),
-      {.target_count = 3, .failure_domain_count = 3, .geometry{.zone_count = 80, .zone_capacity_bytes = 256 << 10}},
-      get_scenario_trace_level());
-  auto& client = harness.client;
-  Runtime& runtime = harness.cluster.get_client_process();
-  std::vector<ObjectName> names;
-  const auto fill_cluster = [&]() -> Task<> {
+// Each failed append ends a log or checkpoint segment early, and every segment needs all three targets. The parameter
+// is the seed.
+class ReserveExhaustionTest : public testing::TestWithParam<uint64_t>, public TestHarness {
+ protected:
+  ReserveExhaustionTest()
+      : TestHarness(get_scenario_seed(GetParam()),
+                    {.target_count = 3,
+                     .failure_domain_count = 3,
+                     .geometry{.zone_count = 80, .zone_capacity_bytes = 256 << 10}},
+                    get_scenario_trace_level()) {
+    run_task(create_bucket(kMainBucket));
+    run_task(fill_cluster());
+  }
+
+  void TearDown() override {
+    durability.trace_segments();
+    EXPECT_EQ(simulator.get_violation().value_or(""), "");
+    EXPECT_TRUE(names.empty());
+  }
+
+  Task<> fill_cluster() {
     for (bool is_full = false; !is_full;) {
       names.push_back({kMainBucket, std::to_string(runtime.generate_random())});
       const Response response = co_await client.execute_request(
@@ -24,31 +35,48 @@ TEST(ReserveExhaustionTest, FullClusterDeletesAfterManyFailedAppends) {
       is_full = response.has_error(ErrorCode::kNoSpace);
     }
     std::ranges::sort(names, {}, &ObjectName::key);
-  };
-  const auto delete_last_object = [&] { return client.execute_request(names.back(), {.kind = RequestKind::kDelete}); };
-  const auto delete_during_failures = [&]() -> Task<> {
-    DriveFaults& faults = harness.cluster.draw_node(Role::kTarget).drives.front().get_faults();
+  }
+
+  Task<Response> delete_last_object() { return client.execute_request(names.back(), {.kind = RequestKind::kDelete}); }
+
+  Task<> delete_during_failures() {
+    DriveFaults& faults = cluster.draw_node(Role::kTarget).drives.front().get_faults();
     faults.append_failure_probability = 0.3;
     for (const TimePoint deadline = runtime.get_time() + 60s; runtime.get_time() < deadline;) {
       if ((co_await delete_last_object()).outcome == Outcome::kSucceeded) names.pop_back();
       co_await runtime.sleep_for(500ms);
     }
     faults.append_failure_probability = 0;
-  };
-  const auto delete_all_objects = [&]() -> Task<> {
-    for (; !names.empty(); names.pop_back()) {
-      co_await harness.retry_until_definite("delete an object", 10s, delete_last_object);
-    }
-  };
+  }
 
-  harness.run_task(harness.create_bucket(kMainBucket));
-  harness.run_task(fill_cluster());
-  harness.run_task(delete_during_failures());
-  harness.run_task(delete_all_objects());
-  harness.durability.trace_segments();
-  EXPECT_EQ(harness.simulator.get_violation().value_or(""), "");
-  EXPECT_TRUE(names.empty());
+  Task<> delete_all_objects() {
+    for (; !names.empty(); names.pop_back()) {
+      co_await retry_until_definite("delete an object", 10s, [&] { return delete_last_object(); });
+    }
+  }
+
+  Runtime& runtime = cluster.get_client_process();
+  std::vector<ObjectName> names;
+};
+
+TEST_P(ReserveExhaustionTest, FullClusterDeletesAfterManyFailedAppends) {
+  run_task(delete_during_failures());
+  run_task(delete_all_objects());
 }
+
+TEST_P(ReserveExhaustionTest, FailedAppendsLeaveAMarginForAnOfflineZone) {
+  run_task(delete_during_failures());
+  SimulatedMedia& drive = cluster.draw_node(Role::kTarget).drives.front();
+  for (ZoneId zone_id = 0; zone_id < drive.get_zone_table().get_geometry().zone_count; ++zone_id) {
+    if (drive.get_zone_table().get_zone_info(zone_id).state != ZoneState::kEmpty) continue;
+    drive.force_zone_state(zone_id, ZoneState::kOffline);
+    break;
+  }
+  run_task(delete_all_objects());
+}
+
+// All but the first have failed.
+INSTANTIATE_TEST_SUITE_P(Seeds, ReserveExhaustionTest, testing::Values(7, 1, 2, 5, 9, 11, 14, 16, 19, 22, 32));
 
 }  // namespace
 }  // namespace zonestore::simulation

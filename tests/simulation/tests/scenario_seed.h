@@ -10,8 +10,8 @@
 namespace zonestore::simulation {
 
 // Fixed by default. `--gtest_shuffle --gtest_random_seed=N --gtest_repeat=COUNT` runs consecutive seeds from N.
-inline uint64_t get_scenario_seed() {
-  return GTEST_FLAG_GET(random_seed) == 0 ? 7 : testing::UnitTest::GetInstance()->random_seed();
+inline uint64_t get_scenario_seed(uint64_t default_seed = 7) {
+  return GTEST_FLAG_GET(random_seed) == 0 ? default_seed : testing::UnitTest::GetInstance()->random_seed();
 }
 
 inline TraceLevel get_scenario_trace_level() {

@@ -84,6 +84,22 @@ TEST(RecoveryPlanTest, SegmentIsSupersededOnlyOnceEachOfItsRecordsIsRewritten) {
   EXPECT_FALSE(is_superseded(segments[1], /*root=*/{}, records));
 }
 
+TEST(RecoveryPlanTest, RewriteOfAWholeSegmentSupersedesIt) {
+  const Reply complete = make_reply({{3}});
+  const std::vector segments{make_segment(7, {make_reply({{1}, {2, 1}}), kSilent, kSilent}),
+                             make_segment(8, {complete, complete, complete})};
+  ASSERT_THAT(plan_locations(segments), ElementsAre(7, kRewritten, 8));
+  std::vector<RecoveredRecord> records = plan_recovery({}, segments).value();
+  EXPECT_THAT(plan_segment_rewrite(segments[1], segments, /*root=*/{}, records), ElementsAre());
+
+  for (RecoveredRecord* record : plan_segment_rewrite(segments[0], segments, /*root=*/{}, records)) {
+    EXPECT_EQ(record->rewrite_sources.size(), 1);
+    *record = {.location{.segment_id = 9}, .is_rewritten = true};
+  }
+  EXPECT_TRUE(is_superseded(segments[0], /*root=*/{}, records));
+  EXPECT_EQ(records[2].location.segment_id, 8);
+}
+
 TEST(RecoveryPlanTest, OnlyARewriteSupersedesACopyOfAChunk) {
   const Reply reply = make_reply({{1}});
   std::vector segments{make_segment(7, {reply, kSilent, kSilent}), make_segment(8, {reply, reply, reply})};
