@@ -114,7 +114,8 @@ std::vector<std::pair<uint64_t, SegmentId>> CheckpointStore::list_closed_segment
   for (const auto& [segment_id, segment] : get_state_().get_segments()) {
     if (segment.kind() != pb::SEGMENT_KIND_CHECKPOINT || allocator_.is_pinned(segment_id)) continue;
     const SegmentUsage usage = get_state_().get_index().get_segment_usage(segment_id);
-    segments.emplace_back(usage.payload_bytes + (usage.record_count * segment.block_size()), segment_id);
+    const uint64_t mean_bytes = usage.payload_bytes / std::max<uint64_t>(usage.record_count, 1);
+    segments.emplace_back(usage.record_count * get_record_footprint(0, mean_bytes, segment.block_size()), segment_id);
   }
   std::ranges::sort(segments);
   return segments;

@@ -111,9 +111,10 @@ Task<Result<void>> Checkpointer::write_checkpoint(bool is_final) {
   if (!root_store_.get_root().has_owner()) co_return make_error(ErrorCode::kNotOwner, "the range is closed");
   std::set<SegmentId> installed_ids = index_segment_ids_;
   const Result<void> result = co_await write_and_install_checkpoint(is_final);
+  if (result) co_return {};
+  index_segment_ids_ = std::move(installed_ids);
   // The root of a later owner may contain this checkpoint.
-  if (!result && pool_.has_zone_shortage() && co_await log_.confirm_ownership()) {
-    index_segment_ids_ = std::move(installed_ids);
+  if (pool_.has_zone_shortage() && co_await log_.confirm_ownership()) {
     const Semaphore::Permit rewrite_permit = co_await rewrite_lock_.acquire();
     discard_uninstalled_segments();
   }
@@ -172,6 +173,7 @@ Task<Result<IndexCheckpoint>> Checkpointer::write_index(bool is_final) {
     discarded_ids_.clear();
     ZS_CO_ASSIGN(checkpoint, co_await index.write_checkpoint());
   }
+  // No manifest may name a block in a discarded segment.
   for (const SegmentId segment_id : checkpoint.segment_ids) ZS_CO_TRY(state_.find_segment(segment_id));
   co_return checkpoint;
 }
