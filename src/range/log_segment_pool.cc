@@ -67,8 +67,11 @@ LogSegmentPool::LogSegmentPool(SegmentServices& services, SegmentAllocator& allo
       rate_start_time_(services.runtime.get_time()) {}
 
 Task<std::vector<AllocatedSegment>> LogSegmentPool::allocate_standbys() {
+  const bool lacks_zones = !can_place_segment(kLogReserveZoneCount + 1) && can_place_segment(0);
+  if (!lacks_zones) zone_shortage_start_time_.reset();
+  if (lacks_zones && !zone_shortage_start_time_) zone_shortage_start_time_ = services_.runtime.get_time();
   // Segments that cannot get zones still serve read barriers, for which a few suffice.
-  if (writable_.size() >= kLowestMinimumCount && !can_place_segment(kLogReserveZoneCount + 1)) {
+  if (writable_.size() >= kLowestMinimumCount && !can_place_segment(get_reserve_zone_count() + 1)) {
     shortage_reason_ = "fewer than three responsive failure domains have free zones";
     services_.targets.refresh_space(200ms);
     co_return {};
@@ -225,7 +228,7 @@ uint32_t LogSegmentPool::get_min_free_zone_count(const WritableSegment& segment)
 bool LogSegmentPool::has_space(const WritableSegment& segment) const {
   if (segment.occupies_zones()) return true;
   const uint32_t count = get_min_free_zone_count(segment);
-  return count >= kMinFreeZoneCount || (count > kLogReserveZoneCount && !can_place_segment(kMinFreeZoneCount));
+  return count >= kMinFreeZoneCount || (count > get_reserve_zone_count() && !can_place_segment(kMinFreeZoneCount));
 }
 
 bool LogSegmentPool::has_zone_shortage(uint32_t min_free_zone_count) const {
@@ -391,6 +394,16 @@ void LogSegmentPool::end_round(WritableSegment& segment) {
   if (--segment.pending_round_count > 0) return;
   segment.is_slow = false;
   if (segment.is_retired) seal_retired_segment(segment);
+}
+
+uint32_t LogSegmentPool::get_reserve_zone_count() const {
+  constexpr Duration kCheckpointPriorityTime = 3s;
+  const auto& start_time = zone_shortage_start_time_;
+  if (!start_time || services_.runtime.get_time() - *start_time < kCheckpointPriorityTime) return kLogReserveZoneCount;
+  // Only a checkpoint can free the retired segments, and a failed append would leave it no zone.
+  if (get_retired_count() > 0) return kLogReserveZoneCount;
+  ZS_PROBE("log.last_zone_allowed");
+  return 0;
 }
 
 bool LogSegmentPool::is_listed(SegmentId segment_id) const {

@@ -78,6 +78,9 @@ class LogSegmentPool {
   // The smallest that a writable target has reported.
   uint64_t get_zone_capacity_bytes() const { return zone_capacity_bytes_; }
   bool has_healthy_segment() const;
+  // The zones that the log leaves on each target. It is 0 once checkpoints have had time to use them and have freed
+  // nothing, because then only a delete can.
+  uint32_t get_reserve_zone_count() const;
   // Whether fewer than a quarter of the cluster's zones are free. It may be a second old.
   bool is_space_scarce() const { return is_space_scarce_; }
   bool is_listed(SegmentId segment_id) const;
@@ -121,6 +124,7 @@ class LogSegmentPool {
   size_t filled_count_ = 0;  // Since rate_start_time_.
   TimePoint rate_start_time_;
   TimePoint next_coverage_time_;
+  std::optional<TimePoint> zone_shortage_start_time_;
   uint64_t allocation_topology_version_ = 0;
   std::string shortage_reason_;
   Condition pool_shrank_;

@@ -182,6 +182,7 @@ bool RangeLog::start_round(TaskScope& scope) {
     round.request_count = pacer_.start_round(round.start_time);
     if (segment.pending_round_count++ == 0) segment.last_progress_time = round.start_time;
     const auto position = rounds_.insert(rounds_.end(), std::move(round));
+    request.set_may_take_last_zone(pool_.get_reserve_zone_count() == 0);
     request.set_root_sequence(root_store_.get_root().sequence());
     for (int index = 0; index < kReplicaCount; ++index) {
       *request.mutable_replica() = segment.segment.replicas(index);

@@ -21,7 +21,7 @@ struct StoredReplica {
   bool is_sealed = false;
   bool is_removed = false;
   bool is_copy_complete = false;    // CopyReplica has succeeded.
-  bool may_take_last_zone = false;  // For recovery's rewrite.
+  bool may_take_last_zone = false;  // For recovery's rewrite, and as the log's last resort.
   TimePoint last_append_time;
   uint32_t in_flight_append_count = 0;
   Condition append_ended;

@@ -103,9 +103,15 @@ Result<ReplicaDirectory::Entry> ReplicaDirectory::allocate_replica(const pb::Rep
     ZS_PROBE("target.late_allocation_rejected");
     return make_error(ErrorCode::kFenced, "replica_id={:016x} was sealed or reset", replica_id);
   }
+  if (get_write_kind(header) == WriteKind::kCheckpoint) checkpoint_request_time_ = context_.runtime.get_time();
   ZS_ASSIGN(DriveStore* const drive, choose_drive(get_write_kind(header), draining_drive_ids));
   drive->add_replica(header);
   return Entry{drive, drive->find_replica(replica_id)};
+}
+
+bool ReplicaDirectory::has_recent_checkpoint_request() const {
+  constexpr Duration kMaxCheckpointRetryInterval = 2s;
+  return context_.runtime.get_time() < checkpoint_request_time_ + kMaxCheckpointRetryInterval;
 }
 
 Result<DriveStore*> ReplicaDirectory::choose_drive(WriteKind kind, std::span<const uint64_t> draining_drive_ids) const {

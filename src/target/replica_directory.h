@@ -41,10 +41,14 @@ class ReplicaDirectory {
   // Makes a delayed AllocateZone of `replica_id` fail.
   void forbid_replica_id(uint64_t replica_id);
 
+  // If so, some range may still be trying to write the checkpoint that frees its zones.
+  bool has_recent_checkpoint_request() const;
+
  private:
   Result<DriveStore*> choose_drive(WriteKind kind, std::span<const uint64_t> draining_drive_ids) const;
 
   TargetContext& context_;
+  TimePoint checkpoint_request_time_ = TimePoint::min();
   std::vector<std::unique_ptr<DriveStore>> drives_;
   // The newer and the older half. They need not be durable: after a restart the boot id fences every old name.
   std::array<absl::btree_set<uint64_t>, 2> forbidden_replica_ids_;

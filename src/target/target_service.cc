@@ -93,6 +93,7 @@ Task<Result<pb::AllocateZoneResponse>> TargetService::allocate_zones(pb::Allocat
 Task<Result<WithPayload<pb::AppendRecordsResponse>>> TargetService::append_records(pb::AppendRecordsRequest request,
                                                                                    BufferChain payload) {
   ZS_CO_ASSIGN(const auto entry, directory_.find_writable_replica(request.replica(), request.root_sequence()));
+  entry.replica->may_take_last_zone = request.may_take_last_zone() && !directory_.has_recent_checkpoint_request();
   ZS_CO_ASSIGN(std::vector<ZoneRecord> records, parse_records(request, std::move(payload)));
   ZS_CO_TRY(co_await entry.drive->append_records(entry.replica, records));
   WithPayload<pb::AppendRecordsResponse> reply;

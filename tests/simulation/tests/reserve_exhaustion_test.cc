@@ -34,12 +34,12 @@ class ReserveExhaustionTest : public testing::TestWithParam<uint64_t>, public Te
           names.back(), {.kind = RequestKind::kPut, .body = make_body(client.allocate_id(), 8000)});
       is_full = response.has_error(ErrorCode::kNoSpace);
     }
-    std::ranges::sort(names, {}, &ObjectName::key);
   }
 
   Task<Response> delete_last_object() { return client.execute_request(names.back(), {.kind = RequestKind::kDelete}); }
 
   Task<> delete_during_failures() {
+    std::ranges::sort(names, {}, &ObjectName::key);
     DriveFaults& faults = cluster.draw_node(Role::kTarget).drives.front().get_faults();
     faults.append_failure_probability = 0.3;
     for (const TimePoint deadline = runtime.get_time() + 60s; runtime.get_time() < deadline;) {
@@ -55,6 +55,16 @@ class ReserveExhaustionTest : public testing::TestWithParam<uint64_t>, public Te
     }
   }
 
+  static void disable_empty_zones(Node& target, size_t kept_count, size_t max_count) {
+    SimulatedMedia& drive = target.drives.front();
+    size_t empty_count = 0;
+    for (ZoneId zone_id = 0; zone_id < drive.get_zone_table().get_geometry().zone_count; ++zone_id) {
+      if (drive.get_zone_table().get_zone_info(zone_id).state != ZoneState::kEmpty) continue;
+      if (++empty_count > kept_count && empty_count - kept_count <= max_count)
+        drive.force_zone_state(zone_id, ZoneState::kOffline);
+    }
+  }
+
   Runtime& runtime = cluster.get_client_process();
   std::vector<ObjectName> names;
 };
@@ -66,11 +76,22 @@ TEST_P(ReserveExhaustionTest, FullClusterDeletesAfterManyFailedAppends) {
 
 TEST_P(ReserveExhaustionTest, FailedAppendsLeaveAMarginForAnOfflineZone) {
   run_task(delete_during_failures());
-  SimulatedMedia& drive = cluster.draw_node(Role::kTarget).drives.front();
-  for (ZoneId zone_id = 0; zone_id < drive.get_zone_table().get_geometry().zone_count; ++zone_id) {
-    if (drive.get_zone_table().get_zone_info(zone_id).state != ZoneState::kEmpty) continue;
-    drive.force_zone_state(zone_id, ZoneState::kOffline);
-    break;
+  disable_empty_zones(cluster.draw_node(Role::kTarget), /*kept_count=*/0, /*max_count=*/1);
+  run_task(delete_all_objects());
+}
+
+// The objects are deleted in write order, which soon empties a segment.
+TEST_P(ReserveExhaustionTest, OneFreeZonePerRangeSufficesForFailoversAndThenForDeletes) {
+  Node& target = cluster.draw_node(Role::kTarget);
+  target.process.crash_process();
+  disable_empty_zones(target, /*kept_count=*/cluster.read_roots().size(), /*max_count=*/SIZE_MAX);
+  target.process.start_process();
+  for (int round = 0; round < 5; ++round) {
+    for (Node* gateway : cluster.get_nodes(Role::kGateway)) {
+      gateway->process.crash_process();
+      gateway->process.start_process();
+    }
+    simulator.run_for(2s);
   }
   run_task(delete_all_objects());
 }
