@@ -51,6 +51,7 @@ Task<> Checkpointer::write_due_checkpoints() {
     const TimePoint deadline = runtime_.get_time() + config_.max_tail_age;
     while (!is_requested_ && !has_reached_tail_bound() && runtime_.get_time() < deadline) {
       co_await checkpoint_due_.wait_until(runtime_, std::min(deadline, runtime_.get_time() + 1s));
+      is_requested_ |= find_returnable_log_segment().has_value();
     }
     const bool has_changes = get_tail_record_count() > 0 || pool_.get_retired_count() > 0 || has_merged_runs_;
     if (!std::exchange(is_requested_, false) && !has_changes) continue;
@@ -58,6 +59,11 @@ Task<> Checkpointer::write_due_checkpoints() {
     has_failed_ = !result;
     if (!result) {
       log_debug("checkpoint of range={:016x} failed: {}", root_store_.get_root().range_id(), result.error().message);
+      is_requested_ = true;
+    } else if (const std::optional<SegmentId> segment_id = find_returnable_log_segment()) {
+      // Only a successful checkpoint shows that no target has sealed the checkpoint segment.
+      ZS_PROBE("checkpoint.idle_log_segment_retired");
+      pool_.retire_segment(*segment_id);
       is_requested_ = true;
     }
     // While the log is stalled, a checkpoint cannot remove the segments that hold its uncommitted records.
@@ -142,12 +148,22 @@ uint64_t Checkpointer::get_discarded_bytes() const {
   return byte_count;
 }
 
+uint64_t Checkpointer::get_manifest_bytes() const {
+  uint64_t byte_count = 0;
+  for (const pb::ManifestReference& reference : root_store_.get_root().manifests()) {
+    for (const pb::RecordAddress& address : reference.records()) byte_count += address.length();
+  }
+  return byte_count;
+}
+
+// Ranges take turns with the last zones. The manifest that frees this range's must not need another.
+std::optional<SegmentId> Checkpointer::find_returnable_log_segment() const {
+  return store_.get_free_bytes() > 2 * get_manifest_bytes() ? pool_.find_returnable_segment() : std::nullopt;
+}
+
 // Selects the emptiest checkpoint segments whose blocks fit in the zone that the manifest needs anyway.
 void Checkpointer::request_segment_evacuations() {
-  uint64_t needed_bytes = get_discarded_bytes();
-  for (const pb::ManifestReference& reference : root_store_.get_root().manifests()) {
-    for (const pb::RecordAddress& address : reference.records()) needed_bytes += address.length();
-  }
+  uint64_t needed_bytes = get_discarded_bytes() + get_manifest_bytes();
   const uint64_t free_bytes =
       store_.get_free_bytes() > needed_bytes ? store_.get_free_bytes() : pool_.get_zone_capacity_bytes();
   for (const auto [live_bytes, segment_id] : store_.list_closed_segments()) {
@@ -187,13 +203,16 @@ Task<Result<void>> Checkpointer::write_and_install_checkpoint(bool is_final) {
   has_merged_runs_ = false;
   index_segment_ids_.insert(checkpoint.segment_ids.begin(), checkpoint.segment_ids.end());
 
-  // A segment may leave the root only if this manifest's table has it.
+  // A segment may leave the root only if this manifest's table has it, or if it is then reset.
   const std::vector<SegmentId> removed_ids = pool_.list_removable_segments(lsn);
+  std::vector<SegmentId> reset_ids;
+  std::ranges::copy_if(removed_ids, std::back_inserter(reset_ids),
+                       [&](SegmentId id) { return pool_.is_disposable(id); });
   remove_unreferenced_shared_segments();
   pb::Manifest manifest;
   manifest.set_index_state(std::move(checkpoint.state));
   manifest.mutable_index_segment_ids()->Add(checkpoint.segment_ids.begin(), checkpoint.segment_ids.end());
-  state_.save_tables(manifest);
+  state_.save_tables(manifest, reset_ids);
   pb::ManifestPart part;
   part.set_checkpoint_lsn(lsn);
   part.set_root_sequence(root_store_.get_root().sequence());

@@ -52,6 +52,8 @@ class Checkpointer {
   void request_segment_evacuations();
   void discard_uninstalled_segments();
   uint64_t get_discarded_bytes() const;
+  uint64_t get_manifest_bytes() const;
+  std::optional<SegmentId> find_returnable_log_segment() const;
 
   Runtime& runtime_;
   const RangeConfig& config_;

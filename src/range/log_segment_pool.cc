@@ -153,7 +153,7 @@ Task<> LogSegmentPool::maintain_standbys(std::function<void()> on_segments_added
     });
     if (!listed) co_return;
     shortage_reason_.clear();
-    for (const SegmentId segment_id : unused_ids) release_unused_segment(segment_id);
+    for (const SegmentId segment_id : unused_ids) remove_unlisted_segment(segment_id);
     add_listed_segments(standbys);
     on_segments_added();
   }
@@ -273,14 +273,7 @@ size_t LogSegmentPool::count_regular_segments() const {
                                [&](const auto& segment) { return !segment->is_spare && is_healthy(*segment); });
 }
 
-bool LogSegmentPool::has_reclaimable_segment(uint64_t committed_lsn) const {
-  return std::ranges::any_of(list_removable_segments(committed_lsn), [&](SegmentId segment_id) {
-    return state_.get_index().get_segment_usage(segment_id).record_count == 0;
-  });
-}
-
-std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records, AgeClass age_class,
-                                                                uint64_t committed_lsn) {
+std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records, AgeClass age_class) {
   const auto can_use = [&](const WritableSegment& segment) {
     if (segment.is_slow) return false;
     if (!has_records || segment.occupies_zones()) return true;
@@ -313,15 +306,18 @@ std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records
     selected = std::ranges::find_if(writable_, [&](const auto& segment) { return can_use(*segment); });
     if (!has_healthy_segment()) pool_shrank_.notify_all();
   }
-  if (selected == writable_.end()) return nullptr;
-  // Each fault ends a segment early. Near the last zones, the log therefore returns its zones before it takes more.
-  if (has_records && !(*selected)->occupies_zones() && get_min_free_zone_count(**selected) < kMinFreeZoneCount &&
-      has_reclaimable_segment(committed_lsn)) {
-    ZS_PROBE("log.waits_for_checkpoint");
-    request_checkpoint_();
-    return nullptr;
-  }
-  return *selected;
+  return selected == writable_.end() ? nullptr : *selected;
+}
+
+bool LogSegmentPool::needs_reserve_zone(const WritableSegment& segment) const {
+  return !segment.occupies_zones() && get_min_free_zone_count(segment) < kMinFreeZoneCount;
+}
+
+bool LogSegmentPool::reclaim_retired_segments(uint64_t committed_lsn) {
+  const auto is_dead = [&](SegmentId id) { return state_.get_index().get_segment_usage(id).record_count == 0; };
+  if (std::ranges::none_of(list_removable_segments(committed_lsn), is_dead)) return false;
+  request_checkpoint_();
+  return true;
 }
 
 void LogSegmentPool::mark_slow(WritableSegment& segment) {
@@ -364,29 +360,40 @@ void LogSegmentPool::retire_affected_standbys(const pb::Replica& replica, ErrorC
 
 void LogSegmentPool::seal_retired_segment(const WritableSegment& segment) {
   allocator_.seal_segment(segment.segment);
-  // The records of its failed rounds commit elsewhere, for which they may need its zones.
-  const auto entry = retired_highest_lsns_.find(segment.segment.segment_id());
-  if (entry != retired_highest_lsns_.end() && segment.has_durable_records() && !segment.has_durable_payload)
-    entry->second = segment.highest_durable_lsn;
-  if (segment.has_durable_records()) return;
+  const SegmentId segment_id = segment.segment.segment_id();
+  if (segment.has_durable_payload || !retired_highest_lsns_.contains(segment_id)) return;
+  disposable_ids_.insert(segment_id);
+  if (segment.has_durable_records()) {
+    // The records of its failed rounds commit elsewhere, for which they may need its zones.
+    retired_highest_lsns_[segment_id] = segment.highest_durable_lsn;
+    return;
+  }
   ZS_PROBE("log.unused_segment_retired");
-  unused_ids_.push_back(segment.segment.segment_id());
+  unused_ids_.push_back(segment_id);
   pool_shrank_.notify_all();
-}
-
-// GC would do the same, but it does not run while the range is closing, and the log may need these zones to close.
-void LogSegmentPool::release_unused_segment(SegmentId segment_id) {
-  remove_unlisted_segment(segment_id);
-  const Result<const pb::Segment*> segment = state_.find_segment(segment_id);
-  if (!segment) return;
-  allocator_.discard_segment(**segment);
-  state_.remove_segment(segment_id);
 }
 
 void LogSegmentPool::remove_unlisted_segment(SegmentId segment_id) {
   retired_highest_lsns_.erase(segment_id);
   failed_ids_.erase(segment_id);
   pool_shrank_.notify_all();
+  // GC's release would need a log record, and GC does not run while the range is closing.
+  const Result<const pb::Segment*> segment = state_.find_segment(segment_id);
+  if (disposable_ids_.erase(segment_id) == 0 || !segment) return;
+  allocator_.discard_segment(**segment);
+  state_.remove_segment(segment_id);
+}
+
+std::optional<SegmentId> LogSegmentPool::find_returnable_segment() const {
+  constexpr Duration kIdleTimeout = 500ms;
+  if (!zone_shortage_start_time_) return std::nullopt;
+  for (const auto& writable : writable_) {
+    if (writable->occupies_zones() && !writable->has_durable_payload &&
+        services_.runtime.get_time() - writable->last_record_time > kIdleTimeout) {
+      return writable->segment.segment_id();
+    }
+  }
+  return std::nullopt;
 }
 
 void LogSegmentPool::end_round(WritableSegment& segment) {

@@ -28,6 +28,7 @@ struct WritableSegment {
   uint64_t highest_durable_lsn = 0;  // Among the records of its successful rounds.
   size_t pending_round_count = 0;
   TimePoint last_progress_time;
+  TimePoint last_record_time;
   bool is_slow = false;  // It passed the hedge delay, and is not used until its rounds have ended.
   bool is_full = false;  // It serves read barriers only.
   bool is_retired = false;
@@ -61,7 +62,11 @@ class LogSegmentPool {
   Task<> maintain_standbys(std::function<void()> on_segments_added);
 
   // Returns the segment for the next round, or null.
-  std::shared_ptr<WritableSegment> select_segment(bool has_records, AgeClass age_class, uint64_t committed_lsn);
+  std::shared_ptr<WritableSegment> select_segment(bool has_records, AgeClass age_class);
+  // Whether the segment's next record would take one of a target's last zones.
+  bool needs_reserve_zone(const WritableSegment& segment) const;
+  // Requests a checkpoint and returns true if one would free a retired segment.
+  bool reclaim_retired_segments(uint64_t committed_lsn);
   void mark_slow(WritableSegment& segment);
   // Retires the segment. The last one stays until there are new standbys, so that reads do not depend on etcd.
   void mark_full(WritableSegment& segment);
@@ -87,7 +92,12 @@ class LogSegmentPool {
   size_t get_retired_count() const { return retired_highest_lsns_.size(); }
   // Returns the retired segments that hold no record above `checkpoint_lsn`.
   std::vector<SegmentId> list_removable_segments(uint64_t checkpoint_lsn) const;
+  // True for a retired segment of this epoch in which no chunk can commit.
+  bool is_disposable(SegmentId segment_id) const { return disposable_ids_.contains(segment_id); }
+  // Also resets the segment if it is disposable.
   void remove_unlisted_segment(SegmentId segment_id);
+  // Returns an idle segment without chunks whose zones other ranges may be waiting for.
+  std::optional<SegmentId> find_returnable_segment() const;
   // Why the pool may be empty.
   const std::string& get_shortage_reason() const { return shortage_reason_; }
 
@@ -95,11 +105,9 @@ class LogSegmentPool {
   Task<> allocate_spares(std::vector<AllocatedSegment>& allocated);
   uint32_t get_min_free_zone_count(const WritableSegment& segment) const;
   bool has_space(const WritableSegment& segment) const;
-  bool has_reclaimable_segment(uint64_t committed_lsn) const;
 
   bool is_healthy(const WritableSegment& segment) const;
   void seal_retired_segment(const WritableSegment& segment);
-  void release_unused_segment(SegmentId segment_id);
   std::vector<const pb::Segment*> list_healthy_segments() const;
   size_t count_regular_segments() const;
   void update_minimum_count();
@@ -114,6 +122,7 @@ class LogSegmentPool {
 
   std::vector<std::shared_ptr<WritableSegment>> writable_;  // Oldest first.
   std::map<SegmentId, uint64_t> retired_highest_lsns_;
+  std::set<SegmentId> disposable_ids_;
   // Retired segments in which no record can commit. They leave the root without a checkpoint.
   std::vector<SegmentId> unused_ids_;
   std::vector<SegmentId> spare_ids_;  // Among the latest result of allocate_standbys().

@@ -159,12 +159,21 @@ bool RangeLog::is_round_due(bool has_records) const {
   return !has_pending_barrier && timely_count < kMaxTimelyRounds && last_round_id_ < required_round_id_;
 }
 
+// The log takes a target's last zones one at a time, and returns each before it takes the next. Otherwise faults, which
+// end segments early, would use them up, and records that cannot commit would hold the zone that earlier ones need.
+bool RangeLog::must_wait_for_zones(const WritableSegment& segment) {
+  if (!pool_.needs_reserve_zone(segment)) return false;
+  const auto may_commit = [](const Round& round) { return !round.segment->is_slow && !round.lsns.empty(); };
+  if (std::ranges::none_of(rounds_, may_commit) && !pool_.reclaim_retired_segments(committed_lsn_)) return false;
+  ZS_PROBE("log.waits_for_zones");
+  return true;
+}
+
 bool RangeLog::start_round(TaskScope& scope) {
   const bool has_records = has_unsent_records();
   const AgeClass age_class = has_records ? find_entry(next_send_lsn_)->age_class : AgeClass::kAny;
-  Round round{.segment = pool_.select_segment(has_records, age_class, committed_lsn_),
-              .start_time = services_.runtime.get_time()};
-  if (!round.segment) {
+  Round round{.segment = pool_.select_segment(has_records, age_class), .start_time = services_.runtime.get_time()};
+  if (!round.segment || (has_records && must_wait_for_zones(*round.segment))) {
     ZS_PROBE("log.no_segment");
     if (confirmed_round_id_ < required_round_id_ && !std::exchange(is_confirming_through_root_, true)) {
       scope.spawn(confirm_through_root());
@@ -208,6 +217,7 @@ bool RangeLog::add_unsent_records(Round& round, pb::AppendRecordsRequest& reques
     if (segment.used_bytes + footprint > segment.segment.capacity_bytes()) return true;
     segment.used_bytes += footprint;
     segment.highest_lsn = std::max(segment.highest_lsn, lsn);
+    segment.last_record_time = round.start_time;
     entry.sent_segment_id = segment.segment.segment_id();
     entry.header.set_record_number(segment.next_record_number++);
     *request.add_records() = entry.header;

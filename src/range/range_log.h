@@ -93,6 +93,7 @@ class RangeLog {
   AgeClass classify_chunk(const pb::LogRecord& record);
   bool has_unsent_records();
   bool is_round_due(bool has_records) const;
+  bool must_wait_for_zones(const WritableSegment& segment);
   bool start_round(TaskScope& scope);
   bool add_unsent_records(Round& round, pb::AppendRecordsRequest& request, BufferChain& payload);
   Task<> await_replica(std::list<Round>::iterator round, int replica_index,

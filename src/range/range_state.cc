@@ -92,8 +92,10 @@ void RangeState::load_tables(const pb::Manifest& manifest, const pb::KeyInterval
   }
 }
 
-void RangeState::save_tables(pb::Manifest& manifest) const {
-  for (const auto& [segment_id, segment] : segments_) *manifest.add_segments() = segment;
+void RangeState::save_tables(pb::Manifest& manifest, std::span<const SegmentId> omitted_ids) const {
+  for (const auto& [segment_id, segment] : segments_) {
+    if (std::ranges::count(omitted_ids, segment_id) == 0) *manifest.add_segments() = segment;
+  }
   for (const auto& [bucket_id, generation] : closed_generations_) {
     pb::ClosedBucket& bucket = *manifest.add_closed_buckets();
     bucket.set_bucket_id(bucket_id);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <type_traits>
 
 #include "index/object_index.h"
@@ -52,7 +53,7 @@ class RangeState {
   void close_bucket(const pb::ClosedBucket& bucket);
 
   void load_tables(const pb::Manifest& manifest, const pb::KeyInterval& interval);
-  void save_tables(pb::Manifest& manifest) const;
+  void save_tables(pb::Manifest& manifest, std::span<const SegmentId> omitted_ids = {}) const;
 
  private:
   void apply_object_effects(const pb::LogRecord& record, RecordLocation location);

@@ -60,7 +60,8 @@ class ReserveExhaustionTest : public testing::TestWithParam<uint64_t>, public Te
     size_t empty_count = 0;
     for (ZoneId zone_id = 0; zone_id < drive.get_zone_table().get_geometry().zone_count; ++zone_id) {
       if (drive.get_zone_table().get_zone_info(zone_id).state != ZoneState::kEmpty) continue;
-      if (++empty_count > kept_count && empty_count - kept_count <= max_count)
+      ++empty_count;
+      if (empty_count > kept_count && empty_count - kept_count <= max_count)
         drive.force_zone_state(zone_id, ZoneState::kOffline);
     }
   }
@@ -81,11 +82,12 @@ TEST_P(ReserveExhaustionTest, FailedAppendsLeaveAMarginForAnOfflineZone) {
 }
 
 // The objects are deleted in write order, which soon empties a segment.
-TEST_P(ReserveExhaustionTest, OneFreeZonePerRangeSufficesForFailoversAndThenForDeletes) {
+TEST_P(ReserveExhaustionTest, OneFreeZoneSufficesForFailoversAndThenForDeletes) {
   Node& target = cluster.draw_node(Role::kTarget);
   target.process.crash_process();
-  disable_empty_zones(target, /*kept_count=*/cluster.read_roots().size(), /*max_count=*/SIZE_MAX);
+  disable_empty_zones(target, /*kept_count=*/1, /*max_count=*/SIZE_MAX);
   target.process.start_process();
+  simulator.run_for(1s);
   for (int round = 0; round < 5; ++round) {
     for (Node* gateway : cluster.get_nodes(Role::kGateway)) {
       gateway->process.crash_process();
