@@ -160,16 +160,16 @@ Task<Result<void>> ObjectIndex::load_missing_blocks() {
 }
 
 Result<std::optional<pb::ObjectInfo>> ObjectIndex::find_object(std::string_view key) {
-  const std::optional<EntryValue> value = implementation_->find_object_value(key);
-  auto result = implementation_->finish_lookup<std::optional<pb::ObjectInfo>>(std::nullopt);
-  if (value && value->type == ValueType::kObject) lsm::fill_object_info(*value, result->emplace());
-  return result;
+  ZS_ASSIGN(KeyState && state, find_key(key));
+  return std::move(state.object);
 }
 
-Result<std::optional<int64_t>> ObjectIndex::find_deletion_time(std::string_view key) {
+Result<KeyState> ObjectIndex::find_key(std::string_view key) {
   const std::optional<EntryValue> value = implementation_->find_object_value(key);
-  if (value && value->type == ValueType::kDeletion && value->flags != 0) return value->time_ms;
-  return implementation_->finish_lookup<std::optional<int64_t>>(std::nullopt);
+  auto state = implementation_->finish_lookup<KeyState>({});
+  if (value && value->type == ValueType::kObject) lsm::fill_object_info(*value, state->object.emplace());
+  if (value && value->type == ValueType::kDeletion && value->flags != 0) state->deleted_ms = value->time_ms;
+  return state;
 }
 
 Result<std::optional<pb::UploadInfo>> ObjectIndex::find_upload(std::string_view key, StreamId id) {

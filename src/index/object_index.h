@@ -51,6 +51,12 @@ struct StreamLink {
   uint64_t length = 0;
 };
 
+// At most one member is set.
+struct KeyState {
+  std::optional<pb::ObjectInfo> object;
+  std::optional<int64_t> deleted_ms;
+};
+
 struct IndexCheckpoint {
   std::string state;                   // Names the runs. Its size is proportional to their number.
   std::vector<SegmentId> segment_ids;  // The segments that hold their blocks.
@@ -101,7 +107,7 @@ class ObjectIndex {
   // Replaces every field of an existing object but `attributes`. The version is unchanged.
   void update_object(std::string_view key, const pb::ObjectInfo& object);
   void set_attributes(std::string_view key, std::string_view attributes);
-  // With `deleted_ms`, find_deletion_time() reports it for at least 24 hours or until the next put_object().
+  // With `deleted_ms`, find_key() reports it for at least 24 hours or until the next put_object().
   void remove_object(std::string_view key, std::optional<int64_t> deleted_ms);
   // Adds a chunk, or changes the location of the chunk at `offset`. It may precede the put_object() of its version.
   void put_chunk(std::string_view key, StreamId id, uint64_t offset, RecordLocation location);
@@ -118,7 +124,7 @@ class ObjectIndex {
 
   Task<Result<void>> load_missing_blocks();
   Result<std::optional<pb::ObjectInfo>> find_object(std::string_view key);
-  Result<std::optional<int64_t>> find_deletion_time(std::string_view key);
+  Result<KeyState> find_key(std::string_view key);
   Result<std::optional<pb::UploadInfo>> find_upload(std::string_view key, StreamId id);
   Result<std::optional<RecordLocation>> find_chunk(std::string_view key, StreamId id, uint64_t offset);
   // Returns the first `max_count` chunks that overlap [start_offset, end_offset), in order.

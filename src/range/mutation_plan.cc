@@ -30,12 +30,12 @@ class MutationPlanner {
     if (request.has_stage_body()) return plan_stage(request.stage_body());
     if (request.has_create_multipart()) return plan_create_multipart(request.create_multipart());
     if (request.has_abort_upload()) return plan_abort(request.abort_upload());
-    ZS_ASSIGN(current_, index_.find_object(key_));
+    ZS_ASSIGN(KeyState && state, index_.find_key(key_));
+    current_ = std::move(state.object);
     if (current_) {
       has_held_trip_ = current_->is_appended() || current_->replaces_trip();
     } else {
-      ZS_ASSIGN(const std::optional<int64_t> deleted_ms, index_.find_deletion_time(key_));
-      has_held_trip_ = deleted_ms && std::chrono::milliseconds(now_ms_ - *deleted_ms) < 24h;
+      has_held_trip_ = state.deleted_ms && std::chrono::milliseconds(now_ms_ - *state.deleted_ms) < 24h;
     }
     if (uncommitted_version_ != 0) current_.emplace().set_version(uncommitted_version_);
     if (request.has_write()) return plan_write(request.write());

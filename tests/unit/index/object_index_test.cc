@@ -131,7 +131,7 @@ TEST_F(ObjectIndexTest, ReclaimsDeletedChunksAtOnceAndDeletionTimesAfterOneDay) 
   runtime.run_for(24h);
   compact_index();
   EXPECT_LT(index->get_statistics().memory_bytes, 200);
-  EXPECT_EQ(index->find_deletion_time(make_key(0)).value(), deleted_ms);
+  EXPECT_EQ(index->find_key(make_key(0)).value().deleted_ms, deleted_ms);
   runtime.run_for(2h);
   EXPECT_TRUE(compact_index().segment_ids.empty());
   EXPECT_EQ(index->get_statistics().memory_bytes, 0);

@@ -164,7 +164,7 @@ class RandomizedIndexTest : public testing::TestWithParam<uint64_t> {
   Task<> verify_key(ObjectIndex& index, const std::string& key, const KeyModel& expected) {
     EXPECT_EQ(serialize_optional(co_await run_lookup(index, [&] { return index.find_object(key); })),
               serialize_optional(expected.object));
-    EXPECT_EQ(co_await run_lookup(index, [&] { return index.find_deletion_time(key); }), expected.deleted_ms);
+    EXPECT_EQ((co_await run_lookup(index, [&] { return index.find_key(key); })).deleted_ms, expected.deleted_ms);
     for (const auto& [id, stream] : expected.streams) co_await verify_stream(index, key, expected, id);
     if (!expected.dropped_ids.empty()) {
       co_await verify_stream(index, key, expected, expected.dropped_ids.back());
