@@ -2,7 +2,9 @@
 
 #include <isa-l/crc.h>
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <limits>
 
 #if defined(__x86_64__)
@@ -69,10 +71,11 @@ uint64_t update_crc64_by_table(uint64_t crc, std::string_view bytes) {
 
 // The factors that move the two halves of a 16-byte block forward by `DistanceBytes`. A carry-less product of reflected
 // operands has an extra factor x, hence the -1.
-template <uint64_t DistanceBytes>
+template <typename Ring, uint64_t DistanceBytes>
 __m128i get_fold_factors() {
-  constexpr uint64_t kLow = Crc64Polynomials::compute_power(Crc64Polynomials::kOne >> 1, (DistanceBytes * 8) + 64 - 1);
-  constexpr uint64_t kHigh = Crc64Polynomials::compute_power(Crc64Polynomials::kOne >> 1, (DistanceBytes * 8) - 1);
+  constexpr uint64_t kScale = Crc64Polynomials::kOne / Ring::kOne;
+  constexpr uint64_t kLow = kScale * Ring::compute_power(Ring::kOne >> 1, (DistanceBytes * 8) + 64 - 1);
+  constexpr uint64_t kHigh = kScale * Ring::compute_power(Ring::kOne >> 1, (DistanceBytes * 8) - 1);
   return _mm_set_epi64x(static_cast<int64_t>(kHigh), static_cast<int64_t>(kLow));
 }
 
@@ -91,29 +94,49 @@ __attribute__((target("pclmul"))) uint64_t update_crc64_by_pclmul(uint64_t crc, 
   for (__m128i& lane : lanes) lane = take_block();
   lanes[0] ^= _mm_cvtsi64_si128(static_cast<int64_t>(crc));
   while (bytes.size() >= sizeof(lanes)) {
-    for (__m128i& lane : lanes) lane = fold_block(lane, get_fold_factors<sizeof(lanes)>()) ^ take_block();
+    for (__m128i& lane : lanes)
+      lane = fold_block(lane, get_fold_factors<Crc64Polynomials, sizeof(lanes)>()) ^ take_block();
   }
   __m128i remainder = _mm_setzero_si128();
-  for (const __m128i& lane : lanes) remainder = fold_block(remainder, get_fold_factors<sizeof(remainder)>()) ^ lane;
+  for (const __m128i& lane : lanes)
+    remainder = fold_block(remainder, get_fold_factors<Crc64Polynomials, sizeof(remainder)>()) ^ lane;
   crc = update_crc64_by_table(0, {reinterpret_cast<const char*>(&remainder), sizeof(remainder)});
   return update_crc64_by_table(crc, bytes);
 }
 
-__attribute__((target("avx512f,vpclmulqdq"))) uint64_t update_crc64_by_avx512(uint64_t crc, std::string_view bytes) {
-  __m512i lanes[4];
-  if (bytes.size() < 2 * sizeof(lanes)) return update_crc64_by_pclmul(crc, bytes);
+// Its CRC, from a zero register, equals that of the bytes that were folded into it.
+using FoldedBytes = std::array<char, 256>;
+
+bool can_fold_by_avx512(std::string_view bytes) {
+  return bytes.size() >= 2 * sizeof(FoldedBytes) && __builtin_cpu_supports("avx512f") &&
+         __builtin_cpu_supports("vpclmulqdq");
+}
+
+// Folds the register `crc` and the longest prefix of `bytes` that is a multiple of the result's size, which it removes.
+__attribute__((target("avx512f,vpclmulqdq"))) FoldedBytes fold_by_avx512(uint64_t crc, __m128i block_factors,
+                                                                         std::string_view& bytes) {
+  // The hardware prefetcher alone reads stored records at two thirds of this speed (journal/cache-misses.md).
+  constexpr size_t kPrefetchDistance = 8192;
+  __m512i lanes[sizeof(FoldedBytes) / sizeof(__m512i)];
+  for (size_t offset = 0; offset < std::min(bytes.size(), kPrefetchDistance + sizeof(lanes));
+       offset += sizeof(__m512i)) {
+    __builtin_prefetch(&bytes[offset]);
+  }
   bytes.remove_prefix(bytes.copy(reinterpret_cast<char*>(lanes), sizeof(lanes)));
   lanes[0] ^= _mm512_maskz_set1_epi64(1, static_cast<int64_t>(crc));
-  const __m512i factors = _mm512_broadcast_i32x4(get_fold_factors<sizeof(lanes)>());
-  while (bytes.size() >= sizeof(lanes)) {
+  const __m512i factors = _mm512_broadcast_i32x4(block_factors);
+  std::string_view remainder = bytes;
+  while (remainder.size() >= sizeof(lanes)) {
+#pragma unroll
     for (__m512i& lane : lanes) {
+      __builtin_prefetch(&remainder[std::min(kPrefetchDistance, remainder.size() - 1)]);
       lane = _mm512_clmulepi64_epi128(lane, factors, 0x00) ^ _mm512_clmulepi64_epi128(lane, factors, 0x11) ^
-             _mm512_loadu_si512(bytes.data());
-      bytes.remove_prefix(sizeof(lane));
+             _mm512_loadu_si512(remainder.data());
+      remainder.remove_prefix(sizeof(lane));
     }
   }
-  crc = update_crc64_by_pclmul(0, {reinterpret_cast<const char*>(lanes), sizeof(lanes)});
-  return update_crc64_by_pclmul(crc, bytes);
+  bytes = remainder;
+  return std::bit_cast<FoldedBytes>(lanes);
 }
 
 // NOLINTEND(portability-simd-intrinsics)
@@ -121,8 +144,9 @@ __attribute__((target("avx512f,vpclmulqdq"))) uint64_t update_crc64_by_avx512(ui
 
 uint64_t update_crc64(uint64_t crc, std::string_view bytes) {
 #if defined(__x86_64__)
-  if (__builtin_cpu_supports("avx512f") && __builtin_cpu_supports("vpclmulqdq")) {
-    return update_crc64_by_avx512(crc, bytes);
+  if (can_fold_by_avx512(bytes)) {
+    const FoldedBytes folded = fold_by_avx512(crc, get_fold_factors<Crc64Polynomials, sizeof(FoldedBytes)>(), bytes);
+    crc = update_crc64_by_pclmul(0, {folded.data(), folded.size()});
   }
   if (__builtin_cpu_supports("pclmul")) return update_crc64_by_pclmul(crc, bytes);
 #endif
@@ -133,6 +157,12 @@ uint64_t update_crc64(uint64_t crc, std::string_view bytes) {
 
 uint32_t compute_crc32c(std::string_view bytes, uint32_t previous) {
   uint32_t crc = ~previous;
+#if defined(__x86_64__)
+  if (can_fold_by_avx512(bytes)) {
+    FoldedBytes folded = fold_by_avx512(crc, get_fold_factors<Crc32cPolynomials, sizeof(FoldedBytes)>(), bytes);
+    crc = crc32_iscsi(reinterpret_cast<uint8_t*>(folded.data()), sizeof(folded), 0);
+  }
+#endif
   while (!bytes.empty()) {
     const std::string_view part = bytes.substr(0, size_t{1} << 30);  // ISA-L takes the length as an int.
     crc = crc32_iscsi(reinterpret_cast<uint8_t*>(const_cast<char*>(part.data())), static_cast<int>(part.size()), crc);

@@ -15,13 +15,15 @@ TEST(CrcTest, MatchesCatalogCheckValues) {
   EXPECT_EQ(compute_crc(CrcAlgorithm::kCrc64Nvme, "123456789"), 0xAE8B14860A799888);
 }
 
-TEST(CrcTest, Crc64MatchesBoostAtEveryLengthAndAlignment) {
+TEST(CrcTest, Crc64AndCrc32cMatchBoostAtEveryLengthAndAlignment) {
   const std::string bytes = make_random_bytes(2100);
   for (size_t length = 0; length < 2000; ++length) {
     const std::string_view part = std::string_view(bytes).substr(length % 67, length);
     boost::crc_optimal<64, 0xAD93D23594C93659, ~0ULL, ~0ULL, true, true> reference;
     reference.process_bytes(part.data(), part.size());
     ASSERT_EQ(compute_crc(CrcAlgorithm::kCrc64Nvme, part), reference.checksum()) << "length=" << length;
+    ASSERT_EQ(compute_crc32c(part), (boost::crc<32, 0x1EDC6F41, ~0U, ~0U, true, true>(part.data(), part.size())))
+        << "length=" << length;
   }
 }
 
