@@ -11,4 +11,7 @@ namespace zonestore {
 // when it is first written.
 Result<Buffer> map_huge_pages(size_t size);
 
+// Makes the next `size` bytes that the heap grows by use huge pages. They are never returned to the kernel.
+void reserve_huge_page_heap(size_t size);
+
 }  // namespace zonestore

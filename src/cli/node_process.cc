@@ -8,6 +8,7 @@
 
 #include <csignal>
 
+#include "base/huge_pages.h"
 #include "base/log.h"
 #include "base/metrics.h"
 #include "runtime/task_scope.h"
@@ -16,6 +17,7 @@ namespace zonestore {
 namespace {
 
 constexpr rlim_t kPreallocatedDescriptorCount = 1 << 18;
+constexpr size_t kHugePageHeapBytesPerThread = size_t{64} << 20;
 
 Task<> answer_request(HttpExchange& exchange, const MonitoringCallbacks& callbacks) {
   const std::string_view target = exchange.get_request().target;
@@ -64,6 +66,7 @@ void initialize_process() {
 
 void initialize_node_process(const Settings& settings, std::string_view role, Settings::Node& node) {
   block_signals({SIGHUP, SIGINT, SIGPIPE, SIGTERM});
+  reserve_huge_page_heap((settings.thread_count + 1) * kHugePageHeapBytesPerThread);
   utsname host{};
   uname(&host);
   if (node.name.empty()) node.name = fmt::format("{}-{}", role, host.nodename);
