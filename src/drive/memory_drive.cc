@@ -8,8 +8,33 @@
 #include "base/huge_pages.h"
 #include "drive/emulated_drive.h"
 
+#if defined(__x86_64__)
+#include <emmintrin.h>
+#endif
+
 namespace zonestore {
 namespace {
+
+// Like a device's DMA, it neither reads `destination` nor evicts other data from the caches for it.
+void copy_non_temporally(const BufferChain& data, char* destination) {
+#if defined(__x86_64__)
+  constexpr size_t kCacheLineSize = 64;
+  for (const Buffer& buffer : data) {
+    const std::string_view source = buffer.view();
+    size_t offset = source.copy(destination, -reinterpret_cast<uintptr_t>(destination) % kCacheLineSize);
+    const size_t end_offset = source.size() - ((source.size() - offset) % kCacheLineSize);
+#pragma unroll 4
+    for (; offset < end_offset; offset += sizeof(__m128i)) {
+      _mm_stream_si128(reinterpret_cast<__m128i*>(destination + offset),
+                       _mm_loadu_si128(reinterpret_cast<const __m128i_u*>(&source[offset])));
+    }
+    destination = std::ranges::copy(source.substr(offset), destination + offset).out;
+  }
+  _mm_sfence();
+#else
+  data.copy_to(destination);
+#endif
+}
 
 class MemoryDrive final : public EmulatedDrive {
  public:
@@ -25,7 +50,7 @@ class MemoryDrive final : public EmulatedDrive {
   Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data) override {
     ZS_CO_ASSIGN(const uint64_t offset, table_.reserve_append(zone_id, data.size()));
     if (offset == 0) detach_from_readers(zones_[zone_id]);
-    data.copy_to(zones_[zone_id].mutable_data() + offset);
+    copy_non_temporally(data, zones_[zone_id].mutable_data() + offset);
     co_return offset;
   }
 
