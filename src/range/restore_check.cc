@@ -63,6 +63,8 @@ Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInte
   TargetsByDomain silent_targets;
   Condition domain_answered;
   std::map<std::string, Semaphore> request_slots;  // By failure domain.
+  std::set<std::string>
+      failing_domains;  // Their remaining targets may each take kRequestTimeout, so all are asked at once.
   size_t queued_request_count = services.view.get_targets().size();
   TimePoint last_request_time;
 
@@ -70,7 +72,7 @@ Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInte
     Semaphore::Permit slot = co_await request_slots.at(domain).acquire();
     --queued_request_count;
     last_request_time = services.runtime.get_time();
-    if (services.targets.is_suspected(target_id)) slot.reset();
+    if (services.targets.is_suspected(target_id) || failing_domains.contains(domain)) slot.reset();
     while (true) {
       if (const auto reply =
               co_await services.targets.call_target(target_id, kGetRootSequence, request, kRequestTimeout)) {
@@ -78,7 +80,7 @@ Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInte
         has_running_witness |= reply->message.has_replica_of_this_boot();
         break;
       }
-      slot.reset();
+      if (std::exchange(slot, {})) failing_domains.insert(domain);
       co_await services.runtime.sleep_for(200ms);
     }
     silent_targets[domain].erase(target_id);
