@@ -208,3 +208,13 @@ cell has two runs. A third was disturbed by the host in both series (p99 of 79 t
 | A sleep of 400 µs between them | 7.9, 8.3 | 11.3, 11.8 | 2.29, 2.32 | 855, 864 |
 | Scheduler slices of 500 µs | 7.9, 8.3 | 11.4, 11.9 | 2.16, 2.13 | 823, 823 |
 | Young and old trips in one log segment | 7.0, 7.3 | 9.7, 10.6 | 2.22, 2.13 | 792, 794 |
+
+Only the pacer is kept. A higher typical pressure gains about 2% of WA, and leaves less room before the write throttle.
+
+The last row suggested a gain from putting both log segments on the same triple, so that their rounds share system calls. Three
+clusters ran at the same time on the same 11 cores, in closed loops with `expiry`. In four intervals, one segment cost 755, 734, 758 and
+748 µs per append at a WA of 1.67; two cost 782, 721, 783 and 763 at 1.55; and two in runs of up to eight segments per triple cost 782,
+750, 796 and 774 at 1.54. So the runs were dropped. Two segments stay: they cost 2% of CPU at saturation and save 7% of the drive writes.
+
+The drop of throughput 2 s after a gateway's failure, in the failover plot, is the balancer. In a repetition, the controller's log showed
+a change of five ranges that ended 1.9 s after the kill, where the drop began.
