@@ -128,4 +128,15 @@ std::vector<Node*> TestHarness::locate_first_segment(const ObjectName& name) {
   return targets;
 }
 
+void disable_empty_zones(Node& target, size_t kept_count, size_t max_count) {
+  SimulatedMedia& drive = target.drives.front();
+  size_t empty_count = 0;
+  for (ZoneId zone_id = 0; zone_id < drive.get_zone_table().get_geometry().zone_count; ++zone_id) {
+    if (drive.get_zone_table().get_zone_info(zone_id).state != ZoneState::kEmpty) continue;
+    ++empty_count;
+    if (empty_count > kept_count && empty_count - kept_count <= max_count)
+      drive.force_zone_state(zone_id, ZoneState::kOffline);
+  }
+}
+
 }  // namespace zonestore::simulation

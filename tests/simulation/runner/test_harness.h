@@ -51,4 +51,7 @@ class TestHarness {
   Client client;
 };
 
+// Takes the empty zones of the target's first drive offline: all but `kept_count`, and at most `max_count`.
+void disable_empty_zones(Node& target, size_t kept_count, size_t max_count = SIZE_MAX);
+
 }  // namespace zonestore::simulation

@@ -46,5 +46,23 @@ TEST_F(OriginTest, RangeAdoptsNoReplicasOfAVictimDuringItsEvacuation) {
   EXPECT_THAT(probe_names, testing::Not(testing::Contains("shared_segments.replicas_adopted")));
 }
 
+// GC closes a sparse survivor segment so that repair can write its deferred replica. If it collected that segment
+// first, it would defer the replica again, because the returned target is full.
+TEST_F(OriginTest, RepairGetsADeferredSegmentBeforeGcCollectsItAgain) {
+  put_object("survivor", 1000);
+  put_object("filler", 4 * kChunkSize);
+  Node& holder = *locate_first_segment({kMainBucket, "survivor"}).front();
+  holder.process.crash_process();
+  simulator.run_for(3s);
+  ASSERT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
+  run_until_probe("allocator.replica_deferred", [](Process&) {});
+  simulator.run_for(1s);
+  disable_empty_zones(holder, /*kept_count=*/4);
+  holder.process.start_process();
+  simulator.on_probe = [](Process&, std::string_view name) { EXPECT_NE(name, "allocator.replica_deferred"); };
+  simulator.run_for(3s);
+  run_task(wait_for_redundancy(30s));
+}
+
 }  // namespace
 }  // namespace zonestore::simulation

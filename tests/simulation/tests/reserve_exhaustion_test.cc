@@ -55,17 +55,6 @@ class ReserveExhaustionTest : public testing::TestWithParam<uint64_t>, public Te
     }
   }
 
-  static void disable_empty_zones(Node& target, size_t kept_count, size_t max_count) {
-    SimulatedMedia& drive = target.drives.front();
-    size_t empty_count = 0;
-    for (ZoneId zone_id = 0; zone_id < drive.get_zone_table().get_geometry().zone_count; ++zone_id) {
-      if (drive.get_zone_table().get_zone_info(zone_id).state != ZoneState::kEmpty) continue;
-      ++empty_count;
-      if (empty_count > kept_count && empty_count - kept_count <= max_count)
-        drive.force_zone_state(zone_id, ZoneState::kOffline);
-    }
-  }
-
   Runtime& runtime = cluster.get_client_process();
   std::vector<ObjectName> names;
 };
@@ -85,7 +74,7 @@ TEST_P(ReserveExhaustionTest, FailedAppendsLeaveAMarginForAnOfflineZone) {
 TEST_P(ReserveExhaustionTest, OneFreeZoneSufficesForFailoversAndThenForDeletes) {
   Node& target = cluster.draw_node(Role::kTarget);
   target.process.crash_process();
-  disable_empty_zones(target, /*kept_count=*/1, /*max_count=*/SIZE_MAX);
+  disable_empty_zones(target, /*kept_count=*/1);
   target.process.start_process();
   simulator.run_for(1s);
   for (int round = 0; round < 5; ++round) {
