@@ -57,15 +57,13 @@ def measure_connections(testbed: Testbed) -> list[Figure]:
     """The reference run sends the same rate to the same gateway over few connections, with no slow client."""
     count = testbed.scale_count(VEHICLE_COUNT)
     reference_count = count // 30
+    rate = round(count / APPEND_INTERVAL_S)
+    reference_options = {"vehicles": reference_count, "stalled_readers": 0, "slow_senders": 0, "rate": f"{rate},{rate}"}
     with testbed.run_cluster() as cluster:
-        options = {"endpoints": cluster.endpoints[0], "rate": count / APPEND_INTERVAL_S, "no_audit": True}
-        options["duration"] = 2 * APPEND_INTERVAL_S
-        [reference] = list_phases(
-            testbed.run_load(
-                cluster, "vehicles", vehicles=reference_count, stalled_readers=0, slow_senders=0, **options
-            )
-        )
-        idle, loaded = testbed.run_load(cluster, "vehicles", vehicles=count, **options)["phases"]
+        options = {"endpoints": cluster.endpoints[0], "duration": 2 * APPEND_INTERVAL_S, "no_audit": True}
+        # A new cluster splits its ranges in the first phase, which raises that phase's p99.
+        _, reference = list_phases(testbed.run_load(cluster, "vehicles", **reference_options, **options))
+        idle, loaded = testbed.run_load(cluster, "vehicles", vehicles=count, rate=rate, **options)["phases"]
     reference_kib, idle_kib, loaded_kib = (
         phase["server"]["resident_bytes"]["gateway"] / 1024 for phase in (reference, idle, loaded)
     )
