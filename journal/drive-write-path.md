@@ -190,6 +190,82 @@ The benchmark shape on the otherwise idle machine, at 3d368d6, gave 53% for appe
   Other jobs disturbed the second run, and a mix with 400 KiB gave 97% in the first, so this does not prove that short writes matter.
   Deferring the table write of a Finish would remove one of the five, and was not tried.
 
+## The disk is saturated by this request pattern
+
+The next figures are from 4 gateways of 3 threads and 12 targets with 4 drives of 256 MiB, on 10 cores. The host's other cores were
+busy, and fio's best job varied from 2,900 to 5,100 MB/s. Variants therefore alternated within one run, every 0.2 to 0.6 s.
+Block tracepoints were not available, so a temporary build logged each request in `AsyncFile`.
+
+| Request, with appends alone | Per second | Mean size | In flight |
+| --- | --- | --- | --- |
+| Data write | 4,640 | 670 KiB | 40 |
+| Zone table; erased page; footer and other short writes | 1,940; 790; 950 | 4; 4; 11 KiB | 33 |
+| Read, by GC and the scrubber | 4,580 | 93 KiB | 11 |
+
+In `fleet`, two thirds of the requests are reads of one record, because a trip's chunks are not adjacent. The disk was always
+100% utilized, with 47 to 89 requests queued and 400 to 1,300 flushes per second.
+
+### Replay without ZoneStore
+
+A small io_uring program sent the logged requests to the same files, at a fixed depth and with no dependencies between them.
+Bytes written, in two series, relative to the first row:
+
+| Requests | Series 1 | Series 2 |
+| --- | --- | --- |
+| fio's best job: 1 MiB, sequential, one file of 2 GiB, depth 128 | 100% | 100% |
+| 1 MiB at random offsets of the 48 files | 89% | 78% |
+| The data writes alone | 81% | |
+| With the short writes | 72% | |
+| With the reads: all requests of appends alone | 63% | 57% |
+| The same at depth 256 instead of 84 | 59% | |
+| The same without any flush | 77% | 66% |
+| All requests of `fleet` | 50% | 41% |
+| The same without any flush | 56% | |
+
+The cluster reached 55 to 62% and 35 to 47%, apart from one run of appends at 86%, whose fio job ran much later. So the limit is
+the disk's cost for these requests, and neither the ordered log nor the queue depth. A read of 68 KiB costs as much as 1.8 times
+its size in fio's writes, which alone limits `fleet` to 59%.
+
+The row now also runs fio with these sizes, depths and file count. In one run, appends wrote 108% of that job and `fleet` 74%.
+
+### Attempts
+
+In the cluster, one build switched between prototypes by the clock, in two runs of 12 and 29 cycles. The standard errors are
+about 5% and 2.5%.
+
+| Prototype | Bandwidth | Decision |
+| --- | --- | --- |
+| A reset does not erase the first page | +7%; -2% | Not adopted: a damaged table entry could restore an old replica |
+| Also no table write for a Finish | +5%; -3%. Replay: +12%, and +2% without the scrubber | Not adopted |
+| No table write or erasure at all, as a bound | +12%; +3% | Loses data |
+| No flush, as a bound | +15%; +14% | Loses data |
+| 12 rounds in flight per range instead of 4 | -5% | Not adopted: the rounds only become shorter |
+| 2 rounds of 2 MiB | -2% | Not adopted |
+| Replay: one `fdatasync` at a time per file, shared by its writes | -14% | Not adopted |
+| Replay: no scrubber | +3% | It stays |
+| Replay: `O_NOATIME` | +4% for both workloads, which is within the noise | Adopted: one line |
+
+- **Short writes were a wrong guess.** Removing a third of the writes gained 3% in the longer run. Zones of 256 MiB have few of them anyway.
+- **Inode writes.** Two thirds of the kernel's flush workers were waiting for one: ext4 without a journal stores the modification
+  time in each `fdatasync`, and the 48 inodes shared 5 blocks. With a block per inode the p99 of a write fell from 3.1 to 2.2 times
+  its mean, but the bandwidth showed no gain. In the replay, flushing through an unmodified file gained nothing over `RWF_DSYNC`.
+- **The first write matters later.** Files first written in pieces of 68 KiB were 20% slower to overwrite than those written in
+  pieces of 660 KiB or more, probably in the hypervisor's cache. Zeroing whole zones first was no better than 660 KiB, and was not built.
+
+### Latency
+
+Appends alone, one cluster per backend, in ms. The p99 of the row is that of a saturated closed loop.
+
+| Appends/s | File drives: median | p99 | Memory drives: median | p99 |
+| --- | --- | --- | --- | --- |
+| 200, three phases | 2.05 to 2.27 | 3.2 to 3.5 | 1.34 to 1.63 | 2.1 to 2.5 |
+| 4,000 | 2.4 | 12 | 1.05 | 29 |
+| 8,000 | 9.1 | 56 | 2.0 | 8.5 |
+| 512 in flight: 9,700 and 25,600 | 49 | 124 | 18 | 52 |
+
+One synchronous write of 64 KiB took 0.19 to 0.25 ms. At low load file drives add about 0.65 ms, which is three such writes:
+the three replicas share the disk.
+
 ## The CPU of a target with memory drives
 
 A replica write costs 31 to 38 µs, which makes targets a third of an append: `recv` 33%, the CRC 10%, the copy into the drive

@@ -96,3 +96,31 @@ One stream's trip read was not slower with the limit: 2.3 and 2.4 GB/s against 1
 Later runs of 10 s on a quieter host gave a p99 of 1.36 ms for 500 vehicles, 1.47 for 15,000, 1.34 with slow senders and
 2.05 with stalled readers, which all start in the first second. All three together gave 3.9 and 5.0 ms against 1.1, so
 the target of 1.2 times is still missed, and the parts do not explain the whole.
+
+### Page faults and `connect()`
+
+These runs had 9 server cores and 4 client cores, while the host's other cores were saturated. The longest wait of each
+250 ms showed that nearly all of the effect lay in the first second, when the slow clients start.
+
+| Side | Cause | Change | Its own effect |
+| --- | --- | --- | --- |
+| Gateway | A stalled reader held 1 MiB of read-ahead. The first access to a huge page takes 8.6 ms if the hypervisor has to supply it, and otherwise 0.08 ms | One batch of 128 KiB is read ahead until the client has accepted 512 KiB | 100 readers add 26 MiB, not 102. p99 of 4 s runs: 16.9, 4.2 and 7.6 ms before; 4.4, 5.4 and 13.2 after |
+| Both | The same faults, whenever the pool of receive buffers grows | 16 MiB per thread are made resident at startup | In the servers, on top of the first: 4.4, 4.4 and 5.1 ms. Not measured alone in the generator |
+| Generator | Linux tries all 14,116 even source ports before an odd one. Beyond that count, `connect()` took 0.7 to 1.4 ms instead of 0.02. This is why the parts did not add up | `IP_LOCAL_PORT_RANGE` | The slow clients add 12 µs of generator CPU per append, not 57 (one run) |
+
+The first change adds about three round trips to a read of over 8 MiB; that cost was not measured. Shorter reads still
+start with large batches, so a stalled one can hold 4 MiB until a quarter of the thread's budget is in use.
+
+The p99 in ms of 15,000 vehicles with slow clients / that of 500 vehicles, in runs of 10 s:
+
+| Reference phase | Before | After |
+| --- | --- | --- |
+| The cluster's first; versions alternated | 4.5 / 7.0; 7.8 / 2.5; 7.0 / 2.3 | 2.1 / 2.4; 2.6 / 3.2; 4.2 / 4.7 |
+| Its second | 6.3 / 2.3 | 2.8 / 2.5; 2.8 / 2.7; 2.5 / 1.7 |
+
+The first phase contains the initial range splits, which flatters the ratio, so the row now uses the second. The ratios are
+then 1.09, 1.02 and 1.51. In the last run the median and the CPU per append were also a fifth higher, and the first second was no
+worse than the others, which suggests that the host slowed down.
+
+The p99.9 still rises from 5 to over 20 ms in runs where the controller rebalances the ranges for the new keys: each change
+takes 15 to 40 ms.
