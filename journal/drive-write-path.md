@@ -222,7 +222,7 @@ Bytes written, in two series, relative to the first row:
 | All requests of `fleet` | 50% | 41% |
 | The same without any flush | 56% | |
 
-The cluster reached 55 to 62% and 35 to 47%, apart from one run of appends at 86%, whose fio job ran much later. So the limit is
+The cluster reached 55 to 62% and 35 to 47%, apart from one run of appends at 86%, whose fio job followed a run of `fleet`. So the limit is
 the disk's cost for these requests, and neither the ordered log nor the queue depth. A read of 68 KiB costs as much as 1.8 times
 its size in fio's writes, which alone limits `fleet` to 59%.
 
@@ -248,7 +248,8 @@ about 5% and 2.5%.
 - **Short writes were a wrong guess.** Removing a third of the writes gained 3% in the longer run. Zones of 256 MiB have few of them anyway.
 - **Inode writes.** Two thirds of the kernel's flush workers were waiting for one: ext4 without a journal stores the modification
   time in each `fdatasync`, and the 48 inodes shared 5 blocks. With a block per inode the p99 of a write fell from 3.1 to 2.2 times
-  its mean, but the bandwidth showed no gain. In the replay, flushing through an unmodified file gained nothing over `RWF_DSYNC`.
+  its mean, and one run gave 71% and 43%, which is within the spread above.
+  In the replay, flushing through an unmodified file gained nothing over `RWF_DSYNC`.
 - **The first write matters later.** Files first written in pieces of 68 KiB were 20% slower to overwrite than those written in
   pieces of 660 KiB or more, probably in the hypervisor's cache. Zeroing whole zones first was no better than 660 KiB, and was not built.
 
