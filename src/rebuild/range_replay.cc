@@ -83,10 +83,9 @@ class RangeReplay {
       for (const pb::Segment& segment : manifest.segments()) table_entries_.try_emplace(segment.segment_id(), segment);
       for (const SegmentId segment_id : manifest.index_segment_ids()) {
         const auto found = inventory_.segments.find(segment_id);
-        if (found == inventory_.segments.end())
-          co_return make_error(ErrorCode::kNotFound, "no target has the index blocks in segment_id={:016x}",
-                               segment_id);
-        may_lack_blocks |= is_partly_reset(prefer_table_entry(found->second.make_segment()));
+        // After a split, a missing segment may have held only the blocks of a sibling.
+        may_lack_blocks |=
+            found == inventory_.segments.end() || is_partly_reset(prefer_table_entry(found->second.make_segment()));
       }
       for (pb::Segment& segment : *reference.mutable_segments()) segment = prefer_table_entry(segment);
       state_.load_tables(manifest, reference.interval());
