@@ -30,6 +30,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [independent-check.md](independent-check.md) | An audit of the promises on separate machines |
 | | [deferred-replicas.md](deferred-replicas.md) | GC without a down or slow target, and fair admission |
 | | [stalls-under-faults.md](stalls-under-faults.md) | GC and write admission during faults, even filling, few large zones, and hedges |
+| | [wait-tails-and-false-failovers.md](wait-tails-and-false-failovers.md) | Rare long waits with two failed targets, saturated links, and staggered heartbeats |
 | | [production-shape.md](production-shape.md) | What failed with 48 gateways and 320 targets, and on 1,000 machines |
 | Tools | [load-generator.md](load-generator.md) | Verified load and history checking |
 | | [operations.md](operations.md) | Build time, the status page, etcd restarts and operator errors |

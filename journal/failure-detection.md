@@ -77,8 +77,8 @@ The changes were measured only together. [docs/scale.md](../docs/scale.md) has t
   from heartbeats and so ignored the reports. It now takes them from etcd: 3.9 s in the simulator.
 - The first simulator test passed with failovers of 5 ms. It found the owner by a name prefix, so it killed `gateway1` for
   `gateway123`. An assertion on the failover count exposed that.
-- Killed gateways were found within 500 ms by their missing heartbeats. In a large cluster that now takes a peer's report,
-  so `ScaleTest` sends one.
+- Killed gateways were found within 500 ms by their missing heartbeats. In a large cluster that then took a peer's report,
+  so `ScaleTest` sent one, until [staggered heartbeats](wait-tails-and-false-failovers.md) restored its check.
 
 ## 30 minutes at saturation
 

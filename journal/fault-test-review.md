@@ -75,6 +75,7 @@ author confirmed that the test was wrong, and asked for a final GET from the own
 | The gateways got a chunk cache (7a02652), and `tests/fault` did not change | The read-back after the loss of two more targets came partly from memory: about 4 MB of 50 in one run. The simulator was not affected, because it restarts the gateways first | The drive and process fault tests disable the cache, and the local audit restarts the gateways |
 | The test of abandoned uploads uses keys in write order, to be shorter (b9e1db1), and then smaller zones (8eb2c9b) | Each change alone passes. With the original keys and the smaller zones, the last 20 MB of free zones are gone within 5 s of DeleteBucket, and the ranges are still stalled 240 s later | 05fefc1 restores the keys, after fixes to the product |
 | Other faults stop before the failovers without writes, which three in ten rebuilds have instead of four (c007b97) | The phase was 11 minutes old. With both reverted, 1 of 800 `--rebuilds` seeds failed, for an unrelated bug that 5393efb fixed | Kept. It avoids a limit that docs/rebuild.md states |
+| `ScaleTest` sent a peer's report before its 500 ms check of a killed gateway (e40a74f) | This review missed it. Without the report, the check failed | The original check is restored, after [a fix to the product](wait-tails-and-false-failovers.md) |
 
 ### Stricter
 
