@@ -12,7 +12,6 @@ struct Candidate {
   pb::ManifestPart header;
   std::map<uint32_t, std::pair<const FoundSegment*, RecordLocation>> parts;  // By part index.
   RecordLocation last_location;
-  bool is_requested = false;
 
   bool is_complete() const { return parts.size() == header.part_count(); }
 
@@ -40,12 +39,12 @@ void add_parts(CandidateMap& candidates, const FoundSegment& segment, const pb::
     pb::ManifestPart part;
     if (record.metadata().empty() || !part.ParseFromString(record.metadata())) continue;
     const RecordLocation location{segment.get_header().segment_id(), record.record_number(), record.payload_length()};
+    if (part.part_index() == 0 && !accept(location, part.checkpoint_lsn())) continue;
     Candidate& candidate = candidates[part.manifest_id()];
     candidate.header = part;
     // A part is repeated in a later segment if its first write failed, so the first copy seen is the replicated one.
     candidate.parts.try_emplace(part.part_index(), &segment, location);
     candidate.last_location = std::max(candidate.last_location, location);
-    candidate.is_requested |= part.part_index() == 0 && accept(location, part.checkpoint_lsn());
   }
 }
 
@@ -61,7 +60,7 @@ Task<Result<std::optional<FoundManifest>>> find_manifest(SegmentServices& servic
     for (const auto& [replica_id, summary] : summaries) add_parts(candidates, *segments.back(), summary, accept);
     const Candidate* latest = nullptr;
     for (const auto& [manifest_id, candidate] : candidates) {
-      if (!candidate.is_requested || !candidate.is_complete()) continue;
+      if (!candidate.is_complete()) continue;
       if (latest == nullptr || candidate.last_location > latest->last_location) latest = &candidate;
     }
     if (latest != nullptr) co_return latest->make_manifest();

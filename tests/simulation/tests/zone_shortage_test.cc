@@ -1,0 +1,48 @@
+#include "base/probe.h"
+#include "simulation/tests/rebuild_fixture.h"
+
+namespace zonestore::simulation {
+namespace {
+
+// Every segment needs `full_target`, whose free zones are so few that a failed append voids a checkpoint.
+class ZoneShortageTest : public RebuildTest {
+ protected:
+  ZoneShortageTest() : RebuildTest({.target_count = 3, .failure_domain_count = 3}) {
+    append_chunks(2);
+    full_target.process.crash_process();
+    disable_empty_zones(full_target, /*kept_count=*/5);
+    full_target.process.start_process();
+    simulator.run_for(2s);
+    append_chunks(1);
+  }
+
+  Node& full_target = *cluster.get_nodes(Role::kTarget).front();
+};
+
+// The first segment holds the index blocks and a copy of the manifest, and two more hold a copy each. Only the first
+// is reset.
+TEST_F(ZoneShortageTest, RebuildRejectsEveryCopyOfADiscardedManifest) {
+  DriveFaults& faults = full_target.drives.front().get_faults();
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  run_until_probe("checkpoint.run_written", [&](Process&) { faults.append_failure_probability = 1; });
+  run_until_probe("segment_writer.append_failed", [](Process&) {});
+  run_until_probe("segment_writer.append_failed", [&](Process&) { faults.append_failure_probability = 0; });
+  run_until_probe("checkpoint.segment_discarded", [](Process&) {});
+  std::map<std::string, int> reset_counts;
+  simulator.on_probe = [&](Process& process, std::string_view name) {
+    if (name == "target.zone_reset" && ++reset_counts[process.get_name()] == 2) process.crash_process();
+  };
+  simulator.run_for(100ms);
+  simulator.on_probe = nullptr;
+  for (Node& node : cluster.get_nodes()) node.process.start_process();
+
+  lose_coordinator();
+  const auto& rejection_count = get_probe_counts().at("rebuild.manifest_rejected");
+  const uint64_t previous_rejection_count = rejection_count;
+  expect_rebuild();
+  EXPECT_GE(rejection_count - previous_rejection_count, 2);
+  expect_complete_trip();
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
