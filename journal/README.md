@@ -22,6 +22,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [overload.md](overload.md) | Load shedding, TLS reconnects and stalled readers |
 | | [read-path.md](read-path.md) | The chunk cache, zero-copy replies and vectorized MD5 |
 | | [build-flags.md](build-flags.md) | Profile-guided and link-time optimization |
+| | [cache-misses.md](cache-misses.md) | What reads, small batches and cache misses cost; huge pages and prefetching |
 | | [s3-front-end.md](s3-front-end.md) | Slow clients, credentials, conformance, form uploads and pipelined PUTs |
 | Testing | [simulation.md](simulation.md) | The simulator, and the bugs that it found |
 | | [planted-bugs.md](planted-bugs.md) | Whether the simulator detects known bugs |

@@ -151,4 +151,4 @@ On the benchmark shape with 256 requests in flight, cc7d890 against e95416f, alt
 In the last profile of appends, copies out of sockets and their checks take 15%, wake-ups 10 to 15%, copies into drives
 5% and CRCs 4%. The rest is spread over the TCP stack and our code, where the largest class (the index) has under 2%.
 Our unverified explanation is cache and TLB misses: the payloads evict everything else, and the machine had no hardware
-counters to confirm it. Unlike the roofline, three quarters of the appends also cross a further connection.
+counters to confirm it ([later measurements](cache-misses.md)). Unlike the roofline, three quarters of the appends also cross a further connection.
