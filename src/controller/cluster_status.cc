@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "cluster/placeable_space.h"
 #include "controller/cluster_summary.h"
 #include "controller/target_map.h"
 
@@ -18,15 +19,6 @@ constexpr double kWarningFill = 0.9;
 constexpr double kBytesPerMebibyte = 1 << 20;
 
 enum class Health : uint8_t { kOk, kDegraded, kUnavailable };
-
-// Each replica of a segment is in another failure domain, so the largest domains may be unable to fill.
-uint64_t compute_usable_capacity(const ClusterSummary& summary) {
-  std::vector<uint64_t> capacities(kRequiredFailureDomainCount);
-  for (const auto& [domain, capacity_bytes] : summary.domain_capacity_bytes) capacities.push_back(capacity_bytes);
-  std::ranges::sort(capacities, std::greater());
-  const uint64_t total = summary.capacity_bytes;
-  return std::min({total, (total - capacities[0]) * 3 / 2, (total - capacities[0] - capacities[1]) * 3});
-}
 
 class StatusBuilder {
  public:
@@ -95,21 +87,28 @@ class StatusBuilder {
 
   void check_capacity() {
     if (summary_.has_unknown_target) return;
-    const auto usable_bytes = static_cast<double>(compute_usable_capacity(summary_));
-    const auto live_bytes = static_cast<double>(summary_.live_bytes);
     if (summary_.domain_capacity_bytes.size() < kRequiredFailureDomainCount) {
       add_problem(Health::kUnavailable, "too_few_failure_domains",
                   fmt::format("writes need {} failure domains with a writable drive, and {} are up",
                               kRequiredFailureDomainCount, summary_.domain_capacity_bytes.size()),
                   "Start, undrain or add targets in other failure domains.");
-    } else if (live_bytes > kWarningFill * usable_bytes) {
-      add_problem(
-          Health::kDegraded, "capacity_missing",
-          fmt::format("live data fills {:.1f}% of the usable capacity", 100 * live_bytes / usable_bytes),
-          fmt::format("Delete objects, or add {:.0f} MiB of drives to the smallest failure domains to return "
-                      "to {:.0f}%.",
-                      (live_bytes / kRecommendedFill - usable_bytes) / kBytesPerMebibyte, 100 * kRecommendedFill));
+      return;
     }
+    const double usable_bytes = kReplicaCount * compute_placeable_space(summary_.domain_capacity_bytes);
+    // The copies on a target within its grace period are likely to return.
+    const auto required_bytes =
+        static_cast<double>(summary_.live_bytes + (summary_.has_down_target ? 0 : summary_.missing_bytes));
+    const double fill = required_bytes / usable_bytes;
+    const bool refuses_writes = make_cluster_space(state_, summary_).gc().is_out_of_space();
+    if (fill <= kWarningFill && !refuses_writes) return;
+    // A small cluster is full below kWarningFill.
+    const double growth_factor = std::max(fill, kWarningFill) / kRecommendedFill;
+    add_problem(Health::kDegraded, "capacity_missing",
+                fmt::format("three copies of the live data need {:.1f}% of the usable capacity{}", 100 * fill,
+                            refuses_writes ? ", and writes get 507" : ""),
+                fmt::format("Delete objects, or add {:.0f} MiB of drives to the smallest failure domains to return "
+                            "to {:.0f}%.",
+                            (growth_factor - 1) * usable_bytes / kBytesPerMebibyte, 100 * fill / growth_factor));
   }
 
   void check_redundancy() {

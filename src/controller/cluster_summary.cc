@@ -67,6 +67,7 @@ pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSumm
   space.set_live_bytes(summary.live_bytes);
   space.set_active_zone_limit(summary.active_zone_limit);
   space.set_missing_bytes(summary.missing_bytes);
+  space.set_under_replicated_segments(summary.under_replicated_segments);
   space.set_range_count(state.ranges.size());
   space.set_gateway_thread_count(std::ranges::count_if(
       state.members, [](const auto& entry) { return entry.second.role == pb::NODE_ROLE_GATEWAY; }));

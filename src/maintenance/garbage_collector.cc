@@ -63,8 +63,7 @@ void GarbageCollector::record_closed_segment(SegmentId segment_id, const Segment
   layouts_[segment_id] = layout;
   // A segment that closes early for repair is sparse. Collecting it first would defer its replica again.
   const pb::Segment* segment = context_.find_segment(segment_id);
-  if (layout.full_bytes || segment == nullptr || segment->origins().empty()) return;
-  if (context_.space.accepts_copies(segment->origins(0).source().target_id()))
+  if (!layout.full_bytes && segment != nullptr && can_write_deferred_replica(context_, *segment))
     retry_times_[segment_id] = context_.runtime.get_time() + kRetryDelay + (2 * context_.config.scan_interval);
 }
 

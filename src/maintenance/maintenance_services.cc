@@ -31,6 +31,7 @@ void MaintenanceServices::fill_report(pb::NodeReport& report) const {
         std::min(report.topology_version(), range->repairer_.get_statistics().topology_version));
     add_gc_summary(*report.mutable_gc(), range->collector_.get_summary());
   }
+  if (throttle_.has_reported_no_space()) report.mutable_gc()->set_is_out_of_space(true);
 }
 
 void MaintenanceServices::apply_directives(const pb::Directives& directives) {

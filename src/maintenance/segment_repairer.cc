@@ -31,9 +31,10 @@ Duration get_transfer_time(const pb::Segment& segment, double bytes_per_second) 
 Task<> SegmentRepairer::run() {
   Runtime& runtime = context_.runtime;
   TaskScope workers;
-  workers.spawn(process_queue(/*is_urgent=*/false));
-  for (uint64_t count = 0; count < RepairBudget::kUrgentSlotCount; ++count)
-    workers.spawn(process_queue(/*is_urgent=*/true));
+  for (size_t index = 0; index < budget_.paced_slots.size(); ++index)
+    workers.spawn(process_queue(/*is_urgent=*/false, index));
+  for (size_t index = 0; index < RepairBudget::kUrgentSlotCount; ++index)
+    workers.spawn(process_queue(/*is_urgent=*/true, index));
   while (true) {
     const bool is_exact = context_.range.get_index().has_exact_usage();
     co_await scan_segment_table();
@@ -120,6 +121,7 @@ Task<> SegmentRepairer::scan_segment_table() {
     if (context_.is_in_use(segment_id)) context_.range.evict_segment(segment_id);
   }
   statistics_ = std::move(statistics);
+  repair_count_ = 0;
   urgent_queue_ = std::move(urgent_queue);
   paced_queue_ = std::move(paced_queue);
   if (!urgent_queue_.empty() || !paced_queue_.empty()) queues_filled_.notify_all();
@@ -142,13 +144,23 @@ void SegmentRepairer::count_live_data(const pb::Segment& segment, SegmentStatist
   }
 }
 
-Task<> SegmentRepairer::process_queue(bool is_urgent) {
+// The cluster has one slot per gateway thread, and ranges share them by their backlogs. In a large cluster, few ranges
+// have segments on any one target.
+size_t SegmentRepairer::count_paced_slots() const {
+  const pb::ClusterSpace& cluster = context_.space.get_cluster_space();
+  if (cluster.is_provisional() || cluster.under_replicated_segments() == 0) return 1;
+  return std::max<size_t>(1, cluster.gateway_thread_count() * statistics_.report.under_replicated_segments() /
+                                 cluster.under_replicated_segments());
+}
+
+Task<> SegmentRepairer::process_queue(bool is_urgent, size_t slot_index) {
   Runtime& runtime = context_.runtime;
   RepairQueue& queue = is_urgent ? urgent_queue_ : paced_queue_;
   while (true) {
-    while (queue.empty()) co_await queues_filled_.wait();
+    while (queue.empty() || (!is_urgent && slot_index >= count_paced_slots())) co_await queues_filled_.wait();
     co_await runtime.yield();
-    Semaphore::Permit slot = co_await (is_urgent ? budget_.urgent_slots : budget_.paced_slot).acquire();
+    Semaphore::Permit slot =
+        co_await (is_urgent ? budget_.urgent_slots : budget_.paced_slots.at(slot_index).semaphore).acquire();
     // Waits for the urgent repairs of every range on this thread.
     if (!is_urgent) co_await budget_.urgent_slots.acquire(RepairBudget::kUrgentSlotCount);
     if (queue.empty()) continue;
@@ -175,6 +187,7 @@ Task<> SegmentRepairer::process_queue(bool is_urgent) {
 
     const TimePoint resume_time =
         runtime.get_time() + get_transfer_time(*segment, static_cast<double>(context_.config.repair_bytes_per_second));
+    ++repair_count_;
     active_ids_.insert(segment_id);
     const Result<void> outcome = co_await replace_replica(*segment, *replacement);
     active_ids_.erase(segment_id);
@@ -227,7 +240,7 @@ std::optional<SegmentRepairer::Replacement> SegmentRepairer::choose_replacement(
         (is_deferred(replaced) && !segment.origins().empty() ? segment.origins(0).source() : replaced).target_id();
     // Replacing a defective replica frees its zone, so the fill ceiling does not apply.
     const bool frees_zone = condition.is_defective && condition.state == ReplicaState::kHealthy;
-    if (!plan.is_urgent() && !frees_zone && context_.space.lacks_repair_space()) continue;
+    if (!plan.is_urgent() && !frees_zone && repair_count_ >= context_.space.count_affordable_repairs()) continue;
     const bool is_compaction = is_deferred(replaced) && can_compact_origins(segment, plan);
     if (is_compaction && !context_.space.accepts_copies(previous_target_id)) continue;
     const auto has_space = [&](const TargetInfo& target) {

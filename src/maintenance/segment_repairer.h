@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <vector>
@@ -17,7 +18,11 @@ struct RepairBudget {
   static constexpr uint64_t kUrgentSlotCount = 4;
 
   Semaphore urgent_slots{kUrgentSlotCount};  // For segments with at most one intact copy.
-  Semaphore paced_slot{1};
+  // Each has the configured rate. A range uses the first SegmentRepairer::count_paced_slots() of them.
+  struct PacedSlot {
+    Semaphore semaphore{1};
+  };
+  std::array<PacedSlot, 8> paced_slots;
   Semaphore move_slot{1};  // For moves of healthy replicas.
 };
 
@@ -51,14 +56,14 @@ class SegmentRepairer {
   Task<bool> move_replica(SegmentId segment_id, Replacement replacement);
 
  private:
-  // Ordered by the number of intact copies.
   // Ordered by the count of intact copies, and then by a rank.
   using RepairQueue = std::set<std::tuple<int, uint32_t, SegmentId>>;
 
   ReplacementPlan plan_segment_repair(const pb::Segment& segment) const;
   Task<> scan_segment_table();
   void count_live_data(const pb::Segment& segment, SegmentStatistics& statistics) const;
-  Task<> process_queue(bool is_urgent);
+  size_t count_paced_slots() const;
+  Task<> process_queue(bool is_urgent, size_t slot_index);
   ReplicaCondition get_condition(const pb::Segment& segment, const pb::Replica& replica) const;
   bool can_compact_origins(const pb::Segment& segment, const ReplacementPlan& plan) const;
   std::optional<Replacement> choose_replacement(const pb::Segment& segment, const ReplacementPlan& plan);
@@ -73,6 +78,7 @@ class SegmentRepairer {
   RepairQueue urgent_queue_;
   RepairQueue paced_queue_;
   std::set<SegmentId> active_ids_;
+  uint32_t repair_count_ = 0;                        // Since the last scan.
   std::optional<TimePoint> placement_failure_time_;  // Of the first failure since the last success.
   Condition queues_filled_;
 };

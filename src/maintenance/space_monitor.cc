@@ -25,6 +25,8 @@ constexpr double kFullLiveFraction = 0.96;
 // A small cluster is full at a lower live fraction. Ranges report no garbage during a failover, hence the duration.
 constexpr double kFullGarbageFraction = 0.01;
 constexpr Duration kFullDuration = 3s;
+// With less garbage, GC copies about ten bytes for each one that it frees.
+constexpr double kScarceGarbageFraction = 0.03;
 constexpr Duration kSilenceTimeout = 150ms;
 // While GC is behind, this many consecutive late copies exclude a target from GC for a time.
 constexpr int kMaxLateCopyCount = 2;
@@ -49,8 +51,7 @@ void SpaceMonitor::set_cluster_space(pb::ClusterSpace space) {
   }
   placeable_segment_count_ = compute_placeable_space(zone_counts);
 
-  const bool has_garbage = static_cast<double>(cluster_space_.gc().reclaimable_bytes()) >=
-                           kFullGarbageFraction * static_cast<double>(cluster_space_.capacity_bytes());
+  const bool has_garbage = get_garbage_fraction() >= kFullGarbageFraction;
   // The garbage on a slow target is not in the total.
   can_collect_ = (has_garbage || has_slow_target) && survivor_domains.size() >= kReplicaCount;
   if (can_collect_ || cluster_space_.is_provisional() || get_headroom().get_pressure() == 0) {
@@ -63,10 +64,18 @@ bool SpaceMonitor::is_cluster_full() const {
   return get_live_fraction() > kFullLiveFraction || services_.runtime.get_time() - space_seen_time_ >= kFullDuration;
 }
 
-bool SpaceMonitor::lacks_repair_space() const {
-  return get_live_fraction() >= config_.partial_repair_fill_ceiling &&
-         static_cast<double>(cluster_space_.live_bytes() + cluster_space_.missing_bytes()) >=
-             config_.repair_fill_ceiling * static_cast<double>(cluster_space_.capacity_bytes());
+double SpaceMonitor::count_affordable_repairs() const {
+  // The live total lags by up to this many scans.
+  constexpr double kLagScanCount = 3;
+  if (static_cast<double>(cluster_space_.live_bytes() + cluster_space_.missing_bytes()) <=
+      config_.repair_fill_ceiling * static_cast<double>(cluster_space_.capacity_bytes())) {
+    return std::numeric_limits<double>::infinity();
+  }
+  return (config_.partial_repair_fill_ceiling - get_live_fraction()) * count_zones_per_range() / kLagScanCount;
+}
+
+bool SpaceMonitor::lacks_capacity() const {
+  return !cluster_space_.is_provisional() && (get_garbage_fraction() < kScarceGarbageFraction || lacks_repair_space());
 }
 
 Result<void> SpaceMonitor::admit_ranges(uint32_t added_count) {
@@ -84,6 +93,15 @@ Result<void> SpaceMonitor::admit_ranges(uint32_t added_count) {
 double SpaceMonitor::get_live_fraction() const {
   if (cluster_space_.capacity_bytes() == 0) return 0;
   return static_cast<double>(cluster_space_.live_bytes()) / static_cast<double>(cluster_space_.capacity_bytes());
+}
+
+double SpaceMonitor::get_garbage_fraction() const {
+  return static_cast<double>(cluster_space_.gc().reclaimable_bytes()) /
+         std::max(1.0, static_cast<double>(cluster_space_.capacity_bytes()));
+}
+
+double SpaceMonitor::count_zones_per_range() const {
+  return static_cast<double>(cluster_space_.total_zone_count()) / std::max(cluster_space_.range_count(), 1U);
 }
 
 Watermarks SpaceMonitor::get_watermarks(const TargetInfo& target) const {
@@ -126,8 +144,8 @@ SpaceMonitor::TargetSpace SpaceMonitor::compute_target_space(const TargetInfo& t
       history.suspicion_time &&
       now - std::max(*history.suspicion_time, services_.targets.get_last_reply_time(target.target_id)) >
           kSilenceTimeout;
-  return {.pressure =
-              std::clamp((watermarks.collect - free_zone_count) / (watermarks.collect - watermarks.reserve), 0.0, 1.0),
+  return {.zone_deficit = (watermarks.collect - free_zone_count) / (watermarks.collect - watermarks.reserve),
+          .surplus_zone_count = std::max(0.0, free_zone_count - watermarks.collect),
           .spare_zone_count =
               std::max(0.0, free_zone_count - std::max<double>(kMinFreeZoneCount + 1, watermarks.reserve / 2)),
           .accepts_copies = !is_silent && now >= history.exclusion_end_time,

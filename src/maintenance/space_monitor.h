@@ -38,16 +38,27 @@ class SpaceMonitor {
   void set_cluster_space(pb::ClusterSpace space);
   const pb::ClusterSpace& get_cluster_space() const { return cluster_space_; }
   double get_live_fraction() const;
+  // The mean over the ranges of the space that GC could free.
+  double count_garbage_segments_per_range() const {
+    return get_garbage_fraction() * count_zones_per_range() / kReplicaCount;
+  }
   // True if waiting for GC is pointless: only deletes or more drives can provide space.
   bool is_cluster_full() const;
-  // True if the cluster cannot afford the third copy of data that has lost one.
-  bool lacks_repair_space() const;
+  // How many segments that have lost one copy a range may repair between two scans of its segment table.
+  double count_affordable_repairs() const;
+  bool lacks_repair_space() const { return count_affordable_repairs() <= 0; }
+  // True if GC is slow because of the fill, or will be once all data has three copies.
+  bool lacks_capacity() const;
   // Errors: kNoSpace, if the free zones cannot supply the first segments and the reserve of that many more ranges.
   Result<void> admit_ranges(uint32_t added_count);
 
   Watermarks get_watermarks(const TargetInfo& target) const;
   // Rises from 0 at the target's collect watermark to 1 at its reserve. 0 if it accepts no writes.
-  double get_target_pressure(uint32_t target_id) { return get_target_space(target_id).pressure; }
+  double get_target_pressure(uint32_t target_id) { return std::clamp(get_zone_deficit(target_id), 0.0, 1.0); }
+  // The same without bounds: negative above the collect watermark, and over 1 below the reserve.
+  double get_zone_deficit(uint32_t target_id) { return get_target_space(target_id).zone_deficit; }
+  // The free zones above the target's collect watermark. 0 if it accepts no writes.
+  double count_surplus_zones(uint32_t target_id) { return get_target_space(target_id).surplus_zone_count; }
   // In [0, 1]: how much the segment's targets need its zones.
   double get_segment_pressure(const pb::Segment& segment);
   // How many zones GC may fill on the target before it frees one. 0 if it accepts no writes.
@@ -62,7 +73,8 @@ class SpaceMonitor {
 
  private:
   struct TargetSpace {
-    double pressure = 0;
+    double zone_deficit = 0;
+    double surplus_zone_count = 0;
     double spare_zone_count = 0;
     bool accepts_copies = false;
     bool is_above_throttle = false;
@@ -73,6 +85,8 @@ class SpaceMonitor {
     TimePoint exclusion_end_time;
   };
 
+  double get_garbage_fraction() const;
+  double count_zones_per_range() const;
   TargetSpace get_target_space(uint32_t target_id);
   TargetSpace compute_target_space(const TargetInfo& target, const Watermarks& watermarks, double free_zone_count);
 

@@ -29,13 +29,19 @@ std::optional<uint32_t> find_absent_target(const MaintenanceContext& context, co
   // The new copies must avoid its failure domain, which a rebuild does not know for a missing target.
   const TargetInfo* target = context.view.find_target(target_id);
   if (target == nullptr || is_unknown_node_name(target->name)) return std::nullopt;
-  const ReplicaState state = get_copy_state(context.view, segment, *absent);
-  // GC then does a part of the repair or the drain.
-  const bool is_replaceable =
-      (state == ReplicaState::kLost || state == ReplicaState::kDraining) && !context.space.lacks_repair_space();
-  // The target has returned, or only one of its drives is slow or has failed.
+  // The third copy is left to repair. With it, GC would gain no space from a victim that is over two thirds live.
+  if (needs_replacement(get_copy_state(context.view, segment, *absent))) return target_id;
+  // The target has returned, or only one of its drives is slow.
   const bool has_free_zones = context.space.accepts_copies(target_id) && context.space.is_above_throttle(target_id);
-  return is_replaceable || has_free_zones ? std::nullopt : std::optional(target_id);
+  return has_free_zones ? std::nullopt : std::optional(target_id);
+}
+
+bool can_write_deferred_replica(const MaintenanceContext& context, const pb::Segment& segment) {
+  if (segment.origins().empty()) return false;
+  // It may be on another target of the deferred one's failure domain.
+  const pb::Replica& source = segment.origins(0).source();
+  return needs_replacement(context.view.get_replica_state(source)) ? !context.space.lacks_repair_space()
+                                                                   : context.space.accepts_copies(source.target_id());
 }
 
 StreamKey make_stream_key(const MaintenanceContext& context, const pb::Segment& victim) {

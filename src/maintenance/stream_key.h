@@ -21,11 +21,18 @@ inline constexpr size_t kMaxOriginBytes = size_t{48} << 10;
 // Like ClusterView::get_replica_state(), but a deferred replica has the worst state among its origins.
 ReplicaState get_copy_state(const ClusterView& view, const pb::Segment& segment, const pb::Replica& replica);
 
+inline bool needs_replacement(ReplicaState state) {
+  return state == ReplicaState::kLost || state == ReplicaState::kDraining;
+}
+
 // True if GC can write to the replica's target at the usual speed, and gains a zone by resetting the replica.
 bool is_collectable(const MaintenanceContext& context, const pb::Replica& replica);
 
 // Returns the one target of `segment` that GC has to work without, if the other two replicas are collectable.
 std::optional<uint32_t> find_absent_target(const MaintenanceContext& context, const pb::Segment& segment);
+
+// True if the segment has a deferred replica, and repair would write it once the segment is closed.
+bool can_write_deferred_replica(const MaintenanceContext& context, const pb::Segment& segment);
 
 StreamKey make_stream_key(const MaintenanceContext& context, const pb::Segment& victim);
 

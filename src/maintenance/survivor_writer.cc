@@ -17,6 +17,9 @@ constexpr size_t kSegmentsPerStream = 32;
 // Each stream holds three active zone slots. A range exceeds this count only if it has more main triples, and then uses
 // at most half of its share of the slots.
 constexpr size_t kUsualStreamCount = 6;
+// In a nearly full cluster, that empty space is worth more than local copies.
+constexpr double kGarbageSegmentsPerStream = 2;
+constexpr size_t kScarceGarbageStreamCount = 2;
 constexpr double kNetworkShare = 0.08;
 
 // A batch is one CopyRecords request to each target, and one log record.
@@ -208,9 +211,7 @@ void SurvivorWriter::close_unusable_streams() {
         key.deferred_target_id
             ? find_absent_target(context_, stream->segment) == key.deferred_target_id
             : std::ranges::all_of(stream->segment.replicas(), std::bind_front(is_collectable, std::cref(context_)));
-    // They may be on another target of the deferred one's failure domain.
-    const Origins& origins = stream->segment.origins();
-    const bool delays_repair = !origins.empty() && context_.space.accepts_copies(origins[0].source().target_id()) &&
+    const bool delays_repair = can_write_deferred_replica(context_, stream->segment) &&
                                context_.runtime.get_time() - stream->write_time > kDeferredIdleTimeout;
     if (is_sparse || !is_current || delays_repair) close_stream(segment_id);
   }
@@ -253,7 +254,10 @@ size_t SurvivorWriter::get_stream_limit() const {
   const pb::ClusterSpace& cluster = context_.space.get_cluster_space();
   const size_t slot_limit = cluster.active_zone_limit() / std::max(cluster.range_count(), 1U) / kReplicaCount / 2;
   const size_t max_count = std::max(kUsualStreamCount, std::min(main_triple_count_ + 1, slot_limit));
-  return std::clamp<size_t>(context_.range.get_segments().size() / kSegmentsPerStream, 1, max_count);
+  const auto garbage_limit =
+      static_cast<size_t>(context_.space.count_garbage_segments_per_range() / kGarbageSegmentsPerStream);
+  return std::clamp<size_t>(context_.range.get_segments().size() / kSegmentsPerStream, 1,
+                            std::clamp(garbage_limit, kScarceGarbageStreamCount, max_count));
 }
 
 std::shared_ptr<SurvivorWriter::Stream> SurvivorWriter::find_stream(const StreamKey& key) const {

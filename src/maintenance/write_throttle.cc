@@ -19,6 +19,12 @@ constexpr double kSaturationPressure = 0.6;
 constexpr double kHorizonGainPerSecond = 8;
 constexpr Duration kBurstDuration = 20ms;
 constexpr Duration kMaxWait = 1s;
+// If capacity is missing, a write that has been retried for this long fails with kNoSpace. The backlog would otherwise
+// grow without bound.
+constexpr Duration kMaxBacklogAge = 5s;
+// For kNoSpaceDuration after each such failure, writes to a full cluster wait for at most kNoSpaceWait.
+constexpr Duration kNoSpaceDuration = 5s;
+constexpr Duration kNoSpaceWait = 250ms;
 constexpr Duration kMaxSleep = 10ms;
 constexpr Duration kMaxSpaceAge = 100ms;
 constexpr double kRecordOverheadBytes = 512;
@@ -49,6 +55,7 @@ Task<Result<Semaphore::Permit>> WriteThrottle::admit_write(std::string_view key,
 Task<Result<void>> WriteThrottle::wait_in_queue(TimePoint arrival_time, TimePoint deadline, uint64_t payload_bytes,
                                                 size_t range_count) {
   Runtime& runtime = services_.runtime;
+  const TimePoint start_time = runtime.get_time();
   Condition became_first;
   const auto position = queue_.emplace(arrival_time, &became_first);
   const absl::Cleanup leave_queue = [&] {
@@ -58,11 +65,13 @@ Task<Result<void>> WriteThrottle::wait_in_queue(TimePoint arrival_time, TimePoin
   };
   while (true) {
     const TimePoint now = runtime.get_time();
+    const Duration age = now - arrival_time;
     const bool is_first = position == queue_.begin();
-    const Duration delay = is_first ? compute_delay(payload_bytes, range_count, now - arrival_time) : kMaxWait;
+    const Duration delay = is_first ? compute_delay(payload_bytes, range_count, age) : kNoSpaceWait;
     if (delay == 0s) co_return {};
-    const bool is_exhausted = exhaustion_time_ && now - *exhaustion_time_ >= kMaxWait;
-    if (now >= deadline || (is_exhausted && space_.is_cluster_full())) co_return std::unexpected(make_refusal());
+    const bool fails_early =
+        has_recent_no_space() && (now - start_time >= kNoSpaceWait || space_.get_headroom().bytes == 0);
+    if (now >= deadline || (fails_early && is_out_of_space(age))) co_return std::unexpected(make_refusal(age));
     if (is_first) {
       ZS_PROBE("admission.write_delayed");
       services_.targets.refresh_space(kMaxSpaceAge);
@@ -102,16 +111,26 @@ double WriteThrottle::refill_tokens(double share) {
     horizon_s_ *= 1 + (kHorizonGainPerSecond * elapsed_s * (headroom.get_pressure() - kSaturationPressure));
     horizon_s_ = std::clamp(horizon_s_, kMinHorizonSeconds, kMaxHorizonSeconds);
     rate = share * headroom.bytes / std::max(horizon_s_, kMinHorizonSeconds * headroom.throttle_bytes / headroom.bytes);
-    exhaustion_time_.reset();
-  } else if (!exhaustion_time_ || now - refill_time_ > kMaxWait) {
-    exhaustion_time_ = now;
   }
   token_bytes_ = std::min(token_bytes_ + (rate * to_seconds(now - refill_time_)), rate * to_seconds(kBurstDuration));
   refill_time_ = now;
   return rate;
 }
 
-Error WriteThrottle::make_refusal() {
+// Includes the other gateway threads, so that all of them give the same answer.
+bool WriteThrottle::has_recent_no_space() const {
+  return has_reported_no_space() || space_.get_cluster_space().gc().is_out_of_space();
+}
+
+// Whether the refusal of a write, whose first attempt arrived `age` ago, is due to missing capacity.
+bool WriteThrottle::is_out_of_space(Duration age) const {
+  // GC may keep up a lower rate with very little garbage.
+  const bool is_stalled = services_.runtime.get_time() >= admission_time_ + kMaxWait;
+  return (space_.is_cluster_full() && (is_stalled || has_recent_no_space())) ||
+         (space_.lacks_capacity() && age >= kMaxBacklogAge);
+}
+
+Error WriteThrottle::make_refusal(Duration age) {
   const auto count_refusal = [](const char* reason) {
     get_counter("zonestore_writes_refused_total", "Writes refused before they were logged.", {{"reason", reason}})
         .Increment();
@@ -121,10 +140,10 @@ Error WriteThrottle::make_refusal() {
     return {ErrorCode::kUnavailable,
             fmt::format("a write needs {} failure domains, and writable_domain_count={}", kReplicaCount, domain_count)};
   }
-  // GC may keep up a lower rate with very little garbage.
-  if (space_.is_cluster_full() && services_.runtime.get_time() >= admission_time_ + kMaxWait) {
+  if (is_out_of_space(age)) {
     ZS_PROBE("admission.cluster_full");
     count_refusal("full");
+    no_space_end_time_ = services_.runtime.get_time() + kNoSpaceDuration;
     return {ErrorCode::kNoSpace,
             fmt::format("the cluster is full at live_fraction={:.3f}: delete objects or add targets",
                         space_.get_live_fraction())};

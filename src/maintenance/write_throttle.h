@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "maintenance/arrival_times.h"
 #include "maintenance/space_monitor.h"
@@ -20,6 +19,9 @@ class WriteThrottle {
   Task<Result<Semaphore::Permit>> admit_write(std::string_view key, uint64_t payload_bytes, bool continues_body,
                                               size_t range_count);
 
+  // True for a few seconds after a write has failed with kNoSpace.
+  bool has_reported_no_space() const { return services_.runtime.get_time() < no_space_end_time_; }
+
  private:
   // Returns zero if the write may proceed, and otherwise the time until the next check.
   Duration compute_delay(uint64_t payload_bytes, size_t range_count, Duration age);
@@ -28,7 +30,9 @@ class WriteThrottle {
   // Returns the current rate limit in bytes per second. `share` is this thread's fraction of the headroom.
   double refill_tokens(double share);
   bool has_headroom(uint64_t payload_bytes, double share);
-  Error make_refusal();
+  bool has_recent_no_space() const;
+  bool is_out_of_space(Duration age) const;
+  Error make_refusal(Duration age);
 
   SegmentServices& services_;
   SpaceMonitor& space_;
@@ -36,7 +40,7 @@ class WriteThrottle {
   double horizon_s_ = 0;    // All threads together take at least this long to use the headroom.
   TimePoint refill_time_;
   TimePoint admission_time_ = TimePoint::min();  // Of the last write with a payload.
-  std::optional<TimePoint> exhaustion_time_;     // Since when the headroom has been zero.
+  TimePoint no_space_end_time_ = TimePoint::min();
   ArrivalTimes arrival_times_;
   std::multimap<TimePoint, Condition*> queue_;  // The waiting writes, by the arrival of their first attempt.
   Semaphore uncommitted_bytes_{UINT64_MAX};     // Only counts them.

@@ -8,7 +8,8 @@ import pytest
 from botocore.exceptions import ClientError
 from support.cluster import run_cluster
 from support.fault_scenario import BUCKET, CLUSTER_SHAPE, run_scenario
-from support.faults import crash_nodes, list_names, pause_nodes, wait_until_ranges_leave
+from support.faults import crash_nodes, kill_nodes, list_names, pause_nodes, wait_until_ranges_leave
+from support.operations import list_problem_codes
 from support.process import run_command, wait_until
 from support.s3 import KIB, read_object
 
@@ -30,10 +31,15 @@ def try_put(client, key):
             return True
 
 
+def put_until_full(client, prefix):
+    """Returns the keys that were written before the first 507."""
+    return list(itertools.takewhile(lambda key: try_put(client, key), map(f"{prefix}-{{}}".format, itertools.count())))
+
+
 def test_full_cluster_serves_reads_deletes_and_failover(cluster):
     with run_scenario(cluster, max_wait_s=0) as scenario:
         client = scenario.create_client(0, attempt_count=1)
-        keys = list(itertools.takewhile(lambda key: try_put(client, key), map("filler-{}".format, itertools.count())))
+        keys = put_until_full(client, "filler")
         status = cluster.get_status()
         assert status["live_bytes"] > 0.7 * status["capacity_bytes"]
 
@@ -46,6 +52,27 @@ def test_full_cluster_serves_reads_deletes_and_failover(cluster):
         wait_until(lambda: try_put(client, "after-deletes"), "writes resume")
         for key in keys[1::2]:
             assert read_object(scenario.s3, BUCKET, key) == FILLER
+
+
+def test_one_replacement_relieves_cluster_that_is_full_after_losing_two_targets(start_cluster):
+    """A write needs three targets with free zones, so replicas must first move to the empty one."""
+    cluster = start_cluster(**{**CLUSTER_SHAPE, "targets": 12}, failure_domains=6, backend="memory")
+    with run_scenario(cluster, max_wait_s=0) as scenario:
+        client = scenario.create_client(0, attempt_count=1)
+        keys = put_until_full(client, "before")
+        kill_nodes(cluster, ["target-0", "target-1"])
+        wait_until(lambda: list_problem_codes(cluster).count("target_lost") == 2, "both targets are lost")
+        keys += put_until_full(client, "during")
+        wait_until(lambda: "writes get 507" in str(cluster.get_status()["problems"]), "status reports the capacity")
+
+        cluster.start_node("target-0")
+        for index in range(24):
+            keys.append(f"after-{index}")
+            wait_until(lambda: try_put(client, keys[-1]), "a write succeeds", timeout_s=10)
+        for key in keys:
+            assert read_object(scenario.s3, BUCKET, key) == FILLER
+            scenario.s3.delete_object(Bucket=BUCKET, Key=key)
+        wait_until(lambda: list_problem_codes(cluster) == ["target_lost"], "every segment has three copies")
 
 
 @pytest.fixture

@@ -47,9 +47,9 @@ struct Fault {
 };
 
 // Overwrites at a constant rate, which uses the free zones above the reserve in about two seconds.
-class HighFillFaultTest : public testing::TestWithParam<Fault>, public TestHarness {
+class HighFillTest : public testing::Test, public TestHarness {
  protected:
-  HighFillFaultTest() : TestHarness(get_scenario_seed(), make_config()) { run_task(create_bucket(kMainBucket)); }
+  HighFillTest() : TestHarness(get_scenario_seed(), make_config()) { run_task(create_bucket(kMainBucket)); }
 
   static std::string make_small_key(uint64_t index) { return fmt::format("{:02}/{}", index % 97, index); }
 
@@ -67,14 +67,18 @@ class HighFillFaultTest : public testing::TestWithParam<Fault>, public TestHarne
       const Duration wait = simulator.get_time() - std::max(start_time, outage_end_time);
       longest_wait = std::max(longest_wait, wait);
       if (!response.error || wait > kMaxWait) co_return;
-      if (response.has_error(ErrorCode::kNoSpace)) ++no_space_count;
+      if (response.has_error(ErrorCode::kNoSpace)) {
+        ++no_space_count;
+        co_return;
+      }
+      if (response.has_error(ErrorCode::kOverloaded)) ++overload_count;
       co_await cluster.get_client_process().sleep_for(200ms);
     }
   }
 
-  Task<> fill_cluster() {
-    const auto object_limit = static_cast<uint64_t>(
-        GetParam().fill_fraction * static_cast<double>(make_config().get_usable_bytes()) / kSmallObjectSize);
+  Task<> fill_cluster(double fill_fraction) {
+    const auto object_limit =
+        static_cast<uint64_t>(fill_fraction * static_cast<double>(make_config().get_usable_bytes()) / kSmallObjectSize);
     TaskScope writers;
     for (int count = 0; count < 16; ++count) {
       writers.spawn([&]() -> Task<> {
@@ -82,6 +86,7 @@ class HighFillFaultTest : public testing::TestWithParam<Fault>, public TestHarne
       });
     }
     co_await writers.join_tasks();
+    for (Node* target : cluster.get_nodes(Role::kTarget)) set_drive_latency(*target, kDriveLatency);
   }
 
   Task<> overwrite_objects(Duration duration) {
@@ -109,14 +114,16 @@ class HighFillFaultTest : public testing::TestWithParam<Fault>, public TestHarne
   Duration outage_end_time{};
   Duration longest_wait{};
   uint64_t no_space_count = 0;
+  uint64_t overload_count = 0;
 };
+
+class HighFillFaultTest : public HighFillTest, public testing::WithParamInterface<Fault> {};
 
 TEST_P(HighFillFaultTest, NoWriteWaitsLongerThanTenSeconds) {
   constexpr Duration kWarmupDuration = 25s;
   constexpr Duration kRecoveryDuration = 12s;
   const Fault& fault = GetParam();
-  run_task(fill_cluster());
-  for (Node* target : cluster.get_nodes(Role::kTarget)) set_drive_latency(*target, kDriveLatency);
+  run_task(fill_cluster(fault.fill_fraction));
   simulator.schedule_event(kWarmupDuration, [&] {
     if (fault.stops_writes) outage_end_time = simulator.get_time() + fault.duration;
     fault.set_state(cluster, true);
@@ -196,6 +203,74 @@ INSTANTIATE_TEST_SUITE_P(
         Fault{.name = "TwoDestroyedTargets", .set_state = power_off_four_nodes, .duration = 30s, .erases_drives = true},
         Fault{"NoEtcdQuorum", remove_etcd_quorum, 8s, true}),
     [](const auto& test) { return test.param.name; });
+
+// Two targets and a gateway are destroyed, and three copies of the data would fill the other targets completely.
+class LostCapacityTest : public HighFillTest {
+ protected:
+  void SetUp() override {
+    run_task(fill_cluster(0.83));
+    power_off_four_nodes(cluster, /*is_active=*/true);
+    erase_stopped_targets();
+  }
+
+  void TearDown() override {
+    EXPECT_LE(to_seconds(longest_wait), to_seconds(kMaxWait));
+    EXPECT_EQ(simulator.get_violation().value_or(""), "");
+  }
+
+  // Runs `add_space` once the cluster is full, under uninterrupted load.
+  Task<> check_refusals_until(Task<> add_space) {
+    Process& process = cluster.get_client_process();
+    TaskScope load;
+    load.spawn(overwrite_objects(10min));
+    co_await retry_until_success("fill the cluster", 120s, [&]() -> Task<Problem> {
+      co_return no_space_count > 0 ? Problem() : "no_space_count=0";
+    });
+    co_await process.sleep_for(3s);
+    no_space_count = overload_count = 0;
+    co_await process.sleep_for(12s);
+    EXPECT_GT(no_space_count, 0);
+    EXPECT_EQ(overload_count, 0);
+    const auto status = (co_await cluster.get_admin_client().get_status()).value_or(pb::ClusterStatus());
+    EXPECT_THAT(status.problems(), testing::Contains(testing::Property(&pb::ClusterStatus::Problem::description,
+                                                                       testing::HasSubstr("writes get 507"))));
+
+    co_await add_space;
+    co_await process.sleep_for(3s);
+    no_space_count = 0;
+    co_await process.sleep_for(12s);
+    EXPECT_EQ(no_space_count, 0);
+  }
+
+  Task<> replace_one_target() {
+    simulator.schedule_event(0s, [this] { get_node(cluster, Role::kTarget).process.start_process(); });
+    co_return;
+  }
+
+  Task<> read_and_delete_objects(uint64_t index_step) {
+    const auto read_and_delete = [&](ObjectName name) -> Task<> {
+      for (const RequestKind kind : {RequestKind::kRead, RequestKind::kDelete}) {
+        const Response response = co_await retry_until_definite(
+            "read and delete " + name.key, kMaxWait, [&] { return client.execute_request(name, {.kind = kind}); });
+        EXPECT_FALSE(response.error) << name.key;
+      }
+    };
+    TaskScope requests;
+    for (uint64_t index = 0; index < object_count; index += index_step) {
+      requests.spawn(read_and_delete({kMainBucket, make_small_key(index)}));
+      co_await cluster.get_client_process().sleep_for(1ms);
+    }
+    co_await requests.join_tasks();
+  }
+};
+
+TEST_F(LostCapacityTest, WritesGetOnly507UntilOneTargetIsReplaced) {
+  run_task(check_refusals_until(replace_one_target()));
+}
+
+TEST_F(LostCapacityTest, WritesGetOnly507UntilObjectsAreDeleted) {
+  run_task(check_refusals_until(read_and_delete_objects(/*index_step=*/8)));
+}
 
 }  // namespace
 }  // namespace zonestore::simulation

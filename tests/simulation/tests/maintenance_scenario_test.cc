@@ -32,7 +32,10 @@ double get_copied_bytes(const char* source) {
 // Eight failure domains that hold equally sized objects.
 class MaintenanceScenarioTest : public testing::Test, public TestHarness {
  protected:
-  MaintenanceScenarioTest() : TestHarness(get_scenario_seed(), make_config()) { run_task(create_bucket(kMainBucket)); }
+  explicit MaintenanceScenarioTest(const ClusterConfig& config = make_config())
+      : TestHarness(get_scenario_seed(), config) {
+    run_task(create_bucket(kMainBucket));
+  }
 
   void TearDown() override {
     EXPECT_EQ(run_task(read_all_objects(10s)).size(), object_count);
@@ -176,6 +179,30 @@ TEST_F(MaintenanceScenarioTest, DrainedTargetsCanAllBeStopped) {
     gateway->process.crash_process();
     gateway->process.start_process();
   }
+}
+
+// One repair slot copies a segment in 4 s, and the data is in far fewer ranges than there are gateway threads.
+class RepairRateTest : public MaintenanceScenarioTest {
+ protected:
+  static ClusterConfig make_slow_repair_config() {
+    ClusterConfig config = make_config();
+    config.gateway_thread_count = 4;
+    config.gateway.maintenance.repair_bytes_per_second = config.geometry.zone_capacity_bytes / 4;
+    config.controller.balancer.min_thread_load = std::numeric_limits<double>::max();
+    return config;
+  }
+
+  RepairRateTest() : MaintenanceScenarioTest(make_slow_repair_config()) {}
+};
+
+TEST_F(RepairRateTest, RangeUsesRepairSlotsOfIdleThreads) {
+  run_task(put_objects(0.2, /*overwrites=*/false));
+  ASSERT_EQ(cluster.read_roots().size(), 1);
+  cluster.cut_power(cluster.draw_node(Role::kTarget));
+  simulator.run_for(4s);
+  const auto segment_count = static_cast<int64_t>(get_status().under_replicated_segments());
+  ASSERT_GT(segment_count, 30);
+  run_task(wait_for_redundancy(segment_count * 1s));
 }
 
 }  // namespace

@@ -109,6 +109,16 @@ TEST_F(WriteThrottleTest, FullClusterRefusesPromptlyAndResumes) {
   EXPECT_TRUE(admit_write());
 }
 
+TEST_F(WriteThrottleTest, LongBacklogIsNoSpaceOnlyIfGarbageIsScarce) {
+  set_zones_above_reserve(0);
+  for (int count = 0; count < 10; ++count) EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded));
+  set_live_percent(98);
+  EXPECT_TRUE(has_error(admit_write(), ErrorCode::kNoSpace));
+  EXPECT_TRUE(throttle.has_reported_no_space());
+  runtime.run_for(20s);
+  EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded));
+}
+
 TEST_F(WriteThrottleTest, ProvisionalTotalsNeverMeanFull) {
   set_live_percent(100, /*is_provisional=*/true);
   set_zones_above_reserve(0);
