@@ -30,6 +30,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [fault-test-review.md](fault-test-review.md) | Which changes made a fault test less strict |
 | | [independent-check.md](independent-check.md) | An audit of the promises on separate machines |
 | | [deferred-replicas.md](deferred-replicas.md) | GC without a down or slow target, and fair admission |
+| | [lost-capacity.md](lost-capacity.md) | Targets lost for good at high fill; the repair rate of large clusters |
 | | [stalls-under-faults.md](stalls-under-faults.md) | GC and write admission during faults, even filling, few large zones, and hedges |
 | | [wait-tails-and-false-failovers.md](wait-tails-and-false-failovers.md) | Rare long waits with two failed targets, saturated links, and staggered heartbeats |
 | | [production-shape.md](production-shape.md) | What failed with 48 gateways and 320 targets, and on 1,000 machines |
