@@ -16,7 +16,8 @@ class FullClusterTest : public testing::Test, public TestHarness {
  protected:
   explicit FullClusterTest(uint64_t seed = get_scenario_seed(), uint32_t zone_count = 96,
                            uint64_t zone_capacity_bytes = 512 << 10)
-      : TestHarness(seed, {.geometry{.zone_count = zone_count, .zone_capacity_bytes = zone_capacity_bytes}}, get_scenario_trace_level()) {
+      : TestHarness(seed, {.geometry{.zone_count = zone_count, .zone_capacity_bytes = zone_capacity_bytes}},
+                    get_scenario_trace_level()) {
     run_task(create_bucket(kMainBucket));
     run_task(create_bucket(kFullBucket));
   }
@@ -95,6 +96,8 @@ TEST_P(SmallZoneFullClusterTest, DeletesEveryObjectInABurst) { fill_and_delete_o
 
 INSTANTIATE_TEST_SUITE_P(SeedsAndSizes, SmallZoneFullClusterTest,
                          testing::Combine(testing::Values(0, 1, 2), testing::Values(0, 500, 4000)));
+// Seed 20 stalled in a merge of eight runs.
+INSTANTIATE_TEST_SUITE_P(Regressions, SmallZoneFullClusterTest, testing::Values(std::tuple<uint64_t, size_t>(13, 0)));
 
 }  // namespace
 }  // namespace zonestore::simulation
