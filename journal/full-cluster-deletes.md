@@ -61,7 +61,8 @@ cluster of very small objects at 85% might have no victim left.
 | 500 | 96 | 11 of 11 | 11 of 11 |
 | 0 | 96 | 10 of 11 | 10 of 11 |
 
-## Open: a cluster that holds only its index
+## A cluster that holds only its index
 
 With empty objects, seed 20 stalled during a merge of 8 runs, with 1 or 2 free zones per target. Such a merge keeps a partly
-read segment of each run, and the reserve has three segments per range.
+read segment of each run, and the reserve has three segments per range. [zone-exhaustion.md](zone-exhaustion.md) has the
+changes after which it passes. They also made the rate limit of `ReserveThrottle` unnecessary.

@@ -191,3 +191,17 @@ At b58f4ee, two seeds fail. In both, only three failure domains are left, and on
   checkpoint could free the previous epoch's segments.
 
 Seed 17709 exceeded the limit of 120 CPU seconds in the search for a linearization. With a higher limit it passes, after 122 s.
+
+[zone-exhaustion.md](zone-exhaustion.md) has the fixes for the first two.
+
+## Two changes to the checkers
+
+**Linearizability.** In seed 17709, three of about 1,900 events needed more than four configurations. Each failure repeated the
+whole history with eight times as many, up to 2,048. A retry now first widens only the 32 or 64 events before the failure, and
+the seed takes 1.8 CPU seconds. The last retry is still exhaustive, so the verdicts are the same.
+
+**Three copies.** Schedules with more drive faults reported a chunk that was read with two copies, twice in about 4,000 seeds. In
+both, a target had lost power during a write. The checker stopped parsing a torn write at its first hole, while the target finds
+the intact records after it. The checker now continues at the next record whose envelope, metadata and payload checksums hold.
+With only that change, the seed that could be replayed passed. The planted bugs `acknowledge_before_flush`, `commit_quorum` and
+`no_rewrite` are still detected within three seeds.
