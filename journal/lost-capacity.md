@@ -96,6 +96,12 @@ without load, with 4 s per segment and slot, from the start of repair:
 Sharing by missing bytes gave 60 s in the first row. The likely reason is that after a split, a segment's primary may hold none
 of its bytes.
 
+## Write amplification of small clusters
+
+A cluster of 6 GiB once showed a WA of 10.3 without any fault. The count of zones per target suffices to explain such a figure,
+because each target keeps about ten zones free. With 4 MiB zones, 85% fill and `mixed` in a closed loop, GC made 4 to 6
+copies per write on 6 targets of 256 zones, and 13 to 17 on 12 targets of 128. With 1,024 zones it makes 1.
+
 ## Open
 
 - The runs on separate machines were not repeated.
