@@ -127,7 +127,11 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
     has_failed_rewrite_ = true;
     co_await checkpoint_scope.join_tasks();
     const std::vector<SegmentId> superseded_ids = take_superseded_segments(tail, /*includes_checkpointed=*/false);
-    const bool has_progressed = outcome || !superseded_ids.empty();
+    // A failed step may take more zones than it frees, and must not take the one that a whole segment's copy needs.
+    const bool lacks_zones = has_error(outcome, ErrorCode::kNoSpace);
+    const bool must_return_zones =
+        !tail.rewrite_segments.empty() && (has_exhausted_zones_ ? !is_last_step : lacks_zones);
+    const bool has_progressed = outcome || (!superseded_ids.empty() && !must_return_zones);
     if (has_progressed) {
       ZS_CO_TRY(co_await root_store_.update_root([&](pb::RangeRoot& root) {
         remove_log_segments(root, superseded_ids);
@@ -137,7 +141,7 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
     }
     co_await reset_unlisted_segments(services_, root_store_.get_root(), state_);
     if (has_progressed) continue;
-    has_exhausted_zones_ |= has_error(outcome, ErrorCode::kNoSpace);
+    has_exhausted_zones_ |= lacks_zones;
     co_return outcome;
   }
 }

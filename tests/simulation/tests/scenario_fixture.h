@@ -16,8 +16,7 @@ class ScenarioTest : public testing::Test, public TestHarness {
  protected:
   static constexpr uint64_t kChunkSize = 65536;
 
-  explicit ScenarioTest(const ClusterConfig& config = {})
-      : TestHarness(7, config, get_scenario_trace_level()) {
+  explicit ScenarioTest(const ClusterConfig& config = {}) : TestHarness(7, config, get_scenario_trace_level()) {
     run_task(create_bucket(kMainBucket));
   }
 
@@ -85,6 +84,16 @@ class ScenarioTest : public testing::Test, public TestHarness {
   void destroy_target(Node& target) {
     target.process.crash_process();
     for (SimulatedMedia& drive : target.drives) durability.replace_drive(drive, [&] { drive.wipe_content(); });
+  }
+
+  // Corrupts `byte_count` random bytes in each full zone of the target's first drive.
+  void damage_full_zones(Node& target, int byte_count) {
+    SimulatedMedia& drive = target.drives.front();
+    for (ZoneId zone_id = 0; zone_id < drive.get_zone_table().get_geometry().zone_count; ++zone_id) {
+      if (drive.get_zone_table().get_zone_info(zone_id).state != ZoneState::kFull) continue;
+      durability.declare_zone_damaged(drive, zone_id);
+      for (int count = 0; count < byte_count; ++count) drive.inject_bit_rot(zone_id);
+    }
   }
 
   const ObjectName trip{kMainBucket, "trip"};

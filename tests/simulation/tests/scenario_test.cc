@@ -171,14 +171,7 @@ TEST_F(ScenarioTest, RecoveryRewritesMoreSegmentsThanAreFree) {
     }
   }
   for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.crash_process();
-  for (Node* target : pairs.rbegin()->second) {
-    SimulatedMedia& drive = target->drives.front();
-    for (ZoneId zone_id = 0; zone_id < ClusterConfig().geometry.zone_count; ++zone_id) {
-      if (drive.get_zone_table().get_zone_info(zone_id).state != ZoneState::kFull) continue;
-      durability.declare_zone_damaged(drive, zone_id);
-      for (int count = 0; count < 12; ++count) drive.inject_bit_rot(zone_id);
-    }
-  }
+  for (Node* target : pairs.rbegin()->second) damage_full_zones(*target, /*byte_count=*/12);
   simulator.run_for(3 * ClusterConfig().target.scrub_interval);
 
   const auto& step_count = get_probe_counts().at("recovery.partial_rewrite_listed");

@@ -4,24 +4,39 @@
 namespace zonestore::simulation {
 namespace {
 
-// Every segment needs `full_target`, whose free zones are so few that a failed append voids a checkpoint.
+// Every segment needs `full_target`.
 class ZoneShortageTest : public RebuildTest {
  protected:
-  ZoneShortageTest() : RebuildTest({.target_count = 3, .failure_domain_count = 3}) {
-    append_chunks(2);
+  ZoneShortageTest() : RebuildTest({.target_count = 3, .failure_domain_count = 3}) {}
+
+  void limit_free_zones(size_t zone_count) {
     full_target.process.crash_process();
-    disable_empty_zones(full_target, /*kept_count=*/5);
+    disable_empty_zones(full_target, zone_count);
     full_target.process.start_process();
-    simulator.run_for(2s);
-    append_chunks(1);
   }
 
   Node& full_target = *cluster.get_nodes(Role::kTarget).front();
 };
 
+// The damaged records alone do not fit in one zone, and copying only them would free no segment.
+TEST_F(ZoneShortageTest, OneFreeZoneSufficesToRewriteRecordsOfManySegments) {
+  append_chunks(60);
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.crash_process();
+  damage_full_zones(full_target, /*byte_count=*/4);
+  limit_free_zones(1);
+  simulator.run_for(3 * ClusterConfig().target.scrub_interval);
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.start_process();
+  run_until_probe("recovery.whole_segment_rewritten", [](Process&) {});
+  expect_complete_trip();
+}
+
 // The first segment holds the index blocks and a copy of the manifest, and two more hold a copy each. Only the first
 // is reset.
 TEST_F(ZoneShortageTest, RebuildRejectsEveryCopyOfADiscardedManifest) {
+  append_chunks(2);
+  limit_free_zones(5);
+  simulator.run_for(2s);
+  append_chunks(1);
   DriveFaults& faults = full_target.drives.front().get_faults();
   get_gateway(/*is_owner=*/true).process.crash_process();
   run_until_probe("checkpoint.run_written", [&](Process&) { faults.append_failure_probability = 1; });
