@@ -173,7 +173,7 @@ bool RangeLog::start_round(TaskScope& scope) {
   const bool has_records = has_unsent_records();
   const AgeClass age_class = has_records ? find_entry(next_send_lsn_)->age_class : AgeClass::kAny;
   Round round{.segment = pool_.select_segment(has_records, age_class), .start_time = services_.runtime.get_time()};
-  if (!round.segment || (has_records && must_wait_for_zones(*round.segment))) {
+  if (!round.segment) {
     ZS_PROBE("log.no_segment");
     if (confirmed_round_id_ < required_round_id_ && !std::exchange(is_confirming_through_root_, true)) {
       scope.spawn(confirm_through_root());
@@ -181,11 +181,12 @@ bool RangeLog::start_round(TaskScope& scope) {
     return false;
   }
   WritableSegment& segment = *round.segment;
-  if (segment.age_class == AgeClass::kAny) segment.age_class = age_class;
-  if (segment.is_full && !is_round_due(/*has_records=*/false)) return false;
+  const bool is_barrier_only = segment.is_full || (has_records && must_wait_for_zones(segment));
+  if (is_barrier_only && !is_round_due(/*has_records=*/false)) return false;
+  if (!is_barrier_only && segment.age_class == AgeClass::kAny) segment.age_class = age_class;
   pb::AppendRecordsRequest request;
   BufferChain payload;
-  const bool is_full = !segment.is_full && add_unsent_records(round, request, payload);
+  const bool is_full = !is_barrier_only && add_unsent_records(round, request, payload);
   if (!is_full || !round.lsns.empty()) {
     round.round_id = ++last_round_id_;
     round.request_count = pacer_.start_round(round.start_time);

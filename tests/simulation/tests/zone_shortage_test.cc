@@ -16,6 +16,7 @@ class ZoneShortageTest : public RebuildTest {
   }
 
   Node& full_target = *cluster.get_nodes(Role::kTarget).front();
+  DriveFaults& drive_faults = full_target.drives.front().get_faults();
 };
 
 // The damaged records alone do not fit in one zone, and copying only them would free no segment.
@@ -30,6 +31,21 @@ TEST_F(ZoneShortageTest, OneFreeZoneSufficesToRewriteRecordsOfManySegments) {
   expect_complete_trip();
 }
 
+// A failed append retires a log segment without chunks, so the DELETE waits for a checkpoint, which needs etcd.
+TEST_F(ZoneShortageTest, ReadsNeedNoEtcdWhileTheLogWaitsForACheckpoint) {
+  append_chunks(2);
+  put_object("deleted", 0);
+  limit_free_zones(5);
+  simulator.run_for(2s);
+  put_object("empty", 0);
+  cluster.get_coordinator_store().has_quorum = false;
+  drive_faults.append_failure_probability = 1;
+  ASSERT_FALSE(delete_object("deleted").is_definite());
+  drive_faults.append_failure_probability = 0;
+  run_until_probe("log.waits_for_zones", [](Process&) {});
+  expect_complete_trip();
+}
+
 // The first segment holds the index blocks and a copy of the manifest, and two more hold a copy each. Only the first
 // is reset.
 TEST_F(ZoneShortageTest, RebuildRejectsEveryCopyOfADiscardedManifest) {
@@ -37,11 +53,10 @@ TEST_F(ZoneShortageTest, RebuildRejectsEveryCopyOfADiscardedManifest) {
   limit_free_zones(5);
   simulator.run_for(2s);
   append_chunks(1);
-  DriveFaults& faults = full_target.drives.front().get_faults();
   get_gateway(/*is_owner=*/true).process.crash_process();
-  run_until_probe("checkpoint.run_written", [&](Process&) { faults.append_failure_probability = 1; });
+  run_until_probe("checkpoint.run_written", [&](Process&) { drive_faults.append_failure_probability = 1; });
   run_until_probe("segment_writer.append_failed", [](Process&) {});
-  run_until_probe("segment_writer.append_failed", [&](Process&) { faults.append_failure_probability = 0; });
+  run_until_probe("segment_writer.append_failed", [&](Process&) { drive_faults.append_failure_probability = 0; });
   run_until_probe("checkpoint.segment_discarded", [](Process&) {});
   std::map<std::string, int> reset_counts;
   simulator.on_probe = [&](Process& process, std::string_view name) {
