@@ -117,3 +117,6 @@ target that hides a zone, because the waiting range sends no report.
 In random runs, the other faults stop before the failovers without writes. A drive wiped during them can hold the only copy of an
 inlined, unacknowledged delete that a read has observed. Preventing that would mean refusing reads of that key whenever fewer than
 three failure domains are writable, so it is a documented limit. No seed had failed this way; the order was chosen by reasoning.
+Seed 50621 later did: a failover inlined an unacknowledged change of tags, reads observed it, and both drives with a copy were wiped
+before etcd was lost. If replacing a drive destroys the last copy of an inline record, a run now lets the cluster recover before it
+loses etcd. A copy that the product resets still fails the run.

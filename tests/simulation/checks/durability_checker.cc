@@ -4,6 +4,7 @@
 #include "cluster/node_id.h"
 #include "format/zone_header.h"
 #include "format/zone_scanner.h"
+#include "protocol/log.pb.h"
 
 namespace zonestore::simulation {
 namespace {
@@ -62,9 +63,27 @@ void DurabilityChecker::declare_zone_damaged(const SimulatedMedia& media, ZoneId
 void DurabilityChecker::replace_drive(const SimulatedMedia& media, const std::function<void()>& replace) {
   Drive& drive = get_drive(media);
   for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) declare_zone_damaged(media, zone_id);
+  const bool had_every_copy = !lacks_copy_of_inline_record();
   replace();
+  has_destroyed_inline_copy_ |= had_every_copy && lacks_copy_of_inline_record();
   std::ranges::fill(drive.zones, Zone());
   drive.has_damaged_superblock = false;
+}
+
+bool DurabilityChecker::lacks_copy_of_inline_record() const {
+  const auto is_stored = [&](const pb::InlineRecord& stored) {
+    pb::LogRecord record;
+    if (record.ParseFromString(stored.metadata()) && record.key().empty()) return true;
+    for (const Drive& drive : drives_) {
+      for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) {
+        if (drive.media->read_durable_bytes(zone_id).view().contains(stored.metadata())) return true;
+      }
+    }
+    return false;
+  };
+  return std::ranges::any_of(cluster_.read_roots(), [&](const pb::RangeRoot& root) {
+    return !std::ranges::all_of(root.inline_records(), is_stored);
+  });
 }
 
 void DurabilityChecker::parse_header(Drive& drive, ZoneId zone_id) {
