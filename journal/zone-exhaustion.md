@@ -42,6 +42,10 @@ needed a zone. It now leaves with the next checkpoint if it holds no chunk.
 - **No rate limit in `ReserveThrottle`,** since the log now bounds its own zones. The four burst tests passed 20 seeds each, but
   with empty objects seed 33 then stalled: 909 deletes in half a second left one zone for a merge. It passes with the limit.
 - **Replacing a nearly full checkpoint segment when the log returns the last zone,** for seed 49 below. It never ran there.
+- **Letting GC release a failed checkpoint's segments outside a shortage.** In `--rebuilds` seed 7635, a rebuild selected that
+  checkpoint's partly written manifest, verified its blocks on a replica whose reset was lost, and then replayed the release. The range
+  could not read its index. Those segments are kept again until a shortage, and the rebuild rejects such a manifest. That check alone
+  makes the seed pass.
 
 ## Considered and not built
 

@@ -115,12 +115,10 @@ Task<Result<bool>> Checkpointer::rewrite_tables(MergeMode mode) {
 Task<Result<void>> Checkpointer::write_checkpoint(bool is_final) {
   const Semaphore::Permit permit = co_await checkpoint_lock_.acquire();
   if (!root_store_.get_root().has_owner()) co_return make_error(ErrorCode::kNotOwner, "the range is closed");
-  std::set<SegmentId> installed_ids = index_segment_ids_;
   const Result<void> result = co_await write_and_install_checkpoint(is_final);
-  if (result) co_return {};
-  index_segment_ids_ = std::move(installed_ids);
   // The root of a later owner may contain this checkpoint.
-  if (pool_.has_zone_shortage() && co_await log_.confirm_ownership()) {
+  if (!result && pool_.has_zone_shortage() && co_await log_.confirm_ownership()) {
+    uninstalled_index_segment_ids_.clear();
     const Semaphore::Permit rewrite_permit = co_await rewrite_lock_.acquire();
     discard_uninstalled_segments();
   }
@@ -201,7 +199,7 @@ Task<Result<void>> Checkpointer::write_and_install_checkpoint(bool is_final) {
   ZS_CO_ASSIGN(IndexCheckpoint checkpoint, co_await write_index(is_final));
   ZS_PROBE("checkpoint.run_written");
   has_merged_runs_ = false;
-  index_segment_ids_.insert(checkpoint.segment_ids.begin(), checkpoint.segment_ids.end());
+  uninstalled_index_segment_ids_.insert(checkpoint.segment_ids.begin(), checkpoint.segment_ids.end());
 
   // A segment may leave the root only if this manifest's table has it, or if it is then reset.
   const std::vector<SegmentId> removed_ids = pool_.list_removable_segments(lsn);
@@ -243,6 +241,7 @@ Task<Result<void>> Checkpointer::write_and_install_checkpoint(bool is_final) {
   checkpointed_index_bytes_ = index_bytes;
   manifest_segment_ids_ = std::move(manifest_ids);
   index_segment_ids_ = {checkpoint.segment_ids.begin(), checkpoint.segment_ids.end()};
+  uninstalled_index_segment_ids_.clear();
   for (const SegmentId segment_id : removed_ids) pool_.remove_unlisted_segment(segment_id);
   checkpoint_installed_.notify_all();
   co_return {};

@@ -34,7 +34,9 @@ class Checkpointer {
 
   // Both cover the installed checkpoint and one that is being installed.
   bool holds_manifest(SegmentId segment_id) const { return manifest_segment_ids_.contains(segment_id); }
-  bool holds_index_blocks(SegmentId segment_id) const { return index_segment_ids_.contains(segment_id); }
+  bool holds_index_blocks(SegmentId segment_id) const {
+    return index_segment_ids_.contains(segment_id) || uninstalled_index_segment_ids_.contains(segment_id);
+  }
   // True if the index, the root or the checkpoint refers to the segment, or if that is not yet known.
   bool is_referenced(SegmentId segment_id) const;
 
@@ -65,8 +67,9 @@ class Checkpointer {
 
   std::set<SegmentId> manifest_segment_ids_;
   std::set<SegmentId> index_segment_ids_;
-  uint64_t checkpointed_index_bytes_ = 0;  // RangeLog::get_committed_index_bytes() at the last checkpoint.
-  std::vector<SegmentId> discarded_ids_;   // Reset segments whose blocks may still await their relocation.
+  std::set<SegmentId> uninstalled_index_segment_ids_;  // A rebuild may select a manifest whose write failed.
+  uint64_t checkpointed_index_bytes_ = 0;              // RangeLog::get_committed_index_bytes() at the last checkpoint.
+  std::vector<SegmentId> discarded_ids_;               // Reset segments whose blocks may still await their relocation.
   bool is_requested_ = false;
   bool has_merged_runs_ = false;  // Since the last checkpoint.
   bool has_failed_ = false;       // The latest checkpoint.

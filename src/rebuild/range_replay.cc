@@ -54,6 +54,7 @@ class RangeReplay {
   Task<Result<RebuiltRange>> replay_range() {
     ZS_CO_TRY(co_await load_checkpoint());
     ZS_CO_TRY(co_await replay_log());
+    ZS_CO_TRY(check_index_segments_are_listed());
     read_tables();
     ZS_CO_TRY(co_await find_buckets());
     co_return std::move(range_);
@@ -150,6 +151,17 @@ class RangeReplay {
     }
     for (const RecoveredRecord& record : records) state_.apply_record(record.record, record.location);
     co_return {};
+  }
+
+  // The log may release segments that a manifest needs if that manifest was never installed.
+  Result<void> check_index_segments_are_listed() {
+    for (const auto& [segment_id, segment] : table_entries_) {
+      if (segment.kind() == pb::SEGMENT_KIND_CHECKPOINT && !state_.get_segments().contains(segment_id) &&
+          state_.get_index().get_segment_usage(segment_id).record_count > 0) {
+        return make_error(ErrorCode::kNotFound, "the log releases the index blocks in segment_id={:016x}", segment_id);
+      }
+    }
+    return {};
   }
 
   void add_drives(const pb::Segment& segment) {
