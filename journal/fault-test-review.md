@@ -104,3 +104,54 @@ author confirmed that the test was wrong, and asked for a final GET from the own
 `SilentTargetsTest` expected a restarted cluster to wait until an operator drains one of three silent targets. On real processes,
 three targets that were lost and repaired one at a time therefore kept every range from serving after a later power loss.
 8d33507 exempts repaired targets, and the same sequence then passed.
+
+## Third review: 666a3f3 to aad7927
+
+`tests/audit` and `bench/failover.py` did not change. Nothing had to be reverted.
+
+### Weaker
+
+| Change | Finding | Now |
+| --- | --- | --- |
+| `ScaleTest` reported the killed gateway through a peer before its 500 ms check (e40a74f) | Never reviewed, and weaker: an idle cluster has no such report | b03f778 changed the product and restored the original lines. A new test repeats the check with 12 kills |
+| A random run recovers before it loses etcd, if a replaced drive held the last copy of an inline record (cbf56dd) | Reverted, seed 50621 fails: a change of tags that reads had observed is undone after two wiped drives and the loss of etcd. None of 2,000 other `--rebuilds` seeds meets the condition | Kept. That is outside the failure model, and docs/rebuild.md already stated the limit. The seed passes only because its schedule changed |
+
+### As strict, or stricter
+
+| Change | Reason |
+| --- | --- |
+| The durability checker counts intact records after a hole in a torn write | The checker was wrong. `ZoneScanner` continues at the same magic number and verifies the same checksums, so the target serves those records |
+| The linearizability search first widens only the events before a failure | Every order that it finds is valid, and a violation still needs the exhaustive search |
+| A PUT in `HighFillFaultTest` ends at a 507 instead of being repeated | Any 507 fails that test. In the new `LostCapacityTest`, however, 10 s bounds the wait for an answer, which may be 507 |
+| `ReserveExhaustionTest` has a fixture | Seed 7, its steps and the limit remain. Ten seeds and two scenarios are new. [A known failing seed](zone-exhaustion.md#still-open), 49, is not among them |
+| `SmallZoneFullClusterTest` also runs seed 20 | This ends the exception noted in the second review |
+| `TargetFailureWaitTest`, the rewrite scenario and `test_full_storage.py` share code with new tests | The seeds, faults and limits are unchanged |
+| The simulated network can limit bandwidth | It is unlimited by default |
+| The health stays `ok` for 3 s of a planned range change | Tests that wait for `ok` may continue that much earlier, but not after a failover or a change of topology |
+
+### Benchmarks
+
+| Change | Finding |
+| --- | --- |
+| File drives are also compared with fio sending the targets' own requests | That explains the gap and cannot close it, because the store chooses those requests. The 70% goal keeps its sequential reference |
+| The reference for 15,000 connections is measured after the first range splits | Stricter: the splits had raised the reference's p99 |
+| The load generator prefaults its receive buffers | It removes stalls of the client, so tail latencies are comparable only with the same generator |
+
+### Bugs in the handling of the last zones
+
+In 300 seeds with `--full --rebuilds`, an idle log segment was returned once, and recovery never rewrote a whole segment. Two temporary
+schedules therefore left one to five free zones, waited for one of the new steps, and then crashed or paused the owner, or lost
+etcd. Each bug has a test in `zone_shortage_test.cc` that fails without its fix.
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| A discarded manifest had several copies after failed appends. The rebuild rejected the last one, selected it again because of another, and refused for good | 1 of 1,000 runs. After the fix, 0 of 3,900, which also had network faults and PUTs | 3ff934b |
+| Recovery kept copies that filled the last zones and emptied no segment, because superseded standbys counted as progress. The range did not serve until capacity was added | 110 of 114 runs with one free zone, and 23 of 124 with two. After the fix, 0 of 247 | e43cb7e |
+| A log that waited for a checkpoint sent no barrier rounds, so reads failed while etcd had no quorum | Reading | e63dcaf |
+
+Reading and those schedules both missed a fourth, which `--rebuilds` seed 7635 [found](zone-exhaustion.md#tried-and-removed).
+
+Two findings come only from reading, and are unchanged:
+
+- After a failover during a shortage, deletes can wait for the first checkpoint, and so for the whole index to load.
+- If one reset of a discarded checkpoint is lost, a rebuild can select it. Its index blocks then have one copy until repair.

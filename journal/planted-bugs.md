@@ -46,3 +46,18 @@ Two schedules were wrong at first:
 Takeover seed 612 of 5,000: a refresh of the bucket cache read etcd before a concurrent CreateBucket committed, and then
 evicted the new bucket. The gateway could not serve it while etcd was unreachable. A refresh now evicts only entries that
 were cached when it began. Takeover seeds 1 to 10,000 then passed.
+
+## Rerun at aad7927
+
+Two checkers and the rebuild schedule [had changed](fault-test-review.md#third-review-666a3f3-to-aad7927). All 22 bugs are still
+detected, 17 of them within ten seeds.
+
+| Bug | First detecting seed |
+| --- | --- |
+| `barrier_quorum` | 16 |
+| `restart_does_not_seal` | 26 |
+| `serve_before_cas` | 56 |
+| `no_rewrite_loss` | 60 |
+| `reset_before_epoch_recorded` | 222. It was 91 three commits earlier, and 13 at first |
+
+`use_unlisted_segment` had stopped compiling after a rename, until 7a40818. CI did not notice, because the patch still applied.
