@@ -218,3 +218,29 @@ clusters ran at the same time on the same 11 cores, in closed loops with `expiry
 
 The drop of throughput 2 s after a gateway's failure, in the failover plot, is the balancer. In a repetition, the controller's log showed
 a change of five ranges that ended 1.9 s after the kill, where the drop began.
+
+## What remains of the tails
+
+Trips grow with the live data, so reads at 85% full are 2.8 times as long as at 30%. A control at 30% had trips of the same length
+(`--open-share 0.47`). Append p99 in ms at a0ed8e4, on the benchmark shape at 14,000 appends/s:
+
+| 30% full | 30% full, long trips | 85% full |
+| --- | --- | --- |
+| 7.0, 3.7, 4.0 | 5.9, 6.3, 5.3, 5.3, 5.6, 5.3 | 9.2, 9.2, 8.8 |
+
+So longer reads cause a factor of 1.4 in the medians, and GC 1.7. In the trace, the median of the slowest append per 10 ms rose steadily
+with the records copied in the surrounding 20 ms: 4.6 ms with none, 6.3 ms with 200 to 300, and 8.4 ms with over 600. No write waited
+for a standby segment, and none was hedged. Gateways and targets share the cores, so the copies lengthen the queue at every hop.
+
+| Attempt at the reads' share, three runs at 85% | p99, ms | µs per append |
+| --- | --- | --- |
+| Unchanged | 8.4, 8.3, 7.8 | 844, 852, 833 |
+| A socket yields after 512 KiB instead of 2 MiB | 8.3, 13.4, 8.3 | 839, 869, 831 |
+| After 256 KiB | 7.9, 8.6, 7.7 | 852, 874, 849 |
+| Two read batches of 512 KiB instead of three of 1 MiB | 7.8, 7.9, 7.4 | 849, 858, 831 |
+| One of 1 MiB | 7.4, 7.4, 7.4 | 853, 862, 844 |
+| One of 512 KiB | 7.2, 7.9, 7.4 | 852, 863, 855 |
+
+A tenth of the p99 does not justify serializing a reader's round trips, so none is kept. Copies on a thread of idle priority were not
+tried. In this series, p99 at 30% varied from 4.0 to 10.2 ms after a short warm-up. The first accesses to the heap's huge pages are an
+untested explanation.
