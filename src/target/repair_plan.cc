@@ -86,7 +86,11 @@ Result<void> RepairPlan::merge_sources(uint32_t record_limit) {
     std::ranges::set_union(record_numbers_, source.record_numbers, std::back_inserter(merged));
     record_numbers_ = std::move(merged);
   }
-  if (has_source(Source::State::kComplete) || has_source(Source::State::kTornTail)) return {};
+  if (has_source(Source::State::kComplete)) return {};
+  // Records are stored in any order, so damage to the last one looks like a torn write and may leave a gap.
+  const bool has_gap = !record_numbers_.empty() && record_numbers_.back() >= record_numbers_.size();
+  const int required_torn_count = has_gap && has_source(Source::State::kUnreachable) ? 2 : 1;
+  if (std::ranges::count(sources_, Source::State::kTornTail, &Source::state) >= required_torn_count) return {};
   ZS_PROBE("target.repair_without_complete_source");
   const auto count_below_limit = std::ranges::lower_bound(record_numbers_, record_limit) - record_numbers_.begin();
   if (record_limit > 0 && count_below_limit == record_limit) return {};

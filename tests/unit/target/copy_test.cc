@@ -103,6 +103,14 @@ TEST_F(CopyTest, RepairRejectsADamagedSoleSource) {
   expect_repair_to_need_target_2(make_repair_request(sources, 3));
 }
 
+TEST_F(CopyTest, RepairRejectsASoleSourceWhoseTornTailMayHideARecord) {
+  const std::vector sources{create_replica(1, {0, 2, 1}), create_replica(2, {0, 1, 2})};
+  corrupt_payload(sources[0], 1);
+  start_target(1);
+  ASSERT_FALSE(seal_replica(sources[0]).value().damaged());
+  expect_repair_to_need_target_2(make_repair_request(sources, 3));
+}
+
 TEST_F(CopyTest, RepairFailsRatherThanOmitAnUnreadableRecord) {
   const auto request = make_repair_request({create_replica(1, {0, 1, 2}), create_replica(2, {0, 1, 2})}, 3);
   corrupt_payload(request.sources(0), 1);
