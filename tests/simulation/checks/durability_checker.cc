@@ -68,6 +68,7 @@ void DurabilityChecker::replace_drive(const SimulatedMedia& media, const std::fu
   has_destroyed_inline_copy_ |= had_every_copy && lacks_copy_of_inline_record();
   std::ranges::fill(drive.zones, Zone());
   drive.has_damaged_superblock = false;
+  drive.reset_replica_ids.clear();
 }
 
 bool DurabilityChecker::lacks_copy_of_inline_record() const {
@@ -102,6 +103,8 @@ void DurabilityChecker::parse_header(Drive& drive, ZoneId zone_id) {
                                                 .failure_domain = drive.node->failure_domain,
                                                 .target_id = compute_node_id(drive.node->process.get_name())});
   zone.replica = &entry->second;
+  // A power loss can undo a reset that has not completed.
+  if (drive.reset_replica_ids.erase(replica_id) > 0) zone.replica->is_reset = false;
   if (!is_new) return;
   replicas_by_segment_[header->replica().segment_id()].push_back(zone.replica);
   if (cluster_.get_simulator().is_tracing(TraceLevel::kEvents)) {
@@ -180,6 +183,7 @@ void DurabilityChecker::check_reset(Drive& drive, ZoneId zone_id) {
       drive.has_damaged_superblock && drive.node->get_reported_state(*drive.media) == pb::DRIVE_STATE_STALE;
   if (replica->is_damaged || replica->chunks.empty()) return;
   replica->is_reset = true;
+  drive.reset_replica_ids.insert(replica->header.replica_id());
   Simulator& simulator = cluster_.get_simulator();
   const auto report_reset = [&](std::string_view reason) {
     simulator.report_violation(fmt::format("{} reset zone_id={} of segment_id={:x}, {}", drive.node->process.get_name(),
