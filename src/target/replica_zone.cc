@@ -217,7 +217,7 @@ Task<Result<std::shared_ptr<const ZoneSummary>>> ReplicaZone::get_summary(IoPrio
   ZS_CO_TRY(co_await inspect_zone(priority));
   const Semaphore::Permit permit = co_await load_mutex_.acquire();
   ZS_CO_ASSIGN(auto summary, co_await load_summary(priority));
-  has_unexplained_gap_ = summary->has_torn_tail && summary->records.size() < summary->get_record_limit();
+  has_gap_ = summary->records.size() < summary->get_record_limit();
   co_return summary;
 }
 

@@ -51,9 +51,9 @@ class ReplicaZone {
 
   // Whether any part of the zone is known to be unreadable, so that the replica must be replaced.
   bool is_damaged() const;
-  // Whether unreadable data may hide a record below the record limit, which the limit alone does not reveal. It is
-  // known once the summary has been read, as the scrubber does.
-  bool has_unexplained_gap() const { return has_unexplained_gap_; }
+  // Whether a record below the record limit is missing. It is known once the summary has been read, as the scrubber
+  // does.
+  bool has_gap() const { return has_gap_; }
   void mark_damaged(std::string_view reason);
   // Call it before the zone is reset. Reads in flight and later reads fail.
   void mark_removed() { is_removed_ = true; }
@@ -79,7 +79,7 @@ class ReplicaZone {
   ZoneId zone_id_;
   ZoneFormat format_;
   bool is_damaged_ = false;
-  bool has_unexplained_gap_ = false;
+  bool has_gap_ = false;
   bool is_removed_ = false;
 
   std::shared_ptr<ZoneSummary> summary_;  // Null if the zone has an intact footer or is not yet inspected.

@@ -26,6 +26,15 @@ TEST_F(DamageTest, ScanReportsAnUnreadableLastRecordAsATornTail) {
   EXPECT_EQ(read_presences(replica, 2), "PU");
 }
 
+TEST_F(DamageTest, GapIsReportedOnceARollbackMayHaveCausedIt) {
+  const pb::Replica replica = create_replica(0, {0, 2});
+  EXPECT_FALSE(seal_replica(replica).value().damaged());
+  EXPECT_FALSE(report_zones(0).entries(0).damaged());
+  start_target(0);
+  EXPECT_FALSE(seal_replica(replica).value().damaged());
+  EXPECT_TRUE(report_zones(0).entries(0).damaged());
+}
+
 TEST_F(DamageTest, ReplicaWithALostHeaderIsNeverReportedEmpty) {
   const pb::Replica replica = create_replica(0, {0});
   const pb::Replica standby = create_replica(0);
