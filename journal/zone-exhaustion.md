@@ -37,6 +37,18 @@ drive faults, or 60 s of faults. The trace now shows each zone allocation with t
 A log segment whose last round failed used to stay in the root until those records had committed elsewhere, for which they
 needed a zone. It now leaves with the next checkpoint if it holds no chunk.
 
+## Three stalls in the next 100,000 seeds
+
+Each seed keeps its schedule up to the rewrite that lacked zones, and passes with the change.
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 4078, 27119 | The zones for recovery's rewrite were on stale drives. The controller erases those if ranges wait only for an allocation. But a replica takes its zone at the first write, so the copy failed instead, with another stall reason | A copy that lacks a zone is reported as a failed allocation |
+| 69492 | Recovery copied one record into the last zone. Its source stayed for the duplicate of a hedged chunk, and no checkpoint could follow | If the last zone receives the records of a single segment, recovery copies that whole segment and resets it |
+
+A rewrite from several segments can still keep the last zone. Copying them whole could need more zones than it frees on
+the full target, and would then stop reads as well as deletes.
+
 ## Tried and removed
 
 - **No rate limit in `ReserveThrottle`,** since the log now bounds its own zones. The four burst tests passed 20 seeds each, but

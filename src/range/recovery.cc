@@ -147,11 +147,15 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
 }
 
 // The records to rewrite may be a few of each segment. Copying one whole segment at a time then needs only one free
-// zone.
+// zone. A rewrite from a single segment into the last zone is also whole, so that it frees a zone for the checkpoint.
 std::vector<RecoveredRecord*> Recovery::plan_next_segment_rewrite(Tail& tail) const {
-  if (!has_exhausted_zones_) return {};
+  if (!has_exhausted_zones_ && !pool_.has_zone_shortage(kLogReserveZoneCount + 1)) return {};
   for (const SealedSegment& source : tail.sealed_segments) {
-    if (has_checkpointed_records(state_, source.listing.segment().segment_id())) continue;
+    const SegmentId source_id = source.listing.segment().segment_id();
+    const bool is_only_source = std::ranges::all_of(tail.records, [&](const RecoveredRecord& record) {
+      return record.rewrite_sources.empty() || record.location.segment_id == source_id;
+    });
+    if (has_checkpointed_records(state_, source_id) || (!has_exhausted_zones_ && !is_only_source)) continue;
     auto records = plan_segment_rewrite(source, tail.sealed_segments, root_store_.get_root(), tail.records);
     if (records.empty()) continue;
     ZS_PROBE("recovery.whole_segment_rewritten");
