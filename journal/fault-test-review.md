@@ -155,3 +155,15 @@ Two findings come only from reading, and are unchanged:
 
 - After a failover during a shortage, deletes can wait for the first checkpoint, and so for the whole index to load.
 - If one reset of a discarded checkpoint is lost, a rebuild can select it. Its index blocks then have one copy until repair.
+
+## Fourth review: 6f313d6 to 01c0e79
+
+Every change is as strict as before. No limit, timing, workload or seed changed. The verdicts come from reading the code; the
+planted bugs were not rerun.
+
+| Change | Reason |
+| --- | --- |
+| The durability checker counts a replica whose reset a power loss has undone (a3195e1) | The checker was wrong: the simulated drive restores all writes of that zone. The replica counts only once its header is parsed again on the same drive, and its next reset is checked again. A rollback or wipe clears `reset_replica_ids`, so an old image cannot clear `is_reset`. Like any other orphan, the replica counts although no segment table may list it. Three failure domains are still required at each acknowledgement, at each reset and at the end |
+| `SnapshotThatLacksOnlyABucketHaltsTheCluster` shares `restore_entries` with a new test | Its steps, the 5 s and its assertions are unchanged |
+| `LongBacklogIsNoSpaceOnlyIfGarbageIsScarce` has one more assertion | That write records a new arrival time, so the last assertion still tests its expiry |
+| `regression_seeds.txt` | All seven failed seeds were added, and none was removed |
