@@ -205,3 +205,15 @@ both, a target had lost power during a write. The checker stopped parsing a torn
 the intact records after it. The checker now continues at the next record whose envelope, metadata and payload checksums hold.
 With only that change, the seed that could be replayed passed. The planted bugs `acknowledge_before_flush`, `commit_quorum` and
 `no_rewrite` are still detected within three seeds.
+
+## 100,000 seeds at aad7927
+
+Seven failed. Three were [stalls without free zones](zone-exhaustion.md) (4078, 27119 and 69492). Changes of timing had given
+every seed a new schedule, which exposed three older bugs and an error of the checker. Each bug now has a directed test.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 21823 | **Data loss after three faults on one segment.** Records 0, 1, 2, 3, 5 and 4 were stored in that order, and the target crashed. Bit rot in record 4 looked like a torn write. With both other replicas unreachable, repair copied the rest, and the only good replica was reset as an orphan when it returned | One torn source with a gap does not suffice while another source is unreachable |
+| 95851 | An undetected rollback removed record 10 but not 11. The replica was not short, so one chunk stayed at two copies | After a restart, a gap in a replica that is not a repair copy causes one repair |
+| 99956 | **A stale answer.** A creation ended after etcd's commit. A later request logged the bucket, but not the catalog's version. For 0.3 s after the restore of an older snapshot, the bucket then seemed not to exist | The catalog's version is logged before a bucket's first definition |
+| 78687 | A power loss undid a reset. The replica was back on the drive, but the checker still counted it as reset | The checker counts it again, unless the drive was replaced in between |

@@ -20,6 +20,14 @@ std::unexpected<Error> make_write_error(const Error& error) {
   return make_error(ErrorCode::kUnknownOutcome, "etcd did not confirm the change of the bucket: {}", error.message);
 }
 
+Task<Result<void>> log_confirmed_definition(Coordinator& coordinator, RangeClient& ranges, const pb::Bucket& bucket) {
+  ZS_CO_ASSIGN(const std::optional<uint64_t> logged_version, co_await read_logged_version(ranges, bucket));
+  if (logged_version >= bucket.settings_version()) co_return {};
+  // An interrupted creation may not have logged the catalog's version. A snapshot without the bucket would then pass.
+  if (!logged_version) ZS_CO_TRY(co_await confirm_catalog_version(coordinator, ranges));
+  co_return co_await log_definition(ranges, bucket);
+}
+
 }  // namespace
 
 BucketCatalog::BucketPointer BucketCatalog::find_cached_bucket(std::string_view name) const {
@@ -128,18 +136,13 @@ bool BucketCatalog::is_recorded(const pb::Bucket& bucket) const {
 }
 
 Task<Result<void>> BucketCatalog::record_bucket(BucketPointer bucket) {
-  pb::RangeRequest request;
-  request.set_key(make_index_key(bucket->bucket_id(), ""));
-  request.set_bucket_generation(bucket->generation());
-  *request.mutable_record_bucket() = *bucket;
-  const Result<pb::RangeResponse> response = co_await ranges_.send_request(request, {});
+  const Result<void> response = co_await log_confirmed_definition(coordinator_, ranges_, *bucket);
   // A deletion records the bucket before it closes any range.
   if (!has_error(response, ErrorCode::kBucketClosed)) ZS_CO_TRY(response);
   if (const auto entry = entries_.find(bucket->name()); entry != entries_.end()) {
     entry->second.recorded_bucket_id = bucket->bucket_id();
   }
-  ZS_CO_TRY(response);
-  co_return {};
+  co_return response;
 }
 
 Task<Result<void>> BucketCatalog::ensure_recorded(BucketPointer bucket) {

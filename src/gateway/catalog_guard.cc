@@ -11,25 +11,6 @@
 namespace zonestore {
 namespace {
 
-pb::RangeRequest make_catalog_request() {
-  pb::RangeRequest request;
-  request.set_key(make_index_key(kCatalogBucketId, ""));
-  return request;
-}
-
-Task<Result<uint64_t>> read_logged_version(RangeClient& ranges) {
-  pb::RangeRequest request = make_catalog_request();
-  request.mutable_read();
-  const Result<pb::RangeResponse> response = co_await ranges.send_request(request, {});
-  if (has_error(response, ErrorCode::kNoSuchKey)) co_return 0;
-  ZS_CO_TRY(response);
-  pb::Bucket logged;
-  if (!logged.ParseFromString(response->object().attributes())) {
-    co_return make_error(ErrorCode::kCorruption, "the logged catalog version is malformed");
-  }
-  co_return logged.settings_version();
-}
-
 // No client learns of a removal before this, so a rebuild cannot bring back a bucket that was seen to be gone.
 Task<Result<void>> forget_removed_buckets(Coordinator& coordinator, RangeClient& ranges) {
   ZS_CO_ASSIGN(const auto tombstones, co_await coordinator.read_prefix(kBucketTombstoneKeyPrefix));
@@ -44,8 +25,11 @@ Task<Result<void>> forget_removed_buckets(Coordinator& coordinator, RangeClient&
 }
 
 Task<Result<void>> compare_versions(Coordinator& coordinator, RangeClient& ranges) {
+  pb::Bucket definition;
+  definition.set_bucket_id(kCatalogBucketId);
   // In this order, a concurrent change cannot make etcd look older.
-  ZS_CO_ASSIGN(const uint64_t logged_version, co_await read_logged_version(ranges));
+  ZS_CO_ASSIGN(const std::optional<uint64_t> logged, co_await read_logged_version(ranges, definition));
+  const uint64_t logged_version = logged.value_or(0);
   ZS_CO_ASSIGN(const CoordinatorEntry catalog, co_await coordinator.read_key(kCatalogRevisionKey));
   ZS_CO_ASSIGN(const CoordinatorEntry rebuild, co_await coordinator.read_key(kRebuildKey));
   ZS_CO_ASSIGN(CoordinatorEntry halt, co_await coordinator.read_key(kHaltKey));
@@ -65,13 +49,39 @@ Task<Result<void>> compare_versions(Coordinator& coordinator, RangeClient& range
   if (halt.revision != 0) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted: {}", halt.value);
   if (version == logged_version) co_return {};
   ZS_CO_TRY(co_await forget_removed_buckets(coordinator, ranges));
-  pb::RangeRequest request = make_catalog_request();
-  request.mutable_record_bucket()->set_settings_version(version);
-  ZS_CO_TRY(co_await ranges.send_request(request, {}));
-  co_return {};
+  definition.set_settings_version(version);
+  co_return co_await log_definition(ranges, definition);
+}
+
+pb::RangeRequest make_definition_request(const pb::Bucket& bucket) {
+  pb::RangeRequest request;
+  request.set_key(make_index_key(bucket.bucket_id(), ""));
+  request.set_bucket_generation(bucket.generation());
+  return request;
 }
 
 }  // namespace
+
+Task<Result<std::optional<uint64_t>>> read_logged_version(RangeClient& ranges, const pb::Bucket& bucket) {
+  pb::RangeRequest request = make_definition_request(bucket);
+  request.mutable_read();
+  const Result<pb::RangeResponse> response = co_await ranges.send_request(request, {});
+  if (has_error(response, ErrorCode::kNoSuchKey)) co_return std::nullopt;
+  ZS_CO_TRY(response);
+  pb::Bucket logged;
+  if (!logged.ParseFromString(response->object().attributes())) {
+    co_return make_error(ErrorCode::kCorruption, "the logged definition of bucket_id={:016x} is malformed",
+                         bucket.bucket_id());
+  }
+  co_return logged.settings_version();
+}
+
+Task<Result<void>> log_definition(RangeClient& ranges, const pb::Bucket& bucket) {
+  pb::RangeRequest request = make_definition_request(bucket);
+  *request.mutable_record_bucket() = bucket;
+  ZS_CO_TRY(co_await ranges.send_request(request, {}));
+  co_return {};
+}
 
 Task<Result<void>> confirm_catalog_version(Coordinator& coordinator, RangeClient& ranges) {
   const Result<void> result = co_await compare_versions(coordinator, ranges);

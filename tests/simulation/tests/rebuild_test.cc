@@ -63,11 +63,7 @@ TEST_F(RebuildTest, RepairsRestoredSnapshot) {
   expect_complete_trip();
 }
 
-TEST_F(RebuildTest, SnapshotThatLacksOnlyABucketHaltsTheCluster) {
-  append_chunks(1);
-  simulator.run_for(3s);
-  const CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
-  run_task(create_bucket("later"));
+void restore_entries(SimulatedCluster& cluster, const CoordinatorStore::Snapshot& snapshot) {
   for (Node& node : cluster.get_nodes()) {
     if (node.role != Role::kTarget) node.process.crash_process();
   }
@@ -75,7 +71,15 @@ TEST_F(RebuildTest, SnapshotThatLacksOnlyABucketHaltsTheCluster) {
   const int64_t revision = cluster.get_coordinator_store().get_snapshot().revision;
   cluster.get_coordinator_store().restore_snapshot({snapshot.entries, revision});
   for (Node& node : cluster.get_nodes()) node.process.start_process();
-  simulator.run_for(5s);
+  cluster.get_simulator().run_for(5s);
+}
+
+TEST_F(RebuildTest, SnapshotThatLacksOnlyABucketHaltsTheCluster) {
+  append_chunks(1);
+  simulator.run_for(3s);
+  const CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
+  run_task(create_bucket("later"));
+  restore_entries(cluster, snapshot);
   EXPECT_FALSE(run_task(client.execute_bucket_request("later", RequestKind::kRead)).is_definite());
   EXPECT_THAT(read_value(kHaltKey), testing::HasSubstr("its buckets have version"));
   EXPECT_THAT(expect_rebuild().bucket_names, testing::ElementsAre(kMainBucket, "later"));
@@ -133,7 +137,16 @@ class ObservedBucketTest : public RebuildTest {
     lose_coordinator();
     EXPECT_THAT(expect_rebuild().bucket_names, testing::Contains(kTemporaryBucket));
   }
+
+  const CoordinatorStore::Snapshot snapshot_without_bucket = cluster.get_coordinator_store().get_snapshot();
 };
+
+TEST_F(ObservedBucketTest, SnapshotWithoutItHaltsTheCluster) {
+  ASSERT_TRUE(run_task(client.get_object({kTemporaryBucket, "missing"})).has_error(ErrorCode::kNoSuchKey));
+  restore_entries(cluster, snapshot_without_bucket);
+  EXPECT_FALSE(run_task(client.execute_bucket_request(kTemporaryBucket, RequestKind::kRead)).is_definite());
+  EXPECT_THAT(read_value(kHaltKey), testing::HasSubstr("its buckets have version"));
+}
 
 TEST_F(ObservedBucketTest, ReturnsAfterNoSuchKey) {
   expect_bucket_after_rebuild(run_task(client.get_object({kTemporaryBucket, "missing"})));
