@@ -34,6 +34,8 @@ What failed on the way:
   With the flag in heartbeats, an age of 5 s and fix 4, it has 3.5 s.
 - The wait of 250 ms first applied whenever capacity was missing. A client that sent its backlog after the replacement then
   renewed that state, and got 507s for 25 s at 88% fill. It now needs a full cluster.
+- A write that got 507 left its arrival time behind. A new write to that key inherited an age of 6 s, and got 507 three seconds after
+  the replacement. A 507 now removes the entry.
 - Moves first depended only on the difference in free zones. Five then occurred in a scenario without any fault, so they now
   need missing capacity too.
 

@@ -41,7 +41,11 @@ Task<Result<Semaphore::Permit>> WriteThrottle::admit_write(std::string_view key,
   if (!queue_.empty() || compute_delay(payload_bytes, range_count, /*age=*/0s) > 0s) {
     const TimePoint now = runtime.get_time();
     const TimePoint deadline = now + (continues_body ? 2 : 1) * kMaxWait;
-    ZS_CO_TRY(co_await wait_in_queue(arrival_times_.find_or_add(key, now), deadline, payload_bytes, range_count));
+    const Result<void> admitted =
+        co_await wait_in_queue(arrival_times_.find_or_add(key, now), deadline, payload_bytes, range_count);
+    // That answer is final, so the key's next write must not inherit this one's age.
+    if (has_error(admitted, ErrorCode::kNoSpace)) arrival_times_.remove_key(key);
+    ZS_CO_TRY(admitted);
     TimePoint& arrival_time = arrival_times_.find_or_add(key, runtime.get_time());
     const auto penalty = std::chrono::ceil<Duration>(static_cast<double>(payload_bytes) / kBodyBytesPerSecond * 1s);
     arrival_time = std::min(arrival_time + penalty, runtime.get_time());

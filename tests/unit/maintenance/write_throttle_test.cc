@@ -115,6 +115,7 @@ TEST_F(WriteThrottleTest, LongBacklogIsNoSpaceOnlyIfGarbageIsScarce) {
   set_live_percent(98);
   EXPECT_TRUE(has_error(admit_write(), ErrorCode::kNoSpace));
   EXPECT_TRUE(throttle.has_reported_no_space());
+  EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded));
   runtime.run_for(20s);
   EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded));
 }
