@@ -217,3 +217,6 @@ every seed a new schedule, which exposed three older bugs and an error of the ch
 | 95851 | An undetected rollback removed record 10 but not 11. The replica was not short, so one chunk stayed at two copies | After a restart, a gap in a replica that is not a repair copy causes one repair |
 | 99956 | **A stale answer.** A creation ended after etcd's commit. A later request logged the bucket, but not the catalog's version. For 0.3 s after the restore of an older snapshot, the bucket then seemed not to exist | The catalog's version is logged before a bucket's first definition |
 | 78687 | A power loss undid a reset. The replica was back on the drive, but the checker still counted it as reset | The checker counts it again, unless the drive was replaced in between |
+
+A review found the combination of the first two: repair trusted a rolled-back source with a gap as complete. It now treats a restarted
+source with a gap as torn. The cost is that a sole survivor with a harmless gap is not repaired until another replica's target answers.

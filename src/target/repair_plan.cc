@@ -14,6 +14,10 @@ bool is_short(const std::vector<uint32_t>& record_numbers, uint32_t record_limit
   return (record_numbers.empty() ? 0 : record_numbers.back() + 1) < record_limit;
 }
 
+bool has_gap(const std::vector<uint32_t>& record_numbers) {
+  return !record_numbers.empty() && record_numbers.back() >= record_numbers.size();
+}
+
 }  // namespace
 
 Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fetcher,
@@ -68,7 +72,9 @@ Task<> RepairPlan::read_source(RecordFetcher& fetcher, Source& source, const Ori
     }
     const pb::ReadSummaryResponse& page = reply->message;
     for (const pb::RecordHeader& record : page.records()) source.record_numbers.push_back(record.record_number());
-    if (page.torn_tail()) state = std::min(state, Source::State::kTornTail);
+    // After a restart, a rollback of the drive may have caused the gap.
+    if (page.torn_tail() || (page.restarted() && has_gap(source.record_numbers)))
+      state = std::min(state, Source::State::kTornTail);
     if (page.damaged()) state = Source::State::kIncomplete;
     has_next_page = page.has_next_record_number();
     request.set_first_record_number(page.next_record_number());
@@ -88,8 +94,7 @@ Result<void> RepairPlan::merge_sources(uint32_t record_limit) {
   }
   if (has_source(Source::State::kComplete)) return {};
   // Records are stored in any order, so damage to the last one looks like a torn write and may leave a gap.
-  const bool has_gap = !record_numbers_.empty() && record_numbers_.back() >= record_numbers_.size();
-  const int required_torn_count = has_gap && has_source(Source::State::kUnreachable) ? 2 : 1;
+  const int required_torn_count = has_gap(record_numbers_) && has_source(Source::State::kUnreachable) ? 2 : 1;
   if (std::ranges::count(sources_, Source::State::kTornTail, &Source::state) >= required_torn_count) return {};
   ZS_PROBE("target.repair_without_complete_source");
   const auto count_below_limit = std::ranges::lower_bound(record_numbers_, record_limit) - record_numbers_.begin();

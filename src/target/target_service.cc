@@ -217,8 +217,8 @@ Task<Result<pb::ReportZonesResponse>> TargetService::report_zones(pb::ReportZone
     entry.set_sealed(match.replica->is_sealed);
     if (const auto& zone = match.replica->zone) {
       entry.set_record_limit(zone->get_record_limit());
-      // A gap is a failed append, unless unreadable data or a rollback of the drive may have caused it. A repair copy
-      // has only the gaps that all its sources had.
+      // A gap is a failed append, unless unreadable data or a rollback of the drive may have caused it. RepairPlan
+      // has already checked the gaps of a repair copy.
       const bool may_be_rolled_back = match.replica->boot_id != context_.boot_id && !entry.header().is_repair_copy();
       entry.set_damaged(zone->is_damaged() ||
                         (zone->has_gap() && (may_be_rolled_back || !zone->is_summary_complete())));

@@ -111,6 +111,12 @@ TEST_F(CopyTest, RepairRejectsASoleSourceWhoseTornTailMayHideARecord) {
   expect_repair_to_need_target_2(make_repair_request(sources, 3));
 }
 
+TEST_F(CopyTest, RepairRejectsARestartedSoleSourceWithAGap) {
+  const std::vector sources{create_replica(1, {0, 2}), create_replica(2, {0, 1, 2})};
+  start_target(1);
+  expect_repair_to_need_target_2(make_repair_request(sources, 3));
+}
+
 TEST_F(CopyTest, RepairFailsRatherThanOmitAnUnreadableRecord) {
   const auto request = make_repair_request({create_replica(1, {0, 1, 2}), create_replica(2, {0, 1, 2})}, 3);
   corrupt_payload(request.sources(0), 1);
