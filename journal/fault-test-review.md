@@ -167,3 +167,9 @@ planted bugs were not rerun.
 | `SnapshotThatLacksOnlyABucketHaltsTheCluster` shares `restore_entries` with a new test | Its steps, the 5 s and its assertions are unchanged |
 | `LongBacklogIsNoSpaceOnlyIfGarbageIsScarce` has one more assertion | That write records a new arrival time, so the last assertion still tests its expiry |
 | `regression_seeds.txt` | All seven failed seeds were added, and none was removed |
+
+## Fifth review: lost zone headers in a restored image
+
+The checker was wrong in seed 18973: a rollback restored an image taken after bit rot, and refusing it as foreign is documented. The change is slightly less strict, by reading:
+an image with a torn or unflushed first format also sets `has_damaged_superblock`, without injected damage. Until the next replacement, that would excuse a wrong foreign
+state in the leak check, or a wrong stale state in the reset check. It is as strict once it also requires that the flag was set when the image was taken.
