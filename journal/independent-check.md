@@ -135,6 +135,56 @@ shrank the senders' windows, where a retry loses its position. b1d86a1 changed t
 
 While a target is lost, one empty replacement therefore does not relieve the others. Reads and deletes waited up to 9.5 s in run 11.
 
+## Runs 17 to 24
+
+These follow the changes of [lost-capacity.md](lost-capacity.md), and those to the last free zones, the read window and GC's
+pacing. The shape, rate, audit and checkers are unchanged, and each run has a new store. S was written again from its description
+above: it starts at 75% fill, pauses two targets instead of one, and has every server off for 8.7 s. Only run 22 had a
+profile-guided build. Waits count from the restart if every server was off.
+
+Schedule F fills the cluster to 92 or 93% with appends that are sent only once. It then pauses a gateway, cuts one off, and cuts the
+power of a gateway and two targets, and then of every server. Finally it deletes those objects. Meanwhile other clients read, delete
+and repeat acknowledged appends. Schedule D destroys two targets and a gateway, and replaces them in turn.
+
+| Run | Commit | Faults, and the fill at the last one | Audit attempts | `fleet` requests | Longest audit wait, and count over 10 s | The same for `fleet` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 17 | 302ffd8 | F, 91% | 47,891 | 128,964 | Writes timed out while full | The same. **Reads and deletes: 21 s, 90** |
+| 18 | aad7927 | D, 81% | 58,063 | 136,375 | **20.5 s, 5** | 6.8 s |
+| 19 | aad7927 | S, 84% | 101,831 | 131,459 | **31.4 s, 3** | **10.2 s, 1** |
+| 20 | aad7927 | F, 92% | 66,849 | 133,366 | Writes timed out while full; others 1.7 s | Writes 29.7 s while full; others 1.4 s |
+| 21 | aad7927 | 25 random faults, 86% | 142,786 | 131,102 | 8.0 s | 6.1 s |
+| 22 | 666a3f3, before the changes | S, 83% | 105,562 | 130,833 | **10.1 s, 1** | 6.4 s |
+| 23 | bc504e2 | S, 85% | 98,620 | 131,101 | **22.1 s, 5** | **10.6 s, 1** |
+| 24 | 5551c9e | S, 83% | 105,197 | 130,692 | 7.2 s | 6.6 s |
+
+**No safety check of either checker reported anything,** and no node crashed. Every audit key and every object of `fleet` was read
+back. After runs 18 and 23 that was repeated with two more targets off and restarted gateways. With the outage included, both checkers
+fail every run of S: `bench check` reported 254, 608, 90 and 254 waits, of up to 16.5 s.
+
+**The backlog after a total power loss can exceed 10 s at 83 to 85%.** No earlier fault of S caused a wait above 7.6 s, and reads
+resumed about 2 s after the restart. Then `fleet` sent its backlog, GC throttled the writes, and bodies of 2.7 to 5.2 MB repeatedly
+exceeded the audit's 1.5 s timeout. In runs 19 and 23 the reported fill rose to 90% in about 30 s, and fell by 3 to 4 points as soon
+as those requests ended. On a local cluster, ten uploads of one 5 MiB part kept 50 MiB live until the upload was completed, whereas
+ten truncated ones kept nothing. Retries of parts therefore probably prolong the throttling that causes them. The wait follows
+the fill as much as the commit, so these four runs neither show nor exclude a regression.
+
+**Two destroyed targets no longer stop ingest.** In run 18 the replacements started after 58 s and 105 s (targets) and 147 s.
+`fleet` kept at least 172 appends/s in each 5 s, against about 70 in runs 11 and 14, and no write timed out or got 507. The five
+long waits came after the first replacement, once repair had filled the eleven targets to 88 to 90%. They got only 503s and timeouts.
+Four began within 4 s of two changes in which the balancer redistributed nine ranges, and the audit's 503s rose from 8 to 73 per 5 s.
+Four had bodies of 3.8 MB or more. Each spent 3 to 4.5 s on connecting to the destroyed gateway.
+
+**A full cluster** (run 20) answered all 433 repeated appends with 200. No read saw an effect of the 7,647 attempts that got 507.
+The last 507 came 2 s after the deletes began. Two of the audit's writes waited over 10 s without a 507, while two targets were
+within their grace period.
+
+**Run 17's slow reads were the generator's fault.** Its 0.5 s timeout is shorter than the second before a refusal, so it closed 66,000
+connections and exhausted its source ports. Its event loop stalled for seconds, while the audit's reads waited at most 1.6 s. With
+`tcp_max_tw_buckets` at 4,096 on the client, as in all later runs, that did not recur.
+
+**Run 21** drew power losses, one-way partitions, a pause, gateway links capped at 150 Mbit/s, and three wiped drives. Its longest
+wait spans two consecutive power losses of all control machines.
+
 ## Power loss of a file drive
 
 The machines' power loss keeps every `O_DIRECT` write and tears no block, so it says little about end markers.
@@ -145,10 +195,12 @@ Empty state is stored.
 
 ## Open
 
-- The waits after the loss of two of twelve targets. The data turns over in under three minutes here; larger drives were not tried.
-- The ETag of the retried completion.
+- Writes can wait over 10 s without a 507 while GC throttles them at 83 to 90%. The data turns over in under three minutes here;
+  larger drives were not tried.
+- A replaced part stays live until its upload ends.
+- The balancer still changes many ranges at once at 90% fill.
 - A large body that exceeds the client's 1.5 s timeout restarts from its first byte. The longest audit waits are of that kind.
 - The audit's clients do not avoid a silent gateway, so their rate falls during such a fault.
 
-Since 7d10ccb, a completion that is repeated after an append gets `NoSuchUpload`. An integration test covers that; the audit on
-separate machines was not repeated.
+Since 7d10ccb, a completion that is repeated after an append gets `NoSuchUpload`. An integration test covers that. Runs 17 to 24
+did not reach that case.
