@@ -135,7 +135,7 @@ shrank the senders' windows, where a retry loses its position. b1d86a1 changed t
 
 While a target is lost, one empty replacement therefore does not relieve the others. Reads and deletes waited up to 9.5 s in run 11.
 
-## Runs 17 to 24
+## Runs 17 to 25
 
 These follow the changes of [lost-capacity.md](lost-capacity.md), and those to the last free zones, the read window and GC's
 pacing. The shape, rate, audit and checkers are unchanged, and each run has a new store. S was written again from its description
@@ -156,9 +156,10 @@ and repeat acknowledged appends. Schedule D destroys two targets and a gateway, 
 | 22 | 666a3f3, before the changes | S, 83% | 105,562 | 130,833 | **10.1 s, 1** | 6.4 s |
 | 23 | bc504e2 | S, 85% | 98,620 | 131,101 | **22.1 s, 5** | **10.6 s, 1** |
 | 24 | 5551c9e | S, 83% | 105,197 | 130,692 | 7.2 s | 6.6 s |
+| 25 | 5551c9e | D, 81% | 59,815 | 136,090 | **15.4 s, 1** | 7.3 s |
 
-**No safety check of either checker reported anything,** and no node crashed. Every audit key and every object of `fleet` was read
-back. After runs 18 and 23 that was repeated with two more targets off and restarted gateways. With the outage included, both checkers
+**No safety check of either checker reported anything.** Every audit key and every object of `fleet` was read
+back. After runs 18, 23 and 25 that was repeated with two more targets off and restarted gateways. With the outage included, both checkers
 fail every run of S: `bench check` reported 254, 608, 90 and 254 waits, of up to 16.5 s.
 
 **The backlog after a total power loss can exceed 10 s at 83 to 85%.** No earlier fault of S caused a wait above 7.6 s, and reads
@@ -172,7 +173,8 @@ the fill as much as the commit, so these four runs neither show nor exclude a re
 `fleet` kept at least 172 appends/s in each 5 s, against about 70 in runs 11 and 14, and no write timed out or got 507. The five
 long waits came after the first replacement, once repair had filled the eleven targets to 88 to 90%. They got only 503s and timeouts.
 Four began within 4 s of two changes in which the balancer redistributed nine ranges, and the audit's 503s rose from 8 to 73 per 5 s.
-Four had bodies of 3.8 MB or more. Each spent 3 to 4.5 s on connecting to the destroyed gateway.
+Four had bodies of 3.8 MB or more. Each spent 3 to 4.5 s on connecting to the destroyed gateway. Run 25 was similar: at least
+200 appends/s, and one 5 MiB part that waited at 90% fill.
 
 **A full cluster** (run 20) answered all 433 repeated appends with 200. No read saw an effect of the 7,647 attempts that got 507.
 The last 507 came 2 s after the deletes began. Two of the audit's writes waited over 10 s without a 507, while two targets were
@@ -202,5 +204,5 @@ Empty state is stored.
 - A large body that exceeds the client's 1.5 s timeout restarts from its first byte. The longest audit waits are of that kind.
 - The audit's clients do not avoid a silent gateway, so their rate falls during such a fault.
 
-Since 7d10ccb, a completion that is repeated after an append gets `NoSuchUpload`. An integration test covers that. Runs 17 to 24
+Since 7d10ccb, a completion that is repeated after an append gets `NoSuchUpload`. An integration test covers that. Runs 17 to 25
 did not reach that case.
