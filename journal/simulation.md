@@ -220,3 +220,6 @@ every seed a new schedule, which exposed three older bugs and an error of the ch
 
 A review found the combination of the first two: repair trusted a rolled-back source with a gap as complete. It now treats a restarted
 source with a gap as torn. The cost is that a sole survivor with a harmless gap is not repaired until another replica's target answers.
+
+In the next sweep, seed 18973 rolled a drive back to an image in which bit rot had destroyed every zone header. The target refused it as
+foreign, which is intended and which the leak check allows. The checker had forgotten the damage at the rollback, and now reads it from the image.

@@ -24,14 +24,26 @@ std::optional<RecordView> seek_record(std::string_view& bytes, const ZoneFormat&
   return std::nullopt;
 }
 
+size_t count_empty_zones(const SimulatedMedia& media) {
+  size_t count = 0;
+  const ZoneTable& table = media.get_zone_table();
+  for (ZoneId zone_id = 0; zone_id < table.get_geometry().zone_count; ++zone_id)
+    count += table.get_zone_info(zone_id).state == ZoneState::kEmpty ? 1 : 0;
+  return count;
+}
+
 size_t count_empty_zones(const Node& target) {
   size_t count = 0;
-  for (const SimulatedMedia& media : target.drives) {
-    const ZoneTable& table = media.get_zone_table();
-    for (ZoneId zone_id = 0; zone_id < table.get_geometry().zone_count; ++zone_id)
-      count += table.get_zone_info(zone_id).state == ZoneState::kEmpty ? 1 : 0;
-  }
+  for (const SimulatedMedia& media : target.drives) count += count_empty_zones(media);
   return count;
+}
+
+bool has_only_unreadable_headers(const SimulatedMedia& media) {
+  const uint32_t zone_count = media.get_zone_table().get_geometry().zone_count;
+  for (ZoneId zone_id = 0; zone_id < zone_count; ++zone_id) {
+    if (decode_zone_header(media.read_durable_bytes(zone_id).view())) return false;
+  }
+  return count_empty_zones(media) < zone_count;
 }
 
 }  // namespace
@@ -67,7 +79,8 @@ void DurabilityChecker::replace_drive(const SimulatedMedia& media, const std::fu
   replace();
   has_destroyed_inline_copy_ |= had_every_copy && lacks_copy_of_inline_record();
   std::ranges::fill(drive.zones, Zone());
-  drive.has_damaged_superblock = false;
+  // A rollback may restore an image from after such damage.
+  drive.has_damaged_superblock = has_only_unreadable_headers(media);
   drive.reset_replica_ids.clear();
 }
 
