@@ -43,7 +43,7 @@ bool has_only_unreadable_headers(const SimulatedMedia& media) {
   for (ZoneId zone_id = 0; zone_id < zone_count; ++zone_id) {
     if (decode_zone_header(media.read_durable_bytes(zone_id).view())) return false;
   }
-  return count_empty_zones(media) < zone_count;
+  return zone_count - count_empty_zones(media) > 1;  // An interrupted format leaves one such zone.
 }
 
 }  // namespace
@@ -74,13 +74,14 @@ void DurabilityChecker::declare_zone_damaged(const SimulatedMedia& media, ZoneId
 
 void DurabilityChecker::replace_drive(const SimulatedMedia& media, const std::function<void()>& replace) {
   Drive& drive = get_drive(media);
+  drive.had_damaged_superblock |= drive.has_damaged_superblock;
   for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) declare_zone_damaged(media, zone_id);
   const bool had_every_copy = !lacks_copy_of_inline_record();
   replace();
   has_destroyed_inline_copy_ |= had_every_copy && lacks_copy_of_inline_record();
   std::ranges::fill(drive.zones, Zone());
   // A rollback may restore an image from after such damage.
-  drive.has_damaged_superblock = has_only_unreadable_headers(media);
+  drive.has_damaged_superblock = drive.had_damaged_superblock && has_only_unreadable_headers(media);
   drive.reset_replica_ids.clear();
 }
 

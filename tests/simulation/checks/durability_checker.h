@@ -63,6 +63,7 @@ class DurabilityChecker {
     const SimulatedMedia* media = nullptr;
     std::vector<Zone> zones;
     bool has_damaged_superblock = false;
+    bool had_damaged_superblock = false;     // Before any replacement.
     std::set<uint64_t> reset_replica_ids{};  // Since the drive was last replaced.
   };
 
