@@ -223,3 +223,6 @@ source with a gap as torn. The cost is that a sole survivor with a harmless gap 
 
 In the next sweep, seed 18973 rolled a drive back to an image in which bit rot had destroyed every zone header. The target refused it as
 foreign, which is intended and which the leak check allows. The checker had forgotten the damage at the rollback, and now reads it from the image.
+
+In seed 52552, three wiped targets started first after the loss of etcd. They counted as a new cluster, so the other two refused their drives
+as foreign, and nothing halted. A cluster that has never had a bucket no longer counts.

@@ -110,7 +110,7 @@ class DriveAdmission {
   }
 
   // An empty etcd gets a new cluster id. A drive with this target's name and another cluster id therefore means that
-  // etcd was lost, unless this target, or enough others to hold data, have already served in this cluster.
+  // etcd was lost, unless this target has already served in this cluster, or the cluster may hold data of its own.
   Task<Result<void>> detect_lost_coordinator() {
     const bool has_other_cluster_id = std::ranges::any_of(candidates_, [&](const Candidate& candidate) {
       return candidate.inventory.identity && candidate.inventory.identity->cluster_id() != node_.cluster_id;
@@ -123,6 +123,10 @@ class DriveAdmission {
     });
     is_coordinator_lost_ =
         is_halted_ || (rebuild_revision_ == 0 && (has_adopted_peer || std::ssize(entries) < kReplicaCount));
+    if (is_coordinator_lost_ || rebuild_revision_ != 0) co_return {};
+    // Targets with empty drives may have started first.
+    ZS_CO_ASSIGN(const CoordinatorEntry catalog, co_await coordinator_.read_key(kCatalogRevisionKey));
+    is_coordinator_lost_ = catalog.revision == 0;
     co_return {};
   }
 

@@ -19,6 +19,16 @@ class DriveAdmissionTest : public TargetFixture {
     start_controller();
   }
 
+  // The new etcd has the records of three other targets, and `keys`.
+  void replace_coordinator(std::vector<std::string> keys) {
+    restore_coordinator({});
+    for (const char* name : {"a", "b", "c"}) keys.push_back(std::string(kDriveGenerationsKeyPrefix) + name);
+    pb::DriveGenerations record;
+    record.set_generation(1);
+    for (const std::string& key : keys)
+      ASSERT_TRUE(runtime.run_task(coordinator.compare_and_swap(key, 0, record.SerializeAsString())));
+  }
+
   void expect_unknown(const pb::Replica& replica) {
     EXPECT_THAT(seal_replica(replica), fails_with(ErrorCode::kUnavailable));
     EXPECT_EQ(read_presences(replica, 1), "U");
@@ -137,6 +147,18 @@ TEST_F(DriveAdmissionTest, HaltsIfEtcdWasLostUntilTheHaltKeyIsDeleted) {
   coordinator.get_state().entries.erase(kHaltKey);
   runtime.run_for(30s);
   EXPECT_THAT(reset_replica(replica), is_successful());
+}
+
+TEST_F(DriveAdmissionTest, HaltsIfEtcdWasLostAndEmptyTargetsStartedFirst) {
+  const pb::Replica replica = create_replica(0, {0});
+  replace_coordinator({});
+  expect_halted_but_readable(replica);
+}
+
+TEST_F(DriveAdmissionTest, NewTargetDoesNotHaltAClusterWithBuckets) {
+  const auto snapshot = media[0][0].take_snapshot();
+  replace_coordinator({kCatalogRevisionKey});
+  expect_refused_as_foreign(snapshot);
 }
 
 }  // namespace
