@@ -14,6 +14,46 @@ backends. The cluster had 6 targets of 2 drives of 512 MiB, on a loaded machine.
 
 The test stages had passed separately on neighbouring commits, not as one run on the tag.
 
+## The baseline against 6f313d6
+
+`bench/compare closed-loop` ran alternately, in this order, on a dedicated virtual machine with 32 EPYC cores (CPU family 25).
+Both sides used the generator of 6f313d6. The rows of performance.md ran in between.
+
+| Servers | CPU per append, µs | In R | Appends/s | p99, ms | WA |
+| --- | --- | --- | --- | --- | --- |
+| `baseline` | 1,203 | 5.66 | 12,466 | 28.2 | 3.74 |
+| 6f313d6 | 717 | 2.96 | 19,319 | 17.7 | 2.31 |
+| `baseline` | 1,250 | 6.48 | 11,917 | 30.0 | 3.76 |
+| 6f313d6 | 685 | 3.47 | 20,661 | 16.4 | 2.16 |
+| `baseline` | 1,037 | 5.37 | 14,236 | 26.1 | 3.66 |
+| 6f313d6 | 764 | 3.64 | 18,614 | 18.2 | 2.29 |
+
+By the medians, CPU per append fell by 40% and throughput rose by 55%. The ranges do not overlap. A fourth closed loop of
+6f313d6, in the row `main`, was worse: 783 µs and 17,823/s. bd1dc06 had 38% and 59%, so no gain since then is established.
+
+The 2.96 R, and the 3.20 R of `main`, come from an R of about 240 µs; it was 193 to 212 µs in the other five runs. In µs,
+`main` fell only from 785 to 766.
+
+### Two outliers, repeated against 118c07d
+
+On that machine, `file-drives` reached only 17% and 13% of fio's 5,718 MB/s (4,387 and 3,496 appends/s), and the p99 after
+deleting 5% at once was 77.8 ms. To test for a regression, both rows ran alternately on a second machine, with the suite of
+6f313d6 and 12,000 appends/s for the tails. Its host was contended at first, as the time that the virtual CPUs waited shows.
+The first and last runs of `tails-mixed` were ended by the series' timeouts.
+
+| Servers | CPU wait, s | Appends, `fleet` against fio | p99 at 85% / 30%, ms | p99.9, ms | p99 after the deletion, ms |
+| --- | --- | --- | --- | --- | --- |
+| 118c07d | 1,129 | 45%, 36% | | | |
+| 6f313d6 | 638 | 46%, 36% | 42.0 / 9.9 | 73.7 / 22.3 | 16.6 |
+| 118c07d | 102 | 55%, 28% | 14.2 / 7.0 | 24.3 / 11.8 | 14.0 |
+| 6f313d6 | 5.1 | 64%, 46% | 6.7 / 4.4 | 9.7 / 7.4 | 7.1 |
+| 118c07d | 0.5 | 56%, 46% | 10.5 / 3.6 | 17.7 / 12.9 | 9.2 |
+| 6f313d6 | 0.3 | 59%, 42% | | | |
+
+Neither outlier recurred, and neither is explained: their runs had CPU waits of only 0.7 and 2.3 s. The file drives of the two
+commits do not differ measurably. The p99 of 118c07d at 85% was 10.5 ms here and 20.0 ms in its earlier run, so the fall
+from 20.0 to 7.0 ms overstates the gain.
+
 ## The baseline against bd1dc06
 
 `bench/compare closed-loop` ran alternately, in this order, on a dedicated virtual machine with 32 EPYC cores. Both sides
