@@ -173,3 +173,6 @@ planted bugs were not rerun.
 The checker was wrong in seed 18973: a rollback restored an image taken after bit rot, and refusing it as foreign is documented. The change is slightly less strict, by reading:
 an image with a torn or unflushed first format also sets `has_damaged_superblock`, without injected damage. Until the next replacement, that would excuse a wrong foreign
 state in the leak check, or a wrong stale state in the reset check. It is as strict once it also requires that the flag was set when the image was taken.
+
+The flag is not saved with the snapshot, as that review proposed. It instead needs earlier injected damage to the same drive, and at least two
+written zones, which an interrupted format cannot leave. That variant was not reviewed again.

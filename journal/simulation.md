@@ -226,3 +226,5 @@ foreign, which is intended and which the leak check allows. The checker had forg
 
 In seed 52552, three wiped targets started first after the loss of etcd. They counted as a new cluster, so the other two refused their drives
 as foreign, and nothing halted. A cluster that has never had a bucket no longer counts.
+
+At 70cb6e4, seeds 1 to 100,000 pass, and execute 159 of 162 probes. They are the seeds that guided these fixes, so new ones may still fail.
