@@ -53,3 +53,14 @@ geometry, so it measured the machine. It now uses a closed loop, which saturates
 At d0b51a5, 3 gateways and 6 targets with memory drives shared 4 cores of a busy machine, under a closed loop of 256 appends at 85%
 full. In 1,800 s they wrote 305 GB with no error and no failover. The longest wait was 4.9 s. The balancer made 214 planned range
 changes, which is more than a steady load should cause.
+
+## Open: two intermittent failures
+
+The stage passed twice, at 36fc977 and 70cb6e4. Two more runs each failed one test. They had an uncommitted refactoring, with which 600
+simulator seeds had identical traces. Neither cause is established.
+
+- **`test_rolled_back_drives`, paused variant,** on a loaded host. The rolled-back target logged no stale drive, and health was `ok` 1.5 s
+  after its restart. When the test then killed the other two targets, five objects of one segment were unreadable, so they had only two copies.
+  After those targets returned, four were readable again, and the load had deleted the fifth. Suspects: `was_recently_replicated` in the
+  controller, and health that does not wait for the zone reports of a restarted target.
+- **`test_one_replacement_relieves_cluster_that_is_full_after_losing_two_targets`.** One write did not succeed within 10 s after the replacement.
