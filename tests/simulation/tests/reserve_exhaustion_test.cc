@@ -55,6 +55,22 @@ class ReserveExhaustionTest : public testing::TestWithParam<uint64_t>, public Te
     }
   }
 
+  void fail_over_and_delete_with_one_free_zone() {
+    Node& target = cluster.draw_node(Role::kTarget);
+    target.process.crash_process();
+    disable_empty_zones(target, /*kept_count=*/1);
+    target.process.start_process();
+    simulator.run_for(1s);
+    for (int round = 0; round < 5; ++round) {
+      for (Node* gateway : cluster.get_nodes(Role::kGateway)) {
+        gateway->process.crash_process();
+        gateway->process.start_process();
+      }
+      simulator.run_for(2s);
+    }
+    run_task(delete_all_objects());
+  }
+
   Runtime& runtime = cluster.get_client_process();
   std::vector<ObjectName> names;
 };
@@ -72,23 +88,26 @@ TEST_P(ReserveExhaustionTest, FailedAppendsLeaveAMarginForAnOfflineZone) {
 
 // The objects are deleted in write order, which soon empties a segment.
 TEST_P(ReserveExhaustionTest, OneFreeZoneSufficesForFailoversAndThenForDeletes) {
-  Node& target = cluster.draw_node(Role::kTarget);
-  target.process.crash_process();
-  disable_empty_zones(target, /*kept_count=*/1);
-  target.process.start_process();
-  simulator.run_for(1s);
-  for (int round = 0; round < 5; ++round) {
-    for (Node* gateway : cluster.get_nodes(Role::kGateway)) {
-      gateway->process.crash_process();
-      gateway->process.start_process();
-    }
-    simulator.run_for(2s);
-  }
-  run_task(delete_all_objects());
+  fail_over_and_delete_with_one_free_zone();
 }
 
 // All but the first have failed.
 INSTANTIATE_TEST_SUITE_P(Seeds, ReserveExhaustionTest, testing::Values(7, 1, 2, 5, 9, 11, 14, 16, 19, 22, 32));
+
+// An expected failure: a range whose checkpoint segment is full cannot return the zone that its log holds.
+class KnownStallTest : public ReserveExhaustionTest {
+ protected:
+  void TearDown() override {
+    if (const auto& violation = simulator.get_violation()) {
+      ASSERT_TRUE(violation->contains("delete an object")) << *violation;
+      GTEST_SKIP() << "expected failure: " << *violation;
+    }
+  }
+};
+
+TEST_P(KnownStallTest, OneFreeZoneDoesNotSufficeForDeletes) { fail_over_and_delete_with_one_free_zone(); }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownStallTest, testing::Values(49));
 
 }  // namespace
 }  // namespace zonestore::simulation
