@@ -107,7 +107,7 @@ class KnownStallTest : public ReserveExhaustionTest {
 
 TEST_P(KnownStallTest, OneFreeZoneDoesNotSufficeForDeletes) { fail_over_and_delete_with_one_free_zone(); }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, KnownStallTest, testing::Values(49));
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownStallTest, testing::Values(44, 49, 97, 192, 288));
 
 }  // namespace
 }  // namespace zonestore::simulation
