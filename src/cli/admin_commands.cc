@@ -59,6 +59,7 @@ Task<Result<void>> administer_node(NodeEnvironment environment, pb::AdminAction 
   AdminClient admin(environment);
   if (action == pb::ADMIN_ACTION_UNDRAIN) co_return co_await admin.undrain_node(node_name, drive);
   if (action == pb::ADMIN_ACTION_REMOVE) co_return co_await admin.remove_node(node_name, drive);
+  if (action == pb::ADMIN_ACTION_DECLARE_LOST) co_return co_await admin.declare_lost(node_name, drive);
   ZS_CO_TRY(co_await admin.drain_node(node_name, drive));
   fmt::print("Draining has started. `zonestore status` shows `drained` when it is complete.\n");
   co_return {};

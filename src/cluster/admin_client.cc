@@ -38,6 +38,10 @@ Task<Result<void>> AdminClient::remove_node(std::string name, std::optional<uint
   return administer_node(pb::ADMIN_ACTION_REMOVE, std::move(name), drive_id);
 }
 
+Task<Result<void>> AdminClient::declare_lost(std::string name, std::optional<uint64_t> drive_id) {
+  return administer_node(pb::ADMIN_ACTION_DECLARE_LOST, std::move(name), drive_id);
+}
+
 Task<Result<void>> AdminClient::administer_node(pb::AdminAction action, std::string name,
                                                 std::optional<uint64_t> drive_id) {
   pb::AdministerNodeRequest request;

@@ -24,6 +24,9 @@ class AdminClient {
   // Forgets a node or drive that is drained, or that failed and whose data has been repaired.
   // Errors: kNotFound, kInvalidArgument (it is still needed; the message says what to do).
   Task<Result<void>> remove_node(std::string name, std::optional<uint64_t> drive_id = {});
+  // States that a target or drive will not return, so that neither recovery nor repair waits for it.
+  // Errors: kNotFound, kInvalidArgument (it is a gateway, or it is serving).
+  Task<Result<void>> declare_lost(std::string name, std::optional<uint64_t> drive_id = {});
 
  private:
   template <typename Request, typename Response>

@@ -60,7 +60,8 @@ void ClusterMap::apply_target(const pb::MapEntry::Target& entry) {
   const auto [stored, is_new] = target_entries_.try_emplace(entry.target_id());
   if (!is_new && entry.state() == pb::TARGET_STATE_UNKNOWN) return;
   // A new controller starts the grace period again, which must not interrupt repair.
-  if (stored->second.state() == pb::TARGET_STATE_LOST && entry.state() == pb::TARGET_STATE_DOWN) return;
+  const bool has_timed_out = stored->second.state() == pb::TARGET_STATE_LOST && !stored->second.is_declared_lost();
+  if (has_timed_out && entry.state() == pb::TARGET_STATE_DOWN) return;
   if (stored->second.SerializeAsString() == entry.SerializeAsString()) return;
   stored->second = entry;
   TargetInfo& target = targets_[entry.target_id()];
@@ -72,6 +73,8 @@ void ClusterMap::apply_target(const pb::MapEntry::Target& entry) {
             .is_up = entry.state() == pb::TARGET_STATE_UP,
             .is_draining = entry.is_draining(),
             .is_evacuated = entry.is_evacuated(),
+            .is_declared_lost = entry.is_declared_lost(),
+            .declared_lost_drive_ids{entry.declared_lost_drive_ids().begin(), entry.declared_lost_drive_ids().end()},
             .drive_count = static_cast<uint32_t>(entry.healthy_drive_ids_size()),
             .total_zone_count = entry.total_zone_count(),
             .free_zone_count = target.free_zone_count,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -19,7 +20,10 @@ struct TargetInfo {
   uint64_t boot_id = 0;
   bool is_up = false;
   bool is_draining = false;
-  bool is_evacuated = false;  // See pb::NodeRecord.
+  // See pb::NodeRecord.
+  bool is_evacuated = false;
+  bool is_declared_lost = false;
+  std::vector<uint64_t> declared_lost_drive_ids;
   // Of the healthy drives that are not draining. The free count may be seconds old.
   uint32_t drive_count = 0;
   uint32_t total_zone_count = 0;
@@ -34,7 +38,7 @@ enum class ReplicaState : uint8_t {
   kHealthy,
   kUnreachable,  // Its target is down, within the grace period for a restart, or is not yet in this view.
   kDraining,     // Readable, and to be replaced.
-  kLost,         // Its target is down beyond the grace period, or its drive is failed, stale or replaced.
+  kLost,         // Its target is pb::TARGET_STATE_LOST, or its drive is failed, stale, replaced or detached.
 };
 
 struct RangeRoute {
@@ -71,6 +75,12 @@ class ClusterView {
   const TargetInfo* find_target(uint32_t target_id) const {
     const auto target = get_targets().find(target_id);
     return target == get_targets().end() ? nullptr : &target->second;
+  }
+  // Returns whether an operator has declared that the replica's target or drive will not return.
+  bool is_declared_lost(const pb::Replica& replica) const {
+    const TargetInfo* target = find_target(replica.target_id());
+    return target != nullptr &&
+           (target->is_declared_lost || std::ranges::count(target->declared_lost_drive_ids, replica.drive_id()) > 0);
   }
 };
 

@@ -64,7 +64,7 @@ Task<Result<void>> ActiveController::create_cluster() {
 Task<uint32_t> ActiveController::manage_cluster() {
   scope_.spawn(poll_coordinator());
   scope_.spawn(registry_.persist_watermarks());
-  scope_.spawn(registry_.persist_evacuations());
+  scope_.spawn(registry_.persist_loss_states());
   scope_.spawn(balancer_.balance_ranges());
   Runtime& runtime = state_.environment.runtime;
   TimePoint tick_time = runtime.get_time();

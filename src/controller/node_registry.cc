@@ -6,6 +6,7 @@
 #include "cluster/coordinator_keys.h"
 #include "cluster/node_id.h"
 #include "controller/cluster_summary.h"
+#include "controller/declared_loss.h"
 #include "controller/target_map.h"
 #include "protocol/controller_methods.h"
 
@@ -160,6 +161,11 @@ Task<Result<pb::AdministerNodeResponse>> NodeRegistry::administer_node(pb::Admin
     co_return make_error(ErrorCode::kNotFound, "no node has name={}", request.node_name());
   }
   NodeEntry node = state_.nodes[node_id];
+  if (request.action() == pb::ADMIN_ACTION_DECLARE_LOST) {
+    ZS_CO_TRY(declare_loss(state_, request, node.record));
+    ZS_CO_TRY(co_await store_node(node_id, std::move(node)));
+    co_return pb::AdministerNodeResponse();
+  }
   if (request.has_drive_id() && find_drive(node, request.drive_id()) == nullptr) {
     co_return make_error(ErrorCode::kNotFound, "node={} reports no drive_id={:016x}", request.node_name(),
                          request.drive_id());
@@ -229,20 +235,24 @@ Task<> NodeRegistry::persist_watermarks() {
   }
 }
 
-Task<> NodeRegistry::persist_evacuations() {
+Task<> NodeRegistry::persist_loss_states() {
   while (true) {
     co_await state_.environment.runtime.sleep_for(kWatermarkCheckInterval);
     std::optional<bool> is_cluster_evacuated;
     std::vector<std::pair<uint32_t, NodeEntry>> changed_nodes;
     for (const auto& [node_id, node] : state_.nodes) {
+      if (std::optional<pb::NodeRecord> record = revoke_declared_loss(state_, node_id)) {
+        changed_nodes.emplace_back(node_id, node).second.record = *std::move(record);
+        continue;
+      }
       const bool was_evacuated = node.record.is_evacuated();
       const pb::TargetState next_state = was_evacuated ? pb::TARGET_STATE_UP : pb::TARGET_STATE_LOST;
       if (!node.is_target() || get_target_state(state_, node_id) != next_state) continue;
       if (!is_cluster_evacuated) is_cluster_evacuated = summarize_cluster(state_).is_evacuated();
-      if (was_evacuated || *is_cluster_evacuated) changed_nodes.emplace_back(node_id, node);
+      if (was_evacuated || *is_cluster_evacuated)
+        changed_nodes.emplace_back(node_id, node).second.record.set_is_evacuated(!was_evacuated);
     }
     for (auto& [node_id, node] : changed_nodes) {
-      node.record.set_is_evacuated(!node.record.is_evacuated());
       if (!co_await store_node(node_id, std::move(node))) std::ignore = co_await reload_node(node_id);
     }
   }

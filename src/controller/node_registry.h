@@ -19,8 +19,9 @@ class NodeRegistry {
   Task<Result<pb::AdministerNodeResponse>> administer_node(pb::AdministerNodeRequest request);
   // Runs until it is cancelled.
   Task<> persist_watermarks();
-  // Keeps NodeRecord.is_evacuated current, so that no range waits for such a target after a restart. Never ends.
-  Task<> persist_evacuations();
+  // Keeps NodeRecord.is_evacuated current, so that no range waits for such a target after a restart, and revokes the
+  // declared loss of a target or drive that has returned. Never ends.
+  Task<> persist_loss_states();
 
  private:
   bool is_registered(uint32_t node_id, const pb::RegisterNodeRequest& request) const;

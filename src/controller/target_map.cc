@@ -35,6 +35,8 @@ pb::MapEntry make_target_entry(uint32_t target_id, const NodeEntry& node, pb::Ta
   target.set_state(target_state);
   target.set_is_draining(node.record.is_draining());
   target.set_is_evacuated(node.record.is_evacuated());
+  target.set_is_declared_lost(node.record.is_declared_lost());
+  *target.mutable_declared_lost_drive_ids() = node.record.declared_lost_drive_ids();
   for (const pb::DriveReport& drive : node.drives) {
     if (node.is_drive_writable(drive)) {
       target.add_healthy_drive_ids(drive.drive_id());
@@ -50,12 +52,25 @@ pb::MapEntry make_target_entry(uint32_t target_id, const NodeEntry& node, pb::Ta
 }  // namespace
 
 pb::TargetState get_target_state(const ClusterState& state, uint32_t target_id) {
+  if (state.nodes.at(target_id).record.is_declared_lost()) return pb::TARGET_STATE_LOST;
   const Member& member = state.members.at({.node_id = target_id});
   if (member.liveness == Liveness::kDown) {
     return member.down_duration >= state.config.restart_grace_period ? pb::TARGET_STATE_LOST : pb::TARGET_STATE_DOWN;
   }
   if (member.report_count == 0) return pb::TARGET_STATE_UNKNOWN;
   return member.is_departing || member.is_partitioned ? pb::TARGET_STATE_DOWN : pb::TARGET_STATE_UP;
+}
+
+bool is_target_reporting(const ClusterState& state, uint32_t target_id) {
+  const Member& member = state.members.at({.node_id = target_id});
+  return member.liveness == Liveness::kUp && member.report_count > 0;
+}
+
+bool is_drive_serving(const ClusterState& state, uint32_t target_id, uint64_t drive_id) {
+  return is_target_reporting(state, target_id) &&
+         std::ranges::any_of(state.nodes.at(target_id).drives, [&](const pb::DriveReport& drive) {
+           return drive.drive_id() == drive_id && drive.state() == pb::DRIVE_STATE_HEALTHY;
+         });
 }
 
 void publish_target(ClusterState& state, uint32_t node_id) {

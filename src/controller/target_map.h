@@ -5,6 +5,10 @@
 namespace zonestore {
 
 pb::TargetState get_target_state(const ClusterState& state, uint32_t target_id);
+// Returns whether the target's current process sends heartbeats and has reported its drives.
+bool is_target_reporting(const ClusterState& state, uint32_t target_id);
+// Returns whether such a target reports the drive as healthy.
+bool is_drive_serving(const ClusterState& state, uint32_t target_id, uint64_t drive_id);
 
 // Brings the map's entries for a node up to date. A gateway has none.
 void publish_target(ClusterState& state, uint32_t node_id);

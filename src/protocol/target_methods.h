@@ -10,8 +10,10 @@ inline constexpr Duration kSlowWriteLatency = 100ms;
 // A drive or target is slow only if its alternatives are faster by this factor.
 inline constexpr uint32_t kSlowLatencyRatio = 4;
 
-// Error::detail of the kUnavailable with which a running target says that a drive is failed, stale or not attached.
-inline constexpr uint64_t kDriveGoneDetail = 1;
+// Values of Error::detail in the kUnavailable with which ReadSummary says that a drive does not serve.
+inline constexpr uint64_t kDriveDetachedDetail = 0;  // Nothing is known about it.
+inline constexpr uint64_t kDriveGoneDetail = 1;      // etcd records it as stale, or another drive as its replacement.
+inline constexpr uint64_t kDriveFailedDetail = 2;    // It has failed, or an unusable drive is attached instead.
 
 // The limits of one ReadExtents. A larger request fails with kTooLarge.
 inline constexpr uint64_t kMaxReadRecordCount = 65536;

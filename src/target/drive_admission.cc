@@ -1,10 +1,12 @@
 #include "target/drive_admission.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
+#include "protocol/target_methods.h"
 
 namespace zonestore {
 namespace {
@@ -30,8 +32,9 @@ struct Candidate {
 // afterwards, so a crash at any step makes it look neither stale nor ahead.
 class DriveAdmission {
  public:
-  DriveAdmission(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node)
-      : context_(context), coordinator_(coordinator), node_(node) {}
+  DriveAdmission(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,
+                 size_t attached_drive_count)
+      : context_(context), coordinator_(coordinator), node_(node), attached_drive_count_(attached_drive_count) {}
 
   Task<Result<MountedDrives>> mount_drives(const std::vector<std::unique_ptr<ZonedDrive>>& drives) {
     ZS_CO_TRY(co_await read_record());
@@ -45,6 +48,7 @@ class DriveAdmission {
     for (Candidate& candidate : candidates_) apply_verdict(candidate, classify_drive(candidate));
     ZS_CO_TRY(co_await admit_drives());
     mounted.is_halted = is_halted_;
+    mounted.missing_drives = list_missing_drives();
     co_return mounted;
   }
 
@@ -212,7 +216,27 @@ class DriveAdmission {
     pb::DriveGenerations::Drive& listed = *record_.add_drives();
     listed.set_drive_id(store.get_drive_id());
     listed.set_generation(store.get_superblock_log().get_superblock().generation());
+    listed.set_attached_drive_count(attached_drive_count_);
     return listed;
+  }
+
+  // A drive counts as replaced once the target has as many identified drives without it as it had drives with it.
+  std::map<uint64_t, uint64_t> list_missing_drives() const {
+    std::set<uint64_t> identified_ids;
+    for (const Candidate& candidate : candidates_) {
+      if (candidate.is_accepted() || candidate.verdict == Verdict::kStale)
+        identified_ids.insert(candidate.store->get_drive_id());
+    }
+    std::map<uint64_t, uint64_t> missing_drives;
+    for (const pb::DriveGenerations::Drive& listed : record_.drives()) {
+      const size_t previous_count =
+          listed.attached_drive_count() > 0 ? listed.attached_drive_count() : attached_drive_count_;
+      if (listed.is_stale() || identified_ids.contains(listed.drive_id()) || identified_ids.size() >= previous_count)
+        continue;
+      missing_drives[listed.drive_id()] =
+          attached_drive_count_ >= previous_count ? kDriveFailedDetail : kDriveDetachedDetail;
+    }
+    return missing_drives;
   }
 
   Task<Result<void>> admit_drives() {
@@ -281,6 +305,7 @@ class DriveAdmission {
   TargetContext& context_;
   Coordinator& coordinator_;
   const NodeIdentity& node_;
+  size_t attached_drive_count_;
   CoordinatorEntry entry_;
   pb::DriveGenerations record_;
   std::vector<Candidate> candidates_;
@@ -294,13 +319,13 @@ class DriveAdmission {
 
 Task<Result<MountedDrives>> mount_drives(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,
                                          const std::vector<std::unique_ptr<ZonedDrive>>& drives) {
-  DriveAdmission admission(context, coordinator, node);
+  DriveAdmission admission(context, coordinator, node, drives.size());
   co_return co_await admission.mount_drives(drives);
 }
 
 Task<Result<void>> reformat_drive(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,
-                                  DriveStore& store) {
-  DriveAdmission admission(context, coordinator, node);
+                                  DriveStore& store, size_t attached_drive_count) {
+  DriveAdmission admission(context, coordinator, node, attached_drive_count);
   co_return co_await admission.reformat_drive(store);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -12,6 +13,8 @@ namespace zonestore {
 struct MountedDrives {
   std::vector<std::unique_ptr<DriveStore>> stores;  // In the order of the drives; each is serving, refused or failed.
   bool is_halted = false;                           // kHaltKey exists.
+  // The drives that etcd lists and that may yet return, with kDriveDetachedDetail or kDriveFailedDetail.
+  std::map<uint64_t, uint64_t> missing_drives;
 };
 
 // Formats empty drives, refuses stale and foreign ones, and advances the generation on the others and in etcd. Creates
@@ -21,6 +24,6 @@ Task<Result<MountedDrives>> mount_drives(TargetContext& context, Coordinator& co
 
 // Erases a stale drive and makes it serve under a new id. After an error the call may be repeated.
 Task<Result<void>> reformat_drive(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,
-                                  DriveStore& store);
+                                  DriveStore& store, size_t attached_drive_count);
 
 }  // namespace zonestore

@@ -67,7 +67,8 @@ Task<> RepairPlan::read_source(RecordFetcher& fetcher, Source& source, const Ori
   for (bool has_next_page = true; has_next_page;) {
     const auto reply = co_await fetcher.call_target(source.replica->target_id(), kReadSummary, request);
     if (!reply) {
-      if (reply.error().detail == kDriveGoneDetail) source.state = Source::State::kDriveGone;
+      const uint64_t detail = reply.error().detail;
+      if (detail == kDriveGoneDetail || detail == kDriveFailedDetail) source.state = Source::State::kDriveGone;
       co_return;
     }
     const pb::ReadSummaryResponse& page = reply->message;

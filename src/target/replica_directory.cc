@@ -86,6 +86,22 @@ pb::Replica ReplicaDirectory::make_replica_name(const Entry& entry) const {
   return name;
 }
 
+Error ReplicaDirectory::make_drive_error(const pb::Replica& name) const {
+  uint64_t detail = kDriveGoneDetail;
+  if (const auto missing = missing_drives_.find(name.drive_id()); missing != missing_drives_.end())
+    detail = missing->second;
+  for (const auto& drive : drives_) {
+    if (drive->get_drive_id() == name.drive_id() && drive->get_state() == pb::DRIVE_STATE_FAILED)
+      detail = kDriveFailedDetail;
+  }
+  // After an address changes hands, this target knows nothing about the drive.
+  if (name.target_id() != context_.target_id) detail = kDriveDetachedDetail;
+  return {ErrorCode::kUnavailable,
+          fmt::format("drive_id={:016x} of target={} is failed, stale or not attached", name.drive_id(),
+                      context_.config.name),
+          detail};
+}
+
 Result<ReplicaDirectory::Entry> ReplicaDirectory::allocate_replica(const pb::ReplicaHeader& header,
                                                                    std::span<const uint64_t> draining_drive_ids) {
   const uint64_t replica_id = header.replica_id();

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <array>
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -22,7 +23,11 @@ class ReplicaDirectory {
 
   explicit ReplicaDirectory(TargetContext& context) : context_(context) {}
 
-  void set_drives(std::vector<std::unique_ptr<DriveStore>> drives) { drives_ = std::move(drives); }
+  // See MountedDrives.
+  void set_drives(std::vector<std::unique_ptr<DriveStore>> drives, std::map<uint64_t, uint64_t> missing_drives) {
+    drives_ = std::move(drives);
+    missing_drives_ = std::move(missing_drives);
+  }
   const std::vector<std::unique_ptr<DriveStore>>& get_drives() const { return drives_; }
   pb::TargetSpace get_space() const;
 
@@ -34,6 +39,8 @@ class ReplicaDirectory {
   // Returns the input for read_records(). If the replica has no zone, the presence is already final.
   ZoneRecordRead prepare_read(uint64_t drive_id, uint64_t replica_id, uint32_t record_number) const;
   pb::Replica make_replica_name(const Entry& entry) const;
+  // Says why the replica's drive does not serve. Recovery relies on the detail: see kDriveGoneDetail.
+  Error make_drive_error(const pb::Replica& name) const;
 
   // Returns the existing replica if the request is a duplicate. Errors: kFenced (the id is sealed or forbidden),
   // kNoSpace, kUnavailable (no usable drive), kOverloaded, kInvalidArgument.
@@ -50,6 +57,7 @@ class ReplicaDirectory {
   TargetContext& context_;
   TimePoint checkpoint_request_time_ = TimePoint::min();
   std::vector<std::unique_ptr<DriveStore>> drives_;
+  std::map<uint64_t, uint64_t> missing_drives_;
   // The newer and the older half. They need not be durable: after a restart the boot id fences every old name.
   std::array<absl::btree_set<uint64_t>, 2> forbidden_replica_ids_;
 };
