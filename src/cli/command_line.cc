@@ -192,7 +192,7 @@ void add_credential_commands(CLI::App& app) {
   issue->add_flag("--json")->description("Print JSON");
   issue->add_option("--bucket", request->bucket)->required();
   issue->add_option("--prefix", request->prefix, "Ends in /")->required();
-  issue->add_option("--actions", request->actions, "Some of read,list,append,write,delete")->required();
+  issue->add_option("--actions", request->actions, "Some of read,list,append,write,delete,hold")->required();
   const std::map<std::string, uint64_t> time_units = {{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
   issue->add_option("--expires-in", request->lifetime_seconds, "Such as 90s, 30m, 12h or 7d (default: 1d)")
       ->transform(CLI::AsNumberWithUnit(time_units, CLI::AsNumberWithUnit::CASE_SENSITIVE))

@@ -80,6 +80,12 @@ Task<Result<void>> GatewayService::set_tags(ObjectName name, pb::ObjectAttribute
   return send_mutation(std::move(name), std::move(request));
 }
 
+Task<Result<void>> GatewayService::set_legal_hold(ObjectName name, bool is_held) {
+  pb::RangeRequest request;
+  request.set_set_legal_hold(is_held);
+  return send_mutation(std::move(name), std::move(request));
+}
+
 Task<Result<uint64_t>> GatewayService::create_multipart(ObjectName name, pb::UploadInfo upload) {
   pb::RangeRequest request;
   *request.mutable_create_multipart() = std::move(upload);

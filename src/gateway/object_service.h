@@ -47,6 +47,8 @@ class ObjectReader {
 struct ObjectName {
   std::string bucket;
   std::string key;  // Not empty.
+
+  bool operator==(const ObjectName&) const = default;
 };
 
 struct ByteRange {
@@ -88,8 +90,8 @@ class ObjectService {
   virtual std::shared_ptr<const pb::Bucket> find_cached_bucket(std::string_view name) const = 0;
   virtual Task<Result<void>> update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify) = 0;
 
-  // PUT, APPEND or UploadPart. The caller sets the `target`, `attributes` and `is_final` of `write`. A retried append
-  // returns the object as of the original append. `body` may be left partly read.
+  // PUT, APPEND or UploadPart. The caller sets all of `write` but its body and digests. A retried append returns the
+  // object as of the original append. Only a final append may be empty. `body` may be left partly read.
   virtual Task<Result<pb::ObjectInfo>> write_object(ObjectName name, pb::WriteOperation write, BodySource& body) = 0;
   virtual Task<Result<pb::ObjectInfo>> head_object(ObjectName name) = 0;
   virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectName name, ByteRange range) = 0;
@@ -98,6 +100,8 @@ class ObjectService {
   // Succeeds for a missing key.
   virtual Task<Result<void>> delete_object(ObjectName name, pb::WriteConditions conditions) = 0;
   virtual Task<Result<void>> set_tags(ObjectName name, pb::ObjectAttributes tags) = 0;
+  // While an object is held, deleting or replacing it fails with kPermissionDenied.
+  virtual Task<Result<void>> set_legal_hold(ObjectName name, bool is_held) = 0;
   virtual Task<Result<ListPage>> list_objects(ListQuery query) = 0;
 
   // The caller sets the `attributes` and `checksum` of `upload`. Returns the upload's id.

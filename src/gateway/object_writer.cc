@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "gateway/chunk_checksums.h"
+#include "protocol/etag.h"
 #include "protocol/range_methods.h"
 
 namespace zonestore {
@@ -113,6 +114,7 @@ Task<Result<pb::RangeResponse>> ObjectWriter::commit_body(size_t last_size) {
 
 // Compares the body with the bytes that `object` has at the append's offset.
 Task<Result<pb::ObjectInfo>> ObjectWriter::resolve_possible_retry(pb::ObjectInfo object) {
+  if (body_.get_size() == 0) co_return make_offset_error(ErrorCode::kOffsetOverlap, object, "the body is empty");
   pb::ReadOperation read;
   read.set_version(object.version());
   read.set_start_offset(commit_request_.write().target().append_offset());
@@ -133,21 +135,44 @@ Task<Result<pb::ObjectInfo>> ObjectWriter::resolve_possible_retry(pb::ObjectInfo
   }
   if (!is_body_finished_) ZS_CO_TRY(co_await body_.finish_body());
 
-  if (!is_equal || end_offset > object.size()) {
-    auto error = make_error(is_equal ? ErrorCode::kOffsetOverlap : ErrorCode::kOffsetConflict,
-                            "offset={} is below the object's size={}, and the stored bytes {}", read.start_offset(),
-                            object.size(), is_equal ? "are a prefix of the body" : "differ from the body");
-    error.error().detail = object.size();
-    co_return error;
-  }
+  if (!is_equal)
+    co_return make_offset_error(ErrorCode::kOffsetConflict, object, "the stored bytes differ from the body");
+  if (end_offset > object.size())
+    co_return make_offset_error(ErrorCode::kOffsetOverlap, object, "the stored bytes are a prefix of the body");
   ZS_PROBE("write.retry_recognized");
   if (end_offset < object.size()) {
     object.set_size(end_offset);
     object.set_is_appended(true);
     object.set_is_final(false);
     object.clear_checksum();
+  } else if (commit_request_.write().is_final() && !object.is_final()) {
+    co_return co_await close_object(std::move(object));
   }
   co_return object;
+}
+
+// Completes a final append whose bytes an earlier append, which was not final, has stored.
+Task<Result<pb::ObjectInfo>> ObjectWriter::close_object(pb::ObjectInfo object) {
+  pb::RangeRequest request;
+  pb::WriteOperation& write = *request.mutable_write();
+  write.set_is_final(true);
+  write.mutable_target()->set_append_offset(object.size());
+  write.mutable_target()->mutable_conditions()->add_if_match(format_etag(object));
+  const Result<pb::RangeResponse> response = co_await client_.send_request(key_, request);
+  if (response ? response->is_possible_retry() || response->object().version() != object.version()
+               : has_error(response, ErrorCode::kPreconditionFailed) || has_error(response, ErrorCode::kNoSuchKey)) {
+    co_return make_error(ErrorCode::kObjectChanged, "the object changed while the request body was being compared");
+  }
+  if (!response) co_return std::unexpected(response.error());
+  co_return response->object();
+}
+
+std::unexpected<Error> ObjectWriter::make_offset_error(ErrorCode code, const pb::ObjectInfo& object,
+                                                       std::string_view reason) const {
+  auto error = make_error(code, "offset={} is below the object's size={}, and {}",
+                          commit_request_.write().target().append_offset(), object.size(), reason);
+  error.error().detail = object.size();
+  return error;
 }
 
 Task<Result<BufferChain>> ObjectWriter::read_body(size_t length) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/coordinator_keys.h"
+#include "protocol/object_attributes.h"
 
 namespace zonestore {
 namespace {
@@ -23,8 +24,7 @@ bool matches_size(const pb::LifecycleRule& rule, uint64_t size) {
 
 bool matches_tags(const pb::LifecycleRule& rule, const pb::ObjectInfo& object) {
   pb::ObjectAttributes attributes;
-  if (!attributes.ParseFromString(object.attributes())) return false;
-  if (std::ranges::count(attributes.tags(), kHoldTagName, &pb::NameValue::name) > 0) return false;
+  if (!attributes.ParseFromString(object.attributes()) || has_legal_hold(attributes)) return false;
   return std::ranges::all_of(rule.tags(), [&](const pb::NameValue& required) {
     return std::ranges::any_of(attributes.tags(), [&](const pb::NameValue& tag) {
       return tag.name() == required.name() && tag.value() == required.value();

@@ -13,15 +13,12 @@
 
 namespace zonestore {
 
-// An object with this tag never expires, whatever the tag's value.
-inline constexpr std::string_view kHoldTagName = "zonestore-hold";
-
 struct LifecycleTime {
   int64_t now_ms = 0;
   Duration day_length{};
 };
 
-// Whether the rule is enabled and its filter selects the object, which has no hold tag. Age is not considered.
+// Whether the rule is enabled and its filter selects the object, which has no legal hold. Age is not considered.
 bool matches_lifecycle_rule(const pb::LifecycleRule& rule, std::string_view object_key, const pb::ObjectInfo& object);
 // Age counts from the last modification, and is not rounded to midnight.
 bool is_object_expired(const pb::BucketSettings& settings, std::string_view object_key, const pb::ObjectInfo& object,

@@ -61,12 +61,12 @@ Task<Result<void>> LifecycleWorker::expire_interval(uint64_t bucket_id, pb::KeyI
             pb::RangeRequest& request = requests.emplace_back();
             request.set_key(std::string(key));
             request.set_bucket_generation(bucket->second.generation());
-            // An append or a tag that commits first cancels the deletion.
+            // An append, a tag or a legal hold that commits first cancels the deletion.
             *request.mutable_delete_object()->mutable_if_unchanged() = object;
           }
           return !next_key;
         }));
-    co_await execute_requests(std::move(requests));
+    co_await execute_requests(std::move(requests), bucket->second.name());
     if (!next_key) co_return {};
     interval.set_start(*next_key);
     co_await context_.runtime.sleep_for(kStepInterval);
@@ -139,13 +139,16 @@ bool LifecycleWorker::is_body_idle(const std::string& key, const pb::UploadInfo&
   return now - progress.change_time >= context_.config.staged_body_timeout;
 }
 
-Task<> LifecycleWorker::execute_requests(std::vector<pb::RangeRequest> requests) {
+Task<> LifecycleWorker::execute_requests(std::vector<pb::RangeRequest> requests, std::string bucket_name) {
   TaskScope scope;
   for (const pb::RangeRequest& request : requests) {
-    scope.spawn([this, &request]() -> Task<> {
+    scope.spawn([this, &request, &bucket_name]() -> Task<> {
       if (!co_await context_.range.execute_request(request, {})) co_return;
       if (request.has_delete_object()) {
         ZS_PROBE("lifecycle.object_expired");
+        const pb::ObjectInfo& object = request.delete_object().if_unchanged();
+        log_info("object expired: size={} modified_ms={} bucket={} key={}", object.size(), object.modified_ms(),
+                 bucket_name, get_object_key(request.key()));
         get_counter("zonestore_expired_objects_total", "Objects deleted by lifecycle rules.").Increment();
       } else {
         ZS_PROBE("lifecycle.upload_aborted");

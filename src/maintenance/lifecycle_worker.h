@@ -30,7 +30,7 @@ class LifecycleWorker {
   Task<Result<void>> expire_interval(uint64_t bucket_id, pb::KeyInterval interval);
   Task<Result<void>> abort_uploads();
   bool is_body_idle(const std::string& key, const pb::UploadInfo& upload, BodyProgressMap& current) const;
-  Task<> execute_requests(std::vector<pb::RangeRequest> requests);
+  Task<> execute_requests(std::vector<pb::RangeRequest> requests, std::string bucket_name = {});
 
   const MaintenanceContext& context_;
   LifecycleRuleCache& rules_;

@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "protocol/keys.h"
+#include "protocol/object_attributes.h"
 #include "range/object_queries.h"
 #include "range/write_rules.h"
 
@@ -42,7 +43,7 @@ class MutationPlanner {
     if (request.has_begin_body()) return plan_begin(request.begin_body());
     if (request.has_complete_multipart()) return plan_complete_multipart(request.complete_multipart());
     if (request.has_delete_object()) return plan_delete(request.delete_object());
-    if (request.has_set_tags()) return plan_set_tags(request.set_tags());
+    if (request.has_set_tags() || request.has_set_legal_hold()) return plan_attribute_change(request);
     if (request.has_record_bucket()) return plan_record_bucket(request.record_bucket());
     return make_error(ErrorCode::kNotImplemented, "unknown range operation={}",
                       static_cast<int>(request.operation_case()));
@@ -54,6 +55,8 @@ class MutationPlanner {
     record.set_key(key_);
     return record;
   }
+
+  bool is_current_final() const { return current_ && current_->is_final(); }
 
   pb::LogRecord& get_last_record() { return plan_.writes.empty() ? add_record() : plan_.writes.back().record; }
 
@@ -88,7 +91,8 @@ class MutationPlanner {
       return false;
     }
     ZS_TRY(check_conditions(target.conditions(), current_));
-    if (target.has_append_offset()) ZS_TRY(check_append_offset(target.append_offset(), current_));
+    ZS_TRY(target.has_append_offset() ? check_append_offset(target.append_offset(), current_)
+                                      : check_no_legal_hold(current_));
     if (!current_ && has_held_trip_ && target.conditions().forbid_recreation()) {
       return make_error(ErrorCode::kPermissionDenied,
                         "an append-only credential cannot recreate a trip that was deleted in the last day");
@@ -152,6 +156,12 @@ class MutationPlanner {
   Result<void> plan_write(const pb::WriteOperation& write) {
     const pb::WriteTarget& target = write.target();
     const pb::BodyChunks& body = write.body();
+    const uint64_t length = body.offset() + payload_.size();
+    if (length == 0 && write.is_final() && current_ && current_->is_final() &&
+        target.append_offset() == current_->size()) {
+      *plan_.response.mutable_object() = *current_;
+      return {};
+    }
     ZS_ASSIGN(const bool is_new, check_target(target));
     if (!is_new) return {};
 
@@ -164,7 +174,6 @@ class MutationPlanner {
       }
       id = body.upload();
     }
-    const uint64_t length = body.offset() + payload_.size();
     if (target.has_append_offset() && current_) return plan_append(write, *current_, length);
 
     ZS_TRY(add_chunks(body, id, body.offset()));
@@ -181,10 +190,11 @@ class MutationPlanner {
       part.set_md5(write.md5());
       *part.mutable_checksum() = write.checksum();
       part.set_commit_lsn(lsn_);
+      part.set_is_self_copy(write.is_self_copy());
       return {};
     }
     object.set_is_appended(target.has_append_offset());
-    object.set_is_final(write.is_final());
+    object.set_is_final(write.is_final() || (write.is_self_copy() && is_current_final()));
     object.set_attributes(write.attributes());
     put_object();
     if (body.has_upload()) *get_last_record().mutable_remove_upload() = id;
@@ -206,8 +216,12 @@ class MutationPlanner {
     object.set_modified_ms(std::max(now_ms_, current.modified_ms()));
     object.set_is_appended(true);
     object.set_is_final(write.is_final());
-    *object.mutable_checksum() = append_checksum(current, write.checksum(), length);
+    if (length > 0) *object.mutable_checksum() = append_checksum(current, write.checksum(), length);
     *get_last_record().mutable_update_object() = object;
+    if (!has_legal_hold(write.attributes())) return {};
+    ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(current));
+    set_legal_hold(attributes, true);
+    get_last_record().set_set_attributes(attributes.SerializeAsString());
     return {};
   }
 
@@ -231,6 +245,8 @@ class MutationPlanner {
     ZS_ASSIGN(const std::vector<pb::UploadInfo> uploads,
               list_multipart_entries(index_, key_, operation.multipart_id()));
     ZS_TRY(check_conditions(operation.conditions(), current_));
+    ZS_TRY(check_no_legal_hold(current_));
+    pb::ObjectInfo& object = *plan_.response.mutable_object();
     const std::vector<pb::UploadInfo> parts = select_current_parts(uploads);
     std::set<uint64_t> kept_streams = {0};
     uint64_t size = 0;
@@ -241,6 +257,7 @@ class MutationPlanner {
         return make_error(ErrorCode::kInvalidPart, "part_number={} is missing, repeated, or has another ETag",
                           requested.part_number());
       }
+      if (part->is_self_copy()) object.set_is_final(is_current_final());
       if (part->size() == 0) continue;
       add_link(part->id(), size, part->size());
       kept_streams.insert(part->id().stream());
@@ -251,7 +268,6 @@ class MutationPlanner {
       if (get_last_record().drop_streams_size() == kMaxStreamsPerRecord) add_record();
       *get_last_record().add_drop_streams() = upload.id();
     }
-    pb::ObjectInfo& object = *plan_.response.mutable_object();
     object.set_version(operation.multipart_id());
     object.set_size(size);
     object.set_md5(operation.md5());
@@ -275,18 +291,18 @@ class MutationPlanner {
   Result<void> plan_delete(const pb::WriteConditions& conditions) {
     if (!current_) return {};
     ZS_TRY(check_conditions(conditions, current_));
+    ZS_TRY(check_no_legal_hold(current_));
     pb::LogRecord& record = add_record();
     record.set_remove_object(has_held_trip_ ? now_ms_ : 0);
     *record.add_drop_streams() = make_stream_id(current_->version());
     return {};
   }
 
-  Result<void> plan_set_tags(const pb::ObjectAttributes& requested) {
+  Result<void> plan_attribute_change(const pb::RangeRequest& request) {
     if (!current_) return make_error(ErrorCode::kNoSuchKey, "the key does not exist");
-    pb::ObjectAttributes attributes;
-    if (!attributes.ParseFromString(current_->attributes()))
-      return make_error(ErrorCode::kCorruption, "the object's attributes are malformed");
-    *attributes.mutable_tags() = requested.tags();
+    ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(*current_));
+    set_legal_hold(attributes, request.has_set_legal_hold() ? request.set_legal_hold() : has_legal_hold(attributes));
+    if (request.has_set_tags()) *attributes.mutable_tags() = request.set_tags().tags();
     add_record().set_set_attributes(attributes.SerializeAsString());
     return {};
   }

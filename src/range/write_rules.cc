@@ -4,6 +4,7 @@
 
 #include "protocol/checksum.h"
 #include "protocol/etag.h"
+#include "protocol/object_attributes.h"
 
 namespace zonestore {
 namespace {
@@ -36,6 +37,12 @@ Result<void> check_conditions(const pb::WriteConditions& conditions, const std::
     return fail("modification time");
   if (conditions.has_if_unchanged() && !is_unchanged(conditions.if_unchanged(), *current)) return fail("unchanged");
   return {};
+}
+
+Result<void> check_no_legal_hold(const std::optional<pb::ObjectInfo>& current) {
+  if (!current || !has_legal_hold(current->attributes())) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "the object is under a legal hold, which PutObjectLegalHold with Status=OFF lifts");
 }
 
 Result<void> check_append_offset(uint64_t offset, const std::optional<pb::ObjectInfo>& current) {

@@ -12,6 +12,9 @@ namespace zonestore {
 // Errors: kPreconditionFailed; kNoSuchKey if a condition needs an object and there is none.
 Result<void> check_conditions(const pb::WriteConditions& conditions, const std::optional<pb::ObjectInfo>& current);
 
+// Errors: kPermissionDenied, as `current` must not be deleted or replaced.
+Result<void> check_no_legal_hold(const std::optional<pb::ObjectInfo>& current);
+
 // Requires: `offset` is not below the object's size. Errors: kNoSuchKey, kObjectFinal, kOffsetGap.
 Result<void> check_append_offset(uint64_t offset, const std::optional<pb::ObjectInfo>& current);
 

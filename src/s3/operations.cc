@@ -31,6 +31,8 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"GetObjectTagging", "GET", kObject, "tagging", "", kActionRead, get_object_tagging},
     {"PutObjectTagging", "PUT", kObject, "tagging", "", kActionWrite, put_object_tagging},
     {"DeleteObjectTagging", "DELETE", kObject, "tagging", "", kActionWrite, delete_object_tagging},
+    {"GetObjectLegalHold", "GET", kObject, "legal-hold", "", kActionRead | kActionHold, get_object_legal_hold},
+    {"PutObjectLegalHold", "PUT", kObject, "legal-hold", "", kActionHold, put_object_legal_hold},
     {"CreateMultipartUpload", "POST", kObject, "uploads", "", kActionWrite, create_multipart_upload},
     {"UploadPartCopy", "PUT", kObject, "uploadId", kCopySourceHeader, kActionWrite, upload_part_copy},
     {"UploadPart", "PUT", kObject, "uploadId", "", kActionWrite, upload_part},
@@ -91,12 +93,12 @@ Result<void> check_header_support(std::string_view name, std::string_view value)
     return make_error(S3Error::kAccessDenied, "{}={} is not the bucket's owner, {}", name, value, kAccountId);
   }
   if (name.starts_with("x-amz-server-side-encryption") || name.starts_with("x-amz-copy-source-server-side") ||
-      name.starts_with("x-amz-grant-") || name.starts_with("x-amz-object-lock-") ||
+      name.starts_with("x-amz-grant-") || (name.starts_with("x-amz-object-lock-") && name != kLegalHoldHeader) ||
       (name == "x-amz-bucket-object-lock-enabled" && !equals_ignoring_case(value, "false")) ||
       (name == "x-amz-acl" && !is_one_of(value, {"", "private", "bucket-owner-read", "bucket-owner-full-control"}))) {
-    return make_error(S3Error::kNotImplemented,
-                      "the header {} is not implemented: there are no ACLs, object locks or server-side encryption",
-                      name);
+    return make_error(
+        S3Error::kNotImplemented,
+        "the header {} is not implemented: there are no ACLs, retention periods or server-side encryption", name);
   }
   return {};
 }
@@ -144,6 +146,10 @@ Result<void> validate_request(const S3Request& request, const Operation& operati
     if (!name.starts_with("x-")) continue;
     if ((name == kWriteOffsetHeader || name == kFinalHeader) && operation.handler != append_object) {
       return make_error(S3Error::kInvalidRequest, "{} is valid only in an append, not in {}", name, operation.name);
+    }
+    if (name == kLegalHoldHeader && !is_one_of(operation.name, {"PutObject", "AppendObject", "CopyObject", "PostObject",
+                                                                "CreateMultipartUpload"})) {
+      return make_error(S3Error::kInvalidRequest, "{} is not valid in {}", name, operation.name);
     }
     ZS_TRY(check_header_support(name, value));
   }

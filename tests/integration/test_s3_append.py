@@ -7,6 +7,7 @@ from support.raw_http import read_response
 from support.s3 import KIB, MIB, append_object, compute_checksum, expect_error, list_keys, read_object
 
 OFFSET = "x-amz-write-offset-bytes"
+FINAL = "x-zonestore-final"
 
 
 @pytest.mark.parametrize("size", [1, 64 * KIB, 3 * MIB + 1])
@@ -83,6 +84,43 @@ def test_final_append_closes_trip(s3, raw_client, bucket):
     assert raw_client.send_request("GET", target, later).status == 304
     with expect_error(409, "ObjectNotAppendable"):
         append_object(s3, bucket, "trip", 2, b"c")
+
+
+def test_empty_final_append_closes_trip_at_its_size(s3, raw_client, bucket):
+    def close_trip(offset):
+        return raw_client.send_request("PUT", f"/{bucket}/trip", {OFFSET: str(offset), FINAL: "true"}, b"")
+
+    assert close_trip(2).error == (404, "NoSuchKey")
+    etag = append_object(s3, bucket, "trip", 0, b"ab")["ETag"]
+    for offset in (0, 1, 3):
+        response = close_trip(offset)
+        assert (response.error, response.headers["x-amz-object-size"]) == ((400, "InvalidWriteOffset"), "2")
+    assert FINAL not in raw_client.send_request("HEAD", f"/{bucket}/trip").headers
+    for _ in range(2):
+        headers = close_trip(2).headers
+        assert (headers["etag"], headers["x-amz-object-size"], headers[FINAL]) == (etag, "2", "true")
+    assert s3.get_object(Bucket=bucket, Key="trip")["ChecksumCRC32"] == compute_checksum("CRC32", b"ab")
+    with expect_error(409, "ObjectNotAppendable"):
+        append_object(s3, bucket, "trip", 2, b"c")
+
+
+def test_final_append_of_stored_bytes_closes_trip(s3, raw_client, bucket):
+    append_object(s3, bucket, "trip", 0, b"ab")
+    assert raw_client.send_request("PUT", f"/{bucket}/trip", {OFFSET: "1", FINAL: "true"}, b"b").status == 200
+    with expect_error(409, "ObjectNotAppendable"):
+        append_object(s3, bucket, "trip", 2, b"c")
+
+
+@pytest.mark.parametrize("is_final", [False, True])
+@pytest.mark.parametrize("size", [1, 2 * MIB, 9 * MIB], ids=["single", "staged", "multipart"])
+def test_self_copy_keeps_trip_open_or_closed(s3, raw_client, bucket, size, is_final):
+    raw_client.send_request("PUT", f"/{bucket}/trip", {OFFSET: "0", FINAL: str(is_final)}, bytes(size))
+    for content_type in ("video/mp4", "video/webm"):
+        arguments = {"ContentType": content_type, "MetadataDirective": "REPLACE"}
+        s3.copy({"Bucket": bucket, "Key": "trip"}, bucket, "trip", arguments)
+        assert s3.head_object(Bucket=bucket, Key="trip")["ContentType"] == content_type
+    response = raw_client.send_request("PUT", f"/{bucket}/trip", {OFFSET: str(size)}, b"a")
+    assert response.status == (409 if is_final else 200)
 
 
 def test_earlier_etag_matches_only_in_ranged_get(s3, bucket):

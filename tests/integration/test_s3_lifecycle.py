@@ -1,5 +1,6 @@
 """Expiration on real processes, with a day of DAY_S seconds."""
 
+import re
 import time
 
 import pytest
@@ -36,7 +37,7 @@ def wait_for_expiration(s3, bucket, prefix):
     wait_until(lambda: not list_keys(s3, bucket, Prefix=prefix), f"the objects with prefix={prefix} expire")
 
 
-def test_only_matching_objects_expire(s3, bucket):
+def test_only_matching_objects_expire(cluster, s3, bucket):
     objects = {
         "date/future/kept": {},
         "date/past/expired": {},
@@ -53,6 +54,7 @@ def test_only_matching_objects_expire(s3, bucket):
     }
     for key, arguments in objects.items():
         s3.put_object(Bucket=bucket, Key=key, **arguments)
+    s3.put_object_tagging(Bucket=bucket, Key="prefix/held/kept", Tagging={"TagSet": [{"Key": "a", "Value": "b"}]})
     put_rules(
         s3,
         bucket,
@@ -68,9 +70,14 @@ def test_only_matching_objects_expire(s3, bucket):
     expected_keys = [key for key in objects if key.endswith("kept")]
     assert list_keys(s3, bucket) == expected_keys
 
-    s3.delete_object_tagging(Bucket=bucket, Key="prefix/held/kept")
+    s3.put_object_legal_hold(Bucket=bucket, Key="prefix/held/kept", LegalHold={"Status": "OFF"})
     wait_for_expiration(s3, bucket, "prefix/")
     assert list_keys(s3, bucket) == [key for key in expected_keys if key != "prefix/held/kept"]
+    pattern = re.compile(f"object expired: .* bucket={bucket} key=prefix/held/kept")
+    wait_until(
+        lambda: any(pattern.search(path.read_text()) for path in cluster.directory.rglob("*.log")),
+        "the expiration is logged",
+    )
 
 
 def test_age_counts_from_last_append(cluster, s3, bucket):

@@ -43,13 +43,14 @@ std::string append_check_digits(std::string_view text) {
 }  // namespace
 
 Result<uint32_t> parse_actions(std::string_view names) {
-  constexpr std::array<std::string_view, 5> kNamesByBit = {"read", "list", "append", "write", "delete"};
+  constexpr std::array<std::string_view, 6> kNamesByBit = {"read", "list", "append", "write", "delete", "hold"};
   uint32_t actions = 0;
   while (!names.empty()) {
     const std::string_view name = trim_whitespace(take_token(names, ','));
     const auto* found = std::ranges::find(kNamesByBit, name);
     if (found == kNamesByBit.end()) {
-      return make_error(ErrorCode::kInvalidArgument, "action '{}' is not read, list, append, write or delete", name);
+      return make_error(ErrorCode::kInvalidArgument, "action '{}' is not read, list, append, write, delete or hold",
+                        name);
     }
     actions |= 1U << (found - kNamesByBit.begin());
   }

@@ -32,8 +32,9 @@ inline constexpr uint32_t kActionList = 1U << 1;    // LIST within the prefix.
 inline constexpr uint32_t kActionAppend = 1U << 2;  // APPEND without tags, and HEAD.
 inline constexpr uint32_t kActionWrite = 1U << 3;   // PUT, APPEND, copy, multipart uploads and tagging.
 inline constexpr uint32_t kActionDelete = 1U << 4;
+inline constexpr uint32_t kActionHold = 1U << 5;  // Setting, lifting and reading legal holds.
 
-// Parses a comma-separated list of read, list, append, write and delete.
+// Parses a comma-separated list of read, list, append, write, delete and hold.
 Result<uint32_t> parse_actions(std::string_view names);
 
 // What a scoped credential may do.

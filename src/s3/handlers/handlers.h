@@ -38,6 +38,10 @@ Task<Result<void>> put_object_tagging(S3Request& request);
 Task<Result<void>> get_object_tagging(S3Request& request);
 Task<Result<void>> delete_object_tagging(S3Request& request);
 
+// legal_hold.cc
+Task<Result<void>> put_object_legal_hold(S3Request& request);
+Task<Result<void>> get_object_legal_hold(S3Request& request);
+
 // listing.cc
 Task<Result<void>> list_objects(S3Request& request);
 Task<Result<void>> list_objects_v2(S3Request& request);

@@ -97,6 +97,7 @@ Result<pb::WriteOperation> make_copy_operation(const S3Request& request, const O
   ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(source));
   ZS_ASSIGN(const pb::ObjectAttributes replacement, parse_object_attributes(request));
   attributes.clear_part_checksums();
+  attributes.set_is_held(replacement.is_held());
   if (replaces_metadata) *attributes.mutable_headers() = replacement.headers();
   if (replaces_tags) *attributes.mutable_tags() = replacement.tags();
 
@@ -104,7 +105,8 @@ Result<pb::WriteOperation> make_copy_operation(const S3Request& request, const O
   write.set_attributes(attributes.SerializeAsString());
   pb::WriteConditions& conditions = *write.mutable_target()->mutable_conditions();
   add_write_conditions(request, conditions);
-  if (source_name.bucket == request.name.bucket && source_name.key == request.name.key) {
+  write.set_is_self_copy(source_name == request.name);
+  if (write.is_self_copy()) {
     if (!replaces_metadata && !request.find_header("x-amz-storage-class") &&
         !request.find_header("x-amz-checksum-algorithm")) {
       return make_error(S3Error::kInvalidRequest,
@@ -146,6 +148,7 @@ Task<Result<void>> upload_part_copy(S3Request& request) {
   pb::WriteOperation write;
   ZS_CO_ASSIGN(*write.mutable_target(), parse_part_target(request));
   ZS_CO_ASSIGN(const ObjectName source_name, parse_copy_source(request));
+  write.set_is_self_copy(source_name == request.name);
   ZS_CO_ASSIGN(const std::optional<ByteRange> range, parse_copy_range(request));
   ZS_CO_ASSIGN(const auto upload, co_await request.objects.get_multipart(request.name, write.target().multipart_id()));
   ZS_CO_ASSIGN(const auto reader, co_await open_copy_source(request, source_name, range.value_or(ByteRange())));

@@ -82,13 +82,15 @@ Result<pb::ObjectAttributes> parse_object_attributes(const S3Request& request) {
     for (const auto& [key, value] : parse_query(*tagging)) add_pair(*attributes.mutable_tags(), key, value);
     ZS_TRY(validate_tags(*attributes.mutable_tags(), kMaxObjectTagCount));
   }
+  if (const auto status = request.find_header(kLegalHoldHeader); status && *status != "OFF") {
+    if (*status != "ON")
+      return make_error(S3Error::kInvalidArgument, "{}={} is not ON or OFF", kLegalHoldHeader, *status);
+    if (!request.allows_action(kActionHold)) {
+      return make_error(S3Error::kAccessDenied, "the credentials do not allow legal holds");
+    }
+    set_legal_hold(attributes, true);
+  }
   return attributes;
-}
-
-Result<pb::ObjectAttributes> decode_object_attributes(const pb::ObjectInfo& object) {
-  pb::ObjectAttributes attributes;
-  if (object.attributes().empty() || attributes.ParseFromString(object.attributes())) return attributes;
-  return make_error(ErrorCode::kCorruption, "the attributes of object version={} are malformed", object.version());
 }
 
 void add_attribute_headers(const S3Request& request, const pb::ObjectAttributes& attributes, HttpHeaders& headers) {
@@ -110,6 +112,9 @@ void add_attribute_headers(const S3Request& request, const pb::ObjectAttributes&
   if (!has_content_type) headers.add_header("content-type", kDefaultContentType);
   if (!attributes.tags().empty() && request.allows_action(kActionRead)) {
     headers.add_header("x-amz-tagging-count", attributes.tags().size());
+  }
+  if (has_legal_hold(attributes) && request.allows_action(kActionRead | kActionHold)) {
+    headers.add_header(kLegalHoldHeader, "ON");
   }
 }
 

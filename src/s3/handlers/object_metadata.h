@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/object_attributes.h"
 #include "s3/s3_request.h"
 #include "s3/xml.h"
 
@@ -8,9 +9,8 @@ namespace zonestore {
 
 using TagList = google::protobuf::RepeatedPtrField<pb::NameValue>;
 
-// Returns the request's representation headers, user metadata and x-amz-tagging.
+// Returns the request's representation headers, user metadata, x-amz-tagging and legal hold.
 Result<pb::ObjectAttributes> parse_object_attributes(const S3Request& request);
-Result<pb::ObjectAttributes> decode_object_attributes(const pb::ObjectInfo& object);
 // Adds the stored headers, as overridden by the request's response-* parameters.
 void add_attribute_headers(const S3Request& request, const pb::ObjectAttributes& attributes, HttpHeaders& headers);
 

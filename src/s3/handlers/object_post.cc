@@ -8,6 +8,9 @@ namespace zonestore::s3_handlers {
 namespace {
 
 Result<pb::WriteOperation> make_write_operation(const S3Request& request) {
+  if (request.http.find_header(kLegalHoldHeader)) {
+    return make_error(S3Error::kInvalidRequest, "{} must be a field of the form, not a header", kLegalHoldHeader);
+  }
   ZS_ASSIGN(pb::ObjectAttributes attributes, parse_object_attributes(request));
   if (const auto tagging = request.find_header("tagging")) {
     ZS_ASSIGN(*attributes.mutable_tags(), parse_tagging_document(*tagging, kMaxObjectTagCount));

@@ -15,7 +15,7 @@ Result<void> require_content_length(const S3Request& request) {
 Result<void> parse_object_write(const S3Request& request, pb::WriteOperation& write) {
   ZS_TRY(require_content_length(request));
   ZS_ASSIGN(const pb::ObjectAttributes attributes, parse_object_attributes(request));
-  if (!attributes.headers().empty() || !attributes.tags().empty()) write.set_attributes(attributes.SerializeAsString());
+  if (attributes.ByteSizeLong() > 0) write.set_attributes(attributes.SerializeAsString());
   if (request.find_header("if-match") || request.find_header("if-none-match")) {
     add_write_conditions(request, *write.mutable_target()->mutable_conditions());
   }
@@ -64,12 +64,13 @@ Task<Result<void>> append_object(S3Request& request) {
   RequestBody body(request);
   ZS_CO_TRY(co_await body.open_body({}));
   // Mountpoint for S3 matches this message.
-  if (body.get_size() == 0)
+  if (body.get_size() == 0 && !write.is_final())
     co_return make_error(S3Error::kInvalidArgument, "Request body cannot be empty in an append");
   const uint64_t end_offset = write.target().append_offset() + body.get_size();
   ZS_CO_ASSIGN(const auto& object, co_await request.objects.write_object(request.name, std::move(write), body));
   HttpHeaders headers = request.make_headers();
   headers.add_header("x-amz-object-size", end_offset).add_header("ETag", quote_etag(format_etag(object)));
+  if (object.is_final()) headers.add_header(kFinalHeader, "true");
   add_checksum_header(body.get_digests().checksum, headers);
   co_return co_await request.send_response(200, std::move(headers));
 }

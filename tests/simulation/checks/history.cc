@@ -46,10 +46,12 @@ void History::record_read(const std::string& key, Timestamp invocation, Outcome 
 }
 
 bool History::is_certainly_live(const Operation& write) const {
+  const bool may_lift_hold = std::ranges::any_of(
+      keys_.at(write.key), [](const Operation& other) { return other.request.kind == RequestKind::kLiftHold; });
   const auto may_remove_write = [&](const Operation& other) {
     if (other.outcome != Outcome::kSucceeded && other.outcome != Outcome::kUnknown) return false;
     const bool replaces_content = other.request.kind == RequestKind::kPut || other.request.kind == RequestKind::kDelete;
-    return other.request.tags.permits_expiry() ||
+    return other.request.tags.permits_expiry() || (other.request.tags.matches_expiry_rule && may_lift_hold) ||
            (replaces_content && &other != &write && other.completion_index > write.invocation_index);
   };
   return write.outcome == Outcome::kSucceeded && std::ranges::none_of(keys_.at(write.key), may_remove_write);

@@ -9,7 +9,7 @@ namespace zonestore::simulation {
 namespace {
 
 std::string format_request(const Request& request) {
-  static constexpr std::array kKindNames{"read", "put", "append", "delete", "set_tags"};
+  static constexpr std::array kKindNames{"read", "put", "append", "delete", "set_tags", "lift_hold"};
   std::string text = kKindNames.at(std::to_underlying(request.kind));
   if (request.writer_id != 0) text += fmt::format(" writer_id={}", request.writer_id);
   if (request.kind == RequestKind::kAppend) text += fmt::format(" offset={}", request.append_offset);
@@ -42,8 +42,8 @@ bool is_absent_or_equal(const std::optional<T>& observed, const T& expected) {
 }  // namespace
 
 std::string format_operation(const Operation& operation) {
-  static constexpr std::array kOutcomeNames{"unknown",   "no_effect",           "succeeded",
-                                            "not_found", "precondition_failed", "append_rejected"};
+  static constexpr std::array kOutcomeNames{
+      "unknown", "no_effect", "succeeded", "not_found", "precondition_failed", "append_rejected", "held"};
   return fmt::format("[{:.6f}, {:.6f}] {:.40} {} -> {}{}", to_seconds(operation.invocation_time),
                      to_seconds(operation.completion_time), operation.key, format_request(operation.request),
                      kOutcomeNames.at(std::to_underlying(operation.outcome)),
@@ -76,17 +76,26 @@ Outcome ObjectModel::execute_request(const Operation& operation) {
   } else if (request.if_absent || (request.if_match && !has_identity(*request.if_match))) {
     return Outcome::kPreconditionFailed;
   }
-  if (request.kind == RequestKind::kPut || request.kind == RequestKind::kDelete) *this = {};
+  if (request.kind == RequestKind::kPut || request.kind == RequestKind::kDelete) {
+    if (is_held_) return Outcome::kHeld;
+    *this = {};
+  }
   if (request.kind == RequestKind::kPut) add_write(operation);
   if (request.kind == RequestKind::kSetTags) tags_ = request.tags;
+  is_held_ |= tags_.has_hold;
+  if (request.kind == RequestKind::kLiftHold) is_held_ = tags_.has_hold = false;
   return Outcome::kSucceeded;
 }
 
 Outcome ObjectModel::execute_append(const Operation& operation) {
   const Request& request = operation.request;
   if (!exists() && request.append_offset > 0) return Outcome::kNotFound;
-  if (contains_bytes(request.append_offset, request.body)) return Outcome::kSucceeded;
-  if (request.append_offset != size_ || (exists() && writes_.back()->request.is_final)) return Outcome::kAppendRejected;
+  const bool ends_object = request.append_offset + request.body.size() == size_;
+  if (request.body.empty() ? is_final_ && ends_object : contains_bytes(request.append_offset, request.body)) {
+    is_final_ |= request.is_final && ends_object;
+    return Outcome::kSucceeded;
+  }
+  if (request.append_offset != size_ || is_final_) return Outcome::kAppendRejected;
   add_write(operation);
   return Outcome::kSucceeded;
 }
@@ -98,6 +107,8 @@ bool ObjectModel::has_identity(const ObjectIdentity& identity) const {
 void ObjectModel::add_write(const Operation& operation) {
   if (!exists()) tags_ = operation.request.tags;
   writes_.push_back(&operation);
+  is_held_ |= operation.request.tags.has_hold;
+  is_final_ = operation.request.is_final;
   size_ += operation.request.body.size();
 }
 
@@ -106,8 +117,7 @@ bool ObjectModel::matches_observation(const Observation& observation) {
   if (version_ == 0) version_ = observation.version.value_or(0);
   return is_absent_or_equal(observation.version, version_) && is_absent_or_equal(observation.size, size_) &&
          is_absent_or_equal(observation.writer_id, writes_.front()->request.writer_id) &&
-         is_absent_or_equal(observation.tags, tags_) &&
-         is_absent_or_equal(observation.is_final, writes_.back()->request.is_final) &&
+         is_absent_or_equal(observation.tags, tags_) && is_absent_or_equal(observation.is_final, is_final_) &&
          contains_bytes(observation.bytes_offset, observation.bytes);
 }
 
@@ -130,7 +140,7 @@ bool ObjectModel::contains_bytes(uint64_t offset, const BufferChain& bytes) cons
 }
 
 bool ObjectModel::can_expire(Duration cutoff_time) const {
-  return exists() && tags_.permits_expiry() && writes_.back()->invocation_time <= cutoff_time;
+  return exists() && !is_held_ && tags_.permits_expiry() && writes_.back()->invocation_time <= cutoff_time;
 }
 
 std::string ObjectModel::format_state() const {

@@ -28,7 +28,7 @@ struct ObjectIdentity {
   bool operator==(const ObjectIdentity&) const = default;
 };
 
-enum class RequestKind : uint8_t { kRead, kPut, kAppend, kDelete, kSetTags };
+enum class RequestKind : uint8_t { kRead, kPut, kAppend, kDelete, kSetTags, kLiftHold };
 
 // A request for one key. GET, HEAD and each key that a LIST covers are kRead; a multipart completion is kPut.
 struct Request {
@@ -49,6 +49,7 @@ enum class Outcome : uint8_t {
   kNotFound,
   kPreconditionFailed,
   kAppendRejected,  // A wrong offset, or a final object.
+  kHeld,            // A legal hold prevents the deletion or replacement.
 };
 
 // What a response reveals about the object, as of the end of its request.
@@ -103,6 +104,8 @@ class ObjectModel {
   uint64_t size_ = 0;
   uint64_t version_ = 0;  // The store chooses it, so it is 0 until a response reveals it.
   Tags tags_;
+  bool is_held_ = false;
+  bool is_final_ = false;
   std::vector<const Operation*> writes_;  // Their bodies, concatenated, are the content.
 };
 

@@ -121,6 +121,16 @@ TEST_F(LinearizabilityTest, RejectsExpiryOfHeldObject) {
   EXPECT_FALSE(is_linearizable(0s));
 }
 
+TEST_F(LinearizabilityTest, RejectsDeletionUntilHoldIsLifted) {
+  acknowledge_operation(begin_put("trip", {.id = 1, .has_hold = true}));
+  acknowledge_operation(history.begin_operation("key", {.kind = RequestKind::kLiftHold}));
+  acknowledge_operation(begin_put("trip", {.id = 2, .has_hold = true}));
+  acknowledge_operation(history.begin_operation("key", {.kind = RequestKind::kSetTags}));
+  EXPECT_TRUE(is_linearizable());
+  acknowledge_operation(begin_delete());
+  EXPECT_FALSE(is_linearizable());
+}
+
 TEST_F(LinearizabilityTest, HandlesManyUnknownOutcomes) {
   for (int index = 0; index < 40; ++index) {
     begin_put(std::to_string(index));

@@ -36,6 +36,9 @@ Response Client::interpret_error(const Operation& operation, Error error) {
     case ErrorCode::kObjectFinal:
       response = {.outcome = Outcome::kAppendRejected, .observation = {.is_final = true}};
       break;
+    case ErrorCode::kPermissionDenied:
+      response.outcome = Outcome::kHeld;
+      break;
     case ErrorCode::kTimeout:
     case ErrorCode::kConnectionLost:
     case ErrorCode::kUnknownOutcome:
@@ -77,9 +80,17 @@ Task<Response> Client::record_call(ObjectName name, Request request, CallOptions
   co_return response;
 }
 
+// Lifts a legal hold that blocks the call, and repeats it, so that holds do not make deletions and overwrites rare.
+Task<Response> Client::record_call_lifting_hold(ObjectName name, Request request, CallOptions options, Call call) {
+  const Response response = co_await record_call(name, request, options, call);
+  if (response.outcome != Outcome::kHeld) co_return response;
+  co_await execute_request(name, {.kind = RequestKind::kLiftHold});
+  co_return co_await record_call(std::move(name), std::move(request), options, std::move(call));
+}
+
 Task<Response> Client::execute_request(ObjectName name, Request request, CallOptions options) {
   Call call = [=](GatewayThread thread) { return serve_request(thread, name, request, options); };
-  return record_call(std::move(name), std::move(request), options, std::move(call));
+  return record_call_lifting_hold(std::move(name), std::move(request), options, std::move(call));
 }
 
 Task<Response> Client::get_object(ObjectName name, ByteRange range, CallOptions options) {
@@ -148,7 +159,7 @@ Task<Result<pb::ObjectInfo>> Client::upload_part(ObjectName name, uint64_t multi
 
 Task<Response> Client::complete_multipart(ObjectName name, uint64_t multipart_id, Request request) {
   Call call = [=](GatewayThread thread) { return serve_complete_multipart(thread, name, multipart_id, request); };
-  return record_call(std::move(name), std::move(request), {}, std::move(call));
+  return record_call_lifting_hold(std::move(name), std::move(request), {}, std::move(call));
 }
 
 Task<Result<void>> Client::abort_multipart(ObjectName name, uint64_t multipart_id) {

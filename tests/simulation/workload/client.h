@@ -56,6 +56,7 @@ class Client {
  private:
   using Call = SimulatedCluster::GatewayCall<Response>;
 
+  Task<Response> record_call_lifting_hold(ObjectName name, Request request, CallOptions options, Call call);
   Task<Response> record_call(ObjectName name, Request request, CallOptions options, Call call);
   Response interpret_error(const Operation& operation, Error error);
   // Records the absence of every known key of the bucket that `is_absent` selects.

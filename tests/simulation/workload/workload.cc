@@ -117,6 +117,7 @@ Task<> Workload::append_with_retries(ObjectName name) {
                   .is_final = random_.draw_boolean(0.02),
                   .tags = draw_tags()};
   if (random_.draw_boolean(0.03)) request.append_offset = random_.draw_integer(0, request.append_offset + 1);
+  if (request.is_final && random_.draw_boolean()) request.body = {};
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     if (request.append_offset == 0) request.writer_id = client_.allocate_id();
     const Response response = co_await client_.execute_request(name, request, draw_call_options());

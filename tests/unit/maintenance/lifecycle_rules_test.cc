@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/object_attributes.h"
+
 namespace zonestore {
 namespace {
 

@@ -1,0 +1,29 @@
+#include "protocol/object_attributes.h"
+
+#include <algorithm>
+
+namespace zonestore {
+
+Result<pb::ObjectAttributes> decode_object_attributes(const pb::ObjectInfo& object) {
+  pb::ObjectAttributes attributes;
+  if (object.attributes().empty() || attributes.ParseFromString(object.attributes())) return attributes;
+  return make_error(ErrorCode::kCorruption, "the attributes of object version={} are malformed", object.version());
+}
+
+bool has_legal_hold(const pb::ObjectAttributes& attributes) {
+  return attributes.is_held() || std::ranges::count(attributes.tags(), kHoldTagName, &pb::NameValue::name) > 0;
+}
+
+bool has_legal_hold(const std::string& serialized_attributes) {
+  if (serialized_attributes.empty()) return false;
+  pb::ObjectAttributes attributes;
+  return !attributes.ParseFromString(serialized_attributes) || has_legal_hold(attributes);
+}
+
+void set_legal_hold(pb::ObjectAttributes& attributes, bool is_held) {
+  attributes.set_is_held(is_held);
+  const auto tag = std::ranges::find(attributes.tags(), kHoldTagName, &pb::NameValue::name);
+  if (!is_held && tag != attributes.tags().end()) attributes.mutable_tags()->erase(tag);
+}
+
+}  // namespace zonestore

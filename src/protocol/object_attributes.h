@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "protocol/object.pb.h"
+
+namespace zonestore {
+
+// This tag sets the legal hold, whatever its value. Removing the tag does not lift the hold.
+inline constexpr std::string_view kHoldTagName = "zonestore-hold";
+
+Result<pb::ObjectAttributes> decode_object_attributes(const pb::ObjectInfo& object);
+
+// An object under a legal hold can be appended to, but not deleted, overwritten or expired.
+bool has_legal_hold(const pb::ObjectAttributes& attributes);
+// Malformed attributes count as held, so that corruption cannot cause a deletion.
+bool has_legal_hold(const std::string& serialized_attributes);
+// Lifting the hold also removes the tag kHoldTagName.
+void set_legal_hold(pb::ObjectAttributes& attributes, bool is_held);
+
+}  // namespace zonestore
