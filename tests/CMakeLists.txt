@@ -18,6 +18,10 @@ add_executable(file_drive_power_loss_test audit/file_drive_power_loss_test.cc)
 target_link_libraries(file_drive_power_loss_test PRIVATE zonestore_drive zonestore_test_support)
 add_test(NAME file_drive_power_loss_test COMMAND file_drive_power_loss_test)
 
+# It erases devices, so only zns/test_zns.py runs it, in a virtual machine.
+add_executable(zns_drive_test zns/zns_drive_test.cc unit/drive/drive_contract_test.cc)
+target_link_libraries(zns_drive_test PRIVATE zonestore_drive zonestore_test_support)
+
 add_subdirectory(simulation)
 
 add_subdirectory(fuzz)

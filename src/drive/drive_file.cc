@@ -1,17 +1,15 @@
 #include "drive/drive_file.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include <array>
 #include <bit>
 #include <boost/align/align_down.hpp>
-#include <chrono>
 #include <cstring>
-#include <thread>
 
 #include "base/crc.h"
+#include "drive/drive_lock.h"
 
 namespace zonestore {
 namespace {
@@ -70,16 +68,6 @@ Result<Buffer> read_pages(int descriptor, uint64_t offset, size_t length = kDriv
 Result<void> write_page(int descriptor, uint64_t offset, const Buffer& page) {
   const ssize_t written = pwrite(descriptor, page.data(), page.size(), static_cast<off_t>(offset));
   return check_system_call(std::cmp_equal(written, page.size()), "write");
-}
-
-// The kernel holds a killed process's lock until that process's I/O has completed, hence the retries.
-Result<void> lock_file(int descriptor) {
-  for (int attempt = 0; attempt < 100; ++attempt) {
-    if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return {};
-    ZS_TRY(check_system_call(errno == EWOULDBLOCK, "flock"));
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  }
-  return make_error(ErrorCode::kAlreadyExists, "it is in use by another target, or is listed twice");
 }
 
 Result<void> write_header(const DriveFile& file, bool is_complete) {
@@ -238,7 +226,7 @@ Result<DriveFile> open_and_load(const std::filesystem::path& path, const DriveGe
   DriveFile file{.descriptor = FileDescriptor(descriptor), .table = ZoneTable(geometry)};
   // A read would dirty the inode, which a durable write may then have to store. Only the file's owner may set this.
   fcntl(descriptor, F_SETFL, O_DIRECT | O_NOATIME);
-  ZS_TRY(lock_file(descriptor));
+  ZS_TRY(lock_drive(descriptor));
   ZS_ASSIGN(const std::optional<uint64_t> marker_key, validate_header(descriptor, geometry));
   if (marker_key) {
     file.marker_key = *marker_key;

@@ -1,26 +1,7 @@
-#include "unit/drive/drive_fixture.h"
+#include "unit/drive/drive_contract_test.h"
 
 namespace zonestore {
 namespace {
-
-class DriveContractTest : public DriveFixture, public testing::WithParamInterface<std::tuple<std::string, uint32_t>> {
- public:
-  DriveContractTest() {
-    const auto& [backend, block_size] = GetParam();
-    geometry.block_size = block_size;
-    if (backend == "file") {
-      drive = open_file_drive(loop, path, geometry).value();
-    } else if (backend == "memory") {
-      drive = create_memory_drive(backend, geometry).value();
-    } else {
-      media = std::make_unique<SimulatedMedia>(backend, geometry, /*seed=*/1);
-      drive = media->open_drive(loop);
-    }
-  }
-};
-
-INSTANTIATE_TEST_SUITE_P(Backends, DriveContractTest,
-                         testing::Combine(testing::Values("file", "memory", "simulated"), testing::Values(512, 4096)));
 
 TEST_P(DriveContractTest, ReadsConcurrentAppendsAtTheirAssignedOffsets) {
   std::vector<std::string> contents;
