@@ -11,6 +11,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [large-failover.md](large-failover.md) | Failover time against index size |
 | | [etcd-rebuild.md](etcd-rebuild.md) | Reconstructing etcd from the zones |
 | Storage | [zone-format.md](zone-format.md) | Torn writes, footers, superblocks and packed records |
+| | [zns-backend.md](zns-backend.md) | NVMe passthrough, and its test on QEMU |
 | | [drive-write-path.md](drive-write-path.md) | The cost of a write to a memory or file drive |
 | | [index-layout.md](index-layout.md) | Index bytes and time per object |
 | | [placement.md](placement.md) | Bounded against random target triples |
