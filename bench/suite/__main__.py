@@ -36,7 +36,15 @@ PEAK_RATE_ROWS: dict[str, Row] = {
     "failover": latency_rows.measure_failover,
 }
 ZONESTORE_ROWS: dict[str, Row] = {
-    "main": fleet_rows.measure_main_job,
+    "main": partial(fleet_rows.measure_peak, shape={}, options={}, series_name="latency-by-load"),
+    "production": partial(
+        fleet_rows.measure_peak,
+        shape={"tls": True, "block_size": 4096},
+        options={"vehicle_connections": True, "vehicle_credentials": True},
+    ),
+    "wide": fleet_rows.measure_wide_cluster,
+    "file-peak": fleet_rows.measure_file_peak,
+    "lone-client": fleet_rows.measure_lone_client,
     "appends": fleet_rows.measure_appends,
     **PEAK_RATE_ROWS,
     "trip-read": request_rows.measure_trip_reads,
@@ -68,7 +76,9 @@ def parse_option(text: str) -> tuple[str, object]:
 def parse_arguments() -> argparse.Namespace:
     cores = sorted(os.sched_getaffinity(0))
     parser = argparse.ArgumentParser(
-        "bench/compare", description=__doc__, epilog="ZONESTORE_BINARY selects another build for the servers."
+        "bench/compare",
+        description=__doc__,
+        epilog="ZONESTORE_BINARY selects another build for the servers, and ZONESTORE_GENERATOR for the load.",
     )
     add = parser.add_argument
     add("rows", nargs="*", metavar="ROW", help=f"{', '.join(ROWS)}; or the groups zonestore (default), peers, all")
@@ -80,6 +90,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--duration", type=float, default=4, help="seconds per measure phase (4); latency rows use twice that")
     add("--timeout", type=float, default=300, help="seconds after which a run of the generator fails (300)")
     add("--peak-rate", type=float, help="appends/s, in place of the result of the row main")
+    add("--rates", type=float, nargs="+", default=[], help="appends/s to measure, in place of the search for a peak")
+    add("--no-roofline", action="store_true", help="do not measure R")
     add("--fills", type=float, nargs="*", default=[0.6, 0.75], help="intermediate fills of tails-mixed (0.6 0.75)")
     for name, command in (("--cluster", "cluster up"), ("--fleet", "bench fleet")):
         add(name, type=parse_option, action="append", default=[], metavar="NAME[=VALUE]", help=f"option of {command}")
@@ -122,6 +134,7 @@ def create_testbed(arguments: argparse.Namespace, row_name: str, peak_rate: floa
         timeout_s=arguments.timeout,
         scale=drive_count * drive_mib / BENCHMARK_CAPACITY_MIB,
         peak_rate=peak_rate,
+        fixed_rates=arguments.rates,
         intermediate_fills=arguments.fills,
         output_directory=output_directory,
         series_directory=arguments.output,
@@ -145,11 +158,12 @@ def measure_row(name: str, testbed: Testbed) -> RowResult:
 
 def measure_rows(arguments: argparse.Namespace, results: Results, results_path: Path) -> None:
     os.sched_setaffinity(0, arguments.cores[: arguments.server_cores])
-    after_us = measure_rooflines_us()
+    measure_rooflines = dict[str, float] if arguments.no_roofline else measure_rooflines_us
+    after_us = measure_rooflines()
     for name in arguments.rows:
         start_s = time.monotonic()
         row = results[name] = measure_row(name, create_testbed(arguments, name, get_peak_rate(arguments, results)))
-        before_us, after_us = after_us, measure_rooflines_us()
+        before_us, after_us = after_us, measure_rooflines()
         row.roofline_us = {algorithm: (before_us[algorithm] + after_us[algorithm]) / 2 for algorithm in after_us}
         row.duration_s = time.monotonic() - start_s
         store_results(results_path, results)

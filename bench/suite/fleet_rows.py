@@ -1,6 +1,7 @@
 """Rows that measure the throughput and cost of the fleet workload."""
 
 import json
+import os
 import tempfile
 from operator import itemgetter
 
@@ -14,7 +15,8 @@ PEAK_RATE = "peak appends"
 QUANTILES = ("p50", "p99", "p999")
 QUANTILE_COLUMNS = ("p50", "p99", "p99.9")
 SEARCH_STEP_COUNT = 5
-LOW_RATES_PER_THREAD = (200, 600)  # The left part of the latency curve, which the search does not visit.
+SATURATING_CONNECTION_COUNT = 256
+LOW_RATES_PER_CORE = (125, 350)  # The left part of the latency curve, which the search does not visit.
 SEQUENTIAL_FIO_JOBS: dict[str, JsonObject] = {
     f"{size} at depth {depth}": {"bs": size, "iodepth": depth}
     for size, depth in (("128k", 16), ("128k", 256), ("1m", 4), ("1m", 32), ("1m", 128))
@@ -30,31 +32,58 @@ def describe_cpu(name: str, phase: JsonObject, maximum: float | None = None) -> 
     cpu_us = phase["server_cpu_us_per_operation"]
     detail = (
         f"gateway {cpu_us['gateway']:.0f}, target {cpu_us['target']:.0f}; {phase['rate']:,.0f}/s, "
-        f"p99 {phase['latency_ms']['p99']:.1f} ms, WA {phase['write_amplification']:.2f}"
+        f"p50 {phase['latency_ms']['p50']:.1f}, p99 {phase['latency_ms']['p99']:.1f} ms, "
+        f"WA {phase['write_amplification']:.2f}; generator {phase['client_cpu_us_per_operation']:.0f}"
     )
     return Figure(name, get_cpu_us(phase), CPU_US, maximum, detail=detail)
 
 
-def measure_main_job(testbed: Testbed) -> list[Figure]:
-    thread_count = int(testbed.shape["gateways"]) * int(testbed.shape["threads"])
-    rates = [*(rate * thread_count for rate in LOW_RATES_PER_THREAD), 0]
-    report = testbed.run_fleet_on_new_cluster(rate=join_values(rates), search_steps=SEARCH_STEP_COUNT)
-    open_loops = [phase for phase in list_phases(report) if phase["offered_rate"]]
-    points = sorted([phase["rate"], *(phase["latency_ms"][name] for name in QUANTILES)] for phase in open_loops)
-    testbed.write_series("latency-by-load", ["appends_per_second", *QUANTILE_COLUMNS], points)
-    peak = report["summary"]
-    return [
-        Figure(PEAK_RATE, peak["rate"], "/s", detail="" if peak["meets_latency_limit"] else "no open loop passed"),
-        Figure(
-            "append p99",
-            peak["latency_ms"]["p99"],
-            "ms",
-            maximum=25,
-            detail="p50 {p50:.1f}, p99.9 {p999:.1f}, max {max:.0f}".format(**peak["latency_ms"]),
-        ),
-        describe_cpu("append at peak", peak, maximum=3),
-        describe_cpu("append, closed loop", list_phases(report)[len(rates) - 1]),
+def measure_peak(testbed: Testbed, shape: JsonObject, options: JsonObject, series_name: str = "") -> list[Figure]:
+    """Searches for the main job's peak rate, with changes to the cluster's `shape` and the generator's `options`."""
+    rates = testbed.fixed_rates or [*(rate * len(os.sched_getaffinity(0)) for rate in LOW_RATES_PER_CORE), 0]
+    options = {"connections": testbed.scale_count(SATURATING_CONNECTION_COUNT) + 64} | options
+    options |= {"rate": join_values(rates), "search_steps": 0 if testbed.fixed_rates else SEARCH_STEP_COUNT}
+    with testbed.run_cluster(**shape) as cluster:
+        report = testbed.run_load(cluster, "fleet", **options)
+    phases = list_phases(report)
+    figures = [
+        describe_cpu(f"append at {rate:,.0f}/s" if rate else "append, closed loop", phase)
+        for rate, phase in zip(rates, phases, strict=False)
     ]
+    if testbed.fixed_rates:
+        return figures
+    open_loops = [phase for phase in phases if phase["offered_rate"]]
+    points = sorted([phase["rate"], *(phase["latency_ms"][name] for name in QUANTILES)] for phase in open_loops)
+    if series_name:
+        testbed.write_series(series_name, ["appends_per_second", *QUANTILE_COLUMNS], points)
+    peak = report["summary"]
+    steps = ", ".join(
+        f"{phase['offered_rate']:.0f}: {phase['latency_ms']['p99']:.0f}" for phase in phases[len(rates) :]
+    )
+    return [
+        Figure(PEAK_RATE, peak["rate"] if peak["meets_latency_limit"] else 0, "/s", detail=f"p99 ms by rate {steps}"),
+        describe_cpu("append at peak", peak),
+        *figures,
+    ]
+
+
+def measure_wide_cluster(testbed: Testbed) -> list[Figure]:
+    """Has four times the gateways and eight times the targets, with the same cores and capacity."""
+    shape = {"gateways": 4 * testbed.shape["gateways"], "threads": 1, "targets": 8 * testbed.shape["targets"]}
+    return measure_peak(testbed, shape | {"drives": 1, "drive_size": testbed.capacity_bytes // shape["targets"]}, {})
+
+
+def measure_file_peak(testbed: Testbed) -> list[Figure]:
+    """The drives have half the usual size."""
+    shape = {"backend": "file", "drive_size": testbed.shape["drive_size"] // 2}
+    return measure_peak(testbed, shape, {"capacity": testbed.capacity_bytes // 2})
+
+
+def measure_lone_client(testbed: Testbed) -> list[Figure]:
+    report = testbed.run_fleet_on_new_cluster(
+        appends_only=True, capacity=2**30, fill=0.3, warmup=0, open_trips=1, connections=1
+    )
+    return [Figure("sequential appends", report["summary"]["rate"], "/s")]
 
 
 def measure_closed_loop(testbed: Testbed, shape: JsonObject, options: JsonObject) -> list[Figure]:

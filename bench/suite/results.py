@@ -57,7 +57,7 @@ def format_quantity(value: float, unit: str) -> str:
 
 def format_value(figure: Figure, row: RowResult) -> str:
     text = format_quantity(figure.value, figure.unit)
-    if figure.unit == CPU_US:
+    if figure.unit == CPU_US and row.roofline_us:
         text += f" = {figure.value / row.roofline_us['default']:.2f} R"
         if "cubic" in row.roofline_us:
             text += f" = {figure.value / row.roofline_us['cubic']:.2f} Rc"
@@ -67,6 +67,8 @@ def format_value(figure: Figure, row: RowResult) -> str:
 def format_target(figure: Figure, row: RowResult) -> str:
     value, unit = figure.value, figure.unit
     if unit == CPU_US:
+        if not row.roofline_us:
+            return ""
         value, unit = value / row.roofline_us["default"], "R"
     if figure.maximum is not None:
         return f"≤ {format_quantity(figure.maximum, unit)}: {'met' if value <= figure.maximum else 'missed'}"
@@ -97,7 +99,7 @@ def format_summary(names: list[str], results: Results) -> str:
     lines = []
     for name in names:
         rooflines = "/".join(f"{cost_us:.0f}" for cost_us in results[name].roofline_us.values())
-        lines.append(f"{name} ({results[name].duration_s:.0f} s, R/Rc {rooflines} us)")
+        lines.append(f"{name} ({results[name].duration_s:.0f} s, R/Rc {rooflines or '-'} us)")
         for figure, value, target in list_cells(name, results):
             lines.append(f" {figure}: {value}" + (f" [{target}]" if target else ""))
     return "\n".join(lines)

@@ -15,7 +15,7 @@ from support.cluster import Cluster, JsonObject, format_flags, run_cluster
 from support.process import REPOSITORY_ROOT, wait_until
 
 # ZONESTORE_BINARY selects only the servers, so that two versions receive the same load.
-GENERATOR = REPOSITORY_ROOT / "build/release/bin/zonestore"
+GENERATOR = os.environ.get("ZONESTORE_GENERATOR", REPOSITORY_ROOT / "build/release/bin/zonestore")
 
 
 @dataclass
@@ -67,6 +67,7 @@ class Testbed:
     scale: float  # The capacity relative to the benchmark shape. Object counts and sizes follow it.
     peak_rate: float  # Of the main job; 0 if it is not known yet.
     intermediate_fills: list[float]
+    fixed_rates: list[float]  # If not empty, they replace the search for a peak rate.
     output_directory: Path
     series_directory: Path
 
@@ -95,7 +96,9 @@ class Testbed:
         if isinstance(store, Cluster):
             store = Store({"dir": store.directory}, {})
         if workload == "fleet":
-            options = {"capacity": self.capacity_bytes} | options | self.fleet_options
+            options = (
+                {"capacity": self.capacity_bytes, "threads": len(self.client_cores)} | options | self.fleet_options
+            )
         report_path = self.allocate_path(f"{workload}.json")
         log_path = report_path.with_suffix(".log")
         flags = format_flags({"duration": self.duration_s, "output": report_path} | store.options | options)

@@ -91,7 +91,8 @@ void add_run_options(CLI::App& command, RunOptions& run) {
   group.add_value("--rate", run.rates, "Operations per second, one measure phase each; 0 is a closed loop")
       ->delimiter(',')
       ->check(CLI::Range(0.0, 1e9).description(""));
-  group.add_number("--search-steps", run.search_step_count, "Bisections for the highest rate within --p99-limit-ms");
+  group.add_number("--search-steps", run.search_step_count,
+                   "Phases that search for the highest rate within --p99-limit-ms");
   group.add_number("--p99-limit-ms", run.p99_limit_ms, "Latency limit of the search and the summary");
   group.add_number("--connections", run.closed_loop_concurrency, "Operations in flight in a closed loop", 1);
   group.add_number("--max-connections", run.open_loop_concurrency, "Limit on operations in flight in an open loop", 1);
@@ -170,6 +171,8 @@ void add_fleet_options(OptionGroup& group, FleetOptions& fleet, Arguments& argum
   group.add_number("--overwrite-share", fleet.overwrite_share, "Share of small objects replaced, not deleted", 0, 0.5);
   group.add_block_size("--min-object-size", fleet.min_object_bytes, "Smallest small object");
   group.add_block_size("--max-object-size", fleet.max_object_bytes, "Largest small object");
+  group.add_flag("--vehicle-connections", fleet.has_vehicle_connections, "Append over one connection per vehicle");
+  group.add_flag("--vehicle-credentials", fleet.has_vehicle_credentials, "Append with scoped credentials per vehicle");
   group.add_flag("--appends-only", fleet.is_appends_only, "Send no reads, small objects, duplicates or backlogs");
 }
 

@@ -12,6 +12,7 @@ SHORT_RUN = ["--duration=0.3", "--threads=1", "--cleanup", "--json"]
 @pytest.mark.parametrize(
     "arguments",
     [
+        "fleet --fill=0.02 --warmup=0.5 --vehicle-connections --vehicle-credentials",
         "fleet --fill=0.02 --warmup=0.5 --routing=owner --search-steps=2 --burst-delete-share=0.1",
         "fleet --live-bytes=8MiB --keys=ascending --deletion=random --sign-payloads",
         "list --objects=1000",

@@ -61,20 +61,31 @@ HttpClientRequest RequestBuilder::build_request(const Request& request, size_t e
                                 absl::StrReplaceAll(std::string(request.key), {{"/", "%2F"}}));
       break;
   }
-  sign_request(http, std::move(headers), endpoint_index);
+  sign_request(request.signer == nullptr ? signer_ : *request.signer, http, std::move(headers), endpoint_index);
   return http;
 }
 
 HttpClientRequest RequestBuilder::build_bucket_request(std::string method, size_t endpoint_index) {
   HttpClientRequest http{.method = std::move(method), .target = "/" + options_.bucket};
-  sign_request(http, {}, endpoint_index);
+  sign_request(signer_, http, {}, endpoint_index);
   return http;
 }
 
-void RequestBuilder::sign_request(HttpClientRequest& http, RequestSigner::Headers headers, size_t endpoint_index) {
+std::unique_ptr<RequestSigner> RequestBuilder::create_append_signer(std::string prefix) const {
+  const AccessKey parent{.access_key_id = options_.credentials.access_key_id,
+                         .secret_access_key = options_.credentials.secret_access_key};
+  const CredentialScope scope{.bucket = options_.bucket,
+                              .prefix = std::move(prefix),
+                              .actions = kActionAppend,
+                              .expiration_unix_s = (runtime_.get_unix_time_ms() / 1000) + (std::chrono::days(30) / 1s)};
+  return std::make_unique<RequestSigner>(issue_credentials(parent, scope).value(), options_.region);
+}
+
+void RequestBuilder::sign_request(RequestSigner& signer, HttpClientRequest& http, RequestSigner::Headers headers,
+                                  size_t endpoint_index) {
   headers.emplace_back("host", options_.endpoints[endpoint_index].address);
   const std::string payload_hash = options_.sign_payloads ? hash_payload(http.body) : std::string(kUnsignedPayload);
-  signer_.sign_request(http.method, http.target, payload_hash, runtime_.get_unix_time_ms() / 1000, headers);
+  signer.sign_request(http.method, http.target, payload_hash, runtime_.get_unix_time_ms() / 1000, headers);
   for (const auto& [name, value] : headers) http.headers.add_header(name, value);
 }
 

@@ -23,6 +23,7 @@ struct Request {
   std::optional<TimePoint> scheduled_time;  // Where latency starts; by default, at the first attempt.
   std::optional<size_t> owner_index;
   Connection* connection = nullptr;  // If set, the first attempt uses it instead of a pooled connection.
+  RequestSigner* signer = nullptr;   // If set, it replaces the credentials of ClientOptions.
 };
 
 // Translates requests to signed HTTP requests.
@@ -34,9 +35,12 @@ class RequestBuilder {
   // A GET omits the first `received_bytes` of its range.
   HttpClientRequest build_request(const Request& request, size_t endpoint_index, uint64_t received_bytes = 0);
   HttpClientRequest build_bucket_request(std::string method, size_t endpoint_index);
+  // Returns a signer with new credentials that can only append. Requires: ClientOptions has an access key.
+  std::unique_ptr<RequestSigner> create_append_signer(std::string prefix) const;
 
  private:
-  void sign_request(HttpClientRequest& http, RequestSigner::Headers headers, size_t endpoint_index);
+  void sign_request(RequestSigner& signer, HttpClientRequest& http, RequestSigner::Headers headers,
+                    size_t endpoint_index);
 
   Runtime& runtime_;
   const ClientOptions& options_;

@@ -69,6 +69,8 @@ class FleetWorkload final : public Workload {
     ObjectPointer trip;  // Null between trips.
     uint64_t trip_end_bytes = 0;
     bool is_busy = false;
+    Connection connection;
+    std::unique_ptr<RequestSigner> signer;
   };
 
   static uint64_t scale_count(uint64_t count, double factor) {
@@ -95,24 +97,30 @@ class FleetWorkload final : public Workload {
     backlog_count_ = 0;
     TaskScope group;
     for (uint64_t index = 0; index < options_.backlog_group_size; ++index) {
-      group.spawn([&]() -> Task<> {
-        Connection connection = context_.s3.get_balancer().create_connection();
-        co_await upload_chunks(options_.backlog_chunk_count, scheduled_time, &connection);
-      });
+      group.spawn(upload_chunks(options_.backlog_chunk_count, scheduled_time, /*reconnects=*/true));
     }
     co_await group.join_tasks();
   }
 
-  Task<> upload_chunks(uint64_t chunk_count, TimePoint scheduled_time, Connection* connection = nullptr) {
+  Task<> upload_chunks(uint64_t chunk_count, TimePoint scheduled_time, bool reconnects = false) {
     Semaphore::Permit permit = co_await idle_vehicles_.acquire();
     const size_t vehicle_index = draw_idle_vehicle();
     Vehicle& vehicle = vehicles_[vehicle_index];
     vehicle.is_busy = true;
+    if (reconnects || (options_.has_vehicle_connections && !vehicle.connection.http))
+      vehicle.connection = context_.s3.get_balancer().create_connection();
     for (uint64_t index = 0; index < chunk_count; ++index) {
       if (!vehicle.trip) start_trip(vehicle_index);
-      co_await append_chunk(&vehicle, {.scheduled_time = scheduled_time, .connection = connection});
+      if (options_.has_vehicle_credentials && !vehicle.signer) {
+        vehicle.signer = context_.s3.get_builder().create_append_signer(
+            options_.key_pattern == KeyPattern::kVehicle ? std::string(vehicle.trip->get_prefix()) : "");
+      }
+      co_await append_chunk(&vehicle, {.scheduled_time = scheduled_time,
+                                       .connection = vehicle.connection.http ? &vehicle.connection : nullptr,
+                                       .signer = vehicle.signer.get()});
       scheduled_time = context_.runtime.get_time();
     }
+    if (!options_.has_vehicle_connections) vehicle.connection = {};
     vehicle.is_busy = false;
     permit.reset();
     co_await start_secondary_requests(vehicle_index, chunk_count);

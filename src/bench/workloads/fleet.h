@@ -14,6 +14,8 @@ struct FleetOptions {
   DeletionPattern deletion_pattern = DeletionPattern::kMixed;
   KeyPattern key_pattern = KeyPattern::kVehicle;
   bool is_appends_only = false;
+  bool has_vehicle_connections = false;
+  bool has_vehicle_credentials = false;
 
   uint64_t chunk_bytes = 64 << 10;
   uint64_t open_trip_count = 0;  // 0 derives it from `live_bytes`.
