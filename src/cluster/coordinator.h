@@ -40,6 +40,8 @@ class Coordinator {
   virtual Task<Result<CoordinatorEntry>> read_key(std::string key) = 0;
   // Returns one snapshot, in key order.
   virtual Task<Result<std::vector<CoordinatorEntry>>> read_prefix(std::string prefix) = 0;
+  // A cheaper read_key() whose result may be stale. Use it only to decide, periodically, whether to read again.
+  virtual Task<Result<CoordinatorEntry>> poll_key(std::string key) { return read_key(std::move(key)); }
 
   // Applies the writes atomically if every comparison holds, and returns their revision. kConflict means that nothing
   // was written. After any other error the transaction may have been applied, or may be applied later.

@@ -23,6 +23,8 @@ const Json& get_field(const Json& object, const char* name) {
   return field == object.end() ? kAbsent : *field;
 }
 
+Json parse_json(const std::string& body) { return Json::parse(body, nullptr, /*allow_exceptions=*/false); }
+
 Result<int64_t> parse_revision(const Json& field) {
   int64_t revision = 0;
   if (field.is_string() && absl::SimpleAtoi(field.get_ref<const std::string&>(), &revision)) return revision;
@@ -41,8 +43,7 @@ Result<int64_t> parse_store_revision(const Json& response) {
   return parse_revision(get_field(get_field(response, "header"), "revision"));
 }
 
-Result<std::vector<CoordinatorEntry>> parse_entries(const std::string& body) {
-  const Json response = Json::parse(body, nullptr, /*allow_exceptions=*/false);
+Result<std::vector<CoordinatorEntry>> parse_entries(const Json& response) {
   ZS_TRY(parse_store_revision(response));
   std::vector<CoordinatorEntry> entries;
   for (const Json& element : get_field(response, "kvs")) {
@@ -54,8 +55,20 @@ Result<std::vector<CoordinatorEntry>> parse_entries(const std::string& body) {
   return entries;
 }
 
-std::string encode_transaction(const CoordinatorTransaction& transaction) {
+CoordinatorEntry take_single_entry(std::string key, std::vector<CoordinatorEntry> entries) {
+  return entries.empty() ? CoordinatorEntry{.key = std::move(key)} : std::move(entries.front());
+}
+
+// etcd puts a transaction in its log if either branch has a write. This deletion of a key that never exists changes no
+// revision, and is allowed above the space quota.
+Json make_logged_transaction() {
   Json request = Json::object();
+  request["failure"].push_back({{"request_delete_range", {{"key", absl::Base64Escape("/zonestore/absent")}}}});
+  return request;
+}
+
+std::string encode_transaction(const CoordinatorTransaction& transaction) {
+  Json request = transaction.writes.empty() ? make_logged_transaction() : Json::object();
   for (const auto& [key, revision] : transaction.comparisons) {
     request["compare"].push_back({{"key", absl::Base64Escape(key)},
                                   {"target", "MOD"},
@@ -101,8 +114,14 @@ Result<std::unique_ptr<EtcdCoordinator>> EtcdCoordinator::create(EventLoop& loop
 
 Task<Result<CoordinatorEntry>> EtcdCoordinator::read_key(std::string key) {
   ZS_CO_ASSIGN(auto entries, co_await read_range(key, "", options_.attempt_timeout));
-  if (entries.empty()) co_return CoordinatorEntry{.key = std::move(key)};
-  co_return std::move(entries.front());
+  co_return take_single_entry(std::move(key), std::move(entries));
+}
+
+Task<Result<CoordinatorEntry>> EtcdCoordinator::poll_key(std::string key) {
+  const Json request = {{"key", absl::Base64Escape(key)}};
+  ZS_CO_ASSIGN(const Reply reply, co_await call_any_member({"/v3/kv/range", request.dump(), options_.attempt_timeout}));
+  ZS_CO_ASSIGN(auto entries, parse_entries(parse_json(reply.body)));
+  co_return take_single_entry(std::move(key), std::move(entries));
 }
 
 Task<Result<std::vector<CoordinatorEntry>>> EtcdCoordinator::read_prefix(std::string prefix) {
@@ -112,16 +131,20 @@ Task<Result<std::vector<CoordinatorEntry>>> EtcdCoordinator::read_prefix(std::st
 
 Task<Result<std::vector<CoordinatorEntry>>> EtcdCoordinator::read_range(std::string start, std::string end,
                                                                         Duration attempt_timeout) {
-  // A range request is linearizable unless it sets `serializable`.
-  const Json request = {{"key", absl::Base64Escape(start)}, {"range_end", absl::Base64Escape(end)}};
-  ZS_CO_ASSIGN(const Reply reply, co_await call_any_member({"/v3/kv/range", request.dump(), attempt_timeout}));
-  co_return parse_entries(reply.body);
+  Json request = make_logged_transaction();
+  request["success"].push_back(
+      {{"request_range", {{"key", absl::Base64Escape(start)}, {"range_end", absl::Base64Escape(end)}}}});
+  ZS_CO_ASSIGN(const Reply reply, co_await call_any_member({"/v3/kv/txn", request.dump(), attempt_timeout}));
+  const Json response = parse_json(reply.body);
+  const Json& results = get_field(response, "responses");
+  if (results.empty()) co_return make_error(ErrorCode::kUnknownOutcome, "etcd response has no result of the read");
+  co_return parse_entries(get_field(results.front(), "response_range"));
 }
 
 Task<Result<int64_t>> EtcdCoordinator::commit_transaction(CoordinatorTransaction transaction) {
   Call call{"/v3/kv/txn", encode_transaction(transaction), options_.attempt_timeout, applies_at_most_once(transaction)};
   ZS_CO_ASSIGN(const Reply reply, co_await call_any_member(std::move(call)));
-  const Json response = Json::parse(reply.body, nullptr, /*allow_exceptions=*/false);
+  const Json response = parse_json(reply.body);
   ZS_CO_ASSIGN(const int64_t revision, parse_store_revision(response));
   if (get_field(response, "succeeded") == Json(true)) co_return revision;
   if (reply.follows_unknown_outcome) {

@@ -17,6 +17,9 @@ struct EtcdOptions {
 };
 
 // A Coordinator on the JSON gateway of etcd 3.4 or later. It uses one member until that member fails.
+//
+// Before etcd 3.4.42, 3.5.28 and 3.6.9, a linearizable read can be stale after a member was paused (etcd issue 20418).
+// Therefore every call but poll_key() is a transaction that etcd orders in its Raft log.
 class EtcdCoordinator final : public Coordinator {
  public:
   // Does not connect. Errors: kInvalidArgument.
@@ -24,6 +27,7 @@ class EtcdCoordinator final : public Coordinator {
 
   Task<Result<CoordinatorEntry>> read_key(std::string key) override;
   Task<Result<std::vector<CoordinatorEntry>>> read_prefix(std::string prefix) override;
+  Task<Result<CoordinatorEntry>> poll_key(std::string key) override;
   Task<Result<int64_t>> commit_transaction(CoordinatorTransaction transaction) override;
 
  private:

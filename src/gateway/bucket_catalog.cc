@@ -50,17 +50,28 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::load_bucket(std::strin
   co_return entry.bucket;
 }
 
-Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets(bool is_refresh) {
+Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets() {
+  ZS_CO_ASSIGN(std::vector<pb::Bucket> buckets, co_await read_all_entries());
+  for (const pb::Bucket& bucket : buckets) ZS_CO_TRY(co_await ensure_recorded(std::make_shared<pb::Bucket>(bucket)));
+  co_return buckets;
+}
+
+Task<Result<void>> BucketCatalog::refresh_cache() {
+  ZS_CO_ASSIGN(const CatalogRevision revision, co_await read_catalog_revision(coordinator_, &Coordinator::poll_key));
+  if (revision == refreshed_revision_) co_return {};
+  ZS_CO_TRY(co_await read_all_entries());
+  refreshed_revision_ = revision;
+  co_return {};
+}
+
+Task<Result<std::vector<pb::Bucket>>> BucketCatalog::read_all_entries() {
   const uint64_t read_number = ++read_count_;
   // A creation with a lower read_number may commit after this read, so only these entries can be found deleted.
   const std::vector<BucketPointer> earlier_buckets = list_cached_buckets();
   const auto stored = co_await coordinator_.read_prefix(kBucketKeyPrefix);
   if (!stored) co_return make_read_error(stored.error());
-  std::vector<int64_t> revisions;
-  for (const CoordinatorEntry& entry : *stored) revisions.push_back(entry.revision);
-  if (!is_refresh || revisions != confirmed_revisions_)
-    ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
-  confirmed_revisions_ = std::move(revisions);
+  ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
+  last_full_read_number_ = std::max(last_full_read_number_, read_number);
   std::vector<pb::Bucket> buckets;
   for (const CoordinatorEntry& stored_entry : *stored) {
     ZS_CO_ASSIGN(const Entry entry, cache_entry(stored_entry, read_number));
@@ -69,9 +80,6 @@ Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets(bool is_re
   for (const BucketPointer& bucket : earlier_buckets) {
     const auto entry = entries_.find(bucket->name());
     if (entry != entries_.end() && entry->second.read_number < read_number) entries_.erase(entry);
-  }
-  for (const pb::Bucket& bucket : buckets) {
-    if (!is_refresh) ZS_CO_TRY(co_await ensure_recorded(std::make_shared<pb::Bucket>(bucket)));
   }
   co_return buckets;
 }
@@ -109,6 +117,7 @@ Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed) {
       {.comparisons = {{key, entry.revision}},
        .writes = {{key, std::nullopt}, {tombstone_key, make_index_key(closed->bucket_id(), "")}}}));
   entries_.erase(closed->name());
+  refreshed_revision_.reset();
   co_return {};
 }
 
@@ -184,6 +193,7 @@ Task<Result<BucketCatalog::Entry>> BucketCatalog::read_entry_in_turn(std::string
   const uint64_t read_number = ++read_count_;
   ZS_CO_ASSIGN(const CoordinatorEntry stored, co_await coordinator_.read_key(make_bucket_key(name)));
   if (stored.revision != 0) co_return cache_entry(stored, read_number);
+  note_finished_read(read_number);
   entries_.erase(name);
   co_return make_error(ErrorCode::kNoSuchBucket, "bucket {} does not exist", name);
 }
@@ -212,6 +222,7 @@ Result<BucketCatalog::Entry> BucketCatalog::cache_entry(const CoordinatorEntry& 
   auto bucket = std::make_shared<pb::Bucket>();
   if (!bucket->ParseFromString(stored.value))
     return make_error(ErrorCode::kCorruption, "the value of etcd key {} is malformed", stored.key);
+  note_finished_read(read_number);
   Entry entry{.bucket = bucket, .revision = stored.revision, .read_number = read_number};
   if (Entry& cached = entries_[bucket->name()]; cached.read_number < read_number) {
     entry.recorded_bucket_id = cached.recorded_bucket_id;

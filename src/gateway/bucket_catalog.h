@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/catalog_revision.h"
 #include "cluster/coordinator.h"
 #include "protocol/object.pb.h"
 #include "range/key_locks.h"
@@ -28,9 +29,11 @@ class BucketCatalog {
   std::vector<BucketPointer> list_cached_buckets() const;
 
   // Both read etcd, and update the cache. Errors: kNoSuchBucket, kUnavailable.
-  // A hint is for a request to a range, which validates it. A refresh answers no client.
+  // A hint is for a request to a range, which validates it.
   Task<Result<BucketPointer>> load_bucket(std::string name, bool is_hint = false);
-  Task<Result<std::vector<pb::Bucket>>> load_all_buckets(bool is_refresh = false);
+  Task<Result<std::vector<pb::Bucket>>> load_all_buckets();
+  // Updates the cache if a bucket has changed since the last call.
+  Task<Result<void>> refresh_cache();
 
   Task<Result<BucketPointer>> create_bucket(std::string name);
   Task<Result<BucketPointer>> update_settings(std::string name, std::function<void(pb::BucketSettings&)> modify);
@@ -56,17 +59,23 @@ class BucketCatalog {
   };
 
   Task<Result<int64_t>> commit_change(CoordinatorTransaction transaction);
+  Task<Result<std::vector<pb::Bucket>>> read_all_entries();
   Task<Result<Entry>> read_entry(std::string name);
   Task<Result<Entry>> read_entry_in_turn(std::string name);
   // Stores the result of `modify`, unless it returns false.
   Task<Result<BucketPointer>> modify_bucket(std::string name, std::function<bool(pb::Bucket&)> modify);
   Task<Result<BucketPointer>> store_bucket(pb::Bucket bucket, int64_t revision);
   Result<Entry> cache_entry(const CoordinatorEntry& stored, uint64_t read_number);
+  // A read that a later read_all_entries() has overtaken may undo its effect, so the next refresh repeats that.
+  void note_finished_read(uint64_t read_number) {
+    if (read_number < last_full_read_number_) refreshed_revision_.reset();
+  }
 
   Runtime& runtime_;
   Coordinator& coordinator_;
   RangeClient& ranges_;
-  std::optional<std::vector<int64_t>> confirmed_revisions_;  // Of the buckets, at the last load_all_buckets().
+  std::optional<CatalogRevision> refreshed_revision_;
+  uint64_t last_full_read_number_ = 0;
   std::map<std::string, Entry, std::less<>> entries_;
   uint64_t read_count_ = 0;
   KeyLocks read_locks_;

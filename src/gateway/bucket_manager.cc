@@ -38,7 +38,7 @@ Task<Result<void>> BucketManager::delete_bucket(std::string name) {
 Task<> BucketManager::refresh_buckets(Duration interval) {
   std::set<std::pair<uint64_t, uint64_t>> recorded_versions;
   while (true) {
-    co_await catalog_.load_all_buckets(/*is_refresh=*/true);
+    co_await catalog_.refresh_cache();
     const auto previous_versions = std::exchange(recorded_versions, {});
     for (const BucketCatalog::BucketPointer& bucket : catalog_.list_cached_buckets()) {
       const RangeRoute* route = view_.find_route(make_index_key(bucket->bucket_id(), ""));

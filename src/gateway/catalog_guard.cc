@@ -44,7 +44,8 @@ Task<Result<void>> compare_versions(Coordinator& coordinator, RangeClient& range
     log_error("{}", halt.value);
     ZS_CO_ASSIGN(halt.revision,
                  co_await coordinator.commit_transaction(
-                     {.comparisons = {{kRebuildKey, rebuild.revision}}, .writes = {{kHaltKey, halt.value}}}));
+                     {.comparisons = {{kRebuildKey, rebuild.revision}, {kCatalogRevisionKey, catalog.revision}},
+                      .writes = {{kHaltKey, halt.value}}}));
   }
   if (halt.revision != 0) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted: {}", halt.value);
   if (version == logged_version) co_return {};

@@ -76,6 +76,16 @@ Task<Result<std::shared_ptr<const LifecycleBuckets>>> LifecycleRuleCache::get_bu
   const Semaphore::Permit lock = co_await refresh_lock_.acquire();
   const TimePoint start_time = runtime_.get_time();
   if (buckets_ != nullptr && start_time < expiry_time_) co_return buckets_;
+  // A stale answer may delay a new rule, but must not keep a removed one deleting.
+  const auto read = buckets_ != nullptr && buckets_->empty() ? &Coordinator::poll_key : &Coordinator::read_key;
+  ZS_CO_ASSIGN(const CatalogRevision revision, co_await read_catalog_revision(coordinator_, read));
+  if (buckets_ == nullptr || revision != revision_) ZS_CO_TRY(co_await load_buckets());
+  revision_ = revision;
+  expiry_time_ = start_time + max_age_;
+  co_return buckets_;
+}
+
+Task<Result<void>> LifecycleRuleCache::load_buckets() {
   ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(kBucketKeyPrefix));
   LifecycleBuckets buckets;
   for (const CoordinatorEntry& entry : entries) {
@@ -85,8 +95,7 @@ Task<Result<std::shared_ptr<const LifecycleBuckets>>> LifecycleRuleCache::get_bu
     }
   }
   buckets_ = std::make_shared<const LifecycleBuckets>(std::move(buckets));
-  expiry_time_ = start_time + max_age_;
-  co_return buckets_;
+  co_return {};
 }
 
 Task<Result<std::set<uint64_t>>> LifecycleRuleCache::read_bucket_ids() {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/catalog_revision.h"
 #include "cluster/coordinator.h"
 #include "protocol/object.pb.h"
 #include "runtime/sync.h"
@@ -43,11 +44,14 @@ class LifecycleRuleCache {
   Task<Result<std::set<uint64_t>>> read_bucket_ids();
 
  private:
+  Task<Result<void>> load_buckets();
+
   Runtime& runtime_;
   Coordinator& coordinator_;
   Duration max_age_;
   Semaphore refresh_lock_{1};
   std::shared_ptr<const LifecycleBuckets> buckets_;
+  CatalogRevision revision_;  // No newer than `buckets_`.
   TimePoint expiry_time_;
 };
 

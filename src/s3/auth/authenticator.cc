@@ -187,7 +187,7 @@ Task<> Authenticator::refresh_keys(Duration interval) {
 }
 
 Task<Result<void>> Authenticator::load_changed_keys() {
-  ZS_CO_ASSIGN(const int64_t revision, co_await registry_.read_revision());
+  ZS_CO_ASSIGN(const int64_t revision, co_await registry_.poll_revision());
   if (keys_ && revision == revision_) co_return {};
   ZS_CO_ASSIGN(keys_, co_await registry_.read_keys());
   revision_ = revision;

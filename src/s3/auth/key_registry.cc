@@ -23,8 +23,8 @@ KeyRegistry::KeyRegistry(Coordinator& coordinator, std::string cluster_secret, s
       cluster_secret_(std::move(cluster_secret)),
       configured_keys_(std::move(configured_keys)) {}
 
-Task<Result<int64_t>> KeyRegistry::read_revision() {
-  ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator_.read_key(kAccessRevisionKey));
+Task<Result<int64_t>> KeyRegistry::poll_revision() {
+  ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator_.poll_key(kAccessRevisionKey));
   co_return entry.revision;
 }
 
@@ -64,7 +64,7 @@ Task<Result<void>> KeyRegistry::enable_key(std::string access_key_id) {
 }
 
 Task<Result<void>> KeyRegistry::remove_key(std::string access_key_id) {
-  ZS_CO_ASSIGN(const int64_t revision, co_await read_revision());
+  ZS_CO_ASSIGN(const CoordinatorEntry current, co_await coordinator_.read_key(kAccessRevisionKey));
   ZS_CO_ASSIGN(const KeySet keys, co_await read_keys());
   if (!keys.secrets.contains(access_key_id)) {
     co_return make_error(ErrorCode::kNotFound, "access_key_id={} is not a valid access key", access_key_id);
@@ -74,7 +74,7 @@ Task<Result<void>> KeyRegistry::remove_key(std::string access_key_id) {
                          access_key_id);
   }
   // The revocation also covers a copy of the key in any gateway's configuration file.
-  co_return co_await commit_change({.comparisons = {{.key = kAccessRevisionKey, .revision = revision}},
+  co_return co_await commit_change({.comparisons = {{.key = kAccessRevisionKey, .revision = current.revision}},
                                     .writes = {{.key = make_key(kAddedPrefix, access_key_id)},
                                                {.key = make_key(kRevokedPrefix, access_key_id), .value = "1"}}});
 }

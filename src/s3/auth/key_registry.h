@@ -26,8 +26,8 @@ class KeyRegistry {
  public:
   KeyRegistry(Coordinator& coordinator, std::string cluster_secret, std::vector<AccessKey> configured_keys);
 
-  // Returns a number that changes with every modification.
-  Task<Result<int64_t>> read_revision();
+  // Returns a number that changes with every modification. It may be stale.
+  Task<Result<int64_t>> poll_revision();
   Task<Result<KeySet>> read_keys();
 
   Task<Result<AccessKey>> add_key();

@@ -46,7 +46,8 @@ void FaultInjector::degrade_coordinator() {
   CoordinatorStore& store = cluster_.get_coordinator_store();
   store.faults = {.failure_probability = random_.draw_value({0.05, 0.2, 0.6}),
                   .max_apply_delay = config_.max_duration,
-                  .slow_probability = random_.draw_value({0.0, 0.2})};
+                  .slow_probability = random_.draw_value({0.0, 0.2}),
+                  .stale_probability = 0.5};
   schedule_undo([&store] { store.faults = {}; });
 }
 

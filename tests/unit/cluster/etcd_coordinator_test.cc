@@ -7,6 +7,7 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <nlohmann/json.hpp>
 
 #include "support/loopback_test.h"
 #include "support/test_certificate.h"
@@ -43,11 +44,11 @@ class EtcdCoordinatorTest : public LoopbackTest {
     pids_.push_back(pid);
   }
 
-  void start_etcd(size_t member_count, const std::vector<std::string>& tls_flags = {}) {
+  void start_etcd(size_t member_count, const std::vector<std::string>& extra_flags = {}) {
     std::vector<std::string> peer_urls;
     std::string initial_cluster;
     for (size_t index = 0; index < member_count; ++index) {
-      options_.endpoints.push_back((tls_flags.empty() ? "http://" : "https://") + allocate_address());
+      options_.endpoints.push_back((options_.tls ? "https://" : "http://") + allocate_address());
       peer_urls.push_back("http://" + allocate_address());
       initial_cluster += fmt::format("{}{}={}", index == 0 ? "" : ",", index, peer_urls.back());
     }
@@ -62,7 +63,7 @@ class EtcdCoordinatorTest : public LoopbackTest {
                                             "--listen-peer-urls=" + peer_urls[index],
                                             "--initial-advertise-peer-urls=" + peer_urls[index],
                                             "--initial-cluster=" + initial_cluster};
-      arguments.insert(arguments.end(), tls_flags.begin(), tls_flags.end());
+      arguments.insert(arguments.end(), extra_flags.begin(), extra_flags.end());
       start_process(std::move(arguments));
     }
     etcd_ = require_value(EtcdCoordinator::create(loop, options_));
@@ -95,6 +96,33 @@ TEST_F(EtcdCoordinatorTest, ComparesRevisionsAndWritesAtomically) {
 
   EXPECT_GT(await_value(etcd_->compare_and_swap("/a/1", revision, std::nullopt)), revision);
   EXPECT_EQ(await_value(etcd_->read_key("/a/1")).revision, 0);
+}
+
+TEST_F(EtcdCoordinatorTest, OrdersReadsInTheRaftLogWithoutANewRevision) {
+  start_etcd(1);
+  const auto client =
+      HttpClient::create(loop, {.address = require_value(parse_http_endpoint(options_.endpoints[0])).address});
+  const auto read_raft_index = [&] {
+    const HttpClientResponse response = await_value(
+        client->send_request({.method = "POST", .target = "/v3/maintenance/status", .body = Buffer::copy_from("{}")}));
+    return std::stoll(nlohmann::json::parse(response.body.to_string()).at("raftIndex").get<std::string>());
+  };
+  const int64_t revision = await_value(etcd_->compare_and_swap("/key", 0, "value"));
+  const int64_t raft_index = read_raft_index();
+  EXPECT_EQ(await_value(etcd_->poll_key("/key")).value, "value");
+  EXPECT_EQ(read_raft_index(), raft_index);
+
+  EXPECT_EQ(await_value(etcd_->read_key("/key")).revision, revision);
+  EXPECT_EQ(await_value(etcd_->read_prefix("/")).size(), 1);
+  EXPECT_EQ(await_value(etcd_->commit_transaction({.comparisons = {{"/key", revision}}})), revision);
+  EXPECT_EQ(read_raft_index(), raft_index + 3);
+}
+
+TEST_F(EtcdCoordinatorTest, ReadsAboveTheSpaceQuota) {
+  start_etcd(1, {"--quota-backend-bytes=100000"});
+  EXPECT_FALSE(loop.run_task(etcd_->compare_and_swap("/key", 0, std::string(200'000, 'x'))));
+  EXPECT_FALSE(loop.run_task(etcd_->compare_and_swap("/key", 0, "value")));
+  EXPECT_EQ(await_value(etcd_->read_key("/key")).revision, 0);
 }
 
 TEST_F(EtcdCoordinatorTest, AcceptsLargestTransaction) {
