@@ -4,6 +4,7 @@
 #include "gateway/chunk_checksums.h"
 #include "protocol/etag.h"
 #include "protocol/range_methods.h"
+#include "range/replay_guard.h"
 
 namespace zonestore {
 namespace {
@@ -108,8 +109,13 @@ Task<Result<pb::RangeResponse>> ObjectWriter::commit_body(size_t last_size) {
   if (!digests.md5.empty()) write.set_md5(std::move(digests.md5));
   *write.mutable_checksum() = std::move(digests.checksum);
   add_chunk_checksums(last_payload_, *write.mutable_body());
-  if (write.body().has_upload()) co_return co_await send_piece(commit_request_, last_payload_);
-  co_return co_await client_.send_request(key_, commit_request_, last_payload_);
+  Result<pb::RangeResponse> response =
+      co_await (write.body().has_upload() ? send_piece(commit_request_, last_payload_)
+                                          : client_.send_request(key_, commit_request_, last_payload_));
+  if (!response || !response->is_possible_replay()) co_return response;
+  co_await services_.runtime.sleep_for(kReplayRefusalDelay);
+  co_return make_error(ErrorCode::kObjectChanged,
+                       "the request may be a delayed copy of the deleted object's first append; sign it again");
 }
 
 // Compares the body with the bytes that `object` has at the append's offset.

@@ -106,7 +106,7 @@ void BlockBuilder::encode_entry(const Entry& entry, bool has_new_name) {
   if (has_new_name) header |= encode_name(entry.key.name);
   if (entry.value.type == ValueType::kDeletion) {
     append_varint(entries_, entry.value.flags);
-    if (entry.value.flags != 0) encode_time(entry.value.time_ms);
+    if (entry.value.flags != 0) encode_times(entry.value);
   } else if (entry.key.position.kind == EntryKind::kObject) {
     header |= encode_object(entry.value);
   } else {
@@ -160,15 +160,16 @@ uint8_t BlockBuilder::encode_object(const EntryValue& value) {
   }
   append_varint(entries_, encode_delta(value.version, state_.id.version));
   append_varint(entries_, value.size);
-  encode_time(value.time_ms);
+  encode_times(value);
   entries_.append(value.md5).append(value.checksum);
   state_.begin_object(value.version, value.size);
   return header_flags;
 }
 
-void BlockBuilder::encode_time(int64_t time_ms) {
-  append_varint(entries_, encode_delta(static_cast<uint64_t>(time_ms), state_.time_ms));
-  state_.time_ms = static_cast<uint64_t>(time_ms);
+void BlockBuilder::encode_times(const EntryValue& value) {
+  append_varint(entries_, encode_delta(static_cast<uint64_t>(value.time_ms), state_.time_ms));
+  state_.time_ms = static_cast<uint64_t>(value.time_ms);
+  if ((value.flags & kHasAppendStamp) != 0) append_varint(entries_, value.append_stamp);
 }
 
 void BlockBuilder::encode_stream_entry(const Entry& entry) {

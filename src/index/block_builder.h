@@ -31,7 +31,7 @@ class BlockBuilder {
   void encode_entry(const Entry& entry, bool has_new_name);
   uint8_t encode_name(std::string_view name);
   uint8_t encode_object(const EntryValue& value);
-  void encode_time(int64_t time_ms);
+  void encode_times(const EntryValue& value);
   void encode_stream_entry(const Entry& entry);
   void encode_location(RecordLocation location);
 

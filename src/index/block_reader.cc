@@ -111,7 +111,7 @@ bool BlockReader::decode_entry() {
   entry_.value.type = static_cast<ValueType>(header & kValueTypeMask);
   if (entry_.value.type == ValueType::kDeletion) {
     entry_.value.flags = input_.read_varint();
-    if (entry_.value.flags != 0) decode_time();
+    if (entry_.value.flags != 0) decode_times();
   } else if (entry_.value.type < ValueType::kDeletion) {
     decode_object(header);
   } else {
@@ -162,15 +162,16 @@ void BlockReader::decode_object(uint8_t header) {
   value.flags = state_.layout.flags;
   value.version = decode_delta(input_.read_varint(), state_.id.version);
   value.size = input_.read_varint();
-  decode_time();
+  decode_times();
   value.md5 = input_.read_bytes(state_.layout.md5_size);
   value.checksum = input_.read_bytes(state_.layout.checksum_size);
   state_.begin_object(value.version, value.size);
 }
 
-void BlockReader::decode_time() {
+void BlockReader::decode_times() {
   state_.time_ms = decode_delta(input_.read_varint(), state_.time_ms);
   entry_.value.time_ms = static_cast<int64_t>(state_.time_ms);
+  entry_.value.append_stamp = (entry_.value.flags & kHasAppendStamp) != 0 ? input_.read_varint() : 0;
 }
 
 void BlockReader::decode_stream_entry() {

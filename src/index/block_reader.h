@@ -53,7 +53,7 @@ class BlockReader {
   bool decode_entry();
   void decode_name(uint8_t header);
   void decode_object(uint8_t header);
-  void decode_time();
+  void decode_times();
   void decode_stream_entry();
   void decode_location(uint8_t header);
 

@@ -65,7 +65,9 @@ EntryValue make_object_value(ValueType type, const pb::ObjectInfo& object) {
           .flags = (object.is_appended() ? kIsAppended : 0) | (object.is_final() ? kIsFinal : 0) |
                    (object.has_checksum() ? kHasChecksum : 0) | (checksum.is_composite() ? kIsComposite : 0) |
                    ((static_cast<uint64_t>(checksum.algorithm()) & kAlgorithmMask) << kAlgorithmShift) |
-                   (uint64_t{object.part_count()} << kPartCountShift) | (object.replaces_trip() ? kReplacesTrip : 0),
+                   (uint64_t{object.part_count()} << kPartCountShift) | (object.replaces_trip() ? kReplacesTrip : 0) |
+                   (object.append_stamp() != 0 ? kHasAppendStamp : 0),
+          .append_stamp = object.append_stamp(),
           .md5 = object.md5(),
           .checksum = checksum.value(),
           .data = type == ValueType::kObject ? std::string_view(object.attributes()) : std::string_view()};
@@ -79,6 +81,7 @@ void fill_object_info(const EntryValue& value, pb::ObjectInfo& object) {
   object.set_is_appended((value.flags & kIsAppended) != 0);
   object.set_is_final((value.flags & kIsFinal) != 0);
   object.set_replaces_trip((value.flags & kReplacesTrip) != 0);
+  object.set_append_stamp(value.append_stamp);
   if (!value.md5.empty()) object.set_md5(value.md5.data(), value.md5.size());
   if (!value.data.empty()) object.set_attributes(value.data.data(), value.data.size());
   if ((value.flags & kHasChecksum) == 0) return;

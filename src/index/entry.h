@@ -49,6 +49,9 @@ enum class ValueType : uint8_t {
   kUpload,
 };
 
+// In the stored flags of an object or a deletion.
+inline constexpr uint64_t kHasAppendStamp = uint64_t{1} << 47;
+
 // Only the fields of `type` are meaningful. The strings refer to the memory of a block or a memtable.
 struct EntryValue {
   ValueType type = ValueType::kObject;
@@ -57,7 +60,8 @@ struct EntryValue {
   uint64_t linked_stream = 0;  // Link.
   uint64_t size = 0;           // Object, link.
   int64_t time_ms = 0;         // Object, deletion.
-  uint64_t flags = 0;          // Object: its small fields. Deletion: 1 if it has a time. Upload: 0 if removed.
+  uint64_t flags = 0;          // Object: its small fields. Deletion: 0 without a time. Upload: 0 if removed.
+  uint64_t append_stamp = 0;   // Object, deletion. It is 0 unless `flags` has kHasAppendStamp.
   std::string_view md5;
   std::string_view checksum;
   std::string_view data;  // Object: the attributes. Upload: a serialized pb::UploadInfo.

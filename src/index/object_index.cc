@@ -113,9 +113,14 @@ void ObjectIndex::set_attributes(std::string_view key, std::string_view attribut
   implementation_->memtable->put_value({.name = key}, {.type = ValueType::kObjectAttributes, .data = attributes});
 }
 
-void ObjectIndex::remove_object(std::string_view key, std::optional<int64_t> deleted_ms) {
-  implementation_->replace_object(
-      key, {.type = ValueType::kDeletion, .time_ms = deleted_ms.value_or(0), .flags = deleted_ms ? 1U : 0U});
+void ObjectIndex::remove_object(std::string_view key, std::optional<int64_t> deleted_ms, uint64_t append_stamp) {
+  EntryValue value{.type = ValueType::kDeletion};
+  if (deleted_ms) {
+    value.time_ms = *deleted_ms;
+    value.flags = 1 | (append_stamp != 0 ? lsm::kHasAppendStamp : 0);
+    value.append_stamp = append_stamp;
+  }
+  implementation_->replace_object(key, value);
 }
 
 void ObjectIndex::put_chunk(std::string_view key, StreamId id, uint64_t offset, RecordLocation location) {
@@ -168,7 +173,10 @@ Result<KeyState> ObjectIndex::find_key(std::string_view key) {
   const std::optional<EntryValue> value = implementation_->find_object_value(key);
   auto state = implementation_->finish_lookup<KeyState>({});
   if (value && value->type == ValueType::kObject) lsm::fill_object_info(*value, state->object.emplace());
-  if (value && value->type == ValueType::kDeletion && value->flags != 0) state->deleted_ms = value->time_ms;
+  if (value && value->type == ValueType::kDeletion && value->flags != 0) {
+    state->deleted_ms = value->time_ms;
+    state->deleted_append_stamp = value->append_stamp;
+  }
   return state;
 }
 

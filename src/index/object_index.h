@@ -55,6 +55,7 @@ struct StreamLink {
 struct KeyState {
   std::optional<pb::ObjectInfo> object;
   std::optional<int64_t> deleted_ms;
+  uint64_t deleted_append_stamp = 0;
 };
 
 struct IndexCheckpoint {
@@ -107,8 +108,8 @@ class ObjectIndex {
   // Replaces every field of an existing object but `attributes`. The version is unchanged.
   void update_object(std::string_view key, const pb::ObjectInfo& object);
   void set_attributes(std::string_view key, std::string_view attributes);
-  // With `deleted_ms`, find_key() reports it for at least 24 hours or until the next put_object().
-  void remove_object(std::string_view key, std::optional<int64_t> deleted_ms);
+  // With `deleted_ms`, find_key() reports it and `append_stamp` for at least 24 hours or until the next put_object().
+  void remove_object(std::string_view key, std::optional<int64_t> deleted_ms, uint64_t append_stamp = 0);
   // Adds a chunk, or changes the location of the chunk at `offset`. It may precede the put_object() of its version.
   void put_chunk(std::string_view key, StreamId id, uint64_t offset, RecordLocation location);
   void put_link(std::string_view key, uint64_t version, StreamLink link);

@@ -7,6 +7,7 @@
 #include "protocol/keys.h"
 #include "protocol/object_attributes.h"
 #include "range/object_queries.h"
+#include "range/replay_guard.h"
 #include "range/write_rules.h"
 
 namespace zonestore {
@@ -38,6 +39,7 @@ class MutationPlanner {
     } else {
       has_held_trip_ = state.deleted_ms && std::chrono::milliseconds(now_ms_ - *state.deleted_ms) < 24h;
     }
+    if (has_held_trip_) append_stamp_ = current_ ? current_->append_stamp() : state.deleted_append_stamp;
     if (uncommitted_version_ != 0) current_.emplace().set_version(uncommitted_version_);
     if (request.has_write()) return plan_write(request.write());
     if (request.has_begin_body()) return plan_begin(request.begin_body());
@@ -88,6 +90,7 @@ class MutationPlanner {
     if (target.has_append_offset() && current_ && target.append_offset() < current_->size()) {
       *plan_.response.mutable_object() = *current_;
       plan_.response.set_is_possible_retry(true);
+      if (target.append_offset() == 0) record_signing_time(*current_, target.signed_s());
       return false;
     }
     ZS_TRY(check_conditions(target.conditions(), current_));
@@ -98,6 +101,13 @@ class MutationPlanner {
                         "an append-only credential cannot recreate a trip that was deleted in the last day");
     }
     return true;
+  }
+
+  // An earlier retry of a first append may still be delayed, and no later append may follow.
+  void record_signing_time(pb::ObjectInfo object, uint32_t signed_s) {
+    object.set_append_stamp(raise_signing_time(append_stamp_, signed_s));
+    object.clear_attributes();
+    if (object.append_stamp() != append_stamp_) *add_record().mutable_update_object() = std::move(object);
   }
 
   // A recreated bucket may be in a range with lower LSNs. An offset from its random id keeps the upload ids and ETags
@@ -134,6 +144,7 @@ class MutationPlanner {
   void put_object() {
     plan_.response.mutable_object()->set_modified_ms(now_ms_);
     plan_.response.mutable_object()->set_replaces_trip(has_held_trip_);
+    plan_.response.mutable_object()->set_append_stamp(append_stamp_);
     pb::LogRecord& record = get_last_record();
     *record.mutable_put_object() = plan_.response.object();
     if (current_) *record.add_drop_streams() = make_stream_id(current_->version());
@@ -164,6 +175,8 @@ class MutationPlanner {
     }
     ZS_ASSIGN(const bool is_new, check_target(target));
     if (!is_new) return {};
+    plan_.matches_deleted_trip = !current_ && matches_append_stamp(append_stamp_, write);
+    append_stamp_ = advance_append_stamp(append_stamp_, write);
 
     pb::StreamId id = choose_stream(target);
     if (body.has_upload()) {
@@ -215,6 +228,7 @@ class MutationPlanner {
     object.set_size(current.size() + length);
     object.set_modified_ms(std::max(now_ms_, current.modified_ms()));
     object.set_is_appended(true);
+    object.set_append_stamp(append_stamp_);
     object.set_is_final(write.is_final());
     if (length > 0) *object.mutable_checksum() = append_checksum(current, write.checksum(), length);
     *get_last_record().mutable_update_object() = object;
@@ -294,6 +308,7 @@ class MutationPlanner {
     ZS_TRY(check_no_legal_hold(current_));
     pb::LogRecord& record = add_record();
     record.set_remove_object(has_held_trip_ ? now_ms_ : 0);
+    record.set_removed_append_stamp(append_stamp_);
     *record.add_drop_streams() = make_stream_id(current_->version());
     return {};
   }
@@ -328,6 +343,7 @@ class MutationPlanner {
   std::optional<pb::ObjectInfo> current_;
   // The key has a trip or an object that replaced one, or had either in the last day. No PUT changes it.
   bool has_held_trip_ = false;
+  uint64_t append_stamp_ = 0;  // No PUT changes it either.
 };
 
 }  // namespace

@@ -13,6 +13,7 @@ namespace zonestore {
 struct MutationPlan {
   boost::container::small_vector<LogWrite, 1> writes;
   pb::RangeResponse response;
+  bool matches_deleted_trip = false;  // The request may be a delayed copy of its first append.
 };
 
 struct MutationContext {

@@ -41,7 +41,8 @@ void RangeState::apply_object_effects(const pb::LogRecord& record, RecordLocatio
   if (record.has_update_object()) index_.update_object(key, record.update_object());
   if (record.has_set_attributes()) index_.set_attributes(key, record.set_attributes());
   if (record.has_remove_object()) {
-    index_.remove_object(key, record.remove_object() == 0 ? std::nullopt : std::optional(record.remove_object()));
+    index_.remove_object(key, record.remove_object() == 0 ? std::nullopt : std::optional(record.remove_object()),
+                         record.removed_append_stamp());
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "range/key_locks.h"
 #include "range/mutation_plan.h"
+#include "range/replay_guard.h"
 #include "range/reserve_throttle.h"
 #include "range/write_admission.h"
 
@@ -39,6 +40,7 @@ class RequestExecutor {
   RangeState& state_;
   KeyLocks& locks_;
   RangeLog& log_;
+  ReplayGuard replay_guard_;
 };
 
 }  // namespace zonestore

@@ -125,13 +125,14 @@ TEST_F(ObjectIndexTest, ReclaimsDeletedChunksAtOnceAndDeletionTimesAfterOneDay) 
   }
   compact_index();
   const int64_t deleted_ms = runtime.get_unix_time_ms();
-  index->remove_object(make_key(0), deleted_ms);
+  index->remove_object(make_key(0), deleted_ms, /*append_stamp=*/UINT64_MAX - 1);
   index->drop_stream(make_key(0), {1, 0});
   EXPECT_EQ(index->get_segment_usage(kDataSegmentId).record_count, 0);
   runtime.run_for(24h);
   compact_index();
   EXPECT_LT(index->get_statistics().memory_bytes, 200);
   EXPECT_EQ(index->find_key(make_key(0)).value().deleted_ms, deleted_ms);
+  EXPECT_EQ(index->find_key(make_key(0)).value().deleted_append_stamp, UINT64_MAX - 1);
   runtime.run_for(2h);
   EXPECT_TRUE(compact_index().segment_ids.empty());
   EXPECT_EQ(index->get_statistics().memory_bytes, 0);

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/range.pb.h"
+#include "runtime/runtime.h"
+
+// Keeps a delayed copy of a trip's first append from recreating the trip after its deletion.
+//
+// The object, and then its tombstone, has an append stamp: a fingerprint of the first append's body, and the latest
+// signing time of the trip's appends. Signing times are compared only with each other, so the client's clock may be
+// wrong. A stamp of 0 matches nothing.
+namespace zonestore {
+
+// A gateway answers a possible replay this late, so that the client's retry has a later signing time.
+inline constexpr Duration kReplayRefusalDelay = 1s;
+
+// Returns the key's stamp after the append `write`.
+uint64_t advance_append_stamp(uint64_t stamp, const pb::WriteOperation& write);
+// Returns `stamp` with a signing time of at least `signed_s`, unless it is 0.
+uint64_t raise_signing_time(uint64_t stamp, uint32_t signed_s);
+// Whether `write` is a first append with the stamp's bytes that was signed no later than the stamp.
+bool matches_append_stamp(uint64_t stamp, const pb::WriteOperation& write);
+
+// Recognizes a deliberate recreation by a client whose clock is behind that of the trip's writer: unlike the sender of
+// a delayed copy, it reacts to the refusal.
+class ReplayGuard {
+ public:
+  // Returns true if `target` is a newly signed attempt of a call that was just refused. Otherwise records its refusal.
+  bool admit_attempt(const pb::WriteTarget& target, TimePoint now);
+
+ private:
+  struct Refusal {
+    uint64_t invocation_hash = 0;
+    uint32_t signed_s = 0;
+    TimePoint time;
+  };
+
+  std::deque<Refusal> refusals_;  // Oldest first.
+};
+
+}  // namespace zonestore
