@@ -10,6 +10,8 @@ namespace {
 // About 12,000 entries per second, or ten million in a quarter of an hour.
 constexpr size_t kEntriesPerStep = 128;
 constexpr Duration kStepInterval = 10ms;
+// A deletion visits each chunk of its object without yielding, so a step also ends after about 32,000 chunks.
+constexpr uint64_t kMaxExpiredBytesPerStep = uint64_t{2} << 30;
 
 }  // namespace
 
@@ -52,12 +54,14 @@ Task<Result<void>> LifecycleWorker::expire_interval(uint64_t bucket_id, pb::KeyI
     std::vector<pb::RangeRequest> requests;
     std::optional<std::string> next_key;
     size_t entry_count = 0;
+    uint64_t expired_bytes = 0;
     const LifecycleTime time = get_time();
     ZS_CO_TRY(
         context_.range.get_index().scan_objects(interval, [&](std::string_view key, const pb::ObjectInfo& object) {
-          if (++entry_count > kEntriesPerStep) {
+          if (++entry_count > kEntriesPerStep || expired_bytes >= kMaxExpiredBytesPerStep) {
             next_key = key;
           } else if (is_object_expired(bucket->second.settings(), get_object_key(key), object, time)) {
+            expired_bytes += object.size();
             pb::RangeRequest& request = requests.emplace_back();
             request.set_key(std::string(key));
             request.set_bucket_generation(bucket->second.generation());
