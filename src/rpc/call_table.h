@@ -43,15 +43,21 @@ class CallTable final : public ReplySink {
     CallTable& table;
     const uint64_t id;
     Frame request;
+    TimePoint deadline;
     Semaphore::Permit queue_space;  // Held while the request is in a send queue.
     Semaphore::Permit call_slot;
     std::optional<Result<RpcMessage>> reply;
     Condition replied;
   };
 
+  Call* find_call(uint64_t call_id) const {
+    const auto call = calls_.find(call_id);
+    return call == calls_.end() ? nullptr : call->second;
+  }
+
   // Ignores the reply to a call that timed out or was cancelled.
   void send_reply(uint64_t call_id, Result<RpcMessage> reply) override {
-    if (const auto call = calls_.find(call_id); call != calls_.end()) call->second->set_reply(std::move(reply));
+    if (Call* call = find_call(call_id)) call->set_reply(std::move(reply));
   }
 
  private:

@@ -86,6 +86,12 @@ Task<Result<void>> ClientConnection::read_replies(Stream& stream, FrameDecoder& 
       const uint64_t call_id = frame->call_id;
       if (drain_scope_.empty()) sender_.release_batches(call_id);
       calls_.send_reply(call_id, parse_reply_frame(*std::move(frame)));
+    } else if (frame->type == FrameType::kExpired) {
+      if (drain_scope_.empty()) sender_.release_batches(frame->call_id);
+      CallTable::Call* call = calls_.find_call(frame->call_id);
+      if (call == nullptr || loop_.get_time() >= call->deadline) continue;
+      ++clock_epoch_;
+      call->set_reply(make_error(ErrorCode::kOverloaded, "address={} dropped the request as expired", address_));
     } else if (frame->type == FrameType::kReceipt) {
       if (std::exchange(unsent_receipt_id_, frame->call_id) == 0) call_enqueued_.notify_all();
     } else if (frame->type != FrameType::kPong) {
@@ -104,9 +110,10 @@ Task<Result<void>> ClientConnection::write_requests(Stream& stream) {
       if (unsent_receipt_id_ != 0 && unsent_calls_.empty()) co_await call_enqueued_.wait_for(loop_, kMaxReceiptDelay);
       co_await loop_.wait_for_flush();
     }
+    const FrameTiming timing{.send_time = loop_.get_time(), .clock_epoch = clock_epoch_};
     if (unsent_calls_.empty()) {
       if (loop_.get_time() < ping_time && unsent_receipt_id_ == 0) continue;
-      batch.add_frame({.type = FrameType::kPing});
+      batch.add_frame({.type = FrameType::kPing, .timing = timing});
     }
     if (unsent_receipt_id_ != 0) {
       batch.add_frame({.type = FrameType::kReceipt, .call_id = std::exchange(unsent_receipt_id_, 0)});
@@ -116,6 +123,8 @@ Task<Result<void>> ClientConnection::write_requests(Stream& stream) {
       sent_calls_.splice(sent_calls_.end(), unsent_calls_, unsent_calls_.begin());
       call.queue_space.reset();
       last_call_id = call.id;
+      call.request.timing = timing;
+      call.request.timing.timeout = call.deadline - timing.send_time;
       batch.add_frame(std::move(call.request));
     }
     has_unanswered_frame_ = true;

@@ -37,6 +37,7 @@ class ClientConnection {
   bool has_received_since_check_ = false;
   bool has_unanswered_frame_ = false;
   uint64_t unsent_receipt_id_ = 0;
+  uint32_t clock_epoch_ = 0;
   ZeroCopySender sender_;  // The id of a batch is its last call id, so a reply to that or a later call releases it.
   // While it has a task, the batches of sender_ belong to an abandoned stream and new requests are copied.
   TaskScope drain_scope_;

@@ -8,13 +8,16 @@
 namespace zonestore {
 namespace {
 
-constexpr uint8_t kProtocolVersion = 1;
+constexpr uint8_t kProtocolVersion = 2;
 
 struct FramePrefix {
   uint8_t version;
   FrameType type;
   boost::endian::little_uint16_t method_id;
   boost::endian::little_uint64_t call_id;
+  boost::endian::little_uint64_t send_time_us;
+  boost::endian::little_uint32_t timeout_ms;
+  boost::endian::little_uint32_t clock_epoch;
   boost::endian::little_uint32_t header_bytes;
   boost::endian::little_uint32_t payload_bytes;
   boost::endian::little_uint32_t header_crc;
@@ -67,13 +70,17 @@ Result<RpcMessage> parse_reply_frame(Frame frame) {
 }
 
 void FrameBatch::add_frame(Frame frame) {
-  FramePrefix prefix{.version = kProtocolVersion,
-                     .type = frame.type,
-                     .method_id = frame.method_id,
-                     .call_id = frame.call_id,
-                     .header_bytes = static_cast<uint32_t>(frame.message.header.size()),
-                     .payload_bytes = static_cast<uint32_t>(frame.message.payload.size()),
-                     .header_crc = compute_crc32c(frame.message.header)};
+  FramePrefix prefix{
+      .version = kProtocolVersion,
+      .type = frame.type,
+      .method_id = frame.method_id,
+      .call_id = frame.call_id,
+      .send_time_us = static_cast<uint64_t>(frame.timing.send_time.time_since_epoch() / 1us),
+      .timeout_ms = static_cast<uint32_t>(std::clamp<int64_t>((frame.timing.timeout / 1ms) + 1, 0, UINT32_MAX)),
+      .clock_epoch = frame.timing.clock_epoch,
+      .header_bytes = static_cast<uint32_t>(frame.message.header.size()),
+      .payload_bytes = static_cast<uint32_t>(frame.message.payload.size()),
+      .header_crc = compute_crc32c(frame.message.header)};
   prefix.prefix_crc = compute_prefix_crc(prefix);
   trailing_bytes_.append(view_bytes(prefix)).append(frame.message.header);
   if (frame.message.payload.empty()) return;
@@ -102,17 +109,24 @@ Result<FrameDecoder::PartialFrame> FrameDecoder::take_frame_prefix(size_t max_me
   FramePrefix prefix{.type = FrameType::kPing};
   input_.move_prefix_to(reinterpret_cast<char*>(&prefix), sizeof(prefix));
   if (prefix.prefix_crc != compute_prefix_crc(prefix)) {
-    return make_error(ErrorCode::kCorruption, "RPC frame prefix has a wrong checksum; check the port and TLS settings");
+    return make_error(
+        ErrorCode::kCorruption,
+        "RPC frame prefix has a wrong checksum; check the port, the TLS settings and that all nodes run one version");
   }
   if (prefix.version != kProtocolVersion) {
     return make_error(ErrorCode::kNotImplemented, "peer uses RPC protocol version={}, expected {}", prefix.version,
                       kProtocolVersion);
   }
   ZS_TRY(check_size(size_t{prefix.header_bytes} + prefix.payload_bytes, max_message_bytes));
-  return PartialFrame{.frame = {.type = prefix.type, .method_id = prefix.method_id, .call_id = prefix.call_id},
-                      .header_bytes = prefix.header_bytes,
-                      .payload_bytes = prefix.payload_bytes,
-                      .header_crc = prefix.header_crc};
+  constexpr uint64_t kMaxTimeUs = uint64_t{1} << 51;  // Keeps arithmetic on the peer's time from overflowing.
+  const FrameTiming timing{.send_time = TimePoint(static_cast<int64_t>(prefix.send_time_us % kMaxTimeUs) * 1us),
+                           .timeout = int64_t{prefix.timeout_ms} * 1ms,
+                           .clock_epoch = prefix.clock_epoch};
+  return PartialFrame{
+      .frame = {.type = prefix.type, .method_id = prefix.method_id, .call_id = prefix.call_id, .timing = timing},
+      .header_bytes = prefix.header_bytes,
+      .payload_bytes = prefix.payload_bytes,
+      .header_crc = prefix.header_crc};
 }
 
 Result<std::optional<Frame>> FrameDecoder::take_frame(size_t max_message_bytes) {

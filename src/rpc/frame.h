@@ -9,9 +9,16 @@
 namespace zonestore {
 
 // docs/rpc-protocol.md describes the encoding.
-enum class FrameType : uint8_t { kHandshake = 1, kRequest, kReply, kError, kPing, kPong, kReceipt };
+enum class FrameType : uint8_t { kHandshake = 1, kRequest, kReply, kError, kPing, kPong, kReceipt, kExpired };
 
-inline constexpr size_t kFramePrefixBytes = 28;
+inline constexpr size_t kFramePrefixBytes = 44;
+
+// Lets a server drop the requests whose callers have timed out.
+struct FrameTiming {
+  TimePoint send_time;                 // On the client's clock.
+  Duration timeout = Duration::max();  // What then remained of the call's timeout.
+  uint32_t clock_epoch = 0;            // Changes when the client finds that its clock has stopped for a while.
+};
 
 struct Frame {
   size_t get_size() const { return kFramePrefixBytes + message.header.size() + message.payload.size(); }
@@ -19,6 +26,7 @@ struct Frame {
   FrameType type = FrameType::kPing;
   uint16_t method_id = 0;
   uint64_t call_id = 0;
+  FrameTiming timing;
   RpcMessage message;
 };
 

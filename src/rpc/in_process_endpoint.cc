@@ -12,7 +12,7 @@ std::unexpected<Error> make_closed_error() {
 }  // namespace
 
 InProcessEndpoint::InProcessEndpoint(EventLoop& loop, size_t max_queued_bytes)
-    : mailbox_(std::make_shared<Mailbox<Message>>(loop)), max_queued_bytes_(max_queued_bytes) {}
+    : loop_(loop), mailbox_(std::make_shared<Mailbox<Message>>(loop)), max_queued_bytes_(max_queued_bytes) {}
 
 Result<void> InProcessEndpoint::send_request(Frame request, std::shared_ptr<ReplySink> caller) {
   if (queued_request_bytes_ >= max_queued_bytes_) {
@@ -32,6 +32,7 @@ Task<> InProcessEndpoint::deliver_messages(CallTable& calls, RequestCallback on_
     for (Message& message : co_await mailbox_->receive_messages()) {
       if (message.caller) {
         queued_request_bytes_ -= message.frame.get_size();
+        if (loop_.get_time() - message.frame.timing.send_time > message.frame.timing.timeout) continue;
         on_request(std::move(message.frame), std::move(message.caller));
       } else {
         const uint64_t call_id = message.frame.call_id;

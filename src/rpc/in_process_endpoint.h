@@ -27,6 +27,7 @@ class InProcessEndpoint final : public ReplySink {
     std::shared_ptr<ReplySink> caller;  // Null for a reply.
   };
 
+  EventLoop& loop_;  // Only its own thread uses it.
   const std::shared_ptr<Mailbox<Message>> mailbox_;
   const size_t max_queued_bytes_;
   std::atomic<size_t> queued_request_bytes_ = 0;

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "rpc/handshake.h"
+#include "rpc/peer_clock.h"
 #include "rpc/zero_copy_sender.h"
 #include "runtime/when_any.h"
 
@@ -40,9 +41,14 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
         const TimePoint deadline = loop_.get_time() + options_.keepalive_interval + options_.stall_timeout;
         ZS_CO_TRY(decoder.add_input(co_await stream.read_some(deadline)));
       } else if (frame->type == FrameType::kRequest) {
+        if (client_clock_.estimate_delay(frame->timing, loop_.get_time()) > frame->timing.timeout) {
+          enqueue_frame({.type = FrameType::kExpired, .call_id = frame->call_id});
+          continue;
+        }
         ++running_call_count_;
         on_request(*std::move(frame), shared_from_this());
       } else if (frame->type == FrameType::kPing) {
+        client_clock_.estimate_delay(frame->timing, loop_.get_time());
         enqueue_frame({.type = FrameType::kPong});
       } else if (frame->type == FrameType::kReceipt) {
         sender_.release_batches(frame->call_id);
@@ -103,6 +109,7 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
   EventLoop& loop_;
   const TcpTransportOptions& options_;
   ZeroCopySender sender_;
+  PeerClock client_clock_;
   uint64_t last_receipt_id_ = 0;
   std::deque<Frame> queue_;
   size_t queued_bytes_ = 0;

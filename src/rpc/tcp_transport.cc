@@ -75,6 +75,8 @@ class TcpTransportImpl final : public TcpTransport {
 
   Task<Result<RpcMessage>> send_request(std::string address, CallOptions options, RpcMessage request) override {
     CallTable::Call call(*calls_, options.method_id, std::move(request));
+    call.deadline = loop_.get_time() + options.timeout;
+    call.request.timing = {.send_time = loop_.get_time(), .timeout = options.timeout};
     if (const Result<void> started = start_call(address, options.lane, call); !started) {
       co_await loop_.yield();  // Otherwise a caller that retries at once would block the loop.
       co_return std::unexpected(started.error());

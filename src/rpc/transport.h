@@ -38,6 +38,7 @@ class RpcTransport {
 
   // Returns the handler's reply or error, or: kUnreachable (not sent), kOverloaded (not sent, the queue is full),
   // kConnectionLost or kTimeout (unknown outcome). Cancelling the call does not cancel the handler.
+  // A request that reaches its server after the timeout is usually dropped; safety must not depend on that.
   virtual Task<Result<RpcMessage>> send_request(std::string address, CallOptions options, RpcMessage request) = 0;
 
   // Requests that arrive while `dispatcher` is null are answered with kUnavailable.

@@ -1,6 +1,7 @@
 #include "runtime/page_splicer.h"
 
 #include <fcntl.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
@@ -8,6 +9,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/log.h"
+#include "base/probe.h"
 
 namespace zonestore {
 namespace {
@@ -16,17 +18,20 @@ constexpr int kPipeBytes = 1 << 20;
 
 // Empty between calls, so that the sockets of a thread can share it.
 struct Pipe {
-  bool try_open() {
-    if (read_end.is_open()) return true;
-    null_device = FileDescriptor(open("/dev/null", O_WRONLY | O_CLOEXEC));
+  Pipe() : null_device(open("/dev/null", O_WRONLY | O_CLOEXEC)) {
     std::array<int, 2> ends{};
-    if (!null_device.is_open() || pipe2(ends.data(), O_NONBLOCK | O_CLOEXEC) != 0) return false;
-    read_end = FileDescriptor(ends[0]);
-    write_end = FileDescriptor(ends[1]);
-    fcntl(write_end.get(), F_SETPIPE_SZ, kPipeBytes);  // A smaller pipe only needs more calls.
-    return true;
+    if (null_device.is_open() && pipe2(ends.data(), O_NONBLOCK | O_CLOEXEC) == 0) {
+      read_end = FileDescriptor(ends[0]);
+      write_end = FileDescriptor(ends[1]);
+      // Podman's default seccomp profile denies vmsplice(), and a user's pipes have a limited total size.
+      is_usable = fcntl(ends[1], F_SETPIPE_SZ, kPipeBytes) > 0 && vmsplice(ends[1], nullptr, 0, 0) == 0;
+    }
+    if (is_usable) return;
+    log_warning("large messages are copied, because splicing is unavailable: {}", describe_errno());
+    ZS_PROBE("host.zero_copy_unavailable");
   }
 
+  bool is_usable = false;
   FileDescriptor read_end;
   FileDescriptor write_end;
   FileDescriptor null_device;
@@ -36,7 +41,10 @@ struct Pipe {
 
 ssize_t splice_pages(int socket, std::span<const iovec> vectors) {
   thread_local Pipe pipe;
-  if (!pipe.try_open()) return -1;
+  if (!pipe.is_usable) {
+    const msghdr message{.msg_iov = const_cast<iovec*>(vectors.data()), .msg_iovlen = vectors.size()};
+    return sendmsg(socket, &message, MSG_NOSIGNAL);
+  }
   const ssize_t piped_bytes = vmsplice(pipe.write_end.get(), vectors.data(), vectors.size(), SPLICE_F_NONBLOCK);
   if (piped_bytes < 0) return -1;
   const ssize_t sent_bytes = splice(pipe.read_end.get(), nullptr, socket, nullptr, piped_bytes, SPLICE_F_NONBLOCK);

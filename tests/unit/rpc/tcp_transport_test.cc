@@ -84,6 +84,19 @@ class TransportTest : public LoopbackTest {
     return stream;
   }
 
+  void write_frame(Stream& stream, Frame frame) {
+    FrameBatch batch;
+    batch.add_frame(std::move(frame));
+    await_value(stream.write_all(batch.take_bytes(), kTestTimeout));
+  }
+
+  Frame read_frame(Stream& stream) {
+    while (true) {
+      if (auto frame = require_value(decoder.take_frame(kMaxRpcMessageBytes))) return *std::move(frame);
+      ZS_CHECK(decoder.add_input(await_value(stream.read_some(get_deadline()))).has_value());
+    }
+  }
+
   static Task<> verify_echo(RpcTransport& transport, std::string destination, size_t size) {
     const std::string bytes = make_random_bytes(size, size);
     const RpcMessage reply = require_value(
@@ -329,6 +342,32 @@ TEST_F(TransportTest, StopsReadingFromClientThatReadsNoReplies) {
     batch.add_frame({.type = FrameType::kRequest, .message = {.payload = mebibyte}});
   EXPECT_EQ(await_error(stream->write_all(batch.take_bytes(), 200ms)).code, ErrorCode::kTimeout);
   EXPECT_LT(request_count, 100);
+}
+
+TEST_F(TransportTest, DropsRequestThatWasDelayedBeyondItsTimeout) {
+  start_server();
+  const auto stream = open_stream(address);
+  await_value(authenticate_as_client(*stream, decoder, options.cluster_secret, get_deadline()));
+  const auto exchange_frame = [&](FrameTiming timing) {
+    write_frame(*stream, {.type = FrameType::kRequest, .timing = timing});
+    return read_frame(*stream).type;
+  };
+  EXPECT_EQ(exchange_frame({TimePoint(10h), 1h}), FrameType::kReply);
+  EXPECT_EQ(exchange_frame({TimePoint(8h), 1h}), FrameType::kExpired);
+  EXPECT_EQ(request_count, 1);
+  EXPECT_EQ(exchange_frame({TimePoint(8h), 3h}), FrameType::kReply);
+  EXPECT_EQ(exchange_frame({TimePoint(8h), 1h, /*clock_epoch=*/1}), FrameType::kReply);
+}
+
+TEST_F(TransportTest, EarlyExpiryStartsNewClockEpoch) {
+  address = start_listener();
+  spawn_failing_call(ErrorCode::kOverloaded, send_request(""));
+  const auto stream = accept_as_paused_server();
+  const Frame first = read_frame(*stream);
+  write_frame(*stream, {.type = FrameType::kExpired, .call_id = first.call_id});
+  loop.run_task(scope.join_tasks());
+  spawn_failing_call(ErrorCode::kConnectionLost, send_request(""));
+  EXPECT_NE(read_frame(*stream).timing.clock_epoch, first.timing.clock_epoch);
 }
 
 }  // namespace
