@@ -275,6 +275,8 @@ int run_command_line(int argument_count, char** arguments) {
   add_membership_command(app, "drain", "Move a node's ranges or replicas away", pb::ADMIN_ACTION_DRAIN);
   add_membership_command(app, "undrain", "Use a drained node or drive again", pb::ADMIN_ACTION_UNDRAIN);
   add_membership_command(app, "remove", "Forget a node or drive that is drained or lost", pb::ADMIN_ACTION_REMOVE);
+  add_membership_command(app, "declare-lost", "Stop waiting for a target or drive that will not return",
+                         pb::ADMIN_ACTION_DECLARE_LOST);
   add_rebuild_command(app);
   add_key_commands(app);
   add_credential_commands(app);

@@ -7,6 +7,7 @@
 
 #include "cluster/placeable_space.h"
 #include "controller/cluster_summary.h"
+#include "controller/recovery_problems.h"
 #include "controller/target_map.h"
 
 namespace zonestore {
@@ -37,6 +38,8 @@ class StatusBuilder {
       add_problem(Health::kDegraded, "etcd_unavailable", std::string(coordinator_error),
                   "Restore a majority of the etcd members. Failover needs it, and writes stop soon without it.");
     }
+    add_problems(Health::kUnavailable, describe_awaited_targets(state_));
+    add_problems(Health::kDegraded, describe_discarded_writes(state_));
     check_capacity();
     check_redundancy();
     for (const auto& [start_key, range_id] : state_.range_ids) add_range(state_.ranges.at(range_id));
@@ -66,6 +69,10 @@ class StatusBuilder {
     problem.set_code(code);
     problem.set_description(std::move(description));
     problem.set_remedy(std::move(remedy));
+  }
+
+  void add_problems(Health health, const std::vector<pb::ClusterStatus::Problem>& problems) {
+    for (const auto& problem : problems) add_problem(health, problem.code(), problem.description(), problem.remedy());
   }
 
   void add_totals() {

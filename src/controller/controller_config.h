@@ -52,9 +52,9 @@ struct ControllerConfig {
   // How long a target may be down before its replicas count as lost.
   Duration restart_grace_period = 20s;
 
-  // A range without progress is assigned again after stall_timeout, which exceeds recovery's longest wait for a
-  // replica, or after partitioned_stall_timeout if its owner cannot reach targets that the controller hears. Both
-  // double with each consecutive attempt.
+  // A range without progress is assigned again after stall_timeout, which exceeds recovery's longest wait for an
+  // optional summary, or after partitioned_stall_timeout if its owner cannot reach targets that the controller hears.
+  // Both double with each consecutive attempt.
   Duration stall_timeout = 7s;
   Duration partitioned_stall_timeout = 1s;
 

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
+#include "controller/recovery_problems.h"
 #include "controller/root_partition.h"
 #include "protocol/keys.h"
 #include "protocol/range_methods.h"
@@ -76,6 +77,7 @@ void RangeAssigner::record_report(const Member& owner, const pb::RangeReport& re
     range->report.set_state(report.state());
     range->report.set_stalled_ms(report.stalled_ms());
     range->report.set_stall_reason(report.stall_reason());
+    *range->report.mutable_awaited_replicas() = report.awaited_replicas();
   }
   if (report.state() == pb::RANGE_STATE_STOPPED) {
     state_.assignment_needed.notify_all();
@@ -103,7 +105,7 @@ RangeAssigner::Failure RangeAssigner::detect_failure(const RangeEntry& range) co
       state_.has_unreachable_target(*owner) ? state_.config.partitioned_stall_timeout : state_.config.stall_timeout;
   const bool is_stalled = range.has_report() && range.report.stalled_ms() * 1ms >=
                                                     timeout * (1 << std::min(range.stall_count, kMaxStallDoublings));
-  return is_stalled ? Failure::kStalled : Failure::kNone;
+  return is_stalled && !awaits_absent_replicas(state_, range) ? Failure::kStalled : Failure::kNone;
 }
 
 void RangeAssigner::record_failure(RangeEntry& range, Failure failure) {

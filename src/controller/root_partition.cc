@@ -18,6 +18,9 @@ pb::RangeRoot derive_root(std::span<const pb::RangeRoot> parents, const pb::KeyI
     child.set_sequence(std::max(child.sequence(), parent.sequence()));
     child.set_checkpoint_lsn(std::max(child.checkpoint_lsn(), parent.checkpoint_lsn()));
     child.set_committed_lsn(std::max(child.committed_lsn(), parent.committed_lsn()));
+    for (const pb::ExcusedReplica& excused : parent.excused_replicas()) {
+      if (contains_key(interval, excused.start_key())) *child.add_excused_replicas() = excused;
+    }
     for (const pb::ManifestReference& manifest : parent.manifests()) {
       if (!has_overlap(manifest.interval(), interval)) continue;
       pb::ManifestReference& narrowed = *child.add_manifests() = manifest;

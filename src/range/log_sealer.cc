@@ -1,6 +1,7 @@
 #include "range/log_sealer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/probe.h"
 #include "segment/summary_reader.h"
@@ -8,97 +9,103 @@
 namespace zonestore {
 namespace {
 
-constexpr Duration kAttemptTimeout = 6s;
-
-class LogSealer {
- public:
-  LogSealer(SegmentServices& services, const RangeConfig& config, const pb::RangeRoot& root, TimePoint start_time,
-            bool is_retry)
-      : services_(services), min_lsn_(root.checkpoint_lsn() + 1) {
-    const TimePoint now = services.runtime.get_time();
-    // A repeated attempt waits longer, in case the previous one failed for lack of a slow replica's reply.
-    running_witness_time_ =
-        now + std::clamp<Duration>(is_retry ? now - start_time : 0s, config.witness_timeout, kAttemptTimeout / 2);
-    restarted_witness_time_ = std::max(start_time + config.restarted_witness_timeout, running_witness_time_);
-    for (const pb::LogSegment& listing : root.log_segments()) segments_.push_back({.listing = listing});
-  }
-
-  Task<Result<std::vector<SealedSegment>>> seal_segments() {
-    const TimePoint deadline = services_.runtime.get_time() + kAttemptTimeout;
-    TaskScope scope;
-    for (SealedSegment& segment : segments_) {
-      for (int index = 0; index < kReplicaCount; ++index) scope.spawn(seal_replica(&segment, index));
-    }
-    for (const SealedSegment& segment : segments_) {
-      for (TimePoint now = services_.runtime.get_time(); now < get_acceptance_time(segment);
-           now = services_.runtime.get_time()) {
-        if (now >= deadline) co_return make_witness_error(segment);
-        co_await reply_arrived_.wait_until(services_.runtime, std::min(deadline, get_acceptance_time(segment)));
-      }
-      if (get_witness_strength(segment) == WitnessStrength::kRunning) ZS_PROBE("recovery.running_witness");
-      if (get_witness_strength(segment) == WitnessStrength::kRestarted) ZS_PROBE("recovery.restarted_witness");
-    }
-    scope.cancel_tasks();
-    co_return std::move(segments_);
-  }
-
- private:
-  Task<> seal_replica(SealedSegment* segment, int replica_index) {
-    pb::ReadSummaryRequest request;
-    *request.mutable_replica() = segment->listing.segment().replicas(replica_index);
-    request.set_seal(true);
-    request.set_min_lsn(min_lsn_);
-    while (true) {
-      auto summary = co_await fetch_summary(services_.targets, request, kAttemptTimeout / 3);
-      segment->is_drive_gone[replica_index] = !summary && summary.error().detail == kDriveGoneDetail;
-      reply_arrived_.notify_all();
-      if (summary) {
-        segment->summaries[replica_index] = *std::move(summary);
-        co_return;
-      }
-      co_await services_.runtime.sleep_for(200ms);
-    }
-  }
-
-  TimePoint get_acceptance_time(const SealedSegment& segment) const {
-    switch (get_witness_strength(segment)) {
-      case WitnessStrength::kComplete:
-        return TimePoint::min();
-      case WitnessStrength::kRunning:
-        return running_witness_time_;
-      case WitnessStrength::kRestarted:
-        return restarted_witness_time_;
-      case WitnessStrength::kInsufficient:
-        break;
-    }
-    return TimePoint::max();
-  }
-
-  std::unexpected<Error> make_witness_error(const SealedSegment& segment) const {
-    std::string names;
-    for (const pb::Replica& replica : segment.listing.segment().replicas()) {
-      const TargetInfo* target = services_.view.find_target(replica.target_id());
-      names += ' ' + (target == nullptr ? std::to_string(replica.target_id()) : target->name);
-    }
-    return make_error(ErrorCode::kUnavailable,
-                      "log segment={:016x} has no reachable, undamaged replica on its targets:{}",
-                      segment.listing.segment().segment_id(), names);
-  }
-
-  SegmentServices& services_;
-  uint64_t min_lsn_;
-  TimePoint running_witness_time_;
-  TimePoint restarted_witness_time_;
-  std::vector<SealedSegment> segments_;
-  Condition reply_arrived_;
-};
+constexpr Duration kRequestTimeout = 2s;
+constexpr Duration kRetryInterval = 200ms;
+constexpr Duration kMaxOptionalWait = 3s;
 
 }  // namespace
 
-Task<Result<std::vector<SealedSegment>>> seal_log_segments(SegmentServices& services, const RangeConfig& config,
-                                                           pb::RangeRoot root, TimePoint start_time, bool is_retry) {
-  LogSealer sealer(services, config, root, start_time, is_retry);
-  co_return co_await sealer.seal_segments();
+Task<std::vector<SealedSegment>> LogSealer::seal_segments(pb::RangeRoot root) {
+  Runtime& runtime = services_.runtime;
+  const TimePoint now = runtime.get_time();
+  const TimePoint first_attempt_time = first_attempt_time_.emplace(first_attempt_time_.value_or(now));
+  const TimePoint optional_deadline =
+      now + std::clamp<Duration>(now - first_attempt_time, config_.witness_timeout, kMaxOptionalWait);
+
+  for (const pb::LogSegment& listing : root.log_segments()) segments_.push_back({.listing = listing});
+  TaskScope scope;
+  scope.spawn(follow_cluster_map());
+  for (SealedSegment& segment : segments_) {
+    for (int index = 0; index < kReplicaCount; ++index)
+      scope.spawn(seal_replica(&segment, index, root.checkpoint_lsn() + 1));
+  }
+  while (true) {
+    WitnessStrength weakest = WitnessStrength::kComplete;
+    for (const SealedSegment& segment : segments_) weakest = std::min(weakest, get_witness_strength(segment));
+    if (weakest == WitnessStrength::kInsufficient) {
+      co_await evidence_changed_.wait();
+    } else if (weakest == WitnessStrength::kSufficient && runtime.get_time() < optional_deadline) {
+      co_await evidence_changed_.wait_until(runtime, optional_deadline);
+    } else {
+      if (weakest == WitnessStrength::kSufficient) ZS_PROBE("recovery.replica_not_awaited");
+      break;
+    }
+  }
+  scope.cancel_tasks();
+  reported_absences_.clear();
+  co_return std::exchange(segments_, {});
+}
+
+std::vector<pb::Replica> LogSealer::list_awaited_replicas() const {
+  std::vector<pb::Replica> replicas;
+  for (const SealedSegment& segment : segments_) {
+    if (get_witness_strength(segment) != WitnessStrength::kInsufficient) continue;
+    const auto may_answer = [&](int index) {
+      return !segment.summaries[index] && segment.absences[index] != Absence::kGone;
+    };
+    // If every replica is gone or damaged, only the return of a gone one can help.
+    const bool needs_gone_replica = std::ranges::none_of(std::views::iota(0, kReplicaCount), may_answer);
+    for (int index = 0; index < kReplicaCount; ++index) {
+      const pb::Replica& replica = segment.listing.segment().replicas(index);
+      const bool is_awaited = needs_gone_replica ? !segment.summaries[index] : may_answer(index);
+      if (is_awaited && std::ranges::count(replicas, replica.drive_id(), &pb::Replica::drive_id) == 0)
+        replicas.push_back(replica);
+    }
+  }
+  return replicas;
+}
+
+Task<> LogSealer::seal_replica(SealedSegment* segment, int replica_index, uint64_t min_lsn) {
+  pb::ReadSummaryRequest request;
+  *request.mutable_replica() = segment->listing.segment().replicas(replica_index);
+  request.set_seal(true);
+  request.set_min_lsn(min_lsn);
+  while (true) {
+    auto summary = co_await fetch_summary(services_.targets, request, kRequestTimeout);
+    evidence_changed_.notify_all();
+    if (summary) {
+      segment->summaries[replica_index] = *std::move(summary);
+      co_return;
+    }
+    const uint64_t detail = has_error(summary, ErrorCode::kUnavailable) ? summary.error().detail : 0;
+    Absence& reported = reported_absences_[request.replica().drive_id()] = Absence::kSilent;
+    if (detail == kDriveFailedDetail) reported = Absence::kFailed;
+    if (detail == kDriveGoneDetail) reported = Absence::kGone;
+    update_absences(*segment);
+    co_await services_.runtime.sleep_for(kRetryInterval);
+  }
+}
+
+Task<> LogSealer::follow_cluster_map() {
+  while (true) {
+    for (SealedSegment& segment : segments_) update_absences(segment);
+    evidence_changed_.notify_all();
+    const uint64_t version = services_.view.get_topology_version();
+    while (services_.view.get_topology_version() == version) co_await services_.view.get_change_condition().wait();
+  }
+}
+
+void LogSealer::update_absences(SealedSegment& segment) const {
+  const ClusterView& view = services_.view;
+  for (int index = 0; index < kReplicaCount; ++index) {
+    const pb::Replica& replica = segment.listing.segment().replicas(index);
+    const auto reported = reported_absences_.find(replica.drive_id());
+    Absence absence = reported == reported_absences_.end() ? Absence::kSilent : reported->second;
+    const TargetInfo* target = view.find_target(replica.target_id());
+    if (target != nullptr && !target->is_up && view.get_replica_state(replica) == ReplicaState::kLost)
+      absence = std::max(absence, Absence::kFailed);
+    segment.absences[index] = view.is_declared_lost(replica) ? Absence::kGone : absence;
+  }
 }
 
 }  // namespace zonestore

@@ -1,17 +1,39 @@
 #pragma once
 
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "range/range_config.h"
-#include "range/recovery_plan.h"
+#include "range/witness_rule.h"
 #include "segment/segment_services.h"
 
 namespace zonestore {
 
-// Seals every log segment of `root`, which fences earlier owners, and returns the summaries once they are sure to list
-// every committed record. The witness timeouts count from `start_time`.
-// Errors: kUnavailable, naming a segment that has no sufficient witness yet.
-Task<Result<std::vector<SealedSegment>>> seal_log_segments(SegmentServices& services, const RangeConfig& config,
-                                                           pb::RangeRoot root, TimePoint start_time, bool is_retry);
+// Fences the earlier owners of a range and collects the summaries of its log, for one recovery.
+class LogSealer {
+ public:
+  LogSealer(SegmentServices& services, const RangeConfig& config) : services_(services), config_(config) {}
+
+  // Seals every log segment of `root`, and returns the summaries once get_witness_strength() accepts each segment. The
+  // wait has no timeout. A repeated call waits longer for optional summaries, which the previous result may have
+  // lacked.
+  Task<std::vector<SealedSegment>> seal_segments(pb::RangeRoot root);
+
+  // Returns one replica for each drive on which a running seal_segments() depends.
+  std::vector<pb::Replica> list_awaited_replicas() const;
+
+ private:
+  Task<> seal_replica(SealedSegment* segment, int replica_index, uint64_t min_lsn);
+  Task<> follow_cluster_map();
+  void update_absences(SealedSegment& segment) const;
+
+  SegmentServices& services_;
+  const RangeConfig& config_;
+  std::optional<TimePoint> first_attempt_time_;
+  std::vector<SealedSegment> segments_;
+  std::map<uint64_t, Absence> reported_absences_;  // By drive id: the last answer of its target.
+  Condition evidence_changed_;
+};
 
 }  // namespace zonestore

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "range/chunk_moves.h"
+#include "range/excused_replicas.h"
 #include "range/key_sampler.h"
 #include "range/rebuild_guard.h"
 #include "range/recovery.h"
@@ -92,6 +93,7 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
     co_return;
   }
   scope->spawn(parts_->rebuild_guard.record_epoch(parts_->runtime));
+  scope->spawn(verify_excused_replicas(parts_->services, parts_->root_store));
   parts_->checkpointer.request_checkpoint();
   parts_->advance_phase(pb::RANGE_STATE_SERVING);
   log_info("range={:016x} serves epoch={} after {:.3f} s; replayed record_count={}", get_root().range_id(),
@@ -185,11 +187,14 @@ pb::RangeReport Range::make_report() const {
   report.set_state(parts_->phase);
   if (parts_->phase == pb::RANGE_STATE_RECOVERING) {
     report.set_stalled_ms((parts_->runtime.get_time() - parts_->start_time) / 1ms);
-    report.set_stall_reason(parts_->recovery.get_stall_reason());
+    parts_->recovery.fill_report(report);
     return report;
   }
   report.set_stalled_ms(parts_->log.get_stall_duration() / 1ms);
   if (parts_->log.get_stall_duration() > 250ms) report.set_stall_reason(parts_->log.get_stall_reason());
+  for (const pb::ExcusedReplica& excused : get_root().excused_replicas()) {
+    if (excused.committed_lsn() > 0) *report.add_discarded_writes() = excused;
+  }
   report.set_request_count(parts_->request_count);
   report.set_written_bytes(parts_->written_bytes);
   report.set_higher_key_share(parts_->key_sampler.compute_higher_key_share());

@@ -19,10 +19,8 @@ struct RangeConfig {
 
   // The log moves to a standby segment after this long without progress, or longer while rounds are slow.
   Duration min_hedge_delay = 25ms;
-  // How long recovery waits for all three replicas of a segment before it accepts one that has not restarted, and
-  // before it accepts restarted ones.
+  // How long recovery waits for summaries that it does not need, but that may spare it a rewrite.
   Duration witness_timeout = 100ms;
-  Duration restarted_witness_timeout = 5s;
 
   // Appends to young and to old trips go to separate segments, whose data then expires at more similar times.
   // It costs an open segment and smaller rounds, so it needs a range of this size and a cluster that is 75% full.

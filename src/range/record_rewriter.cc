@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "protocol/keys.h"
 #include "protocol/zone_reserve.h"
+#include "range/excused_replicas.h"
 #include "segment/zone_report.h"
 
 namespace zonestore {
@@ -74,7 +75,8 @@ Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& roo
     const auto is_same_segment = [&](const pb::LogSegment& listing) {
       return listing.segment().segment_id() == header.segment_id();
     };
-    if (is_eligible && !has_checkpointed_records(state, header.segment_id()) &&
+    if (is_eligible && !is_excused_replica(root, header.replica_id()) &&
+        !has_checkpointed_records(state, header.segment_id()) &&
         std::ranges::none_of(root.log_segments(), is_same_segment)) {
       ZS_PROBE("recovery.abandoned_zone_reset");
       *request.add_replicas() = entry.replica();

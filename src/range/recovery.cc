@@ -1,9 +1,13 @@
 #include "range/recovery.h"
 
+#include <fmt/ranges.h>
+
+#include <set>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "protocol/zone_reserve.h"
-#include "range/log_sealer.h"
+#include "range/excused_replicas.h"
 #include "range/record_rewriter.h"
 #include "range/restore_check.h"
 
@@ -12,6 +16,7 @@ namespace {
 
 constexpr Duration kRetryInterval = 200ms;
 constexpr size_t kReplayStepRecordCount = 512;
+constexpr size_t kMaxNamedTargetCount = 8;
 
 // The epoch's first record repeats the inline records, and must fit in one zone append.
 constexpr size_t kMaxInlineBytes = size_t{112} << 10;
@@ -53,23 +58,22 @@ Recovery::Recovery(SegmentServices& services, const RangeConfig& config, Segment
       checkpointer_(checkpointer) {}
 
 Task<Result<uint64_t>> Recovery::recover_range() {
-  const TimePoint start_time = services_.runtime.get_time();
   services_.targets.detect_silent_targets();
   TaskScope checkpoint_scope;
   checkpoint_scope.spawn(load_checkpoint());
 
   if (root_store_.get_root().sequence() == 0) co_await wait_for_failure_domains(services_);
   const uint64_t zone_sequence =
-      co_await find_highest_root_sequence(services_, root_store_.get_root().interval(), stall_reason_);
+      co_await find_highest_root_sequence(services_, root_store_.get_root().interval(), unchecked_target_ids_);
   if (zone_sequence > root_store_.get_root().sequence()) {
     co_await root_store_.report_newer_zone(zone_sequence);
     co_return make_error(ErrorCode::kNotOwner, "a zone names root sequence={}", zone_sequence);
   }
 
-  Result<Tail> tail = co_await recover_tail(start_time, checkpoint_scope);
+  Result<Tail> tail = co_await recover_tail(checkpoint_scope);
   while (!tail) {
     co_await wait_to_retry(tail.error());
-    tail = co_await recover_tail(start_time, checkpoint_scope);
+    tail = co_await recover_tail(checkpoint_scope);
   }
   co_await checkpoint_scope.join_tasks();
 
@@ -85,6 +89,28 @@ Task<Result<uint64_t>> Recovery::recover_range() {
   co_return last_lsn;
 }
 
+void Recovery::fill_report(pb::RangeReport& report) const {
+  for (pb::Replica& replica : sealer_.list_awaited_replicas()) *report.add_awaited_replicas() = std::move(replica);
+  for (const uint32_t target_id : unchecked_target_ids_) report.add_awaited_replicas()->set_target_id(target_id);
+  std::set<std::string> names;
+  for (const pb::Replica& replica : report.awaited_replicas()) {
+    const TargetInfo* target = services_.view.find_target(replica.target_id());
+    if (names.size() < kMaxNamedTargetCount)
+      names.insert(target == nullptr ? std::to_string(replica.target_id()) : target->name);
+  }
+  if (names.empty()) {
+    report.set_stall_reason(stall_reason_);
+  } else if (unchecked_target_ids_.empty()) {
+    report.set_stall_reason(
+        fmt::format("the end of its log may be only on targets that have not answered: {}", fmt::join(names, ", ")));
+  } else {
+    report.set_stall_reason(
+        fmt::format("targets in three failure domains have not answered since the cluster restarted, and may hold "
+                    "writes that a restored etcd lacks: {}",
+                    fmt::join(names, ", ")));
+  }
+}
+
 Task<> Recovery::load_checkpoint() {
   while (true) {
     const Result<void> result = co_await checkpointer_.load_checkpoint();
@@ -93,9 +119,8 @@ Task<> Recovery::load_checkpoint() {
   }
 }
 
-Task<Result<Recovery::Tail>> Recovery::recover_tail(TimePoint start_time, TaskScope& checkpoint_scope) {
-  ZS_CO_ASSIGN(auto segments, co_await seal_log_segments(services_, config_, root_store_.get_root(), start_time,
-                                                         std::exchange(has_attempted_seal_, true)));
+Task<Result<Recovery::Tail>> Recovery::recover_tail(TaskScope& checkpoint_scope) {
+  std::vector<SealedSegment> segments = co_await sealer_.seal_segments(root_store_.get_root());
   ZS_PROBE("recovery.sealed");
   // Among complete locations the first one wins, so no record is inlined twice.
   segments.insert(segments.begin(), make_inline_segment(root_store_.get_root()));
@@ -108,6 +133,8 @@ Task<Result<Recovery::Tail>> Recovery::recover_tail(TimePoint start_time, TaskSc
   if (!rewrites_payloads && (has_failed_rewrite_ || lacks_zones))
     tail.inline_records = take_inline_records(root_store_.get_root(), tail.records);
   segments.erase(segments.begin());
+  tail.excused_replicas =
+      list_excused_replicas(segments, root_store_.get_root().checkpoint_lsn() + tail.records.size());
   tail.sealed_segments = std::move(segments);
   ZS_CO_TRY(co_await rewrite_tail(tail, checkpoint_scope));
   co_return tail;
@@ -136,6 +163,7 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
       ZS_CO_TRY(co_await root_store_.update_root([&](pb::RangeRoot& root) {
         remove_log_segments(root, superseded_ids);
         add_log_segments(root, tail.rewrite_segments);
+        add_excused_replicas(root, tail.excused_replicas);
       }));
       if (!std::exchange(tail.rewrite_segments, {}).empty()) ZS_PROBE("recovery.partial_rewrite_listed");
     }
@@ -189,6 +217,7 @@ Task<Result<void>> Recovery::install_root(Tail& tail, uint64_t last_lsn) {
       if (!listing.has_last_lsn()) listing.set_last_lsn(last_lsn);
     }
     add_log_segments(root, standbys);
+    add_excused_replicas(root, tail.excused_replicas);
     root.mutable_inline_records()->Add(tail.inline_records.begin(), tail.inline_records.end());
     root.set_committed_lsn(last_lsn);
     root.set_recovered_epoch(root.epoch());

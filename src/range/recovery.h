@@ -2,7 +2,9 @@
 
 #include <string>
 
+#include "protocol/range.pb.h"
 #include "range/checkpointer.h"
+#include "range/log_sealer.h"
 #include "range/recovery_plan.h"
 
 namespace zonestore {
@@ -18,7 +20,8 @@ class Recovery {
   Task<Result<uint64_t>> recover_range();
   // Returns the epoch that wrote the last recovered record or manifest.
   uint64_t get_last_epoch() const { return last_epoch_; }
-  const std::string& get_stall_reason() const { return stall_reason_; }
+  // Sets the fields that say what the recovery waits for.
+  void fill_report(pb::RangeReport& report) const;
 
  private:
   struct Tail {
@@ -26,10 +29,11 @@ class Recovery {
     std::vector<AllocatedSegment> rewrite_segments;
     std::vector<pb::InlineRecord> inline_records;
     std::vector<SealedSegment> sealed_segments;  // Those that the root still lists.
+    std::vector<pb::ExcusedReplica> excused_replicas;
   };
 
   Task<> load_checkpoint();
-  Task<Result<Tail>> recover_tail(TimePoint start_time, TaskScope& checkpoint_scope);
+  Task<Result<Tail>> recover_tail(TaskScope& checkpoint_scope);
   Task<Result<void>> rewrite_tail(Tail& tail, TaskScope& checkpoint_scope);
   std::vector<RecoveredRecord*> plan_next_segment_rewrite(Tail& tail) const;
   std::vector<SegmentId> take_superseded_segments(Tail& tail, bool includes_checkpointed) const;
@@ -43,8 +47,9 @@ class Recovery {
   RangeState& state_;
   LogSegmentPool& pool_;
   Checkpointer& checkpointer_;
+  LogSealer sealer_{services_, config_};
+  std::vector<uint32_t> unchecked_target_ids_;  // Those for which the restore check waits.
   uint64_t last_epoch_ = 0;
-  bool has_attempted_seal_ = false;
   bool has_failed_rewrite_ = false;
   bool has_exhausted_zones_ = false;  // A rewrite has used up the free zones without superseding a segment.
   std::string stall_reason_ = "waiting for targets";

@@ -53,9 +53,6 @@ std::span<const RecordCopy> take_location(std::span<const RecordCopy>& copies) {
   return take_group(copies, [](const RecordCopy& copy) { return std::pair(copy.segment_index, copy.record_number); });
 }
 
-bool is_intact(const auto& summary) { return summary && !summary->damaged() && !summary->torn_tail(); }
-bool is_running_witness(const auto& summary) { return is_intact(summary) && !summary->restarted(); }
-
 // Returns whether each location of a record has a replica that certainly never stored it. `copies` are those of one
 // LSN.
 bool is_provably_uncommitted(std::span<const RecordCopy> copies, std::span<const SealedSegment> segments) {
@@ -153,26 +150,6 @@ SealedSegment make_inline_segment(const pb::RangeRoot& root) {
   SealedSegment segment;
   segment.summaries.fill(summary);
   return segment;
-}
-
-WitnessStrength get_witness_strength(const SealedSegment& segment) {
-  int reply_count = 0;
-  int undamaged_count = 0;
-  bool has_intact = false;
-  bool has_running = false;
-  for (const auto& summary : segment.summaries) {
-    if (!summary) continue;
-    ++reply_count;
-    if (summary->damaged()) continue;
-    ++undamaged_count;
-    has_intact |= !summary->torn_tail();
-    has_running |= is_running_witness(summary);
-  }
-  if (undamaged_count > 0) reply_count += static_cast<int>(std::ranges::count(segment.is_drive_gone, true));
-  if (reply_count == kReplicaCount) return WitnessStrength::kComplete;
-  // The root bounds a closed segment's records, so plan_recovery() notices if one is missing.
-  if (has_running || segment.listing.has_last_lsn()) return WitnessStrength::kRunning;
-  return has_intact || undamaged_count == 2 ? WitnessStrength::kRestarted : WitnessStrength::kInsufficient;
 }
 
 Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, std::span<const SealedSegment> segments) {

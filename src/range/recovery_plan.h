@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -9,28 +7,12 @@
 #include "format/record_limits.h"
 #include "protocol/log.pb.h"
 #include "protocol/target.pb.h"
+#include "range/witness_rule.h"
 
 namespace zonestore {
 
-// A log segment and the summaries of those replicas that have been sealed.
-struct SealedSegment {
-  pb::LogSegment listing;
-  std::array<std::optional<pb::ReadSummaryResponse>, kReplicaCount> summaries;
-  std::array<bool, kReplicaCount> is_drive_gone{};  // Its target answered that the drive is failed, stale or replaced.
-};
-
 // Presents the root's inline records as a closed segment with three complete replicas.
 SealedSegment make_inline_segment(const pb::RangeRoot& root);
-
-// How well a segment's summaries prove that they list every record that committed in it.
-enum class WitnessStrength : uint8_t {
-  kInsufficient,
-  kRestarted,  // Sufficient unless a drive was rolled back undetected.
-  kRunning,    // An undamaged replica whose target has not restarted.
-  kComplete,   // All three replicas, or an undamaged one and every other whose drive is not gone.
-};
-
-WitnessStrength get_witness_strength(const SealedSegment& segment);
 
 struct RecoveredRecord {
   pb::LogRecord record;

@@ -1,7 +1,5 @@
 #include "range/restore_check.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <map>
 #include <set>
@@ -21,22 +19,24 @@ constexpr size_t kMinConcurrentRequestsPerDomain = 3;
 
 using TargetsByDomain = std::map<std::string, std::set<uint32_t>>;
 
-// Whether the target is down, and repair has replaced it, or an operator has drained it or left it out of a rebuild.
+// Whether the target is down, and repair has replaced it, or an operator has declared it lost, drained it or left it
+// out of a rebuild.
 bool is_out_of_service(const TargetInfo& target) {
-  return !target.is_up && (target.is_evacuated || target.is_draining || is_unknown_node_name(target.name));
+  return !target.is_up &&
+         (target.is_evacuated || target.is_declared_lost || target.is_draining || is_unknown_node_name(target.name));
 }
 
 // Returns one target of each failure domain that is neither removed nor out of service.
-std::vector<std::string> list_expected_targets(const ClusterView& view, const TargetsByDomain& targets) {
-  std::vector<std::string> names;
+std::vector<uint32_t> list_expected_targets(const ClusterView& view, const TargetsByDomain& targets) {
+  std::vector<uint32_t> expected_ids;
   for (const auto& [domain, target_ids] : targets) {
     const auto expected = std::ranges::find_if(target_ids, [&](uint32_t target_id) {
       const TargetInfo* target = view.find_target(target_id);
       return target != nullptr && !is_out_of_service(*target);
     });
-    if (expected != target_ids.end()) names.push_back(view.find_target(*expected)->name);
+    if (expected != target_ids.end()) expected_ids.push_back(*expected);
   }
-  return names;
+  return expected_ids;
 }
 
 bool has_timed_out(SegmentServices& services, const TargetsByDomain& silent_targets, Duration elapsed) {
@@ -54,7 +54,7 @@ bool has_timed_out(SegmentServices& services, const TargetsByDomain& silent_targ
 }  // namespace
 
 Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInterval interval,
-                                          std::string& stall_reason) {
+                                          std::vector<uint32_t>& awaited_target_ids) {
   while (services.view.get_targets().empty()) co_await services.view.get_change_condition().wait();
   pb::GetRootSequenceRequest request;
   *request.mutable_interval() = std::move(interval);
@@ -103,14 +103,11 @@ Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInte
     if (queued_request_count > 0 ||
         !has_timed_out(services, silent_targets, services.runtime.get_time() - last_request_time))
       continue;
-    const std::vector<std::string> names = list_expected_targets(services.view, silent_targets);
-    if (has_running_witness || names.size() < kReplicaCount) break;
+    awaited_target_ids = list_expected_targets(services.view, silent_targets);
+    if (has_running_witness || awaited_target_ids.size() < kReplicaCount) break;
     ZS_PROBE("recovery.restore_check_blocked");
-    stall_reason = fmt::format(
-        "targets in {} failure domains have not answered since the cluster restarted ({}), and may hold writes that a "
-        "restored etcd lacks; start them, or drain those that will not return",
-        names.size(), fmt::join(names, ", "));
   }
+  awaited_target_ids.clear();
   co_return highest_sequence;
 }
 

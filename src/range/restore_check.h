@@ -6,10 +6,10 @@ namespace zonestore {
 
 // Returns the highest root sequence that the zones of `interval` name. A root below it comes from an etcd snapshot, or
 // has been replaced. Waits until the targets that have not answered are too few to hide a segment, and meanwhile sets
-// `stall_reason`. The wait is bounded only if a target has run since the range last served: its heartbeats then show
-// the controller a restore.
+// `awaited_target_ids`. The wait is bounded only if a target has run since the range last served: its heartbeats then
+// show the controller a restore.
 Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInterval interval,
-                                          std::string& stall_reason);
+                                          std::vector<uint32_t>& awaited_target_ids);
 
 // Resumes once three failure domains are up. A new root serves only then, because it may
 // belong to an empty etcd that has replaced a lost one.

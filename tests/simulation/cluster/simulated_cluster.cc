@@ -84,7 +84,9 @@ void SimulatedCluster::add_target(const ClusterConfig& config, size_t index) {
     node_config.failure_domain = fmt::format("rack{}", node.failure_domain);
     std::vector<std::unique_ptr<ZonedDrive>> drives;
     drives.reserve(node.drives.size());
-    for (SimulatedMedia& media : node.drives) drives.push_back(media.open_drive(node.process));
+    for (SimulatedMedia& media : node.drives) {
+      if (drives.size() < node.attached_drive_count) drives.push_back(media.open_drive(node.process));
+    }
     auto program = std::make_shared<Program<TargetNode>>();
     node.target = &program->threads.emplace_back(*this, node.process, 0, node_config, std::move(drives)).node;
     node.request_scope = &program->request_scope;

@@ -40,6 +40,7 @@ struct Node {
   Process process;
   Role role;
   size_t failure_domain = 0;
+  size_t attached_drive_count = SIZE_MAX;  // The next process opens at most this many of `drives`.
 
   // Parts of the running program.
   std::vector<GatewayNode*> gateway_threads;

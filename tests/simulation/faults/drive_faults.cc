@@ -29,6 +29,12 @@ Node& FaultInjector::draw_damaged_target() {
   return *damaged_targets_.emplace_back(&cluster_.draw_node(Role::kTarget));
 }
 
+Node& FaultInjector::draw_silently_damaged_target() {
+  if (silently_damaged_target_ == nullptr || config_.has_two_silent_losses)
+    silently_damaged_target_ = &draw_damaged_target();
+  return *silently_damaged_target_;
+}
+
 void FaultInjector::slow_drive() {
   DriveFaults& faults = draw_drive(cluster_.draw_node(Role::kTarget)).get_faults();
   faults.is_paused = random_.draw_boolean();
@@ -72,6 +78,7 @@ void FaultInjector::fail_drive() {
 
 void FaultInjector::replace_content(Node& target, SimulatedMedia& drive,
                                     std::optional<SimulatedMedia::Snapshot> image) {
+  if (&target == lost_target_) image.reset();
   simulator_.write_trace(TraceLevel::kEvents, "{} a drive of {}", image ? "roll back" : "wipe",
                          target.process.get_name());
   target.process.crash_process();
@@ -99,24 +106,9 @@ void FaultInjector::lose_target() {
   if (compute_placeable_space(remaining_zone_counts) < kMinRemainingSegmentCount) return;
   lost_target_ = &target;
   for (SimulatedMedia& drive : target.drives) replace_content(target, drive, std::nullopt);
-  pending_undos_.emplace(next_undo_id_++, [this] { replace_lost_target_if_stalled(0s); });
-}
-
-// If a log segment's only undamaged replica has a torn tail, recovery waits for the silent target, because it cannot
-// know that its data is gone. An operator ends that by replacing the target, within the 10 s that the run allows.
-void FaultInjector::replace_lost_target_if_stalled(Duration stall_duration) {
-  constexpr Duration kOperatorDelay = 7s;
-  constexpr Duration kPollInterval = 1s;
-  const auto is_recovering = [](const pb::RangeRoot& root) { return root.recovered_epoch() != root.epoch(); };
-  const auto is_other_target = [&](const Node* target) { return target != lost_target_; };
-  const bool is_stalled = std::ranges::any_of(damaged_targets_, is_other_target) &&
-                          std::ranges::any_of(cluster_.read_roots(), is_recovering);
-  if (is_stalled && stall_duration >= kOperatorDelay) {
-    start_node(*std::exchange(lost_target_, nullptr));
-    return;
-  }
-  simulator_.schedule_event(
-      kPollInterval, [=, this] { replace_lost_target_if_stalled(is_stalled ? stall_duration + kPollInterval : 0s); });
+  pending_undos_.emplace(next_undo_id_++, [this] {
+    cluster_.get_client_process().deliver_input([this] { operator_scope_.spawn(run_operator()); });
+  });
 }
 
 // The image is from before a restart of the target, so the drive's generation exposes it.
@@ -135,10 +127,10 @@ void FaultInjector::roll_back_drive() {
 
 // The image may be newer than anything that the target has reported about the drive.
 void FaultInjector::roll_back_drive_undetectably() {
-  if (!damaged_targets_.empty()) return;
-  Node& target = draw_damaged_target();
+  Node& target = draw_silently_damaged_target();
   SimulatedMedia& drive = draw_drive(target);
-  schedule_step(random_.draw_duration(1ms, 2s), [this, &target, &drive, image = drive.take_snapshot()]() mutable {
+  if (foreign_drives_.contains(&drive)) return;
+  schedule_step(random_.draw_duration(1ms, 8s), [this, &target, &drive, image = drive.take_snapshot()]() mutable {
     replace_content(target, drive, std::move(image));
     schedule_restart(target);
   });
@@ -161,7 +153,8 @@ void FaultInjector::insert_foreign_drive() {
 }
 
 void FaultInjector::corrupt_zones() {
-  SimulatedMedia& drive = draw_drive(draw_damaged_target());
+  // Damage to a zone's last records looks like a torn write.
+  SimulatedMedia& drive = draw_drive(draw_silently_damaged_target());
   for (uint64_t count = random_.draw_log_uniform(1, 8); count > 0; --count) {
     const auto zone_id = draw_written_zone(drive);
     if (!zone_id) continue;

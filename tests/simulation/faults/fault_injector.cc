@@ -11,6 +11,7 @@ std::span<const FaultType> FaultInjector::get_fault_types() {
       {"power_loss", &FaultInjector::cut_power},
       {"graceful_restart", &FaultInjector::restart_node_gracefully},
       {"drain", &FaultInjector::drain_node},
+      {"slow_start", &FaultInjector::restart_target_slowly},
       {"clock_jump", &FaultInjector::jump_clock},
       {"wall_clock_jump", &FaultInjector::jump_wall_clock},
       {"clock_stop", &FaultInjector::stop_clock},
@@ -25,6 +26,8 @@ std::span<const FaultType> FaultInjector::get_fault_types() {
       {"wipe", &FaultInjector::wipe_drives},
       {"target_loss", &FaultInjector::lose_target},
       {"rollback", &FaultInjector::roll_back_drive},
+      {"undetected_rollback", &FaultInjector::roll_back_drive_undetectably},
+      {"mistaken_declaration", &FaultInjector::declare_loss_by_mistake},
       {"foreign_drive", &FaultInjector::insert_foreign_drive},
       {"bit_rot", &FaultInjector::corrupt_zones},
       {"offline_zone", &FaultInjector::disable_zone},
@@ -39,12 +42,6 @@ bool FaultConfig::has_type(std::string_view name) const {
 FaultConfig draw_fault_config(Random& random) {
   FaultConfig config{.mean_interval = random.draw_duration(300ms, 3s), .max_duration = random.draw_duration(2s, 16s)};
   const std::span<const FaultType> all_types = FaultInjector::get_fault_types();
-  if (random.draw_boolean(0.04)) {
-    // An undetected rollback and two unreachable replicas are three failures, so only gateways fail beside it.
-    config.types = {all_types[0], all_types[1], {"undetected_rollback", &FaultInjector::roll_back_drive_undetectably}};
-    config.victim_roles = {Role::kGateway};
-    return config;
-  }
   const double enabled_fraction = random.draw_value({0.15, 0.3, 0.6, 1.0});
   for (const FaultType& type : all_types) {
     if (random.draw_boolean(enabled_fraction)) config.types.insert(config.types.end(), random.draw_integer(1, 3), type);
@@ -54,6 +51,7 @@ FaultConfig draw_fault_config(Random& random) {
     config.types.push_back(all_types[random.draw_integer(0, 1)]);
   }
   config.probe_fault_probability = random.draw_value({0.0, 0.01, 0.03, 0.1});
+  config.has_two_silent_losses = !config.has_type("target_loss") && random.draw_boolean(0.3);
   return config;
 }
 
@@ -68,6 +66,9 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, DurabilityChecker& durab
 
 void FaultInjector::start_faults() {
   damaged_targets_.clear();
+  silently_damaged_target_ = nullptr;
+  outage_images_.clear();
+  schedule_outage_snapshot();
   probe_counts_.clear();
   simulator_.on_probe = std::bind_front(&FaultInjector::inject_at_probe, this);
   if (!config_.types.empty()) schedule_next_fault();

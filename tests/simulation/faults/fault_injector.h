@@ -25,6 +25,9 @@ struct FaultConfig {
   Duration max_duration = 8s;
   // The n-th execution of a probe crashes or pauses its process with this probability divided by n.
   double probe_fault_probability = 0;
+  // Two targets may lose records without noticing. The restart grace period must then exceed every outage, because a
+  // target that outlasts it is a third failure.
+  bool has_two_silent_losses = false;
 
   bool has_type(std::string_view name) const;
 };
@@ -36,6 +39,8 @@ FaultConfig draw_fault_config(Random& random);
 // two targets.
 class FaultInjector {
  public:
+  static constexpr Duration kMaxBootDelay = 4min;
+
   static std::span<const FaultType> get_fault_types();
 
   // `start_burst` makes the clients send requests. It is called in the client process.
@@ -49,6 +54,9 @@ class FaultInjector {
   void start_faults();
   // Ends every transient fault. Lost data stays lost.
   void stop_faults();
+  // Call it after stop_faults(). Cuts the power of every node, and may roll drives back to a time since start_faults().
+  // The nodes boot in any order, up to kMaxBootDelay apart. Returns the time until all of that has ended.
+  Duration inject_outage();
 
   // Node faults.
   void crash_node();
@@ -56,6 +64,7 @@ class FaultInjector {
   void cut_power();
   void restart_node_gracefully();
   void drain_node();
+  void restart_target_slowly();
   void jump_clock();
   void jump_wall_clock();
   void stop_clock();
@@ -75,6 +84,7 @@ class FaultInjector {
   void fail_drive();
   void wipe_drives();
   void lose_target();
+  void declare_loss_by_mistake();
   void roll_back_drive();
   void roll_back_drive_undetectably();
   void insert_foreign_drive();
@@ -100,7 +110,10 @@ class FaultInjector {
   std::optional<ZoneId> draw_written_zone(const SimulatedMedia& drive);
   // Returns a target whose data may be destroyed.
   Node& draw_damaged_target();
-  void replace_lost_target_if_stalled(Duration stall_duration);
+  // The same for a loss that the target may not notice.
+  Node& draw_silently_damaged_target();
+  void schedule_outage_snapshot();
+  Task<> run_operator();
   void replace_content(Node& target, SimulatedMedia& drive, std::optional<SimulatedMedia::Snapshot> image);
 
   SimulatedCluster& cluster_;
@@ -114,9 +127,12 @@ class FaultInjector {
   std::map<uint64_t, Simulator::Action> pending_undos_;
   std::map<std::string_view, uint64_t> probe_counts_;
   std::vector<Node*> damaged_targets_;
+  Node* silently_damaged_target_ = nullptr;
+  std::map<SimulatedMedia*, SimulatedMedia::Snapshot> outage_images_;
   std::set<const SimulatedMedia*> foreign_drives_;
   Node* lost_target_ = nullptr;
   int disabled_zone_count_ = 0;
+  TaskScope operator_scope_;
 };
 
 }  // namespace zonestore::simulation

@@ -13,6 +13,8 @@ constexpr Duration kFailoverTimeout = 10s;
 // For repair, scrubbing and GC, whose intervals are a few seconds here.
 constexpr Duration kMaintenanceTimeout = 180s;
 constexpr uint64_t kMaxFillBytes = uint64_t{24} << 20;
+// That a round of faults ends with a power loss on every node.
+constexpr double kOutageProbability = 0.2;
 
 using Problem = TestHarness::Problem;
 
@@ -36,6 +38,8 @@ RunConfig draw_run_config(uint64_t seed, RunFocus focus) {
                    .restores_coordinator = random.draw_boolean(0.04)};
   if (focus.fills_cluster) config.fill_fraction = random.draw_value({0.85, 1.0});
   config.cluster = draw_cluster_config(random, /*has_minimal_capacity=*/config.fill_fraction > 0);
+  if (config.faults.has_two_silent_losses)
+    config.cluster.controller.restart_grace_period = 2 * FaultInjector::kMaxBootDelay;
   config.workload = draw_workload_config(random, config.fault_duration);
   // With about one key per block, the directories would be larger than the index.
   IndexOptions& index = config.cluster.gateway.range.index;
@@ -126,9 +130,11 @@ class RandomRun {
     injector_.start_faults();
     Condition faults_stopped;
     simulator_.schedule_event(config_.fault_duration, [&] {
-      begin_phase("recovery");
       injector_.stop_faults();
-      cluster_.get_client_process().deliver_input([&] { faults_stopped.notify_all(); });
+      simulator_.schedule_event(random_.draw_boolean(kOutageProbability) ? injector_.inject_outage() : 0s, [&] {
+        begin_phase("recovery");
+        cluster_.get_client_process().deliver_input([&] { faults_stopped.notify_all(); });
+      });
     });
     harness_.run_task(run_clients_and_recover(faults_stopped));
   }

@@ -134,7 +134,7 @@ class TakeoverRun : TestHarness {
     simulator.run_for(10s);
   }
 
-  // One replica loses an acknowledged record undetectably. The others answer within restarted_witness_timeout.
+  // One replica loses an acknowledged record undetectably. The others answer up to minutes later.
   void roll_back_only_witness(Node& owner) {
     Node& witness = *log_targets_[0];
     SimulatedMedia& drive = witness.drives.front();
@@ -145,7 +145,10 @@ class TakeoverRun : TestHarness {
     durability.replace_drive(drive, [&] { drive.restore_snapshot(std::move(image)); });
     witness.process.start_process();
     wait_for_next_owner(owner, {log_targets_[1], log_targets_[2]});
-    simulator.run_for(RangeConfig().restarted_witness_timeout / 2);
+    if (random_.draw_boolean()) {
+      for (Node* target : {log_targets_[1], log_targets_[2]}) target->process.pause_process();
+    }
+    simulator.run_for(random_.draw_duration(2500ms, 2min));
   }
 
   Task<Response> send_append(Node* gateway, uint64_t chunk_index, Duration timeout = kStepTimeout) {

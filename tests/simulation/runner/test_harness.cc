@@ -14,7 +14,10 @@ TestHarness::Problem find_status_problem(const Result<pb::ClusterStatus>& status
     return node.state() == "up" &&
            std::ranges::any_of(node.drives(), [](const auto& drive) { return drive.state() == "stale"; });
   });
-  if (is_redundant && !has_stale_drive && status->health() != "unavailable") return std::nullopt;
+  const bool has_discarded_writes =
+      std::ranges::any_of(status->problems(), [](const auto& problem) { return problem.code() == "writes_discarded"; });
+  if (is_redundant && !has_stale_drive && !has_discarded_writes && status->health() != "unavailable")
+    return std::nullopt;
   std::string text = fmt::format("health={}", status->health());
   for (const auto& problem : status->problems()) text += "; " + problem.description();
   return text;

@@ -261,15 +261,22 @@ TEST_F(SilentTargetsTest, RestoredSnapshotServesNoOldObject) {
   expect_complete_trip();
 }
 
-TEST_F(SilentTargetsTest, CurrentCoordinatorServesOnceOneOfThemIsDrained) {
+TEST_F(SilentTargetsTest, CurrentCoordinatorIsAcceptedOnceOneOfThemIsDrained) {
   for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.pause_process();
   simulator.run_for(10ms);
   restart_other_nodes(cluster.get_coordinator_store().get_snapshot());
   EXPECT_FALSE(run_task(client.get_object(trip)).is_definite());
-  EXPECT_THAT(run_task(cluster.get_admin_client().get_status()).value().problems(),
-              testing::Contains(
-                  testing::Property(&pb::ClusterStatus::Problem::description, testing::HasSubstr("drain those"))));
+  const auto fetch_status_text = [&] {
+    return run_task(cluster.get_admin_client().get_status()).value().SerializeAsString();
+  };
+  EXPECT_THAT(fetch_status_text(), testing::HasSubstr("writes that a restored etcd lacks"));
+  EXPECT_THAT(fetch_status_text(), testing::HasSubstr("declare-lost " + silent_targets[0]->process.get_name()));
   cluster.request_drain(*silent_targets[0], true);
+  simulator.run_for(10s);
+  EXPECT_THAT(fetch_status_text(), testing::Not(testing::HasSubstr("restored etcd")));
+  // They may also hold replicas of the log.
+  for (Node* target : silent_targets)
+    ASSERT_TRUE(run_task(cluster.get_admin_client().declare_lost(target->process.get_name())));
   expect_complete_trip();
 }
 

@@ -162,19 +162,5 @@ TEST(RecoveryPlanTest, RefusesAGapBelowACommittedLsn) {
   EXPECT_TRUE(has_error(plan_recovery({}, segments), ErrorCode::kCorruption));
 }
 
-TEST(WitnessStrengthTest, DependsOnRestartsAndDamage) {
-  SealedSegment segment;
-  pb::ReadSummaryResponse& first = segment.summaries[0].emplace();
-  EXPECT_EQ(get_witness_strength(segment), WitnessStrength::kRunning);
-  first.set_restarted(true);
-  EXPECT_EQ(get_witness_strength(segment), WitnessStrength::kRestarted);
-  first.set_torn_tail(true);
-  EXPECT_EQ(get_witness_strength(segment), WitnessStrength::kInsufficient);
-  segment.summaries[1] = first;
-  EXPECT_EQ(get_witness_strength(segment), WitnessStrength::kRestarted);
-  first.set_damaged(true);
-  EXPECT_EQ(get_witness_strength(segment), WitnessStrength::kInsufficient);
-}
-
 }  // namespace
 }  // namespace zonestore

@@ -1,0 +1,81 @@
+#include "controller/recovery_problems.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "controller/target_map.h"
+
+namespace zonestore {
+namespace {
+
+// A replica without a drive id stands for its whole target.
+bool is_absent(const ClusterState& state, const pb::Replica& replica) {
+  if (!state.nodes.contains(replica.target_id())) return false;
+  return replica.drive_id() == 0 ? !is_target_reporting(state, replica.target_id())
+                                 : !is_drive_serving(state, replica.target_id(), replica.drive_id());
+}
+
+}  // namespace
+
+bool awaits_absent_replicas(const ClusterState& state, const RangeEntry& range) {
+  const auto& replicas = range.report.awaited_replicas();
+  return range.has_report() && !replicas.empty() &&
+         std::ranges::all_of(replicas, [&](const pb::Replica& replica) { return is_absent(state, replica); });
+}
+
+std::vector<pb::ClusterStatus::Problem> describe_awaited_targets(const ClusterState& state) {
+  // By target name and drive id, which is 0 if the whole target is absent.
+  std::map<std::pair<std::string, uint64_t>, std::set<uint64_t>> range_ids;
+  for (const auto& [range_id, range] : state.ranges) {
+    // Every recovery waits briefly for its first answers.
+    if (!range.has_report() || range.report.stalled_ms() * 1ms < state.config.partitioned_stall_timeout) continue;
+    for (const pb::Replica& replica : range.report.awaited_replicas()) {
+      if (!is_absent(state, replica)) continue;
+      const uint64_t drive_id = is_target_reporting(state, replica.target_id()) ? replica.drive_id() : 0;
+      range_ids[{state.nodes.at(replica.target_id()).record.name(), drive_id}].insert(range_id);
+    }
+  }
+  std::vector<const decltype(range_ids)::value_type*> entries;
+  entries.reserve(range_ids.size());
+  for (const auto& entry : range_ids) entries.push_back(&entry);
+  std::ranges::sort(entries, std::greater(), [](const auto* entry) { return entry->second.size(); });
+
+  std::vector<pb::ClusterStatus::Problem> problems;
+  for (const auto* entry : entries) {
+    const auto& [name, drive_id] = entry->first;
+    pb::ClusterStatus::Problem& problem = problems.emplace_back();
+    problem.set_code("target_awaited");
+    problem.set_description(
+        fmt::format("{} ranges wait for {}target {}, which may hold acknowledged writes that the other replicas lack",
+                    entry->second.size(), drive_id == 0 ? "" : fmt::format("drive_id={:016x} of ", drive_id), name));
+    problem.set_remedy(fmt::format(
+        "Start it with its original drives. If its data will not return, run `zonestore declare-lost {}{}`.", name,
+        drive_id == 0 ? "" : fmt::format(" --drive {:016x}", drive_id)));
+  }
+  return problems;
+}
+
+std::vector<pb::ClusterStatus::Problem> describe_discarded_writes(const ClusterState& state) {
+  std::vector<pb::ClusterStatus::Problem> problems;
+  for (const auto& [range_id, range] : state.ranges) {
+    for (const pb::ExcusedReplica& excused : range.report.discarded_writes()) {
+      const NodeEntry* node = find_value(state.nodes, excused.replica().target_id());
+      if (node == nullptr) continue;
+      pb::ClusterStatus::Problem& problem = problems.emplace_back();
+      problem.set_code("writes_discarded");
+      problem.set_description(fmt::format(
+          "range_id={:016x} was recovered without at least {} committed records, which replica_id={:016x} on "
+          "drive_id={:016x} of target {} holds",
+          range_id, excused.committed_lsn() - excused.last_lsn(), excused.replica().replica_id(),
+          excused.replica().drive_id(), node->record.name()));
+      problem.set_remedy(
+          fmt::format("Have clients repeat their last writes, or copy the drive. Its zone is kept until you run "
+                      "`zonestore drain {}`; undrain it once this problem is gone.",
+                      node->record.name()));
+    }
+  }
+  return problems;
+}
+
+}  // namespace zonestore

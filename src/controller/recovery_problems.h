@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "controller/cluster_state.h"
+
+// What recovering ranges wait for, and what an operator can do about it.
+namespace zonestore {
+
+// Returns whether the range's recovery waits only for targets and drives that no other owner could reach either.
+bool awaits_absent_replicas(const ClusterState& state, const RangeEntry& range);
+
+// Returns one problem for each absent target or drive that a recovery waits for, the most awaited first.
+std::vector<pb::ClusterStatus::Problem> describe_awaited_targets(const ClusterState& state);
+
+// Returns one problem for each replica that has returned with committed records beyond the recovered end of a log.
+std::vector<pb::ClusterStatus::Problem> describe_discarded_writes(const ClusterState& state);
+
+}  // namespace zonestore

@@ -1,0 +1,30 @@
+#include "range/witness_rule.h"
+
+#include <algorithm>
+
+namespace zonestore {
+
+WitnessStrength get_witness_strength(const SealedSegment& segment) {
+  int reply_count = 0;
+  int undamaged_count = 0;
+  int failed_count = 0;
+  int gone_count = 0;
+  for (int index = 0; index < kReplicaCount; ++index) {
+    if (const auto& summary = segment.summaries[index]) {
+      ++reply_count;
+      if (!summary->damaged()) ++undamaged_count;
+    } else if (segment.absences[index] == Absence::kFailed) {
+      ++failed_count;
+    } else if (segment.absences[index] == Absence::kGone) {
+      ++gone_count;
+    }
+  }
+  if (reply_count == kReplicaCount) return WitnessStrength::kComplete;
+  if (undamaged_count > 0 && reply_count + gone_count == kReplicaCount) return WitnessStrength::kComplete;
+  if (std::ranges::any_of(segment.summaries, is_running_witness)) return WitnessStrength::kSufficient;
+  if (segment.listing.has_last_lsn()) return WitnessStrength::kSufficient;
+  if (undamaged_count == kReplicaCount - 1 && failed_count == 1) return WitnessStrength::kSufficient;
+  return WitnessStrength::kInsufficient;
+}
+
+}  // namespace zonestore

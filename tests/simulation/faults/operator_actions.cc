@@ -1,0 +1,45 @@
+#include "simulation/faults/fault_injector.h"
+
+namespace zonestore::simulation {
+
+// The target returns with its data, but counts as one of the two failures.
+void FaultInjector::declare_loss_by_mistake() {
+  Node& target = draw_damaged_target();
+  if (random_.draw_boolean()) {
+    pause_temporarily(target);
+  } else {
+    target.process.crash_process();
+    schedule_restart(target);
+  }
+  schedule_step(random_.draw_duration(500ms, 4s), [this, name = target.process.get_name()] {
+    cluster_.get_client_process().deliver_input([&] {
+      operator_scope_.spawn(
+          [this, name]() -> Task<> { std::ignore = co_await cluster_.get_admin_client().declare_lost(name); });
+    });
+  });
+}
+
+// Acts only on what the status says: once it has named the lost target in several consecutive polls, the operator runs
+// its command or replaces the target, within the 10 s that the run allows.
+Task<> FaultInjector::run_operator() {
+  constexpr int kRequiredPollCount = 4;
+  const std::string name = lost_target_->process.get_name();
+  const auto names_target = [&](const pb::ClusterStatus::Problem& problem) {
+    return problem.remedy().contains(fmt::format("`zonestore declare-lost {}`", name));
+  };
+  for (int poll_count = 0; lost_target_ != nullptr;) {
+    co_await cluster_.get_client_process().sleep_for(500ms);
+    const Result<pb::ClusterStatus> status = co_await cluster_.get_admin_client().get_status();
+    poll_count = status && std::ranges::any_of(status->problems(), names_target) ? poll_count + 1 : 0;
+    if (poll_count < kRequiredPollCount) continue;
+    poll_count = 0;
+    simulator_.write_trace(TraceLevel::kEvents, "the operator gives up {}", name);
+    if (random_.draw_boolean(0.7)) {
+      std::ignore = co_await cluster_.get_admin_client().declare_lost(name);
+    } else {
+      simulator_.schedule_event(0s, [this, target = std::exchange(lost_target_, nullptr)] { start_node(*target); });
+    }
+  }
+}
+
+}  // namespace zonestore::simulation

@@ -1,0 +1,190 @@
+#include "base/probe.h"
+#include "simulation/tests/scenario_fixture.h"
+#include "target/target_node.h"
+
+namespace zonestore::simulation {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr Duration kGracePeriod = 20s;
+
+// Every node loses power, and some targets of the trip's open log segment do not return as they were.
+class AwaitedTargetTest : public ScenarioTest {
+ protected:
+  AwaitedTargetTest()
+      : ScenarioTest({.drive_count = 2,
+                      .geometry{.zone_count = 32, .zone_capacity_bytes = 4 << 20},
+                      .controller{.restart_grace_period = kGracePeriod}}) {
+    append_chunks(1);
+    targets = locate_trip();
+    for (SimulatedMedia& drive : targets[0]->drives) images.push_back(drive.take_snapshot());
+    append_chunks(10);
+    for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
+  }
+
+  void roll_back_first_target() {
+    for (size_t index = 0; index < images.size(); ++index) {
+      SimulatedMedia& drive = targets[0]->drives[index];
+      durability.replace_drive(drive, [&] { drive.restore_snapshot(images[index]); });
+    }
+  }
+
+  void start_nodes_except(std::initializer_list<Node*> absent_nodes) {
+    for (Node& node : cluster.get_nodes()) {
+      if (std::ranges::count(absent_nodes, &node) == 0) node.process.start_process();
+    }
+  }
+
+  pb::ClusterStatus fetch_status() { return run_task(cluster.get_admin_client().get_status()).value(); }
+
+  std::vector<std::string> list_remedies(std::string_view code) {
+    std::vector<std::string> remedies;
+    const pb::ClusterStatus status = fetch_status();
+    for (const pb::ClusterStatus::Problem& problem : status.problems()) {
+      if (problem.code() == code) remedies.push_back(problem.remedy());
+    }
+    return remedies;
+  }
+
+  void expect_wait_for(std::initializer_list<Node*> awaited_targets) {
+    EXPECT_FALSE(run_task(client.get_object(trip, {}, {.timeout = 1s})).is_definite());
+    EXPECT_EQ(fetch_status().health(), "unavailable");
+    const std::vector<std::string> remedies = list_remedies("target_awaited");
+    for (Node* target : cluster.get_nodes(Role::kTarget)) {
+      const auto has_command = Contains(HasSubstr("zonestore declare-lost " + target->process.get_name()));
+      EXPECT_EQ(testing::Matches(has_command)(remedies), std::ranges::count(awaited_targets, target) > 0)
+          << target->process.get_name();
+    }
+  }
+
+  Result<void> declare_lost(const Node& node, std::optional<uint64_t> drive_id = {}) {
+    return run_task(cluster.get_admin_client().declare_lost(node.process.get_name(), drive_id));
+  }
+
+  std::vector<Node*> targets;
+  std::vector<SimulatedMedia::Snapshot> images;
+};
+
+TEST_F(AwaitedTargetTest, OneRestartedReplicaNeverSufficesBecauseTimeHasPassed) {
+  roll_back_first_target();
+  start_nodes_except({targets[1], targets[2]});
+  simulator.run_for(15 * kGracePeriod);
+  expect_wait_for({targets[1], targets[2]});
+  targets[1]->process.start_process();
+  expect_complete_trip();
+}
+
+TEST_F(AwaitedTargetTest, LateTargetIsAwaitedAfterARollbackAndAWipe) {
+  roll_back_first_target();
+  destroy_target(*targets[1]);
+  start_nodes_except({targets[2]});
+  simulator.run_for(15 * kGracePeriod);
+  expect_wait_for({targets[2]});
+  targets[2]->process.start_process();
+  expect_complete_trip();
+}
+
+TEST_F(AwaitedTargetTest, OneAbsentTargetIsAwaitedForTheGracePeriod) {
+  roll_back_first_target();
+  start_nodes_except({targets[2]});
+  simulator.run_for(kGracePeriod - 2s);
+  expect_wait_for({targets[2]});
+  expect_complete_trip();
+
+  const uint64_t previous_count = get_probe_counts().at("recovery.excused_replica_verified");
+  targets[2]->process.start_process();
+  simulator.run_for(5s);
+  EXPECT_GT(get_probe_counts().at("recovery.excused_replica_verified"), previous_count);
+  EXPECT_THAT(cluster.read_roots().at(0).excused_replicas(), IsEmpty());
+}
+
+TEST_F(AwaitedTargetTest, DeclaringTargetsLostEndsTheWait) {
+  destroy_target(*targets[1]);
+  destroy_target(*targets[2]);
+  start_nodes_except({targets[1], targets[2]});
+  simulator.run_for(3 * kGracePeriod);
+  ASSERT_TRUE(declare_lost(*targets[1]));
+  // The declaration outlasts its controller.
+  cluster.get_nodes(Role::kController)[0]->process.crash_process();
+  cluster.get_nodes(Role::kController)[0]->process.start_process();
+  simulator.run_for(3 * kGracePeriod);
+  expect_wait_for({targets[2]});
+  ASSERT_TRUE(declare_lost(*targets[2]));
+  expect_complete_trip();
+  run_task(wait_for_redundancy(60s));
+}
+
+TEST_F(AwaitedTargetTest, ReplacedDrivesAreNotAwaited) {
+  destroy_target(*targets[1]);
+  destroy_target(*targets[2]);
+  start_nodes_except({});
+  expect_complete_trip();
+}
+
+TEST_F(AwaitedTargetTest, DrivesThatFailAtStartAreAwaitedUntilTheyAreReseated) {
+  roll_back_first_target();
+  for (Node* target : {targets[1], targets[2]}) {
+    for (SimulatedMedia& drive : target->drives) drive.get_faults().is_failed = true;
+  }
+  start_nodes_except({});
+  simulator.run_for(3 * kGracePeriod);
+  expect_wait_for({targets[1], targets[2]});
+  cluster.cut_power(*targets[1]);
+  for (SimulatedMedia& drive : targets[1]->drives) drive.get_faults() = {};
+  targets[1]->process.start_process();
+  expect_complete_trip();
+}
+
+TEST_F(AwaitedTargetTest, DetachedDriveIsAwaitedUntilItIsDeclaredLost) {
+  targets[1]->attached_drive_count = 1;
+  start_nodes_except({});
+  simulator.run_for(3 * kGracePeriod);
+  expect_wait_for({targets[1]});
+  const std::string remedy = list_remedies("target_awaited").at(0);
+  const uint64_t drive_id = std::stoull(remedy.substr(remedy.rfind(' ')), nullptr, 16);
+  ASSERT_TRUE(declare_lost(*targets[1], drive_id));
+  expect_complete_trip();
+}
+
+TEST_F(AwaitedTargetTest, DeclarationIsRefusedWhileServingAndEndsWithTheReturn) {
+  start_nodes_except({targets[1]});
+  simulator.run_for(3s);
+  EXPECT_TRUE(has_error(declare_lost(*targets[0]), ErrorCode::kInvalidArgument));
+  const uint64_t drive_id = targets[0]->target->make_report().drives(0).drive_id();
+  EXPECT_TRUE(has_error(declare_lost(*targets[0], drive_id), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(has_error(declare_lost(get_gateway(/*is_owner=*/true)), ErrorCode::kInvalidArgument));
+  ASSERT_TRUE(declare_lost(*targets[1]));
+  expect_complete_trip();
+
+  targets[1]->process.start_process();
+  simulator.run_for(30s);
+  EXPECT_EQ(fetch_status().health(), "ok");
+}
+
+TEST_F(AwaitedTargetTest, MistakenDeclarationIsReportedAndItsRecordsAreKept) {
+  roll_back_first_target();
+  start_nodes_except({targets[1], targets[2]});
+  simulator.run_for(5s);
+  ASSERT_TRUE(declare_lost(*targets[1]));
+  ASSERT_TRUE(declare_lost(*targets[2]));
+  simulator.run_for(30s);
+  start_nodes_except({});
+  // The durability checker reports any reset of the acknowledged chunks.
+  simulator.run_for(2min);
+  EXPECT_EQ(fetch_status().health(), "degraded");
+  EXPECT_THAT(list_remedies("writes_discarded"), testing::SizeIs(2));
+  ASSERT_EQ(simulator.get_violation(), std::nullopt);
+
+  for (Node* target : {targets[1], targets[2]}) {
+    for (SimulatedMedia& drive : target->drives) drive.set_reset_observer([](ZoneId) {});
+    cluster.request_drain(*target, true);
+  }
+  simulator.run_for(5s);
+  EXPECT_THAT(list_remedies("writes_discarded"), IsEmpty());
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
