@@ -87,6 +87,7 @@ std::string format_status_json(const pb::ClusterStatus& status) {
                     {"free_bytes", status.free_bytes()},
                     {"fill", status.fill()},
                     {"under_replicated_segments", status.under_replicated_segments()},
+                    {"unverified_segments", status.unverified_segments()},
                     {"unreadable_segments", status.unreadable_segments()},
                     {"draining_segments", status.draining_segments()},
                     {"cluster_id", format_id(status.cluster_id())},

@@ -88,6 +88,7 @@ class StatusBuilder {
       status_.set_fill(static_cast<double>(summary_.live_bytes) / static_cast<double>(summary_.capacity_bytes));
     }
     status_.set_under_replicated_segments(summary_.under_replicated_segments);
+    status_.set_unverified_segments(summary_.unverified_segments);
     status_.set_unreadable_segments(summary_.unreadable_segments);
     status_.set_draining_segments(summary_.draining_segments);
   }
@@ -128,6 +129,13 @@ class StatusBuilder {
       add_problem(Health::kDegraded, "segments_under_replicated",
                   fmt::format("{} segments have fewer than three healthy replicas", summary_.under_replicated_segments),
                   "Repair is automatic. If the count does not fall, add capacity.");
+    }
+    // After a planned change, the previous owner's verification still holds.
+    if (summary_.unverified_segments > 0 && !was_recently_replicated_) {
+      add_problem(
+          Health::kDegraded, "segments_unverified",
+          fmt::format("{} segments have a replica that its target has not yet confirmed", summary_.unverified_segments),
+          "Wait until the restarted targets have inspected their zones. Stop no other target before that.");
     }
   }
 
@@ -193,6 +201,7 @@ class StatusBuilder {
     status.set_failure_domain(node.record.failure_domain());
     status.set_endpoint(node.record.endpoint());
     status.set_node_id(node_id);
+    status.set_boot_id(node.record.boot_id());
     status.set_range_count(range_counts_[node_id]);
     for (const pb::DriveReport& drive : node.drives) add_drive(node, drive, *status.add_drives());
 

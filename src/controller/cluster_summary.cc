@@ -45,6 +45,9 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
     summary.has_exact_live_bytes &= range.report.is_index_loaded() && range.meter.get_measured_time() >= 500ms;
     summary.index_bytes += range.report.index_bytes();
     summary.under_replicated_segments += range.report.under_replicated_segments();
+    summary.unverified_segments += range.report.unverified_segments();
+    summary.single_copy_segments += range.report.single_copy_segments();
+    summary.no_intact_copy_segments += range.report.no_intact_copy_segments();
     summary.unreadable_segments += range.report.unreadable_segments();
     summary.draining_segments += range.report.draining_segments();
     const bool is_current =

@@ -14,7 +14,10 @@ inline constexpr size_t kRequiredFailureDomainCount = kReplicaCount;
 // Totals over the latest reports.
 struct ClusterSummary {
   bool is_fully_readable() const { return is_complete && !has_down_target && unreadable_segments == 0; }
-  bool is_fully_replicated() const { return is_fully_readable() && under_replicated_segments == 0; }
+  // The current boots of the targets have confirmed three intact replicas of every segment.
+  bool is_fully_replicated() const {
+    return is_fully_readable() && under_replicated_segments == 0 && unverified_segments == 0;
+  }
   // No segment refers to a draining, failed or lost drive.
   bool is_evacuated() const { return is_fully_replicated() && draining_segments == 0; }
 
@@ -40,6 +43,9 @@ struct ClusterSummary {
   bool has_exact_live_bytes = true;  // A range that was just opened has not yet counted its segments.
   uint64_t index_bytes = 0;
   uint64_t under_replicated_segments = 0;
+  uint64_t unverified_segments = 0;  // See pb::RangeReport for these three.
+  uint64_t single_copy_segments = 0;
+  uint64_t no_intact_copy_segments = 0;
   uint64_t unreadable_segments = 0;
   uint64_t draining_segments = 0;
   bool is_complete = false;  // Every range serves, and has reported since the last topology change in `map_version`.

@@ -21,7 +21,7 @@ struct FooterTag {
   uint8_t is_last_part = 0;
   uint8_t is_damaged = 0;
   uint8_t has_torn_tail = 0;
-  uint8_t reserved = 0;
+  uint8_t has_recovered_gap = 0;
 };
 
 constexpr size_t kStoredEntrySize = sizeof(RecordFields) + sizeof(uint32_t);
@@ -92,7 +92,8 @@ std::vector<BufferChain> encode_footer(const ZoneSummary& summary, const ZoneFor
     const FooterTag tag{.record_limit = summary.get_record_limit(),
                         .is_last_part = static_cast<uint8_t>(remaining.empty()),
                         .is_damaged = static_cast<uint8_t>(summary.is_damaged),
-                        .has_torn_tail = static_cast<uint8_t>(summary.has_torn_tail)};
+                        .has_torn_tail = static_cast<uint8_t>(summary.has_torn_tail),
+                        .has_recovered_gap = static_cast<uint8_t>(summary.has_recovered_gap)};
     const RecordFields fields{.content_tag = std::bit_cast<uint64_t>(tag),
                               .record_number = part_index,
                               .payload_length = static_cast<uint32_t>(part.size()),
@@ -113,7 +114,8 @@ std::optional<FooterInfo> decode_footer_info(const RecordEnvelope& envelope, uin
       .end_offset = static_cast<uint32_t>(align_up(offset + envelope.fields.get_record_size(), block_size)),
       .record_limit = tag.record_limit,
       .is_damaged = tag.is_damaged != 0,
-      .has_torn_tail = tag.has_torn_tail != 0};
+      .has_torn_tail = tag.has_torn_tail != 0,
+      .has_recovered_gap = tag.has_recovered_gap != 0};
 }
 
 Task<Result<std::optional<FooterInfo>>> locate_footer(ZoneReadFunction read, ZoneFormat format,
@@ -140,7 +142,9 @@ Task<Result<std::optional<FooterInfo>>> locate_footer(ZoneReadFunction read, Zon
 }
 
 Task<Result<ZoneSummary>> read_footer(ZoneReadFunction read, ZoneFormat format, FooterInfo footer) {
-  ZoneSummary summary{.is_damaged = footer.is_damaged, .has_torn_tail = footer.has_torn_tail};
+  ZoneSummary summary{.is_damaged = footer.is_damaged,
+                      .has_torn_tail = footer.has_torn_tail,
+                      .has_recovered_gap = footer.has_recovered_gap};
   std::string undecoded;
   uint32_t part_index = 0;
   for (uint64_t offset = footer.start_offset; offset < footer.end_offset; offset += kMaxRecordSize, ++part_index) {

@@ -15,6 +15,7 @@ struct FooterInfo {
   uint32_t record_limit = 0;
   bool is_damaged = false;
   bool has_torn_tail = false;
+  bool has_recovered_gap = false;
 };
 
 // The limit for the sum of get_record_footprint() at which the header and the footer still fit in the zone.

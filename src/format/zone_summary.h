@@ -24,7 +24,10 @@ struct ZoneSummary {
   absl::btree_map<uint32_t, SummaryEntry> records;  // By record number.
   bool is_damaged = false;                          // A record that was durable is missing.
   bool has_torn_tail = false;  // There may be unreadable records, and nothing proves that they were durable.
+  // A scan after a restart found a gap in the record numbers, which a rollback of the drive may have caused.
+  bool has_recovered_gap = false;
 
+  bool has_gap() const { return records.size() < get_record_limit(); }
   // One more than the highest record number.
   uint32_t get_record_limit() const { return records.empty() ? 0 : records.rbegin()->first + 1; }
 };

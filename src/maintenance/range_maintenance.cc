@@ -9,7 +9,7 @@ RangeMaintenance::RangeMaintenance(Range& range, MaintenanceServices& services)
       releaser_(context_, shared_),
       collector_(context_, shared_, releaser_, services.evacuation_ended_),
       reconciler_(context_, shared_, releaser_),
-      repairer_(context_, services.repair_budget_, reconciler_, collector_, releaser_),
+      repairer_(context_, services.repair_budget_, shared_, reconciler_, collector_, releaser_),
       mover_(context_, repairer_),
       lifecycle_(context_, services.lifecycle_rules_) {
   services_.ranges_.push_back(this);

@@ -26,6 +26,8 @@ ReplacementPlan plan_replacements(std::span<const ReplicaCondition> conditions) 
 
   ReplacementPlan plan;
   plan.intact_count = static_cast<int>(std::ranges::count_if(replicas, is_intact));
+  append_matches(plan.unverified_indexes,
+                 [&](ReplicaCondition replica) { return is_intact(replica) && !replica.is_verified; });
   plan.is_readable = std::ranges::any_of(replicas, is_readable);
   plan.is_draining = std::ranges::count(replicas, ReplicaState::kDraining, &ReplicaCondition::state) > 0;
   if (!plan.is_readable) return plan;

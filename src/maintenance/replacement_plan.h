@@ -15,6 +15,7 @@ struct ReplicaCondition {
   bool is_defective = false;  // Missing, short or damaged in its target's last zone report.
   // Empty for a target that was missing at a rebuild of etcd and has not registered since. None if it was removed.
   std::optional<std::string_view> failure_domain;
+  bool is_verified = true;  // See ZoneReconciler::is_verified().
 };
 
 using ReplicaIndexes = boost::container::small_vector<int, kReplicaCount>;
@@ -23,6 +24,9 @@ struct ReplacementPlan {
   bool is_urgent() const { return intact_count <= 1; }
 
   int intact_count = 0;  // Replicas that are readable and have no known defect, one per failure domain.
+  // The intact replicas that are not verified. They count against health, but are not replaced until they are
+  // disproved.
+  ReplicaIndexes unverified_indexes;
   bool is_readable = false;
   bool is_draining = false;
   ReplicaIndexes replaced_indexes;  // Replicas that may be replaced now, the least useful first.

@@ -19,6 +19,7 @@ constexpr Duration kScanIntervalPerSegment = 100us;
 constexpr Duration kMinCopyTimeout = 10s;
 constexpr double kSlowestCopyBytesPerSecond = 4e6;
 constexpr double kMoveRateFraction = 0.25;
+constexpr Duration kMaxRetryDelay = 20s;
 constexpr Duration kZoneRetryDelay = 20ms;
 constexpr Duration kOriginEvacuationDelay = 100ms;
 
@@ -37,11 +38,16 @@ Task<> SegmentRepairer::run() {
     workers.spawn(process_queue(/*is_urgent=*/true, index));
   while (true) {
     const bool is_exact = context_.range.get_index().has_exact_usage();
+    const uint64_t reconciler_version = reconciler_.get_version();
+    // A change of the topology may have removed the cause of any failure.
+    if (statistics_.topology_version != context_.view.get_topology_version()) backoffs_.clear();
+    std::erase_if(backoffs_, [&](const auto& entry) { return context_.find_segment(entry.first) == nullptr; });
     co_await scan_segment_table();
     const TimePoint deadline = runtime.get_time() + (is_exact ? context_.config.scan_interval : Duration());
     co_await runtime.sleep_for(context_.scale_interval(kMinScanInterval, kScanIntervalPerSegment));
-    while (runtime.get_time() < deadline && statistics_.topology_version == context_.view.get_topology_version()) {
-      co_await context_.view.get_change_condition().wait_until(runtime, deadline);
+    while (runtime.get_time() < deadline && statistics_.topology_version == context_.view.get_topology_version() &&
+           reconciler_version == reconciler_.get_version()) {
+      co_await context_.view.get_change_condition().wait_for(runtime, kMinScanInterval);
     }
   }
 }
@@ -49,7 +55,8 @@ Task<> SegmentRepairer::run() {
 // A deferred replica counts as defective: it is readable through its origins, and its replacement frees them.
 ReplicaCondition SegmentRepairer::get_condition(const pb::Segment& segment, const pb::Replica& replica) const {
   ReplicaCondition condition{.state = get_copy_state(context_.view, segment, replica),
-                             .is_defective = is_deferred(replica) || reconciler_.is_defective(replica)};
+                             .is_defective = is_deferred(replica) || reconciler_.is_defective(replica),
+                             .is_verified = reconciler_.is_verified(segment, replica)};
   if (const TargetInfo* target = context_.view.find_target(replica.target_id())) {
     condition.failure_domain =
         is_unknown_node_name(target->name) ? std::string_view() : std::string_view(target->failure_domain);
@@ -81,7 +88,12 @@ Task<> SegmentRepairer::scan_segment_table() {
     const SegmentId segment_id = segment.segment_id();
     const bool is_primary = context_.range.is_primary(segment);
     // It may remain in the table as an origin, with its other replicas reset.
-    if (is_primary && collector_.is_dead(segment)) return;
+    if (is_primary && collector_.is_dead(segment)) {
+      // The range whose deferred replica names this origin may not have counted that replica yet.
+      if (!shared_.get_peer_usage(segment).value_or(PeerUsage()).origin_replica_ids.empty())
+        report.set_unverified_segments(report.unverified_segments() + 1);
+      return;
+    }
     count_live_data(segment, statistics);
     if (is_primary) report.set_segment_count(report.segment_count() + 1);
     const ReplacementPlan plan = plan_segment_repair(segment);
@@ -89,6 +101,7 @@ Task<> SegmentRepairer::scan_segment_table() {
     if (plan.is_draining && (is_primary || context_.range.is_referenced(segment_id))) {
       report.set_draining_segments(report.draining_segments() + 1);
     }
+    if (is_primary && segment.record_limit() > 0) count_verified_copies(segment, plan, report);
     // Recovery needs a replica even of an empty segment in the root, to prove that it is empty.
     if (is_primary && plan.intact_count < kReplicaCount &&
         (segment.record_limit() > 0 || context_.range.is_in_root(segment_id))) {
@@ -125,6 +138,15 @@ Task<> SegmentRepairer::scan_segment_table() {
   urgent_queue_ = std::move(urgent_queue);
   paced_queue_ = std::move(paced_queue);
   if (!urgent_queue_.empty() || !paced_queue_.empty()) queues_filled_.notify_all();
+}
+
+void SegmentRepairer::count_verified_copies(const pb::Segment& segment, const ReplacementPlan& plan,
+                                            pb::RangeReport& report) {
+  for (const int index : plan.unverified_indexes) reconciler_.request_report(segment.replicas(index).target_id());
+  if (!plan.unverified_indexes.empty()) report.set_unverified_segments(report.unverified_segments() + 1);
+  const auto verified_count = plan.intact_count - std::ssize(plan.unverified_indexes);
+  if (verified_count < 2) report.set_single_copy_segments(report.single_copy_segments() + 1);
+  if (verified_count == 0) report.set_no_intact_copy_segments(report.no_intact_copy_segments() + 1);
 }
 
 void SegmentRepairer::count_live_data(const pb::Segment& segment, SegmentStatistics& statistics) const {
@@ -168,6 +190,10 @@ Task<> SegmentRepairer::process_queue(bool is_urgent, size_t slot_index) {
     const SegmentId segment_id = std::get<SegmentId>(entry.value());
     const pb::Segment* segment = context_.find_segment(segment_id);
     if (segment == nullptr || context_.is_in_use(segment_id)) continue;
+    if (const auto backoff = backoffs_.find(segment_id);
+        backoff != backoffs_.end() && runtime.get_time() < backoff->second.retry_time) {
+      continue;
+    }
     // A dead segment may have a release in flight, which the commit of a repair would undo.
     if (collector_.is_dead(*segment)) continue;
     const ReplacementPlan plan = plan_segment_repair(*segment);
@@ -185,8 +211,9 @@ Task<> SegmentRepairer::process_queue(bool is_urgent, size_t slot_index) {
     }
     if (!replacement) continue;
 
+    const TimePoint start_time = runtime.get_time();
     const TimePoint resume_time =
-        runtime.get_time() + get_transfer_time(*segment, static_cast<double>(context_.config.repair_bytes_per_second));
+        start_time + get_transfer_time(*segment, static_cast<double>(context_.config.repair_bytes_per_second));
     ++repair_count_;
     active_ids_.insert(segment_id);
     const Result<void> outcome = co_await replace_replica(*segment, *replacement);
@@ -197,15 +224,22 @@ Task<> SegmentRepairer::process_queue(bool is_urgent, size_t slot_index) {
     if (!outcome) {
       ZS_PROBE("repair.failed");
       log_debug("repair of segment_id={:016x} failed: {}", segment_id, outcome.error().message);
+      Backoff& backoff = backoffs_[segment_id];
+      backoff.delay =
+          std::min(2 * std::max({backoff.delay, runtime.get_time() - start_time, kMinScanInterval}), kMaxRetryDelay);
+      backoff.retry_time = runtime.get_time() + backoff.delay;
+      continue;
     }
-    if (!is_urgent || !outcome) co_await runtime.sleep_until(resume_time);
+    backoffs_.erase(segment_id);
+    if (!is_urgent) co_await runtime.sleep_until(resume_time);
   }
 }
 
 bool SegmentRepairer::is_movable(const pb::Segment& segment) const {
   const SegmentId segment_id = segment.segment_id();
+  const ReplacementPlan plan = plan_segment_repair(segment);
   return context_.range.is_primary(segment) && !context_.is_in_use(segment_id) && !collector_.is_dead(segment) &&
-         !collector_.is_evacuating(segment_id) && plan_segment_repair(segment).intact_count == kReplicaCount;
+         !collector_.is_evacuating(segment_id) && plan.intact_count == kReplicaCount && plan.unverified_indexes.empty();
 }
 
 Task<bool> SegmentRepairer::move_replica(SegmentId segment_id, Replacement replacement) {
@@ -247,6 +281,11 @@ std::optional<SegmentRepairer::Replacement> SegmentRepairer::choose_replacement(
       const uint32_t free_zone_count = context_.targets.get_usable_zone_count(target);
       if (is_compaction && target.target_id == previous_target_id) return free_zone_count > kRepairReserveZoneCount;
       const Watermarks watermarks = context_.space.get_watermarks(target);
+      // Ingest stops at the reserve, so it cannot take these zones first.
+      if (is_overdue && !is_compaction && (plan.is_urgent() || context_.space.is_repair_small()) &&
+          context_.space.count_spare_zones(target.target_id) > 0) {
+        return true;
+      }
       return is_overdue ? free_zone_count > watermarks.reserve
                         : !is_compaction && free_zone_count > watermarks.throttle;
     };

@@ -41,9 +41,14 @@ class SegmentRepairer {
     uint32_t target_id = 0;
   };
 
-  SegmentRepairer(const MaintenanceContext& context, RepairBudget& budget, ZoneReconciler& reconciler,
-                  GarbageCollector& collector, SegmentReleaser& releaser)
-      : context_(context), budget_(budget), reconciler_(reconciler), collector_(collector), releaser_(releaser) {}
+  SegmentRepairer(const MaintenanceContext& context, RepairBudget& budget, const SharedSegments& shared,
+                  ZoneReconciler& reconciler, GarbageCollector& collector, SegmentReleaser& releaser)
+      : context_(context),
+        budget_(budget),
+        shared_(shared),
+        reconciler_(reconciler),
+        collector_(collector),
+        releaser_(releaser) {}
 
   // Never ends.
   Task<> run();
@@ -59,8 +64,15 @@ class SegmentRepairer {
   // Ordered by the count of intact copies, and then by a rank.
   using RepairQueue = std::set<std::tuple<int, uint32_t, SegmentId>>;
 
+  // A failed repair waits without a slot, so that it delays no other segment.
+  struct Backoff {
+    Duration delay{};
+    TimePoint retry_time;
+  };
+
   ReplacementPlan plan_segment_repair(const pb::Segment& segment) const;
   Task<> scan_segment_table();
+  void count_verified_copies(const pb::Segment& segment, const ReplacementPlan& plan, pb::RangeReport& report);
   void count_live_data(const pb::Segment& segment, SegmentStatistics& statistics) const;
   size_t count_paced_slots() const;
   Task<> process_queue(bool is_urgent, size_t slot_index);
@@ -71,6 +83,7 @@ class SegmentRepairer {
 
   const MaintenanceContext& context_;
   RepairBudget& budget_;
+  const SharedSegments& shared_;
   ZoneReconciler& reconciler_;
   GarbageCollector& collector_;
   SegmentReleaser& releaser_;
@@ -78,6 +91,7 @@ class SegmentRepairer {
   RepairQueue urgent_queue_;
   RepairQueue paced_queue_;
   std::set<SegmentId> active_ids_;
+  std::map<SegmentId, Backoff> backoffs_;
   uint32_t repair_count_ = 0;                        // Since the last scan.
   std::optional<TimePoint> placement_failure_time_;  // Of the first failure since the last success.
   Condition queues_filled_;

@@ -44,6 +44,10 @@ class SpaceMonitor {
   }
   // True if waiting for GC is pointless: only deletes or more drives can provide space.
   bool is_cluster_full() const;
+  // True if a complete repair leaves most of the space that is not live to ingest. It then runs at any fill.
+  bool is_repair_small() const {
+    return cluster_space_.live_bytes() + (3 * cluster_space_.missing_bytes()) <= cluster_space_.capacity_bytes();
+  }
   // How many segments that have lost one copy a range may repair between two scans of its segment table.
   double count_affordable_repairs() const;
   bool lacks_repair_space() const { return count_affordable_repairs() <= 0; }

@@ -40,7 +40,7 @@ Task<Result<Survey>> survey_segment(const MaintenanceContext& context, const pb:
         co_await context.targets.supervise_call(*replica, fetch_summary(context.targets, request, kSummaryTimeout));
     if (!summary) continue;
     for (const pb::RecordHeader& record : summary->records()) {
-      if (record.payload_length() == 0 || !record_numbers.insert(record.record_number()).second) continue;
+      if (!record_numbers.insert(record.record_number()).second || record.payload_length() == 0) continue;
       ZS_CO_ASSIGN(std::optional<LiveChunk> chunk, context.range.find_live_chunk(segment_id, record));
       if (chunk && !survivors.empty() && chunk->key == survivors.back().chunk.key) {
         survivors.push_back({*std::move(chunk), record.metadata().size(), survivors.back().modified_ms});

@@ -23,7 +23,7 @@ struct Survivor {
 
 struct Survey {
   std::vector<Survivor> survivors;  // Sorted.
-  bool lists_all_records = false;   // The summaries had a chunk for every record number below the segment's limit.
+  bool lists_all_records = false;   // The summaries had every record number below the segment's limit.
 };
 
 // Reads summaries until they account for every chunk that the index locates in `segment`, or no replica is left.

@@ -12,6 +12,7 @@ constexpr Duration kReportTimeout = 2s;
 constexpr Duration kUrgentInterval = 100ms;
 constexpr Duration kIntervalPerSegment = 20us;
 constexpr size_t kEntriesPerStep = 512;
+constexpr int kConcurrentRequestCount = 8;
 
 struct ExpectedReplica {
   uint64_t drive_id = 0;
@@ -22,17 +23,16 @@ struct ExpectedReplica {
 
 Task<> ZoneReconciler::run() {
   Runtime& runtime = context_.runtime;
+  TaskScope workers;
+  for (int index = 0; index < kConcurrentRequestCount; ++index) workers.spawn(serve_requests());
   TimePoint next_time;
   while (true) {
     co_await runtime.sleep_for(context_.scale_interval(kUrgentInterval, kIntervalPerSegment));
     if (!context_.range.get_index().has_exact_usage()) continue;
     const auto choice = choose_target();
     if (!choice || (!choice->second && runtime.get_time() < next_time)) continue;
-    const uint32_t target_id = choice->first;
-    const uint64_t boot_id = context_.view.find_target(target_id)->boot_id;
-    targets_[target_id].attempt_time = runtime.get_time();
     if (!choice->second) next_time = runtime.get_time() + context_.config.zone_report_interval;
-    if (co_await reconcile_target(target_id)) targets_[target_id].boot_id = boot_id;
+    std::ignore = co_await reconcile_target(choice->first);
   }
 }
 
@@ -41,15 +41,53 @@ bool ZoneReconciler::is_defective(const pb::Replica& replica) const {
   return target != targets_.end() && target->second.defective_replica_ids.contains(replica.replica_id());
 }
 
+bool ZoneReconciler::is_verified(const pb::Segment& segment, const pb::Replica& replica) const {
+  if (segment.record_limit() == 0) return true;
+  const TargetInfo* target = context_.view.find_target(replica.target_id());
+  if (target == nullptr || is_defective(replica)) return false;
+  const auto entry = targets_.find(replica.target_id());
+  const bool has_current_report = entry != targets_.end() && entry->second.boot_id == target->boot_id;
+  // That boot acknowledged every committed record. The report tells a new owner of damage that was found since.
+  if (replica.boot_id() == target->boot_id)
+    return has_current_report || segment.epoch() == context_.range.get_root().epoch();
+  if (!has_current_report) return false;
+  const auto record_limit = entry->second.record_limits.find(replica.replica_id());
+  return record_limit != entry->second.record_limits.end() && record_limit->second >= segment.record_limit();
+}
+
+void ZoneReconciler::request_report(uint32_t target_id) {
+  if (std::exchange(get_state(target_id).is_requested, true)) return;
+  requested_ids_.push_back(target_id);
+  report_requested_.notify_all();
+}
+
+ZoneReconciler::TargetState& ZoneReconciler::get_state(uint32_t target_id) {
+  const auto [entry, is_new] = targets_.try_emplace(target_id);
+  // Ranges that start together must not ask the targets in the same order.
+  if (is_new) {
+    entry->second.attempt_time = context_.runtime.get_time() - context_.config.zone_report_interval -
+                                 Duration(context_.runtime.generate_random() % 1'000'000);
+  }
+  return entry->second;
+}
+
+Task<> ZoneReconciler::serve_requests() {
+  while (true) {
+    while (requested_ids_.empty()) co_await report_requested_.wait();
+    const uint32_t target_id = requested_ids_.front();
+    requested_ids_.pop_front();
+    std::ignore = co_await reconcile_target(target_id);
+    get_state(target_id).is_requested = false;
+  }
+}
+
 std::optional<std::pair<uint32_t, bool>> ZoneReconciler::choose_target() {
   const TimePoint retry_time = context_.runtime.get_time() - context_.config.zone_report_interval;
   std::optional<std::tuple<bool, TimePoint, uint32_t>> best;
   for (const auto& [target_id, target] : context_.view.get_targets()) {
-    const auto [entry, is_new] = targets_.try_emplace(target_id);
-    TargetState& state = entry->second;
-    // Ranges that start together must not ask the targets in the same order.
-    if (is_new) state.attempt_time = retry_time - Duration(context_.runtime.generate_random() % 1'000'000);
-    const bool is_urgent = state.boot_id != target.boot_id && state.attempt_time <= retry_time;
+    const TargetState& state = get_state(target_id);
+    const bool is_urgent =
+        state.boot_id == target.boot_id ? !state.has_collected_orphans : state.attempt_time <= retry_time;
     const std::tuple rank{!is_urgent, state.attempt_time, target_id};
     if (target.is_up && (!best || rank < *best)) best = rank;
   }
@@ -58,6 +96,13 @@ std::optional<std::pair<uint32_t, bool>> ZoneReconciler::choose_target() {
 }
 
 Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
+  TargetState& state = get_state(target_id);
+  const Semaphore::Permit permit = co_await state.report_mutex.acquire();
+  const TargetInfo* target = context_.view.find_target(target_id);
+  if (target == nullptr || !target->is_up) co_return {};
+  const uint64_t boot_id = target->boot_id;
+  const bool has_exact_usage = context_.range.get_index().has_exact_usage();
+  state.attempt_time = context_.runtime.get_time();
   // Only what the table lists before the request must be in the report.
   std::map<uint64_t, ExpectedReplica> expected;
   co_await context_.scan_segments([&](const pb::Segment& segment) {
@@ -72,14 +117,17 @@ Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
   ZS_CO_ASSIGN(ZoneReport report, co_await fetch_zone_report(context_.targets, target_id, request, kReportTimeout));
 
   std::set<uint64_t> defective_ids;
+  absl::flat_hash_map<uint64_t, uint32_t> record_limits;
   std::vector<pb::ReportZonesResponse::Entry> orphans;
   uint64_t root_sequence = 0;
   for (size_t index = 0; index < report.entries.size(); ++index) {
     auto& entry = report.entries[index];
     root_sequence = std::max(root_sequence, entry.header().root_sequence());
+    if (!entry.damaged() && entry.replica().boot_id() != boot_id)
+      record_limits[entry.replica().replica_id()] = entry.record_limit();
     if (const auto listed = expected.extract(entry.replica().replica_id())) {
       if (entry.damaged() || entry.record_limit() < listed.mapped().record_limit) defective_ids.insert(listed.key());
-    } else if (is_orphan(entry.header())) {
+    } else if (has_exact_usage && is_orphan(entry.header())) {
       orphans.push_back(std::move(entry));
     }
     if ((index + 1) % kEntriesPerStep == 0) co_await context_.runtime.yield();
@@ -87,7 +135,14 @@ Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
   for (const auto& [replica_id, missing] : expected) {
     if (report.healthy_drive_ids.contains(missing.drive_id)) defective_ids.insert(replica_id);
   }
-  targets_[target_id].defective_replica_ids = std::move(defective_ids);
+  if (state.boot_id != boot_id || state.defective_replica_ids != defective_ids ||
+      state.record_limits.size() < record_limits.size()) {
+    ++version_;
+  }
+  state.boot_id = boot_id;
+  state.has_collected_orphans = has_exact_usage;
+  state.defective_replica_ids = std::move(defective_ids);
+  state.record_limits = std::move(record_limits);
 
   // Either this owner is deposed or etcd was restored from a snapshot. In both cases the table is outdated.
   const bool is_ahead = root_sequence > context_.range.get_root().sequence();

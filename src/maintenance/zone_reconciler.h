@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -11,8 +14,8 @@
 
 namespace zonestore {
 
-// Compares a range's segment table with the targets' zone reports, one target at a time. It finds the listed replicas
-// that are missing, short or damaged, and resets the unlisted ones (orphans).
+// Compares a range's segment table with the targets' zone reports. It verifies the listed replicas, finds those that
+// are missing, short or damaged, and resets the unlisted ones (orphans).
 class ZoneReconciler {
  public:
   ZoneReconciler(const MaintenanceContext& context, const SharedSegments& shared, SegmentReleaser& releaser)
@@ -22,17 +25,29 @@ class ZoneReconciler {
   Task<> run();
 
   bool is_defective(const pb::Replica& replica) const;
+  // True if the current boot of the replica's target has confirmed that it holds the segment's committed records.
+  // Evidence from an earlier boot does not count, because a drive may return from a restart with older content.
+  bool is_verified(const pb::Segment& segment, const pb::Replica& replica) const;
   // Reconciles the target ahead of its turn.
-  void request_report(uint32_t target_id) { targets_[target_id].boot_id.reset(); }
+  void request_report(uint32_t target_id);
+  // Changes when a report verifies more replicas, or changes the set of defective ones.
+  uint64_t get_version() const { return version_; }
 
  private:
   struct TargetState {
     TimePoint attempt_time;
-    std::optional<uint64_t> boot_id;  // At the last report.
+    bool is_requested = false;
+    Semaphore report_mutex{1};           // An older report must not replace a newer one.
+    bool has_collected_orphans = false;  // In a report of `boot_id` that arrived after the index was loaded.
+    // Of the last report.
+    std::optional<uint64_t> boot_id;
     std::set<uint64_t> defective_replica_ids;
+    absl::flat_hash_map<uint64_t, uint32_t> record_limits;  // Of the undamaged replicas from earlier boots, by id.
   };
 
-  // Returns the target that is next, and whether it is ahead of its turn.
+  TargetState& get_state(uint32_t target_id);
+  Task<> serve_requests();
+  // Returns the target that is next in the rotation, and whether it is ahead of its turn.
   std::optional<std::pair<uint32_t, bool>> choose_target();
   Task<Result<void>> reconcile_target(uint32_t target_id);
   Task<Result<void>> reset_orphans(std::vector<pb::ReportZonesResponse::Entry> orphans);
@@ -42,6 +57,9 @@ class ZoneReconciler {
   const SharedSegments& shared_;
   SegmentReleaser& releaser_;
   std::map<uint32_t, TargetState> targets_;
+  std::deque<uint32_t> requested_ids_;
+  Condition report_requested_;
+  uint64_t version_ = 0;
 };
 
 }  // namespace zonestore

@@ -122,11 +122,12 @@ Task<Result<void>> CopyService::copy_batches(CopyJob& job) {
     std::vector<ZoneRecord> records;
     size_t size = 1;
     for (CopyItem& item : items) {
+      if (!item.record && item.if_missing == MissingRecordAction::kWriteEmpty) item.record.emplace();
       if (item.record) {
         item.record->fields.record_number = item.destination_record_number;
         size += item.record->fields.get_record_size();
         records.push_back(*std::move(item.record));
-      } else if (item.is_required) {
+      } else if (item.if_missing == MissingRecordAction::kFail) {
         co_return make_error(ErrorCode::kUnavailable, "no source supplies destination record_number={}",
                              item.destination_record_number);
       }

@@ -14,12 +14,19 @@
 
 namespace zonestore {
 
+// What a copy does about a record that no source supplies.
+enum class MissingRecordAction : uint8_t {
+  kFail,
+  kSkip,        // The record is uncommitted.
+  kWriteEmpty,  // The record is dead. Without its number, the copy would look short or rolled back.
+};
+
 // One record that a copy operation writes.
 struct CopyItem {
   // The copies that may exist. Each attempt removes one.
   boost::container::small_vector<RecordCopy, kReplicaCount> sources;
   uint32_t destination_record_number = 0;
-  bool is_required = true;           // If false, it is skipped when no source supplies it.
+  MissingRecordAction if_missing = MissingRecordAction::kFail;
   std::optional<ZoneRecord> record;  // The output, with verified checksums.
 };
 
@@ -43,6 +50,7 @@ class RecordFetcher {
     co_return reply;
   }
 
+  const ClusterView& get_view() const { return view_; }
   bool is_responsive(uint32_t target_id) const;
   // Makes the target the last choice among sources.
   void mark_unresponsive(uint32_t target_id) { failed_target_ids_.insert(target_id); }

@@ -1,6 +1,7 @@
 #include "target/repair_plan.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/probe.h"
 
@@ -24,7 +25,11 @@ Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fet
                                             const pb::CopyReplicaRequest& request) {
   RepairPlan plan;
   plan.origins_ = &request.origins();
-  for (const pb::Replica& replica : request.sources()) plan.sources_.push_back({.replica = &replica});
+  plan.record_limit_ = request.record_limit();
+  for (const pb::Replica& replica : request.sources()) {
+    plan.sources_.push_back(
+        {.replica = &replica, .is_lost = fetcher.get_view().get_replica_state(replica) == ReplicaState::kLost});
+  }
   size_t pending_count = plan.sources_.size();
   size_t responsive_pending_count = 0;
   Condition source_ended;
@@ -44,10 +49,12 @@ Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fet
   while (responsive_pending_count > 0 && runtime.get_time() < deadline)
     co_await source_ended.wait_until(runtime, deadline);
   scope.cancel_tasks();
-  for (const Source& source : plan.sources_) {
-    if (source.state == Source::State::kUnreachable) fetcher.mark_unresponsive(source.replica->target_id());
+  for (Source& source : plan.sources_) {
+    if (source.state != Source::State::kUnreachable) continue;
+    fetcher.mark_unresponsive(source.replica->target_id());
+    if (fetcher.get_view().is_declared_lost(*source.replica)) source.state = Source::State::kDriveGone;
   }
-  ZS_CO_TRY(plan.merge_sources(request.record_limit()));
+  ZS_CO_TRY(plan.merge_sources());
   co_return plan;
 }
 
@@ -87,24 +94,34 @@ bool RepairPlan::has_source(Source::State state) const {
   return std::ranges::find(sources_, state, &Source::state) != sources_.end();
 }
 
-Result<void> RepairPlan::merge_sources(uint32_t record_limit) {
+Result<void> RepairPlan::merge_sources() {
+  // Origins cover every record that may be live, so no other source is needed.
+  if (!origins_->empty()) {
+    record_numbers_.resize(record_limit_);
+    std::iota(record_numbers_.begin(), record_numbers_.end(), 0);
+  }
   for (const Source& source : sources_) {
     std::vector<uint32_t> merged;
     std::ranges::set_union(record_numbers_, source.record_numbers, std::back_inserter(merged));
     record_numbers_ = std::move(merged);
   }
   if (has_source(Source::State::kComplete)) return {};
-  // Records are stored in any order, so damage to the last one looks like a torn write and may leave a gap.
-  const int required_torn_count = has_gap(record_numbers_) && has_source(Source::State::kUnreachable) ? 2 : 1;
-  if (std::ranges::count(sources_, Source::State::kTornTail, &Source::state) >= required_torn_count) return {};
+  // Records are stored in any order, so damage to the last one looks like a torn write and may leave a gap. So may a
+  // rollback. An unreachable source may hold the missing record, unless two others lack it and that source has failed.
+  const auto is_awaited = [](const Source& source) {
+    return source.state == Source::State::kUnreachable && !source.is_lost;
+  };
+  const auto torn_count = std::ranges::count(sources_, Source::State::kTornTail, &Source::state);
+  const bool may_lack_record = has_gap(record_numbers_) && has_source(Source::State::kUnreachable);
+  if (may_lack_record ? torn_count >= 2 && std::ranges::none_of(sources_, is_awaited) : torn_count >= 1) return {};
   ZS_PROBE("target.repair_without_complete_source");
-  const auto count_below_limit = std::ranges::lower_bound(record_numbers_, record_limit) - record_numbers_.begin();
-  if (record_limit > 0 && count_below_limit == record_limit) return {};
+  const auto count_below_limit = std::ranges::lower_bound(record_numbers_, record_limit_) - record_numbers_.begin();
+  if (record_limit_ > 0 && count_below_limit == record_limit_) return {};
   if (has_source(Source::State::kUnreachable) || !has_source(Source::State::kIncomplete)) {
-    return make_error(ErrorCode::kUnavailable, "no reachable source is complete up to record_limit={}", record_limit);
+    return make_error(ErrorCode::kUnavailable, "no reachable source is complete up to record_limit={}", record_limit_);
   }
-  if (is_short(record_numbers_, record_limit)) {
-    return make_error(ErrorCode::kCorruption, "every source ends below record_limit={}", record_limit);
+  if (is_short(record_numbers_, record_limit_)) {
+    return make_error(ErrorCode::kCorruption, "every source ends below record_limit={}", record_limit_);
   }
   return {};
 }
@@ -119,12 +136,15 @@ CopyItem RepairPlan::make_item(size_t index) const {
         std::ranges::binary_search(source.record_numbers, record_number)) {
       item.sources.push_back(locate_copy(*origins_, *source.replica, record_number));
     } else if (source.state == Source::State::kComplete) {
-      item.is_required = false;
+      item.if_missing = MissingRecordAction::kSkip;
     } else if (source.state == Source::State::kTornTail) {
       ++torn_source_count;
     }
   }
-  if (torn_source_count >= 2) item.is_required = false;
+  if (torn_source_count >= 2) item.if_missing = MissingRecordAction::kSkip;
+  // GC removes an origin only after it has moved that origin's live records.
+  if (!origins_->empty() && record_number < record_limit_ && find_origin(*origins_, record_number) == nullptr)
+    item.if_missing = MissingRecordAction::kWriteEmpty;
   return item;
 }
 

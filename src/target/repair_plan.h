@@ -23,14 +23,16 @@ class RepairPlan {
 
     const pb::Replica* replica = nullptr;
     State state = State::kUnreachable;
+    bool is_lost = false;                  // In the cluster map.
     std::vector<uint32_t> record_numbers;  // Ascending.
   };
 
   static Task<> read_source(RecordFetcher& fetcher, Source& source, const Origins& origins, uint32_t record_limit);
   bool has_source(Source::State state) const;
-  Result<void> merge_sources(uint32_t record_limit);
+  Result<void> merge_sources();
 
   const Origins* origins_ = nullptr;
+  uint32_t record_limit_ = 0;
   std::vector<Source> sources_;
   std::vector<uint32_t> record_numbers_;
 };

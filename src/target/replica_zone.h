@@ -54,6 +54,10 @@ class ReplicaZone {
   // Whether a record below the record limit is missing. It is known once the summary has been read, as the scrubber
   // does.
   bool has_gap() const { return has_gap_; }
+  // See ZoneSummary::has_recovered_gap. Requires: the zone is inspected.
+  bool has_recovered_gap() const {
+    return summary_ ? summary_->has_recovered_gap : footer_ && footer_->has_recovered_gap;
+  }
   void mark_damaged(std::string_view reason);
   // Call it before the zone is reset. Reads in flight and later reads fail.
   void mark_removed() { is_removed_ = true; }

@@ -22,6 +22,7 @@ class TargetNode {
 
   // Whether it has registered and mounted its drives.
   bool is_ready() const;
+  uint64_t get_boot_id() const;
   // Resumes when is_ready(), or with the error that prevents this target from ever serving.
   Task<Result<void>> wait_until_ready();
   // The state of each drive, as the controller receives it.

@@ -66,16 +66,21 @@ DurabilityChecker::Drive& DurabilityChecker::get_drive(const SimulatedMedia& med
 }
 
 void DurabilityChecker::declare_zone_damaged(const SimulatedMedia& media, ZoneId zone_id) {
-  Drive& drive = get_drive(media);
+  if (Replica* replica = mark_zone_damaged(get_drive(media), zone_id)) replica->has_media_error = true;
+}
+
+DurabilityChecker::Replica* DurabilityChecker::mark_zone_damaged(Drive& drive, ZoneId zone_id) {
   parse_header(drive, zone_id);
   Replica* replica = drive.zones[zone_id].replica;
   (replica != nullptr ? replica->is_damaged : drive.has_damaged_superblock) = true;
+  return replica;
 }
 
 void DurabilityChecker::replace_drive(const SimulatedMedia& media, const std::function<void()>& replace) {
   Drive& drive = get_drive(media);
   drive.had_damaged_superblock |= drive.has_damaged_superblock;
-  for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) declare_zone_damaged(media, zone_id);
+  for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) mark_zone_damaged(drive, zone_id);
+  ++replacement_count_;
   const bool had_every_copy = !lacks_copy_of_inline_record();
   replace();
   has_destroyed_inline_copy_ |= had_every_copy && lacks_copy_of_inline_record();
@@ -252,14 +257,24 @@ std::set<DurabilityChecker::ChunkDigest> DurabilityChecker::list_intact_chunks(c
   return chunks;
 }
 
-std::optional<std::string> DurabilityChecker::find_under_replicated_chunk(bool includes_all_records) const {
-  std::map<ChunkDigest, std::set<size_t>> domains;
+DurabilityChecker::ChunkDomains DurabilityChecker::list_chunk_domains(bool ignores_media_errors) const {
+  ChunkDomains domains;
   for (const Drive& drive : drives_) {
     for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) {
       for (const ChunkDigest& chunk : list_intact_chunks(drive, zone_id))
         domains[chunk].insert(drive.node->failure_domain);
     }
   }
+  for (const auto& [replica_id, replica] : replicas_) {
+    if (!ignores_media_errors || !replica.has_media_error) continue;
+    for (const Replica* sibling : replicas_by_segment_.at(replica.header.segment_id())) {
+      for (const ChunkDigest& chunk : sibling->chunks) domains[chunk].insert(replica.failure_domain);
+    }
+  }
+  return domains;
+}
+
+std::optional<std::string> DurabilityChecker::find_live_chunk_without_three_domains(ChunkDomains& domains) const {
   for (const auto& [chunk, write] : acknowledged_chunks_) {
     if (domains[chunk].size() < kReplicaCount && history_.is_certainly_live(*write)) {
       return fmt::format("a chunk of segment_id={:x} is intact in domain_count={}: {}",
@@ -267,7 +282,18 @@ std::optional<std::string> DurabilityChecker::find_under_replicated_chunk(bool i
                          format_operation(*write));
     }
   }
-  if (!includes_all_records) return std::nullopt;
+  return std::nullopt;
+}
+
+std::optional<std::string> DurabilityChecker::find_chunk_with_missing_copy() const {
+  ChunkDomains domains = list_chunk_domains(/*ignores_media_errors=*/true);
+  // Roots from a snapshot do not list the newer segments.
+  return checks_roots_ ? find_live_chunk_without_three_domains(domains) : std::nullopt;
+}
+
+std::optional<std::string> DurabilityChecker::find_under_replicated_chunk(bool includes_all_records) const {
+  ChunkDomains domains = list_chunk_domains(/*ignores_media_errors=*/false);
+  if (auto problem = find_live_chunk_without_three_domains(domains); problem || !includes_all_records) return problem;
   for (const uint64_t replica_id : list_root_replica_ids()) {
     if (const auto entry = replicas_.find(replica_id); entry != replicas_.end() && entry->second.is_damaged)
       return fmt::format("a root lists a damaged replica of segment_id={:x}", entry->second.header.segment_id());

@@ -34,6 +34,9 @@ class DurabilityChecker {
   // Describes a live chunk that is not intact in three failure domains now. `includes_all_records` adds index
   // blocks and other records that may be live, but may also be dead or uncommitted, and damaged replicas in a root.
   std::optional<std::string> find_under_replicated_chunk(bool includes_all_records = false) const;
+  // The same for live chunks, if a copy in a damaged zone counts for as long as its drive is not replaced.
+  std::optional<std::string> find_chunk_with_missing_copy() const;
+  uint64_t get_replacement_count() const { return replacement_count_; }
   // Describes a zone in use that a store without objects and uploads does not need.
   std::optional<std::string> find_leaked_zone() const;
   // Writes a line to the trace for each segment that occupies a zone.
@@ -44,6 +47,8 @@ class DurabilityChecker {
  private:
   using ChunkDigest = std::pair<uint32_t, uint32_t>;  // The CRC32C and the length of a payload.
 
+  using ChunkDomains = std::map<ChunkDigest, std::set<size_t>>;
+
   struct Replica {
     pb::ReplicaHeader header;
     ZoneFormat format;
@@ -51,6 +56,7 @@ class DurabilityChecker {
     uint32_t target_id = 0;
     std::set<ChunkDigest> chunks;
     bool is_damaged = false;
+    bool has_media_error = false;  // Damage other than by a replacement of the drive.
     bool is_reset = false;
   };
   struct Zone {
@@ -68,6 +74,7 @@ class DurabilityChecker {
   };
 
   Drive& get_drive(const SimulatedMedia& media);
+  Replica* mark_zone_damaged(Drive& drive, ZoneId zone_id);
   bool lacks_copy_of_inline_record() const;
   void parse_header(Drive& drive, ZoneId zone_id);
   void parse_flushed_writes(Drive& drive);
@@ -77,11 +84,14 @@ class DurabilityChecker {
   void check_reset(Drive& drive, ZoneId zone_id);
   std::set<uint64_t> list_root_replica_ids() const;
   static std::set<ChunkDigest> list_intact_chunks(const Drive& drive, ZoneId zone_id);
+  ChunkDomains list_chunk_domains(bool ignores_media_errors) const;
+  std::optional<std::string> find_live_chunk_without_three_domains(ChunkDomains& domains) const;
 
   SimulatedCluster& cluster_;
   const History& history_;
   bool has_destroyed_inline_copy_ = false;
   bool checks_roots_ = true;
+  uint64_t replacement_count_ = 0;
   std::deque<Drive> drives_;
   std::map<uint64_t, Replica> replicas_;
   std::map<SegmentId, std::vector<const Replica*>> replicas_by_segment_;

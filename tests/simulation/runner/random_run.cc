@@ -1,5 +1,6 @@
 #include "simulation/runner/random_run.h"
 
+#include "simulation/checks/health_checker.h"
 #include "simulation/faults/fault_injector.h"
 #include "simulation/runner/coordinator_loss.h"
 #include "simulation/runner/test_harness.h"
@@ -336,6 +337,7 @@ class RandomRun {
   Client& client_ = harness_.client;
   Workload workload_;
   FaultInjector injector_;
+  HealthChecker health_checker_{cluster_, harness_.durability};
   RebuildCommand rebuild_{cluster_};
   CoordinatorStore::Snapshot coordinator_snapshot_;
 };

@@ -117,6 +117,25 @@ TEST_F(CopyTest, RepairRejectsARestartedSoleSourceWithAGap) {
   expect_repair_to_need_target_2(make_repair_request(sources, 3));
 }
 
+// Both drives may have been rolled back, and the third target may only be booting late.
+TEST_F(CopyTest, RepairRejectsTwoRestartedSourcesWithTheSameGap) {
+  const std::vector sources{create_replica(0, {0, 2}), create_replica(1, {0, 2}), create_replica(2, {0, 1, 2})};
+  start_target(0);
+  start_target(1);
+  expect_repair_to_need_target_2(make_repair_request(sources, 3));
+}
+
+TEST_F(CopyTest, ReportsAGapFoundAtRestartWithoutAScrub) {
+  create_replica(0, {0, 2});
+  EXPECT_FALSE(report_zones(0).entries(0).damaged());
+  // The first restart scans the zone, and the second finds its footer.
+  for (int count = 0; count < 2; ++count) {
+    start_target(0);
+    runtime.run_for(200ms);
+    EXPECT_TRUE(report_zones(0).entries(0).damaged());
+  }
+}
+
 TEST_F(CopyTest, RepairFailsRatherThanOmitAnUnreadableRecord) {
   const auto request = make_repair_request({create_replica(1, {0, 1, 2}), create_replica(2, {0, 1, 2})}, 3);
   corrupt_payload(request.sources(0), 1);
