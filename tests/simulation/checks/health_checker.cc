@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/coordinator_keys.h"
 #include "target/target_node.h"
 
 namespace zonestore::simulation {
@@ -26,6 +27,8 @@ Task<> HealthChecker::poll_status() {
 
 void HealthChecker::check_status(const pb::ClusterStatus& status) {
   if (status.health() != "ok" || !shows_current_boots(status)) return;
+  // After a loss of etcd, the status describes a new, empty cluster until the controller has read this key.
+  if (cluster_.get_coordinator_store().read_key(kHaltKey).revision != 0) return;
   checked_replacement_count_ = durability_.get_replacement_count();
   if (const auto problem = durability_.find_chunk_with_missing_copy())
     cluster_.get_simulator().report_violation("health is ok, but " + *problem);
