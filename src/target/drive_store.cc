@@ -127,9 +127,25 @@ std::shared_ptr<StoredReplica> DriveStore::insert_replica(const pb::ReplicaHeade
   auto replica = std::make_shared<StoredReplica>();
   replica->header = header;
   replica->boot_id = boot_id;
+  // A delayed allocation after a restart can reuse the id of a replica whose zone could not be reset.
+  if (const auto duplicate = find_replica(header.replica_id())) erase_replica(*duplicate);
   replicas_[header.replica_id()] = replica;
   replica_index_[header.replica_id()] = replica;
+  context_.replica_index.insert_replica(get_drive_id(), header, boot_id == context_.boot_id);
   return replica;
+}
+
+void DriveStore::erase_replica(const StoredReplica& replica) {
+  context_.replica_index.erase_replica(get_drive_id(), replica.header, replica.boot_id == context_.boot_id);
+  replicas_.erase(replica.header.replica_id());
+  replica_index_.erase(replica.header.replica_id());
+}
+
+void DriveStore::advance_root_sequence(StoredReplica& replica, uint64_t root_sequence) {
+  if (root_sequence <= replica.header.root_sequence()) return;
+  context_.replica_index.erase_replica(get_drive_id(), replica.header, /*is_of_this_boot=*/true);
+  replica.header.set_root_sequence(root_sequence);
+  context_.replica_index.insert_replica(get_drive_id(), replica.header, /*is_of_this_boot=*/true);
 }
 
 void DriveStore::attach_zone(StoredReplica& replica, ZoneId zone_id, ReplicaZone::Origin origin) {
@@ -255,8 +271,7 @@ Task<> DriveStore::finish_replica(std::shared_ptr<StoredReplica> replica) {
 Task<Result<void>> DriveStore::reset_replica(std::shared_ptr<StoredReplica> replica) {
   if (std::exchange(replica->is_removed, true)) co_return {};
   seal_replica(replica);
-  replicas_.erase(replica->header.replica_id());
-  replica_index_.erase(replica->header.replica_id());
+  erase_replica(*replica);
   co_await replica->wait_for_appends();
   if (!replica->zone) {
     --unbound_replica_count_;

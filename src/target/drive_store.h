@@ -75,6 +75,8 @@ class DriveStore {
   pb::ReplicaLoss get_replica_loss(uint64_t replica_id, uint64_t boot_id) const;
 
   void add_replica(const pb::ReplicaHeader& header);
+  // Requires: the replica is unsealed.
+  void advance_root_sequence(StoredReplica& replica, uint64_t root_sequence);
   // Takes a zone first if the replica has none. An I/O error seals the replica.
   // Errors: kFenced, kOverloaded, kNoSpace, and those of ReplicaZone::write_records().
   Task<Result<void>> append_records(std::shared_ptr<StoredReplica> replica, std::span<ZoneRecord> records);
@@ -86,6 +88,7 @@ class DriveStore {
 
  private:
   std::shared_ptr<StoredReplica> insert_replica(const pb::ReplicaHeader& header, uint64_t boot_id);
+  void erase_replica(const StoredReplica& replica);
   uint32_t& get_pending_count(const pb::ReplicaHeader& header) {
     return get_write_kind(header) == WriteKind::kLog ? pending_log_count_ : pending_other_count_;
   }

@@ -63,9 +63,8 @@ Result<ReplicaDirectory::Entry> ReplicaDirectory::find_writable_replica(const pb
   if (name.boot_id() != context_.boot_id) return reject("was sealed by a restart");
   Entry entry = find_replica(name);
   if (!entry.replica) return reject("is not on a healthy drive");
-  pb::ReplicaHeader& header = entry.replica->header;
-  if (entry.replica->is_sealed || header.is_repair_copy()) return reject("is sealed");
-  header.set_root_sequence(std::max(header.root_sequence(), root_sequence));
+  if (entry.replica->is_sealed || entry.replica->header.is_repair_copy()) return reject("is sealed");
+  entry.drive->advance_root_sequence(*entry.replica, root_sequence);
   return entry;
 }
 

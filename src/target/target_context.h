@@ -8,6 +8,7 @@
 #include "protocol/target.pb.h"
 #include "target/lru_cache.h"
 #include "target/offset_table.h"
+#include "target/replica_index.h"
 #include "target/target_config.h"
 
 namespace zonestore {
@@ -46,6 +47,7 @@ struct TargetContext {
   uint32_t target_id = 0;
   std::function<pb::TargetSpace()> get_space;
   TargetMetrics metrics;
+  ReplicaIndex replica_index;
   LruCache<OffsetTable> offset_cache{config.offset_cache_bytes};
   LruCache<ZoneSummary> summary_cache{config.summary_cache_bytes};
 };
