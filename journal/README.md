@@ -39,3 +39,4 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [stale-reads-and-replays.md](stale-reads-and-replays.md) | Stale etcd reads, and delayed copies of a first append |
 | Tools | [load-generator.md](load-generator.md) | Verified load and history checking |
 | | [operations.md](operations.md) | Build time, the status page, etcd restarts and operator errors |
+| | [operator-errors.md](operator-errors.md) | Misspelled failure domains, unmounted disks and changed hostnames |

@@ -60,6 +60,10 @@ Task<Result<void>> administer_node(NodeEnvironment environment, pb::AdminAction 
   if (action == pb::ADMIN_ACTION_UNDRAIN) co_return co_await admin.undrain_node(node_name, drive);
   if (action == pb::ADMIN_ACTION_REMOVE) co_return co_await admin.remove_node(node_name, drive);
   if (action == pb::ADMIN_ACTION_DECLARE_LOST) co_return co_await admin.declare_lost(node_name, drive);
+  if (action == pb::ADMIN_ACTION_ADMIT) {
+    if (drive) co_return make_error(ErrorCode::kInvalidArgument, "admit applies to a whole target; omit --drive");
+    co_return co_await admin.admit_drives(node_name);
+  }
   ZS_CO_TRY(co_await admin.drain_node(node_name, drive));
   fmt::print("Draining has started. `zonestore status` shows `drained` when it is complete.\n");
   co_return {};

@@ -277,6 +277,8 @@ int run_command_line(int argument_count, char** arguments) {
   add_membership_command(app, "remove", "Forget a node or drive that is drained or lost", pb::ADMIN_ACTION_REMOVE);
   add_membership_command(app, "declare-lost", "Stop waiting for a target or drive that will not return",
                          pb::ADMIN_ACTION_DECLARE_LOST);
+  add_membership_command(app, "admit", "Let a target use drives that replace its previous ones",
+                         pb::ADMIN_ACTION_ADMIT);
   add_rebuild_command(app);
   add_key_commands(app);
   add_credential_commands(app);

@@ -27,6 +27,10 @@ class AdminClient {
   // States that a target or drive will not return, so that neither recovery nor repair waits for it.
   // Errors: kNotFound, kInvalidArgument (it is a gateway, or it is serving).
   Task<Result<void>> declare_lost(std::string name, std::optional<uint64_t> drive_id = {});
+  // Lets a target use its withheld drives. Errors: kNotFound.
+  Task<Result<void>> admit_drives(std::string name) {
+    return administer_node(pb::ADMIN_ACTION_ADMIT, std::move(name), {});
+  }
 
  private:
   template <typename Request, typename Response>

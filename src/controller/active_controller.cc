@@ -7,6 +7,7 @@
 #include "cluster/coordinator_keys.h"
 #include "cluster/placeable_space.h"
 #include "controller/cluster_status.h"
+#include "controller/drive_replacement_tracker.h"
 #include "controller/fill_balance.h"
 #include "controller/target_map.h"
 
@@ -65,6 +66,7 @@ Task<uint32_t> ActiveController::manage_cluster() {
   scope_.spawn(poll_coordinator());
   scope_.spawn(registry_.persist_watermarks());
   scope_.spawn(registry_.persist_loss_states());
+  scope_.spawn(settle_drive_replacements(state_));
   scope_.spawn(balancer_.balance_ranges());
   Runtime& runtime = state_.environment.runtime;
   TimePoint tick_time = runtime.get_time();
@@ -195,6 +197,7 @@ void ActiveController::record_report(Member& member, const pb::HeartbeatRequest&
     if (is_first_report) state_.assignment_needed.notify_all();
     return;
   }
+  if (is_first_report) ++state_.target_start_count;
   NodeEntry& node = state_.nodes.at(member.id.node_id);
   node.drives.assign(request.report().drives().begin(), request.report().drives().end());
   for (const pb::DriveReport& drive : node.drives) node.advance_watermark(drive);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cluster/coordinator_keys.h"
+#include "cluster/failure_domain.h"
 #include "protocol/keys.h"
 
 namespace zonestore {
@@ -103,6 +104,7 @@ void ClusterState::install_node(uint32_t node_id, pb::NodeRecord record, int64_t
     }
     ++id.thread_index;
   }
+  node.failure_domain = normalize_failure_domain(record.failure_domain());
   node.record = std::move(record);
   node.revision = revision;
 }

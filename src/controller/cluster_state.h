@@ -70,6 +70,7 @@ struct NodeEntry {
   void advance_watermark(const pb::DriveReport& drive);
 
   pb::NodeRecord record;
+  std::string failure_domain;  // Normalized. The record has the configured spelling.
   int64_t revision = 0;
   std::vector<pb::DriveReport> drives;                   // From the last report.
   std::map<uint64_t, pb::DriveReport> drive_watermarks;  // See NodeRecord.drives.
@@ -173,6 +174,9 @@ struct ClusterState {
   std::map<std::string, uint64_t> range_ids;  // By start key.
   MapLog map;
   Condition assignment_needed;
+  // The first reports of target processes in this term, and those after which every segment had three replicas.
+  uint64_t target_start_count = 0;
+  uint64_t settled_target_start_count = 0;
   uint64_t failover_count = 0;
   uint64_t planned_change_count = 0;
 };

@@ -21,6 +21,23 @@ constexpr double kBytesPerMebibyte = 1 << 20;
 
 enum class Health : uint8_t { kOk, kDegraded, kUnavailable };
 
+std::string get_drive_remedy(const NodeEntry& node, pb::DriveState state) {
+  switch (state) {
+    case pb::DRIVE_STATE_STALE:
+      return "Wait: it is erased and used again once no segment needs it.";
+    case pb::DRIVE_STATE_FOREIGN:
+      return "It may hold needed data, and the target's log names its owner. Give the target its previous name, or "
+             "return the drive to its owner.";
+    case pb::DRIVE_STATE_WITHHELD:
+      return fmt::format(
+          "Targets in three failure domains lack their previous drives. Mount their disks and restart "
+          "them. If the drives were replaced on purpose, run `zonestore admit {}`.",
+          node.record.name());
+    default:
+      return "Replace it with an empty drive and restart the target, or remove the drive.";
+  }
+}
+
 class StatusBuilder {
  public:
   StatusBuilder(const ClusterState& state, bool was_recently_replicated)
@@ -55,6 +72,11 @@ class StatusBuilder {
     }
     if (health_ == Health::kOk && !summary_.is_complete && !was_recently_replicated_) {
       add_problem(Health::kDegraded, "reports_pending", "some ranges have not reported since the last topology change",
+                  "Wait a few seconds.");
+    }
+    // An operator who waits for `ok` between replacements must never have to admit a drive.
+    if (health_ == Health::kOk && state_.settled_target_start_count != state_.target_start_count) {
+      add_problem(Health::kDegraded, "reports_pending", "etcd has not yet recorded that a target has rejoined",
                   "Wait a few seconds.");
     }
     status_.set_health(std::array{"ok", "degraded", "unavailable"}.at(static_cast<size_t>(health_)));
@@ -198,7 +220,7 @@ class StatusBuilder {
     status.set_name(node.record.name());
     status.set_role(node.is_target() ? "target" : "gateway");
     status.set_address(node.record.addresses(0));
-    status.set_failure_domain(node.record.failure_domain());
+    status.set_failure_domain(node.failure_domain);
     status.set_endpoint(node.record.endpoint());
     status.set_node_id(node_id);
     status.set_boot_id(node.record.boot_id());
@@ -230,9 +252,7 @@ class StatusBuilder {
       add_problem(
           Health::kDegraded, "drive_" + status.state(),
           fmt::format("drive_id={:016x} of target {} is {}", drive.drive_id(), node.record.name(), status.state()),
-          drive.state() == pb::DRIVE_STATE_STALE
-              ? "Wait: it is erased and used again once no segment needs it."
-              : "Replace it with an empty drive and restart the target, or remove the drive.");
+          get_drive_remedy(node, drive.state()));
     } else if (node.is_drive_draining(drive.drive_id())) {
       status.set_state(summary_.is_evacuated() ? "drained" : "draining");
     }

@@ -11,17 +11,17 @@ void add_target(ClusterSummary& summary, const NodeEntry& node) {
   const uint64_t previous_free_zone_count = summary.free_zone_count;
   for (const pb::DriveReport& drive : node.drives) {
     if (node.is_drive_writable(drive) || drive.state() == pb::DRIVE_STATE_STALE)
-      summary.writable_or_stale_domains.insert(node.record.failure_domain());
+      summary.writable_or_stale_domains.insert(node.failure_domain);
     if (!node.is_drive_writable(drive)) continue;
     const uint64_t capacity_bytes = drive.total_zone_count() * drive.zone_capacity_bytes();
     summary.capacity_bytes += capacity_bytes;
-    summary.domain_capacity_bytes[node.record.failure_domain()] += capacity_bytes;
+    summary.domain_capacity_bytes[node.failure_domain] += capacity_bytes;
     summary.free_bytes += drive.free_zone_count() * drive.zone_capacity_bytes();
     summary.zone_count += drive.total_zone_count();
     summary.free_zone_count += drive.free_zone_count();
     summary.active_zone_limit += drive.max_active_zones() == 0 ? drive.total_zone_count() : drive.max_active_zones();
   }
-  summary.domain_free_zone_counts[node.record.failure_domain()] +=
+  summary.domain_free_zone_counts[node.failure_domain] +=
       std::max<uint64_t>(summary.free_zone_count - previous_free_zone_count, kSurvivorReserveZoneCount) -
       kSurvivorReserveZoneCount;
 }

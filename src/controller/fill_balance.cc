@@ -61,8 +61,7 @@ std::vector<DriveExcess> measure_drives(ClusterState& state, const ClusterSummar
     for (const pb::DriveReport& drive : node.drives) {
       if (!node.is_drive_writable(drive)) continue;
       const double total_count = drive.total_zone_count();
-      const double excess =
-          (total_count * (1 - expected_fills[node.record.failure_domain()])) - drive.free_zone_count();
+      const double excess = (total_count * (1 - expected_fills[node.failure_domain])) - drive.free_zone_count();
       const DeviationStart* start = find_value(starts, drive.drive_id());
       const double tolerance = start == nullptr ? std::max(kStartZoneCount, kStartFraction * total_count)
                                                 : std::max(kEndZoneCount, kEndFraction * total_count);

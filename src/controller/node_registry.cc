@@ -4,9 +4,11 @@
 
 #include "base/log.h"
 #include "cluster/coordinator_keys.h"
+#include "cluster/failure_domain.h"
 #include "cluster/node_id.h"
 #include "controller/cluster_summary.h"
 #include "controller/declared_loss.h"
+#include "controller/drive_replacement_tracker.h"
 #include "controller/target_map.h"
 #include "protocol/controller_methods.h"
 
@@ -34,13 +36,22 @@ Result<void> validate_registration(const pb::RegisterNodeRequest& request) {
   return {};
 }
 
-Result<void> check_same_node(const pb::NodeRecord& record, const pb::RegisterNodeRequest& request) {
+// Version 0.1.0 counted each spelling as a failure domain, so such a target may really be in another one.
+bool has_ambiguous_domain(const ClusterState& state, const NodeEntry& node) {
+  return std::ranges::any_of(state.nodes, [&](const auto& other) {
+    return other.second.is_target() && other.second.failure_domain == node.failure_domain &&
+           other.second.record.failure_domain() != node.record.failure_domain();
+  });
+}
+
+Result<void> check_same_node(const ClusterState& state, const NodeEntry& node, const pb::RegisterNodeRequest& request) {
+  const pb::NodeRecord& record = node.record;
   if (record.name() != request.name() || record.role() != request.role()) {
     return make_error(ErrorCode::kInvalidArgument, "name={} has the id of node={} with role={}; choose another name",
                       request.name(), record.name(), pb::NodeRole_Name(record.role()));
   }
   // Existing segments were placed with the registered value.
-  if (record.failure_domain() != request.failure_domain()) {
+  if (node.failure_domain != normalize_failure_domain(request.failure_domain()) && !has_ambiguous_domain(state, node)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "node={} is registered with failure_domain={}; drain and remove it before changing that to {}",
                       record.name(), record.failure_domain(), request.failure_domain());
@@ -123,7 +134,7 @@ Task<Result<void>> NodeRegistry::store_registration(uint32_t node_id, pb::Regist
   NodeEntry node = state_.nodes.contains(node_id) ? state_.nodes[node_id] : NodeEntry();
   pb::NodeRecord& record = node.record;
   if (node.revision != 0 && record.name() != make_unknown_node_name(node_id))
-    ZS_CO_TRY(check_same_node(record, request));
+    ZS_CO_TRY(check_same_node(state_, node, request));
 
   // A delayed request of a process that has exited must not replace its successor.
   if (!co_await is_process_running(request.address(), request.boot_id())) {
@@ -161,6 +172,11 @@ Task<Result<pb::AdministerNodeResponse>> NodeRegistry::administer_node(pb::Admin
     co_return make_error(ErrorCode::kNotFound, "no node has name={}", request.node_name());
   }
   NodeEntry node = state_.nodes[node_id];
+  if (request.action() == pb::ADMIN_ACTION_ADMIT) {
+    log_info("an operator admits the withheld drives of target={}", request.node_name());
+    ZS_CO_TRY(co_await admit_withheld_drives(state_.environment.coordinator, request.node_name()));
+    co_return pb::AdministerNodeResponse();
+  }
   if (request.action() == pb::ADMIN_ACTION_DECLARE_LOST) {
     ZS_CO_TRY(declare_loss(state_, request, node.record));
     ZS_CO_TRY(co_await store_node(node_id, std::move(node)));

@@ -30,7 +30,7 @@ pb::MapEntry make_target_entry(uint32_t target_id, const NodeEntry& node, pb::Ta
   target.set_target_id(target_id);
   target.set_name(node.record.name());
   target.set_address(node.record.addresses(0));
-  target.set_failure_domain(node.record.failure_domain());
+  target.set_failure_domain(node.failure_domain);
   target.set_boot_id(node.record.boot_id());
   target.set_state(target_state);
   target.set_is_draining(node.record.is_draining());

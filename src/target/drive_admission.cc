@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
+#include "cluster/drive_replacements.h"
 #include "protocol/target_methods.h"
 
 namespace zonestore {
@@ -15,7 +16,7 @@ namespace {
 constexpr int kMaxListedDriveCount = 256;
 constexpr int kMaxBootIdCount = 16;
 
-enum class Verdict : uint8_t { kFailed, kEmpty, kCurrent, kAhead, kStale, kForeign };
+enum class Verdict : uint8_t { kFailed, kEmpty, kCurrent, kAhead, kStale, kForeign, kWithheld };
 
 struct Candidate {
   DriveStore* store = nullptr;
@@ -46,6 +47,7 @@ class DriveAdmission {
     co_await run_on_drives(&DriveAdmission::load_inventory);
     ZS_CO_TRY(co_await detect_lost_coordinator());
     for (Candidate& candidate : candidates_) apply_verdict(candidate, classify_drive(candidate));
+    ZS_CO_ASSIGN(mounted.replacements_revision, co_await register_replacements());
     ZS_CO_TRY(co_await admit_drives());
     mounted.is_halted = is_halted_;
     mounted.missing_drives = list_missing_drives();
@@ -58,6 +60,17 @@ class DriveAdmission {
     candidates_.push_back({.store = &store, .verdict = Verdict::kEmpty});
     // Resetting every zone may take longer than the timeout of one step.
     ZS_CO_TRY(co_await store.format_drive(node_.cluster_id));
+    co_return co_await admit_drives();
+  }
+
+  Task<Result<void>> mount_withheld_drives(const std::vector<std::unique_ptr<DriveStore>>& stores) {
+    ZS_CO_TRY(co_await read_record());
+    if (is_halted_) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted");
+    for (const auto& store : stores) {
+      if (store->get_state() == pb::DRIVE_STATE_WITHHELD) candidates_.push_back({.store = store.get()});
+    }
+    co_await run_on_drives(&DriveAdmission::load_inventory);
+    for (Candidate& candidate : candidates_) apply_verdict(candidate, classify_drive(candidate));
     co_return co_await admit_drives();
   }
 
@@ -134,6 +147,36 @@ class DriveAdmission {
     co_return {};
   }
 
+  // Withholds the drives that stand in for absent ones, unless DriveReplacements admits this target. Returns the
+  // revision of that record.
+  Task<Result<int64_t>> register_replacements() {
+    ZS_CO_ASSIGN(DriveReplacements replacements, co_await DriveReplacements::read_record(coordinator_));
+    const std::string& name = context_.config.name;
+    if (std::ranges::any_of(candidates_, std::bind_front(&DriveAdmission::is_replacement, this))) {
+      replacements.add_target(name, context_.config.failure_domain);
+    } else if (!replacements.erase_targets(
+                   [&](const auto& target) { return target.name() == name && target.is_withheld(); })) {
+      co_return replacements.get_revision();
+    }
+    ZS_CO_TRY(co_await replacements.store_record(coordinator_));
+    for (Candidate& candidate : candidates_) {
+      if (replacements.is_withheld(name) && is_replacement(candidate)) apply_verdict(candidate, Verdict::kWithheld);
+    }
+    co_return replacements.get_revision();
+  }
+
+  // Whether an absent drive has served since this one last did. A file that an earlier start created under a mount
+  // point is not empty.
+  bool is_replacement(const Candidate& candidate) const {
+    if (candidate.verdict != Verdict::kEmpty && candidate.verdict != Verdict::kCurrent) return false;
+    const uint64_t generation = candidate.verdict == Verdict::kEmpty ? 0 : candidate.inventory.superblock.generation();
+    return std::ranges::any_of(record_.drives(), [&](const pb::DriveGenerations::Drive& listed) {
+      return listed.generation() > generation && std::ranges::none_of(candidates_, [&](const Candidate& other) {
+               return other.store->get_drive_id() == listed.drive_id();
+             });
+    });
+  }
+
   auto find_listed_drive(uint64_t drive_id) const {
     return std::ranges::find(record_.drives(), drive_id, &pb::DriveGenerations::Drive::drive_id);
   }
@@ -186,11 +229,25 @@ class DriveAdmission {
     const pb::DriveIdentity& identity = store.get_superblock_log().get_identity();
     if (verdict == Verdict::kForeign) {
       ZS_PROBE("target.foreign_drive");
-      log_error(
-          "drive={} is refused: it holds unknown data, duplicates another drive, or belongs to another target (it "
-          "has target_name={} cluster_id={:016x}); wipe it to use it here",
-          store.get_name(), identity.target_name(), identity.cluster_id());
+      if (identity.drive_id() != 0 && identity.target_name() != context_.config.name) {
+        log_error(
+            "drive={} is refused: it belongs to target={} of cluster_id={:016x}, and may hold needed data; if that "
+            "was this target's name, set it as name in [target], or omit name",
+            store.get_name(), identity.target_name(), identity.cluster_id());
+      } else {
+        log_error(
+            "drive={} is refused: it holds unknown data, duplicates another drive, or belongs to another cluster "
+            "(it has cluster_id={:016x}); check the drive paths and etcd_endpoints",
+            store.get_name(), identity.cluster_id());
+      }
       store.refuse_drive(pb::DRIVE_STATE_FOREIGN);
+    } else if (verdict == Verdict::kWithheld) {
+      ZS_PROBE("target.drive_withheld");
+      log_error(
+          "drive={} is withheld, because targets in three failure domains lack their previous drives; mount the "
+          "disks and restart, or run `zonestore admit {}`",
+          store.get_name(), context_.config.name);
+      store.refuse_drive(pb::DRIVE_STATE_WITHHELD);
     } else if (verdict == Verdict::kStale) {
       ZS_PROBE("target.stale_drive");
       log_warning("drive={} is stale at generation={} write_count={}; it is erased once no segment needs it",
@@ -321,6 +378,12 @@ Task<Result<MountedDrives>> mount_drives(TargetContext& context, Coordinator& co
                                          const std::vector<std::unique_ptr<ZonedDrive>>& drives) {
   DriveAdmission admission(context, coordinator, node, drives.size());
   co_return co_await admission.mount_drives(drives);
+}
+
+Task<Result<void>> mount_withheld_drives(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,
+                                         const std::vector<std::unique_ptr<DriveStore>>& stores) {
+  DriveAdmission admission(context, coordinator, node, stores.size());
+  co_return co_await admission.mount_withheld_drives(stores);
 }
 
 Task<Result<void>> reformat_drive(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,

@@ -50,7 +50,7 @@ class DriveStore {
   Task<Result<void>> format_drive(uint64_t cluster_id);
   // Makes the drive healthy. The replicas of `replica_zones` are sealed, and are inspected in the background.
   void start_serving(const std::map<ZoneId, pb::ZoneHeader>& replica_zones);
-  // `state` is stale or foreign.
+  // `state` is stale, foreign or withheld.
   void refuse_drive(pb::DriveState state) { state_ = state; }
 
   pb::DriveState get_state() const { return scheduler_.get_status() ? state_ : pb::DRIVE_STATE_FAILED; }

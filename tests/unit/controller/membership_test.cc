@@ -25,6 +25,29 @@ TEST_F(MembershipTest, ReplicasAreLostOnlyAfterRestartGracePeriod) {
   EXPECT_EQ(get_view().find_target(replica.target_id())->free_zone_count, 2 * shape_.zones_per_drive);
 }
 
+TEST_F(MembershipTest, SpellingsOfOneFailureDomainCountAsOne) {
+  start_cluster({.target_count = 3});
+  for (const char* name : {"target-1", "target-2"}) kill_node(name);
+  const std::array spellings{"zürich-1", "Zürich-1", "zürich-1 ", "\tZÜRICH - 1", "zürich-1\u00a0"};
+  for (size_t index = 0; index < spellings.size(); ++index)
+    start_target(fmt::format("new-{}", index), spellings.at(index));
+  // The second controller loads the spellings that etcd stores.
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    runtime_.run_for(10s);
+    EXPECT_THAT(get_problem_codes(), Contains("too_few_failure_domains"));
+    for (const auto& [target_id, target] : get_view().get_targets()) {
+      EXPECT_EQ(target.failure_domain == "zürich-1", target.name.starts_with("new-")) << target.name;
+    }
+    kill_node("controller-0");
+    start_controller("controller-0");
+  }
+
+  kill_node("new-1");
+  start_target("new-1", "zürich-2");
+  runtime_.run_for(10s);
+  EXPECT_THAT(get_problem_codes(), testing::Not(Contains("too_few_failure_domains")));
+}
+
 TEST_F(MembershipTest, KeepsHighestWriteCountAcrossControllerRestart) {
   start_cluster({});
   for (const uint64_t write_count : {70, 50}) {
