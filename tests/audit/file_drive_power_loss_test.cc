@@ -1,17 +1,17 @@
 // Cuts the power of a file drive among concurrent commands, and compares the reopened drive with what it acknowledged.
-// A virtual machine's power loss keeps every O_DIRECT write. This file therefore replaces AsyncFile at link time with
+// A virtual machine's power loss keeps every O_DIRECT write. This file therefore replaces IoRing at link time with
 // one whose writes complete in any order, and whose destructor stores only some sectors of the writes in flight.
+// It also interrupts some requests and shortens some reads, which the drive must resubmit.
 #include <fcntl.h>
+#include <liburing.h>
 #include <unistd.h>
 
 #include <list>
 #include <map>
 
-#include "drive/async_file.h"
 #include "drive/drive_file.h"
+#include "drive/io_ring.h"
 #include "unit/drive/drive_fixture.h"
-
-struct io_uring {};  // NOLINT(readability-identifier-naming): AsyncFile has a pointer to it.
 
 namespace zonestore {
 namespace {
@@ -19,6 +19,7 @@ namespace {
 constexpr size_t kSectorSize = 512;
 
 struct PendingWrite {
+  int descriptor = -1;
   uint64_t offset = 0;
   std::string bytes;
 };
@@ -36,36 +37,39 @@ void write_bytes(int descriptor, uint64_t offset, std::string_view bytes) {
 
 }  // namespace
 
-AsyncFile::AsyncFile(EventLoop& event_loop, FileDescriptor file, std::string path)
-    : event_loop_(event_loop), file_(std::move(file)), path_(std::move(path)), queue_slots_(1) {}
+IoRing::IoRing(EventLoop& event_loop) : event_loop_(event_loop), queue_slots_(1) {}
 
-Result<std::unique_ptr<AsyncFile>> AsyncFile::create(EventLoop& event_loop, FileDescriptor file, std::string path) {
-  EXPECT_EQ(fcntl(file.get(), F_SETFL, 0), 0);  // Clears O_DIRECT.
-  return std::unique_ptr<AsyncFile>(new AsyncFile(event_loop, std::move(file), std::move(path)));
+Result<std::unique_ptr<IoRing>> IoRing::create(EventLoop& event_loop, unsigned /*setup_flags*/,
+                                               std::string_view /*path*/) {
+  return std::unique_ptr<IoRing>(new IoRing(event_loop));
 }
 
-AsyncFile::~AsyncFile() {
+IoRing::~IoRing() {
   for (const PendingWrite& write : std::exchange(pending_writes, {})) {
     const uint64_t kept_quarter_count = draw_below(5);
     for (size_t offset = 0; offset < write.bytes.size(); offset += kSectorSize) {
       if (draw_below(4) < kept_quarter_count)
-        write_bytes(file_.get(), write.offset + offset, std::string_view(write.bytes).substr(offset, kSectorSize));
+        write_bytes(write.descriptor, write.offset + offset, std::string_view(write.bytes).substr(offset, kSectorSize));
     }
   }
 }
 
-Task<Result<void>> AsyncFile::read_bytes(uint64_t offset, Buffer buffer) {
-  EXPECT_EQ(pread(file_.get(), buffer.mutable_data(), buffer.size(), static_cast<off_t>(offset)), std::ssize(buffer));
-  co_return {};
-}
-
-Task<Result<void>> AsyncFile::write_durably(uint64_t offset, BufferChain bytes) {
-  const auto write = pending_writes.insert(pending_writes.end(), {offset, std::string(bytes.size(), '\0')});
-  bytes.copy_to(write->bytes.data());
+Task<IoRing::Completion> IoRing::execute_request(BufferChain bytes, EntryBuilder build_entry) {
+  static uint64_t request_count = 0;
+  if (++request_count % 7 == 0) co_return {request_count % 2 == 0 ? -EINTR : -EAGAIN};
+  io_uring_sqe entry{};
+  build_entry(entry, {});
+  EXPECT_EQ(fcntl(entry.fd, F_SETFL, 0), 0);  // Clears O_DIRECT.
+  if (entry.opcode == IORING_OP_READV) {
+    Buffer buffer = *bytes.begin();
+    const size_t length = request_count % 5 == 0 ? kDriveFilePageSize : buffer.size();
+    co_return {static_cast<int>(pread(entry.fd, buffer.mutable_data(), length, static_cast<off_t>(entry.off)))};
+  }
+  const auto write = pending_writes.insert(pending_writes.end(), {entry.fd, entry.off, bytes.to_string()});
   co_await event_loop_.sleep_for(1us * draw_below(300));
-  write_bytes(file_.get(), offset, write->bytes);
+  write_bytes(write->descriptor, write->offset, write->bytes);
   pending_writes.erase(write);
-  co_return {};
+  co_return {static_cast<int>(bytes.size())};
 }
 
 namespace {
