@@ -227,7 +227,7 @@ class MutationPlanner {
     object.clear_attributes();
     object.set_size(current.size() + length);
     object.set_modified_ms(std::max(now_ms_, current.modified_ms()));
-    object.set_is_appended(true);
+    object.set_is_appended(current.is_appended() || length > 0);  // Closing alone keeps the ETag.
     object.set_append_stamp(append_stamp_);
     object.set_is_final(write.is_final());
     if (length > 0) *object.mutable_checksum() = append_checksum(current, write.checksum(), length);

@@ -86,12 +86,13 @@ def test_final_append_closes_trip(s3, raw_client, bucket):
         append_object(s3, bucket, "trip", 2, b"c")
 
 
-def test_empty_final_append_closes_trip_at_its_size(s3, raw_client, bucket):
+@pytest.mark.parametrize("arguments", [{}, {"WriteOffsetBytes": 0}], ids=["put", "append"])
+def test_empty_final_append_closes_trip_at_its_size(s3, raw_client, bucket, arguments):
     def close_trip(offset):
         return raw_client.send_request("PUT", f"/{bucket}/trip", {OFFSET: str(offset), FINAL: "true"}, b"")
 
     assert close_trip(2).error == (404, "NoSuchKey")
-    etag = append_object(s3, bucket, "trip", 0, b"ab")["ETag"]
+    etag = s3.put_object(Bucket=bucket, Key="trip", Body=b"ab", **arguments)["ETag"]
     for offset in (0, 1, 3):
         response = close_trip(offset)
         assert (response.error, response.headers["x-amz-object-size"]) == ((400, "InvalidWriteOffset"), "2")
