@@ -5,7 +5,6 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
-#include "cluster/placeable_space.h"
 #include "controller/cluster_status.h"
 #include "controller/drive_replacement_tracker.h"
 #include "controller/fill_balance.h"
@@ -14,7 +13,6 @@
 namespace zonestore {
 namespace {
 
-constexpr Duration kBlockedRepairTimeout = 60s;
 constexpr Duration kMaxPlannedChangeDuration = 3s;  // A longer one degrades the health.
 constexpr Duration kPollInterval = 500ms;
 constexpr uint32_t kMaxResignationDoublings = 10;
@@ -118,25 +116,13 @@ Task<> ActiveController::poll_coordinator() {
 }
 
 void ActiveController::update_summary() {
-  const bool has_same_topology = state_.map.has_current_topology(summary_.map_version);
-  const uint64_t previous_repair_count = summary_.under_replicated_segments;
   summary_ = summarize_cluster(state_);
   state_.live_bytes_estimate = summary_.estimate_live_bytes(state_.live_bytes_estimate);
   if (summary_.is_fully_replicated()) last_replicated_ = {state_.uptime, summary_.map_version, state_.failover_count};
   if (summary_.under_replicated_segments > 0) last_replicated_.reset();
   space_ = make_cluster_space(state_, summary_);
   plan_fill_balance(state_, summary_);
-  if (!summary_.is_fully_readable() || summary_.under_replicated_segments != previous_repair_count)
-    repair_progress_time_ = state_.uptime;
-  // Repair, and recovery's rewrites, may need the very failure domain or capacity that the stale drives occupy.
-  const bool should_await_target =
-      summary_.has_down_target && summary_.writable_or_stale_domains.size() < kRequiredFailureDomainCount;
-  const bool is_repair_blocked = compute_placeable_space(summary_.domain_free_zone_counts) < 1
-                                     ? summary_.awaits_only_placement && !should_await_target
-                                     : state_.uptime - repair_progress_time_ >= kBlockedRepairTimeout;
-  if (!has_same_topology || (!summary_.is_fully_replicated() && !is_repair_blocked)) {
-    stale_drives_needed_time_ = state_.uptime;
-  }
+  stale_drive_policy_.record_summary(summary_);
 }
 
 Task<Result<pb::RegisterNodeResponse>> ActiveController::register_node(pb::RegisterNodeRequest request) {
@@ -232,12 +218,10 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
 
 pb::Directives ActiveController::make_directives(const Member& member) const {
   pb::Directives directives;
-  const bool may_release = state_.halt_reason.empty() && state_.map.has_current_topology(summary_.map_version) &&
-                           state_.uptime - stale_drives_needed_time_ > state_.config.drive_release_delay;
   const NodeEntry& node = state_.nodes.at(member.id.node_id);
   for (const pb::DriveReport& drive : node.drives) {
     if (node.is_drive_draining(drive.drive_id())) directives.add_draining_drive_ids(drive.drive_id());
-    if (may_release && drive.state() == pb::DRIVE_STATE_STALE &&
+    if (drive.state() == pb::DRIVE_STATE_STALE && stale_drive_policy_.may_erase_drives() &&
         get_target_state(state_, member.id.node_id) == pb::TARGET_STATE_UP) {
       directives.add_released_drive_ids(drive.drive_id());
     }

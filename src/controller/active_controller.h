@@ -7,6 +7,7 @@
 #include "controller/map_broadcaster.h"
 #include "controller/node_registry.h"
 #include "controller/range_assigner.h"
+#include "controller/stale_drives.h"
 
 namespace zonestore {
 
@@ -50,15 +51,13 @@ class ActiveController {
   ClusterSummary summary_;
   std::optional<ReplicatedState> last_replicated_;
   pb::ClusterSpace space_;
-  // The last uptime at which a stale drive may have held a needed copy.
-  Duration repair_progress_time_{};
-  Duration stale_drives_needed_time_{};
   uint32_t resignation_count_;
   size_t controller_count_ = 0;
   bool was_halt_cleared_ = false;
   bool has_ended_ = false;
 
   NodeRegistry registry_{state_};
+  StaleDrivePolicy stale_drive_policy_{state_};
   FailureDetector detector_{state_, scope_};
   RangeAssigner assigner_{state_, scope_};
   Balancer balancer_{state_, assigner_};

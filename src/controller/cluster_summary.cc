@@ -38,7 +38,7 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
     if (target_state == pb::TARGET_STATE_UP) add_target(summary, node);
   }
   summary.is_complete = !summary.has_unknown_target && !state.ranges.empty() && state.halt_reason.empty();
-  summary.awaits_only_placement = summary.is_complete;
+  summary.has_verified_copies = summary.awaits_only_placement = summary.is_complete;
   for (const auto& [range_id, range] : state.ranges) {
     summary.live_bytes += range.report.live_bytes();
     summary.missing_bytes += range.report.missing_bytes();
@@ -53,10 +53,13 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
     const bool is_current =
         state.is_serving(range) && state.map.has_current_topology(state.find_owner(range)->reported_version);
     summary.is_complete &= is_current;
+    const Member* owner = state.find_owner(range);
+    const bool is_blocked = owner != nullptr && range.has_report() && range.report.has_verified_copies() &&
+                            state.map.has_current_topology(owner->reported_version);
+    const bool is_closing = range.has_report() && range.report.state() == pb::RANGE_STATE_CLOSING;
     summary.awaits_only_placement &=
-        (is_current && range.report.unreadable_segments() == 0) ||
-        (range.has_report() && (range.report.state() == pb::RANGE_STATE_CLOSING ||
-                                range.report.stall_reason().starts_with(kAllocationFailurePrefix)));
+        is_blocked || is_closing || (is_current && range.report.unreadable_segments() == 0);
+    summary.has_verified_copies &= is_blocked || (is_current && range.report.no_intact_copy_segments() == 0);
   }
   return summary;
 }

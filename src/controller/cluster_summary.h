@@ -52,6 +52,7 @@ struct ClusterSummary {
   // The same and no segment is unreadable, except for ranges that are closing, or whose recovery has read its log and
   // cannot allocate a segment.
   bool awaits_only_placement = false;
+  bool has_verified_copies = false;  // Every range has verified a copy of each segment in the current topology.
   pb::MapVersion map_version;
 };
 

@@ -78,6 +78,7 @@ void RangeAssigner::record_report(const Member& owner, const pb::RangeReport& re
     range->report.set_stalled_ms(report.stalled_ms());
     range->report.set_stall_reason(report.stall_reason());
     *range->report.mutable_awaited_replicas() = report.awaited_replicas();
+    range->report.set_has_verified_copies(report.has_verified_copies());
   }
   if (report.state() == pb::RANGE_STATE_STOPPED) {
     state_.assignment_needed.notify_all();

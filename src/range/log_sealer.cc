@@ -19,8 +19,7 @@ Task<std::vector<SealedSegment>> LogSealer::seal_segments(pb::RangeRoot root) {
   Runtime& runtime = services_.runtime;
   const TimePoint now = runtime.get_time();
   const TimePoint first_attempt_time = first_attempt_time_.emplace(first_attempt_time_.value_or(now));
-  const TimePoint optional_deadline =
-      now + std::clamp<Duration>(now - first_attempt_time, config_.witness_timeout, kMaxOptionalWait);
+  optional_deadline_ = now + std::clamp<Duration>(now - first_attempt_time, config_.witness_timeout, kMaxOptionalWait);
 
   for (const pb::LogSegment& listing : root.log_segments()) segments_.push_back({.listing = listing});
   TaskScope scope;
@@ -34,8 +33,8 @@ Task<std::vector<SealedSegment>> LogSealer::seal_segments(pb::RangeRoot root) {
     for (const SealedSegment& segment : segments_) weakest = std::min(weakest, get_witness_strength(segment));
     if (weakest == WitnessStrength::kInsufficient) {
       co_await evidence_changed_.wait();
-    } else if (weakest == WitnessStrength::kSufficient && runtime.get_time() < optional_deadline) {
-      co_await evidence_changed_.wait_until(runtime, optional_deadline);
+    } else if (weakest == WitnessStrength::kSufficient && runtime.get_time() < optional_deadline_) {
+      co_await evidence_changed_.wait_until(runtime, optional_deadline_);
     } else {
       if (weakest == WitnessStrength::kSufficient) ZS_PROBE("recovery.replica_not_awaited");
       break;
@@ -48,6 +47,7 @@ Task<std::vector<SealedSegment>> LogSealer::seal_segments(pb::RangeRoot root) {
 
 std::vector<pb::Replica> LogSealer::list_awaited_replicas() const {
   std::vector<pb::Replica> replicas;
+  if (services_.runtime.get_time() < optional_deadline_) return replicas;
   for (const SealedSegment& segment : segments_) {
     if (get_witness_strength(segment) != WitnessStrength::kInsufficient) continue;
     const auto may_answer = [&](int index) {

@@ -20,7 +20,7 @@ class LogSealer {
   // lacked.
   Task<std::vector<SealedSegment>> seal_segments(pb::RangeRoot root);
 
-  // Returns one replica for each drive on which a running seal_segments() depends.
+  // Returns one replica for each drive for which a running seal_segments() waits beyond the usual time.
   std::vector<pb::Replica> list_awaited_replicas() const;
 
  private:
@@ -31,6 +31,7 @@ class LogSealer {
   SegmentServices& services_;
   const RangeConfig& config_;
   std::optional<TimePoint> first_attempt_time_;
+  TimePoint optional_deadline_;
   std::vector<SealedSegment> segments_;
   std::map<uint64_t, Absence> reported_absences_;  // By drive id: the last answer of its target.
   Condition evidence_changed_;

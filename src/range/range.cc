@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "range/chunk_moves.h"
+#include "range/copy_verifier.h"
 #include "range/excused_replicas.h"
 #include "range/key_sampler.h"
 #include "range/rebuild_guard.h"
@@ -17,6 +18,7 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kReleaseCommitTimeout = 300ms;
+constexpr Duration kStalledCloseDelay = 1s;
 constexpr uint64_t kMaxActiveRequestCount = 8192;
 constexpr uint64_t kMaxActivePayloadBytes = uint64_t{128} << 20;
 
@@ -46,6 +48,7 @@ struct Range::Components {
   RangeLog log{services, config, root_store, pool, state};
   Checkpointer checkpointer{runtime, config, root_store, checkpoint_store, state, pool, log};
   Recovery recovery{services, config, allocator, root_store, state, pool, checkpointer};
+  CopyVerifier copy_verifier{services};
   RebuildGuard rebuild_guard{root_store, state, log};
   ReserveThrottle reserve_throttle{runtime, pool, checkpointer};
   RequestExecutor executor{runtime, assigned_root.interval(), admission, state, locks, reserve_throttle, log};
@@ -115,6 +118,13 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
 Task<Result<void>> Range::write_closed_root() {
   parts_->advance_phase(pb::RANGE_STATE_CLOSING);
   parts_->log.reject_new_records();
+  TaskScope verification;
+  verification.spawn([this]() -> Task<> {
+    while (true) {
+      co_await parts_->runtime.sleep_for(kStalledCloseDelay);
+      co_await parts_->copy_verifier.verify_copies(get_root(), get_segments());
+    }
+  });
   ZS_CO_TRY(co_await parts_->log.wait_for_commit(parts_->log.get_next_lsn() - 1));
   ZS_PROBE("close.log_drained");
   const auto log_segments = get_root().log_segments();
@@ -195,6 +205,7 @@ pb::RangeReport Range::make_report() const {
   for (const pb::ExcusedReplica& excused : get_root().excused_replicas()) {
     if (excused.committed_lsn() > 0) *report.add_discarded_writes() = excused;
   }
+  report.set_has_verified_copies(parts_->copy_verifier.has_verified_copies());
   report.set_request_count(parts_->request_count);
   report.set_written_bytes(parts_->written_bytes);
   report.set_higher_key_share(parts_->key_sampler.compute_higher_key_share());

@@ -2,7 +2,6 @@
 
 #include "base/probe.h"
 #include "protocol/keys.h"
-#include "protocol/zone_reserve.h"
 #include "range/excused_replicas.h"
 #include "segment/zone_report.h"
 
@@ -94,9 +93,6 @@ Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& 
     Result<void> outcome = co_await fill_segment(services, allocator.get_root_sequence(), allocated.segment, records);
     allocator.seal_segment(allocated.segment);
     if (allocated.segment.record_limit() > 0) segments.push_back(std::move(allocated));
-    // A replica takes its zone at the first write. The prefix lets the controller erase stale drives to supply one.
-    if (has_error(outcome, ErrorCode::kNoSpace))
-      co_return make_error(ErrorCode::kNoSpace, "{}: {}", kAllocationFailurePrefix, outcome.error().message);
     ZS_CO_TRY(std::move(outcome));
   }
   co_return {};

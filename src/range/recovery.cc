@@ -90,6 +90,7 @@ Task<Result<uint64_t>> Recovery::recover_range() {
 }
 
 void Recovery::fill_report(pb::RangeReport& report) const {
+  report.set_has_verified_copies(copy_verifier_.has_verified_copies());
   for (pb::Replica& replica : sealer_.list_awaited_replicas()) *report.add_awaited_replicas() = std::move(replica);
   for (const uint32_t target_id : unchecked_target_ids_) report.add_awaited_replicas()->set_target_id(target_id);
   std::set<std::string> names;
@@ -136,8 +137,21 @@ Task<Result<Recovery::Tail>> Recovery::recover_tail(TaskScope& checkpoint_scope)
   tail.excused_replicas =
       list_excused_replicas(segments, root_store_.get_root().checkpoint_lsn() + tail.records.size());
   tail.sealed_segments = std::move(segments);
-  ZS_CO_TRY(co_await rewrite_tail(tail, checkpoint_scope));
-  co_return tail;
+  const Result<void> rewritten = co_await rewrite_tail(tail, checkpoint_scope);
+  if (rewritten) co_return tail;
+  co_await copy_verifier_.verify_copies(root_store_.get_root(), predict_segment_table(tail));
+  co_return std::unexpected(rewritten.error());
+}
+
+// The tail's own records need no entry, because their summaries have just been read. Requires: the checkpoint is
+// loaded.
+std::map<SegmentId, pb::Segment> Recovery::predict_segment_table(const Tail& tail) const {
+  std::map<SegmentId, pb::Segment> segments = state_.get_segments();
+  for (const RecoveredRecord& recovered : tail.records) {
+    for (const pb::Segment& segment : recovered.record.put_segments()) segments[segment.segment_id()] = segment;
+    for (const SegmentId segment_id : recovered.record.released_segments()) segments.erase(segment_id);
+  }
+  return segments;
 }
 
 // If the free zones do not suffice, it proceeds in steps. Each replaces segments in the root by the copies made so far,

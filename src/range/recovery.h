@@ -4,6 +4,7 @@
 
 #include "protocol/range.pb.h"
 #include "range/checkpointer.h"
+#include "range/copy_verifier.h"
 #include "range/log_sealer.h"
 #include "range/recovery_plan.h"
 
@@ -38,6 +39,7 @@ class Recovery {
   std::vector<RecoveredRecord*> plan_next_segment_rewrite(Tail& tail) const;
   std::vector<SegmentId> take_superseded_segments(Tail& tail, bool includes_checkpointed) const;
   Task<Result<void>> install_root(Tail& tail, uint64_t last_lsn);
+  std::map<SegmentId, pb::Segment> predict_segment_table(const Tail& tail) const;
   Task<> wait_to_retry(Error error);
 
   SegmentServices& services_;
@@ -48,6 +50,7 @@ class Recovery {
   LogSegmentPool& pool_;
   Checkpointer& checkpointer_;
   LogSealer sealer_{services_, config_};
+  CopyVerifier copy_verifier_{services_};
   std::vector<uint32_t> unchecked_target_ids_;  // Those for which the restore check waits.
   uint64_t last_epoch_ = 0;
   bool has_failed_rewrite_ = false;

@@ -20,6 +20,8 @@ struct FakeWorkload {
   std::map<std::string, Key> keys;
   bool is_ascending = false;  // Requests arrive in key order.
   uint32_t under_replicated_segments = 0;
+  uint32_t single_copy_segments = 0;
+  uint32_t no_intact_copy_segments = 0;
   uint32_t draining_segments = 0;
   std::optional<uint64_t> topology_version;
   pb::GcSummary gc;

@@ -91,6 +91,26 @@ TEST_F(MembershipTest, ReleasesStaleDriveThatBlocksRepairOnceAllTargetsAreUp) {
   EXPECT_TRUE(wait_until([&] { return directives.released_drive_ids_size() == 1; }, 5s));
 }
 
+TEST_F(MembershipTest, KeepsStaleDriveThatBlocksPlacementWhileASegmentHasNoVerifiedCopy) {
+  start_cluster({.target_count = 3, .drive_count = 1});
+  workload_.under_replicated_segments = workload_.single_copy_segments = workload_.no_intact_copy_segments = 1;
+  targets_["target-1"]->report.mutable_drives(0)->set_state(pb::DRIVE_STATE_STALE);
+  const pb::Directives& directives = targets_["target-1"]->get_membership().get_directives();
+  EXPECT_FALSE(wait_until([&] { return directives.released_drive_ids_size() == 1; }, 3min));
+  workload_.no_intact_copy_segments = 0;
+  EXPECT_TRUE(wait_until([&] { return directives.released_drive_ids_size() == 1; }, 5s));
+}
+
+TEST_F(MembershipTest, ReleasesStaleDriveDuringAStalledRepairOnlyWithTwoVerifiedCopies) {
+  start_cluster({});
+  workload_.under_replicated_segments = workload_.single_copy_segments = 1;
+  targets_["target-1"]->report.mutable_drives(0)->set_state(pb::DRIVE_STATE_STALE);
+  const pb::Directives& directives = targets_["target-1"]->get_membership().get_directives();
+  EXPECT_FALSE(wait_until([&] { return directives.released_drive_ids_size() == 1; }, 3min));
+  workload_.single_copy_segments = 0;
+  EXPECT_TRUE(wait_until([&] { return directives.released_drive_ids_size() == 1; }, 5s));
+}
+
 TEST_F(MembershipTest, HealthIsDegradedWhileReportsPredateTopology) {
   start_cluster({});
   workload_.topology_version = 0;

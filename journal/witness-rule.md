@@ -1,0 +1,66 @@
+# Which replicas recovery may believe
+
+## The problem
+
+A committed record is on all three replicas of a log segment, so one replica's summary lists them all, unless its drive has
+returned with older content. Write counts reach etcd every 30 s, so a shorter rollback goes unnoticed. Recovery accepted one
+restarted replica after 5 s, on the argument that two silent targets beside a rollback are three failures.
+
+That argument was wrong: a target that boots late has not failed. After a power loss on every node, one drive that was 20 s old
+and booted first left 1 of 21 acknowledged chunks, with health `ok`. The 5 s also started before the restore check, so they could
+shrink to 100 ms. Of 60 start times in the simulator, 16 lost data if the intact targets started 0.5 s later, 51 at 3 s and all at 10 s.
+
+The random schedules had combined undetected rollbacks only with gateway faults, on the same argument. A fault that the
+simulator excludes is an assumption that nothing tests.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Count the 5 s from the first reply, or wait longer | Not built. Machines boot minutes apart, and any timeout makes two failures depend on it |
+| Store write counts in etcd more often | Not built. Only a write to etcd before each acknowledgement closes the window |
+| Always wait for all three replicas | Not built. Every failover with a dead target would need an operator |
+| One replica that has not restarted, or else all that are not gone | Chosen. None of the 240 runs above loses data |
+
+*Gone* needs a durable record: etcd lists the drive as stale, or lists as many other drives as the target had with it, or an operator
+has declared it lost. A target used to say "gone" for every drive that it did not serve, also for one that was merely unplugged or slow
+to mount, and also when the request was meant for the previous holder of its address.
+
+A failed drive is not recorded as gone. A record would have to be final, and then a loose cable on three targets would discard three
+good drives. It counts like a target that has outlasted the restart grace period: it excuses the third replica if two others are
+undamaged. So one dead drive among 3,840 does not delay the return of power, and one dead target delays it by the grace period.
+
+The price is an operator in cases that used to resume: one replica has restarted and two targets never return. That is three faults.
+
+## When the operator is wrong
+
+Recovery lists each replica that it did without in the root, and nothing resets such a replica until an owner has read it. If it holds a
+record that reports a discarded LSN as committed, it stays, and the status shows `writes_discarded`. A loss of only the last round cannot be
+told from an unacknowledged write. Detecting this in orphan collection, without state, did not work on paper: the end of an epoch is
+forgotten at the next checkpoint, and repair and GC reset replicas without that path.
+
+## Other steps that discard data
+
+| Step | Depended on | Now |
+| --- | --- | --- |
+| Erasing a stale drive after repair | Three replicas that the map showed as healthy | Three verified copies |
+| The same when repair makes no progress for 60 s | One readable replica, even a damaged one | Two verified copies; the 60 s only postpone it |
+| The same when no segment can be placed without it | For a recovering range, the prefix of an error message; for a closing one, nothing | One verified copy of every segment, from zone reports |
+| Resetting the replica of a target that outlasted its grace period | A committed copy of all records | Unchanged |
+| A release without a log record after 300 ms | Committed deletes and a read barrier | Unchanged |
+| The restore check without some targets after 5 s | A target that has not restarted | Unchanged |
+| Expiry of staged bodies; idle seals; drive timeouts | Time | Unchanged: they discard nothing that was acknowledged |
+| Lifecycle expiration | The owner's clock | Unchanged: the user asked for it |
+
+## What the random schedules still exclude
+
+| Combination | Reason |
+| --- | --- |
+| Lost or damaged data on three targets before redundancy is restored. A mistaken declaration of loss counts as one | Beyond promise P1. `AwaitedTargetTest` covers two mistaken declarations beside a rollback |
+| Undetected rollbacks or bit rot on two targets, with a third target down for the whole grace period | Three failures. Bit rot in a zone's last records looks like a torn write. Runs with two such targets have a grace period longer than any outage |
+| The same two with a target that never returns | Likewise |
+| Two targets that never return; one whose data does not fit on the others | Repair could not end, which every run requires. Scripted scenarios cover both |
+| A rollback to an image of a foreign drive | It is the fault `foreign_drive`, without the operator who ends it |
+| A detached drive | Only scripted: it needs an operator for each drive |
+| A drive that loses flushed writes while its target keeps running | Outside the model: such a replica is believed |
+| Faults during the 10 s in which progress is checked, and during a rebuild of etcd other than its own interruption | The limit applies once faults stop, and a rebuild requires every target |

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "controller/cluster_summary.h"
+
+namespace zonestore {
+
+// Decides when stale drives are erased. That takes evidence from every range that each segment has copies elsewhere:
+//
+//   Repair has ended                                  three verified copies
+//   Repair makes no progress, as above its ceiling    two
+//   Without those drives no segment can be placed     one
+//
+// The timeouts only postpone an erasure.
+class StaleDrivePolicy {
+ public:
+  explicit StaleDrivePolicy(const ClusterState& state) : state_(state) {}
+
+  // Call it with each new summary.
+  void record_summary(const ClusterSummary& summary);
+  bool may_erase_drives() const;
+
+ private:
+  bool has_sufficient_copies(const ClusterSummary& summary) const;
+
+  const ClusterState& state_;
+  pb::MapVersion summary_version_;
+  uint64_t under_replicated_count_ = 0;
+  // Values of ClusterState::uptime.
+  Duration repair_progress_time_{};
+  Duration insufficient_copies_time_{};
+};
+
+}  // namespace zonestore

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "segment/segment_services.h"
+
+namespace zonestore {
+
+// A range that cannot finish its recovery or its close may need the very failure domain or capacity that a stale drive
+// occupies. Such a range runs no maintenance, so this class supplies the evidence on which the controller erases it.
+class CopyVerifier {
+ public:
+  explicit CopyVerifier(SegmentServices& services) : services_(services) {}
+
+  // Asks the targets whether each of the `segments` of which `root` is the primary range has a full-length replica on a
+  // healthy drive. Does nothing while has_verified_copies().
+  Task<> verify_copies(pb::RangeRoot root, std::map<SegmentId, pb::Segment> segments);
+
+  // Returns whether that has succeeded since the last change of the topology.
+  bool has_verified_copies() const { return verified_topology_version_ == services_.view.get_topology_version(); }
+
+ private:
+  SegmentServices& services_;
+  std::optional<uint64_t> verified_topology_version_;
+};
+
+}  // namespace zonestore
