@@ -35,6 +35,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [lost-capacity.md](lost-capacity.md) | Targets lost for good at high fill; the repair rate of large clusters |
 | | [stalls-under-faults.md](stalls-under-faults.md) | GC and write admission during faults, even filling, few large zones, and hedges |
 | | [wait-tails-and-false-failovers.md](wait-tails-and-false-failovers.md) | Rare long waits with two failed targets, saturated links, and staggered heartbeats |
+| | [late-mutations.md](late-mutations.md) | Fencing the requests that a paused or isolated gateway still holds |
 | | [production-shape.md](production-shape.md) | What failed with 48 gateways and 320 targets, and on 1,000 machines |
 | | [stale-reads-and-replays.md](stale-reads-and-replays.md) | Stale etcd reads, and delayed copies of a first append |
 | Tools | [load-generator.md](load-generator.md) | Verified load and history checking |

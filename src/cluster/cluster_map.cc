@@ -17,12 +17,18 @@ bool ClusterMap::apply_delta(const pb::MapDelta& delta) {
       delta.version().map_id() == version_.map_id() && delta.version().version() < version_.version();
   if (is_outdated || has_gap_before(delta)) return false;
   const uint64_t previous_topology_version = topology_version_;
-  bool has_route = false;
+  bool has_gateway_change = false;
   if (delta.is_complete()) remove_unlisted_targets(delta);
   for (const pb::MapEntry& entry : delta.entries()) {
     if (entry.has_target()) apply_target(entry.target());
     if (entry.has_route()) apply_route(entry.route());
-    has_route |= entry.has_route();
+    if (entry.has_revoked_incarnation()) {
+      const auto& revoked = entry.revoked_incarnation();
+      revoked_incarnations_.erase(
+          std::exchange(revoked_incarnation_by_member_[revoked.member_id()], revoked.incarnation()));
+      revoked_incarnations_.insert(revoked.incarnation());
+    }
+    has_gateway_change |= entry.has_route() || entry.has_revoked_incarnation();
   }
   // A target's free space may precede the target itself in the delta.
   for (const pb::MapEntry& entry : delta.entries()) {
@@ -35,7 +41,7 @@ bool ClusterMap::apply_delta(const pb::MapDelta& delta) {
     target->second.missing_zone_count = space.missing_zone_count();
   }
   version_ = delta.version();
-  return has_route || topology_version_ != previous_topology_version;
+  return has_gateway_change || topology_version_ != previous_topology_version;
 }
 
 ReplicaState ClusterMap::get_replica_state(const pb::Replica& replica) const {

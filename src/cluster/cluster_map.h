@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "cluster/cluster_view.h"
@@ -13,7 +14,7 @@ class ClusterMap {
  public:
   // Returns whether this map lacks changes that precede `delta`.
   bool has_gap_before(const pb::MapDelta& delta) const;
-  // Ignores a delta that follows a gap or is older than this map. Returns whether the topology or a route changed.
+  // Ignores a delta that follows a gap or is older than this map. Returns whether more than free space changed.
   bool apply_delta(const pb::MapDelta& delta);
 
   const pb::MapVersion& get_version() const { return version_; }
@@ -21,6 +22,7 @@ class ClusterMap {
   uint64_t get_topology_version() const { return topology_version_; }
   ReplicaState get_replica_state(const pb::Replica& replica) const;
   const RangeRoute* find_route(std::string_view key) const;
+  bool is_incarnation_revoked(uint64_t incarnation) const { return revoked_incarnations_.contains(incarnation); }
 
  private:
   void apply_target(const pb::MapEntry::Target& entry);
@@ -32,6 +34,8 @@ class ClusterMap {
   std::map<uint32_t, TargetInfo> targets_;
   std::map<uint32_t, pb::MapEntry::Target> target_entries_;
   std::map<std::string, RangeRoute, std::less<>> routes_;  // By start key.
+  std::map<uint64_t, uint64_t> revoked_incarnation_by_member_;
+  std::set<uint64_t> revoked_incarnations_;
 };
 
 }  // namespace zonestore

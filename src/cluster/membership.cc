@@ -108,6 +108,7 @@ void Membership::schedule_early_heartbeat(Duration max_delay) {
 }
 
 void Membership::handle_map_update(const pb::UpdateMapRequest& request) {
+  contact_time_ = environment_.runtime.get_time();
   if (request.term() < controller_term_) return;
   const bool is_new_term = std::exchange(controller_term_, request.term()) < request.term();
   if (is_new_term) locator_.set_active_controller(request.controller_address());
@@ -165,6 +166,7 @@ pb::HeartbeatRequest Membership::make_heartbeat() {
   request.set_boot_id(identity_.boot_id);
   request.set_thread_index(config_.thread_index);
   request.set_sequence(++heartbeat_sequence_);
+  request.set_incarnation(incarnation_);
   request.set_is_departing(is_departing_);
   request.set_coordinator_revision(coordinator_revision_);
   request.set_round_trip_us(std::min(std::exchange(round_trip_time_, {}), kHeartbeatTimeout) / 1us);
@@ -181,6 +183,7 @@ pb::HeartbeatRequest Membership::make_heartbeat() {
 
 void Membership::apply_response(const pb::HeartbeatResponse& response) {
   next_warning_time_ = environment_.runtime.get_time() + kWarningInterval;
+  contact_time_ = environment_.runtime.get_time();
   controller_term_ = response.term();
   coordinator_revision_ = std::max(coordinator_revision_, response.coordinator_revision());
   may_exit_ = response.may_exit();

@@ -55,6 +55,12 @@ class Membership final : public ClusterView {
   void request_report();
   const pb::Directives& get_directives() const { return directives_; }
 
+  // Heartbeats name the gateway thread's incarnation, which the controller revokes when it declares the thread down.
+  void set_incarnation(uint64_t incarnation) { incarnation_ = incarnation; }
+  bool is_incarnation_revoked(uint64_t incarnation) const { return map_.is_incarnation_revoked(incarnation); }
+  // When the last heartbeat reply or map update arrived.
+  TimePoint get_contact_time() const { return contact_time_; }
+
   // Announces a shutdown. Resumes when the thread's ranges have other owners, or no other gateway can take them; for a
   // target, when the map shows it as down. Keep serving RPCs meanwhile. Errors: kTimeout, after which exiting is safe.
   Task<Result<void>> leave_cluster(Duration timeout = 10s);
@@ -93,6 +99,8 @@ class Membership final : public ClusterView {
   uint64_t controller_term_ = 0;
   int64_t coordinator_revision_ = 0;
 
+  uint64_t incarnation_ = 0;
+  TimePoint contact_time_;
   uint64_t heartbeat_sequence_ = 0;
   Duration interval_extension_{};
   Duration round_trip_time_{};

@@ -53,6 +53,7 @@ void FailureDetector::record_heartbeat(Member& member, const pb::HeartbeatReques
   member.heartbeat_time = state_.uptime;
   member.interval_extension = compute_staggered_extension(member);
   member.accuser_count = 0;
+  member.incarnation = request.incarnation();
   member.is_departing = request.is_departing();
   record_round_trip(member, request.round_trip_us());
   if (member.liveness == Liveness::kUnknown) member.liveness = Liveness::kUp;
@@ -209,6 +210,7 @@ void FailureDetector::detect_partitioned_members() {
     if (is_partitioned && !member.is_partitioned) {
       ZS_PROBE("controller.member_partitioned");
       log_warning("address={} is unreachable from gateway_count={}", member.address, vote_count);
+      revoke_incarnation(member);
       voters.erase(id.node_id);  // Of two gateways that accuse each other, one remains.
     }
     member.is_partitioned = is_partitioned;
@@ -270,9 +272,19 @@ Task<> FailureDetector::probe_member(MemberId id, uint64_t boot_id, std::string 
   }
 }
 
+// Owners then reject the mutations that the gateway thread has received so far.
+void FailureDetector::revoke_incarnation(const Member& member) {
+  if (member.incarnation == 0) return;
+  pb::MapEntry entry;
+  entry.mutable_revoked_incarnation()->set_member_id((uint64_t{member.id.node_id} << 32) | member.id.thread_index);
+  entry.mutable_revoked_incarnation()->set_incarnation(member.incarnation);
+  state_.map.publish_entry(std::move(entry));
+}
+
 void FailureDetector::set_liveness(Member& member, Liveness liveness, std::string_view reason) {
   if (std::exchange(member.liveness, liveness) == liveness) return;
   member.down_duration = {};
+  if (liveness == Liveness::kDown) revoke_incarnation(member);
   if (liveness == Liveness::kUp) member.next_probe_time = state_.uptime;
   log_info("node={} thread_index={} is {}: {}", state_.nodes.at(member.id.node_id).record.name(),
            member.id.thread_index, liveness == Liveness::kUp ? "up" : "down", reason);

@@ -46,6 +46,7 @@ class FailureDetector {
   void probe_overdue_members();
   void start_probe(Member& member, bool requests_heartbeat);
   Task<> probe_member(MemberId id, uint64_t boot_id, std::string address, pb::ProbeNodeRequest request);
+  void revoke_incarnation(const Member& member);
   void set_liveness(Member& member, Liveness liveness, std::string_view reason);
 
   ClusterState& state_;

@@ -5,6 +5,7 @@ namespace {
 
 uint64_t get_subject_id(const pb::MapEntry& entry) {
   if (entry.has_route()) return entry.route().range_id();
+  if (entry.has_revoked_incarnation()) return entry.revoked_incarnation().member_id();
   return entry.has_target() ? entry.target().target_id() : entry.free_space().target_id();
 }
 

@@ -98,19 +98,25 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::create_bucket(std::str
 }
 
 Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::update_settings(
-    std::string name, std::function<void(pb::BucketSettings&)> modify) {
-  return modify_bucket(std::move(name), [modify = std::move(modify)](pb::Bucket& bucket) {
+    std::string name, std::function<void(pb::BucketSettings&)> modify, Precondition precondition) {
+  Result<void> checked;
+  Result<BucketPointer> updated = co_await modify_bucket(std::move(name), [&](pb::Bucket& bucket) {
+    checked = precondition();
+    if (!checked) return false;
     modify(*bucket.mutable_settings());
     bucket.set_settings_version(bucket.settings_version() + 1);
     return true;
   });
+  ZS_CO_TRY(checked);
+  co_return updated;
 }
 
-Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed) {
+Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed, Precondition precondition) {
   ZS_CO_ASSIGN(const Entry entry, co_await read_entry(closed->name()));
   if (entry.bucket->bucket_id() != closed->bucket_id() || entry.bucket->generation() != closed->generation()) {
     co_return make_error(ErrorCode::kConflict, "bucket {} was used while it was being deleted", closed->name());
   }
+  ZS_CO_TRY(precondition());
   const std::string key = make_bucket_key(closed->name());
   const std::string tombstone_key = fmt::format("{}{:016x}", kBucketTombstoneKeyPrefix, closed->bucket_id());
   ZS_CO_TRY(co_await commit_change(

@@ -20,6 +20,8 @@ class RangeClient;
 class BucketCatalog {
  public:
   using BucketPointer = std::shared_ptr<const pb::Bucket>;
+  // Evaluated between the read and the compare-and-swap of a change. Its error cancels the change.
+  using Precondition = std::function<Result<void>()>;
 
   BucketCatalog(Runtime& runtime, Coordinator& coordinator, RangeClient& ranges)
       : runtime_(runtime), coordinator_(coordinator), ranges_(ranges) {}
@@ -36,9 +38,10 @@ class BucketCatalog {
   Task<Result<void>> refresh_cache();
 
   Task<Result<BucketPointer>> create_bucket(std::string name);
-  Task<Result<BucketPointer>> update_settings(std::string name, std::function<void(pb::BucketSettings&)> modify);
+  Task<Result<BucketPointer>> update_settings(std::string name, std::function<void(pb::BucketSettings&)> modify,
+                                              Precondition precondition);
   // Requires: every range has closed `closed`. Errors: kConflict if a request has reopened it.
-  Task<Result<void>> remove_bucket(BucketPointer closed);
+  Task<Result<void>> remove_bucket(BucketPointer closed, Precondition precondition);
   // Called after kBucketClosed. Returns the current definition, first cancelling a deletion that has not finished.
   Task<Result<BucketPointer>> reopen_bucket(BucketPointer closed);
 

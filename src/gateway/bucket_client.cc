@@ -14,7 +14,7 @@ Task<Result<pb::RangeResponse>> BucketClient::send_request(std::string_view obje
     request.set_key(make_index_key(bucket->bucket_id(), object_key));
     request.set_bucket_generation(bucket->generation());
     if (!request.has_read() && !catalog_->is_recorded(*bucket)) ZS_CO_TRY(co_await catalog_->ensure_recorded(bucket));
-    Result<pb::RangeResponse> response = co_await ranges_->send_request(request, payload);
+    Result<pb::RangeResponse> response = co_await ranges_->send_request(request, payload, caller_);
     // An object proves that its bucket is recorded, so reading one does not depend on the bucket's first range.
     if (request.has_read() && has_error(response, ErrorCode::kNoSuchKey))
       ZS_CO_TRY(co_await catalog_->ensure_recorded(bucket));

@@ -9,8 +9,12 @@ namespace zonestore {
 // bucket of the same name.
 class BucketClient {
  public:
-  BucketClient(BucketCatalog& catalog, RangeClient& ranges, std::string name)
-      : catalog_(&catalog), ranges_(&ranges), name_(std::move(name)), bucket_(catalog.find_cached_bucket(name_)) {}
+  BucketClient(BucketCatalog& catalog, RangeClient& ranges, std::string name, const Caller* caller)
+      : catalog_(&catalog),
+        ranges_(&ranges),
+        caller_(caller),
+        name_(std::move(name)),
+        bucket_(catalog.find_cached_bucket(name_)) {}
 
   // Sets the key and the bucket generation of `request`.
   Task<Result<pb::RangeResponse>> send_request(std::string_view object_key, pb::RangeRequest& request,
@@ -19,6 +23,7 @@ class BucketClient {
  private:
   BucketCatalog* catalog_;
   RangeClient* ranges_;
+  const Caller* caller_;
   std::string name_;
   BucketCatalog::BucketPointer bucket_;
   bool is_bound_ = false;

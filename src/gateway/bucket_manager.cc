@@ -7,24 +7,28 @@
 
 namespace zonestore {
 
-Task<Result<void>> BucketManager::create_bucket(std::string name) {
+Task<Result<void>> BucketManager::create_bucket(std::string name, const Caller* caller) {
+  ZS_CO_TRY(incarnation_.check_caller(caller));
   ZS_CO_ASSIGN(const auto bucket, co_await catalog_.create_bucket(std::move(name)));
   co_return co_await record_bucket(bucket);
 }
 
-Task<Result<void>> BucketManager::update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify) {
-  ZS_CO_ASSIGN(const auto bucket, co_await catalog_.update_settings(std::move(name), std::move(modify)));
+Task<Result<void>> BucketManager::update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify,
+                                                const Caller* caller) {
+  const auto check_caller = [&] { return incarnation_.check_caller(caller); };
+  ZS_CO_ASSIGN(const auto bucket, co_await catalog_.update_settings(std::move(name), std::move(modify), check_caller));
   co_return co_await record_bucket(bucket);
 }
 
-Task<Result<void>> BucketManager::delete_bucket(std::string name) {
+Task<Result<void>> BucketManager::delete_bucket(std::string name, const Caller* caller) {
+  const auto check_caller = [&] { return incarnation_.check_caller(caller); };
   const TimePoint deadline = environment_.runtime.get_time() + kRequestHoldTimeout;
   while (environment_.runtime.get_time() < deadline) {
     ZS_CO_ASSIGN(const auto bucket, co_await catalog_.load_bucket(name));
     pb::RangeRequest request;
     request.set_close_bucket(true);
     ZS_CO_TRY(co_await send_to_all_ranges(bucket, request));
-    const Result<void> removed = co_await catalog_.remove_bucket(bucket);
+    const Result<void> removed = co_await catalog_.remove_bucket(bucket, check_caller);
     if (has_error(removed, ErrorCode::kConflict)) continue;
     ZS_CO_TRY(removed);
     ZS_PROBE("bucket.removed");

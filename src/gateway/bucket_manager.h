@@ -8,12 +8,14 @@ namespace zonestore {
 // Creates, changes and deletes buckets, in etcd and in the ranges that hold their keys.
 class BucketManager {
  public:
-  BucketManager(NodeEnvironment environment, ClusterView& view, BucketCatalog& catalog, RangeClient& ranges)
-      : environment_(environment), view_(view), catalog_(catalog), ranges_(ranges) {}
+  BucketManager(NodeEnvironment environment, ClusterView& view, BucketCatalog& catalog, RangeClient& ranges,
+                Incarnation& incarnation)
+      : environment_(environment), view_(view), catalog_(catalog), ranges_(ranges), incarnation_(incarnation) {}
 
-  Task<Result<void>> create_bucket(std::string name);
-  Task<Result<void>> update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify);
-  Task<Result<void>> delete_bucket(std::string name);
+  Task<Result<void>> create_bucket(std::string name, const Caller* caller);
+  Task<Result<void>> update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify,
+                                   const Caller* caller);
+  Task<Result<void>> delete_bucket(std::string name, const Caller* caller);
 
   // Refreshes the catalog's cache, and logs the definitions that an interrupted request did not. Runs until cancelled.
   Task<> refresh_buckets(Duration interval);
@@ -27,6 +29,7 @@ class BucketManager {
   ClusterView& view_;
   BucketCatalog& catalog_;
   RangeClient& ranges_;
+  Incarnation& incarnation_;
 };
 
 }  // namespace zonestore

@@ -23,11 +23,13 @@ struct GatewayNode::Components {
   RecordReader reader{runtime, membership, targets};
   SegmentServices segments{runtime, membership, targets, placement, reader};
   MaintenanceServices maintenance{environment, segments, config.maintenance};
-  RangeHost host{segments, environment.coordinator, membership, maintenance, config.range};
+  Incarnation incarnation{runtime, membership};
+  MutationFence fence{environment, membership, incarnation};
+  RangeHost host{segments, environment.coordinator, membership, maintenance, fence, config.range};
 
-  RangeClient ranges{environment, membership, host};
+  RangeClient ranges{environment, membership, host, incarnation, fence};
   BucketCatalog catalog{runtime, environment.coordinator, ranges};
-  BucketManager buckets{environment, membership, catalog, ranges};
+  BucketManager buckets{environment, membership, catalog, ranges, incarnation};
   ChunkCache chunk_cache{config.chunk_cache_bytes};
   Semaphore read_ahead_bytes{config.read_ahead_bytes};
   ReadWindow read_window{runtime, reader};
@@ -50,6 +52,7 @@ struct GatewayNode::Components {
     membership.register_handlers(dispatcher);
     maintenance.register_handlers(dispatcher);
     host.register_handlers(dispatcher);
+    fence.register_handlers(dispatcher);
     dispatcher.register_handler(kLocateObject, [this](const pb::LocateObjectRequest& request) {
       return service.locate_object({request.bucket(), request.key()});
     });
@@ -76,6 +79,10 @@ GatewayNode::~GatewayNode() = default;
 ObjectService& GatewayNode::get_object_service() { return parts_->service; }
 
 RpcDispatcher& GatewayNode::get_dispatcher() { return parts_->dispatcher; }
+
+void GatewayNode::set_stall_callback(std::function<void(TimePoint)> on_stall) {
+  parts_->incarnation.set_stall_callback(std::move(on_stall));
+}
 
 Task<Result<void>> GatewayNode::wait_until_ready() {
   const std::optional<Result<void>>& result = parts_->join_result;

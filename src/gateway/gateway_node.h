@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -35,6 +36,8 @@ class GatewayNode {
   ObjectService& get_object_service();
   // For the RPC methods that the process serves in addition.
   RpcDispatcher& get_dispatcher();
+  // See Incarnation::StallCallback.
+  void set_stall_callback(std::function<void(TimePoint)> on_stall);
   // Resumes once it has joined the cluster, or with the error that prevents it from ever doing so.
   Task<Result<void>> wait_until_ready();
   // Hands the thread's ranges to other gateways. It keeps serving requests meanwhile and afterwards.

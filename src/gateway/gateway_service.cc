@@ -40,7 +40,8 @@ pb::ObjectPlacement::Segment locate_record(const ClusterView& view, const pb::Se
 }  // namespace
 
 Task<Result<pb::ObjectInfo>> GatewayService::write_object(ObjectName name, pb::WriteOperation write, BodySource& body) {
-  ObjectWriter writer(reads_, make_client(std::move(name.bucket)), std::move(name.key), std::move(write), body);
+  ObjectWriter writer(reads_, make_client(std::move(name.bucket), name.caller), std::move(name.key), std::move(write),
+                      body);
   Result<pb::ObjectInfo> object = co_await writer.write_object();
   if (has_error(object, ErrorCode::kObjectChanged)) object.error().code = ErrorCode::kUnavailable;
   co_return object;
@@ -161,7 +162,7 @@ std::optional<std::string> GatewayService::get_unready_reason() const {
 }
 
 Task<Result<pb::RangeResponse>> GatewayService::send_request(ObjectName name, pb::RangeRequest request) {
-  BucketClient client = make_client(std::move(name.bucket));
+  BucketClient client = make_client(std::move(name.bucket), name.caller);
   co_return co_await client.send_request(name.key, request);
 }
 

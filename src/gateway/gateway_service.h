@@ -14,8 +14,12 @@ class GatewayService final : public ObjectService {
 
   void mark_departing() { is_departing_ = true; }
 
-  Task<Result<void>> create_bucket(std::string name) override { return buckets_.create_bucket(std::move(name)); }
-  Task<Result<void>> delete_bucket(std::string name) override { return buckets_.delete_bucket(std::move(name)); }
+  Task<Result<void>> create_bucket(std::string name, const Caller* caller) override {
+    return buckets_.create_bucket(std::move(name), caller);
+  }
+  Task<Result<void>> delete_bucket(std::string name, const Caller* caller) override {
+    return buckets_.delete_bucket(std::move(name), caller);
+  }
   Task<Result<std::vector<pb::Bucket>>> list_buckets() override { return catalog_.load_all_buckets(); }
   Task<Result<std::shared_ptr<const pb::Bucket>>> get_bucket(std::string name) override {
     return catalog_.load_bucket(std::move(name));
@@ -23,8 +27,9 @@ class GatewayService final : public ObjectService {
   std::shared_ptr<const pb::Bucket> find_cached_bucket(std::string_view name) const override {
     return catalog_.find_cached_bucket(name);
   }
-  Task<Result<void>> update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify) override {
-    return buckets_.update_bucket(std::move(name), std::move(modify));
+  Task<Result<void>> update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify,
+                                   const Caller* caller) override {
+    return buckets_.update_bucket(std::move(name), std::move(modify), caller);
   }
 
   Task<Result<pb::ObjectInfo>> write_object(ObjectName name, pb::WriteOperation write, BodySource& body) override;
@@ -52,7 +57,9 @@ class GatewayService final : public ObjectService {
   std::optional<std::string> get_unready_reason() const override;
 
  private:
-  BucketClient make_client(std::string bucket) { return {catalog_, ranges_, std::move(bucket)}; }
+  BucketClient make_client(std::string bucket, const Caller* caller = nullptr) {
+    return {catalog_, ranges_, std::move(bucket), caller};
+  }
   Task<Result<pb::RangeResponse>> send_request(ObjectName name, pb::RangeRequest request);
   Task<Result<void>> send_mutation(ObjectName name, pb::RangeRequest request);
   Task<Result<ListPage>> list_entries(ListQuery query, bool lists_uploads);

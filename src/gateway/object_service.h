@@ -9,6 +9,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "gateway/caller.h"
 #include "protocol/list_entries.h"
 #include "protocol/range.pb.h"
 #include "runtime/task.h"
@@ -46,7 +47,8 @@ class ObjectReader {
 
 struct ObjectName {
   std::string bucket;
-  std::string key;  // Not empty.
+  std::string key;                 // Not empty.
+  const Caller* caller = nullptr;  // Who names the object. It outlives the call. Without it, a mutation is not fenced.
 
   bool operator==(const ObjectName&) const = default;
 };
@@ -76,19 +78,21 @@ struct ListPage {
 //
 // While a range has no owner a call waits, for up to 4 s, then fails with kUnavailable or kOverloaded. A mutation that
 // fails has no effect unless Error::is_outcome_unknown(). A full cluster refuses writes with kNoSpace.
+// A mutation fails with kFenced if its caller may have given up on it; see Incarnation.
 class ObjectService {
  public:
   virtual ~ObjectService() = default;
 
   // Errors: kAlreadyExists.
-  virtual Task<Result<void>> create_bucket(std::string name) = 0;
+  virtual Task<Result<void>> create_bucket(std::string name, const Caller* caller) = 0;
   // Errors: kNoSuchBucket (from every operation below), kBucketNotEmpty.
-  virtual Task<Result<void>> delete_bucket(std::string name) = 0;
+  virtual Task<Result<void>> delete_bucket(std::string name, const Caller* caller) = 0;
   virtual Task<Result<std::vector<pb::Bucket>>> list_buckets() = 0;
   virtual Task<Result<std::shared_ptr<const pb::Bucket>>> get_bucket(std::string name) = 0;
   // Returns the definition, or null, as of a few seconds ago. It sends no request, so unsigned requests may use it.
   virtual std::shared_ptr<const pb::Bucket> find_cached_bucket(std::string_view name) const = 0;
-  virtual Task<Result<void>> update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify) = 0;
+  virtual Task<Result<void>> update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify,
+                                           const Caller* caller) = 0;
 
   // PUT, APPEND or UploadPart. The caller sets all of `write` but its body and digests. A retried append returns the
   // object as of the original append. Only a final append may be empty. `body` may be left partly read.

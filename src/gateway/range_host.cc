@@ -1,8 +1,10 @@
 #include "gateway/range_host.h"
 
 #include "gateway/chunk_checksums.h"
+#include "gateway/mutation_fence.h"
 #include "maintenance/maintenance_services.h"
 #include "maintenance/range_maintenance.h"
+#include "protocol/forwarding_methods.h"
 #include "protocol/keys.h"
 #include "protocol/range_methods.h"
 
@@ -19,11 +21,12 @@ Task<Result<void>> wait_until_recovered(std::shared_ptr<Range> range) {
 }  // namespace
 
 RangeHost::RangeHost(SegmentServices& segments, Coordinator& coordinator, Membership& membership,
-                     MaintenanceServices& maintenance, const RangeConfig& config)
+                     MaintenanceServices& maintenance, MutationFence& fence, const RangeConfig& config)
     : segments_(segments),
       coordinator_(coordinator),
       membership_(membership),
       maintenance_(maintenance),
+      fence_(fence),
       config_(config) {
   scope_.spawn(stop_superseded_ranges());
 }
@@ -31,10 +34,13 @@ RangeHost::RangeHost(SegmentServices& segments, Coordinator& coordinator, Member
 void RangeHost::register_handlers(RpcDispatcher& dispatcher) {
   dispatcher.register_handler(
       kExecuteRequest,
-      [this](pb::RangeRequest request, BufferChain payload) -> Task<Result<WithPayload<pb::RangeResponse>>> {
-        ZS_CO_TRY(verify_chunk_checksums(request, payload));
-        ZS_CO_ASSIGN(pb::RangeResponse response, co_await execute_request(request, payload));
-        co_return WithPayload{std::move(response)};
+      [this](pb::ForwardedRequest forwarded, BufferChain payload) -> Task<Result<WithPayload<pb::ForwardedResponse>>> {
+        ZS_CO_TRY(verify_chunk_checksums(forwarded.request(), payload));
+        pb::ForwardedResponse reply;
+        ZS_CO_ASSIGN(*reply.mutable_response(),
+                     co_await execute_request(forwarded.request(), payload, forwarded.stamp()));
+        fence_.add_clock_reading(reply);
+        co_return WithPayload{std::move(reply)};
       });
   dispatcher.register_handler(kOpenRange, [this](pb::OpenRangeRequest request) -> Task<Result<pb::OpenRangeResponse>> {
     ZS_CO_TRY(open_range(request));
@@ -59,14 +65,16 @@ void RangeHost::register_handlers(RpcDispatcher& dispatcher) {
                               });
 }
 
-Task<Result<pb::RangeResponse>> RangeHost::execute_request(const pb::RangeRequest& request,
-                                                           const BufferChain& payload) {
+Task<Result<pb::RangeResponse>> RangeHost::execute_request(const pb::RangeRequest& request, const BufferChain& payload,
+                                                           const pb::MutationStamp& stamp) {
   const std::shared_ptr<Range> range = find_range_of_key(request.key());
   if (!range) co_return make_error(ErrorCode::kNotOwner, "it is being assigned to a gateway");
   if (range->get_state() == pb::RANGE_STATE_RECOVERING &&
       !co_await run_with_timeout(segments_.runtime, kRecoveryWaitTimeout, wait_until_recovered(range))) {
     co_return make_error(ErrorCode::kNotOwner, "it is failing over: {}", range->make_report().stall_reason());
   }
+  MutationFence::Guard guard(fence_, stamp);
+  if (!guard.is_recent()) ZS_CO_TRY(co_await guard.confirm_mutation());
   co_return co_await range->execute_request(request, payload);
 }
 

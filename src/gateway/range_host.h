@@ -5,23 +5,26 @@
 #include <memory>
 
 #include "cluster/membership.h"
+#include "protocol/forwarding.pb.h"
 #include "range/range.h"
 #include "segment/segment_services.h"
 
 namespace zonestore {
 
 class MaintenanceServices;
+class MutationFence;
 class RangeMaintenance;
 
 // Runs the ranges that the controller has assigned to one gateway thread.
 class RangeHost {
  public:
   RangeHost(SegmentServices& segments, Coordinator& coordinator, Membership& membership,
-            MaintenanceServices& maintenance, const RangeConfig& config);
+            MaintenanceServices& maintenance, MutationFence& fence, const RangeConfig& config);
 
   void register_handlers(RpcDispatcher& dispatcher);
   // Waits briefly for a range that is recovering. Errors: kNotOwner, and those of the request.
-  Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload);
+  Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload,
+                                                  const pb::MutationStamp& stamp);
   void fill_report(pb::NodeReport& report) const;
 
  private:
@@ -40,6 +43,7 @@ class RangeHost {
   Coordinator& coordinator_;
   Membership& membership_;
   MaintenanceServices& maintenance_;
+  MutationFence& fence_;
   const RangeConfig& config_;
 
   std::list<HostedRange> ranges_;

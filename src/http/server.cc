@@ -47,6 +47,13 @@ class HttpServerImpl final : public HttpServer {
   const std::string& get_address() const override { return address_; }
   size_t get_connection_count() const override { return admitted_count_; }
 
+  void backdate_input(TimePoint time) override {
+    for (Connection& connection : connections_) {
+      connection.request_arrival_time = std::min(connection.request_arrival_time, time);
+      if (connection.tcp_stream != nullptr) connection.tcp_stream->backdate_input(time);
+    }
+  }
+
   Task<> drain_connections(Duration timeout) override {
     listener_.reset();
     context_.is_draining = true;
@@ -61,10 +68,10 @@ class HttpServerImpl final : public HttpServer {
   }
 
  private:
-  struct Connection : ListHook {
+  struct Connection : ListHook, HttpConnectionState {
     bool is_admitted = false;
     bool is_idle = false;
-    std::string peer_address;  // Empty until a handler asks for it.
+    Stream* tcp_stream = nullptr;  // Below TLS. Null once it is closed.
     TaskScope scope;
   };
 
@@ -77,6 +84,7 @@ class HttpServerImpl final : public HttpServer {
     size_t& count = connection.is_admitted ? admitted_count_ : refused_count_;
     ++count;
     const absl::Cleanup decrement_count = [&] { --count; };
+    connection.tcp_stream = stream.get();
     connections_.push_back(connection);
     connection.scope.spawn(serve_connection(connection, std::move(stream)));
     co_await connection.scope.join_tasks();
@@ -85,12 +93,14 @@ class HttpServerImpl final : public HttpServer {
 
   Task<> serve_connection(Connection& connection, std::unique_ptr<Stream> stream) {
     const HttpServerOptions& options = context_.options;
+    const absl::Cleanup forget_stream = [&] { connection.tcp_stream = nullptr; };
     if (options.tls) {
       auto session = co_await options.tls->accept_session(std::move(stream), get_deadline(options.header_timeout),
                                                           &handshake_throttle_);
       if (!session) co_return;
       stream = *std::move(session);
     }
+    connection.stream = stream.get();
     MessageReader reader(context_.loop, *stream,
                          {.max_header_bytes = options.max_header_bytes,
                           .stall_timeout = options.stall_timeout,
@@ -98,21 +108,22 @@ class HttpServerImpl final : public HttpServer {
     const Duration idle_timeout = connection.is_admitted ? options.idle_timeout : kLingerSilenceTimeout;
     for (bool keep_alive = true; keep_alive;) {
       connection.is_idle = true;
+      connection.idle_start_time = context_.loop.get_time();
       if (context_.is_draining || !co_await reader.wait_for_input(get_deadline(idle_timeout))) co_return;
       connection.is_idle = false;
-      keep_alive = co_await serve_request(connection, *stream, reader);
+      connection.request_arrival_time = stream->get_arrival_time();
+      keep_alive = co_await serve_request(connection, reader);
     }
     co_await close_gracefully(*stream);
   }
 
   // Returns whether another request may follow.
-  Task<bool> serve_request(Connection& connection, Stream& stream, MessageReader& reader) {
+  Task<bool> serve_request(Connection& connection, MessageReader& reader) {
     auto head = co_await reader.read_head(HttpMessageType::kRequest, get_deadline(context_.options.header_timeout));
     if (!connection.is_admitted) {
       head = make_error(ErrorCode::kOverloaded, "server is at max_connections={}", context_.options.max_connections);
     }
-    ServerExchange exchange(context_, stream, reader, connection.peer_address,
-                            head ? std::move(*head) : HttpHead{.keep_alive = false});
+    ServerExchange exchange(context_, connection, reader, head ? std::move(*head) : HttpHead{.keep_alive = false});
     if (head) {
       co_await handler_(exchange);
     } else if (!co_await exchange.send_error(get_error_status(head.error().code), head.error().message)) {

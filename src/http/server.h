@@ -22,6 +22,11 @@ class HttpExchange : public HttpBodyReader {
   virtual std::string_view get_peer_address() const = 0;
   // Whether the request waited to be read beyond the server's `backlog_limits`. The handler should then refuse it.
   virtual bool is_backlogged() const = 0;
+  // When the request's first byte arrived, at the earliest. See HttpServer::backdate_input().
+  virtual TimePoint get_arrival_time() const = 0;
+  // Whether the client has closed the connection after waiting for the response. A half-close that directly follows
+  // the request does not count.
+  virtual bool is_abandoned() const = 0;
 
   // Sends a complete response with one write.
   virtual Task<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) = 0;
@@ -65,6 +70,9 @@ class HttpServer {
   // The numeric HOST:PORT that is bound.
   virtual const std::string& get_address() const = 0;
   virtual size_t get_connection_count() const = 0;
+
+  // Declares that the input so far, read or not, may have arrived as early as `time`. Call it after a stall.
+  virtual void backdate_input(TimePoint time) = 0;
 
   // Stops listening, closes idle connections, and gives requests in progress `timeout` to end.
   virtual Task<> drain_connections(Duration timeout) = 0;

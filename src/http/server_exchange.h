@@ -18,15 +18,24 @@ struct HttpServerContext {
   std::string date;
 };
 
+// The state that the exchanges of one connection share.
+struct HttpConnectionState {
+  Stream* stream = nullptr;
+  std::string peer_address;  // Empty until a handler asks for it.
+  TimePoint idle_start_time;
+  TimePoint request_arrival_time;
+};
+
 class ServerExchange final : public HttpExchange {
  public:
-  ServerExchange(HttpServerContext& context, Stream& stream, MessageReader& reader, std::string& cached_peer_address,
-                 HttpHead request);
+  ServerExchange(HttpServerContext& context, HttpConnectionState& connection, MessageReader& reader, HttpHead request);
 
   const HttpHead& get_request() const override { return request_; }
   bool is_encrypted() const override { return context_.options.tls != nullptr; }
   std::string_view get_peer_address() const override;
   bool is_backlogged() const override { return is_backlogged_; }
+  TimePoint get_arrival_time() const override;
+  bool is_abandoned() const override;
   Task<Result<BufferChain>> read_body() override;
   Task<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) override;
   void start_response(int status, HttpHeaders headers, std::optional<uint64_t> content_length) override;
@@ -44,9 +53,9 @@ class ServerExchange final : public HttpExchange {
   bool is_response_chunked() const { return has_response_body() && !content_length_ && !request_.is_http_1_0; }
 
   HttpServerContext& context_;
-  Stream& stream_;
+  HttpConnectionState& connection_;
+  Stream& stream_ = *connection_.stream;
   MessageReader& reader_;
-  std::string& cached_peer_address_;
   const HttpHead request_;
   const bool is_backlogged_ = context_.backlog_probe.observe_request();
   bool is_continue_expected_ = false;

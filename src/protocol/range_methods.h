@@ -8,8 +8,6 @@ namespace zonestore {
 // The largest payload of one RangeRequest.
 inline constexpr size_t kMaxRequestPayloadSize = size_t{1152} * 1024;
 
-// kNotOwner means that the request did not execute.
-inline constexpr RpcMethod<pb::RangeRequest, pb::RangeResponse> kExecuteRequest{200, RpcLane::kAppend, false};
 inline constexpr RpcMethod<pb::OpenRangeRequest, pb::OpenRangeResponse> kOpenRange{201, RpcLane::kControl};
 inline constexpr RpcMethod<pb::CloseRangeRequest, pb::CloseRangeResponse> kCloseRange{202, RpcLane::kControl};
 inline constexpr RpcMethod<pb::SampleKeysRequest, pb::SampleKeysResponse> kSampleKeys{203, RpcLane::kControl};

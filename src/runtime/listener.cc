@@ -14,11 +14,13 @@ namespace {
 
 constexpr int kBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
 constexpr int kMaxAcceptsPerIteration = 128;
+// The precision of AcceptedSocket::earliest_arrival_time.
+constexpr Duration kIdlePollInterval = 100ms;
 
 // The listeners of this process, by address. SO_REUSEPORT alone hashes connections, which is uneven when they are few.
 class ListenerRegistry {
  public:
-  using Member = std::shared_ptr<Mailbox<FileDescriptor>>;
+  using Member = std::shared_ptr<Mailbox<AcceptedSocket>>;
 
   static ListenerRegistry& get_instance() {
     static ListenerRegistry registry;
@@ -71,7 +73,7 @@ Listener::Listener(EventLoop& loop, FileDescriptor socket, ConnectionCallback on
       watcher_(loop, socket_.get()),
       address_(get_local_address(socket_.get()).to_string()),
       on_connection_(std::move(on_connection)),
-      mailbox_(std::make_shared<Mailbox<FileDescriptor>>(loop)) {
+      mailbox_(std::make_shared<Mailbox<AcceptedSocket>>(loop)) {
   ListenerRegistry::get_instance().add_member(address_, mailbox_);
   scope_.spawn(accept_connections());
   scope_.spawn(deliver_connections());
@@ -84,12 +86,14 @@ void Listener::limit_unsent_bytes(int byte_count) {
 }
 
 Task<> Listener::accept_connections() {
+  TimePoint empty_time = loop_.get_time();
   for (uint64_t attempt_count = 1;; ++attempt_count) {
     FileDescriptor socket(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (socket.is_open()) {
-      ListenerRegistry::get_instance().select_next_member(address_)->send_message(std::move(socket));
+      ListenerRegistry::get_instance().select_next_member(address_)->send_message({std::move(socket), empty_time});
     } else if (errno == EAGAIN) {
-      co_await watcher_.wait_until_readable();
+      empty_time = loop_.get_time();
+      co_await watcher_.readable.changed.wait_for(loop_, kIdlePollInterval);
     } else if (errno != ECONNABORTED) {
       log_warning("cannot accept a connection on address={}: {}", address_, describe_errno());
       co_await loop_.sleep_for(250ms);
@@ -100,8 +104,10 @@ Task<> Listener::accept_connections() {
 
 Task<> Listener::deliver_connections() {
   while (true) {
-    for (FileDescriptor& socket : co_await mailbox_->receive_messages()) {
-      on_connection_(std::make_unique<TcpStream>(loop_, std::move(socket)));
+    for (AcceptedSocket& accepted : co_await mailbox_->receive_messages()) {
+      auto stream = std::make_unique<TcpStream>(loop_, std::move(accepted.socket));
+      stream->backdate_input(accepted.earliest_arrival_time);
+      on_connection_(std::move(stream));
     }
   }
 }

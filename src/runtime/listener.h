@@ -9,7 +9,12 @@
 
 namespace zonestore {
 
-// Accepts TCP connections until it is destroyed.
+struct AcceptedSocket {
+  FileDescriptor socket;
+  TimePoint earliest_arrival_time;  // When the accept queue was last empty.
+};
+
+// Accepts TCP connections until it is destroyed. Input that waited in the accept queue is backdated.
 class Listener {
  public:
   using ConnectionCallback = std::function<void(std::unique_ptr<Stream>)>;
@@ -38,7 +43,7 @@ class Listener {
   DescriptorWatcher watcher_;
   std::string address_;
   ConnectionCallback on_connection_;
-  std::shared_ptr<Mailbox<FileDescriptor>> mailbox_;
+  std::shared_ptr<Mailbox<AcceptedSocket>> mailbox_;
   TaskScope scope_;
 };
 

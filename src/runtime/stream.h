@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/buffer.h"
@@ -37,6 +38,13 @@ class Stream {
 
   // The numeric HOST:PORT of the other end, or an empty string after a reset.
   virtual std::string get_peer_address() const = 0;
+
+  // When the bytes of the last read arrived: the time of that read, unless they were backdated.
+  virtual TimePoint get_arrival_time() const = 0;
+  // Declares that the bytes of the last read, and those that await reading, may have arrived as early as `time`.
+  virtual void backdate_input(TimePoint time) = 0;
+  // When the peer's end of stream or reset was noticed, even if unread bytes precede it.
+  virtual std::optional<TimePoint> get_hangup_time() const = 0;
 
   // An overloaded event loop then serves this stream in every iteration. For connections within the cluster, so that a
   // backlog of clients delays neither heartbeats nor requests in progress. Call it at most once.

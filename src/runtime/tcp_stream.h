@@ -27,6 +27,9 @@ class TcpStream final : public Stream {
   Task<> shutdown_write() override;
   std::string get_peer_address() const override;
   void prioritize_events() override { watcher_.prioritize_events(); }
+  TimePoint get_arrival_time() const override { return arrival_time_; }
+  void backdate_input(TimePoint time) override;
+  std::optional<TimePoint> get_hangup_time() const override { return watcher_.hangup_time; }
 
  private:
   Task<Result<void>> write_bytes(BufferChain bytes, Duration stall_timeout, bool by_reference);
@@ -39,6 +42,9 @@ class TcpStream final : public Stream {
   size_t read_burst_bytes_ = 0;
   size_t write_burst_bytes_ = 0;
   TimePoint write_burst_time_;
+  TimePoint arrival_time_;
+  size_t backdated_byte_count_ = 0;  // The next unread bytes, which count as arrived at backdated_time_.
+  TimePoint backdated_time_;
 };
 
 }  // namespace zonestore

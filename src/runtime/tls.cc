@@ -43,6 +43,9 @@ class TlsStream final : public Stream {
   SSL* get_ssl() { return ssl_.get(); }
   std::string get_peer_address() const override { return transport_->get_peer_address(); }
   void prioritize_events() override { transport_->prioritize_events(); }
+  TimePoint get_arrival_time() const override { return transport_->get_arrival_time(); }
+  void backdate_input(TimePoint time) override { transport_->backdate_input(time); }
+  std::optional<TimePoint> get_hangup_time() const override { return transport_->get_hangup_time(); }
 
   Task<Result<void>> perform_handshake(TimePoint deadline, CpuThrottle* throttle = nullptr) {
     while (true) {

@@ -37,10 +37,15 @@ def parse_arguments() -> argparse.Namespace:
     check.add_argument(
         "--outage", nargs=2, type=float, action="append", default=[], metavar="UNIX_TIME", help=Outage.__doc__
     )
+    check.add_argument(
+        "--allow-delayed-requests",
+        action="store_true",
+        help="a proxy, or a fault between clients and gateways, may deliver a request after its timeout",
+    )
     return parser.parse_args()
 
 
-def report_violations(history_directory: Path, outages: list[Outage]) -> int:
+def report_violations(history_directory: Path, outages: list[Outage], allows_delayed_requests: bool) -> int:
     history = load_history(history_directory)
     if not history:
         sys.exit(f"history_directory={history_directory} contains no attempts")
@@ -48,7 +53,7 @@ def report_violations(history_directory: Path, outages: list[Outage]) -> int:
     for operation in sorted({operation for operation, _ in statuses}):
         print(operation, {status: count for (name, status), count in sorted(statuses.items()) if name == operation})
     counts: Counter[str] = Counter()
-    for violation in check_history(history, outages):
+    for violation in check_history(history, outages, allows_delayed_requests):
         counts[violation.check] += 1
         if counts[violation.check] <= MAX_PRINTED_VIOLATIONS:
             print(f"{violation.check}: {violation.description}\n  {format_attempt(violation.attempt)}")
@@ -61,7 +66,9 @@ def main() -> int:
     arguments = parse_arguments()
     directory = arguments.history_directory
     if arguments.command == "check":
-        return report_violations(directory, [Outage(*interval) for interval in arguments.outage])
+        return report_violations(
+            directory, [Outage(*interval) for interval in arguments.outage], arguments.allow_delayed_requests
+        )
     credentials = os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"]
     store = Store(arguments.endpoints.split(","), arguments.bucket, *credentials)
     locate_command = shlex.split(arguments.locate_command)

@@ -65,9 +65,9 @@ def group_by_key(history: list[Attempt]) -> dict[str, list[Attempt]]:
     return groups
 
 
-def check_linearizability(history: list[Attempt]) -> Iterator[Violation]:
+def check_linearizability(history: list[Attempt], allows_delayed_requests: bool = False) -> Iterator[Violation]:
     for attempts in group_by_key(history).values():
-        if result := find_impossible_attempt(attempts):
+        if result := find_impossible_attempt(attempts, allows_delayed_requests):
             attempt, states = result
             expected = {(state.size, state.writes[-1].etag) if state.writes else "missing" for state in states}
             yield Violation("linearizability", f"no order explains the response; sizes and ETags: {expected}", attempt)
@@ -142,6 +142,12 @@ def check_availability(history: list[Attempt], outages: Sequence[Outage]) -> Ite
             yield Violation("availability", f"wait_s={wait_s:.1f} exceeds {MAX_WAIT_S}", attempt)
 
 
-def check_history(history: list[Attempt], outages: Sequence[Outage] = ()) -> list[Violation]:
-    checks = (check_linearizability, check_statuses, check_list_pages, check_etags, check_placement, check_read_back)
-    return [*(violation for check in checks for violation in check(history)), *check_availability(history, outages)]
+def check_history(
+    history: list[Attempt], outages: Sequence[Outage] = (), allows_delayed_requests: bool = False
+) -> list[Violation]:
+    checks = (check_statuses, check_list_pages, check_etags, check_placement, check_read_back)
+    return [
+        *check_linearizability(history, allows_delayed_requests),
+        *(violation for check in checks for violation in check(history)),
+        *check_availability(history, outages),
+    ]

@@ -1,10 +1,23 @@
 """Searches for an order of one key's attempts that agrees with real time and with the model."""
 
+import math
 from collections import defaultdict, deque
 from typing import NamedTuple
 
-from audit.history import Attempt
+from audit.history import MUTATIONS, STATUS_NO_RESPONSE, Attempt
 from audit.model import State, apply_request
+
+# The second of docs/promises.md, and time for a closed connection to be noticed.
+MAX_LATE_EFFECT_S = 1.25
+MAX_UNSTAGED_BODY_SIZE = 1152 << 10
+
+
+def compute_deadline(attempt: Attempt, allows_delayed_requests: bool) -> float:
+    """An attempt with an unknown outcome never takes effect after a mutation that started after the returned time."""
+    may_be_in_transit = allows_delayed_requests or attempt.request.length > MAX_UNSTAGED_BODY_SIZE
+    if attempt.response.status == STATUS_NO_RESPONSE and may_be_in_transit:
+        return math.inf
+    return attempt.end_s + MAX_LATE_EFFECT_S
 
 
 class Candidate(NamedTuple):
@@ -16,11 +29,12 @@ class Candidate(NamedTuple):
 
 
 class Search:
-    def __init__(self, attempts: list[Attempt]) -> None:
+    def __init__(self, attempts: list[Attempt], allows_delayed_requests: bool) -> None:
         self.attempts = attempts
+        self.deadlines = [compute_deadline(attempt, allows_delayed_requests) for attempt in attempts]
         self.candidates = [Candidate(State(), frozenset(), frozenset())]
         self.in_flight: set[int] = set()
-        # A mutation with an unknown outcome may take effect once, at any time after its start.
+        # A mutation with an unknown outcome may take effect once, between its start and its deadline.
         self.unknown: set[int] = set()
 
     def start_attempt(self, index: int) -> None:
@@ -43,15 +57,23 @@ class Search:
             for index in self.in_flight - applied:
                 if (successor := self.apply_attempt(state, index)) is not None:
                     queue.appendleft(Candidate(successor, applied | {index}, applied_unknown))
-            for index in self.select_distinct_requests(self.unknown - applied_unknown):
+            for index in self.select_distinct_requests(self.select_unexpired(applied) - applied_unknown):
                 if (successor := self.apply_attempt(state, index)) is not None and successor != state:
                     queue.append(Candidate(successor, applied, applied_unknown | {index}))
         self.in_flight.remove(ended_index)
+        self.unknown = self.select_unexpired(frozenset({ended_index}))
+
+    def select_unexpired(self, applied: frozenset[int]) -> set[int]:
+        """Returns the unknown attempts that may take effect after the attempts `applied`."""
+        attempts = (self.attempts[index] for index in applied)
+        mutations = (item for item in attempts if item.request.operation in MUTATIONS and item.response.status < 300)
+        start_s = max((mutation.start_s for mutation in mutations), default=-math.inf)
+        return {index for index in self.unknown if self.deadlines[index] >= start_s}
 
     def select_distinct_requests(self, indexes: set[int]) -> list[int]:
-        """Unknown attempts of equal requests are interchangeable, so the search needs only the first."""
+        """Unknown attempts of equal requests are interchangeable, so the search needs only the first to expire."""
         selected: list[int] = []
-        for index in sorted(indexes):
+        for index in sorted(indexes, key=lambda index: (self.deadlines[index], index)):
             if all(self.attempts[index].request != self.attempts[other].request for other in selected):
                 selected.append(index)
         return selected
@@ -60,11 +82,13 @@ class Search:
         return apply_request(state, self.attempts[index].request, self.attempts[index].response)
 
 
-def find_impossible_attempt(attempts: list[Attempt]) -> tuple[Attempt, set[State]] | None:
+def find_impossible_attempt(
+    attempts: list[Attempt], allows_delayed_requests: bool
+) -> tuple[Attempt, set[State]] | None:
     """Returns the first attempt whose response no order explains, and the states that were possible before it."""
     events = [(attempt.start_s, False, index) for index, attempt in enumerate(attempts)]
     events += [(item.end_s, True, index) for index, item in enumerate(attempts) if not item.response.is_outcome_unknown]
-    search = Search(attempts)
+    search = Search(attempts, allows_delayed_requests)
     for _, is_end, index in sorted(events):
         if not is_end:
             search.start_attempt(index)

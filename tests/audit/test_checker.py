@@ -5,7 +5,7 @@ import zlib
 import pytest
 
 from audit import checker
-from audit.history import Attempt, Request, Response, format_attempt, get_content, load_history
+from audit.history import STATUS_NO_RESPONSE, Attempt, Request, Response, format_attempt, get_content, load_history
 
 KEY = "key"
 FIRST, SECOND = (1000, 10), (2000, 20)  # Content id and length.
@@ -85,6 +85,7 @@ INVALID_HISTORIES = {
     "two ETags for one prefix": [APPEND_FIRST, REPEAT_PREFIX, make_append((1000, 9), 0, "q")],
     "shed write applied": [make_put(FIRST, "a", Response(503, message="the gateway is overloaded")), GET_FIRST],
     "unknown write applied twice": [PUT_UNKNOWN, GET_SECOND, DELETE, GET_SECOND],
+    "unknown write applied after a much later one": [PUT_UNKNOWN, GET_MISSING, PUT_FIRST, GET_SECOND],
     "unknown write undone": [PUT_FIRST, PUT_UNKNOWN, GET_SECOND, GET_FIRST],
     "LIST omits a key": [PUT_FIRST, make_list()],
     "LIST has a stale size": [APPEND_FIRST, APPEND_SECOND, make_list((KEY, 10, "a"))],
@@ -96,6 +97,13 @@ INVALID_HISTORIES = {
 def test_linearizability(name):
     history = make_sequential_history((VALID_HISTORIES | INVALID_HISTORIES)[name])
     assert len(list(checker.check_linearizability(history))) == (name in INVALID_HISTORIES)
+
+
+@pytest.mark.parametrize(("status", "violation_count"), [(STATUS_NO_RESPONSE, 0), (503, 1)])
+def test_only_an_unanswered_request_may_be_delayed_in_transit(status, violation_count):
+    history = make_sequential_history([make_put(SECOND, "b", Response(status)), GET_MISSING, DELETE, GET_SECOND])
+    assert len(list(checker.check_linearizability(history))) == 1
+    assert len(list(checker.check_linearizability(history, allows_delayed_requests=True))) == violation_count
 
 
 @pytest.mark.parametrize(("reads", "violation_count"), [([GET_FIRST, GET_SECOND], 0), ([GET_SECOND, GET_FIRST], 1)])

@@ -19,6 +19,9 @@ class InputStream final : public Stream {
   Task<Result<void>> write_all(BufferChain /*bytes*/, Duration /*stall_timeout*/) override { co_return {}; }
   Task<> shutdown_write() override { co_return; }
   std::string get_peer_address() const override { return {}; }
+  TimePoint get_arrival_time() const override { return {}; }
+  void backdate_input(TimePoint /*time*/) override {}
+  std::optional<TimePoint> get_hangup_time() const override { return std::nullopt; }
 
  private:
   std::string_view input_;

@@ -29,12 +29,12 @@ class EmptyObjectService : public ObjectService {
   };
 
   // NOLINTBEGIN(readability-named-parameter)
-  Task<Result<void>> create_bucket(std::string) override { return NoSuchBucket(); }
-  Task<Result<void>> delete_bucket(std::string) override { return NoSuchBucket(); }
+  Task<Result<void>> create_bucket(std::string, const Caller*) override { return NoSuchBucket(); }
+  Task<Result<void>> delete_bucket(std::string, const Caller*) override { return NoSuchBucket(); }
   Task<Result<std::vector<pb::Bucket>>> list_buckets() override { return NoSuchBucket(); }
   Task<Result<std::shared_ptr<const pb::Bucket>>> get_bucket(std::string) override { return NoSuchBucket(); }
   std::shared_ptr<const pb::Bucket> find_cached_bucket(std::string_view) const override { return nullptr; }
-  Task<Result<void>> update_bucket(std::string, std::function<void(pb::BucketSettings&)>) override {
+  Task<Result<void>> update_bucket(std::string, std::function<void(pb::BucketSettings&)>, const Caller*) override {
     return NoSuchBucket();
   }
   Task<Result<pb::ObjectInfo>> write_object(ObjectName, pb::WriteOperation, BodySource& body) override {
@@ -80,6 +80,8 @@ class FakeExchange : public HttpExchange {
   const HttpHead& get_request() const override { return head_; }
   bool is_encrypted() const override { return false; }
   bool is_backlogged() const override { return false; }
+  TimePoint get_arrival_time() const override { return {}; }
+  bool is_abandoned() const override { return false; }
   std::string_view get_peer_address() const override { return "127.0.0.1:1"; }
   Task<Result<BufferChain>> read_body() override { co_return std::exchange(unread_body_, {}); }
   Task<Result<void>> send_response(int /*status*/, HttpHeaders /*headers*/, BufferChain body) override {

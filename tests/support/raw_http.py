@@ -38,14 +38,20 @@ class RawClient:
             Credentials(credentials["access_key_id"], credentials["secret_access_key"]), "s3", REGION
         )
 
-    def start_request(self, method: str, target: str, headers: Mapping[str, str]) -> socket.socket:
-        """Sends the request head on a new connection."""
+    def open_connection(self) -> socket.socket:
+        return socket.create_connection((self.url.hostname, self.url.port or 80), timeout=60)
+
+    def format_head(self, method: str, target: str, headers: Mapping[str, str]) -> bytes:
         defaults = {"Host": self.url.netloc, "X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD"}
         request = AWSRequest(method, self.url.geturl() + target, defaults | dict(headers))
         self.signer.add_auth(request)
         lines = [f"{method} {target} HTTP/1.1", *(f"{name}: {value}" for name, value in request.headers.items())]
-        connection = socket.create_connection((self.url.hostname, self.url.port or 80), timeout=60)
-        connection.sendall("\r\n".join([*lines, "", ""]).encode())
+        return "\r\n".join([*lines, "", ""]).encode()
+
+    def start_request(self, method: str, target: str, headers: Mapping[str, str]) -> socket.socket:
+        """Sends the request head on a new connection."""
+        connection = self.open_connection()
+        connection.sendall(self.format_head(method, target, headers))
         return connection
 
     def send_request(

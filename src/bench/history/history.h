@@ -35,7 +35,7 @@ struct HistoryEvent {
   int64_t last_attempt_start_us = 0;
   int64_t end_us = 0;
   int64_t wait_us = 0;                   // The longest time without a final response or response bytes.
-  uint32_t abandoned_attempt_count = 0;  // Attempts that may have taken effect, or may do so at any later time.
+  uint32_t abandoned_attempt_count = 0;  // Attempts that may have taken effect, or may still do so.
 
   std::string last_error;  // Why the latest unsuccessful attempt failed.
   int status = 0;          // The HTTP status, or 0 if the client stopped retrying.

@@ -57,6 +57,8 @@ class Linearizer {
         abandoned_, [&](const AbandonedAttempts& other) { return has_same_effect(*other.event, event); });
     if (attempts == abandoned_.end()) attempts = abandoned_.insert(attempts, {.event = &event});
     attempts->count += event.abandoned_attempt_count;
+    const int64_t end_us = event.is_answered() ? event.last_attempt_start_us : event.end_us;
+    attempts->deadline_us = std::max(attempts->deadline_us, end_us + kMaxLateEffectUs);
   }
 
   void start_operation(const KeyOperation& operation) { in_flight_.push_back(&operation); }
@@ -71,6 +73,8 @@ class Linearizer {
       }
     }
     std::erase(in_flight_, &operation);
+    if (operation.event->is_mutation())
+      mutation_start_us_ = std::max(mutation_start_us_, operation.event->last_attempt_start_us);
     return configurations_.empty() ? std::optional(failure) : std::nullopt;
   }
 
@@ -78,6 +82,7 @@ class Linearizer {
   struct AbandonedAttempts {
     const HistoryEvent* event = nullptr;
     size_t count = 0;
+    int64_t deadline_us = 0;
   };
 
   std::vector<Configuration> take_reachable_configurations() {
@@ -104,7 +109,11 @@ class Linearizer {
   }
 
   void push_successors(const Configuration& current) {
+    int64_t mutation_start_us = mutation_start_us_;
+    for (const KeyOperation* applied : current.applied_mutations)
+      mutation_start_us = std::max(mutation_start_us, applied->event->last_attempt_start_us);
     for (size_t index = 0; index < abandoned_.size(); ++index) {
+      if (abandoned_[index].deadline_us < mutation_start_us) continue;
       KeyValue value = current.value;
       apply_mutation(*abandoned_[index].event, value);
       if (value == current.value || current.applied_attempts.count(index) == abandoned_[index].count) continue;
@@ -126,6 +135,7 @@ class Linearizer {
   std::vector<Configuration> configurations_{1};
   std::vector<const KeyOperation*> in_flight_;
   std::vector<AbandonedAttempts> abandoned_;
+  int64_t mutation_start_us_ = 0;  // The latest among the mutations that have ended.
 };
 
 enum class StepKind : uint8_t { kAbandon, kStart, kEnd };  // Equal times count as concurrent.

@@ -28,9 +28,13 @@ struct LinearizationFailure {
   std::vector<std::optional<ObjectValue>> allowed_values;  // The values that the key could have at that response.
 };
 
+// The second of docs/promises.md, and time for a closed connection to be noticed.
+inline constexpr int64_t kMaxLateEffectUs = 1'250'000;
+
 // Searches for an order of `operations` that respects real time and the sequential semantics of one key, which is
 // missing at first. An answered request takes effect during its last attempt. Each abandoned attempt takes effect at
-// most once, at any time after the request's start.
+// most once, after the request's start, and never after a mutation that started kMaxLateEffectUs after the attempt
+// ended.
 std::optional<LinearizationFailure> find_linearization_failure(std::span<const KeyOperation> operations);
 
 }  // namespace zonestore::bench

@@ -31,7 +31,7 @@ Task<Result<void>> store_bucket_document(S3Request& request, std::string_view na
     size = settings.ByteSizeLong();
     if (size <= kMaxConfigurationSize) current = std::move(settings);
   };
-  ZS_CO_TRY(co_await request.objects.update_bucket(request.name.bucket, replace_document));
+  ZS_CO_TRY(co_await request.objects.update_bucket(request.name.bucket, replace_document, &request));
   if (size <= kMaxConfigurationSize) co_return {};
   co_return make_error(S3Error::kMaxMessageLengthExceeded, "the bucket's settings would have {} bytes; the limit is {}",
                        size, kMaxConfigurationSize);

@@ -62,7 +62,7 @@ Task<Result<void>> create_bucket(S3Request& request) {
     location = root.child_value("LocationConstraint");
   }
   // As in S3's us-east-1, creating one's own bucket again succeeds. rclone does so before uploads.
-  const Result<void> created = co_await request.objects.create_bucket(request.name.bucket);
+  const Result<void> created = co_await request.objects.create_bucket(request.name.bucket, &request);
   if (!created && created.error().code != ErrorCode::kAlreadyExists) co_return created;
   if (created && !location.empty() && location != kDefaultRegion) {
     ZS_CO_TRY(co_await store_bucket_document(request, kLocationDocument, location));
@@ -78,7 +78,7 @@ Task<Result<void>> head_bucket(S3Request& request) {
 }
 
 Task<Result<void>> delete_bucket(S3Request& request) {
-  ZS_CO_TRY(co_await request.objects.delete_bucket(request.name.bucket));
+  ZS_CO_TRY(co_await request.objects.delete_bucket(request.name.bucket, &request));
   co_return co_await request.send_status(204);
 }
 

@@ -32,7 +32,7 @@ Task<Result<void>> delete_if_present(S3Request& request, ObjectName name, pb::Wr
 }
 
 Task<Result<void>> delete_listed_object(S3Request& request, pugi::xml_node element, Semaphore& concurrency) {
-  ObjectName name{.bucket = request.name.bucket, .key = element.child_value("Key")};
+  ObjectName name{.bucket = request.name.bucket, .key = element.child_value("Key"), .caller = &request};
   ZS_CO_TRY(validate_object_key(name.key));
   ZS_CO_TRY(request.authorize_access(kActionDelete, name.bucket, name.key));
   if (const std::string_view id = element.child_value("VersionId"); !id.empty() && !validate_version_id(id)) {

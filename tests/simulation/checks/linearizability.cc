@@ -1,11 +1,11 @@
 // Just-in-time linearization (Lowe, "Testing for linearizability"). The checker scans the history and keeps every
 // configuration that explains it so far. An operation is linearized only when a completion requires it.
 //
-// Operations with unknown outcomes stay pending forever, which would make the set exponential. Two reductions prevent
-// that: a configuration is dropped if an equal one has consumed a subset of its unknown operations, and interchangeable
-// unknown operations are consumed in invocation order. Because any one linearization suffices, a history is first
-// checked with a few configurations. It keeps more only for the events that lead up to a failure, and all of them
-// before a violation is reported.
+// Operations with unknown outcomes stay pending until they expire, or forever, which would make the set exponential.
+// Two reductions prevent that: a configuration is dropped if an equal one has consumed a subset of its unknown
+// operations, and interchangeable unknown operations are consumed in invocation order. Because any one linearization
+// suffices, a history is first checked with a few configurations. It keeps more only for the events that lead up to a
+// failure, and all of them before a violation is reported.
 #include "simulation/checks/linearizability.h"
 
 #include <algorithm>
@@ -53,8 +53,10 @@ class ConfigurationSet {
 
 class Checker {
  public:
-  Checker(size_t unknown_count, std::optional<Duration> min_expiry_age)
-      : min_expiry_age_(min_expiry_age), configurations_{{.consumed = boost::dynamic_bitset<>(unknown_count)}} {}
+  Checker(size_t unknown_count, std::optional<Duration> min_expiry_age, std::optional<Duration> max_late_effect)
+      : min_expiry_age_(min_expiry_age),
+        max_late_effect_(max_late_effect),
+        configurations_{{.consumed = boost::dynamic_bitset<>(unknown_count)}} {}
 
   void invoke_operation(const Operation& operation) {
     if (operation.outcome != Outcome::kUnknown) {
@@ -62,8 +64,11 @@ class Checker {
       return;
     }
     UnknownOperation unknown{.operation = &operation};
+    if (max_late_effect_ && operation.completion_time > 0s)
+      unknown.deadline = operation.completion_time + *max_late_effect_;
     for (size_t index = 0; index < unknown_operations_.size(); ++index) {
-      if (are_interchangeable(unknown_operations_[index].operation->request, operation.request)) {
+      const UnknownOperation& earlier = unknown_operations_[index];
+      if (earlier.deadline <= unknown.deadline && are_interchangeable(earlier.operation->request, operation.request)) {
         unknown.predecessor_index = index;
       }
     }
@@ -104,6 +109,7 @@ class Checker {
   struct UnknownOperation {
     const Operation* operation = nullptr;
     std::optional<size_t> predecessor_index;  // Of the latest earlier operation that is interchangeable with it.
+    Duration deadline = Duration::max();
   };
 
   static bool is_read_only(const Operation& operation) {
@@ -127,10 +133,14 @@ class Checker {
       if (configuration.linearized.contains(pending)) continue;
       Configuration next = configuration;
       next.linearized.insert(pending);
-      if (next.model.apply_operation(*pending)) enqueue_configuration(std::move(next));
+      if (!next.model.apply_operation(*pending)) continue;
+      for (size_t index = 0; index < unknown_operations_.size() && !is_read_only(*pending); ++index) {
+        if (unknown_operations_[index].deadline < pending->invocation_time) next.consumed.set(index);
+      }
+      enqueue_configuration(std::move(next));
     }
     for (size_t index = 0; index < unknown_operations_.size(); ++index) {
-      const auto& [operation, predecessor_index] = unknown_operations_[index];
+      const auto& [operation, predecessor_index, deadline] = unknown_operations_[index];
       if (configuration.consumed[index] || (predecessor_index && !configuration.consumed[*predecessor_index])) continue;
       ObjectModel model = configuration.model;
       model.apply_operation(*operation);
@@ -145,6 +155,7 @@ class Checker {
   }
 
   std::optional<Duration> min_expiry_age_;
+  std::optional<Duration> max_late_effect_;
   std::vector<Configuration> configurations_;
   std::vector<const Operation*> pending_operations_;
   std::vector<UnknownOperation> unknown_operations_;
@@ -188,7 +199,8 @@ std::span<Event>::iterator scan_events(std::span<Event> events, Checker& checker
 }  // namespace
 
 std::optional<std::string> find_linearizability_violation(const KeyHistory& history,
-                                                          std::optional<Duration> min_expiry_age) {
+                                                          std::optional<Duration> min_expiry_age,
+                                                          std::optional<Duration> max_late_effect) {
   std::vector<Event> events;
   size_t unknown_count = 0;
   for (const Operation& operation : history) {
@@ -204,7 +216,7 @@ std::optional<std::string> find_linearizability_violation(const KeyHistory& hist
   }
   std::ranges::sort(events, {}, &Event::index);
   while (true) {
-    Checker checker(unknown_count, min_expiry_age);
+    Checker checker(unknown_count, min_expiry_age, max_late_effect);
     const std::span<Event> all_events(events);
     const auto failed = scan_events(all_events, checker);
     if (failed == all_events.end()) return std::nullopt;

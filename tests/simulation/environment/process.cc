@@ -60,7 +60,10 @@ void Process::resume_process() {
   }
 }
 
-void Process::stop_clock() { stopped_time_ = get_time(); }
+void Process::stop_clock() {
+  stopped_time_ = get_time();
+  was_clock_ever_stopped_ = true;
+}
 
 void Process::restart_clock() {
   clock_origin_ = get_time() - simulator_.get_time();

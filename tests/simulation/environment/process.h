@@ -40,6 +40,7 @@ class Process : public Runtime {
   void resume_process();
 
   void stop_clock();
+  bool was_clock_ever_stopped() const { return was_clock_ever_stopped_; }
   void restart_clock();
   void advance_clock(Duration jump);
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
@@ -70,6 +71,7 @@ class Process : public Runtime {
 
   TimePoint clock_origin_;
   std::optional<TimePoint> stopped_time_;
+  bool was_clock_ever_stopped_ = false;
   Duration wall_clock_offset_{};
   TimerQueue timers_;
   // The true times of the pending wakeup events, latest first.

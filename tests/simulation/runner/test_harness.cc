@@ -1,5 +1,6 @@
 #include "simulation/runner/test_harness.h"
 
+#include "gateway/mutation_fence.h"
 #include "simulation/checks/linearizability.h"
 
 namespace zonestore::simulation {
@@ -105,9 +106,14 @@ Task<std::vector<std::pair<ObjectName, uint64_t>>> TestHarness::read_all_objects
 }
 
 void TestHarness::check_history(std::optional<Duration> min_expiry_age) {
+  // An owner needs its clock to tell a delayed mutation from a recent one.
+  const bool has_stopped_clock = std::ranges::any_of(
+      cluster.get_nodes(Role::kGateway), [](const Node* node) { return node->process.was_clock_ever_stopped(); });
   for (const auto& [key, operations] : history.get_keys()) {
     if (simulator.get_violation()) return;
-    if (auto violation = find_linearizability_violation(operations, min_expiry_age)) {
+    const bool is_bucket = key.find('/') + 1 == key.size();  // etcd may apply a transaction at any time.
+    const auto max_late_effect = has_stopped_clock || is_bucket ? std::nullopt : std::optional(kMaxMutationDelay);
+    if (auto violation = find_linearizability_violation(operations, min_expiry_age, max_late_effect)) {
       simulator.report_violation(*std::move(violation));
     }
   }

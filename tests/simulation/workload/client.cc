@@ -13,6 +13,15 @@ std::string get_listed_name(const ListQuery& query, const std::string& key) {
   return position == std::string::npos ? key : key.substr(0, position + query.delimiter.size());
 }
 
+// What a gateway's HTTP server would know of a request.
+struct SimulatedCaller final : Caller {
+  TimePoint get_arrival_time() const override { return arrival_time; }
+  bool is_abandoned() const override { return is_closed; }
+
+  TimePoint arrival_time;
+  bool is_closed = false;
+};
+
 }  // namespace
 
 Response Client::interpret_error(const Operation& operation, Error error) {
@@ -47,6 +56,7 @@ Response Client::interpret_error(const Operation& operation, Error error) {
     case ErrorCode::kUnreachable:
     case ErrorCode::kUnavailable:
     case ErrorCode::kOverloaded:
+    case ErrorCode::kFenced:
     case ErrorCode::kNoSpace:
     case ErrorCode::kBucketNotEmpty:
     case ErrorCode::kNoSuchUpload:
@@ -66,7 +76,16 @@ Task<Response> Client::record_call(ObjectName name, Request request, CallOptions
   const History::Timestamp invocation = history_.take_timestamp();
   Operation& operation = history_.begin_operation(make_history_key(name), std::move(request));
   Node& gateway = options.gateway != nullptr ? *options.gateway : cluster_.draw_node(Role::kGateway);
-  Result<Response> result = co_await cluster_.call_gateway(std::move(call), &gateway, options.timeout);
+  const auto caller = std::make_shared<SimulatedCaller>();
+  caller->arrival_time = gateway.process.get_time();
+  const auto serve_call = [call = std::move(call), name, caller](GatewayThread thread) {
+    return call(thread, {name.bucket, name.key, caller.get()});
+  };
+  const Duration gateway_timeout = options.timeout + (operation.request.kind == RequestKind::kRead ? 0s : 30s);
+  Result<Response> result =
+      co_await run_with_timeout(cluster_.get_client_process(), options.timeout,
+                                cluster_.call_gateway<Response>(serve_call, &gateway, gateway_timeout));
+  caller->is_closed = true;
   Response response = result ? *std::move(result) : interpret_error(operation, std::move(result).error());
   history_.complete_operation(operation, response.outcome, response.observation);
   if (!name.key.empty() && response.is_definite()) {
@@ -89,12 +108,14 @@ Task<Response> Client::record_call_lifting_hold(ObjectName name, Request request
 }
 
 Task<Response> Client::execute_request(ObjectName name, Request request, CallOptions options) {
-  Call call = [=](GatewayThread thread) { return serve_request(thread, name, request, options); };
+  Call call = [=](GatewayThread thread, const ObjectName& object) {
+    return serve_request(thread, object, request, options);
+  };
   return record_call_lifting_hold(std::move(name), std::move(request), options, std::move(call));
 }
 
 Task<Response> Client::get_object(ObjectName name, ByteRange range, CallOptions options) {
-  Call call = [=](GatewayThread thread) { return serve_get(thread, name, range, options); };
+  Call call = [=](GatewayThread thread, const ObjectName& object) { return serve_get(thread, object, range, options); };
   return record_call(std::move(name), {}, options, std::move(call));
 }
 
@@ -158,7 +179,9 @@ Task<Result<pb::ObjectInfo>> Client::upload_part(ObjectName name, uint64_t multi
 }
 
 Task<Response> Client::complete_multipart(ObjectName name, uint64_t multipart_id, Request request) {
-  Call call = [=](GatewayThread thread) { return serve_complete_multipart(thread, name, multipart_id, request); };
+  Call call = [=](GatewayThread thread, const ObjectName& object) {
+    return serve_complete_multipart(thread, object, multipart_id, request);
+  };
   return record_call_lifting_hold(std::move(name), std::move(request), {}, std::move(call));
 }
 
@@ -175,9 +198,9 @@ Task<Result<ListPage>> Client::list_multipart_uploads(std::string bucket) {
 
 Task<Response> Client::execute_bucket_request(std::string bucket, RequestKind kind, CallOptions options) {
   const History::Timestamp invocation = history_.take_timestamp();
-  Response response =
-      co_await record_call({bucket, ""}, {.kind = kind, .if_absent = kind == RequestKind::kPut}, options,
-                           [=](GatewayThread thread) { return serve_bucket_request(thread, bucket, kind); });
+  Response response = co_await record_call(
+      {bucket, ""}, {.kind = kind, .if_absent = kind == RequestKind::kPut}, options,
+      [=](GatewayThread thread, const ObjectName& name) { return serve_bucket_request(thread, name, kind); });
   if (kind == RequestKind::kDelete && response.outcome == Outcome::kSucceeded) {
     record_absent_keys(bucket, invocation, [](const std::string&) { return true; });
   }
@@ -186,13 +209,16 @@ Task<Response> Client::execute_bucket_request(std::string bucket, RequestKind ki
 
 Task<Result<void>> Client::enable_expiry(std::string bucket) {
   return cluster_.call_gateway<void>([bucket = std::move(bucket)](GatewayThread thread) {
-    return thread.service.update_bucket(bucket, [](pb::BucketSettings& settings) {
-      settings.clear_lifecycle_rules();
-      *settings.add_lifecycle_rules() = make_expiry_rule();
-      pb::LifecycleRule& upload_rule = *settings.add_lifecycle_rules();
-      upload_rule.set_is_enabled(true);
-      upload_rule.set_abort_upload_days(1);
-    });
+    return thread.service.update_bucket(
+        bucket,
+        [](pb::BucketSettings& settings) {
+          settings.clear_lifecycle_rules();
+          *settings.add_lifecycle_rules() = make_expiry_rule();
+          pb::LifecycleRule& upload_rule = *settings.add_lifecycle_rules();
+          upload_rule.set_is_enabled(true);
+          upload_rule.set_abort_upload_days(1);
+        },
+        /*caller=*/nullptr);
   });
 }
 

@@ -11,7 +11,7 @@ namespace zonestore::simulation {
 
 struct CallOptions {
   Node* gateway = nullptr;    // Null picks one at random.
-  Duration timeout = 15s;     // The client then disconnects, which cancels the gateway's task.
+  Duration timeout = 15s;     // The client then disconnects, which cancels only a read.
   Duration transfer_delay{};  // Before each piece of a body that the client sends or receives.
   bool has_bad_digest = false;
 };
@@ -54,7 +54,7 @@ class Client {
   Task<Result<void>> enable_expiry(std::string bucket);
 
  private:
-  using Call = SimulatedCluster::GatewayCall<Response>;
+  using Call = std::function<Task<Result<Response>>(GatewayThread, const ObjectName&)>;
 
   Task<Response> record_call_lifting_hold(ObjectName name, Request request, CallOptions options, Call call);
   Task<Response> record_call(ObjectName name, Request request, CallOptions options, Call call);

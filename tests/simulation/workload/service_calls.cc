@@ -189,13 +189,13 @@ Task<Result<Response>> serve_complete_multipart(GatewayThread thread, ObjectName
   co_return observe_write(request, object);
 }
 
-Task<Result<Response>> serve_bucket_request(GatewayThread thread, std::string bucket, RequestKind kind) {
+Task<Result<Response>> serve_bucket_request(GatewayThread thread, ObjectName name, RequestKind kind) {
   if (kind == RequestKind::kPut) {
-    ZS_CO_TRY(co_await thread.service.create_bucket(bucket));
+    ZS_CO_TRY(co_await thread.service.create_bucket(name.bucket, name.caller));
   } else if (kind == RequestKind::kDelete) {
-    ZS_CO_TRY(co_await thread.service.delete_bucket(bucket));
+    ZS_CO_TRY(co_await thread.service.delete_bucket(name.bucket, name.caller));
   } else {
-    ZS_CO_TRY(co_await thread.service.get_bucket(bucket));
+    ZS_CO_TRY(co_await thread.service.get_bucket(name.bucket));
   }
   co_return Response{.outcome = Outcome::kSucceeded};
 }

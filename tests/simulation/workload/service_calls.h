@@ -18,6 +18,6 @@ Task<Result<pb::ObjectInfo>> serve_upload_part(GatewayThread thread, ObjectName 
                                                uint32_t part_number, Buffer part);
 Task<Result<Response>> serve_complete_multipart(GatewayThread thread, ObjectName name, uint64_t multipart_id,
                                                 Request request);
-Task<Result<Response>> serve_bucket_request(GatewayThread thread, std::string bucket, RequestKind kind);
+Task<Result<Response>> serve_bucket_request(GatewayThread thread, ObjectName name, RequestKind kind);
 
 }  // namespace zonestore::simulation

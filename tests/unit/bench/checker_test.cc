@@ -4,6 +4,8 @@
 
 #include <filesystem>
 
+#include "bench/history/linearizability.h"
+
 namespace zonestore::bench {
 namespace {
 
@@ -61,6 +63,14 @@ TEST_F(CheckerTest, AcceptsSequentialHistory) {
   add_not_found();
   add_list({});
   EXPECT_EQ(get_failed_checks(), "");
+}
+
+TEST_F(CheckerTest, RejectsAbandonedAttemptAfterMuchLaterMutation) {
+  add_put(1).abandoned_attempt_count = 1;
+  time_us_ += kMaxLateEffectUs;
+  add_delete();
+  add_get(10);
+  EXPECT_EQ(get_failed_checks(), "read_after_delete");
 }
 
 TEST_F(CheckerTest, RejectsLostAppend) {

@@ -1,0 +1,45 @@
+# Mutations that execute late
+
+## Problem
+
+Targets fenced a paused *owner*, but nothing fenced a paused *forwarder*. A client timed out on a stopped gateway, repeated its
+request elsewhere and continued. After SIGCONT the gateway read the old request from its socket and forwarded it: an old PUT
+brought a deleted object back, and an old DELETE removed a newer PUT. All three checkers accepted that, because they let an
+attempt of unknown outcome take effect at any later time.
+
+A request can wait in six places: the accept queue, the socket buffer, the gateway's own queues, the connection to the owner, the
+owner's socket buffer, and the owner's queues.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Close every connection after a stall | Not built. A false suspicion would cause 15,000 TLS handshakes, which take 7 to 43 s of CPU ([overload.md](overload.md)) |
+| Refuse the next mutation on every connection that predates the stall | Not built. An idle connection would get its 503 up to two minutes later |
+| Refuse a mutation whose connection is closed | Not built in this form. A half-close looks the same, and a proxy may keep the connection open |
+| Incarnations that only the controller revokes | Built, and kept for a gateway whose clock stopped. Alone it misses pauses under 1.2 s, an etcd outage, and a cut link between two gateways |
+| A deadline from the wall clock | Not built. A skew equal to the delay would let a late request execute |
+| A deadline on the owner's monotonic clock, after which the owner drops the request | Not built. On a saturated link every payload would be transferred and then dropped |
+| The same deadline, after which the owner *asks the sender* | Chosen. A late request costs one small RPC and keeps its position, so the deadline can be short (250 ms) |
+
+## The design
+
+- **Which input predates a stall.** After a stall the HTTP server asks the kernel for the unread byte count of each connection,
+  and backdates exactly those bytes. The listener does the same for each connection that it accepts, with the time at which its
+  queue was last empty. Requests on other connections, and later requests on the same one, are unaffected.
+- **Two thresholds.** A stall of 0.8 s refuses every earlier mutation. A shorter one refuses only those whose client has closed
+  the connection, so a host that is short of CPU causes no errors.
+- **Close or half-close.** A client that half-closes does so directly after its request; one that timed out does so later. A
+  close counts as a timeout if it follows the last byte by 0.3 s. My first rule used the request's age instead, which would have
+  refused every long CopyObject on a half-closed connection.
+- **The owner's clock.** Each reply carries it, so the sender has a lower and an upper bound without synchronization. The lower
+  bound goes into the next request. A reading above the upper bound tells a suspended virtual machine that its own clock stopped.
+- **Isolation without a controller.** Missing heartbeat replies alone do not count, or a controller outage would refuse writes.
+  A thread is isolated if a forwarded request is unanswered and it hears from no owner and no controller.
+
+## What no gateway can see
+
+A request that a proxy or the network holds arrives like a new one. So does the end of a large body whose client timed out
+while the gateway was not reading, because the close then directly follows the last byte.
+
+The simulator's clients used to cancel the gateway's task at their timeout, which real clients cannot do. They now only close.

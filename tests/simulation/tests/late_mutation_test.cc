@@ -1,0 +1,128 @@
+#include "gateway/mutation_fence.h"
+#include "simulation/tests/scenario_fixture.h"
+
+namespace zonestore::simulation {
+namespace {
+
+// A DELETE is delayed on its way through `forwarder`, while its client continues through `owner`.
+class LateMutationTest : public ScenarioTest {
+ protected:
+  LateMutationTest() {
+    append_chunks(1);
+    simulator.run_for(2s);
+    owner = &get_gateway(/*is_owner=*/true);
+    forwarder = &get_gateway(/*is_owner=*/false);
+  }
+
+  // The default timeout models a proxy that keeps the connection open after its client has given up.
+  void start_delete(Duration timeout = 15s) {
+    start_task(scope, [this, timeout]() -> Task<> {
+      response = co_await client.execute_request(trip, {.kind = RequestKind::kDelete}, {forwarder, timeout});
+    });
+  }
+
+  void append_through(Node* gateway) { ASSERT_EQ(append_chunk({.gateway = gateway}).outcome, Outcome::kSucceeded); }
+
+  void crash_controllers() {
+    for (Node* controller : cluster.get_nodes(Role::kController)) controller->process.crash_process();
+    cluster.get_coordinator_store().has_quorum = false;
+  }
+
+  void set_forwarding_link(LinkState state) {
+    cluster.get_network().set_link_state(forwarder->process, owner->process, state);
+  }
+
+  void delay_delete_by_pause(Duration duration) {
+    forwarder->process.pause_process();
+    start_delete();
+    simulator.run_for(duration);
+    append_through(owner);
+    forwarder->process.restart_clock();
+    forwarder->process.resume_process();
+  }
+
+  void expect_no_effect() {
+    simulator.run_for(2s);
+    EXPECT_TRUE(scope.empty());
+    EXPECT_FALSE(response.is_definite());
+    append_through(forwarder);
+    expect_complete_trip();
+  }
+
+  Node* owner = nullptr;
+  Node* forwarder = nullptr;
+  Response response;
+  TaskScope scope;
+};
+
+TEST_F(LateMutationTest, PausedGatewayNoticesItsStallWithoutController) {
+  crash_controllers();
+  delay_delete_by_pause(1s);
+  expect_no_effect();
+}
+
+TEST_F(LateMutationTest, SuspendedGatewayNoticesThatItsClockStopped) {
+  append_through(forwarder);
+  crash_controllers();
+  forwarder->process.stop_clock();
+  delay_delete_by_pause(1s);
+  expect_no_effect();
+}
+
+TEST_F(LateMutationTest, OwnerRejectsTheRevokedIncarnationOfSuspendedGateway) {
+  forwarder->process.crash_process();  // It then has no reading of the owner's clock.
+  forwarder->process.start_process();
+  simulator.run_for(1s);
+  forwarder->process.stop_clock();
+  delay_delete_by_pause(3s);
+  expect_no_effect();
+}
+
+TEST_F(LateMutationTest, IsolatedGatewayDoesNotConfirmItsForwardedMutation) {
+  append_through(forwarder);
+  crash_controllers();
+  set_forwarding_link(LinkState::kBuffering);
+  start_delete();
+  simulator.run_for(1s);
+  append_through(owner);
+  set_forwarding_link(LinkState::kConnected);
+  expect_no_effect();
+}
+
+TEST_F(LateMutationTest, DelayedMutationIsRefusedAfterItsClientTimedOut) {
+  append_through(forwarder);
+  set_forwarding_link(LinkState::kBuffering);
+  start_delete(400ms);
+  simulator.run_for(450ms);
+  append_through(owner);
+  set_forwarding_link(LinkState::kConnected);
+  expect_no_effect();
+}
+
+TEST_F(LateMutationTest, DelayedMutationExecutesWhileItsClientWaits) {
+  append_through(forwarder);
+  set_forwarding_link(LinkState::kBuffering);
+  start_delete();
+  simulator.run_for(450ms);
+  set_forwarding_link(LinkState::kConnected);
+  simulator.run_for(100ms);
+  EXPECT_EQ(response.outcome, Outcome::kSucceeded);
+}
+
+TEST_F(LateMutationTest, ShortStallRefusesNothing) {
+  delay_delete_by_pause(500ms);
+  simulator.run_for(100ms);
+  EXPECT_EQ(response.outcome, Outcome::kSucceeded);
+}
+
+TEST_F(LateMutationTest, CheckerRejectsEffectAfterMuchLaterMutation) {
+  const std::string key = make_history_key(trip);
+  history.complete_operation(history.begin_operation(key, {.kind = RequestKind::kDelete}), Outcome::kUnknown);
+  simulator.run_for(kMaxMutationDelay + 1ms);
+  append_chunks(1);
+  history.record_read(key, history.take_timestamp(), Outcome::kNotFound);
+  expected_violation = testing::HasSubstr("not linearizable");
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
