@@ -75,7 +75,8 @@ def predict_append_below_size(state: State, request: Request) -> Outcome:
         return Outcome(state, 400, state.size, offset_error="overlap")
     end = request.offset + request.length
     state, index = split_write(state, end)
-    return Outcome(state, 200, end, index)
+    is_final = state.is_final or (request.is_final and end == state.size)
+    return Outcome(state._replace(is_final=is_final), 200, end, index)
 
 
 def predict_append(state: State, request: Request) -> Outcome:

@@ -78,6 +78,7 @@ INVALID_HISTORIES = {
     "append with a gap": [APPEND_FIRST, make_append(SECOND, 11, "b")],
     "two appends at one offset": [APPEND_FIRST, make_append(SECOND, 0, "b")],
     "append after the final one": [make_append(FIRST, 0, "a", is_final=True), APPEND_SECOND],
+    "append after a final retry": [APPEND_FIRST, make_append(FIRST, 0, "a", is_final=True), APPEND_SECOND],
     "ignored If-Match": [PUT_FIRST, make_put(SECOND, "b", if_match="other")],
     "ignored If-None-Match": [PUT_FIRST, make_put(SECOND, "b", if_none_match=True)],
     "refused write applied": [make_put(FIRST, "a", Response(507)), GET_FIRST],
