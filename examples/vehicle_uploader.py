@@ -3,62 +3,86 @@
 
 The uploader keeps no state: the object's size is the position to resume from. Run it periodically while the recording
 grows, and with --final once it is complete. The endpoint and credentials come from the AWS_* environment variables.
+It exits with 0 only if the trip equals the recording and, with --final, is closed.
 """
 
 import argparse
+import base64
+import random
+import time
+import zlib
+from http import HTTPStatus
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import boto3
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
-CHUNK_SIZE = 64 * 1024
+# Each append costs a round trip, so a backlog is sent in large ones. A lost connection repeats at most this much.
+MAX_APPEND_SIZE = 4 * 1024 * 1024
+MAX_ATTEMPT_COUNT = 20
 
 
-def get_stored_size(client: Any, bucket: str, key: str) -> int:
+def compute_crc32(recording: BinaryIO, size: int) -> int:
+    recording.seek(0)
+    crc = 0
+    for offset in range(0, size, MAX_APPEND_SIZE):
+        crc = zlib.crc32(recording.read(min(MAX_APPEND_SIZE, size - offset)), crc)
+    return crc
+
+
+def find_resume_offset(client: Any, bucket: str, key: str, recording: BinaryIO, size: int) -> int:
+    """Verifies that the trip is a prefix of the recording, which may have lost its tail in a power cut and regrown."""
     try:
-        return int(client.head_object(Bucket=bucket, Key=key)["ContentLength"])
+        head = client.head_object(Bucket=bucket, Key=key, ChecksumMode="ENABLED")
     except ClientError as error:
         if error.response["Error"]["Code"] != "404":
             raise
         return 0
+    stored_size = int(head["ContentLength"])
+    if stored_size <= size:
+        if "ChecksumCRC32" not in head:
+            return 0  # The gateway compares appends below the trip's size with the stored bytes.
+        if base64.b64decode(head["ChecksumCRC32"]) == compute_crc32(recording, stored_size).to_bytes(4):
+            return stored_size
+    raise SystemExit(f"the {stored_size} bytes of {bucket}/{key} are not a prefix of the recording: use another key")
 
 
 def add_final_header(request: Any, **_: Any) -> None:
     request.headers["x-zonestore-final"] = "true"
 
 
-def append_chunk(client: Any, bucket: str, key: str, offset: int, chunk: bytes) -> int:
-    """Returns the offset of the next append. boto3's automatic retries never duplicate an append."""
-    try:
-        return int(client.put_object(Bucket=bucket, Key=key, WriteOffsetBytes=offset, Body=chunk)["Size"])
-    except ClientError as error:
-        headers = error.response["ResponseMetadata"]["HTTPHeaders"]
-        # A shorter append from before the reboot was stored late. Any other offset error means different content.
-        if headers.get("x-zonestore-offset-error") != "overlap":
-            raise
-        return int(headers["x-amz-object-size"])
+def append_bytes(client: Any, bucket: str, key: str, offset: int, body: bytes) -> int:
+    """Returns the offset of the next append. Retries never duplicate an append."""
+    attempt_count = 0
+    while True:
+        attempt_count += 1
+        try:
+            return int(client.put_object(Bucket=bucket, Key=key, WriteOffsetBytes=offset, Body=body)["Size"])
+        except ClientError as error:
+            metadata = error.response["ResponseMetadata"]
+            # A shorter append from before the reboot was stored late. Any other offset error means different content.
+            if body and metadata["HTTPHeaders"].get("x-zonestore-offset-error") == "overlap":
+                return int(metadata["HTTPHeaders"]["x-amz-object-size"])
+            # No SDK retries 507, which ends when the cluster has freed space.
+            if metadata["HTTPStatusCode"] != HTTPStatus.INSUFFICIENT_STORAGE or attempt_count == MAX_ATTEMPT_COUNT:
+                raise
+        time.sleep(random.uniform(0, min(0.25 * 2**attempt_count, 20)))
 
 
 def upload_recording(path: Path, bucket: str, key: str, is_complete: bool) -> int:
-    config = Config(retries={"mode": "standard", "max_attempts": 20})
-    client = boto3.client("s3", config=config)
-    final_client = boto3.client("s3", config=config)
-    final_client.meta.events.register("before-sign.s3.PutObject", add_final_header)
-
-    # An append cannot be empty, so the last byte is held back for the append that closes the trip.
-    end_offset = path.stat().st_size - (0 if is_complete else 1)
-    offset = get_stored_size(client, bucket, key)
-    if offset > path.stat().st_size:
-        raise SystemExit(f"{bucket}/{key} has {offset} bytes, more than {path}")
+    client = boto3.client("s3", config=Config(retries={"mode": "standard", "total_max_attempts": MAX_ATTEMPT_COUNT}))
+    size = path.stat().st_size
     with path.open("rb") as recording:
-        while offset < end_offset:
+        offset = find_resume_offset(client, bucket, key, recording, size)
+        while offset < size:
             recording.seek(offset)
-            chunk = recording.read(min(CHUNK_SIZE, end_offset - offset))
-            is_last = is_complete and offset + len(chunk) == end_offset
-            offset = append_chunk(final_client if is_last else client, bucket, key, offset, chunk)
-    return offset
+            offset = append_bytes(client, bucket, key, offset, recording.read(min(MAX_APPEND_SIZE, size - offset)))
+    if is_complete:
+        client.meta.events.register("before-sign.s3.PutObject", add_final_header)
+        append_bytes(client, bucket, key, size, b"")
+    return size
 
 
 def main() -> None:

@@ -1,11 +1,25 @@
+import http.server
 import random
 import subprocess
 import sys
+import threading
 
+import pytest
 from support.process import REPOSITORY_ROOT, run_command, run_failing_command, wait_until
-from support.s3 import MIB, list_keys, make_client_environment
+from support.s3 import KIB, MIB, append_object, list_keys, make_client_environment, read_object
 
 KEY = "vehicle-1/trip"
+UPLOADER = [sys.executable, REPOSITORY_ROOT / "examples/vehicle_uploader.py"]
+
+
+def is_trip_closed(s3, bucket):
+    return "x-zonestore-final" in s3.head_object(Bucket=bucket, Key=KEY)["ResponseMetadata"]["HTTPHeaders"]
+
+
+@pytest.fixture
+def vehicle_environment(shared_cluster, bucket):
+    credentials = shared_cluster.issue_credentials(bucket, "vehicle-1/", "append")
+    return make_client_environment(shared_cluster.endpoints[0], credentials)
 
 
 def test_uploader_resumes_and_reader_downloads_open_trip(s3, shared_cluster, bucket, tmp_path):
@@ -22,7 +36,7 @@ def test_uploader_resumes_and_reader_downloads_open_trip(s3, shared_cluster, buc
     content = random.randbytes(40 * MIB)
     recording = tmp_path / "recording"
     recording.write_bytes(content[: 30 * MIB])
-    uploader = [sys.executable, REPOSITORY_ROOT / "examples/vehicle_uploader.py", recording, bucket, KEY]
+    uploader = [*UPLOADER, recording, bucket, KEY]
     environment = make_environment("append")
     with subprocess.Popen(uploader, env=environment) as process:
         wait_until(lambda: list_keys(s3, bucket), "the first append is stored")
@@ -35,7 +49,66 @@ def test_uploader_resumes_and_reader_downloads_open_trip(s3, shared_cluster, buc
     assert prefix
     assert content.startswith(prefix)
     assert download_trip() == content
-    assert s3.head_object(Bucket=bucket, Key=KEY)["ResponseMetadata"]["HTTPHeaders"]["x-zonestore-final"] == "true"
+    assert is_trip_closed(s3, bucket)
+
+
+@pytest.mark.parametrize("size", [0, 9 * MIB])
+def test_uploader_closes_trip_that_is_already_complete(s3, shared_cluster, bucket, vehicle_environment, tmp_path, size):
+    def count_appends():
+        return shared_cluster.sum_metric("gateway-0", "zonestore_s3_requests_total", operation="AppendObject")
+
+    recording = tmp_path / "recording"
+    recording.write_bytes(random.randbytes(size))
+    run_command(*UPLOADER, recording, bucket, KEY, environment=vehicle_environment)
+    append_count = count_appends()
+    for _ in range(2):
+        run_command(*UPLOADER, recording, bucket, KEY, "--final", environment=vehicle_environment)
+        assert is_trip_closed(s3, bucket)
+    assert count_appends() == append_count + 2
+    assert read_object(s3, bucket, KEY) == recording.read_bytes()
+
+
+@pytest.mark.parametrize(
+    ("algorithm", "regrown_size"), [("CRC32", 0), ("CRC32", 100 * KIB), ("CRC32", MIB), ("SHA1", MIB)]
+)
+def test_uploader_refuses_recording_that_lost_its_tail(
+    s3, bucket, vehicle_environment, tmp_path, algorithm, regrown_size
+):
+    stored = random.randbytes(200 * KIB)
+    for offset in (0, 100 * KIB):
+        append_object(s3, bucket, KEY, offset, stored[offset : offset + 100 * KIB], ChecksumAlgorithm=algorithm)
+    recording = tmp_path / "recording"
+    recording.write_bytes(stored[: 100 * KIB] + random.randbytes(regrown_size))
+    error = run_failing_command(*UPLOADER, recording, bucket, KEY, "--final", environment=vehicle_environment)
+    assert "not a prefix of the recording" in error or "the stored bytes differ" in error
+    assert read_object(s3, bucket, KEY) == stored
+    assert not is_trip_closed(s3, bucket)
+
+
+def test_uploader_retries_status_507(shared_cluster, tmp_path):
+    bodies = []
+
+    class FullStoreHandler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_HEAD(self):
+            self.send_error(404)
+
+        def do_PUT(self):
+            bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
+            self.send_response(507 if len(bodies) < 3 else 200)
+            self.send_header("x-amz-object-size", "5")
+            self.send_header("Content-Length", "0")
+            self.end_headers()
+
+    recording = tmp_path / "recording"
+    recording.write_bytes(b"frame")
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), FullStoreHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        environment = make_client_environment(f"http://127.0.0.1:{server.server_port}", shared_cluster.credentials)
+        run_command(*UPLOADER, recording, "trips", KEY, environment=environment)
+        server.shutdown()
+    assert bodies == [b"frame"] * 3
 
 
 def test_examples_report_errors_in_one_line(shared_cluster, bucket, tmp_path):
