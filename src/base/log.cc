@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <cstdlib>
 
@@ -17,6 +18,7 @@ void write_log(LogLevel level, fmt::string_view format, fmt::format_args args) {
 }
 
 void fail_check(const char* file, int line, const char* condition, std::string_view message) {
+  alarm(3);  // Ends the process if standard error blocks.
   spdlog::default_logger_raw()->flush();
   fmt::print(stderr, "{}:{}: check failed: {} {}\n", file, line, condition, message);
   std::abort();

@@ -9,8 +9,6 @@ namespace zonestore {
 namespace {
 
 constexpr size_t kMinBodyProgressBytes = 4096;
-// At most this many connections above the limit are being sent status 503. Further ones are closed at once.
-constexpr size_t kMaxRefusedConnections = 256;
 constexpr Duration kLingerSilenceTimeout = 2s;
 // By default the kernel accepts 4 MiB for a client that reads nothing, which then looks fast and gets read-ahead.
 constexpr int kMaxUnsentBytes = 128 << 10;
@@ -83,6 +81,7 @@ class HttpServerImpl final : public HttpServer {
     if (!connection.is_admitted && refused_count_ == kMaxRefusedConnections) co_return;
     size_t& count = connection.is_admitted ? admitted_count_ : refused_count_;
     ++count;
+    connection.peer_address = stream->get_peer_address();
     const absl::Cleanup decrement_count = [&] { --count; };
     connection.tcp_stream = stream.get();
     connections_.push_back(connection);

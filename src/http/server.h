@@ -41,6 +41,9 @@ class HttpExchange : public HttpBodyReader {
 // A handler that returns without a response produces status 500. A client's disconnection does not cancel it.
 using HttpHandler = std::function<Task<>(HttpExchange&)>;
 
+// At most this many connections above `max_connections` are being sent status 503. Further ones are closed at once.
+inline constexpr size_t kMaxRefusedConnections = 256;
+
 struct HttpServerOptions {
   // HOST:PORT; port 0 selects a free port.
   std::string listen_address = "127.0.0.1:0";

@@ -21,7 +21,7 @@ struct HttpServerContext {
 // The state that the exchanges of one connection share.
 struct HttpConnectionState {
   Stream* stream = nullptr;
-  std::string peer_address;  // Empty until a handler asks for it.
+  std::string peer_address;
   TimePoint idle_start_time;
   TimePoint request_arrival_time;
 };
@@ -32,7 +32,7 @@ class ServerExchange final : public HttpExchange {
 
   const HttpHead& get_request() const override { return request_; }
   bool is_encrypted() const override { return context_.options.tls != nullptr; }
-  std::string_view get_peer_address() const override;
+  std::string_view get_peer_address() const override { return connection_.peer_address; }
   bool is_backlogged() const override { return is_backlogged_; }
   TimePoint get_arrival_time() const override;
   bool is_abandoned() const override;
@@ -48,6 +48,8 @@ class ServerExchange final : public HttpExchange {
 
  private:
   Task<Result<BufferChain>> send_continue_and_read_body();
+  Task<Result<void>> postpone_response(BufferChain body);
+  Task<Result<void>> send_postponed_response();
   Buffer format_response_head();
   bool has_response_body() const { return can_have_body(status_) && request_.method != "HEAD"; }
   bool is_response_chunked() const { return has_response_body() && !content_length_ && !request_.is_http_1_0; }
@@ -66,6 +68,7 @@ class ServerExchange final : public HttpExchange {
   HttpHeaders headers_;
   std::optional<uint64_t> content_length_;
   uint64_t body_bytes_ = 0;
+  std::unique_ptr<BufferChain> postponed_body_;
 };
 
 }  // namespace zonestore

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/log.h"
+#include "base/probe.h"
 #include "runtime/tcp_stream.h"
 
 namespace zonestore {
@@ -95,6 +96,7 @@ Task<> Listener::accept_connections() {
       empty_time = loop_.get_time();
       co_await watcher_.readable.changed.wait_for(loop_, kIdlePollInterval);
     } else if (errno != ECONNABORTED) {
+      ZS_PROBE("host.accept_failed");
       log_warning("cannot accept a connection on address={}: {}", address_, describe_errno());
       co_await loop_.sleep_for(250ms);
     }

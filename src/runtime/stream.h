@@ -36,7 +36,7 @@ class Stream {
   // Sends the end of the stream. Reading remains possible.
   virtual Task<> shutdown_write() = 0;
 
-  // The numeric HOST:PORT of the other end, or an empty string after a reset.
+  // The numeric HOST:PORT of the other end.
   virtual std::string get_peer_address() const = 0;
 
   // When the bytes of the last read arrived: the time of that read, unless they were backdated.

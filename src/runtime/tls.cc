@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ctime>
 
 #include "base/log.h"
 #include "runtime/receive_buffer.h"
@@ -32,8 +33,8 @@ std::string take_openssl_error() {
 // OpenSSL reads and writes ciphertext in two BufferChains, so any Stream can carry it, many records at a time.
 class TlsStream final : public Stream {
  public:
-  TlsStream(SSL_CTX* context, std::unique_ptr<Stream> transport)
-      : transport_(std::move(transport)), ssl_(SSL_new(context), SSL_free) {
+  TlsStream(SSL_CTX* context, std::unique_ptr<Stream> transport, uint64_t max_bytes_per_key)
+      : transport_(std::move(transport)), max_bytes_per_key_(max_bytes_per_key), ssl_(SSL_new(context), SSL_free) {
     BIO* bio = BIO_new(get_bio_method());
     ZS_CHECK(ssl_ != nullptr && bio != nullptr, "{}", take_openssl_error());
     BIO_set_data(bio, this);
@@ -91,6 +92,11 @@ class TlsStream final : public Stream {
   Task<Result<void>> write_all(BufferChain bytes, Duration stall_timeout) override {
     while (!bytes.empty()) {
       const Buffer record = bytes.take_prefix(std::min(bytes.size(), kMaxRecordBytes)).flatten();
+      current_key_bytes_ += record.size();
+      if (current_key_bytes_ > max_bytes_per_key_) {
+        current_key_bytes_ = record.size();
+        SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);  // It has no effect in TLS 1.2.
+      }
       ERR_clear_error();
       if (SSL_write(ssl_.get(), record.data(), static_cast<int>(record.size())) <= 0) {
         co_return make_error(ErrorCode::kConnectionLost, "TLS write failed: {}", take_openssl_error());
@@ -171,6 +177,8 @@ class TlsStream final : public Stream {
   }
 
   std::unique_ptr<Stream> transport_;
+  const uint64_t max_bytes_per_key_;
+  uint64_t current_key_bytes_ = 0;
   BufferChain input_;
   BufferChain output_;
   Result<void> read_status_;
@@ -223,6 +231,14 @@ Result<void> TlsContext::reload_certificates() {
   return {};
 }
 
+std::optional<int64_t> TlsContext::get_expiration_unix_s() {
+  const std::shared_ptr<SSL_CTX> context = get_context();
+  const X509* certificate = SSL_CTX_get0_certificate(context.get());
+  tm time{};
+  if (certificate == nullptr || ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time) != 1) return std::nullopt;
+  return timegm(&time);
+}
+
 std::shared_ptr<SSL_CTX> TlsContext::get_context() {
   const std::scoped_lock lock(mutex_);
   return context_;
@@ -230,7 +246,7 @@ std::shared_ptr<SSL_CTX> TlsContext::get_context() {
 
 Task<Result<std::unique_ptr<Stream>>> TlsContext::accept_session(std::unique_ptr<Stream> transport, TimePoint deadline,
                                                                  CpuThrottle* throttle) {
-  auto stream = std::make_unique<TlsStream>(get_context().get(), std::move(transport));
+  auto stream = std::make_unique<TlsStream>(get_context().get(), std::move(transport), options_.max_bytes_per_key);
   SSL_set_accept_state(stream->get_ssl());
   if (options_.require_client_certificate) {
     SSL_set_verify(stream->get_ssl(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
@@ -243,7 +259,7 @@ Task<Result<std::unique_ptr<Stream>>> TlsContext::accept_session(std::unique_ptr
 
 Task<Result<std::unique_ptr<Stream>>> TlsContext::connect_session(std::unique_ptr<Stream> transport, std::string host,
                                                                   TimePoint deadline) {
-  auto stream = std::make_unique<TlsStream>(get_context().get(), std::move(transport));
+  auto stream = std::make_unique<TlsStream>(get_context().get(), std::move(transport), options_.max_bytes_per_key);
   SSL* ssl = stream->get_ssl();
   SSL_set_connect_state(ssl);
   SSL_set_verify(ssl, SSL_VERIFY_PEER, nullptr);

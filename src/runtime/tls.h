@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "runtime/cpu_throttle.h"
@@ -19,6 +20,8 @@ struct TlsOptions {
   // The authorities that sign peers' certificates. If empty, the system's trust store.
   std::string ca_file;
   bool require_client_certificate = false;
+  // TLS 1.3 limits an AES-GCM key to about 390 GB (RFC 8446, section 5.5), which OpenSSL does not enforce.
+  uint64_t max_bytes_per_key = uint64_t{64} << 30;
 };
 
 // The TLS configuration (version 1.2 or later) of a client, a server or both. Thread-safe. Threads that share a
@@ -29,6 +32,8 @@ class TlsContext {
 
   // Reads the files again, for new connections. After an error the previous certificates stay in use.
   Result<void> reload_certificates();
+  // Of the certificate that is presented to peers, if there is one.
+  std::optional<int64_t> get_expiration_unix_s();
 
   // Each performs a handshake on `transport` and returns the encrypted stream. A handshake costs as much CPU as several
   // appends, so a server for many clients passes a `throttle` for its public-key operations.

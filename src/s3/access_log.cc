@@ -1,10 +1,12 @@
 #include "s3/access_log.h"
 
 #include <fmt/compile.h>
-#include <spdlog/logger.h>
 #include <spdlog/sinks/rotating_file_sink.h>
 
-#include "base/metrics.h"
+#include <utility>
+
+#include "base/log.h"
+#include "runtime/socket_address.h"
 #include "s3/text.h"
 #include "s3/timestamp.h"
 
@@ -28,19 +30,28 @@ void append_field(std::string& line, std::string_view name, std::string_view val
 Result<std::shared_ptr<AccessLog>> AccessLog::open_file(const std::string& path) {
   try {
     auto sink = std::make_shared<spdlog::sinks::rotating_file_sink_st>(path, kMaxFileSize, kRotatedFileCount);
-    auto logger = std::make_shared<spdlog::logger>("access", std::move(sink));
-    logger->set_pattern("%v");
-    return std::make_shared<AccessLog>(std::move(logger));
+    sink->set_pattern("%v");
+    return std::make_shared<AccessLog>([sink, has_failed = false](std::string_view lines) mutable {
+      try {
+        lines.remove_suffix(1);  // The sink ends the last line.
+        sink->log({"access", spdlog::level::info, spdlog::string_view_t(lines)});
+        sink->flush();
+        has_failed = false;
+      } catch (const spdlog::spdlog_ex& exception) {
+        if (!std::exchange(has_failed, true)) log_error("cannot write the access log: {}", exception.what());
+      }
+      return !has_failed;
+    });
   } catch (const spdlog::spdlog_ex& exception) {
     return make_error(ErrorCode::kIoError, "cannot open the access log: {}", exception.what());
   }
 }
 
-AccessLog::AccessLog(std::shared_ptr<spdlog::logger> logger)
-    : logger_(std::move(logger)),
-      dropped_lines_(
-          get_gauge("zonestore_s3_access_log_dropped_lines", "Access log lines that this process has dropped.")),
-      writer_([this](const std::stop_token& stop_token) { write_pending_lines(stop_token); }) {}
+AccessLog::AccessLog(BackgroundWriter::WriteFunction write_lines)
+    : writer_({.dropped_lines_metric = "zonestore_s3_access_log_dropped_lines",
+               .max_pending_bytes = kMaxPendingBytes,
+               .min_write_interval = kWriteInterval},
+              std::move(write_lines)) {}
 
 void AccessLog::write_record(const AccessRecord& record) {
   std::string line;
@@ -51,31 +62,13 @@ void AccessLog::write_record(const AccessRecord& record) {
   append_field(line, "operation", record.operation);
   append_field(line, "bucket", record.bucket);
   append_field(line, "key", record.key);
-  fmt::format_to(std::back_inserter(line), FMT_COMPILE(" status={} sent_bytes={} client={}\n"), record.status,
+  fmt::format_to(std::back_inserter(line), FMT_COMPILE(" status={} sent_bytes={} client={}"), record.status,
                  record.sent_bytes, record.client_address);
-  const std::scoped_lock lock(mutex_);
-  if (pending_lines_.size() < kMaxPendingBytes) {
-    pending_lines_ += line;
-  } else {
-    dropped_lines_.Increment();
+  if (!record.forwarded_address.empty()) {
+    const bool is_address = is_ip_address(std::string(record.forwarded_address));
+    (line += " forwarded_for=") += is_address ? record.forwarded_address : "invalid";
   }
-}
-
-void AccessLog::write_pending_lines(const std::stop_token& stop_token) {
-  std::condition_variable_any stop_requested;
-  std::string lines;
-  for (bool is_last_write = false; !is_last_write; lines.clear()) {
-    {
-      std::unique_lock lock(mutex_);
-      stop_requested.wait_for(lock, stop_token, kWriteInterval, [] { return false; });
-      is_last_write = stop_token.stop_requested();
-      lines.swap(pending_lines_);
-    }
-    if (lines.empty()) continue;
-    lines.pop_back();  // The logger ends the last line.
-    logger_->log(spdlog::level::info, spdlog::string_view_t(lines));
-    logger_->flush();
-  }
+  writer_.add_line(line += '\n');
 }
 
 }  // namespace zonestore

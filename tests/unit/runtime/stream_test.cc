@@ -156,6 +156,38 @@ TEST_F(TlsTest, ReloadReplacesCertificateOnlyOnSuccess) {
   EXPECT_TRUE(client && server);
 }
 
+TEST_F(TlsTest, UpdatesKeyAfterMaxBytes) {
+  const std::string path = certificate.get_path();
+  context = require_value(
+      TlsContext::create({.certificate_file = path, .private_key_file = path, .max_bytes_per_key = 1 << 16}));
+  const std::string expected(1 << 20, 'x');
+  int update_count = 0;
+  const auto read_with_openssl = [&] {
+    const std::shared_ptr<SSL_CTX> client_context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
+    const std::shared_ptr<SSL> ssl(SSL_new(client_context.get()), SSL_free);
+    BIO* socket = BIO_new_connect(address.c_str());
+    SSL_set_bio(ssl.get(), socket, socket);
+    SSL_set_msg_callback_arg(ssl.get(), &update_count);
+    SSL_set_msg_callback(ssl.get(), [](int, int, int type, const void* message, size_t, SSL*, void* count) {
+      if (type == SSL3_RT_HANDSHAKE && *static_cast<const uint8_t*>(message) == SSL3_MT_KEY_UPDATE)
+        ++*static_cast<int*>(count);
+    });
+    EXPECT_EQ(SSL_connect(ssl.get()), 1);
+    std::string text(expected.size(), '\0');
+    size_t offset = 0;
+    size_t size = 0;
+    while (offset < text.size() && SSL_read_ex(ssl.get(), &text[offset], text.size() - offset, &size) == 1)
+      offset += size;
+    return text;
+  };
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> { EXPECT_TRUE(co_await loop.run_blocking(read_with_openssl) == expected); });
+  const auto stream = await_value(context->accept_session(accept_stream(), get_deadline()));
+  write_text(*stream, expected);
+  loop.run_task(scope.join_tasks());
+  EXPECT_EQ(update_count, 15);
+}
+
 TEST_F(TlsTest, ResumesSessionFromTicket) {
   const std::string path = certificate.get_path();
   context = require_value(TlsContext::create({.certificate_file = path, .private_key_file = path, .ca_file = path}));
