@@ -80,4 +80,29 @@ groups:
         expr: max by (job, instance) (increase(zonestore_s3_access_log_dropped_lines[1h])) > 0
         labels: {severity: warning}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is too slow for its access log."
+          summary: "The disk of {{ $labels.instance }} is full or too slow for its access log."
+
+      - alert: ZoneStoreNodeLogIncomplete
+        expr: max by (job, instance) (increase(zonestore_node_log_dropped_lines[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The standard error of {{ $labels.instance }} is blocked or broken."
+
+      - alert: ZoneStoreHostResourceMissing
+        expr: max by (job, instance, event) (zonestore_events_total{event=~"host[.].*"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has met {{ $labels.event }} since it started. Its log has the cause."
+
+      - alert: ZoneStoreCertificateExpiring
+        expr: min by (job, instance) (zonestore_certificate_expiration_timestamp_seconds) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within 14 days."
+
+      - alert: ZoneStoreControlPlaneAtRisk
+        expr: max by (job, code) (zonestore_cluster_problems{code=~"controller_down|etcd_.*"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The problem {{ $labels.code }} endangers failover and writes. Run `zonestore status`."

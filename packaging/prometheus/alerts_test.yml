@@ -142,3 +142,51 @@ tests:
         eval_time: 90m
         exp_samples:
           - {labels: '{alertname="ZoneStoreAccessLogIncomplete", severity="warning", job="z", instance="g"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - *controller
+      - series: zonestore_node_log_dropped_lines{job="z", instance="g"}
+        values: 0x60 7x60
+    promql_expr_test:
+      - *no_alert
+      - expr: *firing
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="ZoneStoreNodeLogIncomplete", severity="warning", job="z", instance="g"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - *controller
+      - series: zonestore_events_total{job="z", instance="g", event="host.accept_failed"}
+        values: 0x60 1x60
+    promql_expr_test:
+      - *no_alert
+      - expr: *firing
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="ZoneStoreHostResourceMissing", severity="warning", job="z", instance="g", event="host.accept_failed"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - *controller
+      - series: zonestore_certificate_expiration_timestamp_seconds{job="z", instance="g"}
+        values: 1214400+0x120
+    promql_expr_test:
+      - *no_alert
+      - expr: *firing
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="ZoneStoreCertificateExpiring", severity="warning", job="z", instance="g"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - *controller
+      - series: zonestore_cluster_problems{job="z", code="etcd_full"}
+        values: 0x85 1x30
+    promql_expr_test:
+      - *no_alert
+      - expr: *firing
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="ZoneStoreControlPlaneAtRisk", severity="critical", job="z", code="etcd_full"}', value: 1}

@@ -2,11 +2,29 @@
 
 #include <absl/strings/numbers.h>
 
+#include "cli/gateway_call.h"
+#include "cli/monitoring/control_plane_monitor.h"
 #include "cli/status_output.h"
 #include "cluster/admin_client.h"
+#include "cluster/coordinator_keys.h"
 #include "protocol/range_methods.h"
 
 namespace zonestore {
+namespace {
+
+Task<Result<void>> remove_controller(NodeEnvironment environment, CoordinatorEntry entry) {
+  // With a wrong cluster secret, or from a partitioned machine, a running controller would seem to be down.
+  AdminClient admin(environment);
+  ZS_CO_TRY(co_await admin.get_status());
+  if (co_await call_rpc(environment.transport, entry.value, kProbeNode, {}, 2s)) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the controller at address={} is running: stop it first",
+                         entry.value);
+  }
+  ZS_CO_TRY(co_await environment.coordinator.compare_and_swap(entry.key, entry.revision, std::nullopt));
+  co_return {};
+}
+
+}  // namespace
 
 Task<pb::ClusterStatus> fetch_status(NodeEnvironment environment, Duration timeout) {
   AdminClient admin(environment, timeout);
@@ -19,6 +37,7 @@ Task<pb::ClusterStatus> fetch_status(NodeEnvironment environment, Duration timeo
     problem.set_description(reply.error().message);
     problem.set_remedy(
         "Start a majority of the etcd members and a controller, and check etcd_endpoints and cluster_secret.");
+    if (const auto cause = co_await detect_full_etcd(environment)) problem = *cause;
   }
   co_return status;
 }
@@ -30,23 +49,12 @@ Task<Result<void>> print_status(NodeEnvironment environment, bool as_json) {
 }
 
 Task<Result<void>> print_placement(NodeEnvironment environment, std::string bucket, std::string key, bool as_json) {
-  AdminClient admin(environment);
-  ZS_CO_ASSIGN(const pb::ClusterStatus status, co_await admin.get_status());
   pb::LocateObjectRequest request;
   request.set_bucket(bucket);
   request.set_key(key);
-  Error error{.code = ErrorCode::kUnavailable, .message = "no gateway is up"};
-  for (const pb::ClusterStatus::Node& node : status.nodes()) {
-    if (node.role() != "gateway" || node.state() != "up") continue;
-    const auto reply = co_await call_rpc(environment.transport, node.address(), kLocateObject, request, 10s);
-    if (reply) {
-      fmt::print("{}", as_json ? format_placement_json(reply->message) : format_placement_text(reply->message));
-      co_return {};
-    }
-    error = reply.error();
-    if (error.code == ErrorCode::kNoSuchBucket || error.code == ErrorCode::kNoSuchKey) break;
-  }
-  co_return std::unexpected(error);
+  ZS_CO_ASSIGN(const pb::ObjectPlacement placement, co_await call_any_gateway(environment, kLocateObject, request));
+  fmt::print("{}", as_json ? format_placement_json(placement) : format_placement_text(placement));
+  co_return {};
 }
 
 Task<Result<void>> administer_node(NodeEnvironment environment, pb::AdminAction action, std::string node_name,
@@ -55,6 +63,10 @@ Task<Result<void>> administer_node(NodeEnvironment environment, pb::AdminAction 
   if (!drive_id.empty() && !absl::SimpleHexAtoi(drive_id, &drive.emplace())) {
     co_return make_error(ErrorCode::kInvalidArgument, "--drive {}: expected a drive id from `zonestore status --json`",
                          drive_id);
+  }
+  if (action == pb::ADMIN_ACTION_REMOVE && !drive) {
+    ZS_CO_ASSIGN(const auto controller, co_await environment.coordinator.read_key(kControllerKeyPrefix + node_name));
+    if (controller.revision != 0) co_return co_await remove_controller(environment, controller);
   }
   AdminClient admin(environment);
   if (action == pb::ADMIN_ACTION_UNDRAIN) co_return co_await admin.undrain_node(node_name, drive);

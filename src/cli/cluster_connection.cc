@@ -25,11 +25,13 @@ Result<ClusterConnection> ClusterConnection::create(EventLoop& loop, const Setti
   ZS_ASSIGN(connection.coordinator_,
             EtcdCoordinator::create(loop, {.endpoints = settings.etcd_endpoints, .tls = connection.tls_}));
   const bool is_node = !node.listen.empty();  // Only nodes block SIGPIPE.
-  ZS_ASSIGN(connection.transport_, TcpTransport::create(loop, {.listen_address = node.listen,
-                                                               .advertised_host = node.advertise_host,
-                                                               .cluster_secret = settings.cluster_secret,
-                                                               .tls = encrypts_rpcs ? connection.tls_ : nullptr,
-                                                               .use_zero_copy = is_node}));
+  ZS_ASSIGN(connection.transport_,
+            TcpTransport::create(loop, {.listen_address = node.listen,
+                                        .advertised_host = node.advertise_host,
+                                        .cluster_secret = settings.cluster_secret,
+                                        .previous_cluster_secret = settings.previous_cluster_secret,
+                                        .tls = encrypts_rpcs ? connection.tls_ : nullptr,
+                                        .use_zero_copy = is_node}));
   return connection;
 }
 

@@ -6,12 +6,14 @@
 
 #include "cli/admin_commands.h"
 #include "cli/bench_command.h"
+#include "cli/certificates.h"
 #include "cli/cluster_connection.h"
 #include "cli/key_commands.h"
 #include "cli/local/launcher.h"
 #include "cli/node_commands.h"
 #include "cli/node_process.h"
 #include "cli/rebuild_command.h"
+#include "cli/settings_check.h"
 
 namespace zonestore {
 namespace {
@@ -46,7 +48,8 @@ void add_node_command(CLI::App& app, const std::string& role, Result<void> (*run
   CLI::App* command = app.add_subcommand(role, fmt::format("Run a {} of a deployment", role));
   command->add_option("--config", "A TOML file. Flags override it")->type_name("FILE");
   command->footer(
-      "Secrets come from the file, or from ZONESTORE_CLUSTER_SECRET, ZONESTORE_ACCESS_KEY_ID, "
+      "Secrets come from the file, or from ZONESTORE_CLUSTER_SECRET, ZONESTORE_PREVIOUS_CLUSTER_SECRET, "
+      "ZONESTORE_ACCESS_KEY_ID, "
       "ZONESTORE_SECRET_ACCESS_KEY and ZONESTORE_STATUS_PASSWORD.");
   Settings defaults;
   for (const SettingDefinition& definition : define_settings(defaults)) {
@@ -62,6 +65,7 @@ void add_node_command(CLI::App& app, const std::string& role, Result<void> (*run
     if (command->count("--config") > 0) throw_on_error(load_settings_file(get_text(*command, "--config"), settings));
     throw_on_error(load_environment_secrets(settings));
     throw_on_error(apply_flags(*command, settings));
+    throw_on_error(check_encryption(settings, command->get_name()));
     throw_on_error(run_node(settings));
   });
 }
@@ -70,10 +74,41 @@ void add_check_config_command(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("check-config", "Validate a configuration file and print the keys that it sets");
   command->add_option("file")->required();
-  command->callback([command] {
-    const Result<std::string> description = describe_settings_file(get_text(*command, "file"));
+  const std::vector<std::string> roles = {"controller", "gateway", "target"};
+  command->add_option("--role", "Check the files and addresses of only this role")->check(CLI::IsMember(roles));
+  command->callback([command, roles] {
+    Settings settings;
+    const std::string path = get_text(*command, "file");
+    const Result<std::string> description = describe_settings_file(path, settings);
     if (!description) throw std::runtime_error(description.error().message);
+    for (const std::string& role : command->count("--role") > 0 ? (*command)["--role"]->results() : roles) {
+      const Result<void> checked = check_settings(settings, role);
+      if (!checked) throw std::runtime_error(fmt::format("{}: {}", path, checked.error().message));
+    }
     fmt::print("{}", *description);
+  });
+}
+
+void add_certificate_command(CLI::App& app) {
+  CLI::App* create =
+      app.add_subcommand("certificate", "Create TLS certificates")
+          ->require_subcommand()
+          ->add_subcommand("create", "Write a certificate for nodes and etcd, and its authority if there is none");
+  const auto request = std::make_shared<CertificateRequest>();
+  create->add_option("hosts", request->hosts, "DNS names, such as *.example.com, and IP addresses")
+      ->required()
+      ->delimiter(',');
+  create->add_option("--dir", request->directory, "Holds the authority, and receives the files")->required();
+  create->add_option("--name", request->name, "The files are NAME.crt and NAME.key")->capture_default_str();
+  create->add_option("--days", request->lifetime_days, "The lifetime")
+      ->check(CLI::Range(1, 36500))
+      ->capture_default_str();
+  create->callback([request] {
+    throw_on_error(create_certificate(*request));
+    fmt::print(
+        "Copy ca.crt, {0}.crt and {0}.key from {1} to the hosts. Keep ca.key off them: it signs further "
+        "certificates.\n",
+        request->name, request->directory.string());
   });
 }
 
@@ -199,6 +234,10 @@ void add_credential_commands(CLI::App& app) {
       ->check(CLI::Range(1, 315'360'000));
   issue->add_option("--parent-key", request->parent_key_id,
                     "The access key to derive it from (default: the configured one)");
+  add_admin_command(credential, "list-revoked", "List the revoked credentials and the removed keys",
+                    [](NodeEnvironment environment, const Settings& settings, const CLI::App&) {
+                      return list_revocations(environment, settings);
+                    });
   add_admin_command(credential, "revoke", "Invalidate one credential",
                     [](NodeEnvironment environment, const Settings& settings, const CLI::App& command) {
                       return revoke_credential(environment, settings, get_text(command, "access_key_id"));
@@ -286,6 +325,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_node_command(app, "target", run_target);
   add_node_command(app, "controller", run_controller);
   add_check_config_command(app);
+  add_certificate_command(app);
   add_bench_command(app);
   try {
     app.parse(argument_count, arguments);

@@ -1,6 +1,7 @@
 #include "cli/admin_commands.h"
 #include "cli/cluster_connection.h"
 #include "cli/monitoring/cluster_metrics.h"
+#include "cli/monitoring/control_plane_monitor.h"
 #include "cli/monitoring/status_page.h"
 #include "cli/node_commands.h"
 #include "cli/node_process.h"
@@ -14,8 +15,11 @@ Result<void> run_controller(Settings settings) {
   EventLoop loop;
   ZS_ASSIGN(const ClusterConnection connection, ClusterConnection::create(loop, settings, settings.controller));
   const NodeEnvironment environment = connection.get_environment();
-  ControllerNode node(environment, {.name = settings.controller.name,
-                                    .restart_grace_period = std::chrono::seconds(settings.restart_grace_seconds)});
+  ControlPlaneMonitor monitor(loop, connection, settings);
+  ControllerNode node(
+      environment,
+      {.name = settings.controller.name, .restart_grace_period = std::chrono::seconds(settings.restart_grace_seconds)},
+      [&](pb::ClusterStatus& status) { monitor.add_problems(status); });
 
   const auto check_readiness = [&]() -> Task<Result<void>> {
     ZS_CO_TRY(co_await environment.coordinator.read_key(kLeaderKey));

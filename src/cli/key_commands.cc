@@ -5,9 +5,12 @@
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
+#include "base/log.h"
+#include "cli/gateway_call.h"
 #include "cluster/admin_client.h"
-#include "s3/auth/key_registry.h"
+#include "s3/auth/key_recorder.h"
 #include "s3/s3_request.h"
+#include "s3/timestamp.h"
 
 namespace zonestore {
 namespace {
@@ -18,7 +21,29 @@ Task<Result<KeyRegistry>> open_registry(NodeEnvironment environment, const Setti
   ZS_CO_TRY(co_await admin.get_status());
   std::vector<AccessKey> configured_keys;
   if (!settings.access_key_id.empty()) configured_keys.push_back({settings.access_key_id, settings.secret_access_key});
-  co_return KeyRegistry(environment.coordinator, settings.cluster_secret, std::move(configured_keys));
+  co_return KeyRegistry(environment.coordinator, settings.cluster_secret, std::move(configured_keys),
+                        settings.previous_cluster_secret);
+}
+
+// `consequence` starts the error message.
+Task<Result<void>> synchronize_with_drives(NodeEnvironment environment, std::string consequence) {
+  const auto reply = co_await call_any_gateway(environment, kSynchronizeKeys, {});
+  if (!reply) co_return make_error(ErrorCode::kUnavailable, "{}: {}", consequence, reply.error().message);
+  co_return {};
+}
+
+Task<Result<void>> record_change_on_drives(NodeEnvironment environment) {
+  return synchronize_with_drives(environment,
+                                 "the change is in effect, but would be lost with etcd until a gateway has copied it "
+                                 "to the drives, which it keeps trying");
+}
+
+Task<Result<KeySet>> read_synchronized_keys(NodeEnvironment environment, const Settings& settings) {
+  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
+  const Result<void> synchronized =
+      co_await synchronize_with_drives(environment, "cannot compare etcd with the drives");
+  if (!synchronized) log_warning("{}", synchronized.error().message);
+  co_return co_await registry.read_keys();
 }
 
 void print_credentials(bool as_json, const nlohmann::json& fields) {
@@ -49,20 +74,34 @@ Task<Result<void>> add_access_key(NodeEnvironment environment, const Settings& s
 }
 
 Task<Result<void>> list_access_keys(NodeEnvironment environment, const Settings& settings) {
-  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
-  ZS_CO_ASSIGN(const KeySet keys, co_await registry.read_keys());
+  ZS_CO_ASSIGN(const KeySet keys, co_await read_synchronized_keys(environment, settings));
   for (const auto& [access_key_id, secret] : keys.secrets) fmt::print("{}\n", access_key_id);
+  if (keys.undecryptable_ids.empty()) co_return {};
+  co_return make_error(ErrorCode::kInvalidArgument, "{}", describe_undecryptable_key(*keys.undecryptable_ids.begin()));
+}
+
+Task<Result<void>> list_revocations(NodeEnvironment environment, const Settings& settings) {
+  ZS_CO_ASSIGN(const KeySet keys, co_await read_synchronized_keys(environment, settings));
+  for (const std::string& id : keys.revoked_ids) {
+    const std::optional<int64_t> expiration_unix_s = parse_credential_expiration(id);
+    std::string description = expiration_unix_s ? "credential expires=" : "key";
+    if (expiration_unix_s) append_iso_time(description, *expiration_unix_s * 1000);
+    fmt::print("{} {}\n", id, description);
+  }
   co_return {};
 }
 
 Task<Result<void>> enable_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
   ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
+  ZS_CO_TRY(co_await synchronize_with_drives(
+      environment, "the key stays disabled, because the revocations on the drives cannot be restored"));
   co_return co_await registry.enable_key(std::move(access_key_id));
 }
 
 Task<Result<void>> remove_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
   ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
-  co_return co_await registry.remove_key(std::move(access_key_id));
+  ZS_CO_TRY(co_await registry.remove_key(std::move(access_key_id)));
+  co_return co_await record_change_on_drives(environment);
 }
 
 Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings& settings, CredentialRequest request,
@@ -93,8 +132,9 @@ Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings&
 
 Task<Result<void>> revoke_credential(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
   ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
-  co_return co_await registry.revoke_credentials(std::move(access_key_id),
-                                                 environment.runtime.get_unix_time_ms() / 1000);
+  ZS_CO_TRY(
+      co_await registry.revoke_credentials(std::move(access_key_id), environment.runtime.get_unix_time_ms() / 1000));
+  co_return co_await record_change_on_drives(environment);
 }
 
 }  // namespace zonestore

@@ -19,6 +19,7 @@ struct CredentialRequest {
 // Each prints its result to standard output, secrets as JSON.
 Task<Result<void>> add_access_key(NodeEnvironment environment, const Settings& settings, bool as_json);
 Task<Result<void>> list_access_keys(NodeEnvironment environment, const Settings& settings);
+Task<Result<void>> list_revocations(NodeEnvironment environment, const Settings& settings);
 Task<Result<void>> enable_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id);
 Task<Result<void>> remove_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id);
 Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings& settings, CredentialRequest request,

@@ -11,6 +11,7 @@
 #include "base/huge_pages.h"
 #include "base/log.h"
 #include "base/metrics.h"
+#include "cli/node_log.h"
 #include "runtime/task_scope.h"
 
 namespace zonestore {
@@ -40,8 +41,19 @@ Task<> answer_request(HttpExchange& exchange, const MonitoringCallbacks& callbac
                                   Buffer::copy_from(body));
 }
 
+void publish_certificate_expiration(const std::vector<std::shared_ptr<TlsContext>>& tls_contexts) {
+  int64_t expiration_unix_s = INT64_MAX;
+  for (const auto& tls : tls_contexts) {
+    if (tls) expiration_unix_s = std::min(expiration_unix_s, tls->get_expiration_unix_s().value_or(INT64_MAX));
+  }
+  if (expiration_unix_s == INT64_MAX) return;
+  get_gauge("zonestore_certificate_expiration_timestamp_seconds", "When the first of this node's certificates expires.")
+      .Set(static_cast<double>(expiration_unix_s));
+}
+
 Task<int> handle_signals(EventLoop& loop, const std::vector<std::shared_ptr<TlsContext>>& tls_contexts) {
   while (true) {
+    publish_certificate_expiration(tls_contexts);
     const int signal = co_await wait_for_signal(loop, {SIGHUP, SIGINT, SIGTERM});
     if (signal != SIGHUP) co_return signal;
     log_info("reloading certificates after SIGHUP");
@@ -55,6 +67,10 @@ Task<int> handle_signals(EventLoop& loop, const std::vector<std::shared_ptr<TlsC
 }  // namespace
 
 void initialize_process() {
+  // Otherwise a socket or a drive would take the number of a closed standard stream, and receive the log.
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", O_RDWR);
+  }
   spdlog::set_default_logger(spdlog::stderr_logger_mt("zonestore"));
   rlimit open_files{};
   getrlimit(RLIMIT_NOFILE, &open_files);
@@ -65,13 +81,23 @@ void initialize_process() {
 }
 
 void initialize_node_process(const Settings& settings, std::string_view role, Settings::Node& node) {
-  block_signals({SIGHUP, SIGINT, SIGPIPE, SIGTERM});
+  block_signals({SIGHUP, SIGINT, SIGPIPE, SIGTERM, SIGXFSZ});
   reserve_huge_page_heap((settings.thread_count + 1) * kHugePageHeapBytesPerThread);
   utsname host{};
   uname(&host);
   if (node.name.empty()) node.name = fmt::format("{}-{}", role, host.nodename);
-  spdlog::set_default_logger(spdlog::default_logger()->clone(node.name));
-  spdlog::set_level(spdlog::level::from_str(settings.log_level));
+  start_node_log(node.name, settings.log_level);
+}
+
+uint64_t compute_connection_limit(const Settings& settings) {
+  rlimit open_files{};
+  getrlimit(RLIMIT_NOFILE, &open_files);
+  const uint64_t thread_share = open_files.rlim_cur / 8 * 7 / settings.thread_count;
+  const uint64_t limit = thread_share - std::min(thread_share / 2, kMaxRefusedConnections);
+  if (limit >= settings.max_connections) return settings.max_connections;
+  log_warning("max_connections={} is lowered to {} by the limit of {} open files", settings.max_connections, limit,
+              open_files.rlim_cur);
+  return limit;
 }
 
 Result<std::unique_ptr<HttpServer>> serve_metrics(EventLoop& loop, const std::string& address,

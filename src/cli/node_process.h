@@ -14,6 +14,10 @@ void initialize_process();
 // Sets up logging and signals, and gives `node` its default name. Call it before starting a thread.
 void initialize_node_process(const Settings& settings, std::string_view role, Settings::Node& node);
 
+// Returns how many S3 connections each thread may accept, so that clients cannot take the descriptors that the
+// connections within the cluster need.
+uint64_t compute_connection_limit(const Settings& settings);
+
 struct MonitoringCallbacks {
   // The error says why the node cannot serve.
   std::function<Task<Result<void>>()> check_readiness;

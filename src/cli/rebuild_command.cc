@@ -15,9 +15,8 @@ Task<Result<void>> run_rebuild(NodeEnvironment environment, RebuildOptions optio
     fmt::print("Missing or incomplete targets: {}\n", fmt::join(report.incomplete_domains, "; "));
   }
   fmt::print(
-      "All access keys are disabled, because removals and revocations may have been lost.\n"
-      "First repeat each `zonestore credential revoke` whose credential has not expired.\n"
-      "Then run `zonestore key enable ACCESS_KEY_ID` for each key that should be valid.\n");
+      "All access keys are disabled. Start the gateways, and run `zonestore key enable ACCESS_KEY_ID` for each key.\n"
+      "Revoked credentials and removed keys stay invalid.\n");
   co_return {};
 }
 

@@ -67,6 +67,21 @@ auto assign_choice(std::string& field, Values choices) {
   };
 }
 
+auto assign_choices(Values& field, Values choices) {
+  return [&field, choices = std::move(choices)](const Values& values) -> Result<void> {
+    field.clear();
+    for (const std::string& value : values) ZS_TRY(assign_choice(field.emplace_back(), choices)({value}));
+    return {};
+  };
+}
+
+auto assign_networks(TrustedProxies& field) {
+  return [&field](const Values& values) -> Result<void> {
+    ZS_ASSIGN(field, TrustedProxies::parse_networks(values));
+    return {};
+  };
+}
+
 auto assign_address(std::string& field) {
   return [&field](const Values& values) -> Result<void> {
     field = values.back();
@@ -123,6 +138,7 @@ std::vector<SettingDefinition> define_settings(Settings& settings) {
   std::vector<SettingDefinition> definitions = {
       {"", "etcd_endpoints", "The client URL of each etcd member", assign_urls(settings.etcd_endpoints), Kind::kList},
       {"", "cluster_secret", "", assign_secret(settings.cluster_secret), Kind::kSecret},
+      {"", "previous_cluster_secret", "", assign_secret(settings.previous_cluster_secret), Kind::kSecret},
       {"", "access_key_id", "", assign_text(settings.access_key_id), Kind::kSecret},
       {"", "secret_access_key", "", assign_text(settings.secret_access_key), Kind::kSecret},
       {"", "cluster_certificate_file", "Enables TLS between nodes, and is presented to etcd",
@@ -131,6 +147,8 @@ std::vector<SettingDefinition> define_settings(Settings& settings) {
        assign_text(settings.cluster_private_key_file)},
       {"", "cluster_ca_file", "The authority that signs the certificates of nodes and etcd",
        assign_text(settings.cluster_ca_file)},
+      {"", "allow_plaintext", "The traffic that may leave loopback without TLS: some of cluster, etcd and s3",
+       assign_choices(settings.allow_plaintext, {"cluster", "etcd", "s3"}), Kind::kList},
       {"", "log_level", "debug, info, warning or error",
        assign_choice(settings.log_level, {"debug", "info", "warning", "error"})},
 
@@ -141,6 +159,8 @@ std::vector<SettingDefinition> define_settings(Settings& settings) {
       {"gateway", "virtual_host_domain", "Makes BUCKET.DOMAIN address a bucket",
        assign_text(settings.virtual_host_domain)},
       {"gateway", "access_log", "The file that records who read or deleted what", assign_text(settings.access_log)},
+      {"gateway", "trusted_proxies", "The addresses or networks whose X-Forwarded-For header the access log records",
+       assign_networks(settings.trusted_proxies), Kind::kList},
       {"gateway", "lifecycle_day_seconds", "The length of a day in lifecycle rules; for tests",
        assign_integer(settings.lifecycle_day_seconds, 1, 86400)},
       {"gateway", "repair_rate", "The bytes per second of repair that each thread may start",

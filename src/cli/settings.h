@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "gateway/chunk_cache.h"
 #include "http/server.h"
+#include "http/trusted_proxies.h"
 #include "s3/admission.h"
 
 namespace zonestore {
@@ -32,11 +33,13 @@ struct Settings {
 
   std::vector<std::string> etcd_endpoints = {"http://127.0.0.1:2379"};
   std::string cluster_secret;
+  std::string previous_cluster_secret;
   std::string access_key_id;
   std::string secret_access_key;
   std::string cluster_certificate_file;
   std::string cluster_private_key_file;
   std::string cluster_ca_file;
+  std::vector<std::string> allow_plaintext;
   std::string log_level = "info";
 
   Node gateway = {.listen = "127.0.0.1:7100", .metrics_listen = "127.0.0.1:7011"};
@@ -46,6 +49,7 @@ struct Settings {
   std::string private_key_file;
   std::string virtual_host_domain;
   std::string access_log;
+  TrustedProxies trusted_proxies;
   uint64_t lifecycle_day_seconds = 86400;
   uint64_t repair_rate = 0;
   uint64_t chunk_cache_size = kDefaultChunkCacheBytes;
@@ -84,8 +88,8 @@ std::vector<SettingDefinition> define_settings(Settings& settings);
 
 // Errors name the file, the line and the key.
 Result<void> load_settings_file(const std::string& path, Settings& settings);
-// Validates the file, and returns one line for each key that it sets. Secrets are masked.
-Result<std::string> describe_settings_file(const std::string& path);
+// Loads the file, and returns one line for each key that it sets. Secrets are masked.
+Result<std::string> describe_settings_file(const std::string& path, Settings& settings);
 Result<void> load_environment_secrets(Settings& settings);
 
 // Parses a byte count with an optional unit, such as 4096, 64MiB or 1.5 TB.

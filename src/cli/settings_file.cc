@@ -80,8 +80,7 @@ Result<void> load_settings_file(const std::string& path, Settings& settings) {
   return load_file(path, define_settings(settings));
 }
 
-Result<std::string> describe_settings_file(const std::string& path) {
-  Settings settings;
+Result<std::string> describe_settings_file(const std::string& path, Settings& settings) {
   std::string description;
   std::vector<SettingDefinition> definitions = define_settings(settings);
   for (SettingDefinition& definition : definitions) {

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "protocol/keys.h"
@@ -106,10 +107,14 @@ std::string format_status_text(const pb::ClusterStatus& status) {
   std::string text = fmt::format("Health:     {}\n", status.health());
   // Without a controller's reply the totals are unknown, and zeros would suggest that the data is lost.
   if (!status.controller_name().empty()) {
-    text += fmt::format("Space:      {:.1f}% full: {} live, {} free, {} in all\n", 100 * status.fill(),
+    const bool is_counted =
+        std::ranges::all_of(status.ranges(), &pb::ClusterStatus::Range::is_index_loaded) &&
+        std::ranges::count(status.problems(), "reports_pending", &pb::ClusterStatus::Problem::code) == 0;
+    const std::string_view remark = is_counted ? "" : " (still counting)";
+    text += fmt::format("Space:      {:.1f}% full: {} live, {} free, {} in all{}\n", 100 * status.fill(),
                         format_gib(status.live_bytes()), format_gib(status.free_bytes()),
-                        format_gib(status.capacity_bytes()));
-    text += fmt::format("Objects:    {} in {} ranges\nController: {}\n\n", object_count, status.ranges_size(),
+                        format_gib(status.capacity_bytes()), remark);
+    text += fmt::format("Objects:    {} in {} ranges{}\nController: {}\n\n", object_count, status.ranges_size(), remark,
                         status.controller_name());
   }
   for (const pb::ClusterStatus::Node& node : status.nodes())

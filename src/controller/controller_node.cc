@@ -6,9 +6,10 @@
 
 namespace zonestore {
 
-ControllerNode::ControllerNode(NodeEnvironment environment, ControllerConfig config)
+ControllerNode::ControllerNode(NodeEnvironment environment, ControllerConfig config, StatusCallback extend_status)
     : environment_(environment),
       config_(std::move(config)),
+      extend_status_(std::move(extend_status)),
       election_(std::make_unique<Election>(environment, config_)),
       dispatcher_(environment.transport) {
   forward_method(kRegisterNode, &ActiveController::register_node);
@@ -29,7 +30,11 @@ void ControllerNode::forward_method(RpcMethod<Request, Response> method,
   dispatcher_.register_handler(method, [this, handler](Request request) -> Task<Result<Response>> {
     const std::shared_ptr<ActiveController> active = active_;
     if (!active) co_return make_error(ErrorCode::kNotOwner, "controller={} is not active", config_.name);
-    co_return co_await ((*active).*handler)(std::move(request));
+    Result<Response> response = co_await ((*active).*handler)(std::move(request));
+    if constexpr (std::is_same_v<Response, pb::ClusterStatus>) {
+      if (response && extend_status_) extend_status_(*response);
+    }
+    co_return response;
   });
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "cluster/node_environment.h"
 #include "controller/controller_config.h"
+#include "protocol/controller.pb.h"
 #include "rpc/rpc.h"
 
 namespace zonestore {
@@ -16,7 +18,10 @@ class Election;
 // RpcDispatcher on the transport.
 class ControllerNode {
  public:
-  ControllerNode(NodeEnvironment environment, ControllerConfig config);
+  // Adds what the process knows beyond the cluster's state.
+  using StatusCallback = std::function<void(pb::ClusterStatus&)>;
+
+  ControllerNode(NodeEnvironment environment, ControllerConfig config, StatusCallback extend_status = {});
   ~ControllerNode();
 
   bool is_active() const { return active_ != nullptr; }
@@ -31,6 +36,7 @@ class ControllerNode {
 
   NodeEnvironment environment_;
   ControllerConfig config_;
+  StatusCallback extend_status_;
   std::unique_ptr<Election> election_;
   std::shared_ptr<ActiveController> active_;  // Shared with running handlers, which may outlast the term.
   RpcDispatcher dispatcher_;

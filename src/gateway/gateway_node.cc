@@ -30,6 +30,7 @@ struct GatewayNode::Components {
   RangeClient ranges{environment, membership, host, incarnation, fence};
   BucketCatalog catalog{runtime, environment.coordinator, ranges};
   BucketManager buckets{environment, membership, catalog, ranges, incarnation};
+  SystemRecords system_records{environment, membership, ranges};
   ChunkCache chunk_cache{config.chunk_cache_bytes};
   Semaphore read_ahead_bytes{config.read_ahead_bytes};
   ReadWindow read_window{runtime, reader};
@@ -77,6 +78,8 @@ GatewayNode::GatewayNode(NodeEnvironment environment, GatewayConfig config)
 GatewayNode::~GatewayNode() = default;
 
 ObjectService& GatewayNode::get_object_service() { return parts_->service; }
+
+SystemRecords& GatewayNode::get_system_records() { return parts_->system_records; }
 
 RpcDispatcher& GatewayNode::get_dispatcher() { return parts_->dispatcher; }
 

@@ -7,6 +7,7 @@
 #include "cluster/node_environment.h"
 #include "gateway/chunk_cache.h"
 #include "gateway/object_service.h"
+#include "gateway/system_records.h"
 #include "maintenance/maintenance_config.h"
 #include "range/range_config.h"
 #include "segment/placement.h"
@@ -34,6 +35,7 @@ class GatewayNode {
 
   // The tasks and readers that it returns must be destroyed before this node.
   ObjectService& get_object_service();
+  SystemRecords& get_system_records();
   // For the RPC methods that the process serves in addition.
   RpcDispatcher& get_dispatcher();
   // See Incarnation::StallCallback.

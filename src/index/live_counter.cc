@@ -47,7 +47,7 @@ void LiveCounter::remove_stream(const LayerList& layers, const EntryKey& tombsto
 }
 
 uint64_t& LiveCounter::get_object_counter(std::string_view name) {
-  return name.size() == kBucketIdSize ? bucket_count_ : object_count_;
+  return name.size() == kBucketIdSize || get_bucket_id(name) == kCatalogBucketId ? bucket_count_ : object_count_;
 }
 
 }  // namespace zonestore::lsm

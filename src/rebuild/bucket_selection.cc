@@ -23,6 +23,7 @@ std::vector<Candidate> list_candidates(std::span<const RebuiltRange> ranges) {
       total.closed_generation = std::max(total.closed_generation, content.closed_generation);
     }
   }
+  totals.erase(kCatalogBucketId);
   std::vector<Candidate> candidates;
   for (const auto& [bucket_id, total] : totals) {
     pb::Bucket bucket = total.definition.value_or(pb::Bucket());

@@ -70,7 +70,7 @@ Task<Result<std::unique_ptr<Stream>>> ClientConnection::open_session(FrameDecode
   const TimePoint deadline = loop_.get_time() + options_.connect_timeout;
   ZS_CO_ASSIGN(auto stream,
                co_await connect_stream(loop_, address_, options_.connect_timeout, options_.tls, StreamPriority::kHigh));
-  const Result<void> result = co_await authenticate_as_client(*stream, decoder, options_.cluster_secret, deadline);
+  const Result<void> result = co_await authenticate_as_client(*stream, decoder, options_, deadline);
   if (result) co_return stream;
   co_return make_error(ErrorCode::kUnreachable, "handshake with address={}: {}", address_, result.error().message);
 }

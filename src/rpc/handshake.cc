@@ -4,6 +4,8 @@
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
 
+#include <array>
+
 #include "base/log.h"
 
 namespace zonestore {
@@ -11,6 +13,7 @@ namespace {
 
 constexpr size_t kNonceBytes = 32;
 constexpr size_t kProofBytes = 32;
+constexpr size_t kSecretCount = 2;
 constexpr size_t kMaxHandshakeMessageBytes = 512;
 constexpr Duration kWriteTimeout = 2s;
 
@@ -30,8 +33,22 @@ std::string compute_proof(std::string_view secret, std::string_view role, std::s
   return proof;
 }
 
-Result<void> verify_proof(std::string_view actual, std::string_view expected) {
-  if (actual.size() == expected.size() && CRYPTO_memcmp(actual.data(), expected.data(), actual.size()) == 0) return {};
+using Secrets = std::array<std::string_view, kSecretCount>;
+
+Secrets list_secrets(const TcpTransportOptions& options) {
+  const std::string& previous = options.previous_cluster_secret;
+  return {options.cluster_secret, previous.empty() ? options.cluster_secret : previous};
+}
+
+// Returns the secret with which one of the concatenated `proofs` was computed.
+Result<std::string_view> find_proven_secret(std::string_view proofs, const Secrets& secrets, std::string_view role,
+                                            std::string_view nonces) {
+  for (const std::string_view secret : secrets) {
+    const std::string expected = compute_proof(secret, role, nonces);
+    for (size_t offset = 0; offset + kProofBytes <= proofs.size(); offset += kProofBytes) {
+      if (CRYPTO_memcmp(&proofs[offset], expected.data(), kProofBytes) == 0) return secret;
+    }
+  }
   return make_error(ErrorCode::kPermissionDenied, "authentication failed: the cluster secrets differ");
 }
 
@@ -58,26 +75,30 @@ Task<Result<std::string>> receive_message(Stream& stream, FrameDecoder& decoder,
 
 }  // namespace
 
-Task<Result<void>> authenticate_as_client(Stream& stream, FrameDecoder& decoder, std::string secret,
+Task<Result<void>> authenticate_as_client(Stream& stream, FrameDecoder& decoder, const TcpTransportOptions& options,
                                           TimePoint deadline) {
   ZS_CO_ASSIGN(const std::string server_nonce, co_await receive_message(stream, decoder, kNonceBytes, deadline));
   const std::string client_nonce = generate_nonce();
   const std::string nonces = server_nonce + client_nonce;
-  ZS_CO_TRY(co_await send_message(stream, client_nonce + compute_proof(secret, "client", nonces)));
+  std::string response = client_nonce;
+  for (const std::string_view secret : list_secrets(options)) response += compute_proof(secret, "client", nonces);
+  ZS_CO_TRY(co_await send_message(stream, std::move(response)));
   ZS_CO_ASSIGN(const std::string proof, co_await receive_message(stream, decoder, kProofBytes, deadline));
-  co_return verify_proof(proof, compute_proof(secret, "server", nonces));
+  ZS_CO_TRY(find_proven_secret(proof, list_secrets(options), "server", nonces));
+  co_return {};
 }
 
-Task<Result<void>> authenticate_as_server(Stream& stream, FrameDecoder& decoder, std::string secret,
+Task<Result<void>> authenticate_as_server(Stream& stream, FrameDecoder& decoder, const TcpTransportOptions& options,
                                           TimePoint deadline) {
   const std::string server_nonce = generate_nonce();
   ZS_CO_TRY(co_await send_message(stream, server_nonce));
-  ZS_CO_ASSIGN(const auto response, co_await receive_message(stream, decoder, kNonceBytes + kProofBytes, deadline));
+  ZS_CO_ASSIGN(const auto response,
+               co_await receive_message(stream, decoder, kNonceBytes + (kSecretCount * kProofBytes), deadline));
   const std::string nonces = server_nonce + response.substr(0, kNonceBytes);
-  const Result<void> verified = verify_proof(response.substr(kNonceBytes), compute_proof(secret, "client", nonces));
-  if (verified) co_return co_await send_message(stream, compute_proof(secret, "server", nonces));
-  ZS_CO_TRY(co_await send_frame(stream, make_reply_frame(0, std::unexpected(verified.error()))));
-  co_return verified;
+  const auto secret = find_proven_secret(response.substr(kNonceBytes), list_secrets(options), "client", nonces);
+  if (secret) co_return co_await send_message(stream, compute_proof(*secret, "server", nonces));
+  ZS_CO_TRY(co_await send_frame(stream, make_reply_frame(0, std::unexpected(secret.error()))));
+  co_return std::unexpected(secret.error());
 }
 
 }  // namespace zonestore

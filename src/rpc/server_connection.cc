@@ -128,7 +128,7 @@ Task<Result<void>> serve_rpc_connection(EventLoop& loop, const TcpTransportOptio
     ZS_CO_ASSIGN(stream, co_await options.tls->accept_session(std::move(stream), deadline));
   }
   FrameDecoder decoder;
-  ZS_CO_TRY(co_await authenticate_as_server(*stream, decoder, options.cluster_secret, deadline));
+  ZS_CO_TRY(co_await authenticate_as_server(*stream, decoder, options, deadline));
   const auto connection = std::make_shared<ServerConnection>(loop, options);
   absl::Cleanup close_connection = [&] { connection->close(); };
   const Result<void> result =

@@ -19,6 +19,8 @@ struct TcpTransportOptions {
   std::string advertised_host;
   // Both ends of a connection prove that they know it. Required.
   std::string cluster_secret;
+  // Optional. While the secret is being changed, it suffices that both ends share one of the two.
+  std::string previous_cluster_secret;
   // If set, encrypts connections in both directions. Every node must agree.
   std::shared_ptr<TlsContext> tls;
 

@@ -14,7 +14,9 @@ pytestmark = pytest.mark.sanitized
 def test_sample_file_has_a_valid_value_for_every_flag(tmp_path):
     text = re.sub(r"^#(?=\w)", "", SAMPLE_PATH.read_text(), flags=re.MULTILINE)
     path = tmp_path / "uncommented.toml"
-    path.write_text(text.replace('""', '"sixteen-characters"'))
+    for name in ("cluster", "s3"):
+        run_command(BINARY, "certificate", "create", "--dir", tmp_path, "--name", name, "*.example.com", "::1")
+    path.write_text(text.replace('""', '"sixteen-characters"').replace("/etc/zonestore", str(tmp_path)))
     output = run_command(BINARY, "check-config", path)
     assert "sixteen-characters" not in output
     keys = set(re.findall(r"(\w+) = ", output))
@@ -52,6 +54,8 @@ def test_zero_size_is_accepted_with_any_unit(tmp_path, size):
         ("[target]\nblock_size = 1000", "line 2: target.block_size: expected 512 or 4096"),
         ('[target]\ndrives = ["a", "a"]', "line 2: target.drives: expected one or more distinct"),
         ('etcd_endpoints = ["localhost:2379"]', "line 1: etcd_endpoints: expected a list of http://"),
+        ('allow_plaintext = ["all"]', "line 1: allow_plaintext: expected one of: cluster, etcd, s3"),
+        ('[gateway]\ntrusted_proxies = ["10.0.0.0/33"]', "line 2: gateway.trusted_proxies: expected a list of IP"),
         ("etcd_endpoints = []", "line 1: etcd_endpoints: expected one or more"),
         ('log_level = "info"\nlog_level = "debug"', "line 2: "),
         ('cluster_secret = "hunter2"', "line 1: cluster_secret: expected at least 16 characters"),
@@ -65,6 +69,53 @@ def test_configuration_error_names_its_line(tmp_path, text, expected_error):
         error = run_failing_command(BINARY, *command, path)
         assert error.startswith(f"zonestore: {path}: {expected_error}")
         assert "hunter2" not in error
+
+
+@pytest.mark.parametrize(
+    ("role", "text", "expected_error"),
+    [
+        ("gateway", '[gateway]\ncertificate_file = "absent.crt"\nprivate_key_file = "absent.key"', "absent.crt"),
+        ("target", '[target]\ndrive_size = "1GiB"\nzone_size = "2GiB"', "are not usable"),
+    ],
+)
+def test_check_config_finds_what_would_stop_a_node(tmp_path, role, text, expected_error):
+    path = tmp_path / "wrong.toml"
+    path.write_text(text)
+    assert expected_error in run_failing_command(BINARY, "check-config", path)
+    assert expected_error in run_failing_command(BINARY, "check-config", path, "--role", role)
+    run_command(BINARY, "check-config", path, "--role", "controller")
+
+
+@pytest.mark.parametrize(
+    ("role", "text", "traffic"),
+    [
+        ("gateway", '[gateway]\ns3_listen = "0.0.0.0:0"', "s3"),
+        ("gateway", '[gateway]\nlisten = "[::]:0"', "cluster"),
+        ("target", '[target]\nlisten = "0.0.0.0:0"', "cluster"),
+        ("controller", '[controller]\nstatus_listen = "0.0.0.0:0"\nstatus_password = "sixteen-characters"', "cluster"),
+        ("controller", 'etcd_endpoints = ["http://127.0.0.1.invalid:2379"]', "etcd"),
+    ],
+)
+def test_plaintext_beyond_loopback_needs_a_setting(tmp_path, role, text, traffic):
+    path = tmp_path / "plaintext.toml"
+    path.write_text(text)  # Without a cluster secret, no node could open a socket.
+    for command in (["check-config"], [role, "--config"]):
+        assert f'add "{traffic}" to allow_plaintext' in run_failing_command(BINARY, *command, path)
+    path.write_text(f'allow_plaintext = ["{traffic}"]\n{text}')
+    run_command(BINARY, "check-config", path)
+
+
+def test_certificate_command_never_replaces_the_authority(tmp_path):
+    command = [BINARY, "certificate", "create", "--dir", tmp_path, "localhost"]
+    run_command(*command)
+    authority = (tmp_path / "ca.crt").read_text()
+    run_command(*command)
+    assert (tmp_path / "ca.crt").read_text() == authority
+    assert {path.stat().st_mode & 0o777 for path in tmp_path.glob("*.key")} == {0o600}
+    (tmp_path / "ca.key").unlink()
+    contents = {path: path.read_text() for path in tmp_path.iterdir()}
+    assert "only one of ca.crt and ca.key" in run_failing_command(*command)
+    assert {path: path.read_text() for path in tmp_path.iterdir()} == contents
 
 
 def test_invalid_secret_in_environment_is_named():
@@ -84,6 +135,9 @@ def test_invalid_secret_in_environment_is_named():
         ("cluster up --dir d --zone-size 0MiB", "expected at least 1 byte"),
         ("cluster up --dir d --backend tape", "--backend"),
         ("cluster down --dir d", "d has no cluster.json"),
+        ("certificate create --dir d store:9000", "expected a DNS name or an IP address"),
+        ("certificate create --dir d 10.0.0.256", "expected a DNS name or an IP address"),
+        ("certificate create --dir d --name ca store", "other than ca"),
         ("status", "--dir or --config is required"),
         ("status --dir d", "d/cluster.toml"),
         ("check-config .", "found a directory"),

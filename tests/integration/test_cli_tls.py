@@ -2,6 +2,7 @@
 
 import signal
 import ssl
+import time
 
 import pytest
 import requests
@@ -15,6 +16,11 @@ pytestmark = pytest.mark.sanitized
 def fetch_certificate(cluster, address):
     port = int(address.rpartition(":")[2])
     return ssl.get_server_certificate(("127.0.0.1", port), ca_certs=cluster.read_description()["ca_file"])
+
+
+def get_remaining_days(cluster):
+    expiration = cluster.sum_metric("gateway-0", "zonestore_certificate_expiration_timestamp_seconds")
+    return round((expiration - time.time()) / 86400)
 
 
 def renew_certificate(path):
@@ -52,8 +58,10 @@ def test_sighup_reloads_only_a_valid_certificate(start_cluster, certificate_name
 
     path = cluster.directory / f"tls/{certificate_name}.crt"
     certificate = renew_certificate(path)
+    assert get_remaining_days(cluster) == 3650
     cluster.signal_node("gateway-0", signal.SIGHUP)
     wait_until(lambda: fetch_certificate(cluster, address) == certificate, "the new certificate is in use")
+    wait_until(lambda: get_remaining_days(cluster) == 30, "the metric shows the new certificate")
 
     path.write_text(certificate[:100])
     cluster.signal_node("gateway-0", signal.SIGHUP)

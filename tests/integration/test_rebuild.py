@@ -148,3 +148,23 @@ def test_restored_etcd_neither_loses_writes_nor_revives_keys(cluster, tmp_path):
     for credentials in (removed_key, revoked, cluster.credentials):
         with expect_error(403, "InvalidAccessKeyId"):
             list_keys(create_gateway_client(cluster, credentials), BUCKET, Prefix="vehicle/")
+    enable_key(cluster, cluster.credentials)
+    assert not can_list(create_gateway_client(cluster, revoked))
+
+
+def test_revocations_survive_loss_of_etcd(cluster):
+    removed_key = cluster.run_json_command("key", "add")
+    revoked, valid = (cluster.issue_credentials(BUCKET, "vehicle/", "list") for _ in range(2))
+    cluster.run_command("key", "remove", removed_key["access_key_id"])
+    cluster.run_command("credential", "revoke", revoked["access_key_id"])
+    lose_etcd(cluster)
+    assert f"Buckets: {BUCKET}\n" in cluster.run_command("rebuild")
+
+    enable_key(cluster, cluster.credentials)
+    assert can_list(create_gateway_client(cluster, valid))
+    with expect_error(403, "InvalidAccessKeyId"):
+        list_keys(create_gateway_client(cluster, revoked), BUCKET, Prefix="vehicle/")
+    with pytest.raises(AssertionError, match="was removed"):
+        cluster.run_command("key", "enable", removed_key["access_key_id"])
+    revocations = [line.split()[:2] for line in cluster.run_command("credential", "list-revoked").splitlines()]
+    assert revocations == [[removed_key["access_key_id"], "key"], [revoked["access_key_id"], "credential"]]

@@ -78,11 +78,11 @@ class Cluster:
         if signal_number in (signal.SIGKILL, signal.SIGTERM):
             wait_until(lambda: not is_process_running(pid), f"node {name} exits")
 
-    def configure_gateways(self, key: str, value: int) -> None:
+    def configure_gateways(self, key: str, value: object) -> None:
         """Restarts each gateway with another setting in its [gateway] section."""
         for gateway in self.list_nodes("gateway"):
             path = self.directory / "config" / f"{gateway['name']}.toml"
-            path.write_text(path.read_text().replace("[gateway]", f"[gateway]\n{key} = {value}"))
+            path.write_text(path.read_text().replace("[gateway]", f"[gateway]\n{key} = {json.dumps(value)}"))
             self.signal_node(gateway["name"], signal.SIGTERM)
             self.start_node(gateway["name"])
 

@@ -34,6 +34,7 @@ def configure_nginx(directory: Path, port: int, addresses: list[str]) -> list[st
               proxy_http_version 1.1;
               proxy_set_header Host $http_host;
               proxy_set_header Connection "";
+              proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for;
               proxy_buffering off;
               proxy_request_buffering off;
             }}
@@ -55,6 +56,7 @@ def configure_haproxy(directory: Path, port: int, addresses: list[str]) -> list[
           timeout connect 5s
           timeout client 60s
           timeout server 60s
+          option forwardfor
           option httpchk GET /_zonestore/ready
           {servers}
 """)

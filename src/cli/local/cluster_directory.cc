@@ -8,7 +8,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "cli/local/certificates.h"
+#include "cli/certificates.h"
 #include "cli/local/process.h"
 #include "cli/node_commands.h"
 #include "runtime/listener.h"
@@ -208,7 +208,11 @@ Result<void> ClusterDirectory::initialize_cluster(const ClusterShape& shape) {
     settings_.cluster_private_key_file = get_tls_path("cluster.key");
     settings_.cluster_ca_file = get_tls_path("ca.crt");
   }
-  return shape.tls || shape.cluster_tls ? create_local_certificates(get_tls_path("")) : Result<void>();
+  if (!shape.tls && !shape.cluster_tls) return {};
+  for (const char* name : {"s3", "cluster"}) {
+    ZS_TRY(create_certificate({.directory = get_tls_path(""), .name = name, .hosts = {"127.0.0.1", "localhost"}}));
+  }
+  return {};
 }
 
 Result<void> ClusterDirectory::add_nodes(const std::string& role, uint32_t count) {

@@ -120,6 +120,12 @@ Result<std::string_view> get_payload_hash(const S3Request& request, const Signat
   return make_error(S3Error::kInvalidRequest, "Missing required header for this request: {}", kName);
 }
 
+// Proxies remove these two hop-by-hop headers, which some clients sign.
+std::string_view get_removed_header_value(std::string_view name) {
+  if (name == "expect") return "100-continue";
+  return name == "transfer-encoding" ? "chunked" : "";
+}
+
 Result<Sha256Digest> hash_canonical_request(const S3Request& request, const SignatureFields& fields) {
   // Each signed name is compared with each header, before the signature is verified.
   if (request.http.headers.size() > kMaxHeaderCount ||
@@ -146,17 +152,23 @@ Result<Sha256Digest> hash_canonical_request(const S3Request& request, const Sign
       unsigned_count -= must_be_signed(header) ? 1 : 0;
       is_present = true;
     }
-    if (is_present) continue;
-    // Proxies remove these two hop-by-hop headers, which some clients sign.
-    std::string_view removed_value;
-    if (name == "expect") removed_value = "100-continue";
-    if (name == "transfer-encoding") removed_value = "chunked";
-    canonical.add_header(name, removed_value);
+    if (!is_present) canonical.add_header(name, get_removed_header_value(name));
   }
   if (unsigned_count > 0) {
     return make_error(S3Error::kAccessDenied, "There were headers present in the request which were not signed");
   }
   return canonical.finish_digest(fields.signed_headers, request.authentication.payload_hash);
+}
+
+std::unexpected<Error> make_signature_error(const S3Request& request, std::string_view signed_headers) {
+  while (!signed_headers.empty()) {
+    const std::string_view name = take_token(signed_headers, ';');
+    if (request.http.find_header(name) || !get_removed_header_value(name).empty()) continue;
+    return make_error(S3Error::kSignatureDoesNotMatch,
+                      "the signed header '{}' is missing from the request: check that proxies keep it", name);
+  }
+  return make_error(S3Error::kSignatureDoesNotMatch,
+                    "the signature does not match: check the secret key, and that proxies keep the Host header");
 }
 
 Result<void> check_expiration(const Identity& identity, int64_t now_s) {
@@ -168,7 +180,9 @@ Result<void> check_expiration(const Identity& identity, int64_t now_s) {
 }  // namespace
 
 Authenticator::Authenticator(Runtime& runtime, Coordinator& coordinator, const S3Config& config)
-    : runtime_(runtime), registry_(coordinator, config.cluster_secret, config.access_keys), cache_(kCacheEntryCount) {
+    : runtime_(runtime),
+      registry_(coordinator, config.cluster_secret, config.access_keys, config.previous_cluster_secret),
+      cache_(kCacheEntryCount) {
   tasks_.spawn(refresh_keys(config.key_refresh_interval));
 }
 
@@ -191,6 +205,7 @@ Task<Result<void>> Authenticator::load_changed_keys() {
   if (keys_ && revision == revision_) co_return {};
   ZS_CO_ASSIGN(keys_, co_await registry_.read_keys());
   revision_ = revision;
+  for (const std::string& id : keys_->undecryptable_ids) log_error("{}", describe_undecryptable_key(id));
   std::ranges::fill(cache_, CacheEntry());
   keys_loaded_.notify_all();
   co_return {};
@@ -234,8 +249,7 @@ Result<void> Authenticator::authenticate_request(S3Request& request) {
                                .amz_time = authentication.amz_time,
                                .scope = authentication.credential_scope};
   if (!matches_signature(context.sign_digest(digest), fields.signature)) {
-    return make_error(S3Error::kSignatureDoesNotMatch,
-                      "the signature does not match: check the secret key, and that proxies keep the Host header");
+    return make_signature_error(request, fields.signed_headers);
   }
   ZS_TRY(check_expiration(*identity, now_s));
   if (!is_cached) cached = {.key = cache_key_, .identity = identity};

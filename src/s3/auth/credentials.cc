@@ -1,10 +1,12 @@
 #include "s3/auth/credentials.h"
 
 #include <absl/strings/ascii.h>
+#include <openssl/evp.h>
 #include <openssl/rand.h>
 
 #include <algorithm>
 #include <array>
+#include <memory>
 
 #include "base/crc.h"
 #include "base/log.h"
@@ -34,6 +36,24 @@ std::string generate_random_hex(size_t byte_count) {
 
 std::string derive_secret(std::string_view key, std::string_view message) {
   return encode_hex(HmacKey(key).sign_message(message).view().substr(0, kSecretSize));
+}
+
+// AES key wrap with padding (RFC 5649), under a key for this access key alone. Returns nothing if authentication fails.
+std::optional<std::string> apply_key_wrap(std::string_view cluster_secret, std::string_view access_key_id,
+                                          std::string_view input, bool encrypts) {
+  constexpr size_t kMaxExpansion = 16;
+  const auto get_bytes = [](std::string_view text) { return reinterpret_cast<const uint8_t*>(text.data()); };
+  const Sha256Digest key = HmacKey(cluster_secret).sign_message(fmt::format("zonestore key wrap\n{}", access_key_id));
+  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context(EVP_CIPHER_CTX_new(),
+                                                                                EVP_CIPHER_CTX_free);
+  ZS_CHECK(EVP_CipherInit_ex(context.get(), EVP_aes_256_wrap_pad(), nullptr, get_bytes(key.view()), nullptr,
+                             encrypts ? 1 : 0) == 1);
+  std::string output(input.size() + kMaxExpansion, '\0');
+  int output_size = 0;
+  const int status = EVP_CipherUpdate(context.get(), reinterpret_cast<uint8_t*>(output.data()), &output_size,
+                                      get_bytes(input), static_cast<int>(input.size()));
+  if (status != 1 || output_size <= 0) return std::nullopt;
+  return output.substr(0, output_size);
 }
 
 std::string append_check_digits(std::string_view text) {
@@ -138,6 +158,17 @@ std::string derive_scoped_secret(std::string_view parent_secret, std::string_vie
 
 std::string derive_stored_key_secret(std::string_view cluster_secret, std::string_view access_key_id) {
   return derive_secret(cluster_secret, fmt::format("zonestore access key\n{}", access_key_id));
+}
+
+std::string encrypt_key_secret(std::string_view cluster_secret, const AccessKey& key) {
+  const auto ciphertext = apply_key_wrap(cluster_secret, key.access_key_id, key.secret_access_key, /*encrypts=*/true);
+  ZS_CHECK(ciphertext.has_value(), "access_key_id={}", key.access_key_id);
+  return encode_base64(*ciphertext);
+}
+
+std::optional<std::string> decrypt_key_secret(std::string_view cluster_secret, std::string_view access_key_id,
+                                              std::string_view ciphertext) {
+  return apply_key_wrap(cluster_secret, access_key_id, decode_base64(ciphertext).value_or(""), /*encrypts=*/false);
 }
 
 }  // namespace zonestore

@@ -67,7 +67,12 @@ bool is_issued_credential_id(std::string_view access_key_id);
 std::optional<SessionToken> parse_session_token(std::string_view access_key_id, std::string_view token);
 std::string derive_scoped_secret(std::string_view parent_secret, std::string_view access_key_id,
                                  std::string_view token);
-// Returns the secret of a key that is registered in the coordinator.
+// Returns the secret of a key that was added under `cluster_secret`.
 std::string derive_stored_key_secret(std::string_view cluster_secret, std::string_view access_key_id);
+// Deterministic authenticated encryption of such a secret. The ciphertext is base64.
+std::string encrypt_key_secret(std::string_view cluster_secret, const AccessKey& key);
+// Returns nothing unless `ciphertext` was made with `cluster_secret` for `access_key_id`.
+std::optional<std::string> decrypt_key_secret(std::string_view cluster_secret, std::string_view access_key_id,
+                                              std::string_view ciphertext);
 
 }  // namespace zonestore

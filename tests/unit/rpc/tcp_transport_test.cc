@@ -80,7 +80,7 @@ class TransportTest : public LoopbackTest {
   // Completes the handshake as a server that then neither reads nor writes.
   std::unique_ptr<Stream> accept_as_paused_server() {
     auto stream = accept_stream();
-    await_value(authenticate_as_server(*stream, decoder, options.cluster_secret, get_deadline()));
+    await_value(authenticate_as_server(*stream, decoder, options, get_deadline()));
     return stream;
   }
 
@@ -297,7 +297,7 @@ TEST_F(TransportTest, RetainsUnreadReplyUntilPausedClientCloses) {
   options.keepalive_interval = options.stall_timeout = 50ms;
   start_server();
   auto stream = open_stream(address);
-  await_value(authenticate_as_client(*stream, decoder, options.cluster_secret, get_deadline()));
+  await_value(authenticate_as_client(*stream, decoder, options, get_deadline()));
   FrameBatch batch;
   batch.add_frame({.type = FrameType::kRequest, .message = {.header = "read"}});
   await_value(stream->write_all(batch.take_bytes(), kTestTimeout));
@@ -336,7 +336,7 @@ TEST_F(TransportTest, StopsReadingFromClientThatReadsNoReplies) {
   options.max_queued_bytes = 2 * mebibyte.size();
   start_server();
   const auto stream = open_stream(address);
-  await_value(authenticate_as_client(*stream, decoder, options.cluster_secret, get_deadline()));
+  await_value(authenticate_as_client(*stream, decoder, options, get_deadline()));
   FrameBatch batch;
   for (int index = 0; index < 500; ++index)
     batch.add_frame({.type = FrameType::kRequest, .message = {.payload = mebibyte}});
@@ -347,7 +347,7 @@ TEST_F(TransportTest, StopsReadingFromClientThatReadsNoReplies) {
 TEST_F(TransportTest, DropsRequestThatWasDelayedBeyondItsTimeout) {
   start_server();
   const auto stream = open_stream(address);
-  await_value(authenticate_as_client(*stream, decoder, options.cluster_secret, get_deadline()));
+  await_value(authenticate_as_client(*stream, decoder, options, get_deadline()));
   const auto exchange_frame = [&](FrameTiming timing) {
     write_frame(*stream, {.type = FrameType::kRequest, .timing = timing});
     return read_frame(*stream).type;

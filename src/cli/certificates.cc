@@ -1,0 +1,65 @@
+#include "cli/certificates.h"
+
+#include <fmt/ranges.h>
+
+#include <regex>
+
+#include "cli/local/process.h"
+#include "runtime/socket_address.h"
+
+namespace zonestore {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Replacing the authority would change every machine at once, so it outlives any certificate.
+constexpr uint32_t kAuthorityLifetimeDays = 36500;
+
+Result<void> run_openssl(const CertificateRequest& request, std::vector<std::string> options) {
+  options.insert(options.begin(),
+                 {"openssl", "req", "-x509", "-newkey=ec", "-pkeyopt=ec_paramgen_curve:P-256", "-noenc",
+                  fmt::format("-days={}", request.lifetime_days), "-subj=/O=ZoneStore/OU=" + request.name, "-keyout",
+                  request.directory / (request.name + ".key"), "-out", request.directory / (request.name + ".crt")});
+  ZS_TRY(run_program(std::move(options)));
+  return {};
+}
+
+Result<std::string> format_alternative_names(const std::vector<std::string>& hosts) {
+  const std::regex dns_name(R"((\*\.)?([\w-]{1,63}\.){0,30}[a-zA-Z][\w-]{0,62})");
+  std::vector<std::string> names;
+  for (const std::string& host : hosts) {
+    if (!is_ip_address(host) && !std::regex_match(host, dns_name)) {
+      return make_error(ErrorCode::kInvalidArgument, "host '{}': expected a DNS name or an IP address, without a port",
+                        host);
+    }
+    names.push_back((is_ip_address(host) ? "IP:" : "DNS:") + host);
+  }
+  return fmt::format("{}", fmt::join(names, ","));
+}
+
+}  // namespace
+
+Result<void> create_certificate(const CertificateRequest& request) {
+  if (request.name == "ca" || !std::regex_match(request.name, std::regex(R"(\w[\w.-]{0,63})"))) {
+    return make_error(ErrorCode::kInvalidArgument, "--name {}: expected a file name other than ca", request.name);
+  }
+  ZS_ASSIGN(const std::string alternative_names, format_alternative_names(request.hosts));
+  const fs::path authority = request.directory / "ca.crt";
+  const fs::path authority_key = request.directory / "ca.key";
+  if (fs::exists(authority) != fs::exists(authority_key)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} has only one of ca.crt and ca.key: use the directory in which the authority was created",
+                      request.directory.string());
+  }
+  if (!fs::exists(authority)) {
+    fs::create_directories(request.directory);
+    ZS_TRY(run_openssl({.directory = request.directory, .name = "ca", .lifetime_days = kAuthorityLifetimeDays},
+                       {"-addext=keyUsage=critical,keyCertSign"}));
+  }
+  // etcd's JSON gateway connects to its own member with the server's certificate, which therefore needs clientAuth.
+  return run_openssl(request,
+                     {"-CA", authority, "-CAkey", authority_key, "-addext=basicConstraints=CA:FALSE",
+                      "-addext=extendedKeyUsage=serverAuth,clientAuth", "-addext=subjectAltName=" + alternative_names});
+}
+
+}  // namespace zonestore

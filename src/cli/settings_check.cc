@@ -1,0 +1,69 @@
+#include "cli/settings_check.h"
+
+#include <algorithm>
+
+#include "cli/node_commands.h"
+#include "http/client.h"
+#include "runtime/socket_address.h"
+#include "runtime/tls.h"
+#include "s3/auth/credentials.h"
+
+namespace zonestore {
+namespace {
+
+// It resolves no name, because the answer could change.
+bool is_loopback_address(std::string_view address) {
+  const std::string host = parse_host_port(address).value_or(HostPort()).host;
+  return host == "localhost" || host == "::1" || (is_ip_address(host) && host.starts_with("127."));
+}
+
+Result<void> check_tls_files(TlsOptions options) {
+  if (!options.certificate_file.empty() || !options.private_key_file.empty() || !options.ca_file.empty()) {
+    ZS_TRY(TlsContext::create(std::move(options)));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> check_encryption(const Settings& settings, std::string_view role) {
+  const auto check_plaintext = [&](std::string_view traffic, std::string_view key, std::string_view address,
+                                   std::string_view remedy) -> Result<void> {
+    if (is_loopback_address(address) || std::ranges::count(settings.allow_plaintext, traffic) > 0) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}={} is not on loopback and has no TLS: {} (see `zonestore certificate create`), or add \"{}\" "
+                      "to allow_plaintext if the network is trusted",
+                      key, address, remedy, traffic);
+  };
+  for (const std::string& url : settings.etcd_endpoints) {
+    ZS_ASSIGN(const HttpEndpoint endpoint, parse_http_endpoint(url));
+    if (!endpoint.is_https) ZS_TRY(check_plaintext("etcd", "etcd_endpoints", endpoint.address, "use https://"));
+  }
+  if (role.empty()) return {};
+  if (settings.cluster_certificate_file.empty()) {
+    constexpr std::string_view kRemedy = "set cluster_certificate_file, cluster_private_key_file and cluster_ca_file";
+    const Settings::Node& storage_node = role == "gateway" ? settings.gateway : settings.target;
+    const Settings::Node& node = role == "controller" ? settings.controller : storage_node;
+    ZS_TRY(check_plaintext("cluster", fmt::format("{}.listen", role), node.listen, kRemedy));
+    if (role == "controller" && !settings.status_password.empty()) {
+      ZS_TRY(check_plaintext("cluster", "controller.status_listen", settings.status_listen, kRemedy));
+    }
+  }
+  if (role != "gateway" || !settings.certificate_file.empty()) return {};
+  return check_plaintext("s3", "gateway.s3_listen", settings.s3_listen, "set certificate_file and private_key_file");
+}
+
+Result<void> check_settings(const Settings& settings, std::string_view role) {
+  ZS_TRY(check_encryption(settings, role));
+  ZS_TRY(check_tls_files(
+      {settings.cluster_certificate_file, settings.cluster_private_key_file, settings.cluster_ca_file}));
+  if (role == "target" && settings.drives.backend != "zns") ZS_TRY(make_drive_geometry(settings.drives));
+  if (role != "gateway") return {};
+  if (!settings.access_key_id.empty() && !settings.secret_access_key.empty()) {
+    ZS_TRY(validate_access_key({settings.access_key_id, settings.secret_access_key}));
+  }
+  return check_tls_files(
+      {.certificate_file = settings.certificate_file, .private_key_file = settings.private_key_file});
+}
+
+}  // namespace zonestore

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string_view>
+
+#include "cli/settings.h"
+
+namespace zonestore {
+
+// Fails if a process of `role` would use an unencrypted connection beyond loopback that `allow_plaintext` does not
+// list. An empty `role` is an administrative command.
+Result<void> check_encryption(const Settings& settings, std::string_view role);
+
+// Checks what a node of `role` checks at its start, as far as that changes nothing: encryption, the certificate files,
+// the access key and the drive geometry. Settings that flags or the environment may add are not required.
+Result<void> check_settings(const Settings& settings, std::string_view role);
+
+}  // namespace zonestore

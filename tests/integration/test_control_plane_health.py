@@ -1,0 +1,47 @@
+"""The status reports failed controllers and etcd members, and a full etcd."""
+
+import base64
+
+import requests
+from support.faults import crash_nodes, kill_nodes, wait_until_healthy
+from support.operations import SMALL_SHAPE, connect_client, list_problem_codes
+from support.process import run_command, wait_until
+from support.s3 import MIB
+
+
+def test_failed_standbys_degrade_health(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE, coordinators=3)
+    kill_nodes(cluster, ["controller-2"])
+    with crash_nodes(cluster, ["etcd-1", "controller-1"]):
+        expected_codes = ["controller_down", "controller_down", "etcd_member_down"]
+        wait_until(lambda: list_problem_codes(cluster) == expected_codes, f"the problems are {expected_codes}")
+        assert cluster.get_status()["health"] == "degraded"
+        assert cluster.sum_metric("controller-0", "zonestore_cluster_problems", code="controller_down") == 2
+        cluster.run_command("remove", "controller-2")
+    wait_until_healthy(cluster)
+
+
+def test_remedy_for_full_etcd_restores_service(start_cluster, monkeypatch):
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(8 * MIB))
+    cluster = start_cluster(**SMALL_SHAPE)
+    url = cluster.get_node("etcd-0")["client_url"]
+    entry = {"key": base64.b64encode(b"history").decode(), "value": base64.b64encode(bytes(MIB)).decode()}
+    wait_until(
+        lambda: "space exceeded" in requests.post(f"{url}/v3/kv/put", json=entry, timeout=60).text, "etcd is full"
+    )
+    full_revision = cluster.sum_metric("etcd-0", "etcd_debugging_mvcc_current_revision")
+
+    wait_until(lambda: "etcd_full" in list_problem_codes(cluster), "the active controller reports it")
+    assert "etcd_unavailable" not in list_problem_codes(cluster)
+    with crash_nodes(cluster, ["controller-0"]):
+        [problem] = cluster.get_status()["problems"]
+    assert problem["code"] == "etcd_full"
+    wait_until(
+        lambda: cluster.sum_metric("etcd-0", "etcd_debugging_mvcc_compact_revision") >= full_revision > 0,
+        "the controller has compacted etcd",
+        timeout_s=40,
+    )
+    for command in problem["remedy"].split("`")[1::2]:
+        run_command(*command.split(), f"--endpoints={url}")
+    wait_until_healthy(cluster)
+    connect_client(cluster).create_bucket(Bucket="trips")
