@@ -13,8 +13,8 @@ target_link_libraries(simulation_test PRIVATE zonestore_simulation zonestore_tes
 set(sample_seed_count 400)
 if(ZONESTORE_SANITIZERS)
   set(sample_seed_count 40)
-  # These run 1,000 nodes or write 50,000 objects. ScaleTest and FullClusterTest cover the same code.
-  set(test_filter TEST_FILTER -ControlPlaneTest.*:*SmallZoneFullClusterTest.*)
+  # These run 1,000 nodes or 288 ranges, or write 50,000 objects. ScaleTest and FullClusterTest cover the same code.
+  set(test_filter TEST_FILTER -ControlPlaneTest.*:*Production*Test.*:*SmallZoneFullClusterTest.*)
 endif()
 include(GoogleTest)
 gtest_discover_tests(simulation_test TEST_PREFIX simulation_test. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60

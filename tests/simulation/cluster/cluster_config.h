@@ -3,6 +3,7 @@
 #include "controller/controller_config.h"
 #include "drive/zoned_drive.h"
 #include "gateway/gateway_node.h"
+#include "simulation/environment/process.h"
 #include "simulation/environment/random.h"
 #include "target/target_config.h"
 
@@ -17,6 +18,7 @@ struct ClusterConfig {
   size_t drive_count = 1;           // Per target.
   DriveGeometry geometry{.zone_count = 64, .zone_capacity_bytes = 256 << 10};
   Duration max_network_latency = 500us;
+  std::optional<CpuModel> cpu{};  // A gateway has one core per thread.
 
   // Names, addresses and ids are set per node.
   ControllerConfig controller;

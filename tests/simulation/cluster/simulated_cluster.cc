@@ -54,6 +54,9 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, const ClusterConfig& co
   }
   client_process_.start_process();
   for (Node& node : nodes_) {
+    std::optional<CpuModel> cpu = config.cpu;
+    if (cpu && node.role == Role::kGateway) cpu->core_count = config.gateway_thread_count;
+    node.process.set_cpu_model(cpu);
     simulator.schedule_event(simulator.get_random().draw_duration(10us, 50ms),
                              [&node] { node.process.start_process(); });
   }
@@ -100,7 +103,7 @@ void SimulatedCluster::add_gateway(const ClusterConfig& config, size_t index) {
   node.process.set_program([this, &node, node_config = config.gateway]() mutable {
     node_config.name = node.process.get_name();
     node_config.endpoint = node_config.name + ":80";
-    node_config.boot_id = simulator_.get_random().draw_integer(1, UINT64_MAX);
+    node.gateway_boot_id = node_config.boot_id = simulator_.get_random().draw_integer(1, UINT64_MAX);
     auto program = std::make_shared<Program<GatewayNode>>();
     for (GatewayNode*& thread : node.gateway_threads) {
       node_config.thread_index = program->threads.size();

@@ -44,6 +44,7 @@ struct Node {
 
   // Parts of the running program.
   std::vector<GatewayNode*> gateway_threads;
+  uint64_t gateway_boot_id = 0;
   TargetNode* target = nullptr;
   TaskScope* request_scope = nullptr;
 };

@@ -1,5 +1,6 @@
 #include "simulation/environment/process.h"
 
+#include <ctime>
 #include <utility>
 
 #include "base/log.h"
@@ -10,6 +11,12 @@ namespace {
 constexpr int64_t kStartUnixTimeMs = 1'800'000'000'000;
 // The duration of one event loop iteration. It makes time advance while a task yields in a loop.
 constexpr Duration kMinTimerDelay = 20us;
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return (time.tv_sec * 1s) + (time.tv_nsec * 1ns);
+}
 
 }  // namespace
 
@@ -40,6 +47,9 @@ void Process::crash_process(Action after_destruction) {
 void Process::destroy_program() {
   program_.reset();
   held_actions_.clear();
+  queued_inputs_.clear();
+  busy_core_count_ = 0;
+  is_wakeup_queued_ = false;
   ZS_CHECK(!timers_.get_next_deadline(), "a task of process={} outlived its program", name_);
   if (after_destruction_) std::exchange(after_destruction_, nullptr)();
 }
@@ -84,6 +94,40 @@ void Process::deliver_input(Action action) {
     });
     return;
   }
+  if (!cpu_model_) {
+    run_event(action);
+  } else if (busy_core_count_ < cpu_model_->core_count) {
+    run_event_on_core(std::move(action), *cpu_model_);
+  } else {
+    queued_inputs_.push_back(std::move(action));
+  }
+}
+
+void Process::run_event_on_core(Action action, const CpuModel& model) {
+  const uint64_t incarnation = incarnation_;
+  ++busy_core_count_;
+  auto& outputs = pending_outputs_.emplace();
+  Duration cost = model.event_cost;
+  if (model.adds_measured_time) cost -= read_thread_cpu_time();
+  run_event(action);
+  if (model.adds_measured_time) cost += read_thread_cpu_time();
+  cpu_statistics_.busy_time += cost;
+  cpu_statistics_.longest_event_time = std::max(cpu_statistics_.longest_event_time, cost);
+  for (auto& [delay, output] : outputs) simulator_.schedule_event(cost + delay, std::move(output));
+  pending_outputs_.reset();
+  simulator_.schedule_event(cost, [this, incarnation] {
+    if (incarnation != incarnation_) return;
+    const size_t busy_core_count = --busy_core_count_;
+    // A paused process takes every input without using a core.
+    while (!queued_inputs_.empty() && busy_core_count_ == busy_core_count) {
+      Action input = std::move(queued_inputs_.front());
+      queued_inputs_.pop_front();
+      deliver_input(std::move(input));
+    }
+  });
+}
+
+void Process::run_event(Action& action) {
   ZS_CHECK(simulator_.current_process_ == nullptr && !has_ready_tasks(), "process={} was entered by a task", name_);
   simulator_.current_process_ = this;
   action();
@@ -97,6 +141,8 @@ void Process::emit_output(Duration delay, Action action) {
   if (is_paused_) {
     held_actions_.emplace_back(
         [this, delay, action = std::move(action)]() mutable { simulator_.schedule_event(delay, std::move(action)); });
+  } else if (is_running_ && pending_outputs_) {
+    pending_outputs_->emplace_back(delay, std::move(action));
   } else if (is_running_) {
     simulator_.schedule_event(delay, std::move(action));
   }
@@ -112,7 +158,7 @@ void Process::add_timer(Timer& timer) { timers_.add_timer(timer); }
 
 void Process::schedule_wakeup() {
   const std::optional<TimePoint> deadline = timers_.get_next_deadline();
-  if (!deadline || (stopped_time_ && *deadline > *stopped_time_)) return;
+  if (!deadline || is_wakeup_queued_ || (stopped_time_ && *deadline > *stopped_time_)) return;
   const TimePoint now = get_time();
   const Duration delay = std::clamp<TimePoint>(*deadline, now + kMinTimerDelay, now + 1h) - now;
   const Duration wakeup_time = simulator_.get_time() + delay;
@@ -120,7 +166,11 @@ void Process::schedule_wakeup() {
   wakeup_times_.push_back(wakeup_time);
   simulator_.schedule_event(delay, [this] {
     wakeup_times_.pop_back();
-    deliver_input([this] { timers_.expire_timers(get_time()); });
+    is_wakeup_queued_ = is_running_ && cpu_model_;
+    deliver_input([this] {
+      is_wakeup_queued_ = false;
+      timers_.expire_timers(get_time());
+    });
   });
 }
 

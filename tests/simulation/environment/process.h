@@ -1,15 +1,30 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "runtime/runtime.h"
 #include "simulation/environment/simulator.h"
 
 namespace zonestore::simulation {
+
+// The virtual time for which each event occupies a process. Inputs wait for any free core, in arrival order.
+struct CpuModel {
+  Duration event_cost{};  // Stands for the kernel and the transport, which are not simulated.
+  // Adds the CPU time that the event really took. A seed then no longer determines the run.
+  bool adds_measured_time = false;
+  size_t core_count = 1;
+};
+
+struct CpuStatistics {
+  Duration busy_time{};
+  Duration longest_event_time{};
+};
 
 // One simulated process and its clocks. The object outlives crashes; the program that it runs does not.
 //
@@ -39,14 +54,19 @@ class Process : public Runtime {
   void pause_process();
   void resume_process();
 
+  // Without a model, events take no time.
+  void set_cpu_model(std::optional<CpuModel> model) { cpu_model_ = model; }
+  // Covers the events since the previous call.
+  CpuStatistics take_cpu_statistics() { return std::exchange(cpu_statistics_, {}); }
+
   void stop_clock();
   bool was_clock_ever_stopped() const { return was_clock_ever_stopped_; }
   void restart_clock();
   void advance_clock(Duration jump);
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
 
-  // Runs `action` and the tasks that it wakes in this process: now, on resumption, or never if the process is down.
-  // Not callable from a process.
+  // Runs `action` and the tasks that it wakes in this process: now, on resumption or on a free core, or never if
+  // the process is down. Not callable from a process.
   void deliver_input(Action action);
   // Schedules an effect of this process on the outside. A pause postpones it; a crashed process has no effects.
   void emit_output(Duration delay, Action action);
@@ -58,6 +78,8 @@ class Process : public Runtime {
 
  private:
   void destroy_program();
+  void run_event(Action& action);
+  void run_event_on_core(Action action, const CpuModel& model);
   void schedule_wakeup();
 
   Simulator& simulator_;
@@ -68,6 +90,14 @@ class Process : public Runtime {
   uint64_t incarnation_ = 0;
   std::vector<Action> held_actions_;
   Action after_destruction_;
+
+  std::optional<CpuModel> cpu_model_;
+  CpuStatistics cpu_statistics_;
+  size_t busy_core_count_ = 0;
+  std::deque<Action> queued_inputs_;
+  // Those of the running event, with their delays. They leave when its core is free again.
+  std::optional<std::vector<std::pair<Duration, Action>>> pending_outputs_;
+  bool is_wakeup_queued_ = false;
 
   TimePoint clock_origin_;
   std::optional<TimePoint> stopped_time_;
