@@ -12,6 +12,8 @@ class LateMutationTest : public ScenarioTest {
     simulator.run_for(2s);
     owner = &get_gateway(/*is_owner=*/true);
     forwarder = &get_gateway(/*is_owner=*/false);
+    expect_complete_trip({.gateway = owner});  // Both then have the bucket in their caches.
+    expect_complete_trip({.gateway = forwarder});
   }
 
   // The default timeout models a proxy that keeps the connection open after its client has given up.

@@ -237,6 +237,8 @@ Tags Workload::draw_tags() {
 
 CallOptions Workload::draw_call_options() {
   CallOptions options{.has_bad_digest = random_.draw_boolean(config_.misbehavior_probability)};
+  // Such a client continues while a paused or isolated gateway still holds its request.
+  if (random_.draw_boolean(0.4)) options.timeout = random_.draw_duration(300ms, 1500ms);
   if (random_.draw_boolean(config_.misbehavior_probability)) options.timeout = random_.draw_duration(50us, 100ms);
   if (random_.draw_boolean(2 * config_.misbehavior_probability))
     options.transfer_delay = random_.draw_duration(1ms, 2s);
