@@ -50,7 +50,7 @@ struct ObjectName {
   std::string key;                 // Not empty.
   const Caller* caller = nullptr;  // Who names the object. It outlives the call. Without it, a mutation is not fenced.
 
-  bool operator==(const ObjectName&) const = default;
+  bool operator==(const ObjectName& other) const { return bucket == other.bucket && key == other.key; }
 };
 
 struct ByteRange {
