@@ -38,6 +38,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [late-mutations.md](late-mutations.md) | Fencing the requests that a paused or isolated gateway still holds |
 | | [production-shape.md](production-shape.md) | What failed with 48 gateways and 320 targets, and on 1,000 machines |
 | | [stale-reads-and-replays.md](stale-reads-and-replays.md) | Stale etcd reads, and delayed copies of a first append |
+| | [figures-of-0.1.0.md](figures-of-0.1.0.md) | Waits under faults, large failovers and index costs in that version |
 | Tools | [load-generator.md](load-generator.md) | Verified load and history checking |
 | | [operations.md](operations.md) | Build time, the status page, etcd restarts and operator errors |
 | | [operator-errors.md](operator-errors.md) | Misspelled failure domains, unmounted disks and changed hostnames |

@@ -120,3 +120,56 @@ three failure domains are writable, so it is a documented limit. No seed had fai
 Seed 50621 later did: a failover inlined an unacknowledged change of tags, reads observed it, and both drives with a copy were wiped
 before etcd was lost. If replacing a drive destroys the last copy of an inline record, a run now lets the cluster recover before it
 loses etcd. A copy that the product resets still fails the run.
+
+## Detection as built
+
+| Node | Halts the cluster when |
+|---|---|
+| Target | A drive has a higher generation than etcd, or another cluster id |
+| Controller | etcd's revision decreases |
+| Range owner | A zone names a higher root sequence than the root |
+| Gateway | The first range has logged a higher version of the bucket catalog than etcd has. Every bucket operation and every NoSuchBucket answer checks this, and so needs that range |
+
+Silent targets in three failure domains could hide a newer zone. So after a restart of all targets, a range serves only once
+the silent ones are in at most two domains, not counting lost targets whose repair had finished. `zonestore status` names them; run `declare-lost` for those that will not return. In a cluster that
+kept running, a range waits for them for at most 5 s, because heartbeats carry etcd's revision to the controller.
+
+## The resulting algorithm
+
+| Step | Detail |
+|---|---|
+| Fence | Rewrite the halt key, whose revision every later transaction compares. Seal every replica, so that no earlier owner can commit or read |
+| Find epochs | Group the zone headers by epoch and key interval. Each key goes to the highest epoch that has a complete manifest or a first log record. The child of a split that has neither gets its part of its parent's final manifest |
+| Find the checkpoint | Take that epoch's last readable manifest that contains no record which a later recovery has rewritten, or else the manifests that its first record names |
+| Select the log | A record counts if its LSN lies between the first record of its own epoch and that of any later epoch. This excludes writes of paused owners and copies by abandoned recoveries. An uncommitted record without an intact copy ends the log. GC's survivor segments are not read |
+| Replay | Open the checkpoint and apply the log in memory, as the next owner will. Read each bucket's definition from the index |
+| Write | Replace the buckets and roots. The roots get new ids, an epoch 2^20 above and a sequence 2^32 above those in any zone. The last transaction restores the cluster id and ends the halt |
+
+It reads zone headers, the summaries of each range's latest epochs, and a few index blocks per bucket and range. It reads
+payloads only of partly stored records, and a range's whole index only if one of its segments was wholly or partly reset. Otherwise its memory
+grows with the number of zones.
+
+### What the zones retain
+
+A failover stores its decisions in the root. Until the zones record the new epoch, by an installed manifest or two committed
+records, a rebuild makes those decisions again and may reach others. So until then the new owner does not reset:
+
+| Zones | A rebuild may |
+|---|---|
+| Survivor segments and repair copies | Replay a move or a repair that recovery dropped or never saw |
+| Log segments with a copy of an inline record | Have no other copy |
+| Log segments with a duplicate of a chunk | Select a manifest that was never installed, and that refers to the duplicate |
+| Replaced replicas, and all chunks if an inline record deletes, moves or repairs any | Miss that record, which has fewer than three copies |
+
+## What remains
+
+- A change of bucket settings that was never acknowledged may be undone, even if a client has observed it.
+- So may an unacknowledged write without a payload, such as a DELETE, if a failover could not copy it to three failure domains,
+  and its remaining copies are then lost together with etcd.
+- If three empty targets and a gateway start before any target with data, and a client creates a bucket, they form a new cluster that
+  refuses the old drives as foreign. Do not wipe those; repeat the procedure with another empty etcd, without the empty targets.
+- If gateways run on a restored snapshot before the halt, they may accept its access keys.
+- If you skip step 1, the controller can miss the restore of a snapshot that is only seconds old. Detection then depends on the
+  zones, and fails if all three targets of the newer segments are silent.
+- Objects whose bucket definition is missing return in a bucket named `recovered-ID`.
+- A restore is also missed if all three targets of the newer segments are silent, and one of them entered service after the snapshot.

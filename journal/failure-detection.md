@@ -85,3 +85,32 @@ The changes were measured only together. [docs/scale.md](../docs/scale.md) has t
 At b67122a, 4 gateways of 3 threads and 12 targets with four 512 MiB drives shared 8 cores, under `fleet` at 85% full with 256
 requests in flight. They took 10,855 appends/s with no failover and no error, and the longest wait was 352 ms. The log's only
 reassignment preceded the load: the first range had waited 7 s for targets that were still allocating their memory drives.
+
+## The resulting rules
+
+### Heartbeats and the map
+
+Each gateway thread sends a heartbeat every 200 ms, and each target every 400 ms. If that would exceed 600 heartbeats/s,
+the controller lengthens both intervals by one factor, so it handles about 2,000 packets/s at any size. With 384 gateway
+threads and 613 targets they are 1.2 and 2.3 s. Load, free space and drive write counts are then that old. The heartbeats of a
+gateway's threads are evenly spaced, so the controller finds a killed one of 48 gateways with four threads within 0.5 s by itself.
+
+The controller sends a change of the map to eight members, which forward it in a tree. Heartbeat replies supply what a
+member has missed.
+
+### Failures
+
+A gateway probes a peer whose reply is 100 ms late, and reports it if the probe fails. The controller then probes it too,
+and the timeouts below apply. Without a report, they grow by twice the time that was added to the heartbeat interval.
+
+| Observation | Action, with default settings |
+| --- | --- |
+| A gateway refuses a connection, restarts, or sends no heartbeat for 1.2 s | Its ranges go to the least used threads of other gateways |
+| Most gateways cannot probe a node that still sends heartbeats | It is `unreachable`, and gets no ranges or new segments until they can |
+| A range stops, or is missing from its owner's reports for 0.8 s | It is assigned again |
+| A range makes no progress for 7 s, or for 1 s while its owner cannot reach a running target | It is assigned again, and the timeout doubles |
+| A target refuses a connection, or sends no heartbeat for 2.5 s | It is `down`. After 20 s it is `lost`, and its replicas are repaired |
+| The heartbeats of more than 24 nodes are late | For 10 s, the heartbeat limit is halved and balancing stops. A node is down only if two peers cannot probe it, or one if it refuses connections |
+| The controller hears fewer than half of the nodes | It declares none down by itself for 2 s, then resigns if there is another controller |
+| The active controller does not renew its term for 2 s, or for 0.6 s and refuses connections | Another controller takes over |
+| etcd's revision is below one that a running node has seen | The cluster halts |

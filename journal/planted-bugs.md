@@ -61,3 +61,19 @@ detected, 17 of them within ten seeds.
 | `reset_before_epoch_recorded` | 222. It was 91 three commits earlier, and 13 at first |
 
 `use_unlisted_segment` had stopped compiling after a rename, until 7a40818. CI did not notice, because the patch still applied.
+
+## The takeover schedules
+
+Fencing bugs need several faults on specific nodes at specific steps, which random faults rarely produce. With
+`--takeovers`, the seed selects one of these schedules, the placement and all latencies.
+
+| Seed mod 8 | Schedule |
+| --- | --- |
+| 0 | The next owner seals one replica, and the previous owner resumes |
+| 1 | The previous owner appends during the takeover |
+| 2 | The only sealed replica loses power before its footer is written |
+| 3 | Targets restart after the takeover, and receive duplicates of `AllocateZone` |
+| 4 | A write reaches one replica. The second owner sees only that one, and the third only the others |
+| 5 | The second owner misses records and reuses their LSNs. The third sees both |
+| 6 | A hedged record is incomplete in one segment, and partly unreachable in the other |
+| 7 | The only reachable replica was rolled back undetectably, and the others stay silent for up to two minutes |

@@ -91,3 +91,28 @@ I expected the round trip to suffice. It penalized two threads during the fill. 
 intervals, of up to 4% of the key space each. Load counts only served requests, and the rest waited or were refused in
 other gateways, so their owners looked almost average. Each row is one run, on the same machines. In a closed loop some
 owner is always the bottleneck, so these runs kept changing about one range per second.
+
+## The resulting rules
+
+Load is requests per second, plus one for each 64 KiB written per second.
+
+| Condition | Action |
+| --- | --- |
+| A thread has over 1.18 times the mean load for 2 s, or twice the mean, and at least 100 | A range moves or splits, or the boundaries of adjacent ranges shift |
+| Such changes repeat, below twice the mean | From the fourth, each doubles the time that the next overload must last, up to 8 minutes; less for a larger excess. The time halves every 5 minutes |
+| A tenth of a range's requests exceed its earlier keys, and its thread is overloaded | It changes at once, and the owner of its highest keys keeps 35% of the mean load free |
+| For 2 s, a busy thread's heartbeats take over three times the median plus 5 ms, or requests for it wait 100 ms in over a tenth of the threads (unless that is so for a quarter of all owners) | It is saturated. Its share falls by a quarter of the mean, at most three times. A step expires over 10 minutes |
+| A range's index exceeds 1 GiB | It splits |
+| Two neighbours are cold for 30 s (2 s if a split needs room under the range limit) and have under 256 MiB of index together | They merge |
+| A thread has no range, or a gateway has over 1.25 times the mean index memory | A range moves |
+
+A change loads the range's index again. So the next change for load waits one second for each 8 MB of index, unless
+the range alone has twice a thread's mean load.
+
+Beyond one range per gateway thread, each range needs 300 segments of capacity and 12 active zones. The load of one key,
+or of new keys in strictly ascending order, cannot be divided. Load causes one round of changes in 4 s (1 s for
+ascending keys) after an initial burst; fewer with under 32 free segments per changed range, and none with under 5 per
+range (32 while a target is down or 3% of the segments await repair, and for 10 s more), or while over one node in 40 is
+late. Below twice the mean load, a round adds no change once it has 32 ranges. An owner refuses a split without about 6 spare segments per added range. Cold ranges merge down to
+one per thread, or to one per 32 segments of capacity if that is fewer. With under 16 segments per range, busy ranges
+merge too.

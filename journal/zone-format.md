@@ -62,3 +62,14 @@ ee1b285; its parent pads every record. Single `mixed` runs at 85% on the default
 
 With groups of victims the last figure was 6.1, against 3.2 on 512-byte blocks, because log segments are still padded.
 A run can end within a record, so a scan no longer skips the stated length of a damaged record.
+
+## Zones without a header
+
+A zone without a readable header is reset, once the superblock records its effect on replicas that the drive lacks:
+
+| Zone | Effect |
+| --- | --- |
+| Active, at most 4 KiB written, no envelope | None: the header was torn |
+| Has envelopes | The replicas that they name answer `damaged` |
+| Full or Read Only | Every missing replica of an earlier boot answers `torn_tail` |
+| Offline, or active and longer than 4 KiB without an envelope | Every missing replica of an earlier boot answers `damaged` |

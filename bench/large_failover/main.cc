@@ -1,4 +1,4 @@
-// Loads a very large index, and times the failover of the gateway that owns it. See docs/large-failover.md.
+// Loads a very large index, and times the failover of the gateway that owns it. See journal/figures-of-0.1.0.md.
 #include <CLI/CLI.hpp>
 
 #include "bulk_loader.h"

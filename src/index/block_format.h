@@ -5,7 +5,7 @@
 
 #include "index/object_index.h"
 
-// What the block encoder and decoder share. See docs/index-format.md.
+// What the block encoder and decoder share. See docs/on-disk-format.md.
 namespace zonestore::lsm {
 
 // The header byte of an entry.

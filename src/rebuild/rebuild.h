@@ -28,7 +28,7 @@ struct RebuildReport {
 
 // Replaces the cluster id, buckets and roots in the etcd of a halted cluster with those that the zones describe,
 // disables all access keys, and ends the halt. It seals zones, and neither writes nor resets any. It may be cancelled
-// and repeated; of concurrent calls, at most one succeeds. See docs/rebuild.md.
+// and repeated; of concurrent calls, at most one succeeds. See docs/runbook.md.
 //
 // Errors: kAlreadyExists if the cluster is not halted; kInvalidArgument if too many targets are missing; kCorruption if
 // the reachable zones lack a checkpoint or committed records.

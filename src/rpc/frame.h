@@ -8,7 +8,10 @@
 
 namespace zonestore {
 
-// docs/rpc-protocol.md describes the encoding.
+// A frame is a prefix, a header and a payload. The prefix has these little-endian fields, with their sizes: version
+// (1), type (1), method id (2), call id (8), send time in microseconds (8), timeout in milliseconds (4), clock epoch
+// (4), header length (4), payload length (4), CRC32C of the header (4) and of the preceding bytes (4). The header is a
+// protobuf message, or an error's code (1), detail (8) and text. Payloads carry their own checksums.
 enum class FrameType : uint8_t { kHandshake = 1, kRequest, kReply, kError, kPing, kPong, kReceipt, kExpired };
 
 inline constexpr size_t kFramePrefixBytes = 44;

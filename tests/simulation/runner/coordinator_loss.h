@@ -5,7 +5,7 @@
 #include "rebuild/rebuild.h"
 #include "simulation/cluster/simulated_cluster.h"
 
-// The operator's procedure after the loss of etcd: see docs/rebuild.md.
+// The operator's procedure after the loss of etcd: see docs/runbook.md.
 namespace zonestore::simulation {
 
 // Makes zone appends fail on all drives of `targets`, until replace_coordinator(). Reads and resets still succeed.

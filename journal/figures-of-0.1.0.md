@@ -1,0 +1,151 @@
+# Fault and index figures of 0.1.0
+
+These runs were in the manual of that version. [docs/performance.md](../docs/performance.md) has the current figures.
+
+## Capacity after a loss
+
+GC continues without a target that is down, slow or lost, but new data puts all three
+copies on the other targets. They fill up as the data turns over, and GC slows down. Writes beyond its rate get 503, and 507 once
+little garbage is left. Deletes, or a single empty target, end the 507s within seconds. Near 90% fill, a write
+can still wait for over 10 s, above all a large one.
+
+After the loss of one of eight failure domains at 85% fill, three copies of all data need 97% of the others. `fleet` in a closed
+loop, on 14 cores with 1,024 zones of 4 MiB per target, then reached these rates in single runs:
+
+| Bytes written since the loss, in turnovers | 0 | 0.5 | 0.8 | 1.0 |
+| --- | --- | --- | --- | --- |
+| `mixed`, appends/s | 13,300 | 6,400 | 2,500 | 1,700, with no refusal |
+| `expiry`, appends/s | 20,200 | 14,500 | 1,300 | 507 from 0.85 on |
+
+With zones that small, 97% does not fit beside the record headers and reserves. With 1 GiB zones it fits by calculation, at a
+write amplification of about 5 for `expiry` and 19 for `mixed`; see [journal/lost-capacity.md](lost-capacity.md).
+
+## Measured waits
+
+The longest wait of any request in each of 20 trials, from `bench/failover.py`: 4 gateways of 3 threads, 12 targets of 4
+drives, 3 etcd members, default settings, and `fleet` at 30% full. Rows with 1 GiB drives had 4,000 appends/s, with two or three
+clusters on 32 cores. The others had 1,000 appends/s on 10 shared cores.
+
+| Fault | Drives | Median | Maximum | Goal |
+| --- | --- | --- | --- | --- |
+| One target killed | 1 GiB, memory | 21 ms | 50 ms | 250 ms |
+| One target paused | | 62 ms | 87 ms | 250 ms |
+| Two targets killed (21 trials, alone on 32 cores) | | 23 ms | 27 ms | 250 ms |
+| Two targets paused (likewise) | | 65 ms | 113 ms | 250 ms |
+| Gateway killed | | 41 ms | 47 ms | 1 s |
+| Gateway paused | | 1.15 s | 1.36 s | 2 s |
+| A gateway, two targets, the active controller and the etcd leader paused | | 5.3 s | 6.2 s | 10 s |
+| The same, killed | 256 MiB, memory | 2.1 s | 2.9 s | 10 s |
+| Gateway cut off | 256 MiB, files on tmpfs | 1.19 s | 1.38 s | 2 s |
+
+These limits need enough CPU for the offered load. On four cores that other clusters saturate, the trials with two killed
+targets had waits of up to 8.4 s, without a failover.
+
+### On separate machines
+
+The audit and `fleet` at 250 appends/s ran together on 20 virtual machines: 4 gateways, and 12 targets in 6
+failure domains with 9 GiB of file drives. That load replaces the data in under three minutes. No run lost data or
+returned stale or wrong bytes. [journal/independent-check.md](independent-check.md) has each run and its commit.
+
+| Fault | Fill | Longest wait |
+| --- | --- | --- |
+| Power losses, pauses, partitions, clock offsets, wiped drives, and slow disks and links, on up to four machines at once | 75 to 86% | 8.0 s |
+| Power loss on every server, counted from the restart | 83%, 84% and 85% | Reads resumed in about 2 s. Writes 4.0 s, **31 s and 22 s** |
+| One failure domain cut off for 30 s, in an earlier version | 83 to 88% | 6.6 s in the last two of three runs |
+| Two targets and a gateway destroyed; the targets replaced after about 60 s and 105 s | 81%, rising to 91% | Reads 1.8 s. Writes **20.5 s and 15.4 s** in two runs |
+| Gateway failovers and power losses on a full cluster, counted likewise | 92 to 93% | Reads and deletes 1.7 s. Writes got 507 until 2 s after deletes began |
+
+All waits over 11 s, except on the full cluster, were of bodies of 2.7 MB or more. GC throttled them, and the client sent them
+again after each timeout of 1.5 s. Give large uploads a longer timeout.
+
+## Failover of a large index
+
+A new owner serves once it has read a range's manifest, block directories and log tail. Index blocks load on demand, and the rest
+load in the background, starting one second later. `bench/large_failover.py` measures both times.
+
+```sh
+cmake --build --preset release --target zonestore large_failover
+bench/large_failover.py --objects 30000000 --faults kill pause     # about 20 GiB of memory
+```
+
+### Method
+
+1. `large_failover load` writes 32 closed ranges straight to the targets in the real formats, and installs their roots. They hold
+   the small objects, with 50-byte keys, and 42,000 open trips. A trip has one chunk per 25,000 objects: 12,000 at 300 million.
+2. Every gateway but one is drained, so that one owns and loads every range.
+3. `large_failover trial` appends to each range until it writes a checkpoint, then 7,400 more records. The bound is 8,192.
+4. It sends 8,300 appends/s and reads a random object from every range each 20 ms, through the other gateways, and kills or pauses
+   the owner.
+5. When every index is loaded again, it reads back every appended chunk and each sampled trip. Any wrong byte or size fails the run.
+
+The dataset differs from real data in these ways:
+
+- **Only a sample has payloads:** one object in 1,000, one whole trip per range, and everything that the trial appends. The other
+  chunks are complete index entries that name records which do not exist, so reading them fails. 800 million real records would
+  need several hundred GB. Their segments count as full, so GC leaves them alone; `--lose-target` checks that they are repaired.
+- Chunks have 64 bytes, and the MD5 and CRC32 of a small object are hashes of its key.
+- Each loaded index is one run. The trial adds a few small ones.
+
+### Results
+
+64 virtual machines with round trips of 2 to 3 ms through tunnels: one 8-core owner, 12 three-core survivors, 50 one-core targets with
+file drives, and one for etcd and the controller. Their speeds vary. Each row is the latest trial.
+
+| Objects | Owner's memory | Fault | Every range has answered | Longest append | Every index loaded | Median tail |
+|---|---|---|---|---|---|---|
+| 3 million | 0.3 GiB | Kill | 0.62 s | 0.67 s | 0.8 s | 7,550 records |
+| | | Pause | 1.49 s | 1.62 s | 1.8 s | 7,550 |
+| 30 million | 2.0 GiB | Kill | 0.51 s | 0.58 s | 4.7 s | 7,620 |
+| | | Pause | 1.50 s | 1.53 s | 5.1 s | 7,640 |
+| 300 million | 19 GiB | Kill | 0.53 s | 0.75 s | 16 s | 7,530 |
+| | | Pause | 1.60 s | 1.74 s | 19 s | 7,500 |
+
+A pause includes about 1.1 s of failure detection. The rows for 3 million are from an earlier version. At 30 million, cold ranges had
+merged to 17 and 21 before the trials. Planned changes during a trial shorten some tails: about a third of them at 30 million, and at
+300 million 2 of 33 in the kill and 8 of 34 in the pause.
+
+### On separate machines
+
+300 million objects need about 20 GB on the owner, 2 GB on each of 12 survivors, and 60 GB on the targets.
+Deploy a cluster without any bucket or TLS for S3, with a configuration file that has the access key. Then:
+
+```sh
+DATASET="--config zonestore.toml --objects 300000000 --chunks-per-trip 12000"
+
+zonestore drain --config zonestore.toml "$SURVIVOR"         # for each gateway but the owner
+large_failover load $DATASET --part "$INDEX" --parts 32     # for INDEX from 0 to 31, on any machines
+
+# On the owner's machine. Afterwards, kill the owner if it is paused, and start it again for the next trial.
+large_failover trial $DATASET --victim "$OWNER" --pid "$OWNER_PID" --fault kill --timeout 500
+```
+
+A loader is one thread, and builds a range of 10 million objects in about 30 s. A part that fails can be run again. The trial prints
+one line of JSON. Each survivor logs `replayed record_count=` for its ranges. The tails are short if `tail_fill_s` approaches 30 s,
+when age starts a checkpoint.
+
+## The index alone
+
+```sh
+cmake --build --preset release --target index_benchmark
+build/release/bin/index_benchmark objects 10000000         # date, vehicle and id in a 50-byte key
+build/release/bin/index_benchmark random-objects 10000000  # 50 random hexadecimal digits
+build/release/bin/index_benchmark trips 12000              # 1,300 interleaved trips of 12,000 chunks
+```
+
+It checkpoints every 20,000 operations, to a block store in memory.
+The figures are single runs on one core of a 32-vCPU AMD EPYC virtual machine with a load average of 20 to 60, so the times
+are pessimistic.
+
+| | `objects` | `random-objects` | `trips` |
+|---|---|---|---|
+| Resident bytes per object or chunk | 63.4 | 75.9 | 4.5; 3.3 after GC |
+| Index time of a PUT or an append | 6.1 µs | 6.2 µs | 1.4 µs |
+| Checkpoint and merge time per PUT or append | 6.9 µs | 6.7 µs | 0.7 µs |
+| Index bytes written per PUT or append | 469 | 549 | 44 |
+| GET (object and up to 256 chunks) | 9.8 µs | 11.8 µs | 34 µs |
+| Scan of 1,000 keys | 0.33 ms | 0.32 ms | 7.5 ms |
+| GC copy of a chunk | | | 5.9 µs |
+| Deletion of a trip | | | 0.30 ms |
+| `open_runs`, without I/O | 10 ms | 12 ms | 0.6 ms |
+| `load_all_blocks`, without I/O | 3.3 s | 3.6 s | 0.65 s |
+| Background step, p99 | 0.31 ms | 0.31 ms | 0.11 ms |

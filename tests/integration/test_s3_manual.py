@@ -1,0 +1,89 @@
+"""The procedures of the manual, as it gives them."""
+
+import contextlib
+import json
+import os
+import re
+import secrets
+
+import pytest
+import requests
+from support.operations import SMALL_SHAPE, connect_client
+from support.ports import reserve_port_block
+from support.process import BINARY, REPOSITORY_ROOT, run_command, run_daemon, wait_until
+from support.s3 import append_object, create_client, expect_error, list_keys, read_object
+
+
+def test_deployment_page_gives_an_encrypted_cluster(tmp_path):
+    page = (REPOSITORY_ROOT / "docs/deployment.md").read_text()
+    with reserve_port_block() as base_port, contextlib.ExitStack() as daemons:
+        replacements = {"10.0.": "127.0.", "SECRET": secrets.token_hex(24), '"1TiB"': '"64MiB"', '"256MiB"': '"1MiB"'}
+        replacements |= {"/etc/etcd": f"{tmp_path}/tls", "/etc/zonestore": f"{tmp_path}/tls"}
+        for index, port in enumerate(sorted(set(re.findall(r":\d{4}\b", page)))):
+            page = re.sub(rf"{port}\b", f":{base_port + 10 * index}", page)
+        for text, replacement in replacements.items():
+            page = page.replace(text, replacement)
+
+        def find_block(text):
+            return next(block for block in re.findall(r"```\w+\n(.*?)```", page, re.DOTALL) if text in block)
+
+        def start_daemon(name, *command):
+            daemons.enter_context(run_daemon(tmp_path / f"{name}.log", *command))
+
+        run_command("bash", "-ec", f"cd {tmp_path}; {BINARY.parent}/{find_block('certificate create')}")
+        for number in (1, 2, 3):
+            variables = find_block("ETCD_NAME").replace("NAME=etcd-1", f"NAME=etcd-{number}")
+            variables = variables.replace("URLS=https://127.0.0.1", f"URLS=https://127.0.0.{number}").split()
+            start_daemon("etcd", "env", *variables, "etcd", f"--data-dir={tmp_path}/etcd-{number}")
+            path = tmp_path / f"machine-{number}.toml"
+            text = find_block("[gateway]").replace("127.0.1.7", f"127.0.1.{number}").replace("rack-1", f"rack-{number}")
+            path.write_text(re.sub(r"/srv/(disk-\d)/zonestore/drive", rf"{tmp_path}/\1-{number}", text))
+            run_command(BINARY, "check-config", path)
+            for role in ("controller", "target"):
+                start_daemon(role, BINARY, role, "--config", path, f"--name={role}-{number}")
+        start_daemon("gateway", BINARY, "gateway", "--config", path, "--threads=1")
+        status_command = [BINARY, "status", "--config", path, "--json"]
+        wait_until(lambda: json.loads(run_command(*status_command))["health"] == "ok", "health is ok")
+
+        ca_file = f"{tmp_path}/tls/ca.crt"
+        credentials = {"access_key_id": "admin", "secret_access_key": replacements["SECRET"]}
+        client = create_client("https://" + re.search('s3_listen = "(.*)"', text)[1], credentials, verify=ca_file)
+        client.create_bucket(Bucket="trips")
+        append_object(client, "trips", "trip", 0, b"footage")
+        assert read_object(client, "trips", "trip") == b"footage"
+        with pytest.raises(requests.ConnectionError):
+            requests.get(re.search('"(https:.*?)"', text)[1] + "/version", verify=ca_file, timeout=60)
+
+
+def test_conditional_move_loses_no_append(s3, bucket):
+    def copy_trip():
+        etag = s3.head_object(Bucket=bucket, Key="old")["ETag"]
+        s3.copy_object(Bucket=bucket, Key="new", CopySource=f"{bucket}/old", CopySourceIfMatch=etag)
+        return etag
+
+    append_object(s3, bucket, "old", 0, b"a")
+    etag = copy_trip()
+    append_object(s3, bucket, "old", 1, b"b")
+    with expect_error(412, "PreconditionFailed"):
+        s3.delete_object(Bucket=bucket, Key="old", IfMatch=etag)
+    s3.delete_object(Bucket=bucket, Key="old", IfMatch=copy_trip())
+    with expect_error(404, "NoSuchKey"):
+        append_object(s3, bucket, "old", 2, b"c")
+    append_object(s3, bucket, "new", 2, b"c")
+    assert read_object(s3, bucket, "new") == b"abc"
+
+
+def test_backup_follows_a_growing_trip_and_restores_it(s3, shared_cluster, bucket, start_cluster):
+    backup_cluster = start_cluster(**SMALL_SHAPE)
+    environment = os.environ | {"RCLONE_CONFIG": os.devnull}
+    for name, cluster in [("MAIN", shared_cluster), ("BACKUP", backup_cluster)]:
+        options = cluster.credentials | {"type": "s3", "provider": "Other", "endpoint": cluster.endpoints[0]}
+        environment |= {f"RCLONE_CONFIG_{name}_{key.upper()}": value for key, value in options.items()}
+    for offset, body in enumerate([b"a", b"b"]):
+        append_object(s3, bucket, "trip", offset, body, Metadata={"camera": "front"})
+        run_command("rclone", "copy", "--metadata", f"main:{bucket}", "backup:copy", environment=environment)
+    assert list_keys(connect_client(backup_cluster), "copy") == ["trip"]
+    s3.delete_object(Bucket=bucket, Key="trip")
+    run_command("rclone", "copy", "--metadata", "backup:copy", f"main:{bucket}", environment=environment)
+    assert read_object(s3, bucket, "trip") == b"ab"
+    assert s3.head_object(Bucket=bucket, Key="trip")["Metadata"]["camera"] == "front"
