@@ -6,6 +6,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | Area | File | Subject |
 | --- | --- | --- |
 | Protocol | [range-protocol.md](range-protocol.md) | Standbys, key locks, splits, shared segments and bucket deletion |
+| | [witness-rule.md](witness-rule.md) | Which replicas recovery may believe, and the fault combinations that the simulator excludes |
 | | [failure-detection.md](failure-detection.md) | Fast failover without false suspicions, with 1,000 nodes on one controller |
 | | [range-balancing.md](range-balancing.md) | Balancing load with few ranges |
 | | [large-failover.md](large-failover.md) | Failover time against index size |
@@ -33,6 +34,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [independent-check.md](independent-check.md) | An audit of the promises on separate machines |
 | | [deferred-replicas.md](deferred-replicas.md) | GC without a down or slow target, and fair admission |
 | | [lost-capacity.md](lost-capacity.md) | Targets lost for good at high fill; the repair rate of large clusters |
+| | [verified-replicas.md](verified-replicas.md) | Health that counts only verified copies, and three repair stalls |
 | | [stalls-under-faults.md](stalls-under-faults.md) | GC and write admission during faults, even filling, few large zones, and hedges |
 | | [wait-tails-and-false-failovers.md](wait-tails-and-false-failovers.md) | Rare long waits with two failed targets, saturated links, and staggered heartbeats |
 | | [late-mutations.md](late-mutations.md) | Fencing the requests that a paused or isolated gateway still holds |

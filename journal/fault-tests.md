@@ -61,6 +61,6 @@ simulator seeds had identical traces. Neither cause is established.
 
 - **`test_rolled_back_drives`, paused variant,** on a loaded host. The rolled-back target logged no stale drive, and health was `ok` 1.5 s
   after its restart. When the test then killed the other two targets, five objects of one segment were unreadable, so they had only two copies.
-  After those targets returned, four were readable again, and the load had deleted the fifth. Suspects: `was_recently_replicated` in the
-  controller, and health that does not wait for the zone reports of a restarted target.
+  After those targets returned, four were readable again, and the load had deleted the fifth. The likely cause is that health did not wait for a
+  [restarted target's zone reports](verified-replicas.md), which a simulated scenario reproduces.
 - **`test_one_replacement_relieves_cluster_that_is_full_after_losing_two_targets`.** One write did not succeed within 10 s after the replacement.

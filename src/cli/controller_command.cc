@@ -16,10 +16,11 @@ Result<void> run_controller(Settings settings) {
   ZS_ASSIGN(const ClusterConnection connection, ClusterConnection::create(loop, settings, settings.controller));
   const NodeEnvironment environment = connection.get_environment();
   ControlPlaneMonitor monitor(loop, connection, settings);
-  ControllerNode node(
-      environment,
-      {.name = settings.controller.name, .restart_grace_period = std::chrono::seconds(settings.restart_grace_seconds)},
-      [&](pb::ClusterStatus& status) { monitor.add_problems(status); });
+  ControllerNode node(environment,
+                      {.name = settings.controller.name,
+                       .restart_grace_period = settings.restart_grace_seconds.transform(
+                           [](uint64_t seconds) { return Duration(seconds * 1s); })},
+                      [&](pb::ClusterStatus& status) { monitor.add_problems(status); });
 
   const auto check_readiness = [&]() -> Task<Result<void>> {
     ZS_CO_TRY(co_await environment.coordinator.read_key(kLeaderKey));

@@ -187,8 +187,11 @@ std::vector<SettingDefinition> define_settings(Settings& settings) {
       {"target", "zone_size", "The capacity of each zone", assign_size(settings.drives.zone_size)},
       {"target", "block_size", "512 or 4096", assign_block_size(settings.drives.block_size)},
 
-      {"controller", "restart_grace_seconds", "How long a target may be down before its data is copied elsewhere",
-       assign_integer(settings.restart_grace_seconds, 0, 86400)},
+      {"controller", "restart_grace_seconds",
+       "How long a target may be down before its data is copied elsewhere (default: 20 to 600, by its stored bytes)",
+       [&settings](const Values& values) {
+         return assign_integer(settings.restart_grace_seconds.emplace(), 0, 86400)(values);
+       }},
       {"controller", "status_listen", "HOST:PORT for the status page, which status_password enables",
        assign_address(settings.status_listen)},
       {"controller", "status_password", "", assign_secret(settings.status_password), Kind::kSecret},

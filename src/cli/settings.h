@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -62,7 +63,7 @@ struct Settings {
   DriveSettings drives;
 
   Node controller = {.listen = "127.0.0.1:7003", .metrics_listen = "127.0.0.1:7013"};
-  uint64_t restart_grace_seconds = 20;
+  std::optional<uint64_t> restart_grace_seconds;
   std::string status_listen = "127.0.0.1:7000";
   std::string status_password;
 };

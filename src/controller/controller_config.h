@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "runtime/runtime.h"
@@ -49,8 +50,8 @@ struct ControllerConfig {
   Duration gateway_failure_timeout = 1200ms;
   Duration target_heartbeat_interval = 400ms;
   Duration target_failure_timeout = 2500ms;
-  // How long a target may be down before its replicas count as lost.
-  Duration restart_grace_period = 20s;
+  // How long a target may be down before its replicas count as lost. See get_restart_grace_period() for the default.
+  std::optional<Duration> restart_grace_period;
 
   // A range without progress is assigned again after stall_timeout, which exceeds recovery's longest wait for an
   // optional summary, or after partitioned_stall_timeout if its owner cannot reach targets that the controller hears.

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "controller/target_map.h"
 #include "protocol/controller_methods.h"
 
 namespace zonestore {
@@ -175,7 +176,9 @@ bool FailureDetector::hears_most_nodes() const {
   std::set<uint32_t> expected_nodes;
   std::set<uint32_t> responsive_nodes;
   for (const auto& [id, member] : state_.members) {
-    if (member.is_departing || member.down_duration >= state_.config.restart_grace_period) continue;
+    if (member.is_departing ||
+        (member.liveness == Liveness::kDown && member.down_duration >= get_restart_grace_period(state_, id.node_id)))
+      continue;
     expected_nodes.insert(id.node_id);
     if (!state_.is_overdue(member)) responsive_nodes.insert(id.node_id);
   }

@@ -51,11 +51,24 @@ pb::MapEntry make_target_entry(uint32_t target_id, const NodeEntry& node, pb::Ta
 
 }  // namespace
 
+Duration get_restart_grace_period(const ClusterState& state, uint32_t node_id) {
+  constexpr Duration kProcessRestartTime = 20s;
+  constexpr Duration kServerRebootTime = 10min;
+  constexpr uint64_t kNominalCopyBytesPerSecond = uint64_t{1} << 30;
+  if (state.config.restart_grace_period) return *state.config.restart_grace_period;
+  uint64_t used_bytes = 0;
+  // Unlike the last report, the watermarks survive a change of the controller.
+  for (const auto& [drive_id, drive] : state.nodes.at(node_id).drive_watermarks)
+    used_bytes += (drive.total_zone_count() - drive.free_zone_count()) * drive.zone_capacity_bytes();
+  return std::clamp<Duration>(used_bytes / kNominalCopyBytesPerSecond * 1s, kProcessRestartTime, kServerRebootTime);
+}
+
 pb::TargetState get_target_state(const ClusterState& state, uint32_t target_id) {
   if (state.nodes.at(target_id).record.is_declared_lost()) return pb::TARGET_STATE_LOST;
   const Member& member = state.members.at({.node_id = target_id});
   if (member.liveness == Liveness::kDown) {
-    return member.down_duration >= state.config.restart_grace_period ? pb::TARGET_STATE_LOST : pb::TARGET_STATE_DOWN;
+    return member.down_duration >= get_restart_grace_period(state, target_id) ? pb::TARGET_STATE_LOST
+                                                                              : pb::TARGET_STATE_DOWN;
   }
   if (member.report_count == 0) return pb::TARGET_STATE_UNKNOWN;
   return member.is_departing || member.is_partitioned ? pb::TARGET_STATE_DOWN : pb::TARGET_STATE_UP;

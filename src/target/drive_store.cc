@@ -317,7 +317,7 @@ Task<> DriveStore::advance_write_count() {
   uint64_t stored_change_count = 0;
   while (is_healthy()) {
     co_await context_.runtime.sleep_for(context_.config.superblock_interval);
-    if (scheduler_.get_change_count() == stored_change_count) continue;
+    if (scheduler_.get_change_count() == stored_change_count && !superblock_log_.has_unsaved_scrub_position()) continue;
     if (co_await superblock_log_.write_superblock()) {
       stored_change_count = scheduler_.get_change_count();
     } else if (!co_await scheduler_.flush_writes()) {

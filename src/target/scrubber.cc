@@ -9,15 +9,30 @@ namespace {
 
 constexpr Duration kMaxFirstPassDelay = 3s;
 constexpr uint64_t kBatchBytes = uint64_t{512} << 10;
+constexpr Duration kPositionInterval = 1min;  // Storing the position costs a superblock write.
 
-Task<> limit_rate(TargetContext& context, uint64_t size) {
-  context.metrics.scrubbed_bytes.Increment(static_cast<double>(size));
-  co_await context.runtime.sleep_for(Duration(1s) * size /
-                                     std::max<uint64_t>(context.config.scrub_bytes_per_second, 1));
-}
+// Spaces the starts of reads, so that their duration does not lower the rate.
+class ScrubPacer {
+ public:
+  ScrubPacer(TargetContext& context, const DriveGeometry& geometry)
+      : context_(context), bytes_per_second_(compute_scrub_rate(context.config, geometry)) {}
 
-Task<Result<void>> scrub_zone(TargetContext& context, std::shared_ptr<ReplicaZone> zone) {
-  co_await limit_rate(context, kMaxZoneHeaderSize);
+  Task<> record_read(uint64_t size) {
+    constexpr Duration kMaxLag = 100ms;
+    context_.metrics.scrubbed_bytes.Increment(static_cast<double>(size));
+    next_time_ = std::max(next_time_, context_.runtime.get_time() - kMaxLag) +
+                 std::chrono::ceil<Duration>(static_cast<double>(size) / bytes_per_second_ * 1s);
+    co_await context_.runtime.sleep_until(next_time_);
+  }
+
+ private:
+  TargetContext& context_;
+  double bytes_per_second_;
+  TimePoint next_time_ = context_.runtime.get_time();
+};
+
+Task<Result<void>> scrub_zone(ScrubPacer& pacer, std::shared_ptr<ReplicaZone> zone) {
+  co_await pacer.record_read(kMaxZoneHeaderSize);
   {
     ZS_CO_ASSIGN(const Buffer bytes, co_await zone->read_bytes(0, kMaxZoneHeaderSize, IoPriority::kBackground));
     if (const auto header = decode_zone_header(bytes.view()); !header) zone->mark_damaged(header.error().message);
@@ -36,26 +51,42 @@ Task<Result<void>> scrub_zone(TargetContext& context, std::shared_ptr<ReplicaZon
     ZS_CO_TRY(co_await read_verified_records(reads, IoPriority::kBackground));
     if (reads.front().presence != pb::PRESENCE_PRESENT) break;  // The replica is damaged or was reset.
     reads.clear();
-    co_await limit_rate(context, size);
+    co_await pacer.record_read(size);
   }
   co_return {};
 }
 
+// Scrubs the replicas after the stored position, in the order of their ids.
+Task<> finish_pass(TargetContext& context, DriveStore& store) {
+  pb::Superblock& superblock = store.get_superblock_log().get_next_superblock();
+  ScrubPacer pacer(context, store.get_geometry());
+  TimePoint position_time = context.runtime.get_time();
+  for (uint64_t replica_id = superblock.scrubbed_replica_id(); store.is_healthy();) {
+    const auto entry = store.get_replicas().upper_bound(replica_id);
+    if (entry == store.get_replicas().end()) break;
+    replica_id = entry->first;
+    if (!entry->second->zone) continue;
+    if (const Result<void> scrubbed = co_await scrub_zone(pacer, entry->second->zone); !scrubbed)
+      log_debug("cannot scrub replica_id={:016x}: {}", replica_id, scrubbed.error().message);
+    if (context.runtime.get_time() - position_time < kPositionInterval) continue;
+    position_time = context.runtime.get_time();
+    superblock.set_scrubbed_replica_id(replica_id);
+  }
+  superblock.clear_scrubbed_replica_id();
+}
+
 }  // namespace
+
+double compute_scrub_rate(const TargetConfig& config, const DriveGeometry& geometry) {
+  return std::max(static_cast<double>(config.min_scrub_bytes_per_second),
+                  static_cast<double>(geometry.get_capacity_bytes()) / to_seconds(config.max_scrub_duration));
+}
 
 Task<> scrub_drive(TargetContext& context, DriveStore& store) {
   for (Duration delay = std::min(kMaxFirstPassDelay, context.config.scrub_interval);;
        delay = context.config.scrub_interval) {
     co_await store.get_scheduler().get_damage_condition().wait_for(context.runtime, delay);
-    std::vector<std::weak_ptr<StoredReplica>> replicas;
-    for (const auto& [replica_id, replica] : store.get_replicas()) replicas.emplace_back(replica);
-    for (const std::weak_ptr<StoredReplica>& reference : replicas) {
-      const std::shared_ptr<StoredReplica> replica = reference.lock();
-      if (!store.is_healthy() || !replica || !replica->zone) continue;
-      if (const Result<void> scrubbed = co_await scrub_zone(context, replica->zone); !scrubbed) {
-        log_debug("cannot scrub replica_id={:016x}: {}", replica->header.replica_id(), scrubbed.error().message);
-      }
-    }
+    co_await finish_pass(context, store);
   }
 }
 

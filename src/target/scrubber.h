@@ -4,9 +4,12 @@
 
 namespace zonestore {
 
+// In bytes per second.
+double compute_scrub_rate(const TargetConfig& config, const DriveGeometry& geometry);
+
 // Verifies the header, footer and records of every replica on the drive, in endless paced passes, and marks damaged
-// replicas. The first pass starts soon after start-up, because damage marks are kept only in memory. Damage that
-// a read finds starts the next pass at once, because the drive probably has more.
+// replicas. The superblock stores the position, from which a pass resumes soon after start-up. Damage that a read finds
+// starts the next pass at once, because the drive probably has more.
 Task<> scrub_drive(TargetContext& context, DriveStore& store);
 
 }  // namespace zonestore

@@ -21,6 +21,7 @@ class SuperblockLog {
   const pb::Superblock& get_superblock() const { return stored_; }
   // What the next write stores.
   pb::Superblock& get_next_superblock() { return next_; }
+  bool has_unsaved_scrub_position() const { return next_.scrubbed_replica_id() != stored_.scrubbed_replica_id(); }
 
   // Increments the write count. After an error the previous version remains valid. Calls must not overlap.
   Task<Result<void>> write_superblock();

@@ -24,9 +24,11 @@ struct TargetConfig {
   Duration superblock_interval = 1s;
   // A drive that completes no command for this long is reported as failed.
   Duration drive_timeout = 30s;
-  // The pause between two passes of the scrubber over a drive, and its read rate per drive.
+  // The pause between two passes of the scrubber over a drive. A pass reads at the rate that covers a full drive in
+  // max_scrub_duration, and at least at min_scrub_bytes_per_second.
   Duration scrub_interval = 10min;
-  uint64_t scrub_bytes_per_second = uint64_t{4} << 20;
+  Duration max_scrub_duration = 6 * 24h;
+  uint64_t min_scrub_bytes_per_second = uint64_t{4} << 20;
   // Bounds the cached record offset tables (12 bytes per record) and summaries of finished zones.
   size_t offset_cache_bytes = size_t{2} << 30;
   size_t summary_cache_bytes = size_t{64} << 20;

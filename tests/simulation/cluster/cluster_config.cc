@@ -82,7 +82,7 @@ ClusterConfig draw_cluster_config(Random& random, bool has_minimal_capacity) {
       config.target_count * config.drive_count >= 8 ? random.draw_value({6, 14}) : 14;
   config.controller.restart_grace_period = random.draw_duration(1s, 20s);
   config.controller.drive_persist_interval = random.draw_duration(2s, 30s);
-  config.controller.fill_balance_delay = config.controller.restart_grace_period / 8;
+  config.controller.fill_balance_delay = *config.controller.restart_grace_period / 8;
   config.controller.balancer = draw_balancer_config(random, segment_count);
   return config;
 }

@@ -12,7 +12,7 @@ TEST_F(MembershipTest, ReplicasAreLostOnlyAfterRestartGracePeriod) {
   const pb::Replica replica = make_replica("target-1");
   EXPECT_EQ(get_view().get_replica_state(replica), ReplicaState::kHealthy);
   kill_node("target-1");
-  runtime_.run_for(config_.restart_grace_period - 1s);
+  runtime_.run_for(19s);
   EXPECT_EQ(get_view().get_replica_state(replica), ReplicaState::kUnreachable);
   runtime_.run_for(2s);
   EXPECT_EQ(get_view().get_replica_state(replica), ReplicaState::kLost);
@@ -46,6 +46,23 @@ TEST_F(MembershipTest, SpellingsOfOneFailureDomainCountAsOne) {
   start_target("new-1", "zürich-2");
   runtime_.run_for(10s);
   EXPECT_THAT(get_problem_codes(), testing::Not(Contains("too_few_failure_domains")));
+}
+
+TEST_F(MembershipTest, TargetWithTerabytesIsAwaitedForTenMinutesByANewController) {
+  start_cluster({.zones_per_drive = 1'000'000});
+  for (pb::DriveReport& drive : *targets_.at("target-1")->report.mutable_drives()) {
+    drive.set_free_zone_count(0);
+    drive.set_write_count(1);
+  }
+  runtime_.run_for(1s);
+  kill_node("target-1");
+  runtime_.run_for(5s);
+  kill_node("controller-0");
+  start_controller("controller-0");
+  runtime_.run_for(9min);
+  EXPECT_EQ(get_view().get_replica_state(make_replica("target-1")), ReplicaState::kUnreachable);
+  runtime_.run_for(70s);
+  EXPECT_EQ(get_view().get_replica_state(make_replica("target-1")), ReplicaState::kLost);
 }
 
 TEST_F(MembershipTest, KeepsHighestWriteCountAcrossControllerRestart) {
