@@ -105,7 +105,7 @@ class RangeBuilder {
       for (const auto& reply : co_await when_all(std::move(calls))) ZS_CO_TRY(reply);
     }
     allocator_.seal_segment(segment);
-    state_.put_segment(segment);
+    state_.get_segment_table().put_segment(segment);
     segment_ids_.push_back(segment.segment_id());
     co_return {};
   }

@@ -2,7 +2,7 @@
 
 #include "controller/target_map.h"
 #include "protocol/gc_summary.h"
-#include "protocol/zone_reserve.h"
+#include "protocol/zone_floors.h"
 
 namespace zonestore {
 namespace {
@@ -21,9 +21,9 @@ void add_target(ClusterSummary& summary, const NodeEntry& node) {
     summary.free_zone_count += drive.free_zone_count();
     summary.active_zone_limit += drive.max_active_zones() == 0 ? drive.total_zone_count() : drive.max_active_zones();
   }
+  const uint32_t floor = compute_zone_floor(pb::ZONE_CLASS_LOG, {});
   summary.domain_free_zone_counts[node.failure_domain] +=
-      std::max<uint64_t>(summary.free_zone_count - previous_free_zone_count, kSurvivorReserveZoneCount) -
-      kSurvivorReserveZoneCount;
+      std::max<uint64_t>(summary.free_zone_count - previous_free_zone_count, floor) - floor;
 }
 
 }  // namespace

@@ -255,6 +255,8 @@ void ObjectIndex::request_block_relocation(SegmentId segment_id) {
   implementation_->runs.request_relocation(segment_id);
 }
 
+void ObjectIndex::cancel_block_relocations() { implementation_->runs.cancel_relocations(); }
+
 bool ObjectIndex::has_exact_usage() const { return implementation_->live.is_complete(); }
 
 SegmentUsage ObjectIndex::get_segment_usage(SegmentId segment_id) const {

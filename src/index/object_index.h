@@ -153,6 +153,7 @@ class ObjectIndex {
   uint64_t estimate_garbage_bytes() const;
   // Makes merge_runs() move the blocks that are stored in the segment.
   void request_block_relocation(SegmentId segment_id);
+  void cancel_block_relocations();
 
   // True once load_all_blocks() has succeeded. From then on get_segment_usage() is exact.
   bool has_exact_usage() const;

@@ -33,6 +33,7 @@ class RunSet {
   Task<Result<bool>> rewrite_next_table(std::optional<uint64_t> live_count, MergeMode mode, size_t max_table_bytes);
   uint64_t estimate_garbage_bytes(uint64_t live_count) const;
   void request_relocation(SegmentId segment_id) { relocated_segments_.insert(segment_id); }
+  void cancel_relocations() { relocated_segments_.clear(); }
 
  private:
   // Moves the entries of the runs in [first_index, end_index) into the first of them, one table at a time.

@@ -73,10 +73,6 @@ class GarbageCollector {
   Task<Result<void>> evacuate_victims(std::vector<pb::Segment> victims, TargetTriple target_ids);
   Task<Result<void>> evacuate_chunks(std::vector<pb::Segment> victims, TargetTriple target_ids);
   Task<Result<void>> remove_origins(pb::Segment segment, SegmentId origin_id);
-  Task<std::vector<pb::Segment>> filter_shared_victims(std::vector<pb::Segment> victims);
-  double get_key_fraction(const pb::Segment& segment) const;
-  bool must_wait_for_index(const pb::Segment& victim) const;
-  bool should_copy_survivors(const pb::Segment& victim, const PeerUsage& peers) const;
   void measure_layout(const pb::Segment& victim, std::span<const Survivor> survivors);
 
   const MaintenanceContext& context_;
@@ -99,7 +95,6 @@ class GarbageCollector {
   std::map<SegmentId, TimePoint> retry_times_;  // Victims that are not chosen again before a time.
   uint64_t evicted_tail_garbage_ = 0;           // The dead records in the log's tail when it was last evicted.
   TimePoint next_eviction_time_;
-  bool has_long_keys_ = false;  // In the latest measured victim.
   Condition work_available_;
   TaskScope scope_;
 };

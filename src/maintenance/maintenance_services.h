@@ -27,9 +27,9 @@ class MaintenanceServices final : public WriteAdmission {
   void fill_report(pb::NodeReport& report) const;
   void apply_directives(const pb::Directives& directives);
 
-  Task<Result<Semaphore::Permit>> admit_write(std::string_view key, uint64_t payload_bytes,
-                                              bool continues_body) override {
-    return throttle_.admit_write(key, payload_bytes, continues_body, ranges_.size());
+  Task<Result<Semaphore::Permit>> admit_write(std::string_view key, WriteSize size, bool continues_body,
+                                              ReservedSpace& space) override {
+    return throttle_.admit_write({key, size, continues_body, space, ranges_.size()});
   }
   Result<void> admit_ranges(uint32_t added_count) { return space_.admit_ranges(added_count); }
 

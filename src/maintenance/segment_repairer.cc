@@ -279,7 +279,8 @@ std::optional<SegmentRepairer::Replacement> SegmentRepairer::choose_replacement(
     if (is_compaction && !context_.space.accepts_copies(previous_target_id)) continue;
     const auto has_space = [&](const TargetInfo& target) {
       const uint32_t free_zone_count = context_.targets.get_usable_zone_count(target);
-      if (is_compaction && target.target_id == previous_target_id) return free_zone_count > kRepairReserveZoneCount;
+      if (is_compaction && target.target_id == previous_target_id)
+        return context_.targets.has_zone(target.target_id, pb::ZONE_CLASS_RECLAIM);
       const Watermarks watermarks = context_.space.get_watermarks(target);
       // Ingest stops at the reserve, so it cannot take these zones first.
       if (is_overdue && !is_compaction && (plan.is_urgent() || context_.space.is_repair_small()) &&
@@ -301,7 +302,10 @@ std::optional<SegmentRepairer::Replacement> SegmentRepairer::choose_replacement(
     if (const auto target_id =
             context_.placement.choose_replacement(state, kept_targets, previous_target_id, has_space)) {
       placement_failure_time_.reset();
-      return Replacement{replica_index, *target_id};
+      const bool is_in_place = is_compaction && *target_id == previous_target_id;
+      if (is_in_place) return Replacement{replica_index, *target_id, pb::ZONE_CLASS_RECLAIM};
+      const bool outranks_ingest = plan.is_urgent() || context_.space.is_repair_small();
+      return Replacement{replica_index, *target_id, outranks_ingest ? pb::ZONE_CLASS_OVERFLOW : pb::ZONE_CLASS_DATA};
     }
     if (!placement_failure_time_) placement_failure_time_ = now;
   }
@@ -313,7 +317,7 @@ Task<Result<void>> SegmentRepairer::replace_replica(pb::Segment segment, Replace
   const SegmentPin pin = allocator.pin_segment(segment.segment_id());
   pb::CopyReplicaRequest request;
   ZS_CO_ASSIGN(*request.mutable_destination(),
-               co_await allocator.allocate_repair_replica(segment, replacement.target_id));
+               co_await allocator.allocate_repair_replica(segment, replacement.target_id, replacement.zone_class));
   // Unreachable replicas are listed too, so that the copy fails rather than omit a record that only they hold.
   *request.mutable_sources() = segment.replicas();
   *request.mutable_origins() = segment.origins();

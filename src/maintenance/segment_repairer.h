@@ -39,6 +39,7 @@ class SegmentRepairer {
   struct Replacement {
     int replica_index = 0;
     uint32_t target_id = 0;
+    pb::ZoneClass zone_class = pb::ZONE_CLASS_DATA;
   };
 
   SegmentRepairer(const MaintenanceContext& context, RepairBudget& budget, const SharedSegments& shared,

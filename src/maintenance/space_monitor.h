@@ -12,7 +12,7 @@ namespace zonestore {
 
 // Free zone counts of one target, in ascending order.
 struct Watermarks {
-  double reserve = 0;   // Kept for the log, deletes, checkpoints, failover and GC. Writes that add data stop here.
+  double reserve = 0;   // The floor of ZONE_CLASS_DATA.
   double throttle = 0;  // Writes slow down sharply, and repair of segments with two copies waits.
   double collect = 0;   // GC starts to copy.
 };
@@ -97,7 +97,6 @@ class SpaceMonitor {
   SegmentServices& services_;
   const MaintenanceConfig& config_;
   pb::ClusterSpace cluster_space_;
-  double placeable_segment_count_ = 0;
   bool can_collect_ = true;
   boost::unordered_flat_map<uint32_t, TargetHistory> histories_;
   Headroom headroom_;

@@ -25,7 +25,8 @@ class SurvivorWriter {
       : context_(context), releaser_(releaser), on_segment_closed_(std::move(on_segment_closed)) {}
 
   // Copies `survivors` in order, in small batches, and commits the moves of each batch. Calls may be concurrent.
-  // They go to `target_ids`. If those run out of spare zones, only the first victim is completed.
+  // They go to `target_ids`. Once those have no zone of ZONE_CLASS_OVERFLOW, only the first victim is completed, in a
+  // borrowed segment.
   Task<Result<void>> copy_survivors(std::vector<pb::Segment> victims, std::vector<Survivor> survivors,
                                     TargetTriple target_ids, bool may_defer = true);
 
@@ -59,7 +60,7 @@ class SurvivorWriter {
   Task<Result<void>> acquire_stream(Evacuation* evacuation);
   Batch prepare_batch(Evacuation& evacuation);
   Task<Result<void>> copy_to_replicas(Batch* batch);
-  Task<Result<void>> copy_batch(Batch* batch);
+  Task<Result<void>> copy_batch(Batch* batch, Evacuation* evacuation);
   void account_survivor(Stream& stream, const pb::Segment& victim, const Survivor& survivor);
 
   const MaintenanceContext& context_;

@@ -4,46 +4,60 @@
 
 #include "maintenance/arrival_times.h"
 #include "maintenance/space_monitor.h"
-#include "runtime/task.h"
+#include "range/write_admission.h"
 
 namespace zonestore {
 
-// Limits one gateway thread's write rate to its share of the cluster's headroom, so that the rate falls to zero as the
-// targets approach their reserves.
+// Limits one gateway thread's write rate to its share of the headroom, so that the rate falls smoothly as the targets
+// approach their floors. Only latency and fairness depend on it: the targets enforce the floors.
 class WriteThrottle {
  public:
+  struct Write {
+    std::string_view key;
+    WriteSize size;
+    bool continues_body;
+    ReservedSpace& space;
+    size_t range_count;  // On this thread.
+  };
+
   WriteThrottle(SegmentServices& services, SpaceMonitor& space) : services_(services), space_(space) {}
 
-  // See WriteAdmission::admit_write(). Also fails with kUnavailable if fewer than three failure domains are up.
-  // `range_count` is the number of ranges on this thread.
-  Task<Result<Semaphore::Permit>> admit_write(std::string_view key, uint64_t payload_bytes, bool continues_body,
-                                              size_t range_count);
-
+  // See WriteAdmission::admit_write().
+  Task<Result<Semaphore::Permit>> admit_write(Write write);
   // True for a few seconds after a write has failed with kNoSpace.
   bool has_reported_no_space() const { return services_.runtime.get_time() < no_space_end_time_; }
 
  private:
+  struct Wait {
+    TimePoint arrival_time;  // Of the write's first attempt.
+    TimePoint start_time;
+    TimePoint deadline;
+  };
+
   // Returns zero if the write may proceed, and otherwise the time until the next check.
-  Duration compute_delay(uint64_t payload_bytes, size_t range_count, Duration age);
-  Task<Result<void>> wait_in_queue(TimePoint arrival_time, TimePoint deadline, uint64_t payload_bytes,
-                                   size_t range_count);
-  // Returns the current rate limit in bytes per second. `share` is this thread's fraction of the headroom.
-  double refill_tokens(double share);
-  bool has_headroom(uint64_t payload_bytes, double share);
+  Duration compute_delay(const Write& write, Duration age);
+  Task<Result<void>> wait_in_queue(const Write& write, Wait wait);
+  Task<Result<Semaphore::Permit>> wait_for_space(const Write& write, Wait wait);
+  // Returns the current rate limit in bytes per second. `share` is this thread's fraction of `headroom_bytes`.
+  double refill_tokens(double share, double headroom_bytes);
+  void spend_tokens(WriteSize size);
+  void measure_rate(bool is_throttled);
   bool has_recent_no_space() const;
   bool is_out_of_space(Duration age) const;
-  Error make_refusal(Duration age);
+  Error refuse_write(std::string_view key, Duration age);
 
   SegmentServices& services_;
   SpaceMonitor& space_;
-  double token_bytes_ = 0;  // Negative after a write that was larger than the balance.
-  double horizon_s_ = 0;    // All threads together take at least this long to use the headroom.
+  double token_bytes_ = 0;                   // Negative after a write that was larger than the balance.
+  double horizon_s_ = 0;                     // All threads together take at least this long to use the headroom.
+  double unthrottled_bytes_per_second_ = 0;  // The recent peak above the throttle watermark.
+  double sample_bytes_ = 0;
+  TimePoint sample_start_time_ = services_.runtime.get_time();
   TimePoint refill_time_;
   TimePoint admission_time_ = TimePoint::min();  // Of the last write with a payload.
   TimePoint no_space_end_time_ = TimePoint::min();
   ArrivalTimes arrival_times_;
   std::multimap<TimePoint, Condition*> queue_;  // The waiting writes, by the arrival of their first attempt.
-  Semaphore uncommitted_bytes_{UINT64_MAX};     // Only counts them.
 };
 
 }  // namespace zonestore

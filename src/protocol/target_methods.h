@@ -34,5 +34,6 @@ inline constexpr RpcMethod<pb::ReportZonesRequest, pb::ReportZonesResponse> kRep
 inline constexpr RpcMethod<pb::VerifyRecordRequest, pb::VerifyRecordResponse> kVerifyRecord{110, RpcLane::kBulk};
 inline constexpr RpcMethod<pb::GetRootSequenceRequest, pb::GetRootSequenceResponse> kGetRootSequence{111,
                                                                                                      RpcLane::kAppend};
+inline constexpr RpcMethod<pb::ReserveZoneRequest, pb::ReserveZoneResponse> kReserveZone{112, RpcLane::kAppend};
 
 }  // namespace zonestore

@@ -34,13 +34,18 @@ CheckpointStore::CheckpointStore(SegmentServices& services, SegmentAllocator& al
     : services_(services),
       allocator_(allocator),
       get_state_(std::move(get_state)),
-      writer_(services, allocator, [this](const pb::Segment& segment) { get_state_().put_segment(segment); }) {}
+      writer_(services, allocator, std::bind_front(&CheckpointStore::put_segment, this)),
+      merge_writer_(services, allocator, std::bind_front(&CheckpointStore::put_segment, this)) {
+  merge_writer_.set_zone_class(pb::ZONE_CLASS_LOG);
+}
+
+void CheckpointStore::put_segment(const pb::Segment& segment) { get_state_().get_segment_table().put_segment(segment); }
 
 Task<Result<std::vector<RecordLocation>>> CheckpointStore::write_blocks(std::vector<Buffer> blocks) {
   std::vector<RecordData> records;
   records.reserve(blocks.size());
   for (Buffer& block : blocks) records.push_back({.payload = std::move(block)});
-  return writer_.write_records(std::move(records));
+  return (is_merging_ ? merge_writer_ : writer_).write_records(std::move(records));
 }
 
 Task<Result<std::vector<BufferChain>>> CheckpointStore::read_blocks(std::vector<RecordLocation> locations,
@@ -88,7 +93,7 @@ Task<Result<pb::ManifestReference>> CheckpointStore::write_manifest(pb::Manifest
 }
 
 Task<Result<pb::Manifest>> CheckpointStore::read_manifest(pb::ManifestReference reference) {
-  for (const pb::Segment& segment : reference.segments()) get_state_().put_segment(segment);
+  for (const pb::Segment& segment : reference.segments()) put_segment(segment);
   std::vector<RecordLocation> locations;
   for (const pb::RecordAddress& address : reference.records()) {
     locations.push_back({address.segment_id(), address.record_number(), address.length()});
@@ -123,7 +128,7 @@ std::vector<std::pair<uint64_t, SegmentId>> CheckpointStore::list_closed_segment
 
 void CheckpointStore::discard_segment(SegmentId segment_id) {
   allocator_.discard_segment(get_state_().get_segments().at(segment_id));
-  get_state_().remove_segment(segment_id);
+  get_state_().get_segment_table().remove_segment(segment_id);
 }
 
 }  // namespace zonestore

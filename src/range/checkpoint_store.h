@@ -28,21 +28,33 @@ class CheckpointStore : public BlockStore {
   Task<Result<pb::ManifestReference>> write_manifest(pb::Manifest manifest, pb::ManifestPart part);
   Task<Result<pb::Manifest>> read_manifest(pb::ManifestReference reference);
 
-  void retire_segment(SegmentId segment_id) { writer_.retire_segment(segment_id); }
+  void retire_segment(SegmentId segment_id) {
+    writer_.retire_segment(segment_id);
+    merge_writer_.retire_segment(segment_id);
+  }
+  void retire_open_segment() { writer_.retire_open_segment(); }
   // Returns the checkpoint segments to which nothing is being written, with the bytes that their current index blocks
   // occupy, fewest first.
   std::vector<std::pair<uint64_t, SegmentId>> list_closed_segments() const;
   // Resets the segment and removes it from the table. See SegmentAllocator::discard_segment().
   void discard_segment(SegmentId segment_id);
   uint64_t get_free_bytes() const { return writer_.get_free_bytes(); }
-  uint64_t get_failed_append_count() const { return writer_.get_failed_append_count(); }
+  void set_zone_class(pb::ZoneClass zone_class) { writer_.set_zone_class(zone_class); }
+  // While it is set, blocks go to separate segments of ZONE_CLASS_LOG. Each step of a merge that borrows is followed by
+  // a manifest, and among those its output could need more zones than its input.
+  void set_merging(bool is_merging) { is_merging_ = is_merging; }
+  void retire_merge_segment() { merge_writer_.retire_open_segment(); }
   void set_urgent(bool is_urgent) { writer_.set_urgent(is_urgent); }
 
  private:
+  void put_segment(const pb::Segment& segment);
+
   SegmentServices& services_;
   SegmentAllocator& allocator_;
   std::function<RangeState&()> get_state_;
   SegmentWriter writer_;
+  SegmentWriter merge_writer_;
+  bool is_merging_ = false;
 };
 
 }  // namespace zonestore

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/log.h"
 #include "base/probe.h"
 #include "runtime/task_scope.h"
 #include "segment/restarted_target.h"
@@ -18,11 +19,7 @@ constexpr size_t kHighestMinimumCount = 48;
 // Five targets need all ten of their triples to survive every pair of failures.
 constexpr size_t kMaxCoverageCount = 10;
 constexpr Duration kCoverageRetryInterval = 1s;
-// Each hedge to an unwritten segment takes zones, even if its round fails. Two slow targets need three open segments.
-// More are opened only with sufficient free zones, so that hedging does not use up GC's reserve.
-constexpr size_t kUsualOpenCount = 3;
-constexpr uint32_t kSufficientFreeZoneCount = 12;
-constexpr Duration kIdleHedgeTimeout = 5s;
+constexpr Duration kIdleTimeout = 5s;
 
 }  // namespace
 
@@ -57,31 +54,28 @@ void remove_log_segments(pb::RangeRoot& root, std::span<const SegmentId> segment
 }
 
 LogSegmentPool::LogSegmentPool(SegmentServices& services, SegmentAllocator& allocator, RootStore& root_store,
-                               RangeState& state, std::function<void()> request_checkpoint)
+                               SegmentTable& table, std::function<void()> request_checkpoint)
     : services_(services),
       allocator_(allocator),
       root_store_(root_store),
-      state_(state),
+      table_(table),
       request_checkpoint_(std::move(request_checkpoint)),
       minimum_count_(kLowestMinimumCount),
       rate_start_time_(services.runtime.get_time()) {}
 
 Task<std::vector<AllocatedSegment>> LogSegmentPool::allocate_standbys() {
-  const bool lacks_zones = !can_place_segment(kLogReserveZoneCount + 1) && can_place_segment(0);
-  if (!lacks_zones) zone_shortage_start_time_.reset();
-  if (lacks_zones && !zone_shortage_start_time_) zone_shortage_start_time_ = services_.runtime.get_time();
-  // Segments that cannot get zones still serve read barriers, for which a few suffice.
-  if (writable_.size() >= kLowestMinimumCount && !can_place_segment(get_reserve_zone_count() + 1)) {
-    shortage_reason_ = "fewer than three responsive failure domains have free zones";
-    services_.targets.refresh_space(200ms);
-    co_return {};
+  placeable_class_.reset();
+  for (int value = pb::ZoneClass_MAX; value >= pb::ZoneClass_MIN && !placeable_class_; --value) {
+    const auto zone_class = static_cast<pb::ZoneClass>(value);
+    if (services_.targets.can_place_segment(zone_class)) placeable_class_ = zone_class;
   }
   allocation_topology_version_ = services_.view.get_topology_version();
   spare_ids_.clear();
   std::vector<Task<Result<AllocatedSegment>>> tasks;
-  if (const size_t healthy_count = count_regular_segments(); healthy_count <= minimum_count_) {
-    while (healthy_count + tasks.size() < 2 * minimum_count_)
-      tasks.push_back(allocator_.allocate_segment(pb::SEGMENT_KIND_LOG));
+  if (const size_t usable_count = count_regular_standbys(); usable_count < minimum_count_) {
+    while (usable_count + tasks.size() < 2 * minimum_count_)
+      tasks.push_back(
+          allocator_.allocate_standby({.zone_class = placeable_class_.value_or(pb::ZONE_CLASS_CHECKPOINT)}));
   }
   std::vector<AllocatedSegment> allocated;
   for (Result<AllocatedSegment>& result : co_await when_all(std::move(tasks))) {
@@ -91,23 +85,31 @@ Task<std::vector<AllocatedSegment>> LogSegmentPool::allocate_standbys() {
       shortage_reason_ = result.error().message;
     }
   }
-
   // Requests wait for the first healthy segment, so the spares then follow in the next batch.
-  const bool is_log_stalled = !writable_.empty() && !has_healthy_segment();
+  const SegmentList listed = list_segments();
+  const bool is_log_stalled =
+      !listed.empty() && std::ranges::none_of(listed, [&](const auto& segment) { return is_healthy(*segment); });
   if (!is_log_stalled && (!allocated.empty() || services_.runtime.get_time() >= next_coverage_time_)) {
     co_await allocate_spares(allocated);
   }
   co_return allocated;
 }
 
-// Adds segments to `allocated` until no two targets hold a replica of every healthy segment, if the cluster allows it.
+// Adds segments to `allocated` until no two targets hold a replica of every usable standby, if the cluster allows it.
 Task<> LogSegmentPool::allocate_spares(std::vector<AllocatedSegment>& allocated) {
   for (size_t count = 0; count < kMaxCoverageCount; ++count) {
-    std::vector<const pb::Segment*> segments = list_healthy_segments();
+    std::vector<const pb::Segment*> segments;
+    for (const auto& active : active_) {
+      if (is_healthy(*active)) segments.push_back(&active->segment);
+    }
+    for (const auto& standby : standbys_) {
+      if (is_usable(*standby)) segments.push_back(&standby->segment);
+    }
     for (const AllocatedSegment& standby : allocated) segments.push_back(&standby.segment);
     const std::vector<uint32_t> targets = find_covering_targets(segments);
-    if (targets.empty() || !can_place_segment(kMinFreeZoneCount, targets)) co_return;
-    auto extra = co_await allocator_.allocate_segment(pb::SEGMENT_KIND_LOG, {.avoided_targets = targets});
+    if (targets.empty() || !services_.targets.can_place_segment(pb::ZONE_CLASS_OVERFLOW, targets)) co_return;
+    auto extra =
+        co_await allocator_.allocate_standby({.zone_class = pb::ZONE_CLASS_OVERFLOW, .avoided_targets = targets});
     if (!extra || has_target(extra->segment, targets[0]) || has_target(extra->segment, targets[1])) break;
     spare_ids_.push_back(extra->segment.segment_id());
     allocated.push_back(*std::move(extra));
@@ -117,32 +119,36 @@ Task<> LogSegmentPool::allocate_spares(std::vector<AllocatedSegment>& allocated)
 
 void LogSegmentPool::add_listed_segments(const std::vector<AllocatedSegment>& segments) {
   for (const AllocatedSegment& standby : segments) {
-    state_.put_segment(standby.segment);
-    writable_.push_back(std::make_shared<WritableSegment>(
+    table_.put_segment(standby.segment);
+    table_.set_state(standby.segment.segment_id(), SegmentState::kStandby);
+    standbys_.push_back(std::make_shared<WritableSegment>(
         WritableSegment{.segment = standby.segment,
                         .topology_version = allocation_topology_version_,
                         .is_spare = std::ranges::count(spare_ids_, standby.segment.segment_id()) > 0}));
-    if (writable_.front()->is_full) retire_segment(writable_.front()->segment.segment_id());
+    if (!active_.empty() && active_.front()->is_full) retire_segment(active_.front()->get_id());
   }
 }
 
 void LogSegmentPool::add_closed_segment(const pb::LogSegment& segment) {
-  state_.put_segment(segment.segment());
-  retired_highest_lsns_[segment.segment().segment_id()] = segment.last_lsn();
+  table_.put_segment(segment.segment());
+  table_.set_state(segment.segment().segment_id(), SegmentState::kRetired);
+  retired_[segment.segment().segment_id()] = {.highest_lsn = segment.last_lsn()};
 }
 
-Task<> LogSegmentPool::maintain_standbys(std::function<void()> on_segments_added) {
+Task<> LogSegmentPool::maintain_standbys(std::function<void()> on_change) {
+  TaskScope scope;
+  scope.spawn(watch_topology());
   while (true) {
     update_minimum_count();
-    update_space_scarcity();
-    retire_unusable_segments();
+    retire_failed_segments();
+    retire_excess_segments();
     const std::vector<AllocatedSegment> standbys = co_await allocate_standbys();
-    const std::vector<SegmentId> unused_ids = std::exchange(unused_ids_, {});
+    std::vector<SegmentId> unused_ids = list_removable_segments(/*checkpoint_lsn=*/0);
+    std::erase_if(unused_ids, [&](SegmentId id) { return table_.get_state(id) != SegmentState::kDisposable; });
     if (standbys.empty() && unused_ids.empty()) {
-      const bool is_short = count_regular_segments() <= minimum_count_;
-      co_await pool_shrank_.wait_for(services_.runtime, is_short ? 50ms : 1000ms);
-      // A suspicion may have ended, or zones may have been freed.
-      if (has_healthy_segment()) on_segments_added();
+      co_await pool_shrank_.wait_for(services_.runtime, count_regular_standbys() < minimum_count_ ? 50ms : 1000ms);
+      // A suspicion may have ended.
+      if (has_healthy_segment()) on_change();
       continue;
     }
     ZS_PROBE("log.standbys_allocated");
@@ -155,7 +161,15 @@ Task<> LogSegmentPool::maintain_standbys(std::function<void()> on_segments_added
     shortage_reason_.clear();
     for (const SegmentId segment_id : unused_ids) remove_unlisted_segment(segment_id);
     add_listed_segments(standbys);
-    on_segments_added();
+    on_change();
+  }
+}
+
+Task<> LogSegmentPool::watch_topology() {
+  while (true) {
+    const uint64_t version = services_.view.get_topology_version();
+    while (services_.view.get_topology_version() == version) co_await services_.view.get_change_condition().wait();
+    retire_failed_segments();
   }
 }
 
@@ -170,154 +184,117 @@ void LogSegmentPool::update_minimum_count() {
   rate_start_time_ = now;
 }
 
-void LogSegmentPool::update_space_scarcity() {
-  uint64_t free_count = 0;
-  uint64_t total_count = 0;
-  for (const auto& [target_id, target] : services_.view.get_targets()) {
-    if (!is_writable(target)) continue;
-    free_count += services_.targets.get_free_zone_count(target);
-    total_count += target.total_zone_count;
-    if (target.zone_capacity_bytes > 0)
-      zone_capacity_bytes_ = std::min(zone_capacity_bytes_, target.zone_capacity_bytes);
-  }
-  is_space_scarce_ = 4 * free_count < total_count;
+size_t LogSegmentPool::count_segments_filled_in(Duration duration) const {
+  return minimum_count_ * duration / kStandbyHorizon;
 }
 
-void LogSegmentPool::retire_unusable_segments() {
+void LogSegmentPool::retire_failed_segments() {
   const auto is_leaving = [&](const pb::Replica& replica) {
     const ReplicaState state = services_.view.get_replica_state(replica);
     return state == ReplicaState::kLost || state == ReplicaState::kDraining;
   };
-  const auto is_slow = [&](const pb::Replica& replica) { return services_.targets.is_slow(replica); };
-  size_t unhealthy_count = 0;
-  size_t standby_count = 0;
-  std::set<bool> open_classes;
-  for (const auto& writable : std::vector(writable_)) {
-    // Segments on a suspected target are kept for its return, up to a bound on the size of the root.
-    const bool is_excess = !is_healthy(*writable) && ++unhealthy_count > (2 * minimum_count_) + kMaxCoverageCount;
+  for (const auto& writable : list_segments()) {
     // A view that has not changed since the allocation may be older than the replica.
     const bool is_sealed = writable->topology_version != services_.view.get_topology_version() &&
                            has_restarted_target(services_.view, writable->segment);
-    // While free zones are scarce, open segments keep select_segment() from opening others.
-    const bool blocks_standbys =
-        writable->occupies_zones() && std::ranges::any_of(writable->segment.replicas(), is_slow);
-    // Rounds return to the first open segment of their age class, so a hedge's zones would stay nearly empty.
-    const bool is_idle = writable->occupies_zones() && is_healthy(*writable) &&
-                         !open_classes.insert(writable->age_class == AgeClass::kOld).second &&
-                         services_.runtime.get_time() - writable->last_progress_time > kIdleHedgeTimeout;
-    // After a failure, the standbys that remain from a higher write rate all avoid the failed target's partners.
-    const bool is_outdated = !writable->occupies_zones() && !writable->is_spare && is_healthy(*writable) &&
-                             ++standby_count > 2 * minimum_count_ &&
-                             writable->topology_version != services_.view.get_topology_version();
-    if (is_excess || is_outdated || is_sealed || blocks_standbys || is_idle ||
-        std::ranges::any_of(writable->segment.replicas(), is_leaving)) {
-      retire_segment(writable->segment.segment_id());
+    if (is_sealed || std::ranges::any_of(writable->segment.replicas(), is_leaving)) retire_segment(writable->get_id());
+    // While the root lists it, recovery cannot rely on the restarted replica.
+    if (is_sealed && writable->has_durable_records()) request_checkpoint_();
+  }
+}
+
+void LogSegmentPool::retire_excess_segments() {
+  size_t unusable_count = 0;
+  size_t usable_count = 0;
+  for (const auto& standby : SegmentList(standbys_)) {
+    if (!is_usable(*standby)) {
+      // It is kept for its target's return, up to a bound on the size of the root.
+      if (++unusable_count > (2 * minimum_count_) + kMaxCoverageCount) retire_segment(standby->get_id());
+    } else if (!standby->is_spare && ++usable_count > 2 * minimum_count_ &&
+               standby->topology_version != services_.view.get_topology_version()) {
+      // After a failure, the standbys that remain from a higher write rate all avoid the failed target's partners.
+      retire_segment(standby->get_id());
     }
   }
-}
-
-uint32_t LogSegmentPool::get_min_free_zone_count(const WritableSegment& segment) const {
-  uint32_t count = UINT32_MAX;
-  for (const pb::Replica& replica : segment.segment.replicas()) {
-    const TargetInfo* target = services_.view.find_target(replica.target_id());
-    count = std::min(count, target == nullptr ? 0 : services_.targets.get_usable_zone_count(*target));
+  // Rounds return to the first segment of their age class, so the zones of the others would stay nearly empty.
+  const std::set preferred{select_segment(/*has_payload=*/false, AgeClass::kYoung),
+                           select_segment(/*has_payload=*/false, AgeClass::kOld)};
+  for (const auto& active : SegmentList(active_)) {
+    const bool is_idle = services_.runtime.get_time() - active->last_record_time > kIdleTimeout;
+    if (is_idle && !preferred.contains(active)) retire_segment(active->get_id());
   }
-  return count;
 }
 
-bool LogSegmentPool::has_space(const WritableSegment& segment) const {
-  if (segment.occupies_zones()) return true;
-  const uint32_t count = get_min_free_zone_count(segment);
-  return count >= kMinFreeZoneCount || (count > get_reserve_zone_count() && !can_place_segment(kMinFreeZoneCount));
-}
-
-bool LogSegmentPool::has_zone_shortage(uint32_t min_free_zone_count) const {
-  const auto lacks_zones = [&](const auto& entry) {
-    return is_writable(entry.second) && services_.targets.get_usable_zone_count(entry.second) < min_free_zone_count;
-  };
-  return !can_place_segment(min_free_zone_count) && std::ranges::any_of(services_.view.get_targets(), lacks_zones);
-}
-
-bool LogSegmentPool::can_place_segment(uint32_t min_free_zone_count,
-                                       std::span<const uint32_t> excluded_target_ids) const {
-  std::set<std::string_view> domains;
-  for (const auto& [target_id, target] : services_.view.get_targets()) {
-    if (!is_writable(target) || services_.targets.is_suspected(target_id)) continue;
-    if (std::ranges::count(excluded_target_ids, target_id) > 0) continue;
-    if (services_.targets.get_usable_zone_count(target) >= min_free_zone_count) domains.insert(target.failure_domain);
-    if (domains.size() == kReplicaCount) return true;
-  }
-  return false;
+LogSegmentPool::SegmentList LogSegmentPool::list_segments() const {
+  SegmentList segments = active_;
+  segments.insert(segments.end(), standbys_.begin(), standbys_.end());
+  return segments;
 }
 
 bool LogSegmentPool::is_healthy(const WritableSegment& segment) const {
   const auto is_suspected = [&](const pb::Replica& replica) { return services_.targets.is_suspected(replica); };
-  return !segment.is_slow && !segment.is_full && has_space(segment) &&
-         std::ranges::none_of(segment.segment.replicas(), is_suspected);
+  return !segment.is_slow && !segment.is_full && std::ranges::none_of(segment.segment.replicas(), is_suspected);
 }
 
 bool LogSegmentPool::has_healthy_segment() const {
-  return std::ranges::any_of(writable_, [&](const auto& writable) { return is_healthy(*writable); });
+  return std::ranges::any_of(active_, [&](const auto& active) { return is_open(*active) && is_healthy(*active); });
 }
 
-std::vector<const pb::Segment*> LogSegmentPool::list_healthy_segments() const {
-  std::vector<const pb::Segment*> segments;
-  for (const auto& writable : writable_) {
-    if (is_healthy(*writable)) segments.push_back(&writable->segment);
-  }
-  return segments;
-}
-
-size_t LogSegmentPool::count_regular_segments() const {
-  return std::ranges::count_if(writable_,
-                               [&](const auto& segment) { return !segment->is_spare && is_healthy(*segment); });
-}
-
-std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_records, AgeClass age_class) {
-  const auto can_use = [&](const WritableSegment& segment) {
-    if (segment.is_slow) return false;
-    if (!has_records || segment.occupies_zones()) return true;
-    const size_t open_count = std::ranges::count_if(writable_, &WritableSegment::occupies_zones);
-    const uint32_t free_zone_count = get_min_free_zone_count(segment);
-    if (!is_healthy(segment))
-      return open_count + failed_ids_.size() < kUsualOpenCount && free_zone_count >= kSufficientFreeZoneCount;
-    return open_count == 0 || free_zone_count >= kSufficientFreeZoneCount ||
-           (open_count < kUsualOpenCount && free_zone_count > kSurvivorReserveZoneCount + 2);
-  };
-  const auto is_open = [&](const auto& segment) { return segment->occupies_zones() && is_healthy(*segment); };
-  auto selected = std::ranges::find_if(writable_, [&](const auto& segment) {
-    return (age_class == AgeClass::kAny || segment->age_class == AgeClass::kAny || segment->age_class == age_class) &&
-           is_open(segment);
+bool LogSegmentPool::has_zones(const WritableSegment& standby, pb::ZoneClass zone_class) const {
+  return std::ranges::all_of(standby.segment.replicas(), [&](const pb::Replica& replica) {
+    return services_.targets.has_zone(replica.target_id(), zone_class);
   });
-  if (selected != writable_.end()) return *selected;
-  // Standbys outnumber the free zones of a nearly full cluster, so each waits until GC has freed zones on its drives.
-  const auto get_rank = [&](const WritableSegment& standby) {
-    const auto space_rank = services_.targets.rank_free_space(standby.segment);
-    return std::pair(space_rank.first > 0 && !standby.is_spare, space_rank);
-  };
-  for (auto standby = writable_.begin(); standby != writable_.end(); ++standby) {
-    const bool is_better = selected == writable_.end() || get_rank(**standby) > get_rank(**selected);
-    if (is_better && is_healthy(**standby) && can_use(**standby)) selected = standby;
-  }
-  if (selected == writable_.end() || (*selected)->is_spare) {
-    if (const auto open = std::ranges::find_if(writable_, is_open); open != writable_.end()) return *open;
-  }
-  if (selected == writable_.end()) {
-    selected = std::ranges::find_if(writable_, [&](const auto& segment) { return can_use(*segment); });
-    if (!has_healthy_segment()) pool_shrank_.notify_all();
-  }
-  return selected == writable_.end() ? nullptr : *selected;
 }
 
-bool LogSegmentPool::needs_reserve_zone(const WritableSegment& segment) const {
-  return !segment.occupies_zones() && get_min_free_zone_count(segment) < kMinFreeZoneCount;
+bool LogSegmentPool::is_usable(const WritableSegment& standby) const {
+  const pb::ZoneClass highest_class = standby.is_spare ? pb::ZONE_CLASS_OVERFLOW : pb::ZONE_CLASS_DATA;
+  return is_healthy(standby) && (!placeable_class_ || has_zones(standby, std::min(*placeable_class_, highest_class)));
 }
 
-bool LogSegmentPool::reclaim_retired_segments(uint64_t committed_lsn) {
-  const auto is_dead = [&](SegmentId id) { return state_.get_index().get_segment_usage(id).record_count == 0; };
-  if (std::ranges::none_of(list_removable_segments(committed_lsn), is_dead)) return false;
-  request_checkpoint_();
-  return true;
+size_t LogSegmentPool::count_regular_standbys() const {
+  return std::ranges::count_if(standbys_,
+                               [&](const auto& standby) { return !standby->is_spare && is_usable(*standby); });
+}
+
+std::shared_ptr<WritableSegment> LogSegmentPool::take_standby(pb::ZoneClass zone_class) {
+  pool_shrank_.notify_all();
+  for (const bool is_spare : {false, true}) {
+    const auto entry = std::ranges::find_if(standbys_, [&](const auto& standby) {
+      return standby->is_spare == is_spare && is_healthy(*standby) && has_zones(*standby, zone_class);
+    });
+    if (entry == standbys_.end()) continue;
+    WritableSegment& segment = *active_.emplace_back(*entry);
+    standbys_.erase(entry);
+    table_.set_state(segment.get_id(), SegmentState::kReserving);
+    segment.zone_class = zone_class;
+    segment.last_record_time = services_.runtime.get_time();
+    return active_.back();
+  }
+  return nullptr;
+}
+
+std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_payload, AgeClass age_class) const {
+  std::shared_ptr<WritableSegment> fallback;
+  for (const auto& active : active_) {
+    if ((has_payload && active->is_borrowed()) || !is_open(*active) || !is_healthy(*active)) continue;
+    const bool is_same_age =
+        age_class == AgeClass::kAny || active->age_class == AgeClass::kAny || active->age_class == age_class;
+    if (is_same_age && !active->is_borrowed()) return active;
+    if (fallback == nullptr) fallback = active;
+  }
+  return fallback;
+}
+
+std::shared_ptr<WritableSegment> LogSegmentPool::select_barrier_segment() {
+  std::shared_ptr<WritableSegment> fallback;
+  for (const SegmentList* segments : {&active_, &standbys_}) {
+    for (const auto& segment : *segments) {
+      if (is_healthy(*segment)) return segment;
+      if (fallback == nullptr && !segment->is_slow) fallback = segment;
+    }
+  }
+  pool_shrank_.notify_all();
+  return fallback;
 }
 
 void LogSegmentPool::mark_slow(WritableSegment& segment) {
@@ -328,101 +305,67 @@ void LogSegmentPool::mark_slow(WritableSegment& segment) {
 void LogSegmentPool::mark_full(WritableSegment& segment) {
   segment.is_full = true;
   pool_shrank_.notify_all();
-  if (writable_.size() > 1) retire_segment(segment.segment.segment_id());
+  if (active_.size() + standbys_.size() > 1) retire_segment(segment.get_id());
 }
 
 void LogSegmentPool::retire_segment(SegmentId segment_id) {
-  const auto entry =
-      std::ranges::find(writable_, segment_id, [](const auto& writable) { return writable->segment.segment_id(); });
-  if (entry == writable_.end()) return;
-  WritableSegment& segment = **entry;
-  segment.is_retired = true;
-  if (segment.is_slow && segment.occupies_zones() && !segment.has_durable_records()) failed_ids_.insert(segment_id);
-  retired_highest_lsns_[segment_id] = segment.highest_lsn;
+  SegmentList& segments = table_.get_state(segment_id) == SegmentState::kStandby ? standbys_ : active_;
+  const auto entry = std::ranges::find(segments, segment_id, &WritableSegment::get_id);
+  if (entry == segments.end()) return;
+  const WritableSegment& segment = **entry;
+  table_.set_state(segment_id, SegmentState::kRetired);
+  retired_[segment_id] = {.highest_lsn = segment.highest_lsn, .is_borrowed = segment.is_borrowed()};
   if (segment.used_bytes * 2 > segment.segment.capacity_bytes()) ++filled_count_;
   if (segment.pending_round_count == 0) seal_retired_segment(segment);
-  writable_.erase(entry);
+  segments.erase(entry);
   pool_shrank_.notify_all();
 }
 
-void LogSegmentPool::retire_affected_standbys(const pb::Replica& replica, ErrorCode code) {
-  const auto is_affected = [&](const pb::Replica& other) {
-    // Only a restart of its target or a takeover fences an unwritten replica.
-    return (code == ErrorCode::kFenced && other.boot_id() == replica.boot_id()) ||
-           (code == ErrorCode::kNoSpace && other.drive_id() == replica.drive_id());
-  };
-  for (const auto& writable : std::vector(writable_)) {
-    if (!writable->occupies_zones() && std::ranges::any_of(writable->segment.replicas(), is_affected)) {
-      retire_segment(writable->segment.segment_id());
+void LogSegmentPool::retire_fenced_standbys(const pb::Replica& replica) {
+  for (const auto& writable : list_segments()) {
+    if (writable->next_record_number == 0 &&
+        std::ranges::count(writable->segment.replicas(), replica.boot_id(), &pb::Replica::boot_id) > 0) {
+      retire_segment(writable->get_id());
     }
   }
 }
 
+void LogSegmentPool::end_round(WritableSegment& segment) {
+  ZS_CHECK(segment.pending_round_count > 0);
+  segment.last_progress_time = services_.runtime.get_time();
+  if (--segment.pending_round_count > 0) return;
+  segment.is_slow = false;
+  const SegmentState state = table_.get_state(segment.get_id());
+  if (state == SegmentState::kRetired || state == SegmentState::kClosed) seal_retired_segment(segment);
+}
+
 void LogSegmentPool::seal_retired_segment(const WritableSegment& segment) {
+  ZS_CHECK(!segment.is_borrowed() || !segment.has_durable_payload);
   allocator_.seal_segment(segment.segment);
-  const SegmentId segment_id = segment.segment.segment_id();
-  if (segment.has_durable_payload || !retired_highest_lsns_.contains(segment_id)) return;
-  disposable_ids_.insert(segment_id);
-  if (segment.has_durable_records()) {
-    // The records of its failed rounds commit elsewhere, for which they may need its zones.
-    retired_highest_lsns_[segment_id] = segment.highest_durable_lsn;
-    return;
-  }
+  // A checkpoint may have removed it from the root while its last round was pending.
+  if (segment.has_durable_payload || !retired_.contains(segment.get_id())) return;
+  table_.set_state(segment.get_id(), SegmentState::kDisposable);
+  // The records of its failed rounds commit elsewhere, for which they may need its zones.
+  retired_.at(segment.get_id()).highest_lsn = segment.highest_durable_lsn;
+  if (segment.has_durable_records()) return;
   ZS_PROBE("log.unused_segment_retired");
-  unused_ids_.push_back(segment_id);
   pool_shrank_.notify_all();
 }
 
 void LogSegmentPool::remove_unlisted_segment(SegmentId segment_id) {
-  retired_highest_lsns_.erase(segment_id);
-  failed_ids_.erase(segment_id);
-  pool_shrank_.notify_all();
-  // GC's release would need a log record, and GC does not run while the range is closing.
-  const Result<const pb::Segment*> segment = state_.find_segment(segment_id);
-  if (disposable_ids_.erase(segment_id) == 0 || !segment) return;
-  allocator_.discard_segment(**segment);
-  state_.remove_segment(segment_id);
-}
-
-std::optional<SegmentId> LogSegmentPool::find_returnable_segment() const {
-  constexpr Duration kIdleTimeout = 500ms;
-  if (!zone_shortage_start_time_) return std::nullopt;
-  for (const auto& writable : writable_) {
-    if (writable->occupies_zones() && !writable->has_durable_payload &&
-        services_.runtime.get_time() - writable->last_record_time > kIdleTimeout) {
-      return writable->segment.segment_id();
-    }
-  }
-  return std::nullopt;
-}
-
-void LogSegmentPool::end_round(WritableSegment& segment) {
-  segment.last_progress_time = services_.runtime.get_time();
-  if (--segment.pending_round_count > 0) return;
-  segment.is_slow = false;
-  if (segment.is_retired) seal_retired_segment(segment);
-}
-
-uint32_t LogSegmentPool::get_reserve_zone_count() const {
-  constexpr Duration kCheckpointPriorityTime = 3s;
-  const auto& start_time = zone_shortage_start_time_;
-  if (!start_time || services_.runtime.get_time() - *start_time < kCheckpointPriorityTime) return kLogReserveZoneCount;
-  // Only a checkpoint can free the retired segments, and a failed append would leave it no zone.
-  if (get_retired_count() > 0) return kLogReserveZoneCount;
-  ZS_PROBE("log.last_zone_allowed");
-  return 0;
-}
-
-bool LogSegmentPool::is_listed(SegmentId segment_id) const {
-  return retired_highest_lsns_.contains(segment_id) || std::ranges::any_of(writable_, [&](const auto& writable) {
-           return writable->segment.segment_id() == segment_id;
-         });
+  // Both the pool and a checkpoint may remove an unused segment.
+  if (retired_.erase(segment_id) == 0) return;
+  const bool is_disposable = table_.get_state(segment_id) == SegmentState::kDisposable;
+  table_.set_state(segment_id, SegmentState::kClosed);
+  if (!is_disposable) return;
+  allocator_.discard_segment(table_.get_segments().at(segment_id));
+  table_.remove_segment(segment_id);
 }
 
 std::vector<SegmentId> LogSegmentPool::list_removable_segments(uint64_t checkpoint_lsn) const {
   std::vector<SegmentId> segment_ids;
-  for (const auto& [segment_id, highest_lsn] : retired_highest_lsns_) {
-    if (highest_lsn <= checkpoint_lsn) segment_ids.push_back(segment_id);
+  for (const auto& [segment_id, retired] : retired_) {
+    if (retired.highest_lsn <= checkpoint_lsn) segment_ids.push_back(segment_id);
   }
   return segment_ids;
 }

@@ -44,14 +44,23 @@ struct Range::Components {
   CheckpointStore checkpoint_store{services, allocator, [this]() -> RangeState& { return state; }};
   RangeState state{runtime, checkpoint_store, assigned_root.interval(), config.index};
   KeyLocks locks{};
-  LogSegmentPool pool{services, allocator, root_store, state, [this] { checkpointer.request_checkpoint(); }};
-  RangeLog log{services, config, root_store, pool, state};
-  Checkpointer checkpointer{runtime, config, root_store, checkpoint_store, state, pool, log};
+  LogSegmentPool pool{services, allocator, root_store, state.get_segment_table(),
+                      [this] { checkpointer.request_checkpoint(); }};
+  LogSpace log_space{
+      services,
+      pool,
+      state,
+      {.on_segment_opened = [this] { log.notify_segments_added(); },
+       .request_checkpoint = [this] { checkpointer.request_checkpoint(); },
+       .prepare_checkpoint_space = [this] { return checkpointer.prepare_checkpoint_space(); },
+       .on_overflow_exhausted = [this] { range.stop("no zone is left for payloads whose segment failed"); }}};
+  RangeLog log{services, config, root_store, pool, log_space, state};
+  IndexCompactor compactor{services, root_store, checkpoint_store, state};
+  Checkpointer checkpointer{services, config, root_store, checkpoint_store, compactor, state, pool, log_space, log};
   Recovery recovery{services, config, allocator, root_store, state, pool, checkpointer};
   CopyVerifier copy_verifier{services};
   RebuildGuard rebuild_guard{root_store, state, log};
-  ReserveThrottle reserve_throttle{runtime, pool, checkpointer};
-  RequestExecutor executor{runtime, assigned_root.interval(), admission, state, locks, reserve_throttle, log};
+  RequestExecutor executor{runtime, assigned_root.interval(), admission, state, locks, log_space, checkpointer, log};
 
   const TimePoint start_time = runtime.get_time();
   pb::RangeState phase = pb::RANGE_STATE_RECOVERING;
@@ -88,8 +97,12 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
   if (!last_lsn) co_return;
   parts_->log.start(*last_lsn);
   scope->spawn(parts_->log.send_rounds());
-  scope->spawn(parts_->pool.maintain_standbys([this] { parts_->log.notify_segments_added(); }));
-  scope->spawn(parts_->checkpointer.maintain_index());
+  scope->spawn(parts_->pool.maintain_standbys([this] {
+    parts_->log_space.retry_reservations();
+    parts_->log.notify_segments_added();
+  }));
+  scope->spawn(parts_->log_space.reserve_zones());
+  scope->spawn(parts_->compactor.maintain_index([this] { parts_->checkpointer.notify_tables_rewritten(); }));
   scope->spawn(parts_->checkpointer.write_due_checkpoints());
   if (const auto started = parts_->rebuild_guard.start_epoch(parts_->recovery.get_last_epoch()); !started) {
     stop(started.error().message);
@@ -200,12 +213,13 @@ pb::RangeReport Range::make_report() const {
     parts_->recovery.fill_report(report);
     return report;
   }
-  report.set_stalled_ms(parts_->log.get_stall_duration() / 1ms);
-  if (parts_->log.get_stall_duration() > 250ms) report.set_stall_reason(parts_->log.get_stall_reason());
   for (const pb::ExcusedReplica& excused : get_root().excused_replicas()) {
     if (excused.committed_lsn() > 0) *report.add_discarded_writes() = excused;
   }
   report.set_has_verified_copies(parts_->copy_verifier.has_verified_copies());
+  const Duration stall_duration = std::max(parts_->log.get_stall_duration(), parts_->log_space.get_stall_duration());
+  report.set_stalled_ms(stall_duration / 1ms);
+  if (stall_duration > 250ms) report.set_stall_reason(parts_->log.get_stall_reason());
   report.set_request_count(parts_->request_count);
   report.set_written_bytes(parts_->written_bytes);
   report.set_higher_key_share(parts_->key_sampler.compute_higher_key_share());
@@ -226,18 +240,14 @@ bool Range::was_bucket_closed(uint64_t bucket_id) const { return parts_->state.i
 bool Range::is_epoch_recorded() const { return parts_->rebuild_guard.is_epoch_recorded(); }
 void Range::request_checkpoint() { parts_->checkpointer.request_checkpoint(); }
 
-bool Range::is_in_root(SegmentId segment_id) const {
-  return parts_->pool.is_listed(segment_id) || parts_->checkpointer.holds_manifest(segment_id);
-}
+bool Range::is_in_root(SegmentId segment_id) const { return parts_->state.get_segment_table().is_in_root(segment_id); }
 
 bool Range::is_referenced(SegmentId segment_id) const {
-  return parts_->checkpointer.is_referenced(segment_id) || parts_->allocator.is_pinned(segment_id) ||
+  return parts_->state.is_referenced(segment_id) || parts_->allocator.is_pinned(segment_id) ||
          parts_->rebuild_guard.is_retained(segment_id);
 }
 
 bool Range::has_index_backlog() const { return parts_->checkpointer.has_index_backlog(); }
-
-bool Range::needs_zones_for_index() const { return parts_->checkpointer.needs_free_zones(); }
 
 void Range::evict_segment(SegmentId segment_id) {
   parts_->pool.retire_segment(segment_id);
@@ -275,7 +285,8 @@ Task<Result<void>> Range::commit_release(std::vector<SegmentId> segment_ids) {
     if (writes.back().record.released_segments_size() == kMaxIdsPerRecord) writes.emplace_back();
     writes.back().record.add_released_segments(segment_id);
   }
-  if (parts_->log.get_stall_duration() < kReleaseCommitTimeout) {
+  if (parts_->log.get_stall_duration() < kReleaseCommitTimeout &&
+      !parts_->services.targets.lacks_zones(pb::ZONE_CLASS_LOG)) {
     const Result<void> committed = co_await run_with_timeout(parts_->runtime, kReleaseCommitTimeout,
                                                              parts_->log.commit_records(std::move(writes)));
     if (!has_error(committed, ErrorCode::kTimeout)) co_return committed;
@@ -284,7 +295,7 @@ Task<Result<void>> Range::commit_release(std::vector<SegmentId> segment_ids) {
   // committed, so a later owner that misses the release finds them dead too.
   ZS_PROBE("gc.released_without_log");
   ZS_CO_TRY(co_await parts_->log.confirm_ownership());
-  for (const SegmentId segment_id : segment_ids) parts_->state.remove_segment(segment_id);
+  for (const SegmentId segment_id : segment_ids) parts_->state.get_segment_table().remove_segment(segment_id);
   co_return {};
 }
 

@@ -77,9 +77,8 @@ class Range {
   bool is_epoch_recorded() const;
   // A checkpoint removes the filled log segments from the root.
   void request_checkpoint();
-  // See Checkpointer::has_index_backlog() and needs_free_zones().
+  // See Checkpointer::has_index_backlog().
   bool has_index_backlog() const;
-  bool needs_zones_for_index() const;
 
   // Returns the chunk in `record` if the index locates it there. Requires: get_index().has_exact_usage().
   Result<std::optional<LiveChunk>> find_live_chunk(SegmentId segment_id, const pb::RecordHeader& record);

@@ -10,6 +10,7 @@
 #include "protocol/target.pb.h"
 #include "range/key_locks.h"
 #include "range/log_segment_pool.h"
+#include "range/log_space.h"
 #include "range/range_config.h"
 #include "range/round_pacer.h"
 #include "runtime/task_scope.h"
@@ -20,7 +21,8 @@ struct LogWrite {
   pb::LogRecord record;
   BufferChain payload;
   uint32_t payload_crc32c = 0;
-  SegmentPin pin;  // Of a segment that the record refers to. It is held until the commit.
+  SegmentPin pin;                 // Of a segment that the record refers to. It is held until the commit.
+  Semaphore::Permit space_claim;  // It is held until a round has counted the record in a segment.
 };
 
 // The totally ordered, replicated log of a range.
@@ -31,7 +33,7 @@ struct LogWrite {
 class RangeLog {
  public:
   RangeLog(SegmentServices& services, const RangeConfig& config, RootStore& root_store, LogSegmentPool& pool,
-           RangeState& state);
+           LogSpace& space, RangeState& state);
 
   // Starts the log after `last_lsn`.
   void start(uint64_t last_lsn);
@@ -44,8 +46,11 @@ class RangeLog {
 
   uint64_t get_next_lsn() const { return committed_lsn_ + entries_.size() + 1; }
   uint64_t get_committed_lsn() const { return committed_lsn_; }
-  // The metadata of this epoch's committed records that have a key: an estimate of what they add to the index.
-  uint64_t get_committed_index_bytes() const { return committed_index_bytes_; }
+  // The metadata of this epoch's records that have a key: an estimate of what they add to the index.
+  uint64_t get_index_bytes() const { return index_bytes_; }
+  uint64_t get_committed_index_bytes() const {
+    return entries_.empty() ? index_bytes_ : entries_.front().preceding_index_bytes;
+  }
 
   // Assigns consecutive LSNs to `writes`, which commit together or not at all, and returns the last. `lock` is held
   // until then. Errors: kTooLarge; kNotOwner, after reject_new_records().
@@ -62,7 +67,7 @@ class RangeLog {
   std::vector<const pb::LogRecord*> list_pending_drops() const;
   // How long the log has had uncommitted records without committing any.
   Duration get_stall_duration() const;
-  std::string get_stall_reason() const;
+  std::string get_stall_reason() const { return space_.get_stall_reason(); }
 
  private:
   struct Entry {
@@ -71,9 +76,11 @@ class RangeLog {
     BufferChain payload;
     std::optional<KeyLocks::Lock> lock;
     SegmentPin pin;
+    Semaphore::Permit space_claim;
     std::optional<SegmentId> sent_segment_id;  // Of its latest round, unless that round failed or is slow.
     std::optional<RecordLocation> durable_location;
     AgeClass age_class = AgeClass::kAny;
+    uint64_t preceding_index_bytes = 0;
     Condition committed;
   };
 
@@ -93,7 +100,7 @@ class RangeLog {
   AgeClass classify_chunk(const pb::LogRecord& record);
   bool has_unsent_records();
   bool is_round_due(bool has_records) const;
-  bool must_wait_for_zones(const WritableSegment& segment);
+  std::shared_ptr<WritableSegment> select_segment(const Entry& first_entry);
   bool start_round(TaskScope& scope);
   bool add_unsent_records(Round& round, pb::AppendRecordsRequest& request, BufferChain& payload);
   Task<> await_replica(std::list<Round>::iterator round, int replica_index,
@@ -112,12 +119,13 @@ class RangeLog {
   const RangeConfig& config_;
   RootStore& root_store_;
   LogSegmentPool& pool_;
+  LogSpace& space_;
   RangeState& state_;
 
   bool is_accepting_ = false;
   bool is_stopped_ = false;
   uint64_t committed_lsn_ = 0;
-  uint64_t committed_index_bytes_ = 0;
+  uint64_t index_bytes_ = 0;
   uint64_t next_send_lsn_ = 1;  // Every lower LSN is durable or in a timely round.
   std::deque<Entry> entries_;   // From committed_lsn_ + 1.
   std::list<Round> rounds_;

@@ -7,18 +7,16 @@
 namespace zonestore {
 
 void RangeState::apply_record(const pb::LogRecord& record, RecordLocation location) {
-  if (const auto entry = segments_.find(location.segment_id); entry != segments_.end()) {
-    entry->second.set_record_limit(std::max(entry->second.record_limit(), location.record_number + 1));
-  }
+  table_.add_record(location);
   if (!record.key().empty()) apply_object_effects(record, location);
-  for (const pb::Segment& segment : record.put_segments()) put_segment(segment);
+  for (const pb::Segment& segment : record.put_segments()) table_.put_segment(segment);
   for (const pb::ChunkMoves& moves : record.moves()) {
     for (int index = 0; index < moves.offsets_size(); ++index) {
       index_.put_chunk(moves.key(), to_stream_id(moves.id()), moves.offsets(index),
                        {record.put_segments(0).segment_id(), moves.record_numbers(index), moves.lengths(index)});
     }
   }
-  for (const SegmentId segment_id : record.released_segments()) remove_segment(segment_id);
+  for (const SegmentId segment_id : record.released_segments()) table_.remove_segment(segment_id);
   if (record.has_closed_bucket()) close_bucket(record.closed_bucket());
 }
 
@@ -52,27 +50,6 @@ Task<Result<void>> RangeState::load_missing_blocks() {
   co_return {};
 }
 
-Result<const pb::Segment*> RangeState::find_segment(SegmentId segment_id) const {
-  const auto entry = segments_.find(segment_id);
-  if (entry == segments_.end())
-    return make_error(ErrorCode::kInternal, "segment={:016x} is not in the segment table", segment_id);
-  return &entry->second;
-}
-
-void RangeState::put_segment(const pb::Segment& segment) {
-  pb::Segment& entry = segments_.try_emplace(segment.segment_id(), segment).first->second;
-  if (segment.replica_version() > entry.replica_version()) {
-    *entry.mutable_replicas() = segment.replicas();
-    *entry.mutable_origins() = segment.origins();
-    entry.set_replica_version(segment.replica_version());
-  }
-  if (segment.record_limit() > entry.record_limit()) {
-    entry.set_record_limit(segment.record_limit());
-    entry.set_data_time_ms(segment.data_time_ms());
-    if (segment.replica_version() == entry.replica_version()) *entry.mutable_origins() = segment.origins();
-  }
-}
-
 bool RangeState::is_bucket_closed(uint64_t bucket_id, uint64_t generation) const {
   const auto entry = closed_generations_.find(bucket_id);
   return entry != closed_generations_.end() && generation <= entry->second;
@@ -85,7 +62,7 @@ void RangeState::close_bucket(const pb::ClosedBucket& bucket) {
 
 void RangeState::load_tables(const pb::Manifest& manifest, const pb::KeyInterval& interval) {
   for (const pb::Segment& segment : manifest.segments()) {
-    if (has_overlap(segment.interval(), interval)) put_segment(segment);
+    if (has_overlap(segment.interval(), interval)) table_.put_segment(segment);
   }
   for (const pb::ClosedBucket& bucket : manifest.closed_buckets()) {
     const std::string prefix = make_index_key(bucket.bucket_id(), "");
@@ -94,7 +71,7 @@ void RangeState::load_tables(const pb::Manifest& manifest, const pb::KeyInterval
 }
 
 void RangeState::save_tables(pb::Manifest& manifest, std::span<const SegmentId> omitted_ids) const {
-  for (const auto& [segment_id, segment] : segments_) {
+  for (const auto& [segment_id, segment] : get_segments()) {
     if (std::ranges::count(omitted_ids, segment_id) == 0) *manifest.add_segments() = segment;
   }
   for (const auto& [bucket_id, generation] : closed_generations_) {

@@ -7,6 +7,7 @@
 #include "index/object_index.h"
 #include "protocol/keys.h"
 #include "protocol/log.pb.h"
+#include "range/segment_table.h"
 
 namespace zonestore {
 
@@ -44,10 +45,14 @@ class RangeState {
     }
   }
 
-  const std::map<SegmentId, pb::Segment>& get_segments() const { return segments_; }
-  Result<const pb::Segment*> find_segment(SegmentId segment_id) const;
-  void put_segment(const pb::Segment& segment);
-  void remove_segment(SegmentId segment_id) { segments_.erase(segment_id); }
+  SegmentTable& get_segment_table() { return table_; }
+  const std::map<SegmentId, pb::Segment>& get_segments() const { return table_.get_segments(); }
+  Result<const pb::Segment*> find_segment(SegmentId segment_id) const { return table_.find_segment(segment_id); }
+  // True if the index, the root or a checkpoint refers to the segment, or if that is not yet known.
+  bool is_referenced(SegmentId segment_id) const {
+    return !index_.has_exact_usage() || index_.get_segment_usage(segment_id).record_count > 0 ||
+           table_.get_state(segment_id) != SegmentState::kClosed;
+  }
 
   bool is_bucket_closed(uint64_t bucket_id, uint64_t generation) const;
   void close_bucket(const pb::ClosedBucket& bucket);
@@ -60,7 +65,7 @@ class RangeState {
   Task<Result<void>> load_missing_blocks();
 
   ObjectIndex index_;
-  std::map<SegmentId, pb::Segment> segments_;
+  SegmentTable table_;
   std::map<uint64_t, uint64_t> closed_generations_;  // By bucket id.
 };
 

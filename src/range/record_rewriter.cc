@@ -86,10 +86,11 @@ Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& roo
 
 }  // namespace
 
-Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& allocator,
+Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& allocator, pb::ZoneClass zone_class,
                                    std::span<RecoveredRecord*> records, std::vector<AllocatedSegment>& segments) {
   while (!records.empty()) {
-    ZS_CO_ASSIGN(AllocatedSegment allocated, co_await allocator.allocate_segment(pb::SEGMENT_KIND_LOG));
+    ZS_CO_ASSIGN(AllocatedSegment allocated,
+                 co_await allocator.allocate_segment(pb::SEGMENT_KIND_LOG, {.zone_class = zone_class}));
     Result<void> outcome = co_await fill_segment(services, allocator.get_root_sequence(), allocated.segment, records);
     allocator.seal_segment(allocated.segment);
     if (allocated.segment.record_limit() > 0) segments.push_back(std::move(allocated));

@@ -12,7 +12,7 @@ namespace zonestore {
 // Copies each record from its rewrite_sources to new log segments, inside the targets, updates its location and clears
 // its sources. Appends the segments to `segments`. They are sealed, and are garbage unless the caller lists them in the
 // root. After an error, all this holds for the records that were copied.
-Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& allocator,
+Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& allocator, pb::ZoneClass zone_class,
                                    std::span<RecoveredRecord*> records, std::vector<AllocatedSegment>& segments);
 
 // Whether the checkpoint that `state` has loaded may refer to a record of the segment.

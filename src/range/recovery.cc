@@ -6,7 +6,6 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "protocol/zone_reserve.h"
 #include "range/excused_replicas.h"
 #include "range/record_rewriter.h"
 #include "range/restore_check.h"
@@ -17,33 +16,6 @@ namespace {
 constexpr Duration kRetryInterval = 200ms;
 constexpr size_t kReplayStepRecordCount = 512;
 constexpr size_t kMaxNamedTargetCount = 8;
-
-// The epoch's first record repeats the inline records, and must fit in one zone append.
-constexpr size_t kMaxInlineBytes = size_t{112} << 10;
-constexpr size_t kInlineRecordOverheadBytes = 20;
-
-// Exempts records without a payload from the rewrite, so that a range whose last writes were deletes or GC recovers
-// without a free zone or a third failure domain.
-std::vector<pb::InlineRecord> take_inline_records(const pb::RangeRoot& root, std::span<RecoveredRecord> records) {
-  std::vector<pb::InlineRecord> inline_records;
-  size_t byte_count = 0;
-  for (const pb::InlineRecord& stored : root.inline_records())
-    byte_count += stored.metadata().size() + kInlineRecordOverheadBytes;
-  uint64_t lsn = root.checkpoint_lsn();
-  for (RecoveredRecord& record : records) {
-    ++lsn;
-    if (record.location.length > 0 || record.rewrite_sources.empty()) continue;
-    if (record.record.has_epoch_start()) record.record.mutable_epoch_start()->clear_inline_records();
-    byte_count += record.record.ByteSizeLong() + kInlineRecordOverheadBytes;
-    if (byte_count > kMaxInlineBytes) break;
-    ZS_PROBE("recovery.record_inlined");
-    inline_records.emplace_back().set_lsn(lsn);
-    inline_records.back().set_metadata(record.record.SerializeAsString());
-    record.rewrite_sources.clear();
-    record.location = {};
-  }
-  return inline_records;
-}
 
 }  // namespace
 
@@ -123,16 +95,10 @@ Task<> Recovery::load_checkpoint() {
 Task<Result<Recovery::Tail>> Recovery::recover_tail(TaskScope& checkpoint_scope) {
   std::vector<SealedSegment> segments = co_await sealer_.seal_segments(root_store_.get_root());
   ZS_PROBE("recovery.sealed");
-  // Among complete locations the first one wins, so no record is inlined twice.
+  // Version 0.1.0 stored records in the root if it had no zones for their rewrite.
   segments.insert(segments.begin(), make_inline_segment(root_store_.get_root()));
   Tail tail;
   ZS_CO_ASSIGN(tail.records, plan_recovery(root_store_.get_root(), segments));
-  const bool lacks_zones = pool_.has_zone_shortage(kSurvivorReserveZoneCount + 1);
-  const bool rewrites_payloads = std::ranges::any_of(tail.records, [](const RecoveredRecord& record) {
-    return record.location.length > 0 && !record.rewrite_sources.empty();
-  });
-  if (!rewrites_payloads && (has_failed_rewrite_ || lacks_zones))
-    tail.inline_records = take_inline_records(root_store_.get_root(), tail.records);
   segments.erase(segments.begin());
   tail.excused_replicas =
       list_excused_replicas(segments, root_store_.get_root().checkpoint_lsn() + tail.records.size());
@@ -163,15 +129,15 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
     for (RecoveredRecord& record : tail.records) {
       if (is_last_step && !record.rewrite_sources.empty()) records.push_back(&record);
     }
-    const Result<void> outcome = co_await rewrite_records(services_, allocator_, records, tail.rewrite_segments);
+    const pb::ZoneClass zone_class = is_borrowing_ ? pb::ZONE_CLASS_CHECKPOINT : pb::ZONE_CLASS_OVERFLOW;
+    const Result<void> outcome =
+        co_await rewrite_records(services_, allocator_, zone_class, records, tail.rewrite_segments);
     if (outcome && is_last_step) co_return {};
-    has_failed_rewrite_ = true;
     co_await checkpoint_scope.join_tasks();
     const std::vector<SegmentId> superseded_ids = take_superseded_segments(tail, /*includes_checkpointed=*/false);
     // A failed step may take more zones than it frees, and must not take the one that a whole segment's copy needs.
     const bool lacks_zones = has_error(outcome, ErrorCode::kNoSpace);
-    const bool must_return_zones =
-        !tail.rewrite_segments.empty() && (has_exhausted_zones_ ? !is_last_step : lacks_zones);
+    const bool must_return_zones = !tail.rewrite_segments.empty() && (is_borrowing_ ? !is_last_step : lacks_zones);
     const bool has_progressed = outcome || (!superseded_ids.empty() && !must_return_zones);
     if (has_progressed) {
       ZS_CO_TRY(co_await root_store_.update_root([&](pb::RangeRoot& root) {
@@ -183,21 +149,16 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
     }
     co_await reset_unlisted_segments(services_, root_store_.get_root(), state_);
     if (has_progressed) continue;
-    has_exhausted_zones_ |= lacks_zones;
+    is_borrowing_ |= lacks_zones;
     co_return outcome;
   }
 }
 
-// The records to rewrite may be a few of each segment. Copying one whole segment at a time then needs only one free
-// zone. A rewrite from a single segment into the last zone is also whole, so that it frees a zone for the checkpoint.
+// The records to rewrite may be a few of each segment. A step that borrows copies a whole one, so that it frees a zone.
 std::vector<RecoveredRecord*> Recovery::plan_next_segment_rewrite(Tail& tail) const {
-  if (!has_exhausted_zones_ && !pool_.has_zone_shortage(kLogReserveZoneCount + 1)) return {};
+  if (!is_borrowing_) return {};
   for (const SealedSegment& source : tail.sealed_segments) {
-    const SegmentId source_id = source.listing.segment().segment_id();
-    const bool is_only_source = std::ranges::all_of(tail.records, [&](const RecoveredRecord& record) {
-      return record.rewrite_sources.empty() || record.location.segment_id == source_id;
-    });
-    if (has_checkpointed_records(state_, source_id) || (!has_exhausted_zones_ && !is_only_source)) continue;
+    if (has_checkpointed_records(state_, source.listing.segment().segment_id())) continue;
     auto records = plan_segment_rewrite(source, tail.sealed_segments, root_store_.get_root(), tail.records);
     if (records.empty()) continue;
     ZS_PROBE("recovery.whole_segment_rewritten");
@@ -232,7 +193,6 @@ Task<Result<void>> Recovery::install_root(Tail& tail, uint64_t last_lsn) {
     }
     add_log_segments(root, standbys);
     add_excused_replicas(root, tail.excused_replicas);
-    root.mutable_inline_records()->Add(tail.inline_records.begin(), tail.inline_records.end());
     root.set_committed_lsn(last_lsn);
     root.set_recovered_epoch(root.epoch());
   }));

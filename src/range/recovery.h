@@ -28,7 +28,6 @@ class Recovery {
   struct Tail {
     std::vector<RecoveredRecord> records;
     std::vector<AllocatedSegment> rewrite_segments;
-    std::vector<pb::InlineRecord> inline_records;
     std::vector<SealedSegment> sealed_segments;  // Those that the root still lists.
     std::vector<pb::ExcusedReplica> excused_replicas;
   };
@@ -53,8 +52,7 @@ class Recovery {
   CopyVerifier copy_verifier_{services_};
   std::vector<uint32_t> unchecked_target_ids_;  // Those for which the restore check waits.
   uint64_t last_epoch_ = 0;
-  bool has_failed_rewrite_ = false;
-  bool has_exhausted_zones_ = false;  // A rewrite has used up the free zones without superseding a segment.
+  bool is_borrowing_ = false;  // A rewrite got no zone of ZONE_CLASS_OVERFLOW.
   std::string stall_reason_ = "waiting for targets";
 };
 

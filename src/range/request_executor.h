@@ -1,9 +1,9 @@
 #pragma once
 
+#include "range/checkpointer.h"
 #include "range/key_locks.h"
 #include "range/mutation_plan.h"
 #include "range/replay_guard.h"
-#include "range/reserve_throttle.h"
 #include "range/write_admission.h"
 
 namespace zonestore {
@@ -13,7 +13,7 @@ namespace zonestore {
 class RequestExecutor {
  public:
   RequestExecutor(Runtime& runtime, pb::KeyInterval interval, WriteAdmission& admission, RangeState& state,
-                  KeyLocks& locks, ReserveThrottle& reserve_throttle, RangeLog& log);
+                  KeyLocks& locks, ReservedSpace& space, Checkpointer& checkpointer, RangeLog& log);
 
   Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload);
 
@@ -36,7 +36,8 @@ class RequestExecutor {
   Runtime& runtime_;
   const pb::KeyInterval interval_;
   WriteAdmission& admission_;
-  ReserveThrottle& reserve_throttle_;
+  ReservedSpace& space_;
+  Checkpointer& checkpointer_;
   RangeState& state_;
   KeyLocks& locks_;
   RangeLog& log_;

@@ -1,23 +1,41 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "base/result.h"
+#include "runtime/runtime.h"
 #include "runtime/sync.h"
-#include "runtime/task.h"
 
 namespace zonestore {
 
-// Paces the writes that add data. An LSN is never abandoned, so a write can be refused only before it has one.
+struct WriteSize {
+  uint64_t payload_bytes = 0;
+  uint64_t metadata_bytes = 0;  // Of one record.
+};
+
+// The zones that one range has reserved for new data.
+class ReservedSpace {
+ public:
+  virtual ~ReservedSpace() = default;
+
+  virtual uint64_t get_unclaimed_bytes() const = 0;
+  // Returns a claim on enough reserved bytes for the write, or null if it would have to wait.
+  virtual Semaphore::Permit try_claim_space(WriteSize size) = 0;
+  // Waits for further reservations, in arrival order. Errors at `deadline`: kNoSpace; kUnavailable for other causes.
+  virtual Task<Result<Semaphore::Permit>> claim_space(WriteSize size, TimePoint deadline) = 0;
+};
+
+// Admits the writes that add data. An LSN is never abandoned, so a write can be refused only before it has one.
 class WriteAdmission {
  public:
   virtual ~WriteAdmission() = default;
-  // Waits for about a second, or for two if the write continues a staged body. A retry with the same `key`
-  // keeps its position in the queue.
-  // Errors: kNoSpace (the cluster is full), kOverloaded (GC is behind).
-  // The payload counts as occupied space until the permit is released, by when the targets have reported it.
-  virtual Task<Result<Semaphore::Permit>> admit_write(std::string_view key, uint64_t payload_bytes,
-                                                      bool continues_body) = 0;
+
+  // Paces the write, and returns its claim on `space`. Waits for about a second, or for two if the write continues a
+  // staged body. A retry with the same `key` keeps its position in the queue.
+  // Errors: kNoSpace (the cluster is full), kOverloaded (GC is behind), kUnavailable.
+  virtual Task<Result<Semaphore::Permit>> admit_write(std::string_view key, WriteSize size, bool continues_body,
+                                                      ReservedSpace& space) = 0;
 };
 
 }  // namespace zonestore

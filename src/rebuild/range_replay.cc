@@ -146,7 +146,7 @@ class RangeReplay {
     for (SealedSegment& segment : segments) {
       segment.listing.set_last_lsn(std::min(segment.listing.last_lsn(), root.committed_lsn()));
       if (segment.listing.last_lsn() <= root.checkpoint_lsn()) continue;
-      state_.put_segment(segment.listing.segment());
+      state_.get_segment_table().put_segment(segment.listing.segment());
       *root.add_log_segments() = segment.listing;
     }
     for (const RecoveredRecord& record : records) state_.apply_record(record.record, record.location);

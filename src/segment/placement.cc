@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <set>
 
 #include "base/probe.h"
-#include "protocol/zone_reserve.h"
 
 namespace zonestore {
 namespace {
@@ -61,17 +61,22 @@ bool has_enough_domains(const auto& candidates, std::optional<uint32_t> ignored_
   return false;
 }
 
-// Removes nearly full targets, fullest first, and then the avoided ones, as long as three failure domains remain.
-void remove_avoided_targets(auto& candidates, const PlacementHint& hint) {
-  std::vector<uint32_t> target_ids;
-  for (uint32_t free_zone_count = 0; free_zone_count < kMinFreeZoneCount; ++free_zone_count) {
-    for (const auto& candidate : candidates) {
-      // GC frees a zone on a preferred target right after it takes one.
-      const bool is_kept = free_zone_count > kRepairReserveZoneCount &&
-                           std::ranges::count(hint.preferred_targets, candidate.target_id) > 0;
-      if (candidate.free_zone_count == free_zone_count && !is_kept) target_ids.push_back(candidate.target_id);
-    }
+// Removes the targets that would refuse or lend the zone, fullest first, and then the avoided ones, as long as three
+// failure domains remain.
+void remove_avoided_targets(auto& candidates, const PlacementHint& hint, const TargetMonitor& targets) {
+  std::vector<std::tuple<bool, uint32_t, uint32_t>> full_targets;
+  for (const auto& candidate : candidates) {
+    const uint32_t target_id = candidate.target_id;
+    // GC frees a zone on a preferred target right after it takes one.
+    const bool is_preferred = std::ranges::count(hint.preferred_targets, target_id) > 0;
+    if (targets.has_zone(target_id,
+                         is_preferred ? hint.zone_class : std::max(hint.zone_class, pb::ZONE_CLASS_OVERFLOW)))
+      continue;
+    full_targets.emplace_back(targets.has_zone(target_id, hint.zone_class), candidate.free_zone_count, target_id);
   }
+  std::ranges::sort(full_targets);
+  std::vector<uint32_t> target_ids;
+  std::ranges::copy(std::views::elements<2>(full_targets), std::back_inserter(target_ids));
   target_ids.insert(target_ids.end(), hint.avoided_targets.begin(), hint.avoided_targets.end());
   for (const uint32_t target_id : target_ids) {
     if (!has_enough_domains(candidates, target_id)) continue;
@@ -104,7 +109,7 @@ Result<TargetTriple> Placement::choose_targets(PlacementState& state, const Plac
                       kReplicaCount, count_writable_domains(), candidates.size());
   }
   const double mean_stride = 1.0 / static_cast<double>(candidates.size());
-  remove_avoided_targets(candidates, hint);
+  remove_avoided_targets(candidates, hint, targets_);
 
   Candidates chosen;
   if (hint.deferred_target_id) {

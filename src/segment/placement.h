@@ -46,6 +46,8 @@ inline TargetTriple get_target_triple(const pb::Segment& segment) {
 }
 
 struct PlacementHint {
+  // Targets without a zone for this class are used only if three failure domains cannot be had otherwise.
+  pb::ZoneClass zone_class = pb::ZONE_CLASS_DATA;
   // Best effort; earlier elements matter most. The result may be outside the bounded set of triples.
   std::vector<uint32_t> avoided_targets;
   // Each is used if it is usable, not avoided, and in a failure domain that no earlier one is in.

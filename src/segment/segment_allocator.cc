@@ -5,12 +5,10 @@
 #include <list>
 
 #include "base/probe.h"
-#include "protocol/zone_reserve.h"
 
 namespace zonestore {
 namespace {
 
-constexpr Duration kHedgeDelay = 30ms;
 constexpr Duration kAllocationTimeout = 2s;
 constexpr size_t kMaxAttemptCount = 8;
 
@@ -24,11 +22,10 @@ void add_replica(pb::Segment& segment, const pb::AllocateZoneResponse::Allocatio
 
 }  // namespace
 
-// The allocation of one segment id on one triple. The replicas of an abandoned attempt occupy no zone, and orphan
-// collection removes them.
+// The allocation of one segment id on one triple.
 struct SegmentAllocator::Attempt {
   AllocatedSegment allocated;
-  std::set<uint32_t> pending_targets;
+  std::map<uint32_t, pb::Replica> pending_replicas;  // By target id. Their drives are not yet known.
   std::map<uint32_t, Error> errors;
   TaskScope scope;
 };
@@ -42,7 +39,8 @@ SegmentAllocator::SegmentAllocator(SegmentServices& services, uint64_t range_id,
       next_segment_id_((services.runtime.generate_random() >> 1) + 1),
       placement_state_{.layer_seed = XXH32(interval_.start().data(), interval_.start().size(), 0)} {}
 
-Task<Result<AllocatedSegment>> SegmentAllocator::allocate_segment(pb::SegmentKind kind, PlacementHint hint) {
+Task<Result<AllocatedSegment>> SegmentAllocator::place_segment(pb::SegmentKind kind, PlacementHint hint,
+                                                               bool is_standby) {
   Runtime& runtime = services_.runtime;
   const TimePoint deadline = runtime.get_time() + kAllocationTimeout;
   TimePoint hedge_time = runtime.get_time();
@@ -50,46 +48,60 @@ Task<Result<AllocatedSegment>> SegmentAllocator::allocate_segment(pb::SegmentKin
   Condition progress;
   std::list<Attempt> attempts;
   bool is_full = false;
+  const auto discard_attempts = [&](const Attempt* kept) {
+    for (const Attempt& attempt : attempts) {
+      if (&attempt == kept || is_standby) continue;
+      discard_segment(attempt.allocated.segment);
+      for (const auto& [target_id, replica] : attempt.pending_replicas) discard_replica(replica);
+    }
+  };
   while (true) {
     bool has_viable_attempt = false;
     for (Attempt& attempt : attempts) {
       const size_t replica_count = attempt.allocated.segment.replicas_size();
-      if (replica_count == kReplicaCount) co_return std::move(attempt.allocated);
-      has_viable_attempt |= replica_count + attempt.pending_targets.size() == kReplicaCount;
+      if (replica_count == kReplicaCount) {
+        discard_attempts(&attempt);
+        co_return std::move(attempt.allocated);
+      }
+      has_viable_attempt |= replica_count + attempt.pending_replicas.size() == kReplicaCount;
       for (const auto& [target_id, error] : std::exchange(attempt.errors, {})) {
         ZS_PROBE("allocator.target_failed");
-        // Placement returns to an avoided target only if it has no alternative.
-        is_full |= error.code == ErrorCode::kNoSpace && std::ranges::count(hint.avoided_targets, target_id) > 0;
+        is_full |= error.code == ErrorCode::kNoSpace && services_.targets.lacks_zones(hint.zone_class);
         hint.avoided_targets.insert(hint.avoided_targets.begin(), target_id);
         cause = fmt::format("target_id={}: {}", target_id, error.message);
         if (&attempt == &attempts.back()) hedge_time = runtime.get_time();
       }
     }
-    if (runtime.get_time() >= deadline || ((is_full || attempts.size() == kMaxAttemptCount) && !has_viable_attempt))
+    if (is_full || runtime.get_time() >= deadline || (attempts.size() == kMaxAttemptCount && !has_viable_attempt))
       break;
     if (runtime.get_time() >= hedge_time) {
       if (has_viable_attempt) {
         ZS_PROBE("allocator.hedged");
-        for (const uint32_t target_id : attempts.back().pending_targets) services_.targets.suspect_target(target_id);
+        for (const auto& [target_id, replica] : attempts.back().pending_replicas)
+          services_.targets.suspect_target(target_id);
       }
-      hedge_time = runtime.get_time() + kHedgeDelay;
+      hedge_time = runtime.get_time() + services_.targets.get_hedge_delay();
       const Result<TargetTriple> triple = services_.placement.choose_targets(placement_state_, hint);
       if (!triple) {
         cause = triple.error().message;
         // If only suspicions are in the way, a probe may clear them before the deadline.
         if (services_.placement.count_writable_domains() < kReplicaCount) break;
       } else if (attempts.size() < kMaxAttemptCount) {
-        start_attempt(attempts.emplace_back(), kind, *triple, hint.deferred_target_id, progress);
+        start_attempt(attempts.emplace_back(), kind, *triple, hint, is_standby, progress);
       }
     }
     co_await progress.wait_until(runtime, hedge_time);
   }
-  services_.view.request_refresh();
-  co_return make_error(ErrorCode::kUnavailable, "{}: {}", kAllocationFailurePrefix, cause);
+  discard_attempts(nullptr);
+  if (!is_full) services_.view.request_refresh();
+  co_return make_error(is_full ? ErrorCode::kNoSpace : ErrorCode::kUnavailable, "cannot allocate a segment: {}", cause);
 }
 
-Task<Result<pb::Replica>> SegmentAllocator::allocate_repair_replica(pb::Segment segment, uint32_t target_id) {
-  ZS_CO_ASSIGN(const Allocation allocation, co_await allocate_replica(segment, target_id, /*is_repair_copy=*/true));
+Task<Result<pb::Replica>> SegmentAllocator::allocate_repair_replica(pb::Segment segment, uint32_t target_id,
+                                                                    pb::ZoneClass zone_class) {
+  pb::AllocateZoneRequest request = make_request(segment, target_id, zone_class);
+  request.mutable_headers(0)->set_is_repair_copy(true);
+  ZS_CO_ASSIGN(const Allocation allocation, co_await allocate_replica(std::move(request)));
   co_return allocation.replica();
 }
 
@@ -107,15 +119,17 @@ void SegmentAllocator::seal_segment(const pb::Segment& segment) {
 }
 
 void SegmentAllocator::discard_segment(const pb::Segment& segment) {
-  for (const pb::Replica& replica : segment.replicas()) {
-    pb::ResetZoneRequest request;
-    *request.add_replicas() = replica;
-    services_.targets.notify_target(replica.target_id(), kResetZone, request);
-  }
+  for (const pb::Replica& replica : segment.replicas()) discard_replica(replica);
+}
+
+void SegmentAllocator::discard_replica(const pb::Replica& replica) {
+  pb::ResetZoneRequest request;
+  *request.add_replicas() = replica;
+  services_.targets.notify_target(replica.target_id(), kResetZone, request);
 }
 
 void SegmentAllocator::start_attempt(Attempt& attempt, pb::SegmentKind kind, const TargetTriple& triple,
-                                     std::optional<uint32_t> deferred_target_id, Condition& progress) {
+                                     const PlacementHint& hint, bool is_standby, Condition& progress) {
   pb::Segment& segment = attempt.allocated.segment;
   segment.set_segment_id(next_segment_id_++);
   segment.set_kind(kind);
@@ -124,17 +138,19 @@ void SegmentAllocator::start_attempt(Attempt& attempt, pb::SegmentKind kind, con
   segment.set_data_time_ms(services_.runtime.get_unix_time_ms());
   attempt.allocated.pin = pin_segment(segment.segment_id());
   for (const uint32_t target_id : triple) {
-    if (target_id == deferred_target_id) {
+    pb::AllocateZoneRequest request = make_request(segment, target_id, hint.zone_class);
+    request.set_is_standby(is_standby);
+    const bool is_deferred = target_id == hint.deferred_target_id;
+    pb::Replica& replica = is_deferred ? *segment.add_replicas() : attempt.pending_replicas[target_id];
+    replica.set_replica_id(request.headers(0).replica_id());
+    replica.set_target_id(target_id);
+    if (is_deferred) {
       ZS_PROBE("allocator.replica_deferred");
-      pb::Replica& replica = *segment.add_replicas();
-      replica.set_replica_id(services_.runtime.generate_random());
-      replica.set_target_id(target_id);
       continue;
     }
-    attempt.pending_targets.insert(target_id);
-    attempt.scope.spawn([this, &attempt, &segment, &progress, target_id]() -> Task<> {
-      const Result<Allocation> allocation = co_await allocate_replica(segment, target_id, /*is_repair_copy=*/false);
-      attempt.pending_targets.erase(target_id);
+    attempt.scope.spawn([this, &attempt, &segment, &progress, target_id, request = std::move(request)]() -> Task<> {
+      const Result<Allocation> allocation = co_await allocate_replica(request);
+      attempt.pending_replicas.erase(target_id);
       if (allocation) {
         add_replica(segment, *allocation);
       } else {
@@ -145,10 +161,11 @@ void SegmentAllocator::start_attempt(Attempt& attempt, pb::SegmentKind kind, con
   }
 }
 
-Task<Result<SegmentAllocator::Allocation>> SegmentAllocator::allocate_replica(const pb::Segment& segment,
-                                                                              uint32_t target_id, bool is_repair_copy) {
+pb::AllocateZoneRequest SegmentAllocator::make_request(const pb::Segment& segment, uint32_t target_id,
+                                                       pb::ZoneClass zone_class) const {
   pb::AllocateZoneRequest request;
   request.set_target_id(target_id);
+  *request.mutable_zone() = services_.targets.make_zone_request(target_id, zone_class);
   pb::ReplicaHeader& header = *request.add_headers();
   header.set_segment_id(segment.segment_id());
   header.set_replica_id(services_.runtime.generate_random());
@@ -158,9 +175,12 @@ Task<Result<SegmentAllocator::Allocation>> SegmentAllocator::allocate_replica(co
   header.set_creator_range_id(range_id_);
   header.set_creator_epoch(epoch_);
   header.set_root_sequence(root_sequence_);
-  header.set_is_repair_copy(is_repair_copy);
+  return request;
+}
+
+Task<Result<SegmentAllocator::Allocation>> SegmentAllocator::allocate_replica(pb::AllocateZoneRequest request) {
   ZS_CO_ASSIGN(const auto reply,
-               co_await services_.targets.call_target(target_id, kAllocateZone, request, kAllocationTimeout));
+               co_await services_.targets.call_target(request.target_id(), kAllocateZone, request, kAllocationTimeout));
   if (reply.message.allocations_size() != 1) {
     co_return make_error(ErrorCode::kCorruption, "AllocateZone returned allocation_count={}, expected 1",
                          reply.message.allocations_size());

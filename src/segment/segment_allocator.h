@@ -25,11 +25,18 @@ class SegmentAllocator {
  public:
   SegmentAllocator(SegmentServices& services, uint64_t range_id, uint64_t epoch, pb::KeyInterval interval);
 
-  // The segment is pinned from before its first AllocateZone request. If a target is silent for 30 ms, another triple
-  // is tried concurrently. Errors: kUnavailable, whose message names the cause.
-  Task<Result<AllocatedSegment>> allocate_segment(pb::SegmentKind kind, PlacementHint hint = {});
+  // Reserves zones of `hint.zone_class` on three targets, or on none. The segment is pinned from before its first
+  // AllocateZone request. If a target is silent for the hedge delay, another triple is tried concurrently.
+  // Errors: kNoSpace, if the class is exhausted; kUnavailable, whose message names the cause.
+  Task<Result<AllocatedSegment>> allocate_segment(pb::SegmentKind kind, PlacementHint hint = {}) {
+    return place_segment(kind, std::move(hint), /*is_standby=*/false);
+  }
+  // The same for a log segment without reservations. It serves read barriers even on a full cluster.
+  Task<Result<AllocatedSegment>> allocate_standby(PlacementHint hint) {
+    return place_segment(pb::SEGMENT_KIND_LOG, std::move(hint), /*is_standby=*/true);
+  }
   // Allocates an empty replica of `segment`, which the caller has pinned, as the destination of a repair.
-  Task<Result<pb::Replica>> allocate_repair_replica(pb::Segment segment, uint32_t target_id);
+  Task<Result<pb::Replica>> allocate_repair_replica(pb::Segment segment, uint32_t target_id, pb::ZoneClass zone_class);
 
   SegmentPin pin_segment(SegmentId segment_id);
   bool is_pinned(SegmentId segment_id) const { return pinned_ids_->contains(segment_id); }
@@ -50,9 +57,12 @@ class SegmentAllocator {
   struct Attempt;
   using Allocation = pb::AllocateZoneResponse::Allocation;
 
-  void start_attempt(Attempt& attempt, pb::SegmentKind kind, const TargetTriple& triple,
-                     std::optional<uint32_t> deferred_target_id, Condition& progress);
-  Task<Result<Allocation>> allocate_replica(const pb::Segment& segment, uint32_t target_id, bool is_repair_copy);
+  Task<Result<AllocatedSegment>> place_segment(pb::SegmentKind kind, PlacementHint hint, bool is_standby);
+  void start_attempt(Attempt& attempt, pb::SegmentKind kind, const TargetTriple& triple, const PlacementHint& hint,
+                     bool is_standby, Condition& progress);
+  pb::AllocateZoneRequest make_request(const pb::Segment& segment, uint32_t target_id, pb::ZoneClass zone_class) const;
+  Task<Result<Allocation>> allocate_replica(pb::AllocateZoneRequest request);
+  void discard_replica(const pb::Replica& replica);
 
   SegmentServices& services_;
   uint64_t range_id_;

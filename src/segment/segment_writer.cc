@@ -83,7 +83,11 @@ uint64_t SegmentWriter::get_free_bytes() const {
 }
 
 void SegmentWriter::retire_segment(SegmentId segment_id) {
-  if (open_ == nullptr || open_->segment.segment_id() != segment_id) return;
+  if (open_ != nullptr && open_->segment.segment_id() == segment_id) retire_open_segment();
+}
+
+void SegmentWriter::retire_open_segment() {
+  if (open_ == nullptr) return;
   if (open_->pending_append_count == 0) allocator_.seal_segment(open_->segment);
   open_.reset();
 }
@@ -104,7 +108,7 @@ Task<Result<void>> SegmentWriter::write_batch(Call* call, size_t first_index, si
                                                          kFirstAppendTimeout * (1 << failure_count));
     if (outcome) {
       first_index = index;
-    } else if (++failure_count == kMaxFailureCount) {
+    } else if (++failure_count == kMaxFailureCount || zone_class_ < pb::ZONE_CLASS_OVERFLOW) {
       co_return outcome;
     }
   }
@@ -117,9 +121,9 @@ Task<Result<std::shared_ptr<SegmentWriter::OpenSegment>>> SegmentWriter::open_se
   if (open_ != nullptr) {
     if (count_healthy_replicas(services_.view, open_->segment) == kReplicaCount && open_->has_capacity(*first_record))
       co_return open_;
-    retire_segment(open_->segment.segment_id());
+    retire_open_segment();
   }
-  const PlacementHint hint{.avoided_targets = failed_targets_};
+  const PlacementHint hint{.zone_class = zone_class_, .avoided_targets = failed_targets_};
   ZS_CO_ASSIGN(AllocatedSegment allocated, co_await allocator_.allocate_segment(pb::SEGMENT_KIND_CHECKPOINT, hint));
   open_ = std::make_shared<OpenSegment>(OpenSegment{std::move(allocated)});
   if (!open_->has_capacity(*first_record)) {
@@ -159,7 +163,6 @@ Task<Result<void>> SegmentWriter::append_records(std::shared_ptr<OpenSegment> op
     segment.set_record_limit(std::max(segment.record_limit(), record_limit));
   } else {
     ZS_PROBE("segment_writer.append_failed");
-    ++failed_append_count_;
     retire_segment(segment.segment_id());
   }
   on_segment_written_(segment);

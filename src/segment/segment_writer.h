@@ -29,10 +29,12 @@ class SegmentWriter {
 
   // If the segment is open, later records go to another, and it is sealed and unpinned once its appends have ended.
   void retire_segment(SegmentId segment_id);
+  void retire_open_segment();
   // The unused capacity of the open segment, or 0 if there is none.
   uint64_t get_free_bytes() const;
-  // Each failed append ends a segment early.
-  uint64_t get_failed_append_count() const { return failed_append_count_; }
+  // Applies to later segments. Below ZONE_CLASS_OVERFLOW, a failed append fails its call, so that the caller can
+  // return the segment before it takes another.
+  void set_zone_class(pb::ZoneClass zone_class) { zone_class_ = zone_class; }
   // While it is set, writes leave a silent target sooner, at the risk of wasting zones. That includes writes in flight.
   void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
 
@@ -52,7 +54,7 @@ class SegmentWriter {
   Semaphore allocation_lock_{1};
   std::shared_ptr<OpenSegment> open_;
   bool is_urgent_ = false;
-  uint64_t failed_append_count_ = 0;
+  pb::ZoneClass zone_class_ = pb::ZONE_CLASS_OVERFLOW;
   std::vector<uint32_t> failed_targets_;  // Since the last successful append, latest first.
 };
 

@@ -1,11 +1,13 @@
 #include "segment/target_monitor.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <ranges>
 #include <set>
 #include <vector>
 
 #include "base/probe.h"
+#include "cluster/placeable_space.h"
 #include "segment/placement.h"
 
 namespace zonestore {
@@ -120,7 +122,7 @@ bool TargetMonitor::has_faster_alternatives(uint32_t target_id, uint32_t latency
     const pb::TargetSpace* space = find_recent_space(other_id);
     if (space != nullptr && space->write_latency_ms() > latency_ms / kSlowLatencyRatio) continue;
     ++faster_count;
-    if (get_free_zone_count(other) > kLogReserveZoneCount) domains.insert(other.failure_domain);
+    if (get_free_zone_count(other) > get_zone_floor(other, pb::ZONE_CLASS_LOG)) domains.insert(other.failure_domain);
   }
   return 2 * faster_count > writable_count && domains.size() >= kReplicaCount;
 }
@@ -145,20 +147,59 @@ uint32_t TargetMonitor::get_usable_zone_count(const TargetInfo& target) const {
   return space == nullptr ? zone_count : zone_count - std::min(zone_count, space->slow_free_zone_count());
 }
 
-std::pair<uint32_t, double> TargetMonitor::rank_free_space(const pb::Segment& segment) const {
-  constexpr double kSufficientFreeFraction = 0.05;
-  double free_fraction = kSufficientFreeFraction;
-  uint32_t zone_count = kLowDriveZoneCount;
-  for (const pb::Replica& replica : segment.replicas()) {
-    const pb::TargetSpace* space = find_recent_space(replica.target_id());
-    if (space == nullptr) continue;
-    free_fraction = std::min(free_fraction, space->free_zone_count() / std::max<double>(1, space->total_zone_count()));
-    for (int index = 0; index < std::min(space->low_drive_ids_size(), space->low_drive_zone_counts_size()); ++index) {
-      if (space->low_drive_ids(index) == replica.drive_id())
-        zone_count = std::min(zone_count, space->low_drive_zone_counts(index));
-    }
+void TargetMonitor::set_range_count(uint32_t range_count) {
+  range_count_ = std::max(range_count, 1U);
+  std::map<std::string_view, double> zone_counts;
+  double free_count = 0;
+  double total_count = 0;
+  for (const auto& [target_id, target] : view_.get_targets()) {
+    if (!is_writable(target)) continue;
+    zone_counts[target.failure_domain] += target.total_zone_count;
+    free_count += get_free_zone_count(target);
+    total_count += target.total_zone_count;
+    if (target.zone_capacity_bytes > 0)
+      zone_capacity_bytes_ = std::min(zone_capacity_bytes_, target.zone_capacity_bytes);
   }
-  return {zone_count, free_fraction};
+  placeable_segment_count_ = compute_placeable_space(zone_counts);
+  free_fraction_ = total_count > 0 ? free_count / total_count : 1;
+}
+
+uint32_t TargetMonitor::get_zone_floor(const TargetInfo& target, pb::ZoneClass zone_class) const {
+  const double zone_count = std::max(target.total_zone_count, 1U);
+  const double segment_share = zone_count / std::max(zone_count, placeable_segment_count_);
+  return compute_zone_floor(zone_class, {target.total_zone_count, target.drive_count, range_count_ * segment_share});
+}
+
+pb::ZoneRequest TargetMonitor::make_zone_request(uint32_t target_id, pb::ZoneClass zone_class) const {
+  pb::ZoneRequest request;
+  request.set_zone_class(zone_class);
+  if (const TargetInfo* target = view_.find_target(target_id)) request.set_floor(get_zone_floor(*target, zone_class));
+  return request;
+}
+
+bool TargetMonitor::has_zone(uint32_t target_id, pb::ZoneClass zone_class) const {
+  const TargetInfo* target = view_.find_target(target_id);
+  return target != nullptr && get_usable_zone_count(*target) > get_zone_floor(*target, zone_class);
+}
+
+bool TargetMonitor::has_responsive_domains(absl::FunctionRef<bool(uint32_t)> is_eligible) const {
+  boost::container::static_vector<std::string_view, kReplicaCount> domains;
+  for (const auto& [target_id, target] : view_.get_targets()) {
+    if (!is_writable(target) || std::ranges::count(domains, target.failure_domain) > 0) continue;
+    if (!is_suspected(target_id) && is_eligible(target_id)) domains.push_back(target.failure_domain);
+    if (domains.size() == kReplicaCount) return true;
+  }
+  return false;
+}
+
+bool TargetMonitor::can_place_segment(pb::ZoneClass zone_class, std::span<const uint32_t> excluded_target_ids) const {
+  return has_responsive_domains([&](uint32_t target_id) {
+    return std::ranges::count(excluded_target_ids, target_id) == 0 && has_zone(target_id, zone_class);
+  });
+}
+
+bool TargetMonitor::lacks_zones(pb::ZoneClass zone_class) const {
+  return !can_place_segment(zone_class) && has_responsive_domains([](uint32_t) { return true; });
 }
 
 void TargetMonitor::refresh_space(Duration max_age) {
@@ -219,7 +260,11 @@ void TargetMonitor::record_outcome(uint32_t target_id, const Result<RpcMessage>&
       has_error(reply, ErrorCode::kTimeout)) {
     suspect_target(target_id);
   } else if (!has_error(reply, ErrorCode::kOverloaded)) {
-    states_[target_id].reply_time = runtime_.get_time();
+    TargetState& state = states_[target_id];
+    state.reply_time = runtime_.get_time();
+    if (!has_error(reply, ErrorCode::kNoSpace)) return;
+    state.space_time = state.reply_time;
+    state.space.set_free_zone_count(reply.error().detail);
   }
 }
 
@@ -232,7 +277,7 @@ Task<> TargetMonitor::probe_target(uint32_t target_id) {
     const std::string address = target->address;
     const TimePoint start_time = runtime_.get_time();
     const auto reply = co_await call_target(target_id, kAllocateZone, make_probe_request(target_id), kProbeTimeout);
-    if ((reply && !is_slow(target_id)) || has_error(reply, ErrorCode::kNoSpace)) break;
+    if (reply && !is_slow(target_id)) break;
     if (get_last_reply_time(target_id) < start_time) view_.report_unresponsive_peer(address);
   }
   states_[target_id].is_suspected = false;

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <map>
+#include <span>
 
 #include "cluster/cluster_view.h"
 #include "protocol/target_methods.h"
-#include "protocol/zone_reserve.h"
+#include "protocol/zone_floors.h"
 #include "rpc/rpc.h"
 
 namespace zonestore {
@@ -64,6 +67,8 @@ class TargetMonitor {
     scope_.spawn(discard_reply(call_target(target_id, method, request, kNotificationTimeout)));
   }
 
+  // How long a request without drive I/O waits before its caller suspects the target and tries others.
+  Duration get_hedge_delay() const { return std::clamp<Duration>(4 * mean_round_trip_, 25ms, 1s); }
   // The target stays suspected until it answers a probe, and while it is slow.
   void suspect_target(uint32_t target_id);
   // Also true if the target is down in the view, or is not in it.
@@ -87,10 +92,22 @@ class TargetMonitor {
   uint32_t get_free_zone_count(const TargetInfo& target) const;
   // The same without the zones of slow drives.
   uint32_t get_usable_zone_count(const TargetInfo& target) const;
-  // Lower if the fullest drive or target of the segment is closer to having no free zone. Equal if all have many.
-  std::pair<uint32_t, double> rank_free_space(const pb::Segment& segment) const;
   // Requests, in the background, the space of a few of the targets whose last report is older than `max_age`.
   void refresh_space(Duration max_age);
+
+  // Recomputes the floors and the totals below. Call it periodically.
+  void set_range_count(uint32_t range_count);
+  uint32_t get_zone_floor(const TargetInfo& target, pb::ZoneClass zone_class) const;
+  pb::ZoneRequest make_zone_request(uint32_t target_id, pb::ZoneClass zone_class) const;
+  // The rest predicts the targets' answers from their last replies, in order to avoid requests that they would refuse.
+  bool has_zone(uint32_t target_id, pb::ZoneClass zone_class) const;
+  // Whether three failure domains have a responsive target, outside `excluded_target_ids`, with a zone for that class.
+  bool can_place_segment(pb::ZoneClass zone_class, std::span<const uint32_t> excluded_target_ids = {}) const;
+  // Whether three failure domains are responsive, but fewer have a zone for that class.
+  bool lacks_zones(pb::ZoneClass zone_class) const;
+  // The smallest among the writable targets.
+  uint64_t get_zone_capacity_bytes() const { return zone_capacity_bytes_; }
+  double get_free_fraction() const { return free_fraction_; }
 
  private:
   static constexpr Duration kNotificationTimeout = 2s;
@@ -111,8 +128,12 @@ class TargetMonitor {
   Task<Result<WithPayload<Response>>> exchange_messages(uint32_t target_id, RpcTransport::CallOptions options,
                                                         RpcMessage request) {
     ZS_CO_ASSIGN(std::string address, find_address(target_id));
+    const TimePoint start_time = runtime_.get_time();
     Result<RpcMessage> encoded = co_await transport_.send_request(std::move(address), options, std::move(request));
-    record_outcome(target_id, encoded);
+    // Resets are also sent to silent targets, which may have recovered by the time that those fail.
+    if (encoded || !std::is_same_v<Response, pb::ResetZoneResponse>) record_outcome(target_id, encoded);
+    if (std::is_same_v<Response, pb::AllocateZoneResponse> && encoded)
+      record_round_trip(runtime_.get_time() - start_time);
     ZS_CO_ASSIGN(RpcMessage message, std::move(encoded));
     Result<WithPayload<Response>> reply = parse_rpc_message<Response>(std::move(message));
     if constexpr (requires { reply->message.space(); }) {
@@ -124,6 +145,11 @@ class TargetMonitor {
   void record_supervised_duration(Duration duration) {
     mean_supervised_duration_ += (duration - mean_supervised_duration_) / 32;
   }
+  void record_round_trip(Duration duration) {
+    // One long pause must not raise the hedge delay for the next one.
+    mean_round_trip_ += (std::min(duration, get_hedge_delay()) - mean_round_trip_) / 16;
+  }
+  bool has_responsive_domains(absl::FunctionRef<bool(uint32_t)> is_eligible) const;
   bool has_faster_alternatives(uint32_t target_id, uint32_t latency_ms) const;
   Result<void> check_responsiveness(const pb::Replica& replica, TimePoint start_time);
   Result<void> check_urgent_call(uint32_t target_id, TimePoint start_time);
@@ -137,6 +163,11 @@ class TargetMonitor {
   ClusterView& view_;
   std::map<uint32_t, TargetState> states_;
   Duration mean_supervised_duration_{};
+  Duration mean_round_trip_{};  // Of allocations and probes.
+  uint32_t range_count_ = 1;
+  double placeable_segment_count_ = 0;
+  uint64_t zone_capacity_bytes_ = UINT64_MAX;
+  double free_fraction_ = 1;
   TaskScope scope_;
 };
 

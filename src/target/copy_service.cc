@@ -35,7 +35,6 @@ Task<Result<pb::CopyRecordsResponse>> CopyService::copy_records(pb::CopyRecordsR
   }
   ZS_CO_ASSIGN(const auto destination,
                directory_.find_writable_replica(request.destination(), request.root_sequence()));
-  destination.replica->may_take_last_zone = destination.replica->header.kind() == pb::SEGMENT_KIND_LOG;
   CopyJob job = make_job(destination);
   job.item_count = record_count;
   job.make_item = [&](size_t position) {

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "protocol/target_methods.h"
+#include "protocol/zone_floors.h"
 
 namespace zonestore {
 namespace {
@@ -20,19 +21,6 @@ constexpr int kInspectionConcurrency = 8;
 Result<void> check_unsealed(const StoredReplica& replica) {
   if (!replica.is_sealed) return {};
   return make_error(ErrorCode::kFenced, "replica_id={:016x} is sealed", replica.header.replica_id());
-}
-
-uint32_t get_reserve_zone_count(const TargetConfig& config, WriteKind kind) {
-  switch (kind) {
-    case WriteKind::kLog:
-      return config.log_reserve_zone_count;
-    case WriteKind::kSurvivor:
-      return config.survivor_reserve_zone_count;
-    case WriteKind::kRepair:
-      return config.repair_reserve_zone_count;
-    default:
-      return 0;
-  }
 }
 
 }  // namespace
@@ -85,24 +73,22 @@ pb::DriveReport DriveStore::make_report() const {
   return report;
 }
 
-Result<void> DriveStore::check_zone_available(WriteKind kind, bool may_take_last_zone) const {
-  const uint32_t reserve_zone_count = may_take_last_zone ? 0 : get_reserve_zone_count(context_.config, kind);
-  const uint32_t target_free_zone_count = context_.get_space().free_zone_count();
-  if (get_free_zone_count() > 0 && target_free_zone_count > reserve_zone_count) return {};
-  ZS_PROBE("target.no_space");
-  return make_error(ErrorCode::kNoSpace, "drive={} has free_zone_count={}, and target={} has {} with a reserve of {}",
-                    get_name(), get_free_zone_count(), context_.config.name, target_free_zone_count,
-                    reserve_zone_count);
+void DriveStore::reserve_zone(StoredReplica& replica) {
+  ZS_CHECK(replica.is_standby && !replica.is_sealed && !replica.zone);
+  allocator_.reserve_zone();
+  replica.has_reservation = true;
+  replica.is_standby = false;
+  --standby_count_;
 }
 
-DriveStore::AllocationScore DriveStore::get_allocation_score(WriteKind kind) const {
+DriveStore::AllocationScore DriveStore::get_allocation_score(bool is_standby) const {
   const bool is_responsive = scheduler_.get_stall_duration() == Duration::zero() && !scheduler_.has_recent_error() &&
                              scheduler_.get_write_latency() < kSlowWriteLatency;
   const bool has_spare_slot = allocator_.get_free_slot_count() + finishing_zone_count_ > 1;
-  // A log replica is written after the standbys that precede it. Any other is written at once.
-  const double claimed_zone_count = pending_other_count_ + (pending_log_count_ / (kind == WriteKind::kLog ? 1.0 : 8.0));
-  const double unclaimed_zone_count = get_free_zone_count() - claimed_zone_count;
-  return {get_free_zone_count() > 0, is_responsive, has_spare_slot, unclaimed_zone_count / get_geometry().zone_count};
+  // A standby gets its zone after the standbys that precede it.
+  const double unclaimed_zone_count = static_cast<double>(get_free_zone_count()) - (is_standby ? standby_count_ : 0);
+  return {std::min(get_free_zone_count(), get_drive_floor(pb::ZONE_CLASS_DATA) + 1), is_responsive, has_spare_slot,
+          unclaimed_zone_count / get_geometry().zone_count};
 }
 
 std::shared_ptr<StoredReplica> DriveStore::find_replica(uint64_t replica_id) const {
@@ -118,9 +104,9 @@ pb::ReplicaLoss DriveStore::get_replica_loss(uint64_t replica_id, uint64_t boot_
 }
 
 void DriveStore::add_replica(const pb::ReplicaHeader& header) {
-  insert_replica(header, context_.boot_id);
+  insert_replica(header, context_.boot_id)->is_standby = true;
   ++unbound_replica_count_;
-  ++get_pending_count(header);
+  ++standby_count_;
 }
 
 std::shared_ptr<StoredReplica> DriveStore::insert_replica(const pb::ReplicaHeader& header, uint64_t boot_id) {
@@ -188,18 +174,23 @@ Task<Result<void>> DriveStore::bind_zone(std::shared_ptr<StoredReplica> replica)
   const Semaphore::Permit permit = co_await replica->zone_mutex.acquire();
   if (replica->zone) co_return {};
   ZS_CO_TRY(co_await wait_for_slot(replica));
+  if (!std::exchange(replica->has_reservation, false))
+    co_return make_error(ErrorCode::kInvalidArgument, "replica_id={:016x} has no reservation",
+                         replica->header.replica_id());
+  allocator_.cancel_reservation();
   pb::ZoneHeader header;
   *header.mutable_drive() = superblock_log_.get_identity();
   *header.mutable_replica() = replica->header;
   header.set_boot_id(replica->boot_id);
-  ZS_CO_ASSIGN(const ZoneId zone_id, co_await allocator_.open_zone(std::move(header)));
+  const Result<ZoneId> zone_id = co_await allocator_.open_zone(std::move(header));
+  if (has_error(zone_id, ErrorCode::kNoSpace)) ZS_PROBE("target.reserved_zone_offline");
+  if (!zone_id) co_return make_error(ErrorCode::kIoError, "cannot open the reserved zone: {}", zone_id.error().message);
   ZS_PROBE("target.zone_opened");
-  attach_zone(*replica, zone_id, ReplicaZone::Origin::kNew);
+  attach_zone(*replica, *zone_id, ReplicaZone::Origin::kNew);
   --unbound_replica_count_;
   if (replica->is_sealed) {
     start_finishing(replica);
   } else {
-    --get_pending_count(replica->header);
     open_replicas_[replica->header.replica_id()] = replica;
   }
   co_return {};
@@ -212,7 +203,6 @@ Task<Result<void>> DriveStore::wait_for_slot(std::shared_ptr<StoredReplica> repl
   const TimePoint start_time = context_.runtime.get_time();
   while (true) {
     ZS_CO_TRY(check_unsealed(*replica));
-    ZS_CO_TRY(check_zone_available(kind, replica->may_take_last_zone));
     if (allocator_.get_free_slot_count() >= required_slot_count) co_return {};
     const Duration elapsed = context_.runtime.get_time() - start_time;
     if (elapsed >= kSlotTimeout) {
@@ -245,8 +235,10 @@ void DriveStore::seal_replica(std::shared_ptr<StoredReplica> replica) {
   if (replica->zone) {
     open_replicas_.erase(replica->header.replica_id());
     start_finishing(std::move(replica));
-  } else {
-    --get_pending_count(replica->header);
+  } else if (std::exchange(replica->has_reservation, false)) {
+    allocator_.cancel_reservation();
+  } else if (std::exchange(replica->is_standby, false)) {
+    --standby_count_;
   }
 }
 

@@ -20,8 +20,9 @@ struct StoredReplica {
   std::shared_ptr<ReplicaZone> zone;  // Null until the first record.
   bool is_sealed = false;
   bool is_removed = false;
-  bool is_copy_complete = false;    // CopyReplica has succeeded.
-  bool may_take_last_zone = false;  // For recovery's rewrite, and as the log's last resort.
+  bool is_copy_complete = false;  // CopyReplica has succeeded.
+  bool has_reservation = false;   // Until its first record takes the zone, or it is sealed.
+  bool is_standby = false;        // It is unsealed, and has never had a reservation.
   TimePoint last_append_time;
   uint32_t in_flight_append_count = 0;
   Condition append_ended;
@@ -61,11 +62,11 @@ class DriveStore {
   uint32_t get_total_zone_count() const { return get_geometry().zone_count - allocator_.get_retired_zone_ids().size(); }
   pb::DriveReport make_report() const;
 
-  // Returns kNoSpace if a replica of `kind` may not take a zone now.
-  Result<void> check_zone_available(WriteKind kind, bool may_take_last_zone = false) const;
+  // Requires: `replica` is a standby, and the drive has a free zone.
+  void reserve_zone(StoredReplica& replica);
   // New replicas go to the drive with the highest score.
-  using AllocationScore = std::tuple<bool, bool, bool, double>;
-  AllocationScore get_allocation_score(WriteKind kind) const;
+  using AllocationScore = std::tuple<uint32_t, bool, bool, double>;
+  AllocationScore get_allocation_score(bool is_standby) const;
   // The replicas that have no zone, sealed ones included.
   uint32_t get_unbound_replica_count() const { return unbound_replica_count_; }
 
@@ -89,9 +90,6 @@ class DriveStore {
  private:
   std::shared_ptr<StoredReplica> insert_replica(const pb::ReplicaHeader& header, uint64_t boot_id);
   void erase_replica(const StoredReplica& replica);
-  uint32_t& get_pending_count(const pb::ReplicaHeader& header) {
-    return get_write_kind(header) == WriteKind::kLog ? pending_log_count_ : pending_other_count_;
-  }
   void attach_zone(StoredReplica& replica, ZoneId zone_id, ReplicaZone::Origin origin);
   Task<Result<void>> bind_zone(std::shared_ptr<StoredReplica> replica);
   Task<Result<void>> wait_for_slot(std::shared_ptr<StoredReplica> replica);
@@ -113,9 +111,7 @@ class DriveStore {
   absl::flat_hash_map<uint64_t, std::shared_ptr<StoredReplica>> replica_index_;  // The same entries, for lookups.
   ReplicaMap open_replicas_;                                                     // Unsealed, with a zone.
   uint32_t unbound_replica_count_ = 0;
-  // Of the replicas that are unsealed and have no zone yet.
-  uint32_t pending_log_count_ = 0;
-  uint32_t pending_other_count_ = 0;
+  uint32_t standby_count_ = 0;
   uint32_t finishing_zone_count_ = 0;
   uint64_t in_flight_append_bytes_ = 0;
   Semaphore copy_batch_slots_{8};

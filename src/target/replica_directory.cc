@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "format/zone_header.h"
 #include "protocol/target_methods.h"
+#include "protocol/zone_floors.h"
 
 namespace zonestore {
 namespace {
@@ -24,12 +25,8 @@ pb::TargetSpace ReplicaDirectory::get_space() const {
     const auto latency_ms = static_cast<uint32_t>(drive->get_scheduler().get_write_latency() / 1ms);
     max_latency_ms = std::max(max_latency_ms, latency_ms);
     if (space.total_zone_count() == 0 || latency_ms < space.write_latency_ms()) space.set_write_latency_ms(latency_ms);
-    space.set_free_zone_count(space.free_zone_count() + drive->get_free_zone_count());
+    space.set_free_zone_count(space.free_zone_count() + count_free_zones(*drive));
     space.set_total_zone_count(space.total_zone_count() + drive->get_total_zone_count());
-    if (drive->get_free_zone_count() < kLowDriveZoneCount) {
-      space.add_low_drive_ids(drive->get_drive_id());
-      space.add_low_drive_zone_counts(drive->get_free_zone_count());
-    }
   }
   const Duration slow_latency =
       std::max<Duration>(kSlowWriteLatency, kSlowLatencyRatio * 1ms * space.write_latency_ms());
@@ -40,7 +37,7 @@ pb::TargetSpace ReplicaDirectory::get_space() const {
     if (!drive->is_healthy() || std::max(scheduler.get_write_latency(), scheduler.get_stall_duration()) < slow_latency)
       continue;
     space.add_slow_drive_ids(drive->get_drive_id());
-    space.set_slow_free_zone_count(space.slow_free_zone_count() + drive->get_free_zone_count());
+    space.set_slow_free_zone_count(space.slow_free_zone_count() + count_free_zones(*drive));
   }
   return space;
 }
@@ -48,6 +45,13 @@ pb::TargetSpace ReplicaDirectory::get_space() const {
 ReplicaDirectory::Entry ReplicaDirectory::find_replica(uint64_t drive_id, uint64_t replica_id) const {
   for (const auto& drive : drives_) {
     if (drive->get_drive_id() == drive_id && drive->is_healthy()) return {drive.get(), drive->find_replica(replica_id)};
+  }
+  return {};
+}
+
+ReplicaDirectory::Entry ReplicaDirectory::search_replica(uint64_t replica_id) const {
+  for (const auto& drive : drives_) {
+    if (auto replica = drive->find_replica(replica_id)) return {drive.get(), std::move(replica)};
   }
   return {};
 }
@@ -102,38 +106,59 @@ Error ReplicaDirectory::make_drive_error(const pb::Replica& name) const {
 }
 
 Result<ReplicaDirectory::Entry> ReplicaDirectory::allocate_replica(const pb::ReplicaHeader& header,
-                                                                   std::span<const uint64_t> draining_drive_ids) {
+                                                                   const pb::ZoneRequest& zone, bool is_standby) {
   const uint64_t replica_id = header.replica_id();
   if (replica_id == kSuperblockReplicaId || header.ByteSizeLong() > kMaxReplicaHeaderSize) {
     return make_error(ErrorCode::kInvalidArgument, "replica_id={} must not be 0, and header size={} must not exceed {}",
                       replica_id, header.ByteSizeLong(), kMaxReplicaHeaderSize);
   }
-  Entry entry;
-  for (const auto& drive : drives_) {
-    if (auto replica = drive->find_replica(replica_id)) entry = {drive.get(), std::move(replica)};
-  }
+  Entry entry = search_replica(replica_id);
   if (entry.replica && !entry.replica->is_sealed) return entry;
   if (entry.replica || forbidden_replica_ids_[0].contains(replica_id) ||
       forbidden_replica_ids_[1].contains(replica_id)) {
     ZS_PROBE("target.late_allocation_rejected");
     return make_error(ErrorCode::kFenced, "replica_id={:016x} was sealed or reset", replica_id);
   }
-  if (get_write_kind(header) == WriteKind::kCheckpoint) checkpoint_request_time_ = context_.runtime.get_time();
-  ZS_ASSIGN(DriveStore* const drive, choose_drive(get_write_kind(header), draining_drive_ids));
+  ZS_ASSIGN(DriveStore* const drive, choose_drive(is_standby));
+  if (!is_standby) ZS_TRY(check_floor(*drive, zone, /*needed_count=*/1));
   drive->add_replica(header);
-  return Entry{drive, drive->find_replica(replica_id)};
+  entry = {drive, drive->find_replica(replica_id)};
+  if (!is_standby) drive->reserve_zone(*entry.replica);
+  return entry;
 }
 
-bool ReplicaDirectory::has_recent_checkpoint_request() const {
-  constexpr Duration kMaxCheckpointRetryInterval = 2s;
-  return context_.runtime.get_time() < checkpoint_request_time_ + kMaxCheckpointRetryInterval;
+Result<void> ReplicaDirectory::reserve_zone(const Entry& entry, const pb::ZoneRequest& zone) const {
+  ZS_TRY(check_floor(*entry.drive, zone, /*needed_count=*/entry.replica->is_standby ? 1 : 0));
+  if (entry.replica->is_standby) entry.drive->reserve_zone(*entry.replica);
+  return {};
 }
 
-Result<DriveStore*> ReplicaDirectory::choose_drive(WriteKind kind, std::span<const uint64_t> draining_drive_ids) const {
+uint32_t ReplicaDirectory::count_free_zones(const DriveStore& drive) const {
+  return absl::c_linear_search(draining_drive_ids_, drive.get_drive_id()) ? 0 : drive.get_free_zone_count();
+}
+
+// The only rule by which a target refuses a zone.
+Result<void> ReplicaDirectory::check_floor(const DriveStore& drive, const pb::ZoneRequest& zone,
+                                           uint32_t needed_count) const {
+  const uint32_t free_count = get_space().free_zone_count();
+  if (free_count >= uint64_t{zone.floor()} + needed_count &&
+      (needed_count == 0 || count_free_zones(drive) > get_drive_floor(zone.zone_class()))) {
+    return {};
+  }
+  ZS_PROBE("target.no_space");
+  return std::unexpected(Error{ErrorCode::kNoSpace,
+                               fmt::format("target={} has free_zone_count={} ({} on drive={}), and {} must leave {}",
+                                           context_.config.name, free_count, count_free_zones(drive), drive.get_name(),
+                                           pb::ZoneClass_Name(zone.zone_class()), zone.floor()),
+                               free_count});
+}
+
+Result<DriveStore*> ReplicaDirectory::choose_drive(bool is_standby) const {
   DriveStore* best = nullptr;
   for (const auto& drive : drives_) {
-    if (!drive->is_healthy() || absl::c_linear_search(draining_drive_ids, drive->get_drive_id())) continue;
-    if (best == nullptr || drive->get_allocation_score(kind) > best->get_allocation_score(kind)) best = drive.get();
+    if (!drive->is_healthy() || absl::c_linear_search(draining_drive_ids_, drive->get_drive_id())) continue;
+    if (best == nullptr || drive->get_allocation_score(is_standby) > best->get_allocation_score(is_standby))
+      best = drive.get();
   }
   if (best == nullptr) {
     return make_error(ErrorCode::kUnavailable, "target={} has no drive that accepts replicas", context_.config.name);
@@ -142,8 +167,6 @@ Result<DriveStore*> ReplicaDirectory::choose_drive(WriteKind kind, std::span<con
     return make_error(ErrorCode::kOverloaded, "drive={} has unwritten_replica_count={}", best->get_name(),
                       best->get_unbound_replica_count());
   }
-  // Failover and read barriers need log segments even on a full cluster, where they stay unwritten.
-  if (kind != WriteKind::kLog) ZS_TRY(best->check_zone_available(kind));
   return best;
 }
 

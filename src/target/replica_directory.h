@@ -33,6 +33,8 @@ class ReplicaDirectory {
 
   Entry find_replica(uint64_t drive_id, uint64_t replica_id) const;
   Entry find_replica(const pb::Replica& name) const { return find_replica(name.drive_id(), name.replica_id()); }
+  // Searches every drive, in any state.
+  Entry search_replica(uint64_t replica_id) const;
   // The fence: returns the replica only if this boot allocated it under `name`, and it is neither sealed nor a repair
   // copy. Records `root_sequence` for the zone header. Errors: kFenced.
   Result<Entry> find_writable_replica(const pb::Replica& name, uint64_t root_sequence) const;
@@ -44,18 +46,23 @@ class ReplicaDirectory {
 
   // Returns the existing replica if the request is a duplicate. Errors: kFenced (the id is sealed or forbidden),
   // kNoSpace, kUnavailable (no usable drive), kOverloaded, kInvalidArgument.
-  Result<Entry> allocate_replica(const pb::ReplicaHeader& header, std::span<const uint64_t> draining_drive_ids);
+  Result<Entry> allocate_replica(const pb::ReplicaHeader& header, const pb::ZoneRequest& zone, bool is_standby);
+  // See pb::ReserveZoneRequest. Requires: the replica is unsealed. Errors: kNoSpace.
+  Result<void> reserve_zone(const Entry& entry, const pb::ZoneRequest& zone) const;
+  // These drives get no new replica, and their free zones do not count.
+  void set_draining_drives(std::span<const uint64_t> drive_ids) {
+    draining_drive_ids_.assign(drive_ids.begin(), drive_ids.end());
+  }
   // Makes a delayed AllocateZone of `replica_id` fail.
   void forbid_replica_id(uint64_t replica_id);
 
-  // If so, some range may still be trying to write the checkpoint that frees its zones.
-  bool has_recent_checkpoint_request() const;
-
  private:
-  Result<DriveStore*> choose_drive(WriteKind kind, std::span<const uint64_t> draining_drive_ids) const;
+  Result<DriveStore*> choose_drive(bool is_standby) const;
+  uint32_t count_free_zones(const DriveStore& drive) const;
+  Result<void> check_floor(const DriveStore& drive, const pb::ZoneRequest& zone, uint32_t needed_count) const;
 
   TargetContext& context_;
-  TimePoint checkpoint_request_time_ = TimePoint::min();
+  std::vector<uint64_t> draining_drive_ids_;
   std::vector<std::unique_ptr<DriveStore>> drives_;
   std::map<uint64_t, uint64_t> missing_drives_;
   // The newer and the older half. They need not be durable: after a restart the boot id fences every old name.

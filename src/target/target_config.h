@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <string>
 
-#include "protocol/zone_reserve.h"
 #include "runtime/runtime.h"
 
 namespace zonestore {
@@ -12,11 +11,6 @@ namespace zonestore {
 struct TargetConfig {
   std::string name;  // Unique in the cluster and stable across restarts. Drives are bound to it.
   std::string failure_domain;
-
-  // The free zones of the whole target that each kind of replica must leave. A checkpoint may take the last one.
-  uint32_t log_reserve_zone_count = kLogReserveZoneCount;
-  uint32_t survivor_reserve_zone_count = kSurvivorReserveZoneCount;
-  uint32_t repair_reserve_zone_count = kRepairReserveZoneCount;
 
   // A written replica that receives no record for this long is sealed, which frees its active zone slot.
   Duration idle_seal_timeout = 10min;

@@ -14,6 +14,16 @@ ZoneAllocator::ZoneAllocator(DriveScheduler& scheduler) : scheduler_(scheduler) 
   }
 }
 
+void ZoneAllocator::reserve_zone() {
+  ZS_CHECK(get_free_zone_count() > 0);
+  ++reserved_count_;
+}
+
+void ZoneAllocator::cancel_reservation() {
+  ZS_CHECK(reserved_count_ > 0);
+  --reserved_count_;
+}
+
 uint32_t ZoneAllocator::get_free_slot_count() const {
   const uint32_t slot_count = scheduler_.get_geometry().max_active_zone_count;
   return slot_count - std::min<uint32_t>(slot_count, active_zone_ids_.size());
@@ -26,7 +36,8 @@ Task<Result<ZoneId>> ZoneAllocator::open_zone(pb::ZoneHeader header) {
     retired_zone_ids_.insert(free_zone_ids_.front());
     free_zone_ids_.pop_front();
   }
-  if (free_zone_ids_.empty()) co_return make_error(ErrorCode::kNoSpace, "drive={} has no free zone", drive.get_name());
+  if (get_free_zone_count() == 0)
+    co_return make_error(ErrorCode::kNoSpace, "drive={} has no free zone", drive.get_name());
   if (get_free_slot_count() == 0) {
     co_return make_error(ErrorCode::kTooManyActiveZones, "drive={} has no free active zone slot", drive.get_name());
   }

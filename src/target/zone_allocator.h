@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <set>
 
@@ -13,7 +14,13 @@ class ZoneAllocator {
  public:
   explicit ZoneAllocator(DriveScheduler& scheduler);
 
-  uint32_t get_free_zone_count() const { return free_zone_ids_.size(); }
+  // Without the reserved ones. Zones that go offline may leave fewer than are reserved.
+  uint32_t get_free_zone_count() const {
+    return std::max<uint32_t>(free_zone_ids_.size(), reserved_count_) - reserved_count_;
+  }
+  // Keeps one free zone from open_zone() until cancel_reservation(). Requires: get_free_zone_count() > 0.
+  void reserve_zone();
+  void cancel_reservation();
   uint32_t get_free_slot_count() const;
   // Read Only and Offline zones that hold nothing any more.
   const std::set<ZoneId>& get_retired_zone_ids() const { return retired_zone_ids_; }
@@ -31,9 +38,10 @@ class ZoneAllocator {
   void free_slot(ZoneId zone_id);
 
   DriveScheduler& scheduler_;
-  std::deque<ZoneId> free_zone_ids_;  // FIFO, which levels wear.
+  std::deque<ZoneId> free_zone_ids_;  // The most recently reset one is first.
   std::set<ZoneId> active_zone_ids_;
   std::set<ZoneId> retired_zone_ids_;
+  uint32_t reserved_count_ = 0;
   Condition slot_freed_;
 };
 

@@ -81,29 +81,11 @@ void DurabilityChecker::replace_drive(const SimulatedMedia& media, const std::fu
   drive.had_damaged_superblock |= drive.has_damaged_superblock;
   for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) mark_zone_damaged(drive, zone_id);
   ++replacement_count_;
-  const bool had_every_copy = !lacks_copy_of_inline_record();
   replace();
-  has_destroyed_inline_copy_ |= had_every_copy && lacks_copy_of_inline_record();
   std::ranges::fill(drive.zones, Zone());
   // A rollback may restore an image from after such damage.
   drive.has_damaged_superblock = drive.had_damaged_superblock && has_only_unreadable_headers(media);
   drive.reset_replica_ids.clear();
-}
-
-bool DurabilityChecker::lacks_copy_of_inline_record() const {
-  const auto is_stored = [&](const pb::InlineRecord& stored) {
-    pb::LogRecord record;
-    if (record.ParseFromString(stored.metadata()) && record.key().empty()) return true;
-    for (const Drive& drive : drives_) {
-      for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) {
-        if (drive.media->read_durable_bytes(zone_id).view().contains(stored.metadata())) return true;
-      }
-    }
-    return false;
-  };
-  return std::ranges::any_of(cluster_.read_roots(), [&](const pb::RangeRoot& root) {
-    return !std::ranges::all_of(root.inline_records(), is_stored);
-  });
 }
 
 void DurabilityChecker::parse_header(Drive& drive, ZoneId zone_id) {

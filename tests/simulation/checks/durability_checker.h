@@ -41,8 +41,6 @@ class DurabilityChecker {
   std::optional<std::string> find_leaked_zone() const;
   // Writes a line to the trace for each segment that occupies a zone.
   void trace_segments() const;
-  // Whether a replaced drive held the last copy of an object's record that is now only in a root.
-  bool has_record_only_in_root() const { return has_destroyed_inline_copy_ && lacks_copy_of_inline_record(); }
 
  private:
   using ChunkDigest = std::pair<uint32_t, uint32_t>;  // The CRC32C and the length of a payload.
@@ -75,7 +73,6 @@ class DurabilityChecker {
 
   Drive& get_drive(const SimulatedMedia& media);
   Replica* mark_zone_damaged(Drive& drive, ZoneId zone_id);
-  bool lacks_copy_of_inline_record() const;
   void parse_header(Drive& drive, ZoneId zone_id);
   void parse_flushed_writes(Drive& drive);
   void check_visible_write(std::string_view event, const Operation& write);
@@ -89,7 +86,6 @@ class DurabilityChecker {
 
   SimulatedCluster& cluster_;
   const History& history_;
-  bool has_destroyed_inline_copy_ = false;
   bool checks_roots_ = true;
   uint64_t replacement_count_ = 0;
   std::deque<Drive> drives_;

@@ -184,12 +184,6 @@ class RandomRun {
     begin_phase("lose the coordinator");
     TaskScope clients;
     run_until_coordinator_loss(clients);
-    // No rebuild can restore that unacknowledged write (docs/rebuild.md), so the cluster first stores it again.
-    if (harness_.durability.has_record_only_in_root()) {
-      begin_phase("store an inline record again");
-      fail_appends(cluster_.get_nodes(Role::kTarget), /*probability=*/0);
-      harness_.run_task(recover_cluster(clients));
-    }
     const bool restores_snapshot = random_.draw_boolean(0.3);
     replace_coordinator(cluster_, restores_snapshot ? coordinator_snapshot_ : CoordinatorStore::Snapshot());
     // After a restore, the gateways start only once the rebuild has ended.

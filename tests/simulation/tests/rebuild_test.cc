@@ -246,6 +246,8 @@ class SilentTargetsTest : public RebuildTest {
 };
 
 TEST_F(SilentTargetsTest, RestoredSnapshotServesNoOldObject) {
+  // A target that mounts its drive after the snapshot would expose the restore by itself.
+  simulator.run_for(1s);
   const CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
   set_links_to_other_targets(LinkState::kRefusing);
   append_chunks(1);

@@ -92,22 +92,8 @@ TEST_P(ReserveExhaustionTest, OneFreeZoneSufficesForFailoversAndThenForDeletes) 
 }
 
 // All but the first have failed.
-INSTANTIATE_TEST_SUITE_P(Seeds, ReserveExhaustionTest, testing::Values(7, 1, 2, 5, 9, 11, 14, 16, 19, 22, 32));
-
-// An expected failure: a range whose checkpoint segment is full cannot return the zone that its log holds.
-class KnownStallTest : public ReserveExhaustionTest {
- protected:
-  void TearDown() override {
-    if (const auto& violation = simulator.get_violation()) {
-      ASSERT_TRUE(violation->contains("delete an object")) << *violation;
-      GTEST_SKIP() << "expected failure: " << *violation;
-    }
-  }
-};
-
-TEST_P(KnownStallTest, OneFreeZoneDoesNotSufficeForDeletes) { fail_over_and_delete_with_one_free_zone(); }
-
-INSTANTIATE_TEST_SUITE_P(Seeds, KnownStallTest, testing::Values(44, 49, 97, 192, 288));
+INSTANTIATE_TEST_SUITE_P(Seeds, ReserveExhaustionTest,
+                         testing::Values(7, 1, 2, 5, 9, 11, 14, 16, 19, 22, 32, 44, 49, 97, 192, 288));
 
 }  // namespace
 }  // namespace zonestore::simulation

@@ -1,4 +1,5 @@
 // etcd is lost after a failover whose new owner has served, but could write neither a log record nor a checkpoint.
+#include "cluster/coordinator_keys.h"
 #include "cluster/node_id.h"
 #include "format/zone_header.h"
 #include "protocol/target_methods.h"
@@ -75,6 +76,45 @@ class UnrecordedEpochTest : public RebuildTest {
     drive.restore_snapshot(std::move(image));
   }
 
+  // Version 0.1.0 stored a record without a payload in the root if it could not rewrite it.
+  Task<> inline_last_record() {
+    pb::RangeRoot root = cluster.read_roots().at(0);
+    pb::InlineRecord& last = *root.add_inline_records();
+    for (const pb::LogSegment& listing : root.log_segments()) {
+      pb::ReadSummaryRequest request;
+      *request.mutable_replica() =
+          *std::ranges::find(listing.segment().replicas(), compute_node_id("target0"), &pb::Replica::target_id);
+      const auto summary = co_await call_rpc(transport, "target0:1", kReadSummary, request, 5s);
+      for (const pb::RecordHeader& header : summary.value().message.records()) {
+        if (header.lsn() < last.lsn()) continue;
+        last.set_lsn(header.lsn());
+        last.set_metadata(header.metadata());
+      }
+    }
+    for (pb::LogSegment& listing : *root.mutable_log_segments()) listing.set_last_lsn(last.lsn());
+    root.set_committed_lsn(last.lsn());
+    EXPECT_TRUE(cluster.get_coordinator_store().commit_transaction(
+        {.writes = {{make_root_key(root.range_id()), root.SerializeAsString()}}}));
+  }
+
+  void open_root_with_inlined_delete() {
+    put_object("large", 1 << 20);
+    simulator.run_for(5s);
+    fail_appends(targets.subspan(1));
+    ASSERT_FALSE(delete_object("large").is_definite());
+    // A replica that has restarted cannot prove that the delete is uncommitted.
+    for (Node* node : {&get_gateway(/*is_owner=*/false), &get_gateway(/*is_owner=*/true), targets[1], targets[2]})
+      node->process.crash_process();
+    fail_appends(targets, /*probability=*/0);
+    for (Node* target : targets) target->process.start_process();
+    simulator.run_for(2s);
+    run_task(inline_last_record());
+    fail_appends(targets);
+    for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.start_process();
+    run_until_probe("recovery.root_installed", [](Process&) {});
+    ASSERT_EQ(cluster.read_roots().at(0).inline_records_size(), 1);
+  }
+
   std::span<Node* const> targets = cluster.get_nodes(Role::kTarget);
   SimulatedTransport transport{cluster.get_network(), cluster.get_client_process(), "test:1"};
 };
@@ -94,20 +134,17 @@ TEST_F(UnrecordedEpochTest, DeleteSurvivesFailoverWithoutFreeZones) {
   EXPECT_THAT(run_task(read_all_objects(10s)), SizeIs(1));
 }
 
-TEST_F(UnrecordedEpochTest, ObjectIsIntactIfTheOnlyCopyOfItsInlinedDeleteIsLost) {
-  put_object("large", 1 << 20);
-  simulator.run_for(5s);
-  fail_appends(targets.subspan(1));
-  ASSERT_FALSE(delete_object("large").is_definite());
-  // A replica that has restarted cannot prove that the delete is uncommitted.
-  for (Node* node : {&get_gateway(/*is_owner=*/false), &get_gateway(/*is_owner=*/true), targets[1], targets[2]})
-    node->process.crash_process();
+TEST_F(UnrecordedEpochTest, InlinedDeleteOfAStoredRootTakesEffect) {
+  open_root_with_inlined_delete();
+  EXPECT_THAT(run_task(read_all_objects(10s)), SizeIs(0));
   fail_appends(targets, /*probability=*/0);
-  for (Node* target : targets) target->process.start_process();
-  simulator.run_for(2s);
-  fail_appends(targets);
-  for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.start_process();
-  run_until_probe("recovery.record_inlined", [](Process&) {});
+  EXPECT_TRUE(simulator.run_until([&] { return cluster.read_roots().at(0).inline_records().empty(); }, 30s));
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  EXPECT_THAT(run_task(read_all_objects(10s)), SizeIs(0));
+}
+
+TEST_F(UnrecordedEpochTest, ObjectIsIntactIfTheOnlyCopyOfItsInlinedDeleteIsLost) {
+  open_root_with_inlined_delete();
   lose_coordinator_after_resets();
   destroy_target(*targets[0]);
   targets[0]->process.start_process();

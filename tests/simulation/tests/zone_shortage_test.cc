@@ -1,4 +1,5 @@
 #include "base/probe.h"
+#include "protocol/target_methods.h"
 #include "simulation/tests/rebuild_fixture.h"
 
 namespace zonestore::simulation {
@@ -15,6 +16,24 @@ class ZoneShortageTest : public RebuildTest {
     full_target.process.start_process();
   }
 
+  // Among those of the root's epoch.
+  Task<> reset_first_checkpoint_segment() {
+    const uint64_t epoch = cluster.read_roots().at(0).epoch();
+    const auto get_rank = [&](const pb::ReportZonesResponse::Entry& entry) {
+      const pb::ReplicaHeader& header = entry.header();
+      return std::pair(header.kind() != pb::SEGMENT_KIND_CHECKPOINT || header.segment_epoch() != epoch,
+                       header.segment_id());
+    };
+    for (const Node* target : cluster.get_nodes(Role::kTarget)) {
+      const std::string address = target->process.get_name() + ":1";
+      const auto report = co_await call_rpc(transport, address, kReportZones, {}, 5s);
+      pb::ResetZoneRequest reset;
+      *reset.add_replicas() = std::ranges::min(report.value().message.entries(), {}, get_rank).replica();
+      EXPECT_TRUE(co_await call_rpc(transport, address, kResetZone, reset, 5s));
+    }
+  }
+
+  SimulatedTransport transport{cluster.get_network(), cluster.get_client_process(), "test:1"};
   Node& full_target = *cluster.get_nodes(Role::kTarget).front();
   DriveFaults& drive_faults = full_target.drives.front().get_faults();
 };
@@ -35,9 +54,10 @@ TEST_F(ZoneShortageTest, OneFreeZoneSufficesToRewriteRecordsOfManySegments) {
 TEST_F(ZoneShortageTest, ReadsNeedNoEtcdWhileTheLogWaitsForACheckpoint) {
   append_chunks(2);
   put_object("deleted", 0);
+  put_object("empty", 0);
   limit_free_zones(5);
   simulator.run_for(2s);
-  put_object("empty", 0);
+  ASSERT_EQ(delete_object("empty").outcome, Outcome::kSucceeded);
   cluster.get_coordinator_store().has_quorum = false;
   drive_faults.append_failure_probability = 1;
   ASSERT_FALSE(delete_object("deleted").is_definite());
@@ -47,23 +67,15 @@ TEST_F(ZoneShortageTest, ReadsNeedNoEtcdWhileTheLogWaitsForACheckpoint) {
 }
 
 // The first segment holds the index blocks and a copy of the manifest, and two more hold a copy each. Only the first
-// is reset.
+// is reset, as by an owner that crashes while it discards them.
 TEST_F(ZoneShortageTest, RebuildRejectsEveryCopyOfADiscardedManifest) {
-  append_chunks(2);
-  limit_free_zones(5);
-  simulator.run_for(2s);
-  append_chunks(1);
+  append_chunks(3);
   get_gateway(/*is_owner=*/true).process.crash_process();
   run_until_probe("checkpoint.run_written", [&](Process&) { drive_faults.append_failure_probability = 1; });
   run_until_probe("segment_writer.append_failed", [](Process&) {});
   run_until_probe("segment_writer.append_failed", [&](Process&) { drive_faults.append_failure_probability = 0; });
-  run_until_probe("checkpoint.segment_discarded", [](Process&) {});
-  std::map<std::string, int> reset_counts;
-  simulator.on_probe = [&](Process& process, std::string_view name) {
-    if (name == "target.zone_reset" && ++reset_counts[process.get_name()] == 2) process.crash_process();
-  };
-  simulator.run_for(100ms);
-  simulator.on_probe = nullptr;
+  run_until_probe("checkpoint.manifest_written", [](Process& owner) { owner.crash_process(); });
+  run_task(reset_first_checkpoint_segment());
   for (Node& node : cluster.get_nodes()) node.process.start_process();
 
   lose_coordinator();

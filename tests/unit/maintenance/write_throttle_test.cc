@@ -7,6 +7,22 @@
 namespace zonestore {
 namespace {
 
+struct FakeSpace final : ReservedSpace {
+  explicit FakeSpace(Runtime& space_runtime) : runtime(space_runtime) {}
+
+  uint64_t get_unclaimed_bytes() const override { return unclaimed_bytes; }
+  Semaphore::Permit try_claim_space(WriteSize) override { return is_exhausted ? nullptr : claims.try_acquire(); }
+  Task<Result<Semaphore::Permit>> claim_space(WriteSize, TimePoint deadline) override {
+    co_await runtime.sleep_until(deadline);
+    co_return make_error(ErrorCode::kNoSpace, "no zone");
+  }
+
+  Runtime& runtime;
+  uint64_t unclaimed_bytes = 0;
+  bool is_exhausted = false;
+  Semaphore claims{UINT64_MAX};
+};
+
 class WriteThrottleTest : public testing::Test, protected SegmentServicesFixture {
  protected:
   static constexpr uint32_t kTargetCount = 6;
@@ -39,7 +55,8 @@ class WriteThrottleTest : public testing::Test, protected SegmentServicesFixture
   }
 
   Result<Semaphore::Permit> admit_write() {
-    return runtime.run_task(throttle.admit_write("key", 65536, /*continues_body=*/false, /*range_count=*/1));
+    return runtime.run_task(
+        throttle.admit_write({"key", {65536}, /*continues_body=*/false, reserved, /*range_count=*/1}));
   }
 
   size_t count_writes_in(Duration duration) {
@@ -50,6 +67,7 @@ class WriteThrottleTest : public testing::Test, protected SegmentServicesFixture
     return write_count;
   }
 
+  FakeSpace reserved{runtime};
   MaintenanceConfig config;
   SpaceMonitor space{services, config};
   WriteThrottle throttle{services, space};
@@ -66,14 +84,36 @@ TEST_F(WriteThrottleTest, RateFallsWithFreeZones) {
   EXPECT_GT(previous_count, 1);
 }
 
-TEST_F(WriteThrottleTest, UncommittedPayloadsCountAsOccupiedSpace) {
-  set_zones_above_reserve(1);
-  std::vector<Result<Semaphore::Permit>> admissions;
-  const auto expected_count = static_cast<size_t>(space.get_headroom().bytes) / 65536;
-  while (admissions.size() < expected_count) ASSERT_TRUE(admissions.emplace_back(admit_write()));
+TEST_F(WriteThrottleTest, WriteNeedsReservedSpaceWhateverTheEstimate) {
+  reserved.is_exhausted = true;
   EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded));
-  admissions.pop_back();
+  reserved.is_exhausted = false;
   EXPECT_TRUE(admit_write());
+}
+
+TEST_F(WriteThrottleTest, ReservedBytesAreUsableAtTheFloor) {
+  set_zones_above_reserve(0);
+  reserved.unclaimed_bytes = 1 << 20;
+  EXPECT_TRUE(admit_write());
+}
+
+TEST_F(WriteThrottleTest, RateFallsOverTheWholeBandOfLargeTargets) {
+  for (uint32_t target_id = 1; target_id <= kTargetCount; ++target_id) {
+    view.edit_target(target_id).total_zone_count = 94'000;
+    view.edit_target(target_id).zone_capacity_bytes = uint64_t{1} << 30;
+  }
+  constexpr size_t kIngestRate = 2000;
+  set_zones_above_reserve(1000);
+  for (size_t count = 0; count < 3 * kIngestRate; ++count) {
+    ASSERT_TRUE(admit_write());
+    runtime.run_for(Duration(1s) / kIngestRate);
+  }
+  // The throttle watermark is 470 zones above the floor.
+  for (const uint32_t zone_count : {400, 235, 100, 25}) {
+    set_zones_above_reserve(zone_count);
+    const double expected_rate = 2.0 * kIngestRate * zone_count / 470;
+    EXPECT_NEAR(count_writes_in(1s), expected_rate, 0.1 * expected_rate);
+  }
 }
 
 TEST_F(WriteThrottleTest, RetryOfRefusedWritePrecedesNewerWrites) {
@@ -83,7 +123,7 @@ TEST_F(WriteThrottleTest, RetryOfRefusedWritePrecedesNewerWrites) {
   TaskScope scope;
   for (const char* key : {"newer", "key", "newest"}) {
     scope.spawn([&, key]() -> Task<> {
-      if (co_await throttle.admit_write(key, 65536, /*continues_body=*/false, /*range_count=*/1))
+      if (co_await throttle.admit_write({key, {65536}, /*continues_body=*/false, reserved, /*range_count=*/1}))
         admitted_keys.emplace_back(key);
     });
     runtime.run_for(10ms);
@@ -128,14 +168,14 @@ TEST_F(WriteThrottleTest, ProvisionalTotalsNeverMeanFull) {
 
 TEST_F(WriteThrottleTest, GarbageWithoutZonesForSurvivorsIsNoSpace) {
   for (uint32_t target_id = 1; target_id <= kTargetCount; ++target_id)
-    view.edit_target(target_id).free_zone_count = kSurvivorReserveZoneCount;
+    view.edit_target(target_id).free_zone_count = compute_zone_floor(pb::ZONE_CLASS_RECLAIM, {});
   runtime.run_for(5s);
   set_live_percent(85);
   EXPECT_TRUE(has_error(admit_write(), ErrorCode::kNoSpace));
 }
 
 TEST_F(WriteThrottleTest, SmallestTargetReservesZoneForSurvivors) {
-  EXPECT_GT(space.get_watermarks({.total_zone_count = 8}).reserve, kSurvivorReserveZoneCount);
+  EXPECT_GT(space.get_watermarks({.total_zone_count = 8}).reserve, compute_zone_floor(pb::ZONE_CLASS_RECLAIM, {}));
 }
 
 TEST_F(WriteThrottleTest, NeedsFreeZonesInThreeDomains) {

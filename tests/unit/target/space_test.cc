@@ -7,18 +7,39 @@ namespace {
 
 class SpaceTest : public TargetFixture {
  public:
-  // Returns the free zones left when the target first refuses a replica of `kind`.
-  uint32_t fill_target(pb::SegmentKind kind) {
+  // Returns the free zones left when the target first refuses a replica.
+  uint32_t fill_target(uint32_t floor = 0, pb::ZoneClass zone_class = pb::ZONE_CLASS_CHECKPOINT) {
+    pb::AllocateZoneRequest request;
+    request.mutable_zone()->set_floor(floor);
+    request.mutable_zone()->set_zone_class(zone_class);
     while (true) {
-      const Result<pb::Replica> replica = allocate_replica(0, make_header(kind));
-      if (!replica || !append_records(*replica, {0})) return get_drive_report(0).free_zone_count();
+      const Result<pb::Replica> replica = allocate_replica(0, make_header(pb::SEGMENT_KIND_LOG), request);
+      if (!replica) {
+        EXPECT_THAT(replica, fails_with(ErrorCode::kNoSpace));
+        EXPECT_EQ(replica.error().detail, get_drive_report(0).free_zone_count());
+        return replica.error().detail;
+      }
+      EXPECT_THAT(append_records(*replica, {0}), is_successful());
     }
+  }
+
+  pb::Replica create_standby() {
+    pb::AllocateZoneRequest request;
+    request.set_is_standby(true);
+    return allocate_replica(0, make_header(pb::SEGMENT_KIND_LOG), request).value();
+  }
+
+  Result<pb::ReserveZoneResponse> reserve_zone(const pb::Replica& replica, uint32_t floor) {
+    pb::ReserveZoneRequest request;
+    *request.mutable_replica() = replica;
+    request.mutable_zone()->set_floor(floor);
+    return call_target(0, kReserveZone, request);
   }
 };
 
-TEST_F(SpaceTest, ReplicaOccupiesAZoneFromItsFirstRecordToItsReset) {
+TEST_F(SpaceTest, ReplicaOccupiesAZoneFromItsReservationToItsReset) {
   const pb::Replica replica = create_replica(0);
-  EXPECT_EQ(get_drive_report(0).free_zone_count(), 23);
+  EXPECT_EQ(get_drive_report(0).free_zone_count(), 22);
   ASSERT_THAT(append_records(replica, {0}), is_successful());
   EXPECT_EQ(get_drive_report(0).free_zone_count(), 22);
   EXPECT_EQ(reset_replica(replica).value().space().free_zone_count(), 23);
@@ -26,17 +47,46 @@ TEST_F(SpaceTest, ReplicaOccupiesAZoneFromItsFirstRecordToItsReset) {
   EXPECT_EQ(read_presences(replica, 1), "A");
 }
 
-TEST_F(SpaceTest, ReservesTheLastZonesByPriority) {
-  EXPECT_EQ(fill_target(pb::SEGMENT_KIND_SURVIVOR), 2);
-  EXPECT_THAT(allocate_replica(0, make_header(pb::SEGMENT_KIND_LOG, true)), fails_with(ErrorCode::kNoSpace));
-  EXPECT_EQ(fill_target(pb::SEGMENT_KIND_LOG), 1);
-  EXPECT_EQ(fill_target(pb::SEGMENT_KIND_CHECKPOINT), 0);
-  EXPECT_THAT(append_records(create_replica(0), {}), is_successful());
+TEST_F(SpaceTest, EachClassLeavesItsFloor) {
+  EXPECT_EQ(fill_target(8, pb::ZONE_CLASS_DATA), 8);
+  EXPECT_EQ(fill_target(3, pb::ZONE_CLASS_RECLAIM), 3);
+  EXPECT_EQ(fill_target(0, pb::ZONE_CLASS_DATA), 1) << "The superblock needs the drive's last zone.";
+  EXPECT_EQ(fill_target(), 0);
+}
+
+TEST_F(SpaceTest, ReservedZoneOutlastsAFullTarget) {
+  const pb::Replica reserved = create_standby();
+  ASSERT_THAT(reserve_zone(reserved, 22), is_successful());
+  EXPECT_EQ(reserve_zone(reserved, 22).value().space().free_zone_count(), 22);
+  ASSERT_EQ(fill_target(), 0);
+  EXPECT_THAT(reserve_zone(reserved, 1), fails_with(ErrorCode::kNoSpace));
+  EXPECT_THAT(append_records(reserved, {0}), is_successful());
+}
+
+TEST_F(SpaceTest, StandbyServesOnlyBarriers) {
+  const pb::Replica standby = create_standby();
+  EXPECT_EQ(get_drive_report(0).free_zone_count(), 23);
+  EXPECT_THAT(append_records(standby, {0}), fails_with(ErrorCode::kInvalidArgument));
+  ASSERT_EQ(fill_target(), 0);
+  EXPECT_THAT(reserve_zone(standby, 0), fails_with(ErrorCode::kNoSpace));
+  EXPECT_THAT(append_records(create_standby(), {}), is_successful());
+}
+
+TEST_F(SpaceTest, SealAndResetReturnAReservation) {
+  pb::SealSegmentRequest seal;
+  *seal.add_replicas() = create_replica(0);
+  pb::Replica reset = create_replica(0);
+  reset.clear_drive_id();  // The reply to its allocation was lost.
+  ASSERT_EQ(get_drive_report(0).free_zone_count(), 21);
+  ASSERT_THAT(call_target(0, kSealSegment, seal), is_successful());
+  ASSERT_THAT(reset_replica(reset), is_successful());
+  EXPECT_THAT(reserve_zone(seal.replicas(0), 0), fails_with(ErrorCode::kFenced));
+  EXPECT_EQ(get_drive_report(0).free_zone_count(), 23);
 }
 
 TEST_F(SpaceTest, FullDriveServesAfterItsSuperblockZoneWasFinished) {
   const pb::Replica replica = create_replica(0, {0});
-  ASSERT_EQ(fill_target(pb::SEGMENT_KIND_CHECKPOINT), 0);
+  ASSERT_EQ(fill_target(), 0);
   runtime.run_for(5s);
   media[0][0].force_zone_state(locate_zone({}).zone_id, ZoneState::kFull);
   start_target(0);

@@ -55,8 +55,8 @@ pb::ReplicaHeader TargetFixture::make_header(pb::SegmentKind kind, bool is_repai
   return header;
 }
 
-Result<pb::Replica> TargetFixture::allocate_replica(size_t index, const pb::ReplicaHeader& header) {
-  pb::AllocateZoneRequest request;
+Result<pb::Replica> TargetFixture::allocate_replica(size_t index, const pb::ReplicaHeader& header,
+                                                    pb::AllocateZoneRequest request) {
   request.set_target_id(compute_node_id(get_target_name(index)));
   *request.add_headers() = header;
   ZS_ASSIGN(const auto response, call_target(index, kAllocateZone, request));

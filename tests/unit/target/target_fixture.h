@@ -62,7 +62,8 @@ class TargetFixture : public testing::Test {
   }
 
   pb::ReplicaHeader make_header(pb::SegmentKind kind = pb::SEGMENT_KIND_LOG, bool is_repair_copy = false);
-  Result<pb::Replica> allocate_replica(size_t index, const pb::ReplicaHeader& header);
+  Result<pb::Replica> allocate_replica(size_t index, const pb::ReplicaHeader& header,
+                                       pb::AllocateZoneRequest request = {});
   // The content of a record follows from its number.
   static WithPayload<pb::AppendRecordsRequest> make_append(const pb::Replica& replica,
                                                            const std::vector<uint32_t>& record_numbers);

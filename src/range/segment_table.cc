@@ -1,0 +1,83 @@
+#include "range/segment_table.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/log.h"
+
+namespace zonestore {
+
+bool is_valid_transition(SegmentState from, SegmentState to) {
+  using enum SegmentState;
+  switch (from) {
+    case kClosed:  // Recovery inherits retired segments.
+      return to == kStandby || to == kRetired || to >= kUninstalled;
+    case kStandby:
+      return to == kReserving || to == kRetired;
+    case kReserving:
+      return to == kOpen || to == kRetired;
+    case kOpen:
+      return to == kRetired;
+    case kRetired:
+      return to == kDisposable || to == kClosed;
+    case kDisposable:
+      return to == kClosed;
+    case kUninstalled:
+    case kIndex:
+    case kManifest:
+      return to == kClosed || to >= kIndex;
+  }
+  return false;
+}
+
+Result<const pb::Segment*> SegmentTable::find_segment(SegmentId segment_id) const {
+  const auto entry = segments_.find(segment_id);
+  if (entry == segments_.end())
+    return make_error(ErrorCode::kInternal, "segment={:016x} is not in the segment table", segment_id);
+  return &entry->second;
+}
+
+void SegmentTable::put_segment(const pb::Segment& segment) {
+  pb::Segment& entry = segments_.try_emplace(segment.segment_id(), segment).first->second;
+  if (segment.replica_version() > entry.replica_version()) {
+    *entry.mutable_replicas() = segment.replicas();
+    *entry.mutable_origins() = segment.origins();
+    entry.set_replica_version(segment.replica_version());
+  }
+  if (segment.record_limit() > entry.record_limit()) {
+    entry.set_record_limit(segment.record_limit());
+    entry.set_data_time_ms(segment.data_time_ms());
+    if (segment.replica_version() == entry.replica_version()) *entry.mutable_origins() = segment.origins();
+  }
+}
+
+void SegmentTable::add_record(RecordLocation location) {
+  if (const auto entry = segments_.find(location.segment_id); entry != segments_.end())
+    entry->second.set_record_limit(std::max(entry->second.record_limit(), location.record_number + 1));
+}
+
+void SegmentTable::set_state(SegmentId segment_id, SegmentState state) {
+  ZS_CHECK(is_valid_transition(get_state(segment_id), state), "segment={:016x} cannot go from state={} to state={}",
+           segment_id, std::to_underlying(get_state(segment_id)), std::to_underlying(state));
+  if (state == SegmentState::kClosed) {
+    states_.erase(segment_id);
+  } else {
+    states_[segment_id] = state;
+  }
+}
+
+bool SegmentTable::is_in_root(SegmentId segment_id) const {
+  const SegmentState state = get_state(segment_id);
+  return state != SegmentState::kClosed && state != SegmentState::kUninstalled && state != SegmentState::kIndex;
+}
+
+std::vector<SegmentId> SegmentTable::list_checkpoint_segments() const {
+  std::vector<SegmentId> segment_ids;
+  for (const auto& [segment_id, state] : states_) {
+    if (state >= SegmentState::kUninstalled) segment_ids.push_back(segment_id);
+  }
+  std::ranges::sort(segment_ids);
+  return segment_ids;
+}
+
+}  // namespace zonestore
