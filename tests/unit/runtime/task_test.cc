@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "runtime/running_task.h"
 #include "runtime/task_scope.h"
 #include "support/manual_runtime.h"
 
@@ -48,6 +49,26 @@ TEST(SemaphoreTest, CancelledWaiterUnblocksItsSuccessor) {
   first.cancel_tasks();
   runtime.run_for(1s);
   EXPECT_THAT(acquired, testing::ElementsAre(1));
+}
+
+TEST(RunningTaskTest, StartsAtOnceAndIsCancelledByDestruction) {
+  Condition input;
+  Condition ended;
+  const auto wait_for_input = [&]() -> Task<int> {
+    co_await input.wait();
+    co_return 7;
+  };
+  RunningTask<int> task(wait_for_input(), ended);
+  EXPECT_TRUE(input.has_waiters());
+  EXPECT_EQ(task.get_result(), nullptr);
+  input.notify_all();
+  run_ready_tasks();
+  ASSERT_NE(task.get_result(), nullptr);
+  EXPECT_EQ(*task.get_result(), 7);
+
+  std::optional<RunningTask<int>> cancelled(std::in_place, wait_for_input(), ended);
+  cancelled.reset();
+  EXPECT_FALSE(input.has_waiters());
 }
 
 }  // namespace
