@@ -9,6 +9,7 @@ find_package(Protobuf REQUIRED)
 find_package(spdlog CONFIG REQUIRED)
 find_package(Threads REQUIRED)
 find_library(PROMETHEUS_LIBRARY prometheus-cpp-core REQUIRED)
+find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
 find_library(MIMALLOC_LIBRARY mimalloc REQUIRED)
 pkg_check_modules(SYSTEM_LIBRARIES REQUIRED IMPORTED_TARGET libisal liburing libxxhash pugixml)
 
@@ -23,6 +24,7 @@ target_link_libraries(zonestore_dependencies INTERFACE
   absl::strings
   absl::time
   Boost::headers
+  ${IPSEC_MB_LIBRARY}
   OpenSSL::SSL
   PkgConfig::SYSTEM_LIBRARIES
   ${PROMETHEUS_LIBRARY}

@@ -34,9 +34,10 @@ install_packages() {
 # Installs what the build and `zonestore cluster up` need.
 install_build_packages() {
   install_packages ccache clang-19 cmake etcd-client etcd-server libabsl-dev libboost1.81-dev libclang-rt-19-dev \
-    libcli11-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libmimalloc-dev libnvme-dev libprotobuf-dev \
-    libpugixml-dev libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libxxhash-dev lld-19 llvm-19 mold ninja-build \
-    nlohmann-json3-dev openssl patch pkg-config prometheus-cpp-dev protobuf-compiler zlib1g-dev
+    libcli11-dev libfmt-dev libgmock-dev libgtest-dev libipsec-mb-dev libisal-dev libmimalloc-dev libnvme-dev \
+    libprotobuf-dev libpugixml-dev libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libxxhash-dev lld-19 \
+    llvm-19 mold ninja-build nlohmann-json3-dev openssl patch pkg-config prometheus-cpp-dev protobuf-compiler \
+    zlib1g-dev
 }
 
 # Usage: build_targets PRESET TARGET...

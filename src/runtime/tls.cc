@@ -8,6 +8,7 @@
 #include <ctime>
 
 #include "base/log.h"
+#include "runtime/gcm_provider.h"
 #include "runtime/receive_buffer.h"
 #include "runtime/socket_address.h"
 
@@ -126,7 +127,7 @@ class TlsStream final : public Stream {
   static int read_ciphertext(BIO* bio, char* destination, size_t capacity, size_t* size) {
     BufferChain& input = static_cast<TlsStream*>(BIO_get_data(bio))->input_;
     *size = std::min(capacity, input.size());
-    input.take_prefix(*size).copy_to(destination);
+    input.move_prefix_to(destination, *size);
     BIO_clear_retry_flags(bio);
     if (*size == 0) BIO_set_retry_read(bio);
     return *size == 0 ? 0 : 1;
@@ -212,7 +213,7 @@ Result<std::shared_ptr<TlsContext>> TlsContext::create(TlsOptions options) {
 }
 
 Result<void> TlsContext::reload_certificates() {
-  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new_ex(nullptr, load_gcm_provider(), TLS_method()), SSL_CTX_free);
   ZS_CHECK(context != nullptr, "{}", take_openssl_error());
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_CIPHER_SERVER_PREFERENCE);

@@ -1,14 +1,17 @@
 """TLS for S3, between nodes and to etcd."""
 
+import random
 import signal
 import ssl
 import time
+import urllib.request
 
 import pytest
 import requests
 from support.faults import crash_nodes, wait_until_healthy
 from support.operations import SHORT_FLEET_RUN, SMALL_SHAPE, connect_client
 from support.process import run_command, wait_until
+from support.s3 import create_client
 
 pytestmark = pytest.mark.sanitized
 
@@ -30,6 +33,21 @@ def renew_certificate(path):
     assert certificate != path.read_text()
     path.write_text(certificate)
     return certificate
+
+
+def test_each_tls_version_transfers_an_object(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE, tls=True)
+    ca_file = cluster.read_description()["ca_file"]
+    client = create_client(cluster.endpoints[0], cluster.credentials, ca_file)
+    client.create_bucket(Bucket="trips")
+    for version in (ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3):
+        context = ssl.create_default_context(cafile=ca_file)
+        context.maximum_version = version
+        body = random.randbytes(100_000)
+        for method, sent, expected in [("PUT", body, b""), ("GET", None, body)]:
+            url = client.generate_presigned_url(f"{method.lower()}_object", {"Bucket": "trips", "Key": "trip"})
+            with urllib.request.urlopen(urllib.request.Request(url, sent, method=method), context=context) as response:
+                assert response.read() == expected
 
 
 def test_fleet_runs_with_every_connection_encrypted(start_cluster):
