@@ -175,7 +175,8 @@ void Range::stop(std::string_view reason) {
   parts_->log.stop();
 }
 
-Task<Result<pb::RangeResponse>> Range::execute_request(const pb::RangeRequest& request, const BufferChain& payload) {
+Task<Result<pb::RangeResponse>> Range::execute_request(const pb::RangeRequest& request, const BufferChain& payload,
+                                                       MutationGuard* guard) {
   if (parts_->phase != pb::RANGE_STATE_SERVING || !contains_key(get_root().interval(), request.key())) {
     co_return make_error(ErrorCode::kNotOwner, "the key's range is moving to another owner");
   }
@@ -196,7 +197,7 @@ Task<Result<pb::RangeResponse>> Range::execute_request(const pb::RangeRequest& r
     parts_->active_payload_bytes -= payload.size();
   };
   parts_->checkpointer.check_tail_bounds();
-  co_return co_await parts_->executor.execute_request(request, payload);
+  co_return co_await parts_->executor.execute_request(request, payload, guard);
 }
 
 pb::RangeState Range::get_state() const { return parts_->phase; }

@@ -15,6 +15,7 @@
 
 namespace zonestore {
 
+class MutationGuard;
 class SegmentAllocator;
 class TaskScope;
 struct SegmentServices;
@@ -44,7 +45,8 @@ class Range {
   Task<Result<pb::CloseRangeResponse>> close();
   void stop(std::string_view reason);
 
-  Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload);
+  Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload,
+                                                  MutationGuard* guard = nullptr);
 
   pb::RangeState get_state() const;
   // The last root known to be stored.

@@ -2,6 +2,7 @@
 
 #include "range/checkpointer.h"
 #include "range/key_locks.h"
+#include "range/mutation_guard.h"
 #include "range/mutation_plan.h"
 #include "range/replay_guard.h"
 #include "range/write_admission.h"
@@ -15,7 +16,8 @@ class RequestExecutor {
   RequestExecutor(Runtime& runtime, pb::KeyInterval interval, WriteAdmission& admission, RangeState& state,
                   KeyLocks& locks, ReservedSpace& space, Checkpointer& checkpointer, RangeLog& log);
 
-  Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload);
+  Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload,
+                                                  MutationGuard* guard);
 
  private:
   struct Answer {
@@ -25,7 +27,8 @@ class RequestExecutor {
 
   Result<void> check_bucket_is_open(const pb::RangeRequest& request) const;
   Task<Result<Answer>> execute_query(const pb::RangeRequest& request);
-  Task<Result<Answer>> execute_mutation(const pb::RangeRequest& request, const BufferChain& payload);
+  Task<Result<Answer>> execute_mutation(const pb::RangeRequest& request, const BufferChain& payload,
+                                        MutationGuard* guard);
   Task<Result<Answer>> close_bucket(const pb::RangeRequest& request);
   Task<Result<Answer>> forget_bucket(const pb::RangeRequest& request);
   // Fails with kBucketNotEmpty at the first object. Returns the end of the keys that it has checked, which precedes
