@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace zonestore {
+namespace {
+
+// A credential gets no more of a limit once it holds this multiple of what remains.
+constexpr uint64_t kMaxUsagePerRemainingUnit = 15;
+
+}  // namespace
 
 AdmissionController::AdmissionController(Runtime& runtime, const AdmissionLimits& limits)
     : runtime_(runtime), limits_(limits) {
@@ -25,13 +31,15 @@ void AdmissionController::evict_stalled_requests(BodyBudget& budget, uint64_t re
   }
 }
 
-AdmissionTicket::AdmissionTicket(AdmissionController& controller) : controller_(controller) {
+AdmissionTicket::AdmissionTicket(AdmissionController& controller)
+    : controller_(controller), client_wait_end_time_(controller.runtime_.get_time()) {
   ++controller_.active_request_count_;
 }
 
 AdmissionTicket::~AdmissionTicket() {
   release_reservation();
   --controller_.active_request_count_;
+  if (credential_hash_) --get_usage(controller_.request_counts_);
 }
 
 Result<void> AdmissionTicket::check_request_limit() const {
@@ -40,18 +48,32 @@ Result<void> AdmissionTicket::check_request_limit() const {
                     controller_.limits_.max_active_requests);
 }
 
+Result<void> AdmissionTicket::set_credential(std::string_view access_key_id) {
+  credential_hash_ = std::hash<std::string_view>()(access_key_id);
+  const uint64_t max_count = controller_.limits_.max_active_requests;
+  const uint64_t remaining_count = max_count - std::min(max_count, controller_.active_request_count_ - 1);
+  if (get_usage(controller_.request_counts_)++ <= kMaxUsagePerRemainingUnit * remaining_count) return {};
+  return make_error(ErrorCode::kOverloaded,
+                    "the gateway is overloaded: the credential has used its share of max_active_requests={}",
+                    max_count);
+}
+
 Result<void> AdmissionTicket::reserve_body(uint64_t body_size) {
   release_reservation();
   const bool is_small = body_size <= controller_.limits_.max_small_body_size;
   BodyBudget& budget = is_small ? controller_.small_bodies_ : controller_.large_bodies_;
   const uint64_t required_bytes = std::min(body_size, controller_.limits_.stream_window_bytes);
-  if (budget.available_bytes < required_bytes) controller_.evict_stalled_requests(budget, required_bytes);
-  if (budget.available_bytes < required_bytes) {
+  uint64_t& credential_bytes = get_usage(budget.reserved_bytes);
+  const uint64_t min_available_bytes = std::max(required_bytes, credential_bytes / kMaxUsagePerRemainingUnit);
+  if (budget.available_bytes < min_available_bytes) controller_.evict_stalled_requests(budget, min_available_bytes);
+  if (budget.available_bytes < min_available_bytes) {
     return make_error(ErrorCode::kOverloaded, "the gateway is overloaded: {}_body_budget_bytes is exhausted",
                       is_small ? "small" : "large");
   }
   budget.available_bytes -= required_bytes;
   budget_ = &budget;
+  credential_bytes += required_bytes;
+  credential_bytes_ = &credential_bytes;
   reserved_bytes_ = required_bytes;
   restart_progress_interval();
   return {};
@@ -62,10 +84,26 @@ void AdmissionTicket::record_progress(uint64_t byte_count) {
   if (budget_ != nullptr && progress_bytes_ >= controller_.limits_.min_progress_bytes) restart_progress_interval();
 }
 
+bool AdmissionTicket::try_admit_response_bytes(uint64_t byte_count) {
+  return budget_ != &controller_.large_bodies_ || controller_.read_pacer_.try_admit_bytes(byte_count);
+}
+
+Task<> AdmissionTicket::admit_response_bytes(uint64_t byte_count) {
+  return controller_.read_pacer_.admit_bytes(get_credential_hash(), byte_count);
+}
+
+void AdmissionTicket::record_append() {
+  if (budget_ == &controller_.small_bodies_) controller_.read_pacer_.record_append(reserved_bytes_, cluster_wait_);
+}
+
 void AdmissionTicket::set_client_wait(ClientWaitBase* client_wait) {
-  if (client_wait_ != nullptr) ++controller_.active_request_count_;
+  const int change = int{client_wait_ != nullptr} - int{client_wait != nullptr};
+  controller_.active_request_count_ += change;
+  if (credential_hash_) get_usage(controller_.request_counts_) += change;
   client_wait_ = client_wait;
-  if (client_wait_ != nullptr) --controller_.active_request_count_;
+  const TimePoint now = controller_.runtime_.get_time();
+  if (client_wait_ != nullptr) cluster_wait_ = now - client_wait_end_time_;
+  client_wait_end_time_ = now;
 }
 
 void AdmissionTicket::restart_progress_interval() {
@@ -78,6 +116,7 @@ void AdmissionTicket::restart_progress_interval() {
 void AdmissionTicket::release_reservation() {
   if (budget_ == nullptr) return;
   budget_->available_bytes += reserved_bytes_;
+  *credential_bytes_ -= reserved_bytes_;
   budget_ = nullptr;
   unlink();
 }

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
 #include "base/result.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
+#include "s3/read_pacer.h"
 
 namespace zonestore {
 
@@ -27,6 +29,9 @@ struct AdmissionLimits {
 
 class AdmissionController;
 struct BodyBudget;
+
+// Usage by credential. Credentials whose hashes collide share an element.
+using CredentialUsage = std::array<uint64_t, 1024>;
 
 // One request's share of the limits, which destruction returns.
 class AdmissionTicket : public ListHook {
@@ -64,6 +69,9 @@ class AdmissionTicket : public ListHook {
 
   // Errors: kOverloaded.
   Result<void> check_request_limit() const;
+  // Charges the request and its later reservations to the authenticated credential. Errors: kOverloaded.
+  Result<void> set_credential(std::string_view access_key_id);
+  uint64_t get_credential_hash() const { return credential_hash_.value_or(0); }
   // Replaces the ticket's reservation by one for a request or response body. Errors: kOverloaded.
   Result<void> reserve_body(uint64_t body_size);
 
@@ -74,12 +82,19 @@ class AdmissionTicket : public ListHook {
   }
   void record_progress(uint64_t byte_count);
 
+  // See ReadPacer. A small body is never delayed.
+  bool try_admit_response_bytes(uint64_t byte_count);
+  Task<> admit_response_bytes(uint64_t byte_count);
+  // Call it after the response to a successful append.
+  void record_append();
+
  private:
   friend class AdmissionController;
 
   void set_client_wait(ClientWaitBase* client_wait);
   void restart_progress_interval();
   void release_reservation();
+  uint64_t& get_usage(CredentialUsage& usage) const { return usage[get_credential_hash() % usage.size()]; }
 
   AdmissionController& controller_;
   BodyBudget* budget_ = nullptr;
@@ -87,14 +102,20 @@ class AdmissionTicket : public ListHook {
   uint64_t reserved_bytes_ = 0;
   uint64_t progress_bytes_ = 0;
   TimePoint progress_time_;
+  std::optional<uint64_t> credential_hash_;
+  uint64_t* credential_bytes_ = nullptr;
+  TimePoint client_wait_end_time_;
+  Duration cluster_wait_{};  // Between the last two waits for the client.
 };
 
 struct BodyBudget {
   uint64_t available_bytes = 0;
+  CredentialUsage reserved_bytes{};
   IntrusiveList<AdmissionTicket> tickets;  // By the time of their last progress.
 };
 
 // Bounds the requests and the body memory of one thread. It refuses at once instead of queueing.
+// One credential cannot use up a limit.
 class AdmissionController {
  public:
   AdmissionController(Runtime& runtime, const AdmissionLimits& limits);
@@ -109,6 +130,8 @@ class AdmissionController {
   uint64_t active_request_count_ = 0;
   BodyBudget small_bodies_;
   BodyBudget large_bodies_;
+  CredentialUsage request_counts_{};
+  ReadPacer read_pacer_{runtime_};
 };
 
 }  // namespace zonestore

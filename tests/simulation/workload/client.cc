@@ -17,9 +17,11 @@ std::string get_listed_name(const ListQuery& query, const std::string& key) {
 struct SimulatedCaller final : Caller {
   TimePoint get_arrival_time() const override { return arrival_time; }
   bool is_abandoned() const override { return is_closed; }
+  uint64_t get_credential_hash() const override { return credential_hash; }
 
   TimePoint arrival_time;
   bool is_closed = false;
+  uint64_t credential_hash = 0;
 };
 
 }  // namespace
@@ -78,6 +80,7 @@ Task<Response> Client::record_call(ObjectName name, Request request, CallOptions
   Node& gateway = options.gateway != nullptr ? *options.gateway : cluster_.draw_node(Role::kGateway);
   const auto caller = std::make_shared<SimulatedCaller>();
   caller->arrival_time = gateway.process.get_time();
+  caller->credential_hash = options.credential_hash;
   const auto serve_call = [call = std::move(call), name, caller](GatewayThread thread) {
     return call(thread, {name.bucket, name.key, caller.get()});
   };

@@ -14,6 +14,7 @@ struct CallOptions {
   Duration timeout = 15s;     // The client then disconnects, which cancels only a read.
   Duration transfer_delay{};  // Before each piece of a body that the client sends or receives.
   bool has_bad_digest = false;
+  uint64_t credential_hash = 0;
 };
 
 struct Response {

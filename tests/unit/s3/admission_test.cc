@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "support/manual_runtime.h"
 
 namespace zonestore {
@@ -58,6 +60,25 @@ TEST_F(AdmissionTest, LargeTransfersDoNotDisplaceSmallOnes) {
   EXPECT_FALSE(admit_request(101));
   EXPECT_TRUE(admit_request(100));
   EXPECT_EQ(eviction_count_, 0);
+}
+
+TEST_F(AdmissionTest, OneCredentialCannotUseUpALimit) {
+  for (const uint64_t body_size : {0, 4 << 20}) {
+    AdmissionController controller(runtime_, {});
+    std::list<AdmissionTicket> tickets;
+    const auto hold_ticket = [&](std::string_view access_key_id) {
+      AdmissionTicket& ticket = tickets.emplace_back(controller);
+      if (ticket.check_request_limit() && ticket.set_credential(access_key_id) && ticket.reserve_body(body_size))
+        return true;
+      tickets.pop_back();
+      return false;
+    };
+    while (hold_ticket("greedy")) continue;
+    EXPECT_GE(tickets.size(), body_size == 0 ? 3800 : 240);
+    EXPECT_TRUE(hold_ticket("vehicle"));
+    tickets.clear();
+    EXPECT_TRUE(hold_ticket("greedy"));
+  }
 }
 
 TEST_F(AdmissionTest, CountsOnlyRequestsThatWaitForCluster) {
