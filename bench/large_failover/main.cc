@@ -1,10 +1,11 @@
 // Loads a very large index, and times the failover of the gateway that owns it. See journal/figures-of-0.1.0.md.
 #include <CLI/CLI.hpp>
 
-#include "bulk_loader.h"
+#include "bulk_load/bulk_loader.h"
 #include "cli/cluster_connection.h"
 #include "cli/node_process.h"
 #include "failover_trial.h"
+#include "range_builder.h"
 
 namespace zonestore::bench {
 namespace {
@@ -28,7 +29,6 @@ void add_shared_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--chunk-bytes", dataset.chunk_bytes)->check(CLI::Range(16, 65536));
   command.add_option("--sample-interval", dataset.sample_interval, "One in so many objects has a payload record")
       ->check(CLI::PositiveNumber);
-  // One etcd transaction of at most 128 writes installs the roots and deletes their staged copies.
   command.add_option("--ranges", dataset.range_count)->check(CLI::Range(1, 60));
   command.add_option("--segments-per-range", dataset.segments_per_range)->check(CLI::PositiveNumber);
 }
@@ -45,7 +45,8 @@ Result<void> run_command(const Arguments& arguments, bool is_load) {
   ZS_ASSIGN(const ClusterConnection connection, ClusterConnection::create(loop, settings));
   const NodeEnvironment environment = connection.get_environment();
   if (is_load)
-    return loop.run_task(load_dataset(environment, arguments.dataset, arguments.part_index, arguments.part_count));
+    return loop.run_task(
+        load_ranges(environment, make_bulk_load(arguments.dataset), arguments.part_index, arguments.part_count));
   const Credentials credentials{.access_key_id = settings.access_key_id,
                                 .secret_access_key = settings.secret_access_key};
   ZS_ASSIGN(const auto result,

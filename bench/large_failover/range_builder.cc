@@ -2,19 +2,12 @@
 
 #include <algorithm>
 
-#include "base/log.h"
-#include "index/encoding.h"
-#include "index/index.pb.h"
-#include "range/checkpoint_store.h"
+#include "bulk_load/range_writer.h"
 #include "range/content_tag.h"
-#include "range/range_state.h"
 
 namespace zonestore::bench {
 namespace {
 
-constexpr uint64_t kEpoch = uint64_t{1} << 20;
-constexpr uint64_t kSequence = uint64_t{1} << 32;
-constexpr uint64_t kEntriesPerSlice = 400'000;
 constexpr size_t kMaxBatchBytes = size_t{1} << 20;
 constexpr Duration kAppendTimeout = 30s;
 
@@ -24,27 +17,22 @@ class RangeBuilder {
       : services_(services),
         dataset_(dataset),
         bucket_(bucket),
-        interval_(dataset.get_range_interval(range_index)),
         first_vehicle_(dataset.get_first_vehicle(range_index)),
-        vehicle_count_(dataset.get_first_vehicle(range_index + 1) - first_vehicle_) {}
+        vehicle_count_(dataset.get_first_vehicle(range_index + 1) - first_vehicle_),
+        writer_(services, bucket, dataset.get_range_interval(range_index)) {}
 
   Task<Result<pb::RangeRoot>> build_root() {
     ZS_CO_TRY(co_await write_samples());
-    ZS_CO_ASSIGN(pb::Manifest manifest, co_await write_index());
-    state_.save_tables(manifest);
-    pb::ManifestPart part;
-    part.set_checkpoint_lsn(get_lsn(first_vehicle_, dataset_.chunks_per_trip + dataset_.get_objects_per_vehicle()));
-    pb::RangeRoot root;
-    ZS_CO_ASSIGN(*root.add_manifests(), co_await store_.write_manifest(std::move(manifest), part));
-    for (const pb::Segment& segment : root.manifests(0).segments()) store_.retire_segment(segment.segment_id());
-    *root.mutable_manifests(0)->mutable_interval() = *root.mutable_interval() = interval_;
-    root.set_range_id(range_id_);
-    root.set_epoch(kEpoch);
-    root.set_recovered_epoch(kEpoch);
-    root.set_sequence(kSequence);
-    root.set_checkpoint_lsn(part.checkpoint_lsn());
-    root.set_committed_lsn(part.checkpoint_lsn());
-    co_return root;
+    const auto add_vehicle = [&](ObjectIndex& objects, uint64_t index) {
+      add_small_objects(objects, first_vehicle_ + index);
+      add_trip(objects, first_vehicle_ + index);
+    };
+    co_return co_await writer_.write_checkpoint(
+        {.count = vehicle_count_,
+         .entries_per_group = dataset_.chunks_per_trip + (2 * dataset_.get_objects_per_vehicle()),
+         .get_prefix = [&](uint64_t index) { return Dataset::make_vehicle_prefix(first_vehicle_ + index); },
+         .add_entries = add_vehicle},
+        get_lsn(first_vehicle_, dataset_.chunks_per_trip + dataset_.get_objects_per_vehicle()));
   }
 
  private:
@@ -88,7 +76,7 @@ class RangeBuilder {
   }
 
   Task<Result<void>> write_segment(std::span<const Sample> samples) {
-    ZS_CO_ASSIGN(AllocatedSegment allocated, co_await allocator_.allocate_segment(pb::SEGMENT_KIND_LOG));
+    ZS_CO_ASSIGN(AllocatedSegment allocated, co_await writer_.get_allocator().allocate_segment(pb::SEGMENT_KIND_LOG));
     pb::Segment& segment = allocated.segment;
     while (!samples.empty()) {
       pb::AppendRecordsRequest request;
@@ -104,8 +92,8 @@ class RangeBuilder {
       }
       for (const auto& reply : co_await when_all(std::move(calls))) ZS_CO_TRY(reply);
     }
-    allocator_.seal_segment(segment);
-    state_.get_segment_table().put_segment(segment);
+    writer_.get_allocator().seal_segment(segment);
+    writer_.add_segment(segment);
     segment_ids_.push_back(segment.segment_id());
     co_return {};
   }
@@ -114,7 +102,7 @@ class RangeBuilder {
   BufferChain encode_sample(const Sample& sample, pb::Segment& segment, pb::RecordHeader& header) {
     Payload payload = pool_.make_payload(dataset_.get_content(sample.key), sample.chunk_index);
     pb::LogRecord record;
-    record.set_epoch(kEpoch);
+    record.set_epoch(RangeWriter::kEpoch);
     record.set_key(make_index_key(bucket_.bucket_id(), sample.key));
     *record.mutable_chunk()->mutable_id() = make_stream_id(sample.version);
     record.mutable_chunk()->set_offset(sample.chunk_index * dataset_.chunk_bytes);
@@ -172,74 +160,26 @@ class RangeBuilder {
     }
   }
 
-  Task<Result<IndexCheckpoint>> write_slice(uint64_t first_vehicle, uint64_t end_vehicle) {
-    const auto get_key = [&](uint64_t vehicle) {
-      return make_index_key(bucket_.bucket_id(), Dataset::make_vehicle_prefix(vehicle));
-    };
-    const pb::KeyInterval interval =
-        make_interval(first_vehicle == first_vehicle_ ? interval_.start() : get_key(first_vehicle),
-                      end_vehicle == first_vehicle_ + vehicle_count_ ? interval_.end() : get_key(end_vehicle));
-    ObjectIndex index(services_.runtime, store_, interval);
-    if (first_vehicle == 0) {
-      pb::ObjectInfo definition;
-      definition.set_version(1);
-      definition.set_attributes(bucket_.SerializeAsString());
-      index.put_object(make_index_key(bucket_.bucket_id(), ""), definition);
-    }
-    for (uint64_t vehicle = first_vehicle; vehicle < end_vehicle; ++vehicle) {
-      add_small_objects(index, vehicle);
-      add_trip(index, vehicle);
-      co_await services_.runtime.yield();
-    }
-    index.freeze_mutations();
-    co_return co_await index.write_checkpoint();
-  }
-
-  // The slices have disjoint intervals, so their tables form one run and nothing is merged.
-  Task<Result<pb::Manifest>> write_index() {
-    const uint64_t entries_per_vehicle = dataset_.chunks_per_trip + (2 * dataset_.get_objects_per_vehicle());
-    const uint64_t vehicles_per_slice = std::max<uint64_t>(kEntriesPerSlice / entries_per_vehicle, 1);
-    const uint64_t end_vehicle = first_vehicle_ + vehicle_count_;
-    pb::IndexState state;
-    pb::IndexState::Run& run = *state.add_runs();
-    std::set<SegmentId> segment_ids;
-    for (uint64_t vehicle = first_vehicle_; vehicle < end_vehicle; vehicle += vehicles_per_slice) {
-      ZS_CO_ASSIGN(const IndexCheckpoint slice,
-                   co_await write_slice(vehicle, std::min(vehicle + vehicles_per_slice, end_vehicle)));
-      pb::IndexState slice_state;
-      ZS_CO_ASSIGN(const std::string_view message, lsm::verify_trailer(slice.state));
-      ZS_CHECK(slice_state.ParseFromString(std::string(message)) && slice_state.runs_size() == 1);
-      run.MergeFrom(slice_state.runs(0));
-      segment_ids.insert(slice.segment_ids.begin(), slice.segment_ids.end());
-    }
-    pb::Manifest manifest;
-    manifest.set_index_state(state.SerializeAsString());
-    lsm::append_trailer(*manifest.mutable_index_state());
-    manifest.mutable_index_segment_ids()->Add(segment_ids.begin(), segment_ids.end());
-    co_return manifest;
-  }
-
   SegmentServices& services_;
   const Dataset& dataset_;
   const pb::Bucket& bucket_;
-  const pb::KeyInterval interval_;
   const uint64_t first_vehicle_;
   const uint64_t vehicle_count_;
-  const uint64_t range_id_ = services_.runtime.generate_random();
   const ContentPool pool_{dataset_.chunk_bytes, dataset_.chunk_bytes};
-  SegmentAllocator allocator_{services_, range_id_, kEpoch, interval_};
-  CheckpointStore store_{services_, allocator_, [this]() -> RangeState& { return state_; }};
-  RangeState state_{services_.runtime, store_, interval_, {}};  // For its segment table.
-  std::vector<SegmentId> segment_ids_;                          // Of the log segments.
-  std::map<uint64_t, RecordLocation> sample_locations_;         // By LSN.
+  RangeWriter writer_;
+  std::vector<SegmentId> segment_ids_;                   // Of the log segments.
+  std::map<uint64_t, RecordLocation> sample_locations_;  // By LSN.
 };
 
 }  // namespace
 
-Task<Result<pb::RangeRoot>> build_range(SegmentServices& services, const Dataset& dataset, const pb::Bucket& bucket,
-                                        uint64_t range_index) {
-  RangeBuilder builder(services, dataset, bucket, range_index);
-  co_return co_await builder.build_root();
+BulkLoad make_bulk_load(const Dataset& dataset) {
+  const auto build_range = [&dataset](SegmentServices& services, const pb::Bucket& bucket,
+                                      uint64_t range_index) -> Task<Result<pb::RangeRoot>> {
+    RangeBuilder builder(services, dataset, bucket, range_index);
+    co_return co_await builder.build_root();
+  };
+  return {dataset.bucket, dataset.get_bucket_id(), dataset.range_count, build_range};
 }
 
 }  // namespace zonestore::bench

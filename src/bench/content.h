@@ -38,6 +38,7 @@ class ContentPool {
   bool verify_bytes(const Content& content, uint64_t offset, std::string_view bytes) const;
   // Returns the content id of an object of one block, or nothing if `object` is not such an object.
   std::optional<uint64_t> identify_content(std::string_view object) const;
+  std::string_view get_bytes() const { return pool_.view(); }
 
  private:
   uint64_t common_block_bytes_;

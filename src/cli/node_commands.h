@@ -2,6 +2,7 @@
 
 #include "cli/settings.h"
 #include "drive/zoned_drive.h"
+#include "runtime/event_loop.h"
 
 namespace zonestore {
 
@@ -9,6 +10,10 @@ namespace zonestore {
 Result<void> run_gateway(Settings settings);
 Result<void> run_target(Settings settings);
 Result<void> run_controller(Settings settings);
+
+using DriveFactory = std::function<Result<std::vector<std::unique_ptr<ZonedDrive>>>(EventLoop&)>;
+// Like run_target(), with other drives than the configured ones.
+Result<void> serve_drives(Settings settings, const DriveFactory& create_drives);
 
 Result<DriveGeometry> make_drive_geometry(const DriveSettings& settings);
 

@@ -243,6 +243,7 @@ class StatusBuilder {
   void add_drive(const NodeEntry& node, const pb::DriveReport& drive, pb::ClusterStatus::Drive& status) {
     status.set_drive_id(drive.drive_id());
     status.set_capacity_bytes(drive.total_zone_count() * drive.zone_capacity_bytes());
+    status.set_zone_capacity_bytes(drive.zone_capacity_bytes());
     status.set_free_bytes(drive.free_zone_count() * drive.zone_capacity_bytes());
     const std::string& state_name = pb::DriveState_Name(drive.state());
     status.set_state(absl::AsciiStrToLower(state_name.substr(state_name.rfind('_') + 1)));

@@ -36,6 +36,8 @@ pb::RecordHeader make_record_header(const RecordFields& fields, std::string_view
 struct RecordEnvelope {
   static constexpr uint8_t kEndsAppend = 1;  // Padding follows the record, up to the next block.
   static constexpr uint8_t kFooterPart = 2;
+  static constexpr uint8_t kOffsetPage = 4;      // Only together with kFooterPart.
+  static constexpr uint8_t kHasOffsetPages = 8;  // Offset pages precede this part's footer.
 
   std::array<char, 3> magic = kEnvelopeMagic;
   uint8_t flags = 0;

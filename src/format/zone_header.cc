@@ -42,8 +42,8 @@ Result<pb::ZoneHeader> decode_zone_header(std::string_view bytes) {
   if (prefix->crc32c != compute_checksum(*prefix, message)) {
     return make_error(ErrorCode::kCorruption, "zone header does not match crc32c={:08x}", prefix->crc32c);
   }
-  if (prefix->version != kZoneFormatVersion) {
-    return make_error(ErrorCode::kNotImplemented, "zone has format version={}, expected {}; upgrade zonestore",
+  if (prefix->version == 0 || prefix->version > kZoneFormatVersion) {
+    return make_error(ErrorCode::kNotImplemented, "zone has format version={}, expected 1 to {}; upgrade zonestore",
                       prefix->version, kZoneFormatVersion);
   }
   pb::ZoneHeader header;

@@ -8,8 +8,8 @@
 
 namespace zonestore {
 
-// The version of the zone header and of everything after it in the zone.
-inline constexpr uint32_t kZoneFormatVersion = 1;
+// The version of the zone header and of everything after it in the zone. Lower versions are subsets of it.
+inline constexpr uint32_t kZoneFormatVersion = 2;
 // Holds two index keys of maximum length and a target name.
 inline constexpr size_t kMaxZoneHeaderSize = 4096;
 

@@ -12,7 +12,7 @@ constexpr uint64_t kReadSize = uint64_t{1} << 20;
 
 class ZoneScanner {
  public:
-  explicit ZoneScanner(const ZoneFormat& format) : format_(format) {}
+  explicit ZoneScanner(const ZoneFormat& format, uint64_t position = 0) : format_(format), position_(position) {}
 
   uint64_t get_position() const { return position_; }
 
@@ -82,8 +82,9 @@ class ZoneScanner {
 
 }  // namespace
 
-Task<Result<ZoneScan>> scan_zone(ZoneReadFunction read, ZoneFormat format, uint64_t write_pointer) {
-  ZoneScanner scanner(format);
+Task<Result<ZoneScan>> scan_zone(ZoneReadFunction read, ZoneFormat format, uint64_t write_pointer,
+                                 uint64_t start_offset) {
+  ZoneScanner scanner(format, start_offset);
   while (scanner.get_position() < write_pointer) {
     const uint64_t start = align_down(scanner.get_position(), format.block_size);
     const uint64_t end = std::min(start + kReadSize, write_pointer);

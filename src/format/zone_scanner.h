@@ -16,8 +16,10 @@ struct ZoneScan {
   std::set<uint64_t> other_replica_ids;
 };
 
-// Reads the zone up to `write_pointer`, continuing past holes and damage. Errors: those of `read`.
-Task<Result<ZoneScan>> scan_zone(ZoneReadFunction read, ZoneFormat format, uint64_t write_pointer);
+// Reads the zone up to `write_pointer`, continuing past holes and damage. Unless `start_offset` is 0, the summary's
+// flags are meaningless. Errors: those of `read`.
+Task<Result<ZoneScan>> scan_zone(ZoneReadFunction read, ZoneFormat format, uint64_t write_pointer,
+                                 uint64_t start_offset = 0);
 
 struct ZoneImage {
   pb::ZoneHeader header;

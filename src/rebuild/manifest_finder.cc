@@ -38,7 +38,7 @@ void add_parts(CandidateMap& candidates, const FoundSegment& segment, const pb::
   for (const pb::RecordHeader& record : summary.records()) {
     pb::ManifestPart part;
     if (record.metadata().empty() || !part.ParseFromString(record.metadata())) continue;
-    const RecordLocation location{segment.get_header().segment_id(), record.record_number(), record.payload_length()};
+    const RecordLocation location{segment.segment_id, record.record_number(), record.payload_length()};
     if (part.part_index() == 0 && !accept(location, part.checkpoint_lsn())) continue;
     Candidate& candidate = candidates[part.manifest_id()];
     candidate.header = part;

@@ -22,8 +22,8 @@ struct EpochId {
   pb::KeyInterval get_interval() const { return make_interval(start_key, end_key); }
 };
 
-EpochId get_epoch_id(const pb::ReplicaHeader& header) {
-  return {header.segment_epoch(), header.interval().start(), header.interval().end()};
+EpochId get_epoch_id(const FoundSegment& segment) {
+  return {segment.attributes->epoch(), segment.attributes->interval().start(), segment.attributes->interval().end()};
 }
 
 struct EpochSegments {
@@ -37,9 +37,9 @@ class RootFinder {
  public:
   RootFinder(SegmentServices& services, const ZoneInventory& inventory) : services_(services), inventory_(inventory) {
     for (const auto& [segment_id, segment] : inventory.segments) {
-      const pb::ReplicaHeader& header = segment.get_header();
-      if (header.kind() == pb::SEGMENT_KIND_LOG) epochs_[get_epoch_id(header)].logs.push_back(&segment);
-      if (header.kind() == pb::SEGMENT_KIND_CHECKPOINT) epochs_[get_epoch_id(header)].checkpoints.push_back(&segment);
+      const pb::SegmentKind kind = segment.attributes->kind();
+      if (kind == pb::SEGMENT_KIND_LOG) epochs_[get_epoch_id(segment)].logs.push_back(&segment);
+      if (kind == pb::SEGMENT_KIND_CHECKPOINT) epochs_[get_epoch_id(segment)].checkpoints.push_back(&segment);
     }
   }
 
@@ -134,7 +134,7 @@ class RootFinder {
   Task<Result<pb::ManifestReference>> find_inherited_manifest(pb::RecordAddress address, pb::KeyInterval interval) {
     std::vector<const FoundSegment*> segments;
     if (const auto first = inventory_.segments.find(address.segment_id()); first != inventory_.segments.end()) {
-      segments = epochs_[get_epoch_id(first->second.get_header())].checkpoints;
+      segments = epochs_[get_epoch_id(first->second)].checkpoints;
     }
     const auto is_inherited = [&](RecordLocation first, uint64_t) { return first == to_location(address); };
     ZS_CO_ASSIGN(std::optional<FoundManifest> manifest, co_await find_manifest(services_, segments, is_inherited));
@@ -149,6 +149,9 @@ class RootFinder {
       manifest_epoch = std::max(manifest_epoch, reference.segments(0).epoch());
     }
     range.log_segments = list_log_segments(id, manifest_epoch);
+    // An epoch may have lasted for days, and nearly all its segments precede the checkpoint.
+    std::erase_if(range.log_segments,
+                  [&](const FoundSegment* segment) { return segment->is_below_lsn(range.root.checkpoint_lsn() + 1); });
     ZS_CO_ASSIGN(const TailSelection log, co_await read_log(range.log_segments, range.root.checkpoint_lsn() + 1));
     range.committed_lsn = log.get_committed_lsn();
     SummaryMap summaries = log.select_records(manifest_epoch);
@@ -162,13 +165,12 @@ class RootFinder {
     // A released segment whose reset is pending may hold duplicates, which must not become the location of a chunk.
     const std::set<SegmentId> released_ids = log.list_released_segments(manifest_epoch);
     std::erase_if(range.log_segments, [&](const FoundSegment* segment) {
-      const auto is_empty = [&](const auto& entry) { return summaries[entry.header().replica_id()].records().empty(); };
-      return released_ids.contains(segment->get_header().segment_id()) ||
-             std::ranges::all_of(segment->replicas, is_empty);
+      const auto is_empty = [&](const auto& entry) { return summaries[entry.name.replica_id()].records().empty(); };
+      return released_ids.contains(segment->segment_id) || std::ranges::all_of(segment->replicas, is_empty);
     });
     for (const FoundSegment* segment : range.log_segments) {
       for (const auto& entry : segment->replicas)
-        range.log_summaries.insert(summaries.extract(entry.header().replica_id()));
+        range.log_summaries.insert(summaries.extract(entry.name.replica_id()));
     }
     co_return {};
   }

@@ -3,9 +3,6 @@
 namespace zonestore {
 namespace {
 
-// The status has sizes in bytes. Placement needs only their ratios until the targets' replies supply real zone counts.
-constexpr uint64_t kNominalZoneBytes = uint64_t{1} << 20;
-
 std::map<uint32_t, TargetInfo> list_running_targets(const pb::ClusterStatus& status) {
   std::map<uint32_t, TargetInfo> targets;
   for (const pb::ClusterStatus::Node& node : status.nodes()) {
@@ -15,12 +12,12 @@ std::map<uint32_t, TargetInfo> list_running_targets(const pb::ClusterStatus& sta
                                                     .address = node.address(),
                                                     .failure_domain = node.failure_domain(),
                                                     .is_up = true,
-                                                    .is_draining = node.state() != "up",
-                                                    .zone_capacity_bytes = kNominalZoneBytes};
+                                                    .is_draining = node.state() != "up"};
     for (const pb::ClusterStatus::Drive& drive : node.drives()) {
       if (drive.state() != "healthy") continue;
-      target.total_zone_count += drive.capacity_bytes() / kNominalZoneBytes;
-      target.free_zone_count += drive.free_bytes() / kNominalZoneBytes;
+      target.zone_capacity_bytes = std::max(target.zone_capacity_bytes, drive.zone_capacity_bytes());
+      target.total_zone_count += drive.capacity_bytes() / drive.zone_capacity_bytes();
+      target.free_zone_count += drive.free_bytes() / drive.zone_capacity_bytes();
     }
   }
   return targets;

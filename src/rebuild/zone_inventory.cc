@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kRequestTimeout = 30s;
 constexpr size_t kConcurrency = 64;
+constexpr size_t kReportConcurrency = 8;  // The report of a large target takes 40 MB.
 
 Task<Result<ZoneReport>> seal_and_report(TargetMonitor& targets, uint32_t target_id) {
   ZS_CO_ASSIGN(ZoneReport report, co_await fetch_zone_report(targets, target_id, {}, kRequestTimeout));
@@ -25,33 +26,52 @@ Task<Result<ZoneReport>> seal_and_report(TargetMonitor& targets, uint32_t target
   co_return co_await fetch_zone_report(targets, target_id, {}, kRequestTimeout);
 }
 
-void add_report(ZoneInventory& inventory, ZoneReport report) {
+using AttributeMap = std::map<std::string, std::shared_ptr<const pb::Segment>>;  // By serialized value.
+
+std::shared_ptr<const pb::Segment> intern_attributes(AttributeMap& attributes,
+                                                     const pb::ReportZonesResponse::Entry& entry) {
+  pb::Segment segment;
+  segment.set_kind(entry.header().kind());
+  segment.set_epoch(entry.header().segment_epoch());
+  *segment.mutable_interval() = entry.header().interval();
+  segment.set_capacity_bytes(entry.capacity_bytes());
+  segment.set_block_size(entry.block_size());
+  std::shared_ptr<const pb::Segment>& shared = attributes[segment.SerializeAsString()];
+  if (!shared) shared = std::make_shared<const pb::Segment>(std::move(segment));
+  return shared;
+}
+
+void add_report(ZoneInventory& inventory, AttributeMap& attributes, ZoneReport report) {
   inventory.drive_ids.merge(report.healthy_drive_ids);
-  for (pb::ReportZonesResponse::Entry& entry : report.entries) {
+  for (const pb::ReportZonesResponse::Entry& entry : report.entries) {
     inventory.highest_epoch = std::max(inventory.highest_epoch, entry.header().creator_epoch());
     inventory.highest_sequence = std::max(inventory.highest_sequence, entry.header().root_sequence());
     if (entry.record_limit() == 0) continue;
     FoundSegment& segment = inventory.segments[entry.header().segment_id()];
-    segment.replicas.push_back(std::move(entry));
-    std::ranges::sort(segment.replicas, {}, [](const pb::ReportZonesResponse::Entry& replica) {
-      return std::tuple(replica.damaged(), ~replica.record_limit(), replica.header().is_repair_copy(),
-                        replica.header().replica_id());
+    segment.segment_id = entry.header().segment_id();
+    segment.replicas.reserve(kReplicaCount);
+    segment.replicas.push_back(
+        {entry.replica(), entry.lsn_limit(), entry.record_limit(), entry.damaged(), entry.header().is_repair_copy()});
+    std::ranges::sort(segment.replicas, {}, [](const FoundReplica& replica) {
+      return std::tuple(replica.is_damaged, ~replica.record_limit, replica.is_repair_copy, replica.name.replica_id());
     });
+    if (segment.replicas.front().name.replica_id() == entry.replica().replica_id())
+      segment.attributes = intern_attributes(attributes, entry);
   }
 }
 
 }  // namespace
 
+bool FoundSegment::is_below_lsn(uint64_t lsn) const {
+  return std::ranges::all_of(
+      replicas, [&](const FoundReplica& replica) { return replica.lsn_limit > 0 && replica.lsn_limit <= lsn; });
+}
+
 pb::Segment FoundSegment::make_segment() const {
-  pb::Segment segment;
-  segment.set_segment_id(get_header().segment_id());
-  segment.set_kind(get_header().kind());
-  segment.set_epoch(get_header().segment_epoch());
-  *segment.mutable_interval() = get_header().interval();
-  segment.set_capacity_bytes(replicas.front().capacity_bytes());
-  segment.set_block_size(replicas.front().block_size());
+  pb::Segment segment = *attributes;
+  segment.set_segment_id(segment_id);
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    pb::Replica& replica = *segment.add_replicas() = replicas[index % replicas.size()].replica();
+    pb::Replica& replica = *segment.add_replicas() = replicas[index % replicas.size()].name;
     if (index >= replicas.size()) replica.set_replica_id(replica.replica_id() + index);
   }
   return segment;
@@ -61,9 +81,12 @@ Task<Result<ZoneInventory>> seal_and_list_zones(SegmentServices& services) {
   std::vector<uint32_t> target_ids;
   for (const auto& [target_id, target] : services.view.get_targets()) target_ids.push_back(target_id);
   ZoneInventory inventory;
+  AttributeMap attributes;
+  Semaphore report_slots(kReportConcurrency);
   const auto add_target = [&](size_t index) -> Task<Result<void>> {
+    const Semaphore::Permit permit = co_await report_slots.acquire();
     ZS_CO_ASSIGN(ZoneReport report, co_await seal_and_report(services.targets, target_ids[index]));
-    add_report(inventory, std::move(report));
+    add_report(inventory, attributes, std::move(report));
     co_return {};
   };
   ZS_CO_TRY(co_await run_concurrently(target_ids.size(), add_target));
@@ -74,7 +97,7 @@ Task<Result<SummaryMap>> read_summaries(SegmentServices& services, std::vector<c
                                         uint64_t min_lsn) {
   std::vector<const pb::Replica*> replicas;
   for (const FoundSegment* segment : segments) {
-    for (const pb::ReportZonesResponse::Entry& entry : segment->replicas) replicas.push_back(&entry.replica());
+    for (const FoundReplica& replica : segment->replicas) replicas.push_back(&replica.name);
   }
   SummaryMap summaries;
   const auto read_summary = [&](size_t index) -> Task<Result<void>> {
@@ -93,14 +116,14 @@ Task<Result<void>> check_record_is_readable(SegmentServices& services, const Zon
                                             RecordLocation location) {
   const auto found = inventory.segments.find(location.segment_id);
   const FoundSegment segment = found == inventory.segments.end() ? FoundSegment() : found->second;
-  for (const pb::ReportZonesResponse::Entry& entry : segment.replicas) {
+  for (const FoundReplica& replica : segment.replicas) {
     pb::ReadExtentsRequest request;
     pb::ReadExtentsRequest::Extent& extent = *request.add_extents();
-    extent.set_replica_id(entry.replica().replica_id());
-    extent.set_drive_id(entry.replica().drive_id());
+    extent.set_replica_id(replica.name.replica_id());
+    extent.set_drive_id(replica.name.drive_id());
     extent.set_first_record_number(location.record_number);
     extent.set_record_count(1);
-    ZS_CO_ASSIGN(const auto reply, co_await services.targets.call_target(entry.replica().target_id(), kReadExtents,
+    ZS_CO_ASSIGN(const auto reply, co_await services.targets.call_target(replica.name.target_id(), kReadExtents,
                                                                          request, kRequestTimeout));
     if (reply.message.presences(0) == pb::PRESENCE_PRESENT &&
         compute_crc32c(reply.payload) == reply.message.records(0).payload_crc32c()) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <set>
 #include <vector>
 
@@ -10,11 +11,23 @@
 
 namespace zonestore {
 
-// The written replicas of one segment. There is at least one, and repair may have left more than three.
-struct FoundSegment {
-  std::vector<pb::ReportZonesResponse::Entry> replicas;
+struct FoundReplica {
+  pb::Replica name;
+  uint64_t lsn_limit = 0;  // 0 if it is not known.
+  uint32_t record_limit = 0;
+  bool is_damaged = false;
+  bool is_repair_copy = false;
+};
 
-  const pb::ReplicaHeader& get_header() const { return replicas.front().header(); }
+// The written replicas of one segment. There is at least one, and repair may have left more than three. A large cluster
+// has ten million of these.
+struct FoundSegment {
+  SegmentId segment_id = 0;
+  // Its kind, epoch, interval, capacity and block size, which many segments share.
+  std::shared_ptr<const pb::Segment> attributes;
+  std::vector<FoundReplica> replicas;  // The best first.
+
+  bool is_below_lsn(uint64_t lsn) const;
   // Lists the three best replicas. If fewer were found, the others are replicas that their target reports as empty.
   pb::Segment make_segment() const;
 };

@@ -58,8 +58,6 @@ class DriveAdmission {
     ZS_CO_TRY(co_await read_record());
     if (is_halted_) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted");
     candidates_.push_back({.store = &store, .verdict = Verdict::kEmpty});
-    // Resetting every zone may take longer than the timeout of one step.
-    ZS_CO_TRY(co_await store.format_drive(node_.cluster_id));
     co_return co_await admit_drives();
   }
 
@@ -91,19 +89,25 @@ class DriveAdmission {
 
   std::string get_key() const { return kDriveGenerationsKeyPrefix + context_.config.name; }
 
-  // The timeout is counted in ticks, so that a pause of the process or a jump of its clock fails no drive.
+  // The timeout restarts whenever a command completes, because the work grows with the zone count. It is counted in
+  // ticks, so that a pause of the process or a jump of its clock fails no drive.
   Task<Result<void>> run_step(Step step, Candidate* candidate) {
     constexpr int kTickCount = 30;
     const Duration timeout = context_.config.drive_timeout;
-    Result<void> result = make_error(ErrorCode::kTimeout, "no result within timeout={}s", to_seconds(timeout));
+    Result<void> result =
+        make_error(ErrorCode::kTimeout, "no command completed within timeout={}s", to_seconds(timeout));
     Condition ended;
     TaskScope scope;
     scope.spawn([&]() -> Task<> {
       result = co_await (this->*step)(*candidate);
       ended.notify_all();
     });
-    for (int tick = 0; tick < kTickCount && !scope.empty(); ++tick)
+    const DriveScheduler& scheduler = candidate->store->get_scheduler();
+    for (int idle_tick_count = 0; idle_tick_count < kTickCount && !scope.empty();) {
+      const uint64_t command_count = scheduler.get_completed_command_count();
       co_await ended.wait_for(context_.runtime, timeout / kTickCount);
+      idle_tick_count = scheduler.get_completed_command_count() == command_count ? idle_tick_count + 1 : 0;
+    }
     co_return result;
   }
 

@@ -14,6 +14,8 @@ namespace {
 
 constexpr ZoneId kHeaderBatchSize = 256;
 constexpr int kMaxLostReplicaCount = 256;
+constexpr uint64_t kMinSuperblockScanBytes = uint64_t{64} << 10;
+constexpr uint64_t kMaxSuperblockVersionBytes = uint64_t{16} << 10;  // Both copies. More would only cost hints.
 
 class InventoryReader {
  public:
@@ -75,13 +77,13 @@ class InventoryReader {
   Task<Result<void>> classify_zones(pb::DriveIdentity identity) {
     for (const auto& [zone_id, header] : headers_) {
       if (header.has_replica()) continue;
-      ZS_CO_ASSIGN(const ZoneScan scan, co_await scan_for_superblocks(identity, zone_id, kMaxSuperblockLogBytes));
+      ZS_CO_ASSIGN(const ZoneScan scan, co_await scan_superblock_tail(identity, zone_id));
       if (adopt_newer_superblock(scan)) inventory_.superblock_zone_id = zone_id;
     }
     std::map<ZoneId, ZoneScan> headerless_scans;
     for (const ZoneId zone_id : headerless_zone_ids_) {
       inventory_.obsolete_zone_ids.push_back(zone_id);
-      ZS_CO_ASSIGN(headerless_scans[zone_id], co_await scan_for_superblocks(identity, zone_id, UINT64_MAX));
+      ZS_CO_ASSIGN(headerless_scans[zone_id], co_await scan_for_superblocks(identity, zone_id, 0, UINT64_MAX));
       if (adopt_newer_superblock(headerless_scans[zone_id])) inventory_.superblock_zone_id.reset();
     }
     for (const auto& [zone_id, scan] : headerless_scans) {
@@ -101,13 +103,30 @@ class InventoryReader {
     return absl::c_linear_search(inventory_.superblock.retired_zone_ids(), zone_id);
   }
 
-  Task<Result<ZoneScan>> scan_for_superblocks(const pb::DriveIdentity& identity, ZoneId zone_id, uint64_t max_length) {
+  Task<Result<ZoneScan>> scan_for_superblocks(const pb::DriveIdentity& identity, ZoneId zone_id, uint64_t start_offset,
+                                              uint64_t end_offset) {
     const ZoneInfo zone = drive_.get_zone_info(zone_id);
     const auto read = [this, zone_id](uint64_t offset, size_t length) {
       return read_with_retries(zone_id, offset, length);
     };
     return scan_zone(read, {identity.envelope_key(), kSuperblockReplicaId, drive_.get_geometry().block_size},
-                     zone.state == ZoneState::kOffline ? 0 : std::min(zone.write_pointer, max_length));
+                     zone.state == ZoneState::kOffline ? 0 : std::min(zone.write_pointer, end_offset), start_offset);
+  }
+
+  // Returns the newest versions, which have every slice of the footer hints. The write pointer is only an upper bound,
+  // and the blocks below it may hold versions from an earlier use of the zone. Those are older than its first ones.
+  Task<Result<ZoneScan>> scan_superblock_tail(const pb::DriveIdentity& identity, ZoneId zone_id) {
+    const uint64_t end = drive_.get_zone_info(zone_id).write_pointer;
+    uint64_t length = kMinSuperblockScanBytes +
+                      (FooterHints::count_slices(drive_.get_geometry().zone_count) * kMaxSuperblockVersionBytes);
+    if (length < end) {
+      ZS_CO_ASSIGN(const ZoneScan head, co_await scan_for_superblocks(identity, zone_id, 0, kMinSuperblockScanBytes));
+      for (; length < end && !head.summary.records.empty(); length *= 8) {
+        ZS_CO_ASSIGN(ZoneScan tail, co_await scan_for_superblocks(identity, zone_id, end - length, end));
+        if (tail.summary.get_record_limit() >= head.summary.get_record_limit()) co_return tail;
+      }
+    }
+    co_return co_await scan_for_superblocks(identity, zone_id, 0, end);
   }
 
   bool adopt_newer_superblock(const ZoneScan& scan) {
@@ -116,6 +135,7 @@ class InventoryReader {
       pb::Superblock superblock;
       if (superblock.ParseFromString(entry.metadata) &&
           superblock.write_count() > inventory_.superblock.write_count()) {
+        inventory_.footer_hints.load_slice(superblock);
         inventory_.superblock = std::move(superblock);
       }
     }

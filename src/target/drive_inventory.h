@@ -6,11 +6,9 @@
 
 #include "format/zone.pb.h"
 #include "target/drive_scheduler.h"
+#include "target/footer_hints.h"
 
 namespace zonestore {
-
-// A superblock zone is replaced at this size, which bounds the scan at start-up.
-inline constexpr uint64_t kMaxSuperblockLogBytes = uint64_t{1} << 20;
 
 // What the zone headers and the superblock of a drive say.
 struct DriveInventory {
@@ -19,6 +17,7 @@ struct DriveInventory {
   std::map<ZoneId, pb::ZoneHeader> replica_zones;
   // The newest stored superblock, plus the losses that this inventory found.
   pb::Superblock superblock;
+  FooterHints footer_hints;
   std::optional<ZoneId> superblock_zone_id;
   // Zones without usable content. They may be reset once `superblock` has been written again.
   std::vector<ZoneId> obsolete_zone_ids;

@@ -24,6 +24,7 @@ std::invoke_result_t<Function> DriveScheduler::run_command(int max_attempt_count
     ++in_flight_command_count_;
     auto result = co_await start_command();
     --in_flight_command_count_;
+    ++completed_command_count_;
     is_stalled_since_sample_ = false;
     stall_duration_ = {};
     if (!has_error(result, ErrorCode::kIoError)) co_return result;
@@ -67,7 +68,9 @@ Task<Result<Buffer>> DriveScheduler::read_from_zone(ZoneId zone_id, uint64_t off
   Result<Buffer> bytes =
       co_await run_command(kMaxAttemptCount, [&] { return drive_.read_from_zone(zone_id, offset, length); });
   release_bytes(priority, length);
-  if (bytes) context_.metrics.read_bytes.Increment(static_cast<double>(length));
+  const TargetMetrics& metrics = context_.metrics;
+  auto& counter = priority == IoPriority::kBackground ? metrics.background_read_bytes : metrics.foreground_read_bytes;
+  if (bytes) counter.Increment(static_cast<double>(length));
   co_return bytes;
 }
 

@@ -40,6 +40,7 @@ class DriveScheduler {
   Condition& get_damage_condition() { return damage_found_; }
   // Counts appends, resets and I/O errors.
   uint64_t get_change_count() const { return change_count_; }
+  uint64_t get_completed_command_count() const { return completed_command_count_; }
   // Call it every `interval`. Counting calls instead of reading the clock keeps a paused process from blaming drives.
   void sample_health(Duration interval);
   // For how long commands have been in flight without any completing.
@@ -83,6 +84,7 @@ class DriveScheduler {
   Result<void> status_;
   Condition damage_found_;
   uint64_t change_count_ = 0;
+  uint64_t completed_command_count_ = 0;
   uint32_t in_flight_command_count_ = 0;
   bool is_stalled_since_sample_ = false;
   Duration stall_duration_{};

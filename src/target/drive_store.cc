@@ -47,12 +47,22 @@ Task<Result<void>> DriveStore::format_drive(uint64_t cluster_id) {
 void DriveStore::start_serving(const std::map<ZoneId, pb::ZoneHeader>& replica_zones) {
   state_ = pb::DRIVE_STATE_HEALTHY;
   std::vector<std::shared_ptr<ReplicaZone>> zones;
+  std::multimap<uint64_t, std::shared_ptr<StoredReplica>> active_replicas;  // By write pointer.
   for (const auto& [zone_id, header] : replica_zones) {
     const std::shared_ptr<StoredReplica> replica = insert_replica(header.replica(), header.boot_id());
     replica->is_sealed = true;
     attach_zone(*replica, zone_id, ReplicaZone::Origin::kEarlierBoot);
-    zones.push_back(replica->zone);
-    if (scheduler_.get_drive().get_zone_info(zone_id).is_active()) start_finishing(replica);
+    replica->zone->set_footer_hint(superblock_log_.get_footer_hints().get_offset(zone_id));
+    if (const ZoneInfo zone = scheduler_.get_drive().get_zone_info(zone_id); zone.is_active()) {
+      active_replicas.emplace(zone.write_pointer, replica);
+    } else {
+      zones.push_back(replica->zone);
+    }
+  }
+  // The shortest scans come first, because new replicas wait for the slots that they free.
+  for (const auto& [write_pointer, replica] : active_replicas) {
+    start_finishing(replica);
+    zones.insert(zones.begin(), replica->zone);
   }
   scope_.spawn(inspect_zones(std::move(zones)));
   scope_.spawn(monitor_drive());
@@ -129,9 +139,10 @@ void DriveStore::erase_replica(const StoredReplica& replica) {
 
 void DriveStore::advance_root_sequence(StoredReplica& replica, uint64_t root_sequence) {
   if (root_sequence <= replica.header.root_sequence()) return;
-  context_.replica_index.erase_replica(get_drive_id(), replica.header, /*is_of_this_boot=*/true);
+  const bool is_of_this_boot = replica.boot_id == context_.boot_id;
+  context_.replica_index.erase_replica(get_drive_id(), replica.header, is_of_this_boot);
   replica.header.set_root_sequence(root_sequence);
-  context_.replica_index.insert_replica(get_drive_id(), replica.header, /*is_of_this_boot=*/true);
+  context_.replica_index.insert_replica(get_drive_id(), replica.header, is_of_this_boot);
 }
 
 void DriveStore::attach_zone(StoredReplica& replica, ZoneId zone_id, ReplicaZone::Origin origin) {
@@ -242,6 +253,12 @@ void DriveStore::seal_replica(std::shared_ptr<StoredReplica> replica) {
   }
 }
 
+Task<> DriveStore::finish_open_replicas() {
+  for (const auto& [replica_id, replica] : ReplicaMap(open_replicas_)) seal_replica(replica);
+  while (finishing_zone_count_ > 0)
+    co_await allocator_.get_slot_condition().wait_for(context_.runtime, kSlotPollInterval);
+}
+
 void DriveStore::start_finishing(std::shared_ptr<StoredReplica> replica) {
   ++finishing_zone_count_;
   scope_.spawn(finish_replica(std::move(replica)));
@@ -249,12 +266,16 @@ void DriveStore::start_finishing(std::shared_ptr<StoredReplica> replica) {
 
 Task<> DriveStore::finish_replica(std::shared_ptr<StoredReplica> replica) {
   co_await replica->wait_for_appends();
+  Semaphore::Permit scan_permit;
+  if (replica->boot_id != context_.boot_id) scan_permit = co_await scan_slots_.acquire();
   const Semaphore::Permit permit = co_await replica->zone_mutex.acquire();
   if (!replica->is_removed) {
     if (const Result<void> written = co_await replica->zone->write_footer(); !written) {
       ZS_PROBE("target.footer_omitted");
       log_info("replica_id={:016x} gets no footer: {}", replica->header.replica_id(), written.error().message);
     }
+    scan_permit.reset();
+    record_footer_hint(*replica->zone);
     co_await allocator_.finish_zone(replica->zone->get_zone_id());
   }
   --finishing_zone_count_;
@@ -285,11 +306,17 @@ Task<> DriveStore::inspect_zones(std::vector<std::shared_ptr<ReplicaZone>> zones
         zones.pop_back();
         const Result<void> inspected = co_await zone->inspect_zone(IoPriority::kBackground);
         if (!inspected) log_debug("cannot inspect zone_id={}: {}", zone->get_zone_id(), inspected.error().message);
+        record_footer_hint(*zone);
       }
     });
   }
   co_await workers.join_tasks();
   is_inspected_ = true;
+}
+
+void DriveStore::record_footer_hint(const ReplicaZone& zone) {
+  if (const std::optional<FooterInfo>& footer = zone.get_footer())
+    superblock_log_.get_footer_hints().set_offset(zone.get_zone_id(), footer->get_last_part_offset());
 }
 
 Task<> DriveStore::monitor_drive() {
@@ -309,7 +336,7 @@ Task<> DriveStore::advance_write_count() {
   uint64_t stored_change_count = 0;
   while (is_healthy()) {
     co_await context_.runtime.sleep_for(context_.config.superblock_interval);
-    if (scheduler_.get_change_count() == stored_change_count && !superblock_log_.has_unsaved_scrub_position()) continue;
+    if (scheduler_.get_change_count() == stored_change_count && !superblock_log_.has_unsaved_changes()) continue;
     if (co_await superblock_log_.write_superblock()) {
       stored_change_count = scheduler_.get_change_count();
     } else if (!co_await scheduler_.flush_writes()) {

@@ -83,6 +83,8 @@ class DriveStore {
   Task<Result<void>> append_records(std::shared_ptr<StoredReplica> replica, std::span<ZoneRecord> records);
   // Rejects later appends at once. The footer and Finish follow in the background.
   void seal_replica(std::shared_ptr<StoredReplica> replica);
+  // Seals every written replica, and returns when each has its footer, so that the next start scans no zone.
+  Task<> finish_open_replicas();
   Task<Result<void>> reset_replica(std::shared_ptr<StoredReplica> replica);
   // Bounds the memory of the copies to this drive. A stalled drive therefore delays no copy to another.
   Semaphore& get_copy_batch_slots() { return copy_batch_slots_; }
@@ -97,6 +99,7 @@ class DriveStore {
   void start_finishing(std::shared_ptr<StoredReplica> replica);
   Task<> finish_replica(std::shared_ptr<StoredReplica> replica);
   Task<> inspect_zones(std::vector<std::shared_ptr<ReplicaZone>> zones);
+  void record_footer_hint(const ReplicaZone& zone);
   Task<> monitor_drive();
   Task<> advance_write_count();
 
@@ -115,6 +118,7 @@ class DriveStore {
   uint32_t finishing_zone_count_ = 0;
   uint64_t in_flight_append_bytes_ = 0;
   Semaphore copy_batch_slots_{8};
+  Semaphore scan_slots_{3};  // For the zones that were active before the restart. Three scans saturate a drive.
   TaskScope scope_;
 };
 

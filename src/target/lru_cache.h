@@ -20,7 +20,7 @@ class LruCache {
     ~Slot() { evict_value(); }
 
     // Returns null on a miss.
-    std::shared_ptr<const Value> get_value() {
+    std::shared_ptr<Value> get_value() {
       if (value_) {
         unlink();
         cache_.slots_.push_back(*this);
@@ -29,7 +29,7 @@ class LruCache {
     }
 
     // The newest value is kept even if it exceeds the capacity by itself.
-    void set_value(std::shared_ptr<const Value> value, size_t size_bytes) {
+    void set_value(std::shared_ptr<Value> value, size_t size_bytes) {
       evict_value();
       while (!cache_.slots_.empty() && cache_.size_bytes_ + size_bytes > cache_.capacity_bytes_) {
         cache_.slots_.front().evict_value();
@@ -48,7 +48,7 @@ class LruCache {
 
    private:
     LruCache& cache_;
-    std::shared_ptr<const Value> value_;
+    std::shared_ptr<Value> value_;
     size_t size_bytes_ = 0;
   };
 

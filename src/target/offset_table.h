@@ -1,45 +1,45 @@
 #pragma once
 
-#include <algorithm>
+#include <boost/container/flat_map.hpp>
 #include <optional>
 #include <vector>
 
-#include "format/zone_summary.h"
+#include "format/offset_pages.h"
 
 namespace zonestore {
 
-// The bytes of a zone that one record occupies, envelope included.
-struct RecordSpan {
-  uint32_t record_number = 0;
-  uint32_t offset = 0;
-  uint32_t length = 0;
-};
-
-inline RecordSpan make_record_span(const SummaryEntry& entry) {
-  return {entry.fields.record_number, entry.offset, static_cast<uint32_t>(entry.fields.get_record_size())};
-}
-
-// The part of a summary that reads need.
+// The cached offset pages of one zone.
 class OffsetTable {
  public:
-  explicit OffsetTable(const ZoneSummary& summary) {
-    spans_.reserve(summary.records.size());
-    for (const auto& [record_number, entry] : summary.records) spans_.push_back(make_record_span(entry));
-  }
-
-  std::optional<RecordSpan> find_record(uint32_t record_number) const {
-    if (record_number < spans_.size() && spans_[record_number].record_number == record_number) {
-      return spans_[record_number];
+  OffsetTable() = default;
+  // The table has every page.
+  explicit OffsetTable(const ZoneSummary& summary) : is_complete_(true) {
+    for (const auto& [record_number, entry] : summary.records) {
+      std::vector<RecordSpan>& spans = pages_.try_emplace(pages_.end(), record_number / kRecordsPerOffsetPage)->second;
+      spans.resize(record_number % kRecordsPerOffsetPage);
+      spans.push_back(make_record_span(entry));
     }
-    const auto span = std::ranges::lower_bound(spans_, record_number, {}, &RecordSpan::record_number);
-    if (span == spans_.end() || span->record_number != record_number) return std::nullopt;
-    return *span;
   }
 
-  size_t get_size_bytes() const { return sizeof(*this) + (spans_.size() * sizeof(RecordSpan)); }
+  void add_page(OffsetPage page) { pages_[page.page_index] = std::move(page.spans); }
+
+  // Returns no value if the record's page is not cached.
+  std::optional<RecordSpan> find_record(uint32_t record_number) const {
+    const auto page = pages_.find(record_number / kRecordsPerOffsetPage);
+    if (page == pages_.end()) return is_complete_ ? std::optional(RecordSpan()) : std::nullopt;
+    const size_t index = record_number % kRecordsPerOffsetPage;
+    return index < page->second.size() ? page->second[index] : RecordSpan();
+  }
+
+  size_t get_size_bytes() const {
+    size_t size = sizeof(*this);
+    for (const auto& page : pages_) size += sizeof(page) + (page.second.capacity() * sizeof(RecordSpan));
+    return size;
+  }
 
  private:
-  std::vector<RecordSpan> spans_;
+  boost::container::flat_map<uint32_t, std::vector<RecordSpan>> pages_;  // By page index.
+  bool is_complete_ = false;
 };
 
 }  // namespace zonestore

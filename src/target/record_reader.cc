@@ -51,24 +51,47 @@ size_t get_run_length(std::span<const LocatedRead> reads) {
   return length;
 }
 
+// Sets each missing element of `spans`, unless the zone is unreadable. Requires: `reads` have one zone.
+Task<> load_spans(std::span<const ZoneRecordRead> reads, std::span<std::optional<RecordSpan>> spans,
+                  IoPriority priority) {
+  for (size_t index = 0; index < reads.size(); ++index) {
+    if (spans[index]) continue;
+    const Result<RecordSpan> span = co_await reads[index].zone->find_record(reads[index].record_number, priority);
+    if (!span) co_return;
+    spans[index] = *span;
+  }
+}
+
+// Runs load_spans() for each run of reads of one zone, concurrently.
+Task<> load_missing_spans(std::span<const ZoneRecordRead> reads, std::span<std::optional<RecordSpan>> spans,
+                          IoPriority priority) {
+  TaskScope scope;
+  for (size_t first = 0, count = 1; first < reads.size(); first += std::exchange(count, 1)) {
+    if (!reads[first].zone || spans[first]) continue;
+    while (first + count < reads.size() && reads[first + count].zone == reads[first].zone) ++count;
+    scope.spawn(load_spans(reads.subspan(first, count), spans.subspan(first, count), priority));
+  }
+  co_await scope.join_tasks();
+}
+
 }  // namespace
 
 Task<Result<void>> read_records(std::span<ZoneRecordRead> reads, IoPriority priority) {
+  std::vector<std::optional<RecordSpan>> spans;
+  spans.reserve(reads.size());
+  for (const ZoneRecordRead& read : reads)
+    spans.push_back(read.zone ? read.zone->find_cached_record(read.record_number) : std::nullopt);
+  if (!std::ranges::all_of(spans, &std::optional<RecordSpan>::has_value))
+    co_await load_missing_spans(reads, spans, priority);
+
   std::vector<LocatedRead> located;
   located.reserve(reads.size());
   uint64_t total_bytes = 0;
-  const ReplicaZone* unreadable_zone = nullptr;
-  for (ZoneRecordRead& read : reads) {
-    if (!read.zone || read.zone.get() == unreadable_zone) continue;
-    Result<std::optional<RecordSpan>> found;
-    if (const auto offsets = read.zone->get_cached_offsets()) {
-      found = offsets->find_record(read.record_number);
-    } else {
-      found = co_await read.zone->find_record(read.record_number, priority);
-    }
-    if (!found) {
-      unreadable_zone = read.zone.get();
-    } else if (const std::optional<RecordSpan>& span = *found) {
+  for (size_t index = 0; index < reads.size(); ++index) {
+    ZoneRecordRead& read = reads[index];
+    const std::optional<RecordSpan> span = spans[index];
+    if (!span) continue;
+    if (span->length > 0) {
       located.push_back(
           {&read, read.zone->get_format().replica_id, span->offset, uint64_t{span->offset} + span->length});
       total_bytes += span->length;

@@ -38,14 +38,21 @@ class ReplicaZone {
   uint32_t get_record_limit() const;
   // Whether a record that the summary lacks is certainly absent.
   bool is_summary_complete() const;
+  const std::optional<FooterInfo>& get_footer() const { return footer_; }
+  // Makes inspect_zone() look for the footer's last part at `offset` first. A wrong value costs one read.
+  void set_footer_hint(uint32_t offset) { footer_hint_ = offset; }
 
   // The summary of an unsealed replica changes when the caller suspends.
   Task<Result<std::shared_ptr<const ZoneSummary>>> get_summary(IoPriority priority);
+  // The result has at least the records from `first_record_number` to `first_record_number + record_count`, and
+  // lacks none between those and its own record limit.
+  Task<Result<std::shared_ptr<const ZoneSummary>>> get_partial_summary(uint32_t first_record_number,
+                                                                       uint32_t record_count);
   // Omits the records that are no longer intact, and is then marked as damaged. Requires: no append is in flight.
   Task<Result<std::shared_ptr<const ZoneSummary>>> get_verified_summary();
-  // Null unless the zone has a footer and was used recently.
-  std::shared_ptr<const OffsetTable> get_cached_offsets() { return cached_offsets_.get_value(); }
-  Task<Result<std::optional<RecordSpan>>> find_record(uint32_t record_number, IoPriority priority);
+  // Returns no value if the lookup needs find_record(), which may read from the drive.
+  std::optional<RecordSpan> find_cached_record(uint32_t record_number);
+  Task<Result<RecordSpan>> find_record(uint32_t record_number, IoPriority priority);
   // A media error marks the replica as damaged.
   Task<Result<Buffer>> read_bytes(uint64_t offset, size_t length, IoPriority priority);
 
@@ -76,7 +83,8 @@ class ReplicaZone {
   ZoneReadFunction make_read_function(IoPriority priority);
   Task<Result<void>> rebuild_summary(IoPriority priority);
   Task<Result<std::shared_ptr<const ZoneSummary>>> load_summary(IoPriority priority);
-  void cache_offset_table(const ZoneSummary& summary);
+  Task<Result<std::optional<OffsetPage>>> load_offset_page(uint32_t record_number, IoPriority priority);
+  void cache_offset_table(const std::shared_ptr<OffsetTable>& table);
 
   TargetContext& context_;
   DriveScheduler& scheduler_;
@@ -88,8 +96,9 @@ class ReplicaZone {
 
   std::shared_ptr<ZoneSummary> summary_;  // Null if the zone has an intact footer or is not yet inspected.
   std::optional<FooterInfo> footer_;
+  uint32_t footer_hint_ = 0;
   LruCache<OffsetTable>::Slot cached_offsets_;
-  LruCache<ZoneSummary>::Slot cached_summary_;
+  LruCache<const ZoneSummary>::Slot cached_summary_;
   Semaphore load_mutex_{1};
 
   Semaphore packed_run_mutex_{1};

@@ -24,6 +24,7 @@ void SuperblockLog::load_inventory(const DriveInventory& inventory) {
   identity_ = inventory.identity.value_or(pb::DriveIdentity());
   stored_ = inventory.superblock;
   next_ = inventory.superblock;
+  footer_hints_ = inventory.footer_hints;
   zone_id_ = inventory.superblock_zone_id;
   obsolete_zone_ids_ = inventory.obsolete_zone_ids;
 }
@@ -37,6 +38,7 @@ Task<Result<void>> SuperblockLog::write_superblock() {
   if (zone_id_ && scheduler_.get_drive().get_zone_info(*zone_id_).is_defective()) retired_zone_ids.insert(*zone_id_);
   next_.mutable_retired_zone_ids()->Assign(retired_zone_ids.begin(), retired_zone_ids.end());
   next_.set_write_count(next_.write_count() + 1);
+  footer_hints_.store_slice(next_);
 
   const ZoneFormat format{identity_.envelope_key(), kSuperblockReplicaId, scheduler_.get_geometry().block_size};
   ZS_CO_ASSIGN(const ZoneId zone_id, co_await prepare_zone(kCopyCount * encode_copy(next_, format, 0).size()));
@@ -53,11 +55,12 @@ Task<Result<void>> SuperblockLog::write_superblock() {
 
 Task<Result<ZoneId>> SuperblockLog::prepare_zone(size_t append_bytes) {
   if (const std::optional<ZoneId> current = zone_id_) {
-    const uint64_t limit = std::min(kMaxSuperblockLogBytes, scheduler_.get_geometry().zone_capacity_bytes);
+    const uint64_t limit = scheduler_.get_geometry().zone_capacity_bytes;
     if (scheduler_.get_drive().get_zone_info(*current).write_pointer + append_bytes <= limit) co_return *current;
     ZS_PROBE("target.superblock_zone_replaced");
     obsolete_zone_ids_.push_back(*current);
     zone_id_.reset();
+    footer_hints_.mark_unstored();
     if (allocator_.get_free_slot_count() == 0) co_await allocator_.finish_zone(*current);
   }
   pb::ZoneHeader header;

@@ -21,7 +21,11 @@ class SuperblockLog {
   const pb::Superblock& get_superblock() const { return stored_; }
   // What the next write stores.
   pb::Superblock& get_next_superblock() { return next_; }
-  bool has_unsaved_scrub_position() const { return next_.scrubbed_replica_id() != stored_.scrubbed_replica_id(); }
+  FooterHints& get_footer_hints() { return footer_hints_; }
+  // Whether the scrub position or the footer hints have changed.
+  bool has_unsaved_changes() const {
+    return next_.scrubbed_replica_id() != stored_.scrubbed_replica_id() || footer_hints_.has_unstored_slices();
+  }
 
   // Increments the write count. After an error the previous version remains valid. Calls must not overlap.
   Task<Result<void>> write_superblock();
@@ -34,6 +38,7 @@ class SuperblockLog {
   pb::DriveIdentity identity_;
   pb::Superblock stored_;
   pb::Superblock next_;
+  FooterHints footer_hints_;
   std::optional<ZoneId> zone_id_;
   std::vector<ZoneId> obsolete_zone_ids_;
 };

@@ -23,11 +23,11 @@ struct TargetConfig {
   Duration scrub_interval = 10min;
   Duration max_scrub_duration = 6 * 24h;
   uint64_t min_scrub_bytes_per_second = uint64_t{4} << 20;
-  // Bounds the cached record offset tables (12 bytes per record) and summaries of finished zones.
-  size_t offset_cache_bytes = size_t{2} << 30;
+  // Bounds the cached record offset tables (8 bytes per record) and summaries of finished zones.
+  size_t offset_cache_bytes = size_t{512} << 20;
   size_t summary_cache_bytes = size_t{64} << 20;
-  // The entries in one reply of ReadSummary or ReportZones.
-  uint32_t max_page_entry_count = 16384;
+  // The entries in one reply of ReadSummary or ReportZones. It bounds an event loop iteration at both ends.
+  uint32_t max_page_entry_count = 2048;
 };
 
 }  // namespace zonestore

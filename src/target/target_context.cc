@@ -8,6 +8,10 @@ prometheus::Counter* get_written_counter(const char* kind) {
                       {{"kind", kind}});
 }
 
+prometheus::Counter& get_read_counter(const char* priority) {
+  return get_counter("zonestore_drive_read_bytes_total", "Bytes read from drives.", {{"priority", priority}});
+}
+
 prometheus::Counter* get_copied_counter(const char* purpose, const char* source) {
   return &get_counter("zonestore_copy_bytes_total", "Payload bytes fetched for CopyRecords and CopyReplica.",
                       {{"purpose", purpose}, {"source", source}});
@@ -22,7 +26,8 @@ WriteKind get_write_kind(const pb::ReplicaHeader& header) {
 }
 
 TargetMetrics::TargetMetrics()
-    : read_bytes(get_counter("zonestore_drive_read_bytes_total", "Bytes read from drives.")),
+    : foreground_read_bytes(get_read_counter("foreground")),
+      background_read_bytes(get_read_counter("background")),
       scrubbed_bytes(get_counter("zonestore_scrubbed_bytes_total", "Record bytes verified by the scrubber.")),
       fenced_appends(get_counter("zonestore_fenced_appends_total", "Appends and read barriers rejected as fenced.")),
       damaged_replicas(get_counter("zonestore_damaged_replicas_total", "Replicas found to be damaged.")),

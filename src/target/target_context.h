@@ -24,7 +24,8 @@ struct TargetMetrics {
   void count_written_bytes(WriteKind kind, size_t size) const;
   void count_copied_bytes(WriteKind kind, bool is_local, size_t size) const;
 
-  prometheus::Counter& read_bytes;
+  prometheus::Counter& foreground_read_bytes;
+  prometheus::Counter& background_read_bytes;
   prometheus::Counter& scrubbed_bytes;
   prometheus::Counter& fenced_appends;
   prometheus::Counter& damaged_replicas;
@@ -49,7 +50,7 @@ struct TargetContext {
   TargetMetrics metrics;
   ReplicaIndex replica_index;
   LruCache<OffsetTable> offset_cache{config.offset_cache_bytes};
-  LruCache<ZoneSummary> summary_cache{config.summary_cache_bytes};
+  LruCache<const ZoneSummary> summary_cache{config.summary_cache_bytes};
 };
 
 }  // namespace zonestore

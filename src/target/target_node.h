@@ -27,7 +27,8 @@ class TargetNode {
   Task<Result<void>> wait_until_ready();
   // The state of each drive, as the controller receives it.
   pb::NodeReport make_report() const;
-  // Announces a shutdown, so that writers move to other targets first. Errors: kTimeout, after which exiting is safe.
+  // Announces a shutdown, so that writers move to other targets, and then finishes the open zones. Each step takes
+  // at most `timeout`. Errors: kTimeout, after which exiting is safe.
   Task<Result<void>> leave_cluster(Duration timeout = 2s);
 
  private:

@@ -51,6 +51,10 @@ void fuzz_input(std::string_view input) {
   std::ignore = runtime.run_task(locate_footer(read, kFormat, zone.size()));
   if (const std::optional<FooterInfo>& footer = scan->footer) {
     std::ignore = runtime.run_task(read_footer(read, kFormat, *footer));
+    if (footer->record_limit == 0) return;
+    if (const auto page =
+            runtime.run_task(read_offset_page(read, kFormat, footer->start_offset, footer->record_limit, 0)))
+      std::ignore = runtime.run_task(read_footer(read, kFormat, *footer, page->entry_position));
   }
 }
 

@@ -29,6 +29,18 @@ def format_flags(options: JsonObject) -> list[str]:
     return [f"--{name.replace('_', '-')}{'' if value is True else f'={value}'}" for name, value in options.items()]
 
 
+def sum_metric(url: str, metric_name: str, **labels: str) -> float:
+    """Returns the sum of the series of `metric_name` that have all `labels`."""
+    with urllib.request.urlopen(url, timeout=30) as response:
+        samples = [line.rpartition(" ") for line in response.read().decode().splitlines()]
+    pairs = [f'{name}="{value}"' for name, value in labels.items()]
+    return sum(
+        float(value)
+        for series, _, value in samples
+        if series.partition("{")[0] == metric_name and all(pair in series for pair in pairs)
+    )
+
+
 class Cluster:
     def __init__(self, directory: Path, base_port: int) -> None:
         self.directory = directory
@@ -97,15 +109,7 @@ class Cluster:
         return self.run_json_command("credential", "issue", *scope)
 
     def sum_metric(self, node_name: str, metric_name: str, **labels: str) -> float:
-        """Returns the sum of the node's series of `metric_name` that have all `labels`."""
-        with urllib.request.urlopen(self.get_node(node_name)["metrics_url"], timeout=30) as response:
-            samples = [line.rpartition(" ") for line in response.read().decode().splitlines()]
-        pairs = [f'{name}="{value}"' for name, value in labels.items()]
-        return sum(
-            float(value)
-            for series, _, value in samples
-            if series.partition("{")[0] == metric_name and all(pair in series for pair in pairs)
-        )
+        return sum_metric(self.get_node(node_name)["metrics_url"], metric_name, **labels)
 
     def delete_data(self) -> None:
         """Frees the disk space of a stopped cluster, and keeps its logs."""

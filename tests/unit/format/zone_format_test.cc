@@ -53,8 +53,20 @@ class ZoneFormatTest : public testing::TestWithParam<uint32_t> {
     }
   }
 
-  void append_footer() {
-    for (const BufferChain& part : encode_footer(summary, format, summary.get_record_limit())) zone += part.to_string();
+  FooterInfo append_footer(const ZoneFormat& footer_format, uint64_t zone_capacity) {
+    FooterEncoder encoder(summary, footer_format, summary.get_record_limit(), zone_capacity - zone.size());
+    while (!encoder.is_complete()) {
+      const BufferChain append = encoder.encode_next_append();
+      EXPECT_LE(append.size(), kMaxRecordSize);
+      zone += append.to_string();
+    }
+    return encoder.make_footer_info(zone.size());
+  }
+  FooterInfo append_footer() { return append_footer(format, UINT32_MAX); }
+
+  Result<OffsetPage> load_page(const FooterInfo& footer, uint32_t page_index) {
+    return runtime.run_task(
+        read_offset_page(make_read_function(), format, footer.start_offset, footer.record_limit, page_index));
   }
 
   ZoneReadFunction make_read_function() {
@@ -104,7 +116,7 @@ TEST_P(ZoneFormatTest, DetectsAFlipInAnyHeaderByte) {
 
 TEST_P(ZoneFormatTest, DistinguishesANewerVersionFromCorruption) {
   const std::string message = zone.substr(20, get_zone_header_size(zone) - 20);
-  zone[8] = 2;
+  zone[8] = kZoneFormatVersion + 1;
   const uint32_t crc32c = compute_crc32c(zone.substr(0, 16) + message);
   std::memcpy(&zone[16], &crc32c, sizeof(crc32c));
   EXPECT_TRUE(has_error(decode_zone_header(zone), ErrorCode::kNotImplemented));
@@ -168,7 +180,8 @@ TEST_P(ZoneFormatTest, IgnoresAnEnvelopeInsideAPayload) {
 TEST_P(ZoneFormatTest, IgnoresRecordsAndFootersOfAnEarlierUse) {
   append_batch({"current"});
   const ZoneFormat earlier_format{format.envelope_key, 6, format.block_size};
-  zone += encode_record(earlier_format, 1) + encode_footer(summary, earlier_format, 5).front().to_string();
+  zone += encode_record(earlier_format, 1);
+  append_footer(earlier_format, UINT32_MAX);
   const ZoneScan scan = run_scan();
   EXPECT_THAT(scan.summary.records, ElementsAre(Key(0)));
   EXPECT_THAT(scan.other_replica_ids, ElementsAre(6));
@@ -202,8 +215,54 @@ TEST_P(ZoneFormatTest, FitsAFooterOfSeveralPartsAtTheReplicaCapacity) {
   const uint64_t record_count =
       get_replica_capacity(zone_capacity, format.block_size) / get_record_footprint(4, 1, format.block_size);
   for (uint64_t index = 0; index < record_count; ++index) append_batch({"x"});
-  ASSERT_GT(encode_footer(summary, format, 0).size(), 1);
-  append_footer();
+  const FooterInfo footer = append_footer(format, zone_capacity);
+  ASSERT_GT(footer.get_last_part_offset(), footer.start_offset);
+  EXPECT_TRUE(footer.has_offset_pages);
+  EXPECT_LE(zone.size(), zone_capacity);
+  expect_every_record(load_footer().value());
+}
+
+TEST_P(ZoneFormatTest, OneOffsetPageLocatesARecordAndItsFooterEntry) {
+  for (int index = 0; index < 17; ++index) append_batch(std::vector<std::string>(1000, "x"));
+  for (const uint32_t record_number : {0U, kRecordsPerOffsetPage, 9999U}) summary.records.erase(record_number);
+  const FooterInfo written = append_footer();
+  const FooterInfo footer = runtime.run_task(probe_footer(make_read_function(), format, written.get_last_part_offset()))
+                                .value()
+                                .value_or(FooterInfo());
+  ASSERT_TRUE(footer.has_offset_pages);
+  EXPECT_EQ(footer.lsn_limit, 17'100);
+  for (uint32_t first = 0; first < footer.record_limit; first += kRecordsPerOffsetPage) {
+    read_count = 0;
+    const OffsetPage page = load_page(footer, first / kRecordsPerOffsetPage).value();
+    const ZoneSummary partial = runtime
+                                    .run_task(read_footer(make_read_function(), format, footer, page.entry_position,
+                                                          first + kRecordsPerOffsetPage))
+                                    .value();
+    EXPECT_LE(read_count, 3);
+    for (uint32_t number = first; const RecordSpan span : page.spans) {
+      const auto expected = summary.records.find(number++);
+      ASSERT_EQ(span, expected == summary.records.end() ? RecordSpan() : make_record_span(expected->second));
+      ASSERT_TRUE(expected == summary.records.end() || partial.records.at(expected->first) == expected->second);
+    }
+  }
+}
+
+TEST_P(ZoneFormatTest, DetectsAFlipInAnyByteOfAnOffsetPage) {
+  append_batch(std::vector<std::string>(600, "x"));
+  const size_t page_offset = zone.size();
+  const FooterInfo footer = append_footer();
+  expect_every_record(run_scan().summary);
+  for (size_t offset = page_offset; offset < page_offset + kOffsetPageSize; ++offset) {
+    flip_bit(offset);
+    ASSERT_TRUE(has_error(load_page(footer, 0), ErrorCode::kCorruption)) << offset;
+    flip_bit(offset);
+  }
+}
+
+TEST_P(ZoneFormatTest, OmitsOffsetPagesThatDoNotFit) {
+  append_batch(std::vector<std::string>(600, "x"));
+  const size_t zone_capacity = zone.size() + (size_t{24} << 10);
+  EXPECT_FALSE(append_footer(format, zone_capacity).has_offset_pages);
   EXPECT_LE(zone.size(), zone_capacity);
   expect_every_record(load_footer().value());
 }

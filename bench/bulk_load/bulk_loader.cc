@@ -1,9 +1,8 @@
-#include "bulk_loader.h"
+#include "bulk_load/bulk_loader.h"
 
 #include "base/log.h"
 #include "cluster/admin_client.h"
 #include "cluster/coordinator_keys.h"
-#include "range_builder.h"
 #include "rebuild/target_access.h"
 
 namespace zonestore::bench {
@@ -19,7 +18,7 @@ Task<Result<void>> check_cluster_is_empty(Coordinator& coordinator) {
                        buckets.front().key);
 }
 
-Task<Result<void>> stage_range(NodeEnvironment environment, const Dataset& dataset, const pb::Bucket& bucket,
+Task<Result<void>> stage_range(NodeEnvironment environment, const BulkLoad& load, const pb::Bucket& bucket,
                                uint64_t range_index) {
   const std::string key = fmt::format("{}{}", kStagingPrefix, range_index);
   ZS_CO_ASSIGN(const CoordinatorEntry staged, co_await environment.coordinator.read_key(key));
@@ -27,18 +26,18 @@ Task<Result<void>> stage_range(NodeEnvironment environment, const Dataset& datas
   ZS_CO_ASSIGN(const pb::ClusterStatus status, co_await AdminClient(environment).get_status());
   TargetAccess access(environment, status);
   const TimePoint start_time = environment.runtime.get_time();
-  ZS_CO_ASSIGN(const pb::RangeRoot root, co_await build_range(access.get_services(), dataset, bucket, range_index));
+  ZS_CO_ASSIGN(const pb::RangeRoot root, co_await load.build_range(access.get_services(), bucket, range_index));
   ZS_CO_TRY(co_await environment.coordinator.compare_and_swap(key, 0, root.SerializeAsString()));
   log_info("built range_index={} in {:.1f} s", range_index, to_seconds(environment.runtime.get_time() - start_time));
   co_return {};
 }
 
-Task<Result<void>> install_staged_roots(Coordinator& coordinator, const Dataset& dataset, const pb::Bucket& bucket) {
+Task<Result<void>> install_staged_roots(Coordinator& coordinator, const BulkLoad& load, const pb::Bucket& bucket) {
   while (true) {
     const Result<void> is_empty = co_await check_cluster_is_empty(coordinator);
     ZS_CO_ASSIGN(const auto old_roots, co_await coordinator.read_prefix(kRootKeyPrefix));
     ZS_CO_ASSIGN(const auto staged_roots, co_await coordinator.read_prefix(kStagingPrefix));
-    if (staged_roots.size() < dataset.range_count) co_return {};
+    if (staged_roots.size() < load.range_count) co_return {};
     ZS_CO_TRY(is_empty);
     // Clearing the leader key starts a controller term, which loads the new roots.
     CoordinatorTransaction transaction{
@@ -61,23 +60,22 @@ Task<Result<void>> install_staged_roots(Coordinator& coordinator, const Dataset&
 
 }  // namespace
 
-Task<Result<void>> load_dataset(NodeEnvironment environment, Dataset dataset, uint64_t part_index,
-                                uint64_t part_count) {
+Task<Result<void>> load_ranges(NodeEnvironment environment, BulkLoad load, uint64_t part_index, uint64_t part_count) {
   ZS_CO_TRY(co_await check_cluster_is_empty(environment.coordinator));
   pb::Bucket bucket;
-  bucket.set_name(dataset.bucket);
-  bucket.set_bucket_id(dataset.get_bucket_id());
+  bucket.set_name(load.bucket_name);
+  bucket.set_bucket_id(load.bucket_id);
   bucket.set_generation(1);
   bucket.set_created_ms(environment.runtime.get_unix_time_ms());
-  for (uint64_t range_index = part_index; range_index < dataset.range_count; range_index += part_count) {
+  for (uint64_t range_index = part_index; range_index < load.range_count; range_index += part_count) {
     for (int attempt_count = 1;; ++attempt_count) {
-      const Result<void> staged = co_await stage_range(environment, dataset, bucket, range_index);
+      const Result<void> staged = co_await stage_range(environment, load, bucket, range_index);
       if (staged) break;
       if (attempt_count == kMaxAttemptCount) co_return staged;
       log_warning("building range_index={} again: {}", range_index, staged.error().message);
     }
   }
-  co_return co_await install_staged_roots(environment.coordinator, dataset, bucket);
+  co_return co_await install_staged_roots(environment.coordinator, load, bucket);
 }
 
 }  // namespace zonestore::bench

@@ -1,0 +1,141 @@
+#!/usr/bin/env python3
+"""Runs production's load per node on targets with production's zone counts and sizes. See docs/scale.md."""
+
+import argparse
+import json
+import signal
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+
+from rig_cluster import RigCluster, run_rig_cluster
+from support.cluster import JsonObject
+
+
+def measure_steady_state(rig: RigCluster) -> JsonObject:
+    initial_seconds = rig.read_cpu_seconds()
+    initial_bytes = rig.sum_target_metric("zonestore_copy_bytes_total")
+    start_time = time.monotonic()
+    with rig.run_main_job(rig.arguments.duration) as result:
+        pass
+    elapsed = time.monotonic() - start_time
+    copied_bytes = rig.sum_target_metric("zonestore_copy_bytes_total") - initial_bytes
+    return result | {
+        "cores": {
+            name: round((seconds - initial_seconds[name]) / elapsed, 2)
+            for name, seconds in rig.read_cpu_seconds().items()
+        },
+        "gc_mb_per_s_per_target": round(copied_bytes / elapsed / 1e6 / len(rig.targets)),
+        "resident_mib": {name: rig.read_resident_bytes(name) >> 20 for name in (rig.gateways[0], rig.targets[0])},
+        "index_mib": sum(entry["index_bytes"] for entry in rig.get_status()["ranges"]) >> 20,
+    }
+
+
+def measure_cold_reads(rig: RigCluster) -> JsonObject:
+    """Returns drive bytes per byte served. The caches are cold if it runs first."""
+
+    def count_bytes() -> float:
+        return rig.sum_target_metric("zonestore_drive_read_bytes_total", priority="foreground")
+
+    result = {}
+    for name, flag in (("one_chunk", "--chunk-reads=300"), ("whole_trips", "--trip-reads=2")):
+        initial_bytes = count_bytes()
+        with rig.run_traffic(flag) as traffic:
+            pass
+        result[name] = round((count_bytes() - initial_bytes) / traffic["served_bytes"], 3)
+    return result
+
+
+def measure_failover(rig: RigCluster) -> JsonObject:
+    owners = [entry["owner"] for entry in rig.get_status()["ranges"]]
+    victim = max(owners, key=owners.count)
+    with rig.run_main_job(duration_s=6) as result:
+        time.sleep(3)
+        rig.stop_nodes([victim])
+    rig.start_nodes([victim])
+    return result | {"failed_range_count": owners.count(victim)}
+
+
+def measure_power_cut(rig: RigCluster) -> JsonObject:
+    """Kills every gateway and target."""
+    rig.stop_nodes(rig.gateways + rig.targets)
+    rig.reopen_aged_zones()
+    start_time = time.monotonic()
+    rig.start_nodes(rig.gateways + rig.targets)
+    with rig.run_traffic("--append-rate=100"):
+        serving_s = time.monotonic() - start_time
+    rig.wait_until_healthy()
+    return {
+        "serving_s": round(serving_s, 1),
+        "healthy_s": round(time.monotonic() - start_time, 1),
+        "read_mb_per_target": round(rig.sum_target_metric("zonestore_drive_read_bytes_total") / 1e6 / len(rig.targets)),
+    }
+
+
+def measure_rebuild(rig: RigCluster) -> JsonObject:
+    """Requires that the ranges own every zone, as they do if --ranges is at least --ranges-per-triple."""
+
+    def count_objects() -> int:
+        return sum(entry["object_count"] for entry in rig.wait_until_healthy()["ranges"])
+
+    object_count = count_objects()
+    rig.stop_nodes(list(rig.processes))
+    (rig.directory / "etcd").rename(tempfile.mkdtemp(dir=rig.directory))
+    rig.start_nodes(["etcd", "controller", *rig.targets])
+    rig.wait_for_targets()
+    result = rig.rebuild_etcd()
+    rig.start_nodes(rig.gateways)
+    remaining_count = count_objects()
+    assert remaining_count == object_count, f"{remaining_count} of {object_count} objects remain"
+    return result
+
+
+SCENARIOS: dict[str, Callable[[RigCluster], JsonObject]] = {
+    "cold-reads": measure_cold_reads,
+    "steady": measure_steady_state,
+    "failover": measure_failover,
+    "power-cut": measure_power_cut,
+    "rebuild": measure_rebuild,
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS)[:-1])
+    parser.add_argument("--duration", type=float, default=30, help="seconds of the steady state")
+    parser.add_argument("--load", type=float, default=1, help="a multiple of production's load per target")
+    parser.add_argument("--gateways", type=int, default=2)
+    parser.add_argument("--threads", type=int, default=4, help="per gateway")
+    parser.add_argument("--triples", type=int, default=1, help="groups of three targets")
+    parser.add_argument("--drives", type=int, default=12, help="per target")
+    parser.add_argument("--zones", type=int, default=8000, help="per drive")
+    parser.add_argument("--free-zones", type=int, default=160, help="per drive")
+    parser.add_argument("--active-zones", type=int, default=0, help="per drive: half written ones for the power cut")
+    parser.add_argument("--zone-size", type=int, default=1 << 30)
+    parser.add_argument("--zone-format", type=int, default=2, help="1 is that of version 0.1.0")
+    parser.add_argument("--ranges", type=int, default=8, help="the ranges that have an index and an owner")
+    parser.add_argument("--ranges-per-triple", type=float, default=21.5, help="as in production; it sets their size")
+    parser.add_argument("--vehicles-per-range", type=int, default=870)
+    parser.add_argument("--chunks-per-trip", type=int, default=23_000)
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    directory = Path(tempfile.mkdtemp(prefix="production-rig-"))
+    print(f"logs: {directory}", file=sys.stderr)
+    with run_rig_cluster(directory, arguments) as rig:
+        for name in arguments.scenarios:
+            rig.wait_until_healthy()
+            start_time = time.monotonic()
+            result = SCENARIOS[name](rig)
+            print(json.dumps({"scenario": name, **result, **rig.summarize_iterations(start_time)}), flush=True)
+
+
+if __name__ == "__main__":
+    main()
