@@ -92,14 +92,19 @@ void ClusterMap::apply_target(const pb::MapEntry::Target& entry) {
 
 void ClusterMap::apply_route(const pb::MapEntry::Route& entry) {
   const pb::KeyInterval& interval = entry.interval();
-  routes_.erase(routes_.lower_bound(interval.start()),
-                interval.end().empty() ? routes_.end() : routes_.lower_bound(interval.end()));
-  routes_[interval.start()] = {.range_id = entry.range_id(),
-                               .epoch = entry.epoch(),
-                               .interval = interval,
-                               .owner_address = entry.owner_address(),
-                               .owner_name = entry.owner_name(),
-                               .owner_endpoint = entry.owner_endpoint()};
+  auto route = routes_.lower_bound(interval.start());
+  // A new controller sends every route again, and a heartbeat's reply often repeats a broadcast.
+  if (route != routes_.end() && route->second.range_id == entry.range_id() && route->second.epoch == entry.epoch() &&
+      route->second.owner_address == entry.owner_address() && route->second.owner_endpoint == entry.owner_endpoint()) {
+    return;
+  }
+  while (route != routes_.end() && is_before_end(route->first, interval.end())) route = routes_.erase(route);
+  routes_.try_emplace(route, interval.start())->second = {.range_id = entry.range_id(),
+                                                          .epoch = entry.epoch(),
+                                                          .interval = interval,
+                                                          .owner_address = entry.owner_address(),
+                                                          .owner_name = entry.owner_name(),
+                                                          .owner_endpoint = entry.owner_endpoint()};
 }
 
 void ClusterMap::remove_unlisted_targets(const pb::MapDelta& delta) {

@@ -15,6 +15,8 @@ using Json = nlohmann::json;
 
 constexpr Duration kRetryDelay = 50ms;
 constexpr size_t kMaxQuotedBodySize = 200;
+// All roots of a large cluster have megabytes, which would exceed the attempt timeout and stall the caller's thread.
+constexpr int kMaxPageEntryCount = 64;
 
 // The gateway omits fields with default values, and encodes 64-bit integers as strings and bytes as base64.
 const Json& get_field(const Json& object, const char* name) {
@@ -113,8 +115,8 @@ Result<std::unique_ptr<EtcdCoordinator>> EtcdCoordinator::create(EventLoop& loop
 }
 
 Task<Result<CoordinatorEntry>> EtcdCoordinator::read_key(std::string key) {
-  ZS_CO_ASSIGN(auto entries, co_await read_range(key, "", options_.attempt_timeout));
-  co_return take_single_entry(std::move(key), std::move(entries));
+  ZS_CO_ASSIGN(Page page, co_await read_page(key, "", /*revision=*/0));
+  co_return take_single_entry(std::move(key), std::move(page.entries));
 }
 
 Task<Result<CoordinatorEntry>> EtcdCoordinator::poll_key(std::string key) {
@@ -125,20 +127,34 @@ Task<Result<CoordinatorEntry>> EtcdCoordinator::poll_key(std::string key) {
 }
 
 Task<Result<std::vector<CoordinatorEntry>>> EtcdCoordinator::read_prefix(std::string prefix) {
-  // The response may have megabytes.
-  return read_range(prefix, get_prefix_end(prefix), 2 * options_.attempt_timeout);
+  const std::string end = get_prefix_end(prefix);
+  ZS_CO_ASSIGN(Page snapshot, co_await read_page(prefix, end, /*revision=*/0));
+  while (snapshot.has_more) {
+    ZS_CO_ASSIGN(Page page,
+                 co_await read_page(get_key_successor(snapshot.entries.back().key), end, snapshot.store_revision));
+    std::ranges::move(page.entries, std::back_inserter(snapshot.entries));
+    snapshot.has_more = page.has_more;
+  }
+  co_return std::move(snapshot.entries);
 }
 
-Task<Result<std::vector<CoordinatorEntry>>> EtcdCoordinator::read_range(std::string start, std::string end,
-                                                                        Duration attempt_timeout) {
+Task<Result<EtcdCoordinator::Page>> EtcdCoordinator::read_page(std::string start, std::string end, int64_t revision) {
+  const Json range = {{"key", absl::Base64Escape(start)},
+                      {"range_end", absl::Base64Escape(end)},
+                      {"limit", std::to_string(kMaxPageEntryCount)},
+                      {"revision", std::to_string(revision)}};
   Json request = make_logged_transaction();
-  request["success"].push_back(
-      {{"request_range", {{"key", absl::Base64Escape(start)}, {"range_end", absl::Base64Escape(end)}}}});
-  ZS_CO_ASSIGN(const Reply reply, co_await call_any_member({"/v3/kv/txn", request.dump(), attempt_timeout}));
+  request["success"].push_back({{"request_range", range}});
+  ZS_CO_ASSIGN(const Reply reply, co_await call_any_member({"/v3/kv/txn", request.dump(), options_.attempt_timeout}));
   const Json response = parse_json(reply.body);
   const Json& results = get_field(response, "responses");
   if (results.empty()) co_return make_error(ErrorCode::kUnknownOutcome, "etcd response has no result of the read");
-  co_return parse_entries(get_field(results.front(), "response_range"));
+  const Json& result = get_field(results.front(), "response_range");
+  Page page;
+  ZS_CO_ASSIGN(page.entries, parse_entries(result));
+  ZS_CO_ASSIGN(page.store_revision, parse_store_revision(result));
+  page.has_more = get_field(result, "more") == Json(true) && !page.entries.empty();
+  co_return page;
 }
 
 Task<Result<int64_t>> EtcdCoordinator::commit_transaction(CoordinatorTransaction transaction) {

@@ -45,12 +45,18 @@ class EtcdCoordinator final : public Coordinator {
     std::string body;
     bool follows_unknown_outcome = false;
   };
+  struct Page {
+    std::vector<CoordinatorEntry> entries;
+    int64_t store_revision = 0;
+    bool has_more = false;
+  };
 
   static constexpr uint64_t kMaxConcurrentCalls = 64;
 
   EtcdCoordinator(EventLoop& loop, EtcdOptions options) : loop_(loop), options_(std::move(options)) {}
 
-  Task<Result<std::vector<CoordinatorEntry>>> read_range(std::string start, std::string end, Duration attempt_timeout);
+  // Revision 0 is the current one.
+  Task<Result<Page>> read_page(std::string start, std::string end, int64_t revision);
   Task<Result<Reply>> call_any_member(Call call);
   Task<Result<std::string>> call_member(size_t member_index, HttpClientRequest request);
 

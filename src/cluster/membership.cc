@@ -51,6 +51,7 @@ Task<Result<NodeIdentity>> Membership::register_node() {
   request.set_address(environment_.transport.get_address());
   request.set_failure_domain(config_.failure_domain);
   request.set_endpoint(config_.endpoint);
+  request.set_thread_memory_limit_bytes(config_.thread_memory_limit_bytes);
   next_warning_time_ = environment_.runtime.get_time() + kWarningInterval;
   while (true) {
     const auto response = co_await locator_.call_controller(kRegisterNode, request, kRegistrationTimeout);

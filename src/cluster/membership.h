@@ -19,8 +19,9 @@ struct MembershipConfig {
   pb::NodeRole role = pb::NODE_ROLE_GATEWAY;
   uint64_t boot_id = 0;  // Random, not 0, new for each run of the process, and shared by its threads.
   uint32_t thread_index = 0;
-  std::string failure_domain;  // Targets only.
-  std::string endpoint;        // Gateways only: the HOST:PORT that serves S3.
+  std::string failure_domain;              // Targets only.
+  std::string endpoint;                    // Gateways only: the HOST:PORT that serves S3.
+  uint64_t thread_memory_limit_bytes = 0;  // See pb::NodeRecord.
 };
 
 struct NodeIdentity {

@@ -59,7 +59,7 @@ class ActiveController {
   NodeRegistry registry_{state_};
   StaleDrivePolicy stale_drive_policy_{state_};
   FailureDetector detector_{state_, scope_};
-  RangeAssigner assigner_{state_, scope_};
+  RangeAssigner assigner_{state_, election_, scope_};
   Balancer balancer_{state_, assigner_};
   MapBroadcaster broadcaster_{state_};
   TaskScope scope_;

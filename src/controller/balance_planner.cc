@@ -57,7 +57,7 @@ BalancePlanner::BalancePlanner(const ClusterState& state)
 void BalancePlanner::plan_evacuations() {
   for (const auto& [range_id, range] : state_.ranges) {
     if (!is_changeable(range_id) || can_own_ranges(state_, *state_.find_owner(range))) continue;
-    add_move(range, model_.choose_owner(range));
+    if (const std::optional<MemberId> owner = model_.choose_owner(range, {})) add_move(range, *owner);
   }
 }
 
@@ -70,8 +70,8 @@ void BalancePlanner::plan_size_splits() {
       continue;
     }
     const double load = range.meter.get_load() / 2;
-    add_change(
-        {{range_id}, {{interval.start(), range.get_owner_id(), load}, {split_key, model_.choose_owner(range), load}}});
+    const MemberId owner = model_.choose_owner(range, {}).value_or(range.get_owner_id());
+    add_change({{range_id}, {{interval.start(), range.get_owner_id(), load}, {split_key, owner, load}}});
   }
 }
 
@@ -268,10 +268,20 @@ void BalancePlanner::add_move(const RangeEntry& range, MemberId destination) {
 
 void BalancePlanner::add_change(RangeChange change) {
   double child_index_bytes = 0;
+  std::map<uint32_t, double> added_bytes;  // By gateway.
+  for (const uint64_t range_id : change.range_ids) {
+    const RangeEntry& range = state_.ranges.at(range_id);
+    child_index_bytes += get_range_usage(range).index_bytes / static_cast<double>(change.children.size());
+    added_bytes[range.get_owner_id().node_id] -= get_range_usage(range).index_bytes;
+  }
+  for (const auto& child : change.children) added_bytes[child.owner.node_id] += child_index_bytes;
+  for (const auto& [node_id, byte_count] : added_bytes) {
+    if (byte_count >= 1 && byte_count > model_.get_free_memory(node_id)) return;
+  }
+
   for (const uint64_t range_id : change.range_ids) {
     const RangeEntry& range = state_.ranges.at(range_id);
     model_.add_usage(range.get_owner_id(), get_usage(range), -1);
-    child_index_bytes += get_range_usage(range).index_bytes / static_cast<double>(change.children.size());
     planned_range_ids_.insert(range_id);
   }
   for (const auto& child : change.children) model_.add_usage(child.owner, {child.load, child_index_bytes, 1});

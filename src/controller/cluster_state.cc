@@ -133,6 +133,7 @@ void ClusterState::install_root(pb::RangeRoot root, int64_t revision) {
   const bool has_same_owner = range.root.epoch() == root.epoch() && range.root.has_owner() == root.has_owner();
   range.root = std::move(root);
   range.revision = revision;
+  if (range.report.index_bytes() == 0) range.report.set_index_bytes(range.root.index_bytes());
   if (has_same_owner) return;
   const Member* owner = find_owner(range);
   range.confirmation_time = uptime;

@@ -111,7 +111,8 @@ struct RangeEntry {
 
   pb::RangeRoot root;  // Its owner may have updated it since `revision`.
   int64_t revision = 0;
-  pb::RangeReport report;  // Possibly of an earlier epoch.
+  pb::RangeReport report;      // Possibly of an earlier epoch.
+  uint64_t continuity_id = 0;  // Election::get_continuity_id() at the last report of an owner that served.
   // The uptime, and the owner's report_count, when the root last changed or the owner last listed the range.
   Duration confirmation_time{};
   uint64_t confirmation_report_count = 0;

@@ -57,6 +57,7 @@ class StatusBuilder {
     }
     add_problems(Health::kUnavailable, describe_awaited_targets(state_));
     add_problems(Health::kDegraded, describe_discarded_writes(state_));
+    add_problems(Health::kDegraded, describe_index_memory(state_));
     check_capacity();
     check_redundancy();
     for (const auto& [start_key, range_id] : state_.range_ids) add_range(state_.ranges.at(range_id));

@@ -61,10 +61,27 @@ Task<> Election::resign_term(uint32_t resignation_count) {
   std::ignore = co_await write_record();  // After an error, the term ends by election_timeout.
 }
 
+uint64_t Election::get_continuity_id() const {
+  return environment_.runtime.get_time() < continuity_deadline_ ? continuity_id_ : 0;
+}
+
+Task<Result<CoordinatorEntry>> Election::verify_continuity() {
+  const int64_t renewal_revision = record_revision_;
+  Result<CoordinatorEntry> entry = co_await environment_.coordinator.read_key(kLeaderKey);
+  if (!entry || entry->revision < renewal_revision || entry->value != record_.SerializeAsString())
+    continuity_deadline_ = TimePoint::min();
+  co_return entry;
+}
+
 Task<Result<void>> Election::write_record() {
   const int64_t earlier_revision = highest_revision_;
-  ZS_CO_ASSIGN(record_revision_, co_await environment_.coordinator.compare_and_swap(kLeaderKey, record_revision_,
-                                                                                    record_.SerializeAsString()));
+  const TimePoint start_time = environment_.runtime.get_time();
+  const Result<int64_t> revision =
+      co_await environment_.coordinator.compare_and_swap(kLeaderKey, record_revision_, record_.SerializeAsString());
+  if (get_continuity_id() == 0) ++continuity_id_;
+  continuity_deadline_ =
+      revision.value_or(0) > earlier_revision ? start_time + config_.election_timeout : TimePoint::min();
+  ZS_CO_ASSIGN(record_revision_, revision);
   observe_revision(record_revision_);
   if (record_revision_ <= earlier_revision) {
     ZS_PROBE("controller.revision_regressed");

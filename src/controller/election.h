@@ -27,6 +27,13 @@ class Election {
   void observe_revision(int64_t revision) { highest_revision_ = std::max(highest_revision_, revision); }
   int64_t get_highest_revision() const { return highest_revision_; }
 
+  // Identifies a series of punctual renewals, during which etcd cannot have been restored: a snapshot that holds the
+  // last renewal takes longer to restore than the next one may be late. Returns 0 if the last renewal failed or is too
+  // old.
+  uint64_t get_continuity_id() const;
+  // Reads the leader key, and ends the series unless etcd still has the last renewal.
+  Task<Result<CoordinatorEntry>> verify_continuity();
+
  private:
   Task<bool> has_term_ended(pb::LeaderRecord leader, Duration unchanged_time);
   Task<Result<void>> write_record();
@@ -38,6 +45,8 @@ class Election {
   int64_t record_revision_ = 0;
   int64_t highest_revision_ = 0;
   bool has_resigned_ = false;
+  uint64_t continuity_id_ = 0;
+  TimePoint continuity_deadline_ = TimePoint::min();
   std::string renewal_error_;
 };
 

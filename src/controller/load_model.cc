@@ -1,6 +1,7 @@
 #include "controller/load_model.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace zonestore {
 namespace {
@@ -9,6 +10,8 @@ namespace {
 constexpr double kNegligibleLoad = 100;
 constexpr double kNegligibleIndexBytes = 256 << 20;
 constexpr double kRangeCountWeight = 0.25;
+constexpr double kAssignableMemoryFraction = 0.9;
+constexpr int kOverdueClass = 3;
 
 void accumulate_usage(ResourceUsage& total, const ResourceUsage& usage, double factor) {
   total.load += usage.load * factor;
@@ -29,26 +32,39 @@ bool can_own_ranges(const ClusterState& state, const Member& member) {
          !member.is_departing && !state.nodes.at(member.id.node_id).record.is_draining();
 }
 
+double get_assignable_thread_bytes(const NodeEntry& gateway) {
+  const uint64_t limit = gateway.record.thread_memory_limit_bytes();
+  return limit == 0 ? std::numeric_limits<double>::infinity() : kAssignableMemoryFraction * static_cast<double>(limit);
+}
+
 ResourceUsage get_range_usage(const RangeEntry& range) {
   return {range.meter.get_load(), static_cast<double>(range.report.index_bytes()), 1};
 }
 
-LoadModel::LoadModel(const ClusterState& state) {
+LoadModel::LoadModel(const ClusterState& state, bool includes_impaired) : state_(&state) {
   // Only the best non-empty class is used: unimpaired threads, then those that cannot reach a target, then those of
   // draining gateways, then overdue ones.
   std::map<int, std::vector<MemberId>> classes;
   for (const auto& [id, member] : state.members) {
     if (can_own_ranges(state, member) && state.is_overdue(member)) {
-      classes[3].push_back(id);
+      classes[kOverdueClass].push_back(id);
     } else if (can_own_ranges(state, member)) {
       classes[state.has_unreachable_target(member) ? 1 : 0].push_back(id);
     } else if (member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_partitioned &&
                !member.is_departing) {
-      classes[state.is_overdue(member) ? 4 : 2].push_back(id);
+      classes[state.is_overdue(member) ? kOverdueClass + 1 : 2].push_back(id);
     }
   }
   if (classes.empty()) return;
-  for (const MemberId id : classes.begin()->second) threads_[id] = {};
+  for (const auto& [rank, ids] : classes) {
+    if (!threads_.empty() && (!includes_impaired || rank >= kOverdueClass)) break;
+    for (const MemberId id : ids) {
+      threads_[id] = {};
+      Gateway& gateway = gateways_[id.node_id];
+      ++gateway.thread_count;
+      gateway.assignable_bytes += get_assignable_thread_bytes(state.nodes.at(id.node_id));
+    }
+  }
   for (const auto& [range_id, range] : state.ranges) {
     if (range.next_owner || state.find_owner(range) != nullptr) {
       add_usage(range.next_owner.value_or(range.get_owner_id()), get_range_usage(range));
@@ -56,33 +72,53 @@ LoadModel::LoadModel(const ClusterState& state) {
     accumulate_usage(mean_, get_range_usage(range), 1 / static_cast<double>(threads_.size()));
   }
   const double mean_range_load = mean_.load;
-  for (auto& [id, usage] : threads_) {
+  for (const auto& [id, usage] : threads_) {
     const double penalty = state.members.at(id).load_penalty * mean_range_load;
-    usage.load += penalty;
+    add_usage(id, {.load = penalty});
     mean_.load += penalty / static_cast<double>(threads_.size());
   }
 }
 
 ResourceUsage LoadModel::get_gateway_mean(uint32_t node_id) const {
-  const auto first = threads_.lower_bound({node_id, 0});
-  const auto last = threads_.upper_bound({node_id, UINT32_MAX});
-  const auto thread_count = static_cast<double>(std::distance(first, last));
   ResourceUsage mean;
-  for (auto thread = first; thread != last; ++thread) accumulate_usage(mean, thread->second, 1 / thread_count);
+  if (const Gateway* gateway = find_value(gateways_, node_id))
+    accumulate_usage(mean, gateway->total, 1 / gateway->thread_count);
   return mean;
 }
 
-void LoadModel::add_usage(MemberId thread, const ResourceUsage& usage, double factor) {
-  if (ResourceUsage* total = find_value(threads_, thread)) accumulate_usage(*total, usage, factor);
+double LoadModel::get_free_memory(uint32_t node_id) const {
+  const Gateway* gateway = find_value(gateways_, node_id);
+  return gateway == nullptr ? 0 : gateway->assignable_bytes - gateway->total.index_bytes;
 }
 
-MemberId LoadModel::choose_owner(const RangeEntry& range) const {
-  const auto get_rank = [&](const auto& thread) {
-    const uint32_t node_id = thread.first.node_id;
-    return std::pair(node_id == range.get_owner_id().node_id,
-                     compute_cost(thread.second, mean_) + compute_cost(get_gateway_mean(node_id), mean_));
-  };
-  return std::ranges::min_element(threads_, {}, get_rank)->first;
+void LoadModel::add_usage(MemberId thread, const ResourceUsage& usage, double factor) {
+  ResourceUsage* total = find_value(threads_, thread);
+  if (total == nullptr) return;
+  accumulate_usage(*total, usage, factor);
+  accumulate_usage(gateways_.at(thread.node_id).total, usage, factor);
+}
+
+std::optional<MemberId> LoadModel::choose_owner(const RangeEntry& range, Limits limits) const {
+  const MemberId owner = range.get_owner_id();
+  const bool is_counted = state_->find_owner(range) != nullptr && threads_.contains(owner);
+  std::optional<MemberId> best;
+  std::tuple<double, bool, double> best_rank;
+  for (const auto& [node_id, gateway] : gateways_) {
+    const bool has_memory =
+        get_free_memory(node_id) >= get_range_usage(range).index_bytes || (is_counted && node_id == owner.node_id);
+    if (!has_memory && !limits.may_exceed_memory_limit) continue;
+    const double gateway_cost = compute_cost(get_gateway_mean(node_id), mean_);
+    for (auto thread = threads_.lower_bound({node_id, 0}); thread != threads_.end() && thread->first.node_id == node_id;
+         ++thread) {
+      if (thread->second.range_count >= static_cast<double>(limits.max_ranges_per_thread)) continue;
+      const std::tuple rank(has_memory ? 0 : 1 + (gateway.total.index_bytes / gateway.assignable_bytes),
+                            node_id == owner.node_id, compute_cost(thread->second, mean_) + gateway_cost);
+      if (best && rank >= best_rank) continue;
+      best = thread->first;
+      best_rank = rank;
+    }
+  }
+  return best;
 }
 
 }  // namespace zonestore

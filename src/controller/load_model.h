@@ -10,6 +10,10 @@ namespace zonestore {
 
 bool can_own_ranges(const ClusterState& state, const Member& member);
 
+// Returns the index bytes that may be assigned to the gateway for each of its threads. The rest of its limit is for
+// growth.
+double get_assignable_thread_bytes(const NodeEntry& gateway);
+
 struct ResourceUsage {
   double load = 0;
   double index_bytes = 0;
@@ -21,20 +25,36 @@ ResourceUsage get_range_usage(const RangeEntry& range);
 // A snapshot of the usage of every gateway thread that may receive ranges. Planners add their decisions to it.
 class LoadModel {
  public:
-  explicit LoadModel(const ClusterState& state);
+  struct Limits {
+    bool may_exceed_memory_limit = false;
+    size_t max_ranges_per_thread = SIZE_MAX;
+  };
+
+  // Threads that cannot reach a target or are draining are used only if there is no other, or with `includes_impaired`.
+  explicit LoadModel(const ClusterState& state, bool includes_impaired = false);
 
   const std::map<MemberId, ResourceUsage>& get_threads() const { return threads_; }
   // Includes the ranges that still need an owner.
   const ResourceUsage& get_mean() const { return mean_; }
   ResourceUsage get_gateway_mean(uint32_t node_id) const;
+  // Returns the index bytes that may still be assigned to the gateway, which may be negative.
+  double get_free_memory(uint32_t node_id) const;
 
   // Adds `usage`, multiplied by `factor`, to a thread. Ignores a thread that is not in the model.
   void add_usage(MemberId thread, const ResourceUsage& usage, double factor = 1);
-  // Returns the least used thread, if possible of another gateway than the range's owner. Requires: a thread exists.
-  MemberId choose_owner(const RangeEntry& range) const;
+  // Returns the least used thread within `limits`, if possible of another gateway than the range's owner.
+  std::optional<MemberId> choose_owner(const RangeEntry& range, Limits limits) const;
 
  private:
+  struct Gateway {
+    ResourceUsage total;
+    double thread_count = 0;
+    double assignable_bytes = 0;
+  };
+
+  const ClusterState* state_;
   std::map<MemberId, ResourceUsage> threads_;
+  std::map<uint32_t, Gateway> gateways_;  // Sums over threads_.
   ResourceUsage mean_;
 };
 

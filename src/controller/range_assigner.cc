@@ -14,6 +14,8 @@ namespace zonestore {
 namespace {
 
 constexpr size_t kMaxBatchSize = 16;
+// Bounds one step of the controller, and its calls to etcd, when every range needs an owner.
+constexpr size_t kMaxPendingAssignmentCount = 128;
 constexpr Duration kOpenTimeout = 400ms;
 constexpr int kMaxOpenAttempts = 3;
 constexpr Duration kCloseTimeout = 10s;
@@ -25,23 +27,6 @@ constexpr Duration kStableServingTime = 2s;
 constexpr uint32_t kMaxStallDoublings = 6;
 constexpr uint32_t kMaxAbortDoublings = 5;
 constexpr Duration kAbortBackoff = 50ms;
-
-constexpr Duration kFirstHeartbeatTimeout = 200ms;
-constexpr Duration kMassRestartTimeout = 5s;
-constexpr size_t kMaxConcentrationFactor = 4;
-constexpr size_t kSafeRangesPerThread = 16;
-
-// At the start of a term, and when most gateways restart, the first ones to be heard must not receive every range.
-bool should_await_gateways(const ClusterState& state, size_t available_thread_count) {
-  size_t expected_thread_count = 0;
-  for (const auto& [id, member] : state.members) {
-    if (member.role != pb::NODE_ROLE_GATEWAY) continue;
-    if (member.liveness == Liveness::kUnknown && state.uptime < kFirstHeartbeatTimeout) return true;
-    if (member.liveness != Liveness::kUp && member.down_duration < kMassRestartTimeout) ++expected_thread_count;
-  }
-  return expected_thread_count >= kMaxConcentrationFactor * available_thread_count &&
-         state.ranges.size() > kSafeRangesPerThread * available_thread_count;
-}
 
 pb::RangeOwner make_owner(const Member& member) {
   pb::RangeOwner owner;
@@ -67,6 +52,7 @@ void RangeAssigner::record_report(const Member& owner, const pb::RangeReport& re
       state_.written_bytes += report.written_bytes() - range->report.written_bytes();
     }
     range->report = report;
+    range->continuity_id = election_.get_continuity_id();
     range->meter.add_report(report, state_.environment.runtime.get_time());
     if (range->meter.get_measured_time() - report.stalled_ms() * 1ms >= kStableServingTime) {
       range->stall_count = range->abort_count = 0;
@@ -129,24 +115,26 @@ void RangeAssigner::record_failure(RangeEntry& range, Failure failure) {
 
 void RangeAssigner::assign_ranges() {
   std::vector<RangeEntry*> failed_ranges;
+  size_t pending_count = 0;
   for (auto& [range_id, range] : state_.ranges) {
-    if (!range.next_owner && detect_failure(range) != Failure::kNone) failed_ranges.push_back(&range);
-  }
-  if (failed_ranges.empty() || !state_.halt_reason.empty()) return;
-  LoadModel model(state_);
-  if (model.get_threads().empty() || should_await_gateways(state_, model.get_threads().size())) return;
-
-  std::ranges::sort(failed_ranges, std::greater(), [](const auto* range) { return range->meter.get_load(); });
-  std::vector<Assignment> batch;
-  for (RangeEntry* range : failed_ranges) {
-    record_failure(*range, detect_failure(*range));
-    const MemberId owner = model.choose_owner(*range);
-    range->next_owner = owner;
-    model.add_usage(owner, get_range_usage(*range));
-    batch.push_back({range->root.range_id(), range->root.epoch(), make_owner(state_.members.at(owner))});
-    if (batch.size() == kMaxBatchSize || range == failed_ranges.back()) {
-      scope_.spawn(assign_batch(std::exchange(batch, {})));
+    if (range.next_owner) {
+      ++pending_count;
+    } else if (detect_failure(range) != Failure::kNone) {
+      failed_ranges.push_back(&range);
     }
+  }
+  has_backlog_ = !failed_ranges.empty();
+  if (!state_.halt_reason.empty() || pending_count > kMaxPendingAssignmentCount / 2) return;
+
+  const std::vector<RangeEntry*> ranges =
+      selection_.select_owners(std::move(failed_ranges), kMaxPendingAssignmentCount - pending_count);
+  has_backlog_ = pending_count + ranges.size() == kMaxPendingAssignmentCount;
+  std::vector<Assignment> batch;
+  for (RangeEntry* range : ranges) {
+    record_failure(*range, detect_failure(*range));
+    const Member& owner = state_.members.at(range->next_owner.value_or(MemberId()));
+    batch.push_back({range->root.range_id(), range->root.epoch(), make_owner(owner)});
+    if (batch.size() == kMaxBatchSize || range == ranges.back()) scope_.spawn(assign_batch(std::exchange(batch, {})));
   }
 }
 
@@ -162,14 +150,16 @@ Task<> RangeAssigner::assign_batch(std::vector<Assignment> batch) {
   for (const Assignment& assignment : batch) {
     if (RangeEntry* range = find_value(state_.ranges, assignment.range_id)) range->next_owner.reset();
   }
+  if (has_backlog_) state_.assignment_needed.notify_all();
 }
 
 Task<Result<void>> RangeAssigner::commit_assignments(std::vector<Assignment> batch) {
   std::vector<Task<Result<CoordinatorEntry>>> reads;
-  reads.reserve(batch.size());
+  reads.reserve(batch.size() + 1);
   for (const Assignment& assignment : batch) {
     reads.push_back(state_.environment.coordinator.read_key(make_root_key(assignment.range_id)));
   }
+  reads.push_back(election_.verify_continuity());
   const auto entries = co_await when_all(std::move(reads));
 
   CoordinatorTransaction transaction;
@@ -187,12 +177,20 @@ Task<Result<void>> RangeAssigner::commit_assignments(std::vector<Assignment> bat
     transaction.comparisons.push_back({entry.key, entry.revision});
     if (root.has_owner()) ++failover_count;
     start_epoch(root, batch[index].owner);
+    if (is_latest_root(root)) root.set_verified_epoch(root.epoch());
     roots.push_back(std::move(root));
   }
   if (!roots.empty()) ZS_CO_TRY(co_await commit_roots(std::move(transaction), std::move(roots)));
   state_.failover_count += failover_count;
   if (has_deleted_root) ZS_CO_TRY(co_await state_.load_roots());
   co_return {};
+}
+
+// An owner that serves has the latest root. If etcd has lost no write since it reported, so has etcd.
+bool RangeAssigner::is_latest_root(const pb::RangeRoot& root) const {
+  const RangeEntry* range = find_value(state_.ranges, root.range_id());
+  return range != nullptr && range->continuity_id != 0 && range->continuity_id == election_.get_continuity_id() &&
+         root.sequence() >= range->report.root_sequence();
 }
 
 Task<Result<void>> RangeAssigner::change_ranges(RangeChange change) {
@@ -215,12 +213,14 @@ Task<Result<void>> RangeAssigner::close_and_replace(RangeChange change) {
   const bool is_move = change.range_ids.size() == 1 && change.children.size() == 1;
   CoordinatorTransaction transaction;
   std::vector<pb::RangeRoot> parents;
+  uint64_t index_bytes = 0;
   for (const auto& reply : replies) {
     ZS_CO_ASSIGN(const pb::CloseRangeResponse closed, reply);
     const std::string key = make_root_key(closed.root().range_id());
     transaction.comparisons.push_back({key, closed.revision()});
     if (!is_move) transaction.writes.push_back({key, std::nullopt});
     parents.push_back(closed.root());
+    index_bytes += closed.root().index_bytes();
   }
   ZS_PROBE("controller.ranges_closed");
 
@@ -235,6 +235,8 @@ Task<Result<void>> RangeAssigner::close_and_replace(RangeChange change) {
     const uint64_t range_id = is_move ? change.range_ids[0] : state_.environment.runtime.generate_random();
     roots.push_back(derive_root(parents, make_interval(child->start_key, end_key), range_id));
     start_epoch(roots.back(), make_owner(*owner));
+    roots.back().set_verified_epoch(roots.back().epoch());
+    roots.back().set_index_bytes(index_bytes / change.children.size());
   }
   ZS_CO_TRY(co_await commit_roots(std::move(transaction), roots));
 

@@ -4,7 +4,8 @@
 #include <vector>
 
 #include "controller/cluster_state.h"
-#include "controller/load_model.h"
+#include "controller/election.h"
+#include "controller/owner_selection.h"
 #include "runtime/task_scope.h"
 
 namespace zonestore {
@@ -26,7 +27,8 @@ struct RangeChange {
 class RangeAssigner {
  public:
   // Transactions and RPCs run in `scope`.
-  RangeAssigner(ClusterState& state, TaskScope& scope) : state_(state), scope_(scope) {}
+  RangeAssigner(ClusterState& state, Election& election, TaskScope& scope)
+      : state_(state), election_(election), scope_(scope) {}
 
   void record_report(const Member& owner, const pb::RangeReport& report);
   // Starts a failover for each range that needs an owner.
@@ -46,6 +48,7 @@ class RangeAssigner {
   void record_failure(RangeEntry& range, Failure failure);
   Task<> assign_batch(std::vector<Assignment> batch);
   Task<Result<void>> commit_assignments(std::vector<Assignment> batch);
+  bool is_latest_root(const pb::RangeRoot& root) const;
   Task<Result<void>> close_and_replace(RangeChange change);
   Task<std::vector<Result<pb::CloseRangeResponse>>> close_ranges(std::vector<uint64_t> range_ids,
                                                                  size_t added_range_count);
@@ -54,7 +57,10 @@ class RangeAssigner {
   Task<> open_range(pb::OpenRangeRequest request);
 
   ClusterState& state_;
+  Election& election_;
   TaskScope& scope_;
+  OwnerSelection selection_{state_};
+  bool has_backlog_ = false;  // Ranges wait only for the end of other assignments.
 };
 
 }  // namespace zonestore

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "controller/load_model.h"
 #include "controller/target_map.h"
 
 namespace zonestore {
@@ -76,6 +77,33 @@ std::vector<pb::ClusterStatus::Problem> describe_discarded_writes(const ClusterS
     }
   }
   return problems;
+}
+
+std::vector<pb::ClusterStatus::Problem> describe_index_memory(const ClusterState& state) {
+  constexpr double kBytesPerMebibyte = 1 << 20;
+  double index_bytes = 0;
+  for (const auto& [range_id, range] : state.ranges) index_bytes += get_range_usage(range).index_bytes;
+  std::map<uint32_t, double> gateway_bytes;
+  for (const auto& [id, member] : state.members) {
+    if (can_own_ranges(state, member))
+      gateway_bytes[id.node_id] += get_assignable_thread_bytes(state.nodes.at(id.node_id));
+  }
+  if (gateway_bytes.empty()) return {};
+  const bool can_fail_over = gateway_bytes.size() > 1;
+  if (can_fail_over)
+    gateway_bytes.erase(std::ranges::max_element(gateway_bytes, {}, [](const auto& entry) { return entry.second; }));
+  double available_bytes = 0;
+  for (const auto& [node_id, byte_count] : gateway_bytes) available_bytes += byte_count;
+  if (index_bytes <= available_bytes) return {};
+  pb::ClusterStatus::Problem problem;
+  problem.set_code("index_memory_missing");
+  problem.set_description(fmt::format("the indexes need {:.0f} MiB, and the gateways that are up can take {:.0f} MiB{}",
+                                      index_bytes / kBytesPerMebibyte, available_bytes / kBytesPerMebibyte,
+                                      can_fail_over ? " after the loss of one" : ""));
+  problem.set_remedy(
+      "Start or add gateways, or raise index_memory_limit. Ranges that do not fit wait for absent gateways, unless you "
+      "remove those.");
+  return {problem};
 }
 
 }  // namespace zonestore

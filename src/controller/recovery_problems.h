@@ -16,4 +16,7 @@ std::vector<pb::ClusterStatus::Problem> describe_awaited_targets(const ClusterSt
 // Returns one problem for each replica that has returned with committed records beyond the recovered end of a log.
 std::vector<pb::ClusterStatus::Problem> describe_discarded_writes(const ClusterState& state);
 
+// Returns a problem if the indexes exceed the memory of the gateways that are up, or would after the loss of one.
+std::vector<pb::ClusterStatus::Problem> describe_index_memory(const ClusterState& state);
+
 }  // namespace zonestore

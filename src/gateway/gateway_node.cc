@@ -17,7 +17,8 @@ struct GatewayNode::Components {
                          .role = pb::NODE_ROLE_GATEWAY,
                          .boot_id = config.boot_id,
                          .thread_index = config.thread_index,
-                         .endpoint = config.endpoint}};
+                         .endpoint = config.endpoint,
+                         .thread_memory_limit_bytes = config.index_memory_bytes}};
   TargetMonitor targets{runtime, environment.transport, membership};
   Placement placement{runtime, membership, targets};
   RecordReader reader{runtime, membership, targets};

@@ -22,6 +22,7 @@ struct GatewayConfig {
 
   uint64_t read_ahead_bytes = uint64_t{256} << 20;  // For all of the thread's readers.
   uint64_t chunk_cache_bytes = kDefaultChunkCacheBytes;
+  uint64_t index_memory_bytes = 0;  // The thread's share of the gateway's limit. 0 is unlimited.
   Duration bucket_refresh_interval = 2s;
   RangeConfig range;
   MaintenanceConfig maintenance;

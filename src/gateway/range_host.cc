@@ -81,6 +81,7 @@ Task<Result<pb::RangeResponse>> RangeHost::execute_request(const pb::RangeReques
 void RangeHost::fill_report(pb::NodeReport& report) const {
   for (const HostedRange& hosted : ranges_) {
     pb::RangeReport& range_report = *report.add_ranges() = hosted.range->make_report();
+    range_report.set_root_sequence(hosted.range->get_root().sequence());
     if (hosted.maintenance != nullptr) hosted.maintenance->fill_report(range_report);
   }
 }

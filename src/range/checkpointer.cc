@@ -146,6 +146,7 @@ Task<Result<void>> Checkpointer::write_and_install_checkpoint(bool is_final, boo
     root.clear_inline_records();
     *root.add_manifests() = reference;
     root.set_checkpoint_lsn(lsn);
+    root.set_index_bytes(state_.get_index().get_statistics().memory_bytes);
     root.set_committed_lsn(log_.get_committed_lsn());
     remove_log_segments(root, removed_ids);
     if (is_final) {

@@ -36,7 +36,7 @@ Task<Result<uint64_t>> Recovery::recover_range() {
 
   if (root_store_.get_root().sequence() == 0) co_await wait_for_failure_domains(services_);
   const uint64_t zone_sequence =
-      co_await find_highest_root_sequence(services_, root_store_.get_root().interval(), unchecked_target_ids_);
+      co_await find_highest_root_sequence(services_, root_store_.get_root(), unchecked_target_ids_);
   if (zone_sequence > root_store_.get_root().sequence()) {
     co_await root_store_.report_newer_zone(zone_sequence);
     co_return make_error(ErrorCode::kNotOwner, "a zone names root sequence={}", zone_sequence);

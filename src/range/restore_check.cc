@@ -53,11 +53,13 @@ bool has_timed_out(SegmentServices& services, const TargetsByDomain& silent_targ
 
 }  // namespace
 
-Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInterval interval,
+Task<uint64_t> find_highest_root_sequence(SegmentServices& services, const pb::RangeRoot& root,
                                           std::vector<uint32_t>& awaited_target_ids) {
   while (services.view.get_targets().empty()) co_await services.view.get_change_condition().wait();
+  if (root.verified_epoch() == root.epoch()) co_return root.sequence();
+  ZS_PROBE("recovery.restore_check_started");
   pb::GetRootSequenceRequest request;
-  *request.mutable_interval() = std::move(interval);
+  *request.mutable_interval() = root.interval();
   uint64_t highest_sequence = 0;
   bool has_running_witness = false;
   TargetsByDomain silent_targets;
@@ -93,9 +95,13 @@ Task<uint64_t> find_highest_root_sequence(SegmentServices& services, pb::KeyInte
   const size_t slot_count =
       std::max(kMinConcurrentRequestsPerDomain, kMaxConcurrentRequestCount / silent_targets.size());
   TaskScope scope;
-  for (const auto& [target_id, target] : services.view.get_targets()) {
-    request_slots.try_emplace(target.failure_domain, slot_count);
-    scope.spawn(ask_target(target_id, target.failure_domain));
+  // Ranges that open together start at different targets.
+  const auto& targets = services.view.get_targets();
+  auto target = std::next(targets.begin(), static_cast<ptrdiff_t>(root.range_id() % targets.size()));
+  for (size_t count = 0; count < targets.size(); ++count) {
+    request_slots.try_emplace(target->second.failure_domain, slot_count);
+    scope.spawn(ask_target(target->first, target->second.failure_domain));
+    if (++target == targets.end()) target = targets.begin();
   }
 
   while (silent_targets.size() >= kReplicaCount) {

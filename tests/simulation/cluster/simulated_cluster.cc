@@ -103,6 +103,7 @@ void SimulatedCluster::add_gateway(const ClusterConfig& config, size_t index) {
   node.process.set_program([this, &node, node_config = config.gateway]() mutable {
     node_config.name = node.process.get_name();
     node_config.endpoint = node_config.name + ":80";
+    node_config.index_memory_bytes = node.index_memory_bytes;
     node.gateway_boot_id = node_config.boot_id = simulator_.get_random().draw_integer(1, UINT64_MAX);
     auto program = std::make_shared<Program<GatewayNode>>();
     for (GatewayNode*& thread : node.gateway_threads) {

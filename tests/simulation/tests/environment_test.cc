@@ -67,6 +67,16 @@ TEST_F(EnvironmentTest, CrashResetsAndThenRefusesConnections) {
   EXPECT_EQ(call_server(), std::nullopt);
 }
 
+TEST_F(EnvironmentTest, InputsWaitForAFreeCoreAndOutputsForTheEndOfTheirEvent) {
+  server.set_cpu_model(CpuModel{.event_cost = 10ms, .core_count = 2});
+  std::vector<Duration> output_times;
+  for (int count = 0; count < 5; ++count)
+    server.deliver_input([&] { server.emit_output(0s, [&] { output_times.push_back(simulator.get_time()); }); });
+  simulator.run_for(1s);
+  EXPECT_EQ(output_times, (std::vector<Duration>{10ms, 10ms, 20ms, 20ms, 30ms}));
+  EXPECT_EQ(server.take_cpu_statistics().busy_time, 50ms);
+}
+
 TEST_F(EnvironmentTest, PoweredOffHostIsSilent) {
   network.power_off_host(server);
   server.crash_process();

@@ -80,6 +80,30 @@ class EtcdCoordinatorTest : public LoopbackTest {
   std::unique_ptr<EtcdCoordinator> etcd_;
 };
 
+TEST_F(EtcdCoordinatorTest, ReadsManyPagesAsOneSnapshot) {
+  constexpr int kKeyCount = 1000;
+  start_etcd(1);
+  const auto make_key = [](int index) { return fmt::format("/a/{:04}", index); };
+  for (int first = 0; first < kKeyCount; first += 100) {
+    CoordinatorTransaction transaction;
+    for (int index = first; index < first + 100; ++index) transaction.writes.push_back({make_key(index), "value"});
+    await_value(etcd_->commit_transaction(transaction));
+  }
+  int write_count = 0;
+  TaskScope writer;
+  writer.spawn([&]() -> Task<> {
+    while (co_await etcd_->commit_transaction({.writes = {{make_key(0), "new"}, {make_key(kKeyCount - 1), "new"}}}))
+      ++write_count;
+  });
+  wait_until([&] { return write_count > 0; });
+  const int initial_write_count = write_count;
+  const auto entries = await_value(etcd_->read_prefix("/a/"));
+  EXPECT_GT(write_count, initial_write_count);
+  ASSERT_EQ(entries.size(), kKeyCount);
+  for (int index = 0; index < kKeyCount; ++index) EXPECT_EQ(entries[index].key, make_key(index));
+  EXPECT_EQ(entries.front().revision, entries.back().revision);
+}
+
 TEST_F(EtcdCoordinatorTest, ComparesRevisionsAndWritesAtomically) {
   start_etcd(1);
   EXPECT_EQ(await_value(etcd_->read_key("/a/1")).revision, 0);

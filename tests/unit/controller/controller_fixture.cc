@@ -84,7 +84,10 @@ void ControllerFixture::start_controller(const std::string& name) {
 }
 
 void ControllerFixture::start_gateway(const std::string& name) {
-  MembershipConfig config{.name = name, .boot_id = runtime_.generate_random(), .endpoint = name + ":80"};
+  MembershipConfig config{.name = name,
+                          .boot_id = runtime_.generate_random(),
+                          .endpoint = name + ":80",
+                          .thread_memory_limit_bytes = shape_.thread_memory_limit_bytes};
   for (; std::cmp_less(config.thread_index, shape_.thread_count); ++config.thread_index) {
     const std::string address = fmt::format("{}:{}", name, config.thread_index);
     gateways_[address] = std::make_unique<FakeGateway>(make_environment(address), config, workload_);

@@ -27,6 +27,7 @@ class ControllerFixture : public testing::Test {
     uint32_t zones_per_drive = 10'000;
     int controller_count = 1;
     int range_count = 0;  // 0 leaves etcd empty.
+    uint64_t thread_memory_limit_bytes = 0;
   };
 
   ControllerFixture();

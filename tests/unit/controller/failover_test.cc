@@ -38,7 +38,7 @@ TEST_F(FailoverTest, FirstOfManyRestartedGatewaysDoesNotReceiveAllRanges) {
   for (int index = 0; index < 6; ++index) kill_node(fmt::format("gateway-{}", index));
   runtime_.run_for(1s);
   start_gateway("gateway-0");
-  EXPECT_FALSE(wait_until([&] { return count_ranges("gateway-0") > 10; }, 3s));
+  EXPECT_FALSE(wait_until([&] { return gateways_["gateway-0:0"]->ranges.size() > 10; }, 3s));
   EXPECT_TRUE(wait_until([&] { return count_ranges("gateway-0") == 60; }, 3s));
 }
 

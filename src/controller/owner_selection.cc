@@ -1,0 +1,95 @@
+#include "controller/owner_selection.h"
+
+#include <algorithm>
+#include <span>
+
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kFirstHeartbeatTimeout = 200ms;
+// Half of the 10 s in which ranges must serve again.
+constexpr Duration kMassRestartTimeout = 5s;
+constexpr size_t kMaxConcentrationFactor = 4;
+constexpr size_t kSafeRangesPerThread = 16;
+
+// At the start of a term, the first gateways to be heard must not receive every range.
+bool awaits_first_heartbeats(const ClusterState& state) {
+  return state.uptime < kFirstHeartbeatTimeout && std::ranges::any_of(
+                                                      state.members,
+                                                      [](const auto& entry) {
+                                                        return entry.second.role == pb::NODE_ROLE_GATEWAY &&
+                                                               entry.second.liveness == Liveness::kUnknown;
+                                                      });
+}
+
+// A root of version 0.1.0, or from a rebuild, has no size. The first ranges that serve supply a mean.
+void estimate_unknown_sizes(const ClusterState& state, std::span<RangeEntry* const> ranges) {
+  uint64_t total_bytes = 0;
+  uint64_t known_count = 0;
+  for (const auto& [range_id, range] : state.ranges) {
+    total_bytes += range.report.index_bytes();
+    if (range.report.index_bytes() > 0) ++known_count;
+  }
+  for (RangeEntry* range : ranges) {
+    if (range->report.index_bytes() == 0 && !range->root.has_index_bytes() && known_count > 0)
+      range->report.set_index_bytes(total_bytes / known_count);
+  }
+}
+
+}  // namespace
+
+std::vector<RangeEntry*> OwnerSelection::select_owners(std::vector<RangeEntry*> ranges, size_t max_count) {
+  if (ranges.empty()) outage_end_time_.reset();
+  if (ranges.empty() || awaits_first_heartbeats(state_)) return {};
+  estimate_unknown_sizes(state_, ranges);
+  std::ranges::sort(ranges, std::greater(), [](const RangeEntry* range) {
+    return std::pair(range->meter.get_load(), range->report.index_bytes());
+  });
+  std::vector<RangeEntry*> selected;
+  for (const bool includes_impaired : {false, true}) {
+    LoadModel model(state_, includes_impaired);
+    const LoadModel::Limits limits = compute_limits(model.get_threads().size());
+    uint64_t refused_bytes = UINT64_MAX;
+    for (RangeEntry* range : ranges) {
+      const bool may_stay = state_.find_owner(*range) != nullptr && model.get_threads().contains(range->get_owner_id());
+      if (range->next_owner || (range->report.index_bytes() >= refused_bytes && !may_stay)) continue;
+      const std::optional<MemberId> owner = model.choose_owner(*range, limits);
+      if (!owner) {
+        refused_bytes = std::min(refused_bytes, range->report.index_bytes());
+        continue;
+      }
+      range->next_owner = owner;
+      model.add_usage(*owner, get_range_usage(*range));
+      selected.push_back(range);
+      if (selected.size() == std::min(max_count, ranges.size())) return selected;
+    }
+  }
+  return selected;
+}
+
+LoadModel::Limits OwnerSelection::compute_limits(size_t available_thread_count) {
+  size_t thread_count = 0;
+  size_t absent_count = 0;
+  for (const auto& [id, member] : state_.members) {
+    if (member.role != pb::NODE_ROLE_GATEWAY) continue;
+    ++thread_count;
+    if (member.liveness != Liveness::kUp || member.is_departing || member.is_partitioned || state_.is_overdue(member))
+      ++absent_count;
+  }
+  const bool is_outage = absent_count >= kMaxConcentrationFactor * available_thread_count &&
+                         state_.ranges.size() > kSafeRangesPerThread * available_thread_count;
+  if (available_thread_count == 0) {
+    outage_end_time_.reset();
+  } else if (is_outage && !outage_end_time_) {
+    ZS_PROBE("controller.gateways_awaited");
+    outage_end_time_ = state_.uptime;
+  }
+  LoadModel::Limits limits{.may_exceed_memory_limit = absent_count == 0};
+  if (outage_end_time_ && state_.uptime - *outage_end_time_ < kMassRestartTimeout)
+    limits.max_ranges_per_thread = (state_.ranges.size() + thread_count - 1) / thread_count;
+  return limits;
+}
+
+}  // namespace zonestore
