@@ -7,8 +7,8 @@
 
 namespace zonestore {
 
-// A range that cannot finish its recovery or its close may need the very failure domain or capacity that a stale drive
-// occupies. Such a range runs no maintenance, so this class supplies the evidence on which the controller erases it.
+// A range that cannot finish its recovery, its first checkpoint or its close may need the very failure domain or
+// capacity that a stale drive occupies. This class supplies the evidence on which the controller erases that drive.
 class CopyVerifier {
  public:
   explicit CopyVerifier(SegmentServices& services) : services_(services) {}

@@ -18,7 +18,7 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kReleaseCommitTimeout = 300ms;
-constexpr Duration kStalledCloseDelay = 1s;
+constexpr Duration kCopyVerificationInterval = 1s;
 constexpr uint64_t kMaxActiveRequestCount = 8192;
 constexpr uint64_t kMaxActivePayloadBytes = uint64_t{128} << 20;
 
@@ -72,6 +72,16 @@ struct Range::Components {
   uint64_t written_bytes = 0;
   KeySampler key_sampler{};
 
+  // Maintenance does not run during a close. Until the epoch is recorded, it takes retained segments that GC has
+  // already reset for lost ones.
+  Task<> verify_copies_while_blocked() {
+    while (true) {
+      co_await runtime.sleep_for(kCopyVerificationInterval);
+      if (phase == pb::RANGE_STATE_CLOSING || !rebuild_guard.is_epoch_recorded())
+        co_await copy_verifier.verify_copies(root_store.get_root(), state.get_segments());
+    }
+  }
+
   void advance_phase(pb::RangeState next) {
     phase = std::max(phase, next);
     phase_changed.notify_all();
@@ -110,6 +120,7 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
   }
   scope->spawn(parts_->rebuild_guard.record_epoch(parts_->runtime));
   scope->spawn(verify_excused_replicas(parts_->services, parts_->root_store));
+  scope->spawn(parts_->verify_copies_while_blocked());
   parts_->checkpointer.request_checkpoint();
   parts_->advance_phase(pb::RANGE_STATE_SERVING);
   log_info("range={:016x} serves epoch={} after {:.3f} s; replayed record_count={}", get_root().range_id(),
@@ -131,13 +142,6 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
 Task<Result<void>> Range::write_closed_root() {
   parts_->advance_phase(pb::RANGE_STATE_CLOSING);
   parts_->log.reject_new_records();
-  TaskScope verification;
-  verification.spawn([this]() -> Task<> {
-    while (true) {
-      co_await parts_->runtime.sleep_for(kStalledCloseDelay);
-      co_await parts_->copy_verifier.verify_copies(get_root(), get_segments());
-    }
-  });
   ZS_CO_TRY(co_await parts_->log.wait_for_commit(parts_->log.get_next_lsn() - 1));
   ZS_PROBE("close.log_drained");
   const auto log_segments = get_root().log_segments();
