@@ -143,8 +143,9 @@ def watch_status(layout: Layout, options: list[str]) -> None:
 
 
 def print_timeline(_layout: Layout, options: list[str]) -> None:
-    for phase in json.loads(Path(options[0]).read_text())["phases"]:
-        interval_s = phase["timeline_interval_s"]
+    report = json.loads(Path(options[0]).read_text())
+    interval_s = report["timeline_interval_s"]
+    for phase in report["phases"]:
         for index, interval in enumerate(phase["timeline"] if phase["name"] == "measure" else []):
             print(
                 f"{phase['start_unix_s'] + index * interval_s:.0f} rate={interval['count'] / interval_s:.0f} "
