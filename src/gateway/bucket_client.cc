@@ -29,4 +29,9 @@ Task<Result<pb::RangeResponse>> BucketClient::send_request(std::string_view obje
   }
 }
 
+Task<Result<void>> BucketClient::admit_body(std::string_view object_key) {
+  if (!bucket_) co_return {};
+  co_return co_await ranges_->admit_body(make_index_key(bucket_->bucket_id(), object_key), caller_);
+}
+
 }  // namespace zonestore

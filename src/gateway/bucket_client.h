@@ -19,6 +19,8 @@ class BucketClient {
   // Sets the key and the bucket generation of `request`.
   Task<Result<pb::RangeResponse>> send_request(std::string_view object_key, pb::RangeRequest& request,
                                                const BufferChain& payload = {});
+  // See RangeClient::admit_body().
+  Task<Result<void>> admit_body(std::string_view object_key);
 
  private:
   BucketCatalog* catalog_;

@@ -28,6 +28,7 @@ ObjectWriter::ObjectWriter(ReadServices services, BucketClient client, std::stri
 }
 
 Task<Result<pb::ObjectInfo>> ObjectWriter::write_object() {
+  if (body_.get_size() > kMaxUnadmittedBodySize) ZS_CO_TRY(co_await client_.admit_body(key_));
   if (body_.get_size() <= kMaxRequestPayloadSize) {
     ZS_CO_ASSIGN(pb::RangeResponse response, co_await commit_body(body_.get_size()));
     if (response.is_possible_retry()) co_return co_await resolve_possible_retry(response.object());

@@ -1,13 +1,10 @@
 #pragma once
 
-#include <map>
 #include <set>
+#include <unordered_map>
 
-#include "cluster/cluster_view.h"
-#include "cluster/node_environment.h"
+#include "gateway/credit_queue.h"
 #include "gateway/mutation_fence.h"
-#include "gateway/owner_window.h"
-#include "protocol/range.pb.h"
 
 namespace zonestore {
 
@@ -15,8 +12,10 @@ class RangeHost;
 
 // How long a request waits for its range to have an owner, or for its data to be readable.
 inline constexpr Duration kRequestHoldTimeout = 4s;
+// A larger body is refused for overload only before it is read. See RangeClient::admit_body().
+inline constexpr uint64_t kMaxUnadmittedBodySize = uint64_t{256} << 10;
 
-// Sends requests to the owner of their key, on this thread or any other.
+// Sends requests to the owner of their key, on this thread or any other, within the credits of that owner.
 class RangeClient {
  public:
   RangeClient(NodeEnvironment environment, ClusterView& view, RangeHost& host, Incarnation& incarnation,
@@ -24,33 +23,55 @@ class RangeClient {
       : environment_(environment), view_(view), host_(host), incarnation_(incarnation), fence_(fence) {}
 
   // Follows the range to a new owner. A mutation is sent again only if it provably did not execute.
-  // That of a `caller` is fenced: it gets a stamp, or fails with kFenced.
+  // Errors: kFenced (see Incarnation), kOverloaded (it queued too long for a working owner), and those of the request.
   Task<Result<pb::RangeResponse>> send_request(const pb::RangeRequest& request, const BufferChain& payload,
                                                const Caller* caller = nullptr);
+  // Waits for a turn among the writes to the owner of `key`, unless that owner is failing. Errors: kOverloaded.
+  Task<Result<void>> admit_body(std::string key, const Caller* caller);
 
   void set_gateway_thread_count(uint32_t count) { gateway_thread_count_ = std::max(count, 1U); }
 
-  // Returns the owners whose window has delayed a request since the last call.
+  // Returns the owners whose credits have delayed a request since the last call.
   std::set<std::string> take_backlogged_addresses() { return std::exchange(backlogged_addresses_, {}); }
 
  private:
-  // Requests without a payload have their own window, because writes may wait for free zones.
-  struct Windows {
-    OwnerWindow payloads;
-    OwnerWindow metadata;
-    MutationFence::OwnerState fence_state;
+  using Reply = Result<WithPayload<ForwardedResponse>>;
+
+  struct Lane {
+    CreditQueue queue;
+    uint64_t served_count = 0;
+    uint64_t unavailable_count = 0;
   };
 
-  const std::string& find_owner_address(const pb::RangeRequest& request) const;
-  Task<Result<pb::RangeResponse>> send_to_owner(const pb::RangeRequest& request, const BufferChain& payload,
-                                                const Caller* caller, TimePoint deadline, bool was_held);
-  // Errors: kOverloaded; kUnavailable if the key's owner changes or `deadline` passes.
-  Task<Result<Semaphore::Permit>> wait_for_window(const pb::RangeRequest& request, OwnerWindow& window,
-                                                  uint64_t unit_count, TimePoint deadline, bool was_held);
-  bool may_shed_request(const pb::RangeRequest& request) const;
-  Task<Result<pb::RangeResponse>> forward_request(const pb::RangeRequest& request, const BufferChain& payload,
-                                                  const std::string& address, pb::MutationStamp& stamp,
-                                                  MutationFence::OwnerState& owner);
+  struct Owner {
+    std::string address;
+    MutationFence::OwnerState fence_state;
+    // Requests without a payload have their own credits, because writes may wait for free zones.
+    Lane payloads;
+    Lane metadata;
+  };
+
+  struct Attempt {
+    std::string_view key;
+    const Caller* caller = nullptr;
+    Owner& owner;
+    Lane& lane;
+    CreditQueue::Ticket ticket;
+    MutationFence::PendingMutation pending{};
+    TimePoint send_time{};
+    bool has_moved = false;
+  };
+
+  Attempt start_attempt(std::string_view key, uint64_t payload_bytes, const Caller* caller);
+  // Errors: kOverloaded, only if `may_refuse`; kUnavailable if the key's owner changes or `deadline` passes.
+  Task<Result<void>> wait_for_credit(Attempt& attempt, TimePoint deadline, bool may_refuse);
+  Result<void> stamp_request(Attempt& attempt, ForwardedRequest& forwarded);
+  // Returns whether the reply may still come.
+  bool report_late_reply(Attempt& attempt);
+  void record_reply(Attempt& attempt, const RequestStamp& stamp, const Reply& reply);
+
+  const std::string& find_owner_address(std::string_view key) const;
+  bool exceeds_guaranteed_request_count() const;
 
   NodeEnvironment environment_;
   ClusterView& view_;
@@ -60,8 +81,8 @@ class RangeClient {
   uint32_t gateway_thread_count_ = 1;
   std::set<std::string> backlogged_addresses_;
   uint32_t active_request_count_ = 0;
-  TimePoint held_response_time_;            // Of the last request that had to wait for an owner.
-  std::map<std::string, Windows> windows_;  // By owner address.
+  TimePoint held_response_time_;                   // Of the last request that had to wait for an owner.
+  std::unordered_map<std::string, Owner> owners_;  // By address.
 };
 
 }  // namespace zonestore

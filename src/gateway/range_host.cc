@@ -4,7 +4,6 @@
 #include "gateway/mutation_fence.h"
 #include "maintenance/maintenance_services.h"
 #include "maintenance/range_maintenance.h"
-#include "protocol/forwarding_methods.h"
 #include "protocol/keys.h"
 #include "protocol/range_methods.h"
 
@@ -32,16 +31,9 @@ RangeHost::RangeHost(SegmentServices& segments, Coordinator& coordinator, Member
 }
 
 void RangeHost::register_handlers(RpcDispatcher& dispatcher) {
-  dispatcher.register_handler(
-      kExecuteRequest,
-      [this](pb::ForwardedRequest forwarded, BufferChain payload) -> Task<Result<WithPayload<pb::ForwardedResponse>>> {
-        ZS_CO_TRY(verify_chunk_checksums(forwarded.request(), payload));
-        pb::ForwardedResponse reply;
-        ZS_CO_ASSIGN(*reply.mutable_response(),
-                     co_await execute_request(forwarded.request(), payload, forwarded.stamp()));
-        fence_.add_clock_reading(reply);
-        co_return WithPayload{std::move(reply)};
-      });
+  dispatcher.register_handler(kExecuteRequest, [this](const ForwardedRequest& forwarded, BufferChain payload) {
+    return execute_request(forwarded, std::move(payload));
+  });
   dispatcher.register_handler(kOpenRange, [this](pb::OpenRangeRequest request) -> Task<Result<pb::OpenRangeResponse>> {
     ZS_CO_TRY(open_range(request));
     co_return {};
@@ -65,17 +57,29 @@ void RangeHost::register_handlers(RpcDispatcher& dispatcher) {
                               });
 }
 
-Task<Result<pb::RangeResponse>> RangeHost::execute_request(const pb::RangeRequest& request, const BufferChain& payload,
-                                                           const pb::MutationStamp& stamp) {
+Task<Result<WithPayload<ForwardedResponse>>> RangeHost::execute_request(const ForwardedRequest& forwarded,
+                                                                        BufferChain payload) {
+  const pb::RangeRequest& request = forwarded.get_request();
+  const TimePoint send_time =
+      segments_.runtime.get_time() - std::max(fence_.compute_age(forwarded.stamp).value_or(0s), Duration());
+  if (forwarded.borrowed_request == nullptr) ZS_CO_TRY(verify_chunk_checksums(request, payload));
   const std::shared_ptr<Range> range = find_range_of_key(request.key());
   if (!range) co_return make_error(ErrorCode::kNotOwner, "it is being assigned to a gateway");
   if (range->get_state() == pb::RANGE_STATE_RECOVERING &&
       !co_await run_with_timeout(segments_.runtime, kRecoveryWaitTimeout, wait_until_recovered(range))) {
     co_return make_error(ErrorCode::kNotOwner, "it is failing over: {}", range->make_report().stall_reason());
   }
-  MutationFence::Guard guard(fence_, stamp);
-  if (!guard.is_recent()) ZS_CO_TRY(co_await guard.confirm_mutation());
-  co_return co_await range->execute_request(request, payload);
+  MutationFence::Guard guard(fence_, forwarded);
+  WithPayload<ForwardedResponse> reply;
+  ZS_CO_ASSIGN(reply.message.response, co_await range->execute_request(request, payload, &guard));
+
+  const ClockReading now = fence_.read_clock();
+  CreditIssuer& credits = payload.empty() ? metadata_credits_ : payload_credits_;
+  // Writes that wait for space must queue here, where a retry keeps the position of its first attempt.
+  const Duration latency = now.time - send_time - (reply.message.response.space_wait_ms() * 1ms);
+  credits.record_response(now.time, get_request_cost(payload.size()), latency);
+  reply.message.stamp = {now, credits.issue_credit(now.time, forwarded.stamp.incarnation)};
+  co_return reply;
 }
 
 void RangeHost::fill_report(pb::NodeReport& report) const {

@@ -5,7 +5,8 @@
 #include <memory>
 
 #include "cluster/membership.h"
-#include "protocol/forwarding.pb.h"
+#include "gateway/credit_issuer.h"
+#include "protocol/forwarding.h"
 #include "range/range.h"
 #include "segment/segment_services.h"
 
@@ -23,9 +24,9 @@ class RangeHost {
 
   void register_handlers(RpcDispatcher& dispatcher);
   // Waits briefly for a range that is recovering. Errors: kNotOwner, and those of the request.
-  Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload,
-                                                  const pb::MutationStamp& stamp);
+  Task<Result<WithPayload<ForwardedResponse>>> execute_request(const ForwardedRequest& forwarded, BufferChain payload);
   void fill_report(pb::NodeReport& report) const;
+  bool is_congested() const { return payload_credits_.is_congested() || metadata_credits_.is_congested(); }
 
  private:
   struct HostedRange {
@@ -46,6 +47,8 @@ class RangeHost {
   MutationFence& fence_;
   const RangeConfig& config_;
 
+  CreditIssuer payload_credits_;
+  CreditIssuer metadata_credits_;
   std::list<HostedRange> ranges_;
   // By range id. Recovery assumes that no epoch is opened twice.
   std::map<uint64_t, uint64_t> highest_opened_epochs_;

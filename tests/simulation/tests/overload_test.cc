@@ -47,6 +47,26 @@ TEST_F(OverloadTest, RefusesOnlyTheExcessAndDoesSoPromptly) {
   EXPECT_EQ(run_task(read_all_objects(60s)).size(), success_count + 1);
 }
 
+// The late writes arrive behind a backlog of which most is refused.
+TEST_F(OverloadTest, ServesAnotherCredentialAndRefusesALargeBodyUnread) {
+  Response other_credential;
+  Response large_body;
+  const auto put_late = [&](uint64_t size, CallOptions options, Response& response) -> Task<> {
+    co_await cluster.get_client_process().sleep_for(5ms);
+    options.gateway = &get_gateway(/*is_owner=*/false);
+    const uint64_t id = client.allocate_id();
+    response = co_await client.execute_request(
+        {kMainBucket, "late"}, {.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, size)}, options);
+  };
+  TaskScope scope;
+  start_task(scope, [&] { return put_late(16, {.credential_hash = 1}, other_credential); });
+  start_task(scope, [&] { return put_late(1 << 20, {.timeout = 1s, .transfer_delay = 1h}, large_body); });
+  EXPECT_FALSE(put_objects(kExcessiveRequestCount).empty());
+  run_task(scope.join_tasks());
+  EXPECT_EQ(other_credential.outcome, Outcome::kSucceeded);
+  EXPECT_TRUE(large_body.has_error(ErrorCode::kOverloaded));
+}
+
 TEST_F(OverloadTest, HoldsABacklogDuringFailover) {
   get_gateway(/*is_owner=*/true).process.pause_process();
   EXPECT_EQ(put_objects(kExcessiveRequestCount).size(), 0);

@@ -1,0 +1,61 @@
+#include "gateway/credit_issuer.h"
+
+#include <utility>
+
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kInterval = 100ms;
+constexpr Duration kTargetQueueDelay = 20ms;
+constexpr Duration kBasePeriod = 5s;
+// A queue that never empties would otherwise become part of the base latency.
+constexpr Duration kMaxBaseLatency = 80ms;
+// Enough for full rounds, and for some throughput after the drives have suddenly become slow.
+constexpr uint64_t kMinWindowBytes = kMaxWindowBytes / 8;
+
+}  // namespace
+
+void CreditIssuer::record_response(TimePoint now, uint64_t cost, Duration latency) {
+  interval_bytes_ += cost;
+  interval_min_latency_ = std::min(interval_min_latency_, latency);
+  if (now - interval_start_time_ >= kInterval) end_interval(now);
+}
+
+uint64_t CreditIssuer::issue_credit(TimePoint now, uint64_t sender_id) {
+  if (now - sender_period_start_time_ >= kCreditLifetime) {
+    sender_period_start_time_ = now;
+    previous_sender_count_ = std::exchange(sender_count_, 0);
+    seen_senders_.reset();
+  }
+  if (auto is_seen = seen_senders_[sender_id % seen_senders_.size()]; !is_seen) {
+    is_seen = true;
+    ++sender_count_;
+  }
+  return window_bytes_ / std::max(sender_count_, previous_sender_count_);
+}
+
+void CreditIssuer::end_interval(TimePoint now) {
+  if (now - base_period_start_time_ >= kBasePeriod) {
+    base_period_start_time_ = now;
+    previous_base_latency_ = std::exchange(base_latency_, Duration::max());
+  }
+  base_latency_ = std::min(base_latency_, interval_min_latency_);
+  const Duration target_latency =
+      std::min({base_latency_, previous_base_latency_, kMaxBaseLatency}) + kTargetQueueDelay;
+  if (interval_min_latency_ > target_latency) {
+    ZS_PROBE("gateway.credits_reduced");
+    // One interval without commits, as during a hedge, does not show the rate.
+    const uint64_t required_bytes = interval_bytes_ * (target_latency / 1us) / ((now - interval_start_time_) / 1us);
+    window_bytes_ = std::clamp(required_bytes, window_bytes_ / 2, window_bytes_);
+  } else {
+    window_bytes_ += window_bytes_ / 4;
+  }
+  window_bytes_ = std::clamp(window_bytes_, kMinWindowBytes, kMaxWindowBytes);
+  interval_start_time_ = now;
+  interval_bytes_ = 0;
+  interval_min_latency_ = Duration::max();
+}
+
+}  // namespace zonestore

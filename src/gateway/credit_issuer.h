@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+#include <bitset>
+
+#include "runtime/runtime.h"
+
+namespace zonestore {
+
+// The most that all senders together may have in flight to one owner thread.
+inline constexpr uint64_t kMaxWindowBytes = uint64_t{24} << 20;
+
+// Returns the credit that a request occupies.
+constexpr uint64_t get_request_cost(uint64_t payload_bytes) { return std::max(payload_bytes, uint64_t{16} << 10); }
+
+// Decides how many bytes each sender may have in flight to this owner, so that a backlog waits at the senders. There it
+// costs the owner nothing, delays neither GC nor heartbeats, and can be refused with a known outcome.
+//
+// The recent senders share a window equally. While even the fastest request of an interval has queued, the window is
+// what the measured rate needs for a short queue. Otherwise it grows to kMaxWindowBytes.
+class CreditIssuer {
+ public:
+  // `latency` runs from the sender's send time, so it includes the queues of the link and the socket.
+  void record_response(TimePoint now, uint64_t cost, Duration latency);
+  // `sender_id` is random.
+  uint64_t issue_credit(TimePoint now, uint64_t sender_id);
+  bool is_congested() const { return window_bytes_ < kMaxWindowBytes; }
+
+  // A sender may use a credit for this long.
+  static constexpr Duration kCreditLifetime = 1s;
+
+ private:
+  void end_interval(TimePoint now);
+
+  uint64_t window_bytes_ = kMaxWindowBytes;
+  TimePoint interval_start_time_;
+  uint64_t interval_bytes_ = 0;
+  Duration interval_min_latency_ = Duration::max();
+
+  // The latency without queueing is the minimum of the current and the previous period.
+  TimePoint base_period_start_time_;
+  Duration base_latency_ = Duration::max();
+  Duration previous_base_latency_ = Duration::max();
+
+  TimePoint sender_period_start_time_;
+  std::bitset<4093> seen_senders_;
+  uint64_t sender_count_ = 0;
+  uint64_t previous_sender_count_ = 0;
+};
+
+}  // namespace zonestore
