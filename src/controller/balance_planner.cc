@@ -26,7 +26,7 @@ constexpr int kUrgentMergeFactor = 15;
 
 }  // namespace
 
-BalancePlanner::BalancePlanner(const ClusterState& state)
+BalancePlanner::BalancePlanner(const ClusterState& state, bool may_add_ranges)
     : state_(state), config_(state.config.balancer), model_(state), range_count_(state.ranges.size()) {
   const ClusterSummary summary = summarize_cluster(state);
   const size_t thread_count = model_.get_threads().size();
@@ -47,8 +47,8 @@ BalancePlanner::BalancePlanner(const ClusterState& state)
   constexpr double kFreeSegmentsPerRange = 4;
   const auto space_limit =
       static_cast<size_t>(compute_placeable_space(summary.domain_free_zone_counts) / kFreeSegmentsPerRange);
-  capacity_range_limit_ =
-      std::min({std::max(limit, thread_count), std::max(space_limit, range_count_), affordable_range_count_});
+  capacity_range_limit_ = std::min({std::max(limit, thread_count),
+                                    std::max(may_add_ranges ? space_limit : 0, range_count_), affordable_range_count_});
   const size_t size_range_count = 2 * summary.index_bytes / std::max<uint64_t>(config_.split_index_bytes, 1);
   load_range_limit_ =
       std::min(capacity_range_limit_, (config_.max_ranges_per_thread * thread_count) + size_range_count);
@@ -161,7 +161,7 @@ bool BalancePlanner::plan_load_move(MemberId source) {
     }
   }
   if (best != nullptr) add_move(*best, destination);
-  return best != nullptr;
+  return best != nullptr && planned_range_ids_.contains(best->root.range_id());
 }
 
 std::vector<uint64_t> BalancePlanner::choose_window(MemberId source) const {

@@ -13,7 +13,7 @@ namespace zonestore {
 // Plans one round of changes on a LoadModel. No range is part of two changes.
 class BalancePlanner {
  public:
-  explicit BalancePlanner(const ClusterState& state);
+  BalancePlanner(const ClusterState& state, bool may_add_ranges);
 
   const LoadModel& get_model() const { return model_; }
   const std::vector<RangeChange>& get_changes() const { return changes_; }

@@ -11,19 +11,13 @@
 namespace zonestore {
 namespace {
 
-constexpr double kMinFreeSegmentCount = 3;  // And one more per range.
-// A changed range abandons its partly filled segments, which GC must copy. So load causes no change while the free
-// zones are near the reserve at which writes stop, and fewer changes below the higher threshold.
-constexpr double kScarceFreeSegmentsPerRange = 5;
-constexpr double kSufficientFreeSegmentsPerChangedRange = 32;
-constexpr uint64_t kMaxZonesPerRepairedSegment = 100;  // About 3% of the segments await repair.
-constexpr Duration kBacklogDuration = 10s;
 constexpr size_t kMinNodesPerOverdueNode = 40;
 // Each range that opens sends a request to every target, so a round without a severe overload stops at this count.
 constexpr size_t kMaxChangedRangeCount = 32;
 constexpr int kBurstRoundCount = 5;
 constexpr Duration kSampleTimeout = 300ms;
-constexpr double kAscendingKeysPeriodCount = 0.25;
+constexpr int kAscendingKeyRoundsPerPeriod = 4;
+constexpr Duration kSplitRetryDelay = 20s;
 constexpr double kColdLoadRatio = 0.1;
 
 }  // namespace
@@ -32,10 +26,7 @@ Task<> Balancer::balance_ranges() {
   TaskScope changes;
   while (true) {
     co_await state_.environment.runtime.sleep_for(config_.interval);
-    const ClusterSummary summary = summarize_cluster(state_);
-    const bool is_repairing = summary.under_replicated_segments * kMaxZonesPerRepairedSegment > summary.zone_count;
-    if (summary.has_down_target || is_repairing) backlog_end_time_ = state_.uptime + kBacklogDuration;
-    BalancePlanner planner(state_);
+    BalancePlanner planner(state_, /*may_add_ranges=*/state_.uptime >= split_retry_time_);
     if (!can_change_ranges(planner.get_model())) continue;
     planner.plan_evacuations();
     if (changes.empty() && planner.get_changes().empty() && state_.uptime >= retry_time_ && !has_undecided_failures()) {
@@ -50,15 +41,11 @@ bool Balancer::has_undecided_failures() const {
   return state_.is_congested || state_.count_overdue_nodes() * kMinNodesPerOverdueNode > state_.nodes.size();
 }
 
-double Balancer::count_free_segments() const {
-  return compute_placeable_space(summarize_cluster(state_).domain_free_zone_counts);
-}
-
-// Closing a range writes a checkpoint, and so does opening one. That needs free zones in three failure domains.
+// Closing a range writes a checkpoint, and so does opening one. Those have reserved zones, in three failure domains.
 bool Balancer::can_change_ranges(const LoadModel& model) const {
   return state_.halt_reason.empty() && !model.get_threads().empty() &&
          can_own_ranges(state_, state_.members.at(model.get_threads().begin()->first)) &&
-         count_free_segments() >= kMinFreeSegmentCount + static_cast<double>(state_.ranges.size());
+         compute_placeable_space(summarize_cluster(state_).domain_capacity_bytes) > 0;
 }
 
 Task<> Balancer::plan_round(BalancePlanner* planner) {
@@ -68,15 +55,14 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
     if (range.meter.get_load() > cold_load) range.last_warm_time = state_.uptime;
   }
 
-  const std::vector<Overload> overloads = overload_detector_.find_overloads(model);
-  // While a target is down or under repair, GC may be unable to replace the zones of a change. Afterwards, retries of
-  // refused writes distort the load.
-  const double required_count_per_range =
-      state_.uptime < backlog_end_time_ ? kSufficientFreeSegmentsPerChangedRange : kScarceFreeSegmentsPerRange;
-  if (count_free_segments() >= required_count_per_range * static_cast<double>(state_.ranges.size()) &&
-      rate_limit_time_ <= state_.uptime + (kBurstRoundCount - 1) * config_.rebalance_period) {
-    co_await plan_load_changes(planner, overloads);
-  }
+  if (overload_detector_.detect_owner_change()) rate_limit_time_ = optional_rate_limit_time_ = {};
+  std::vector<Overload> overloads = overload_detector_.find_overloads(model);
+  const auto is_rate_limited = [&](Duration rate_limit_time, Duration period) {
+    return rate_limit_time > state_.uptime + (kBurstRoundCount - 1) * period;
+  };
+  if (is_rate_limited(optional_rate_limit_time_, config_.optional_rebalance_period))
+    std::erase_if(overloads, [](const Overload& overload) { return overload.has_spare_capacity; });
+  if (!is_rate_limited(rate_limit_time_, config_.rebalance_period)) co_await plan_load_changes(planner, overloads);
   planner->plan_size_splits();
   planner->plan_merges(/*keeps_range_per_thread=*/overloads.empty());
   if (planner->get_changes().empty()) planner->plan_memory_move();
@@ -84,25 +70,26 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
 
 Task<> Balancer::plan_load_changes(BalancePlanner* planner, std::vector<Overload> overloads) {
   std::set<Overload::Cause> causes;
-  for (const auto& [source, cause] : overloads) {
+  bool has_optional_change = false;
+  for (const auto& [source, cause, has_spare_capacity] : overloads) {
     if (cause != Overload::Cause::kSevere && planner->get_changed_range_count() >= kMaxChangedRangeCount) continue;
     const size_t change_count = planner->get_changes().size();
     planner->reserve_growth(source);
-    if (overload_detector_.is_overloaded(planner->get_model(), source) && !planner->plan_load_move(source)) {
-      co_await plan_repartition(planner, source);
-    }
+    const auto is_overloaded = [&] { return overload_detector_.is_overloaded(planner->get_model(), source); };
+    while (is_overloaded() && planner->plan_load_move(source)) continue;
+    if (is_overloaded() && planner->get_changes().size() == change_count) co_await plan_repartition(planner, source);
     overload_detector_.record_attempt(source);
-    if (planner->get_changes().size() > change_count) causes.insert(cause);
+    if (planner->get_changes().size() == change_count) continue;
+    causes.insert(cause);
+    has_optional_change |= has_spare_capacity;
   }
   if (causes.empty()) co_return;
   overload_detector_.record_round(causes);
-  const size_t changed_count = planner->get_changed_range_count();
-  const double period_count =
-      std::max(causes == std::set{Overload::Cause::kAscendingKeys} ? kAscendingKeysPeriodCount : 1,
-               kSufficientFreeSegmentsPerChangedRange * static_cast<double>(changed_count) /
-                   std::max(1.0, count_free_segments()));
-  rate_limit_time_ =
-      std::max(rate_limit_time_, state_.uptime) + std::chrono::round<Duration>(period_count * config_.rebalance_period);
+  const bool follows_keys = causes == std::set{Overload::Cause::kAscendingKeys};
+  rate_limit_time_ = std::max(rate_limit_time_, state_.uptime) +
+                     (config_.rebalance_period / (follows_keys ? kAscendingKeyRoundsPerPeriod : 1));
+  if (has_optional_change)
+    optional_rate_limit_time_ = std::max(optional_rate_limit_time_, state_.uptime) + config_.optional_rebalance_period;
 }
 
 Task<> Balancer::plan_repartition(BalancePlanner* planner, MemberId source) {
@@ -147,7 +134,11 @@ Task<std::vector<std::string>> Balancer::sample_keys(uint64_t range_id) {
 Task<> Balancer::execute_change(RangeChange change) {
   const TimePoint start_time = state_.environment.runtime.get_time();
   const Result<void> result = co_await assigner_.change_ranges(change);
-  if (!result) retry_time_ = state_.uptime + config_.rebalance_period;
+  if (has_error(result, ErrorCode::kNoSpace)) {
+    split_retry_time_ = state_.uptime + kSplitRetryDelay;
+  } else if (!result) {
+    retry_time_ = state_.uptime + config_.rebalance_period;
+  }
   log_info("change of range_count={} from range_id={:016x} into child_count={} ended after {} ms: {}",
            change.range_ids.size(), change.range_ids.front(), change.children.size(),
            (state_.environment.runtime.get_time() - start_time) / 1ms, result ? "committed" : result.error().message);

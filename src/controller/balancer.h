@@ -9,6 +9,7 @@ namespace zonestore {
 
 // Decides when ranges move, split and merge. Each change pauses its ranges, so an imbalance must be both significant
 // and persistent, and rounds of changes are rate-limited.
+// A shortage of zones never prevents a move, because the imbalance may be its cause.
 class Balancer {
  public:
   Balancer(ClusterState& state, RangeAssigner& assigner)
@@ -19,7 +20,6 @@ class Balancer {
 
  private:
   bool has_undecided_failures() const;
-  double count_free_segments() const;
   bool can_change_ranges(const LoadModel& model) const;
   Task<> plan_round(BalancePlanner* planner);
   Task<> plan_load_changes(BalancePlanner* planner, std::vector<Overload> overloads);
@@ -31,9 +31,10 @@ class Balancer {
   const BalancerConfig& config_;
   RangeAssigner& assigner_;
   OverloadDetector overload_detector_{state_};
-  Duration retry_time_{};  // Set by a change that failed.
-  Duration backlog_end_time_{};
-  Duration rate_limit_time_{};  // Each round advances it by rebalance_period.
+  Duration retry_time_{};        // Set by a change that failed.
+  Duration split_retry_time_{};  // Set by an owner that had no zones for more ranges.
+  Duration rate_limit_time_{};   // Each round advances it by rebalance_period.
+  Duration optional_rate_limit_time_{};
 };
 
 }  // namespace zonestore

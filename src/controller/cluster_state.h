@@ -53,6 +53,7 @@ struct Member {
   bool is_departing = false;
   std::vector<std::string> unresponsive_addresses;
   std::vector<std::string> backlogged_addresses;
+  bool has_spare_capacity = false;
   pb::GcSummary gc;
   pb::MapVersion reported_version;  // The map whose topology its last report reflects.
 };

@@ -21,6 +21,8 @@ struct BalancerConfig {
   Duration overload_duration = 2s;
   // After an initial burst, load causes at most one round of changes in this time.
   Duration rebalance_period = 4s;
+  // The same for threads with spare capacity, whose requests gain nothing from a change until the load grows.
+  Duration optional_rebalance_period = 60s;
 
   uint64_t split_index_bytes = uint64_t{1} << 30;
   // Neighbours merge when both have been cold for merge_delay and their indexes together are below this size.

@@ -43,12 +43,17 @@ std::set<std::string> find_backlogged_addresses(const ClusterState& state, const
 
 }  // namespace
 
+bool OverloadDetector::detect_owner_change() {
+  const size_t owner_count =
+      std::ranges::count_if(state_.members, [&](const auto& entry) { return can_own_ranges(state_, entry.second); });
+  if (std::exchange(owner_count_, owner_count) == owner_count) return false;
+  recent_round_count_ = 0;
+  return true;
+}
+
 std::vector<Overload> OverloadDetector::find_overloads(const LoadModel& model) {
   const Duration elapsed = std::min(state_.uptime - std::exchange(update_time_, state_.uptime), 2 * config_.interval);
   recent_round_count_ = std::max(0.0, recent_round_count_ - (to_seconds(elapsed) / to_seconds(kRoundLifetime)));
-  const size_t owner_count =
-      std::ranges::count_if(state_.members, [&](const auto& entry) { return can_own_ranges(state_, entry.second); });
-  if (std::exchange(owner_count_, owner_count) != owner_count) recent_round_count_ = 0;
   std::erase_if(threads_, [&](const auto& entry) { return !state_.members.contains(entry.first); });
 
   std::set<MemberId> growing_threads;
@@ -58,10 +63,11 @@ std::vector<Overload> OverloadDetector::find_overloads(const LoadModel& model) {
   std::vector<Overload> overloads;
   for (const auto& [id, usage] : model.get_threads()) {
     const std::optional<Overload::Cause> cause = classify_thread(model, id, elapsed);
+    const bool has_spare_capacity = state_.members.at(id).has_spare_capacity;
     if (cause != Overload::Cause::kSevere && growing_threads.contains(id) && is_overloaded(model, id)) {
-      overloads.push_back({id, Overload::Cause::kAscendingKeys});
+      overloads.push_back({id, Overload::Cause::kAscendingKeys, has_spare_capacity});
     } else if (cause) {
-      overloads.push_back({id, *cause});
+      overloads.push_back({id, *cause, has_spare_capacity && cause != Overload::Cause::kSaturation});
     }
   }
   std::ranges::sort(overloads, std::greater(),

@@ -18,6 +18,7 @@ struct Overload {
 
   MemberId thread;
   Cause cause = Cause::kPersistent;
+  bool has_spare_capacity = false;
 };
 
 // Decides which gateway threads should give up load (journal/range-balancing.md).
@@ -25,6 +26,8 @@ class OverloadDetector {
  public:
   explicit OverloadDetector(ClusterState& state) : state_(state), config_(state.config.balancer) {}
 
+  // Returns whether the number of threads that can own ranges has changed. Earlier rounds then no longer count.
+  bool detect_owner_change();
   // Returns the busiest thread first. It also updates Member::load_penalty, which the next model includes.
   std::vector<Overload> find_overloads(const LoadModel& model);
   bool is_overloaded(const LoadModel& model, MemberId thread) const;

@@ -2,6 +2,7 @@
 
 #include "gateway/gateway_service.h"
 #include "gateway/range_host.h"
+#include "gateway/utilization_meter.h"
 #include "maintenance/maintenance_services.h"
 #include "protocol/range_methods.h"
 
@@ -37,6 +38,7 @@ struct GatewayNode::Components {
   ReadWindow read_window{runtime, reader};
   GatewayService service{{runtime, read_window, chunk_cache, read_ahead_bytes}, membership, catalog, buckets, ranges};
 
+  UtilizationMeter utilization{};
   std::optional<Result<void>> join_result{};
   Condition joined{};
   RpcDispatcher dispatcher{environment.transport};
@@ -47,6 +49,12 @@ struct GatewayNode::Components {
     host.fill_report(report);
     maintenance.fill_report(report);
     for (const std::string& address : ranges.take_backlogged_addresses()) report.add_backlogged_addresses(address);
+    if (config.read_thread_cpu_time) {
+      constexpr double kMaxSpareUtilization = 0.6;  // Above it, queueing shows in the latency.
+      report.set_has_spare_capacity(utilization.add_sample(runtime.get_time(), config.read_thread_cpu_time()) <
+                                        kMaxSpareUtilization &&
+                                    !host.is_congested());
+    }
     return report;
   }
 

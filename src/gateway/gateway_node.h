@@ -24,6 +24,8 @@ struct GatewayConfig {
   uint64_t chunk_cache_bytes = kDefaultChunkCacheBytes;
   uint64_t index_memory_bytes = 0;  // The thread's share of the gateway's limit. 0 is unlimited.
   Duration bucket_refresh_interval = 2s;
+  // Without it, the thread never reports spare capacity.
+  std::function<Duration()> read_thread_cpu_time;
   RangeConfig range;
   MaintenanceConfig maintenance;
 };

@@ -178,6 +178,41 @@ TEST_P(BalancerTest, RebalancesAfterGatewayLeavesAndReturns) {
   EXPECT_TRUE(wait_until_balanced());
 }
 
+TEST_P(BalancerTest, StopsFollowingAscendingKeysWhileThreadsHaveSpareCapacity) {
+  workload_.has_spare_capacity = true;
+  set_uniform_load("");
+  ASSERT_TRUE(wait_until_balanced());
+  int first_index = 0;
+  const auto count_changes = [&] {
+    const uint64_t initial_count = get_status().planned_change_count();
+    for (const int end_index = first_index + kKeyCount; first_index < end_index; ++first_index) {
+      workload_.keys.erase(make_key(first_index));
+      workload_.keys[make_key(kKeyCount + first_index)].request_rate = 10;
+      runtime_.run_for(10ms);
+    }
+    return get_status().planned_change_count() - initial_count;
+  };
+  count_changes();
+  EXPECT_LE(count_changes(), 4);  // Cold ranges still merge.
+  workload_.has_spare_capacity = false;
+  EXPECT_GT(count_changes(), 10);
+}
+
+TEST_P(BalancerTest, RebalancesWithoutFreeZonesAfterThreeGatewaysReturn) {
+  workload_.has_spare_capacity = true;
+  set_uniform_load("");
+  runtime_.run_for(30s);
+  workload_.has_zones_for_more_ranges = false;
+  for (auto& [name, target] : targets_) {
+    for (pb::DriveReport& drive : *target->report.mutable_drives()) drive.set_free_zone_count(1);
+  }
+  const std::array names{"gateway-1", "gateway-2", "gateway-3"};
+  for (const char* name : names) kill_node(name);
+  runtime_.run_for(30s);
+  for (const char* name : names) start_gateway(name);
+  EXPECT_TRUE(wait_until_balanced());
+}
+
 TEST_P(BalancerTest, SplitsLargeIndexesAndMergesAfterDeletion) {
   for (int index = 0; index < 32; ++index) workload_.keys[make_key(index)].index_bytes = uint64_t{1} << 30;
   expect_stable_ranges();

@@ -46,6 +46,7 @@ pb::NodeReport FakeGateway::make_report() {
   for (auto& [range_id, range] : ranges) *report.add_ranges() = make_range_report(range);
   *report.mutable_gc() = workload_.gc;
   for (const std::string& address : workload_.backlogged_addresses) report.add_backlogged_addresses(address);
+  report.set_has_spare_capacity(workload_.has_spare_capacity);
   if (workload_.topology_version) report.set_topology_version(*workload_.topology_version);
   return report;
 }
@@ -111,6 +112,8 @@ Task<> FakeGateway::update_root(pb::OpenRangeRequest request) {
 }
 
 Task<Result<pb::CloseRangeResponse>> FakeGateway::close_range(pb::CloseRangeRequest request) {
+  if (request.added_range_count() > 0 && !workload_.has_zones_for_more_ranges)
+    co_return make_error(ErrorCode::kNoSpace, "no free zones");
   const auto range = ranges.extract(request.range_id());
   if (!range) co_return make_error(ErrorCode::kNotOwner, "range_id={} is not open", request.range_id());
   pb::CloseRangeResponse response;

@@ -26,6 +26,8 @@ struct FakeWorkload {
   std::optional<uint64_t> topology_version;
   pb::GcSummary gc;
   std::vector<std::string> backlogged_addresses;
+  bool has_spare_capacity = false;
+  bool has_zones_for_more_ranges = true;
   Duration root_update_interval = 1h;
 };
 
