@@ -13,7 +13,7 @@ from pathlib import Path
 
 from support.process import REPOSITORY_ROOT
 
-from suite import fleet_rows, latency_rows, peer_rows, request_rows
+from suite import fleet_rows, latency_rows, overload_rows, peer_rows, request_rows
 from suite.results import (
     PEERS,
     Figure,
@@ -33,6 +33,10 @@ PEAK_RATE_ROWS: dict[str, Row] = {
     **{f"tails-{name}": partial(latency_rows.measure_tails, deletion=name) for name in ("mixed", "expiry", "random")},
     "repair": latency_rows.measure_repair,
     "overload": latency_rows.measure_overload,
+    "burst": overload_rows.measure_burst,
+    "greedy-reader": overload_rows.measure_greedy_reader,
+    "ascending-keys": overload_rows.measure_ascending_keys,
+    "gateway-outage": overload_rows.measure_gateway_outage,
     "failover": latency_rows.measure_failover,
 }
 ZONESTORE_ROWS: dict[str, Row] = {
