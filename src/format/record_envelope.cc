@@ -64,7 +64,7 @@ std::optional<RecordView> decode_record(std::string_view bytes, const ZoneFormat
 AppendBuilder::Position AppendBuilder::add_record(const RecordFields& fields, std::string_view metadata,
                                                   BufferChain payload, uint32_t write_index, uint8_t flags) {
   const uint64_t indivisible_size = layout_ == RecordLayout::kPacked ? 1 : fields.get_record_size();
-  const bool starts_append = appends_.empty() || appends_.back().size() + indivisible_size > kMaxRecordSize;
+  const bool starts_append = appends_.empty() || appends_.back().size() + indivisible_size > max_append_bytes_;
   complete_last_record(starts_append);
   if (starts_append) appends_.emplace_back();
   const Position position{static_cast<uint32_t>(appends_.size() - 1), static_cast<uint32_t>(appends_.back().size())};
@@ -80,8 +80,8 @@ AppendBuilder::Position AppendBuilder::add_record(const RecordFields& fields, st
   metadata.copy(last_envelope_bytes_ + kRecordEnvelopeSize, metadata.size());
   appends_.back().append(std::move(prefix));
   appends_.back().append(std::move(payload));
-  if (appends_.back().size() > kMaxRecordSize) {
-    BufferChain full_append = appends_.back().take_prefix(kMaxRecordSize);
+  if (appends_.back().size() > max_append_bytes_) {
+    BufferChain full_append = appends_.back().take_prefix(max_append_bytes_);
     appends_.insert(appends_.end() - 1, std::move(full_append));
   }
   return position;

@@ -81,7 +81,7 @@ enum class RecordLayout : uint8_t {
   kPacked,  // Only the last append has padding, so they must be contiguous in the zone.
 };
 
-// Puts records, in order, into zone appends of at most kMaxRecordSize. Payloads are not copied.
+// Puts records, in order, into zone appends of at most `max_append_bytes`. Payloads are not copied.
 class AppendBuilder {
  public:
   struct Position {
@@ -89,8 +89,12 @@ class AppendBuilder {
     uint32_t offset = 0;  // From the start of that append.
   };
 
-  AppendBuilder(const ZoneFormat& format, uint32_t durable_count, RecordLayout layout = RecordLayout::kPadded)
-      : format_(format), durable_count_(durable_count), layout_(layout) {}
+  AppendBuilder(const ZoneFormat& format, uint32_t durable_count, RecordLayout layout = RecordLayout::kPadded,
+                size_t max_append_bytes = kMaxRecordSize)
+      : format_(format),
+        durable_count_(durable_count),
+        layout_(layout),
+        max_append_bytes_(max_append_bytes - (max_append_bytes % format.block_size)) {}
 
   // Requires: `fields` describes `metadata` and `payload`, and the record size is at most kMaxRecordSize.
   Position add_record(const RecordFields& fields, std::string_view metadata, BufferChain payload, uint32_t write_index,
@@ -103,6 +107,7 @@ class AppendBuilder {
   ZoneFormat format_;
   uint32_t durable_count_;
   RecordLayout layout_;
+  size_t max_append_bytes_;
   std::vector<BufferChain> appends_;
   // The last envelope is stored once it is known whether its record ends an append.
   RecordEnvelope last_envelope_;

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <string>
-#include <string_view>
+#include <unordered_map>
 
 #include "runtime/sync.h"
 
@@ -20,15 +19,15 @@ struct PipelinedPut {
 class KeyLocks {
   struct Entry {
     Semaphore semaphore{1};
-    std::string_view key;
+    const std::string* key = nullptr;
     size_t user_count = 0;
     PipelinedPut pipelined_put;
   };
-  using Entries = std::map<std::string, Entry, std::less<>>;
+  using Entries = std::unordered_map<std::string, Entry>;
 
   struct UserReleaser {
     void operator()(Entry* entry) const {
-      if (--entry->user_count == 0) entries->erase(entries->find(entry->key));
+      if (--entry->user_count == 0) entries->erase(entries->find(*entry->key));
     }
     Entries* entries;
   };
@@ -53,14 +52,22 @@ class KeyLocks {
     }
   };
 
-  Task<Lock> lock_key(std::string key) {
-    auto& [stored_key, entry] = *entries_.try_emplace(std::move(key)).first;
-    entry.key = stored_key;
+  // The result has no permit if the key is locked. Then pass it to wait_for_lock().
+  Lock try_lock_key(const std::string& key) {
+    auto& [stored_key, entry] = *entries_.try_emplace(key).first;
+    entry.key = &stored_key;
     ++entry.user_count;
     Lock lock;
     lock.user = {&entry, {&entries_}};
     lock.permit = entry.semaphore.try_acquire();
-    if (!lock.permit) lock.permit = co_await entry.semaphore.acquire();
+    return lock;
+  }
+
+  static Task<> wait_for_lock(Lock& lock) { lock.permit = co_await lock.user->semaphore.acquire(); }
+
+  Task<Lock> lock_key(std::string key) {
+    Lock lock = try_lock_key(key);
+    if (!lock.permit) co_await wait_for_lock(lock);
     co_return lock;
   }
 

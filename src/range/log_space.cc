@@ -23,8 +23,8 @@ constexpr Duration kOverflowTimeout = 2s;
 constexpr uint64_t kRecordOverheadBytes = 128;
 
 uint64_t get_largest_footprint(WriteSize size, uint32_t block_size) {
-  return get_record_footprint(size.metadata_bytes + kRecordOverheadBytes,
-                              std::min<uint64_t>(size.payload_bytes, kMaxRecordPayloadSize), block_size);
+  return block_size + get_packed_footprint(size.metadata_bytes + kRecordOverheadBytes,
+                                           std::min<uint64_t>(size.payload_bytes, kMaxRecordPayloadSize), block_size);
 }
 
 }  // namespace

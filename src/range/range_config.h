@@ -15,7 +15,7 @@ struct RangeConfig {
   Duration max_tail_age = 30s;
 
   // The longest time that a request waits for others to share its round. 0 disables the wait.
-  Duration max_round_interval = 3ms;
+  Duration max_round_interval = 5ms;
 
   // The log moves to a standby segment after this long without progress, or longer while rounds are slow.
   Duration min_hedge_delay = 25ms;
@@ -24,6 +24,7 @@ struct RangeConfig {
 
   // Appends to young and to old trips go to separate segments, whose data then expires at more similar times.
   // It costs an open segment and smaller rounds, so it needs a range of this size and a cluster that is 75% full.
+  // It pauses while rounds are shared, because it would double their messages and their padding.
   size_t min_segments_to_separate_ages = 200;
 
   IndexOptions index;

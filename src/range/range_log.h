@@ -98,6 +98,7 @@ class RangeLog {
 
   Entry* find_entry(uint64_t lsn) { return lsn <= committed_lsn_ ? nullptr : &entries_[lsn - committed_lsn_ - 1]; }
   AgeClass classify_chunk(const pb::LogRecord& record);
+  void request_round(uint64_t payload_bytes);
   bool has_unsent_records();
   bool is_round_due(bool has_records) const;
   std::shared_ptr<WritableSegment> select_segment(const Entry& first_entry);

@@ -18,8 +18,10 @@ void fill_request(pb::CopyRecordsRequest& request, const pb::Segment& segment, u
   uint64_t byte_count = 0;
   for (const RecoveredRecord* record : pending) {
     const uint64_t footprint =
-        get_record_footprint(record->metadata_size, record->location.length, segment.block_size());
-    if (footprint > free_bytes || byte_count >= kMaxCopyBytes) return;
+        get_packed_footprint(record->metadata_size, record->location.length, segment.block_size());
+    // Only the last request may end with a short run, whose padding needs another block.
+    const bool is_complete = byte_count >= kMaxCopyBytes && request.sources_size() % kMinPackedRunLength == 0;
+    if (is_complete || footprint + segment.block_size() > free_bytes) return;
     free_bytes -= footprint;
     byte_count += footprint;
     request.add_source_indexes(request.sources_size());

@@ -20,21 +20,18 @@ class RequestExecutor {
                                                   MutationGuard* guard);
 
  private:
-  struct Answer {
-    pb::RangeResponse response;
-    bool has_committed = false;
-  };
-
+  // Passes the read barrier, unless `answer` is an error that says nothing about the range's objects.
+  Task<Result<pb::RangeResponse>> confirm_answer(Result<pb::RangeResponse> answer);
   Result<void> check_bucket_is_open(const pb::RangeRequest& request) const;
-  Task<Result<Answer>> execute_query(const pb::RangeRequest& request);
-  Task<Result<Answer>> execute_mutation(const pb::RangeRequest& request, const BufferChain& payload,
-                                        MutationGuard* guard);
-  Task<Result<Answer>> close_bucket(const pb::RangeRequest& request);
-  Task<Result<Answer>> forget_bucket(const pb::RangeRequest& request);
+  Task<Result<pb::RangeResponse>> execute_query(const pb::RangeRequest& request);
+  Task<Result<pb::RangeResponse>> execute_mutation(const pb::RangeRequest& request, const BufferChain& payload,
+                                                   MutationGuard* guard);
+  Task<Result<pb::RangeResponse>> close_bucket(const pb::RangeRequest& request);
+  Task<Result<pb::RangeResponse>> forget_bucket(const pb::RangeRequest& request);
   // Fails with kBucketNotEmpty at the first object. Returns the end of the keys that it has checked, which precedes
   // that of `keys` if they include more than `max_skipped_count` deleted ones.
   Task<Result<std::string>> check_bucket_is_empty(const pb::KeyInterval& keys, size_t max_skipped_count);
-  pb::KeyInterval get_bucket_keys(const pb::RangeRequest& request, Answer& answer) const;
+  pb::KeyInterval get_bucket_keys(const pb::RangeRequest& request, pb::RangeResponse& response) const;
 
   Runtime& runtime_;
   const pb::KeyInterval interval_;

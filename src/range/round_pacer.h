@@ -6,7 +6,9 @@
 
 namespace zonestore {
 
-// Group commit: delays a round so that more requests share its six messages (journal/hot-path.md).
+inline constexpr uint64_t kMaxRoundBytes = uint64_t{1} << 20;
+
+// Group commit: delays a round so that more requests share its six messages (journal/append-path.md).
 //
 // A round waits only until as many requests are queued as were recently concurrent, so a sequential client never
 // waits. Nor does any round wait unless recent ones were slow, as they are when processors or drives are busy.
@@ -18,6 +20,8 @@ class RoundPacer {
   uint64_t start_round(TimePoint now);
   void end_round(uint64_t request_count, Duration latency);
 
+  // Whether recent rounds were shared by several requests.
+  bool is_batching() const;
   // Returns the earliest start of the next round, which is at most `max_interval` after that of the previous one.
   TimePoint get_send_time(Duration max_interval) const;
 

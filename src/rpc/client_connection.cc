@@ -10,6 +10,7 @@ namespace {
 constexpr int kChecksPerSilenceTimeout = 4;
 // A receipt waits this long for a request with which to share a write.
 constexpr Duration kMaxReceiptDelay = 20ms;
+constexpr Duration kMaxDeferral = 10ms;
 
 void fail_calls(IntrusiveList<CallTable::Call>& calls, const Error& error) {
   while (!calls.empty()) calls.front().set_reply(std::unexpected(error));
@@ -27,7 +28,7 @@ ClientConnection::ClientConnection(EventLoop& loop, const TcpTransportOptions& o
       call_slots_(options.max_concurrent_calls),
       sender_(options) {}
 
-Result<void> ClientConnection::enqueue_call(CallTable::Call& call) {
+Result<void> ClientConnection::enqueue_call(CallTable::Call& call, bool is_deferrable) {
   if (loop_.get_time() < backoff_deadline_) return std::unexpected(connect_error_);
   call.queue_space = queue_bytes_.try_acquire(std::min(call.request.get_size(), options_.max_queued_bytes));
   call.call_slot = call_slots_.try_acquire();
@@ -39,9 +40,16 @@ Result<void> ClientConnection::enqueue_call(CallTable::Call& call) {
                       options_.max_queued_bytes, options_.max_concurrent_calls);
   }
   unsent_calls_.push_back(call);
-  call_enqueued_.notify_all();
+  const bool is_busy = loop_.get_time() < last_write_time_ + kMaxDeferral;
+  request_write(is_deferrable && is_busy ? loop_.get_time() + kMaxDeferral : TimePoint());
   if (scope_.empty()) scope_.spawn(run_sessions());
   return {};
+}
+
+void ClientConnection::request_write(TimePoint time) {
+  if (time >= next_write_time_) return;
+  next_write_time_ = time;
+  loop_.notify_at_flush(write_requested_);
 }
 
 Task<> ClientConnection::run_sessions() {
@@ -93,7 +101,8 @@ Task<Result<void>> ClientConnection::read_replies(Stream& stream, FrameDecoder& 
       ++clock_epoch_;
       call->set_reply(make_error(ErrorCode::kOverloaded, "address={} dropped the request as expired", address_));
     } else if (frame->type == FrameType::kReceipt) {
-      if (std::exchange(unsent_receipt_id_, frame->call_id) == 0) call_enqueued_.notify_all();
+      unsent_receipt_id_ = frame->call_id;
+      request_write(loop_.get_time() + kMaxReceiptDelay);
     } else if (frame->type != FrameType::kPong) {
       co_return make_error(ErrorCode::kCorruption, "server sent frame type={}", std::to_underlying(frame->type));
     }
@@ -103,18 +112,11 @@ Task<Result<void>> ClientConnection::read_replies(Stream& stream, FrameDecoder& 
 Task<Result<void>> ClientConnection::write_requests(Stream& stream) {
   FrameBatch batch;
   uint64_t last_call_id = 0;
-  TimePoint ping_time = loop_.get_time() + options_.keepalive_interval;
   while (true) {
-    if (unsent_calls_.empty()) {
-      if (unsent_receipt_id_ == 0) co_await call_enqueued_.wait_until(loop_, ping_time);
-      if (unsent_receipt_id_ != 0 && unsent_calls_.empty()) co_await call_enqueued_.wait_for(loop_, kMaxReceiptDelay);
-      co_await loop_.wait_for_flush();
-    }
+    while (loop_.get_time() < next_write_time_) co_await write_requested_.wait_until(loop_, next_write_time_);
     const FrameTiming timing{.send_time = loop_.get_time(), .clock_epoch = clock_epoch_};
-    if (unsent_calls_.empty()) {
-      if (loop_.get_time() < ping_time && unsent_receipt_id_ == 0) continue;
-      batch.add_frame({.type = FrameType::kPing, .timing = timing});
-    }
+    if (unsent_calls_.empty() && unsent_receipt_id_ == 0) batch.add_frame({.type = FrameType::kPing, .timing = timing});
+    const bool expects_answer = !unsent_calls_.empty() || unsent_receipt_id_ == 0;
     if (unsent_receipt_id_ != 0) {
       batch.add_frame({.type = FrameType::kReceipt, .call_id = std::exchange(unsent_receipt_id_, 0)});
     }
@@ -127,8 +129,9 @@ Task<Result<void>> ClientConnection::write_requests(Stream& stream) {
       call.request.timing.timeout = call.deadline - timing.send_time;
       batch.add_frame(std::move(call.request));
     }
-    has_unanswered_frame_ = true;
-    ping_time = loop_.get_time() + options_.keepalive_interval;
+    has_unanswered_frame_ |= expects_answer;
+    last_write_time_ = loop_.get_time();
+    if (unsent_calls_.empty()) next_write_time_ = last_write_time_ + options_.keepalive_interval;
     ZS_CO_TRY(co_await write_batch(stream, batch.take_bytes(), last_call_id));
   }
 }

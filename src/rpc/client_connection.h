@@ -12,9 +12,10 @@ class ClientConnection {
   ClientConnection(EventLoop& loop, const TcpTransportOptions& options, CallTable& calls, std::string address);
 
   // Errors: kUnreachable during the backoff after a failed attempt to connect, kOverloaded.
-  Result<void> enqueue_call(CallTable::Call& call);
+  Result<void> enqueue_call(CallTable::Call& call, bool is_deferrable);
 
  private:
+  void request_write(TimePoint time);
   Task<> run_sessions();
   Task<Result<std::unique_ptr<Stream>>> open_session(FrameDecoder& decoder);
   // These three run for the lifetime of a session, and end only with an error.
@@ -31,7 +32,9 @@ class ClientConnection {
   Semaphore call_slots_;
   IntrusiveList<CallTable::Call> unsent_calls_;
   IntrusiveList<CallTable::Call> sent_calls_;
-  Condition call_enqueued_;
+  TimePoint last_write_time_;
+  TimePoint next_write_time_;  // Of queued requests, a receipt or a ping.
+  Condition write_requested_;
   TimePoint backoff_deadline_;
   Error connect_error_;
   bool has_received_since_check_ = false;

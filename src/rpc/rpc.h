@@ -1,7 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
-#include <map>
+#include <memory>
 #include <type_traits>
 
 #include "rpc/transport.h"
@@ -25,12 +26,17 @@ struct WithPayload {
 };
 
 template <typename Message>
+Result<void> parse_rpc_header(const std::string& header, Message& message) {
+  if (message.ParseFromString(header)) return {};
+  return make_error(ErrorCode::kCorruption, "malformed {} of size={}", message.GetTypeName(), header.size());
+}
+
+template <typename Message>
 Result<WithPayload<Message>> parse_rpc_message(RpcMessage encoded) {
-  WithPayload<Message> parsed{.payload = std::move(encoded.payload)};
-  if (!parsed.message.ParseFromString(encoded.header)) {
-    return make_error(ErrorCode::kCorruption, "malformed {} of size={}", parsed.message.GetTypeName(),
-                      encoded.header.size());
-  }
+  Result<WithPayload<Message>> parsed;
+  parsed->payload = std::move(encoded.payload);
+  if (Result<void> valid = parse_rpc_header(encoded.header, parsed->message); !valid)
+    parsed = std::unexpected(std::move(valid).error());
   return parsed;
 }
 
@@ -55,40 +61,52 @@ class RpcDispatcher {
   explicit RpcDispatcher(RpcTransport& transport) : transport_(transport) { transport_.set_dispatcher(this); }
   ~RpcDispatcher() { transport_.set_dispatcher(nullptr); }
 
-  // `handler` has one of two signatures:
-  //   Task<Result<Response>>(Request)
-  //   Task<Result<WithPayload<Response>>>(Request, BufferChain)
+  // `handler` takes (Request) or (Request, BufferChain), and returns a Task of Result<Response> or of
+  // Result<WithPayload<Response>>. It may take its arguments by reference: they outlive its task.
   template <typename Request, typename Response, typename Handler>
   void register_handler(RpcMethod<Request, Response> method, Handler handler) {
-    handlers_[method.id] = [handler = std::move(handler)](RpcMessage encoded) -> Task<Result<RpcMessage>> {
-      ZS_CO_ASSIGN(auto request, parse_rpc_message<Request>(std::move(encoded)));
-      if constexpr (std::is_invocable_v<Handler, Request, BufferChain>) {
-        ZS_CO_ASSIGN(auto reply, co_await handler(std::move(request.message), std::move(request.payload)));
-        co_return RpcMessage{reply.message.SerializeAsString(), std::move(reply.payload)};
-      } else {
-        ZS_CO_ASSIGN(const Response reply, co_await handler(std::move(request.message)));
-        co_return RpcMessage{reply.SerializeAsString(), {}};
-      }
+    handlers_[method.id] = [owned = std::make_unique<Handler>(std::move(handler))](RpcMessage&& request,
+                                                                                   ReplyCallback&& send_reply) {
+      return run_handler<Request>(*owned, std::move(request), std::move(send_reply));
     };
   }
 
-  // Called by the transport. Handlers start in dispatch order. `send_reply` is not called if the handler is cancelled.
+  // Called by the transport, but never inside a call. The handler runs until it first suspends, while the request is
+  // still in the processor's cache. `send_reply` is not called if the handler is cancelled.
   void dispatch_request(uint16_t method_id, RpcMessage request, ReplyCallback send_reply) {
-    scope_.spawn(run_handler(method_id, std::move(request), std::move(send_reply)));
-  }
-
- private:
-  Task<> run_handler(uint16_t method_id, RpcMessage request, ReplyCallback send_reply) {
     const auto handler = handlers_.find(method_id);
     if (handler == handlers_.end()) {
       send_reply(make_error(ErrorCode::kNotImplemented, "no handler for RPC method_id={}", method_id));
     } else {
-      send_reply(co_await handler->second(std::move(request)));
+      scope_.start_task(handler->second(std::move(request), std::move(send_reply)));
+    }
+  }
+
+ private:
+  template <typename Request, typename Handler>
+  static Task<> run_handler(Handler& handler, RpcMessage encoded, ReplyCallback send_reply) {
+    Request request;
+    if (Result<void> parsed = parse_rpc_header(encoded.header, request); !parsed) {
+      send_reply(std::unexpected(std::move(parsed).error()));
+    } else if constexpr (std::is_invocable_v<Handler, Request, BufferChain>) {
+      send_reply(encode_reply(co_await handler(std::move(request), std::move(encoded.payload))));
+    } else {
+      send_reply(encode_reply(co_await handler(std::move(request))));
+    }
+  }
+
+  template <typename Reply>
+  static Result<RpcMessage> encode_reply(Result<Reply> reply) {
+    if (!reply) return std::unexpected(std::move(reply).error());
+    if constexpr (requires { reply->message; }) {
+      return RpcMessage{reply->message.SerializeAsString(), std::move(reply->payload)};
+    } else {
+      return RpcMessage{reply->SerializeAsString(), {}};
     }
   }
 
   RpcTransport& transport_;
-  std::map<uint16_t, std::function<Task<Result<RpcMessage>>(RpcMessage)>> handlers_;
+  boost::unordered_flat_map<uint16_t, std::move_only_function<Task<>(RpcMessage&&, ReplyCallback&&)>> handlers_;
   TaskScope scope_;
 };
 

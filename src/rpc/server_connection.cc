@@ -61,10 +61,7 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
   Task<Result<void>> write_replies(Stream& stream) {
     FrameBatch batch;
     while (true) {
-      if (queue_.empty()) {
-        co_await frame_enqueued_.wait();
-        co_await loop_.wait_for_flush();
-      }
+      if (queue_.empty()) co_await frame_enqueued_.wait();
       for (; !queue_.empty() && !batch.is_full(); queue_.pop_front()) {
         queued_bytes_ -= queue_.front().get_size();
         batch.add_frame(std::move(queue_.front()));
@@ -103,7 +100,7 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
   void enqueue_frame(Frame frame) {
     queued_bytes_ += frame.get_size();
     queue_.push_back(std::move(frame));
-    frame_enqueued_.notify_all();
+    loop_.notify_at_flush(frame_enqueued_);
   }
 
   EventLoop& loop_;

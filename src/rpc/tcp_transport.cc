@@ -99,10 +99,7 @@ class TcpTransportImpl final : public TcpTransport {
 
   Result<void> start_call(const std::string& address, RpcLane lane, CallTable::Call& call) {
     ZS_TRY(check_message_size(call.request.message));
-    if (listener_ && address == address_) {
-      dispatch_request(std::move(call.request), calls_);
-      return {};
-    }
+    if (listener_ && address == address_) return endpoint_->send_request(std::move(call.request), calls_);
     Peer& peer = peers_[address];
     if (options_.use_in_process_calls) {
       if (peer.slot == nullptr) peer.slot = &get_slot(address);
@@ -110,9 +107,11 @@ class TcpTransportImpl final : public TcpTransport {
         return endpoint->send_request(std::move(call.request), endpoint_);
       }
     }
-    std::unique_ptr<ClientConnection>& connection = peer.connections[std::to_underlying(lane)];
+    const bool is_deferrable = lane == RpcLane::kDeferrable;
+    std::unique_ptr<ClientConnection>& connection =
+        peer.connections[std::to_underlying(is_deferrable ? RpcLane::kAppend : lane)];
     if (!connection) connection = std::make_unique<ClientConnection>(loop_, options_, *calls_, address);
-    return connection->enqueue_call(call);
+    return connection->enqueue_call(call, is_deferrable);
   }
 
   void dispatch_request(Frame request, std::shared_ptr<ReplySink> sink) {

@@ -35,6 +35,7 @@ class Condition {
   void notify_all() {
     while (!waiters_.empty()) schedule_waiter(waiters_.front());
   }
+  void take_waiters(Condition& other) { waiters_.splice(waiters_.end(), other.waiters_); }
   bool has_waiters() const { return !waiters_.empty(); }
 
  private:

@@ -30,6 +30,12 @@ void TaskScope::spawn(Task<> task) {
   schedule_waiter(entry.start);
 }
 
+void TaskScope::start_task(Task<> task) {
+  Entry& entry = *run_task(std::move(task)).entry;
+  tasks_.push_back(entry);
+  entry.start.handle.resume();
+}
+
 void TaskScope::cancel_tasks() {
   while (!tasks_.empty()) tasks_.back().start.handle.destroy();
   task_ended_.notify_all();

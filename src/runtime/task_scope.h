@@ -22,6 +22,9 @@ class TaskScope {
   // The task starts from the ready queue, not inside this call. Tasks start in spawn order.
   void spawn(Task<> task);
 
+  // Like spawn(), but runs the task inside this call until it first suspends.
+  void start_task(Task<> task);
+
   // Runs `function()`, and keeps the captures of `function` alive until its task ends.
   template <std::invocable Function>
   void spawn(Function function) {

@@ -25,8 +25,15 @@ class TargetMonitor {
   template <typename Request, typename Response>
   Task<Result<WithPayload<Response>>> call_target(uint32_t target_id, RpcMethod<Request, Response> method,
                                                   const Request& request, Duration timeout, BufferChain payload = {}) {
+    return send_encoded_request(target_id, method, {request.SerializeAsString(), std::move(payload)}, timeout);
+  }
+
+  // Like call_target(), for a request that is already serialized.
+  template <typename Request, typename Response>
+  Task<Result<WithPayload<Response>>> send_encoded_request(uint32_t target_id, RpcMethod<Request, Response> method,
+                                                           RpcMessage request, Duration timeout) {
     return exchange_messages<Response>(target_id, {method.id, method.lane, method.is_idempotent, timeout},
-                                       {request.SerializeAsString(), std::move(payload)});
+                                       std::move(request));
   }
 
   // Runs `call`, which may take long on a healthy target. Cancels it with kTimeout if the target stops answering

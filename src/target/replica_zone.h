@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
+#include <boost/container/flat_set.hpp>
 #include <boost/container/small_vector.hpp>
 #include <memory>
 #include <optional>
@@ -71,9 +70,13 @@ class ReplicaZone {
 
  private:
   using Offsets = boost::container::small_vector<uint64_t, 1>;
+  struct Batch : ListHook {
+    boost::container::small_vector<std::pair<const ZoneRecord*, AppendBuilder::Position>, 8> records;
+  };
 
   Result<void> reserve_capacity(std::span<const ZoneRecord> records, RecordLayout layout);
   bool has_record(uint32_t record_number) const;
+  bool is_in_flight(uint32_t record_number) const;
   uint32_t get_durable_count() const;
   Task<Result<Offsets>> write_appends(std::vector<BufferChain> appends, WriteKind kind);
   Task<Result<Offsets>> write_packed_run(std::vector<BufferChain> appends, WriteKind kind);
@@ -101,11 +104,13 @@ class ReplicaZone {
   LruCache<const ZoneSummary>::Slot cached_summary_;
   Semaphore load_mutex_{1};
 
-  Semaphore packed_run_mutex_{1};
+  Semaphore append_units_;
   uint64_t used_capacity_bytes_ = 0;
   uint32_t next_write_index_ = 0;
-  absl::btree_set<uint32_t> unsettled_write_indexes_;  // The first of each batch that is in flight or has failed.
-  absl::btree_set<uint32_t> in_flight_record_numbers_;
+  boost::container::flat_set<uint32_t>
+      unsettled_write_indexes_;  // The first of each batch that is in flight or has failed.
+  uint32_t submitted_record_limit_ = 0;
+  IntrusiveList<Batch> in_flight_batches_;
   Condition batch_ended_;
 };
 
