@@ -117,7 +117,7 @@ Task<> ActiveController::poll_coordinator() {
 
 void ActiveController::update_summary() {
   summary_ = summarize_cluster(state_);
-  state_.live_bytes_estimate = summary_.estimate_live_bytes(state_.live_bytes_estimate);
+  state_.usage.record_usage(collect_usage(state_, summary_));
   if (summary_.is_fully_replicated()) last_replicated_ = {state_.uptime, summary_.map_version, state_.failover_count};
   if (summary_.under_replicated_segments > 0) last_replicated_.reset();
   space_ = make_cluster_space(state_, summary_);

@@ -10,6 +10,7 @@
 #include "cluster/node_environment.h"
 #include "controller/controller_config.h"
 #include "controller/map_log.h"
+#include "controller/usage_estimator.h"
 
 namespace zonestore {
 
@@ -169,7 +170,7 @@ struct ClusterState {
   uint64_t term = 0;
   uint64_t cluster_id = 0;
   std::string halt_reason;
-  uint64_t live_bytes_estimate = 0;
+  UsageEstimator usage;
   std::map<uint32_t, NodeEntry> nodes;
   std::map<MemberId, Member> members;
   std::map<std::string, MemberId> member_ids;  // By address. The last member heard from it wins.

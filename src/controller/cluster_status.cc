@@ -42,7 +42,8 @@ class StatusBuilder {
  public:
   StatusBuilder(const ClusterState& state, bool was_recently_replicated)
       : state_(state), summary_(summarize_cluster(state)), was_recently_replicated_(was_recently_replicated) {
-    summary_.live_bytes = summary_.estimate_live_bytes(state.live_bytes_estimate);
+    summary_.live_bytes = 0;
+    for (const auto& [start_key, usage] : usage_) summary_.live_bytes += usage.live_bytes;
   }
 
   pb::ClusterStatus build_status(std::string_view coordinator_error) {
@@ -182,9 +183,10 @@ class StatusBuilder {
     status.set_owner_address(range.root.owner().address());
     status.set_epoch(range.root.epoch());
     status.set_state(get_range_state(range));
-    status.set_object_count(range.report.object_count());
+    const RangeUsage& usage = usage_.at(range.root.interval().start());
+    status.set_object_count(usage.object_count);
     status.set_index_bytes(range.report.index_bytes());
-    status.set_live_bytes(range.report.live_bytes());
+    status.set_live_bytes(usage.live_bytes);
     status.set_load(range.meter.get_load());
     status.set_is_index_loaded(state_.is_serving(range) && range.report.is_index_loaded());
     if (status.state() != "serving") add_range_problem(range, status.state());
@@ -262,6 +264,7 @@ class StatusBuilder {
 
   const ClusterState& state_;
   ClusterSummary summary_;
+  const UsageMap usage_ = state_.usage.estimate_usage(collect_usage(state_, summary_));
   bool was_recently_replicated_;
   pb::ClusterStatus status_;
   Health health_ = Health::kOk;

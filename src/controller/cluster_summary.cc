@@ -26,6 +26,10 @@ void add_target(ClusterSummary& summary, const NodeEntry& node) {
       std::max<uint64_t>(summary.free_zone_count - previous_free_zone_count, floor) - floor;
 }
 
+bool has_current_report(const ClusterState& state, const RangeEntry& range) {
+  return state.is_serving(range) && state.map.has_current_topology(state.find_owner(range)->reported_version);
+}
+
 }  // namespace
 
 ClusterSummary summarize_cluster(const ClusterState& state) {
@@ -42,7 +46,6 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
   for (const auto& [range_id, range] : state.ranges) {
     summary.live_bytes += range.report.live_bytes();
     summary.missing_bytes += range.report.missing_bytes();
-    summary.has_exact_live_bytes &= range.report.is_index_loaded() && range.meter.get_measured_time() >= 500ms;
     summary.index_bytes += range.report.index_bytes();
     summary.under_replicated_segments += range.report.under_replicated_segments();
     summary.unverified_segments += range.report.unverified_segments();
@@ -50,8 +53,7 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
     summary.no_intact_copy_segments += range.report.no_intact_copy_segments();
     summary.unreadable_segments += range.report.unreadable_segments();
     summary.draining_segments += range.report.draining_segments();
-    const bool is_current =
-        state.is_serving(range) && state.map.has_current_topology(state.find_owner(range)->reported_version);
+    const bool is_current = has_current_report(state, range);
     summary.is_complete &= is_current;
     const Member* owner = state.find_owner(range);
     const bool is_blocked = owner != nullptr && range.has_report() && range.report.has_verified_copies() &&
@@ -62,6 +64,20 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
     summary.has_verified_copies &= is_blocked || (is_current && range.report.no_intact_copy_segments() == 0);
   }
   return summary;
+}
+
+UsageMap collect_usage(const ClusterState& state, const ClusterSummary& summary) {
+  UsageMap usage;
+  for (const auto& [start_key, range_id] : state.range_ids) {
+    const RangeEntry& range = state.ranges.at(range_id);
+    const bool has_counted_segments = range.report.is_index_loaded() && range.meter.get_measured_time() >= 500ms;
+    usage[start_key] = {
+        .live_bytes = range.report.live_bytes(),
+        .object_count = range.report.object_count(),
+        .is_exact = has_counted_segments && has_current_report(state, range) && !summary.has_unknown_target,
+        .capacity_bytes = summary.capacity_bytes};
+  }
+  return usage;
 }
 
 pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSummary& summary) {

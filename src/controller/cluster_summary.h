@@ -21,11 +21,6 @@ struct ClusterSummary {
   // No segment refers to a draining, failed or lost drive.
   bool is_evacuated() const { return is_fully_replicated() && draining_segments == 0; }
 
-  // Keeps the status from showing a drop in live bytes during a split, a move or a failover.
-  uint64_t estimate_live_bytes(uint64_t previous_estimate) const {
-    return has_exact_live_bytes ? live_bytes : std::max(live_bytes, previous_estimate);
-  }
-
   // Of the writable drives of the targets that are up.
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
@@ -40,7 +35,6 @@ struct ClusterSummary {
 
   uint64_t live_bytes = 0;
   uint64_t missing_bytes = 0;
-  bool has_exact_live_bytes = true;  // A range that was just opened has not yet counted its segments.
   uint64_t index_bytes = 0;
   uint64_t under_replicated_segments = 0;
   uint64_t unverified_segments = 0;  // See pb::RangeReport for these three.
@@ -57,6 +51,7 @@ struct ClusterSummary {
 };
 
 ClusterSummary summarize_cluster(const ClusterState& state);
+UsageMap collect_usage(const ClusterState& state, const ClusterSummary& summary);
 pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSummary& summary);
 
 }  // namespace zonestore

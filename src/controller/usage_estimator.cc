@@ -1,0 +1,58 @@
+#include "controller/usage_estimator.h"
+
+#include <algorithm>
+
+namespace zonestore {
+namespace {
+
+bool is_exact(UsageMap::const_iterator begin, UsageMap::const_iterator end) {
+  return begin != end && std::all_of(begin, end, [](const auto& entry) { return entry.second.is_exact; });
+}
+
+// Calls `visit` with the entries of both maps in each shortest key interval at whose ends both have a boundary.
+void visit_common_intervals(auto& reported, const UsageMap& remembered, const auto& visit) {
+  auto remembered_begin = remembered.begin();
+  for (auto begin = reported.begin(); begin != reported.end();) {
+    const auto end = std::find_if(std::next(begin), reported.end(),
+                                  [&](const auto& entry) { return remembered.contains(entry.first); });
+    const auto remembered_end = end == reported.end() ? remembered.end() : remembered.find(end->first);
+    visit(begin, end, remembered_begin, remembered_end);
+    begin = end;
+    remembered_begin = remembered_end;
+  }
+}
+
+}  // namespace
+
+void UsageEstimator::record_usage(const UsageMap& reported) {
+  UsageMap updated;
+  visit_common_intervals(reported, exact_usage_, [&](auto begin, auto end, auto old_begin, auto old_end) {
+    const bool keeps_old = !is_exact(begin, end) && is_exact(old_begin, old_end);
+    updated.insert(keeps_old ? old_begin : begin, keeps_old ? old_end : end);
+  });
+  exact_usage_ = std::move(updated);
+}
+
+UsageMap UsageEstimator::estimate_usage(UsageMap reported) const {
+  visit_common_intervals(reported, exact_usage_, [](auto begin, auto end, auto old_begin, auto old_end) {
+    if (is_exact(begin, end) || !is_exact(old_begin, old_end)) return;
+    RangeUsage total;
+    for (; old_begin != old_end; ++old_begin) {
+      const RangeUsage& old = old_begin->second;
+      // Live bytes exclude the replicas on a target that has left the capacity.
+      const __uint128_t remaining_bytes = std::min(begin->second.capacity_bytes, old.capacity_bytes);
+      total.live_bytes +=
+          static_cast<uint64_t>(old.live_bytes * remaining_bytes / std::max<uint64_t>(old.capacity_bytes, 1));
+      total.object_count += old.object_count;
+    }
+    for (auto count = std::distance(begin, end); begin != end; ++begin, --count) {
+      begin->second.live_bytes = total.live_bytes / count;
+      begin->second.object_count = total.object_count / count;
+      total.live_bytes -= begin->second.live_bytes;
+      total.object_count -= begin->second.object_count;
+    }
+  });
+  return reported;
+}
+
+}  // namespace zonestore

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+namespace zonestore {
+
+struct RangeUsage {
+  uint64_t live_bytes = 0;
+  uint64_t object_count = 0;
+  // A range that has just opened reports nothing, or all of its parent's data.
+  bool is_exact = false;
+  uint64_t capacity_bytes = 0;  // Of the cluster, at the time of the report.
+};
+
+// By the start key of each range.
+using UsageMap = std::map<std::string, RangeUsage>;
+
+// Keeps the status steady during splits, moves, failovers and the loss of a target.
+class UsageEstimator {
+ public:
+  // Remembers the figures of each key interval whose ranges are all exact.
+  void record_usage(const UsageMap& reported);
+  // Replaces the other figures with equal shares of the remembered ones.
+  UsageMap estimate_usage(UsageMap reported) const;
+
+ private:
+  UsageMap exact_usage_;
+};
+
+}  // namespace zonestore
