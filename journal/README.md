@@ -42,5 +42,6 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [stale-reads-and-replays.md](stale-reads-and-replays.md) | Stale etcd reads, and delayed copies of a first append |
 | | [figures-of-0.1.0.md](figures-of-0.1.0.md) | Waits under faults, large failovers and index costs in that version |
 | Tools | [load-generator.md](load-generator.md) | Verified load and history checking |
+| | [safe-defaults.md](safe-defaults.md) | Revocations, changing the cluster secret, HAProxy and host resources |
 | | [operations.md](operations.md) | Build time, the status page, etcd restarts and operator errors |
 | | [operator-errors.md](operator-errors.md) | Misspelled failure domains, unmounted disks and changed hostnames |

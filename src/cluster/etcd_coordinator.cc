@@ -208,7 +208,10 @@ Task<Result<std::string>> EtcdCoordinator::call_member(size_t member_index, Http
   if (response.head.status == 200) co_return body;
   ErrorCode code = response.head.status == 400 ? ErrorCode::kInvalidArgument : ErrorCode::kUnknownOutcome;
   if (body.contains("etcdserver: no leader")) code = ErrorCode::kUnavailable;
-  co_return make_error(code, "status={} body={}", response.head.status, body.substr(0, kMaxQuotedBodySize));
+  // The JSON gateway connects to its own member with the server's certificate.
+  const bool may_lack_usage = member.client_options.tls && response.head.status == 503 && body.contains("connection");
+  co_return make_error(code, "status={} body={}{}", response.head.status, body.substr(0, kMaxQuotedBodySize),
+                       may_lack_usage ? " (check that etcd's own certificate allows clientAuth)" : "");
 }
 
 }  // namespace zonestore

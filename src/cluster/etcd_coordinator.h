@@ -16,7 +16,7 @@ struct EtcdOptions {
   Duration call_timeout = 5s;
 };
 
-// A Coordinator on the JSON gateway of etcd 3.4 or later. It uses one member until that member fails.
+// A Coordinator on the JSON gateway of etcd 3.4.17 or later. It uses one member until that member fails.
 //
 // Before etcd 3.4.42, 3.5.28 and 3.6.9, a linearizable read can be stale after a member was paused (etcd issue 20418).
 // Therefore every call but poll_key() is a transaction that etcd orders in its Raft log.

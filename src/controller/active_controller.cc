@@ -218,6 +218,7 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
 
 pb::Directives ActiveController::make_directives(const Member& member) const {
   pb::Directives directives;
+  directives.set_unix_time_ms(state_.environment.runtime.get_unix_time_ms());
   const NodeEntry& node = state_.nodes.at(member.id.node_id);
   for (const pb::DriveReport& drive : node.drives) {
     if (node.is_drive_draining(drive.drive_id())) directives.add_draining_drive_ids(drive.drive_id());

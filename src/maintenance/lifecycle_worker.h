@@ -24,7 +24,7 @@ class LifecycleWorker {
   };
   using BodyProgressMap = std::map<std::pair<std::string, StreamId>, BodyProgress>;
 
-  LifecycleTime get_time() const { return {context_.runtime.get_unix_time_ms(), context_.config.lifecycle_day_length}; }
+  LifecycleTime get_time() const { return {rules_.get_confirmed_time_ms(), context_.config.lifecycle_day_length}; }
   Task<> repeat_pass(Task<Result<void>> (LifecycleWorker::*run_pass)());
   Task<Result<void>> expire_objects();
   Task<Result<void>> expire_interval(uint64_t bucket_id, pb::KeyInterval interval);

@@ -132,6 +132,17 @@ TEST_F(EventLoopTest, CpuThrottleRunsOneLongStepPerIterationAndSkipsExpiredSteps
   EXPECT_GE(require_value(queue_times[3]), 20ms);
 }
 
+TEST_F(EventLoopTest, BlockingCallRunsWithoutThread) {
+  pthread_attr_t original;
+  pthread_attr_t unsatisfiable;
+  pthread_getattr_default_np(&original);
+  pthread_attr_init(&unsatisfiable);
+  pthread_attr_setstacksize(&unsatisfiable, size_t{1} << 60);
+  ASSERT_EQ(pthread_setattr_default_np(&unsatisfiable), 0);
+  EXPECT_EQ(loop.run_task(loop.run_blocking([] { return std::this_thread::get_id(); })), std::this_thread::get_id());
+  pthread_setattr_default_np(&original);
+}
+
 TEST_F(EventLoopTest, WhenAnyReturnsFirstValue) {
   const auto return_after = [&](Duration delay, int value) -> Task<int> {
     co_await loop.sleep_for(delay);
