@@ -121,7 +121,7 @@ void ActiveController::update_summary() {
   if (summary_.is_fully_replicated()) last_replicated_ = {state_.uptime, summary_.map_version, state_.failover_count};
   if (summary_.under_replicated_segments > 0) last_replicated_.reset();
   space_ = make_cluster_space(state_, summary_);
-  plan_fill_balance(state_, summary_);
+  plan_fill_balance(state_, summary_, space_);
   stale_drive_policy_.record_summary(summary_);
 }
 

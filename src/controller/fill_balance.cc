@@ -5,6 +5,7 @@
 
 #include "controller/target_map.h"
 #include "format/record_limits.h"
+#include "protocol/fill_ceiling.h"
 
 namespace zonestore {
 namespace {
@@ -52,7 +53,7 @@ bool has_slow_turnover(const ClusterState& state, const ClusterSummary& summary,
 }
 
 // Also updates NodeEntry::deviation_starts.
-std::vector<DriveExcess> measure_drives(ClusterState& state, const ClusterSummary& summary) {
+std::vector<DriveExcess> measure_drives(ClusterState& state, const ClusterSummary& summary, bool is_urgent) {
   std::map<std::string, double> expected_fills = compute_expected_fills(summary);
   std::vector<DriveExcess> drives;
   for (auto& [node_id, node] : state.nodes) {
@@ -69,7 +70,7 @@ std::vector<DriveExcess> measure_drives(ClusterState& state, const ClusterSummar
       if (std::abs(excess) > tolerance) {
         DeviationStart& stored = node.deviation_starts[drive.drive_id()];
         stored = start == nullptr ? DeviationStart{state.uptime, state.written_bytes} : *start;
-        is_outlier = has_slow_turnover(state, summary, stored);
+        is_outlier = is_urgent || has_slow_turnover(state, summary, stored);
       }
       drives.push_back({&node, drive.drive_id(), excess, is_outlier});
     }
@@ -79,14 +80,15 @@ std::vector<DriveExcess> measure_drives(ClusterState& state, const ClusterSummar
 
 }  // namespace
 
-void plan_fill_balance(ClusterState& state, const ClusterSummary& summary) {
+void plan_fill_balance(ClusterState& state, const ClusterSummary& summary, const pb::ClusterSpace& space) {
   for (auto& [node_id, node] : state.nodes) {
     node.donor_drive_ids.clear();
     node.missing_zone_count = 0;
   }
-  const std::vector<DriveExcess> drives = measure_drives(state, summary);
+  const bool is_urgent = are_moves_urgent(space);
+  const std::vector<DriveExcess> drives = measure_drives(state, summary, is_urgent);
   if (summary.has_down_target || summary.has_unknown_target ||
-      summary.under_replicated_segments + summary.draining_segments > 0) {
+      (!is_urgent && summary.under_replicated_segments + summary.draining_segments > 0)) {
     return;
   }
   const bool has_full_outlier =

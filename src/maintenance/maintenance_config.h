@@ -24,12 +24,8 @@ struct MaintenanceConfig {
   // The period of the scans of a range's segment table while nothing is urgent.
   Duration scan_interval = 1s;
 
-  // Per gateway thread. Segments with one copy left are not limited.
-  uint64_t repair_bytes_per_second = uint64_t{64} << 20;
-  // Drains and the repair of segments with two copies run if they will end below this ratio of live bytes to capacity.
-  double repair_fill_ceiling = 0.9;
-  // Otherwise they stop at this ratio, and leave the remaining space to ingest.
-  double partial_repair_fill_ceiling = 0.8;
+  // Per gateway thread, or 0 to leave the rate to the targets. Segments with one copy left are not limited.
+  uint64_t repair_bytes_per_second = 0;
   // Each range compares its segment table with the zone report of one target per interval.
   Duration zone_report_interval = 1s;
 

@@ -27,8 +27,7 @@ void MaintenanceServices::register_handlers(RpcDispatcher& dispatcher) {
 void MaintenanceServices::fill_report(pb::NodeReport& report) const {
   report.set_topology_version(segments_.view.get_topology_version());
   for (const RangeMaintenance* range : ranges_) {
-    report.set_topology_version(
-        std::min(report.topology_version(), range->repairer_.get_statistics().topology_version));
+    report.set_topology_version(std::min(report.topology_version(), range->monitor_.get_last_scan().topology_version));
     add_gc_summary(*report.mutable_gc(), range->collector_.get_summary());
   }
   if (throttle_.has_reported_no_space()) report.mutable_gc()->set_is_out_of_space(true);
@@ -42,7 +41,7 @@ void MaintenanceServices::apply_directives(const pb::Directives& directives) {
   segments_.placement.set_range_count(std::max(cluster.range_count(), cluster.gateway_thread_count()));
   std::map<uint32_t, double> live_zones;
   for (const RangeMaintenance* range : ranges_) {
-    for (const auto& [target_id, zone_count] : range->repairer_.get_statistics().live_zones)
+    for (const auto& [target_id, zone_count] : range->monitor_.get_last_scan().live_zones)
       live_zones[target_id] += zone_count;
   }
   segments_.placement.set_live_zones(std::move(live_zones));

@@ -5,7 +5,6 @@
 #include "cluster/node_environment.h"
 #include "maintenance/lifecycle_rules.h"
 #include "maintenance/maintenance_config.h"
-#include "maintenance/segment_repairer.h"
 #include "maintenance/space_monitor.h"
 #include "maintenance/write_throttle.h"
 #include "protocol/maintenance.pb.h"
@@ -44,7 +43,6 @@ class MaintenanceServices final : public WriteAdmission {
   MaintenanceConfig config_;
   SpaceMonitor space_;
   WriteThrottle throttle_;
-  RepairBudget repair_budget_;
   LifecycleRuleCache lifecycle_rules_;
   Condition evacuation_ended_;
   std::vector<RangeMaintenance*> ranges_;  // In construction order.

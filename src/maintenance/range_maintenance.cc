@@ -9,15 +9,20 @@ RangeMaintenance::RangeMaintenance(Range& range, MaintenanceServices& services)
       releaser_(context_, shared_),
       collector_(context_, shared_, releaser_, services.evacuation_ended_),
       reconciler_(context_, shared_, releaser_),
-      repairer_(context_, services.repair_budget_, shared_, reconciler_, collector_, releaser_),
-      mover_(context_, repairer_),
+      monitor_(context_, shared_, collector_, reconciler_),
+      copier_(context_, collector_, reconciler_, releaser_),
+      repairer_(context_, monitor_, copier_, collector_),
+      compactor_(context_, monitor_, copier_, collector_),
+      mover_(context_, monitor_, copier_, collector_),
       lifecycle_(context_, services.lifecycle_rules_) {
   services_.ranges_.push_back(this);
   scope_.spawn(releaser_.run());
   scope_.spawn(shared_.run());
   scope_.spawn(collector_.run());
   scope_.spawn(reconciler_.run());
+  scope_.spawn(monitor_.run());
   scope_.spawn(repairer_.run());
+  scope_.spawn(compactor_.run());
   scope_.spawn(mover_.run());
   scope_.spawn(lifecycle_.run());
 }

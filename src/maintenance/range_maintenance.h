@@ -3,6 +3,7 @@
 #include "maintenance/garbage_collector.h"
 #include "maintenance/lifecycle_worker.h"
 #include "maintenance/maintenance_services.h"
+#include "maintenance/origin_compactor.h"
 #include "maintenance/replica_mover.h"
 #include "maintenance/segment_releaser.h"
 #include "maintenance/segment_repairer.h"
@@ -21,7 +22,7 @@ class RangeMaintenance {
   ~RangeMaintenance();
 
   // Sets the fields about segments, as of the last scan of the segment table.
-  void fill_report(pb::RangeReport& report) const { report.MergeFrom(repairer_.get_statistics().report); }
+  void fill_report(pb::RangeReport& report) const { report.MergeFrom(monitor_.get_last_scan().report); }
 
  private:
   friend class MaintenanceServices;
@@ -32,7 +33,10 @@ class RangeMaintenance {
   SegmentReleaser releaser_;
   GarbageCollector collector_;
   ZoneReconciler reconciler_;
+  RedundancyMonitor monitor_;
+  ReplicaCopier copier_;
   SegmentRepairer repairer_;
+  OriginCompactor compactor_;
   ReplicaMover mover_;
   LifecycleWorker lifecycle_;
   TaskScope scope_;

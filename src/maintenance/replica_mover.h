@@ -1,30 +1,29 @@
 #pragma once
 
-#include <optional>
-
-#include "maintenance/maintenance_context.h"
-#include "maintenance/segment_repairer.h"
+#include "maintenance/redundancy_monitor.h"
+#include "maintenance/replica_copier.h"
 
 namespace zonestore {
 
-// Moves a range's replicas to emptier targets: from the drives that the controller names as donors, and from targets
-// that are short of zones while others have many. A move frees a zone with one copy, where GC may need ten.
+// Moves a range's replicas from the drives that the controller names as donors to the targets that it names as short of
+// replicas. A move frees a zone with one copy, where GC may need ten.
 class ReplicaMover {
  public:
-  ReplicaMover(const MaintenanceContext& context, SegmentRepairer& repairer) : context_(context), repairer_(repairer) {}
+  ReplicaMover(const MaintenanceContext& context, const RedundancyMonitor& monitor, ReplicaCopier& copier,
+               const GarbageCollector& collector)
+      : context_(context), monitor_(monitor), copier_(copier), collector_(collector) {}
 
   // Never ends.
   Task<> run();
 
  private:
-  // Examines a bounded number of segments after the last one examined. Returns whether it moved a replica.
-  Task<bool> move_next_replica();
-  bool is_on_donor_drive(const pb::Replica& replica) const;
-  double count_accepted_zones(const TargetInfo& target, bool is_donor, double source_deficit) const;
-  std::optional<uint32_t> choose_destination(const pb::Segment& segment, int replica_index) const;
+  // Examines a bounded number of segments after the last one examined. Errors: kNotFound, and those of the copy.
+  Task<Result<void>> move_next_replica();
 
   const MaintenanceContext& context_;
-  SegmentRepairer& repairer_;
+  const RedundancyMonitor& monitor_;
+  ReplicaCopier& copier_;
+  const GarbageCollector& collector_;
   SegmentId last_segment_id_ = 0;
 };
 

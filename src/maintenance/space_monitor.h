@@ -6,6 +6,7 @@
 
 #include "maintenance/maintenance_config.h"
 #include "protocol/controller.pb.h"
+#include "protocol/fill_ceiling.h"
 #include "segment/segment_services.h"
 
 namespace zonestore {
@@ -48,9 +49,8 @@ class SpaceMonitor {
   bool is_repair_small() const {
     return cluster_space_.live_bytes() + (3 * cluster_space_.missing_bytes()) <= cluster_space_.capacity_bytes();
   }
-  // How many segments that have lost one copy a range may repair between two scans of its segment table.
-  double count_affordable_repairs() const;
-  bool lacks_repair_space() const { return count_affordable_repairs() <= 0; }
+  // True if the third copies wait for more capacity, because they would leave too little to ingest.
+  bool lacks_repair_space() const { return !is_repair_small() && exceeds_fill_ceiling(cluster_space_); }
   // True if GC is slow because of the fill, or will be once all data has three copies.
   bool lacks_capacity() const;
   // Errors: kNoSpace, if the free zones cannot supply the first segments and the reserve of that many more ranges.
@@ -58,11 +58,7 @@ class SpaceMonitor {
 
   Watermarks get_watermarks(const TargetInfo& target) const;
   // Rises from 0 at the target's collect watermark to 1 at its reserve. 0 if it accepts no writes.
-  double get_target_pressure(uint32_t target_id) { return std::clamp(get_zone_deficit(target_id), 0.0, 1.0); }
-  // The same without bounds: negative above the collect watermark, and over 1 below the reserve.
-  double get_zone_deficit(uint32_t target_id) { return get_target_space(target_id).zone_deficit; }
-  // The free zones above the target's collect watermark. 0 if it accepts no writes.
-  double count_surplus_zones(uint32_t target_id) { return get_target_space(target_id).surplus_zone_count; }
+  double get_target_pressure(uint32_t target_id) { return get_target_space(target_id).pressure; }
   // In [0, 1]: how much the segment's targets need its zones.
   double get_segment_pressure(const pb::Segment& segment);
   // How many zones GC may fill on the target before it frees one. 0 if it accepts no writes.
@@ -77,8 +73,7 @@ class SpaceMonitor {
 
  private:
   struct TargetSpace {
-    double zone_deficit = 0;
-    double surplus_zone_count = 0;
+    double pressure = 0;
     double spare_zone_count = 0;
     bool accepts_copies = false;
     bool is_above_throttle = false;

@@ -117,7 +117,7 @@ Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
   ZS_CO_ASSIGN(ZoneReport report, co_await fetch_zone_report(context_.targets, target_id, request, kReportTimeout));
 
   std::set<uint64_t> defective_ids;
-  absl::flat_hash_map<uint64_t, uint32_t> record_limits;
+  boost::unordered_flat_map<uint64_t, uint32_t> record_limits;
   std::vector<pb::ReportZonesResponse::Entry> orphans;
   uint64_t root_sequence = 0;
   for (size_t index = 0; index < report.entries.size(); ++index) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include <deque>
 #include <map>
@@ -42,7 +42,8 @@ class ZoneReconciler {
     // Of the last report.
     std::optional<uint64_t> boot_id;
     std::set<uint64_t> defective_replica_ids;
-    absl::flat_hash_map<uint64_t, uint32_t> record_limits;  // Of the undamaged replicas from earlier boots, by id.
+    boost::unordered_flat_map<uint64_t, uint32_t>
+        record_limits;  // Of the undamaged replicas from earlier boots, by id.
   };
 
   TargetState& get_state(uint32_t target_id);

@@ -35,5 +35,7 @@ inline constexpr RpcMethod<pb::VerifyRecordRequest, pb::VerifyRecordResponse> kV
 inline constexpr RpcMethod<pb::GetRootSequenceRequest, pb::GetRootSequenceResponse> kGetRootSequence{111,
                                                                                                      RpcLane::kAppend};
 inline constexpr RpcMethod<pb::ReserveZoneRequest, pb::ReserveZoneResponse> kReserveZone{112, RpcLane::kAppend};
+inline constexpr RpcMethod<pb::ChargeCopyBatchRequest, pb::ChargeCopyBatchResponse> kChargeCopyBatch{120,
+                                                                                                     RpcLane::kBulk};
 
 }  // namespace zonestore

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
+#include <numeric>
 #include <utility>
 
 namespace zonestore {
@@ -9,8 +11,6 @@ namespace {
 
 constexpr size_t kMinUsableCount = 3;   // The log's standbys must survive any two failures.
 constexpr size_t kReviewInterval = 16;  // In segments.
-// Weights do not correct a larger surplus or deficit of one target, so a home is replaced.
-constexpr double kReplacementSurplus = 4;
 constexpr double kMaxWeightExponent = 20;
 constexpr double kUsageDecay = 0.95;  // Per review.
 
@@ -24,34 +24,52 @@ std::optional<double> sum_surplus(const TargetTriple& triple, HomeTriples::Surpl
   return sum;
 }
 
+// Returns the highest limit that is at most `max_ratio` times the mean of the weights, once it is applied to them.
+// Requires: `weights` is not empty, all are positive, and max_ratio > 1.
+double compute_weight_limit(std::vector<double> weights, double max_ratio) {
+  std::ranges::sort(weights);
+  const auto count = static_cast<double>(weights.size());
+  double lower_sum = 0;
+  double limited_count = count;
+  for (const double weight : weights) {
+    if (weight * count > max_ratio * (lower_sum + (limited_count * weight)))
+      return max_ratio * lower_sum / (count - (max_ratio * limited_count));
+    lower_sum += weight;
+    --limited_count;
+  }
+  return weights.back();
+}
+
 }  // namespace
 
 void HomeTriples::inherit_triples(std::span<const CountedTriple> triples) {
   for (size_t index = 0; index < std::min(triples.size(), homes_.size()); ++index) {
-    homes_[index] = {.triple = triples[index].triple, .usage = static_cast<double>(triples[index].segment_count)};
+    homes_[index].triple = triples[index].triple;
+    homes_[index].usage = static_cast<double>(triples[index].segment_count);
   }
 }
 
-std::optional<TargetTriple> HomeTriples::choose_triple(size_t home_count, SurplusFunction get_surplus,
-                                                       ProposalFunction propose_triples) {
+std::optional<TargetTriple> HomeTriples::choose_triple(size_t home_count, double max_weight_ratio,
+                                                       SurplusFunction get_surplus, ProposalFunction propose_triples) {
   for (size_t count = homes_.size(); count < home_count; ++count) add_home(propose_triples(), get_surplus);
   if (++choice_count_ % kReviewInterval == 0) review_homes(home_count, get_surplus, propose_triples);
   if (count_usable_homes(get_surplus) < kMinUsableCount && homes_.size() < 2 * home_count)
     add_home(propose_triples(), get_surplus);
 
-  const auto get_weight = [&](const Home& home) {
-    const std::optional<double> surplus = sum_surplus(home.triple, get_surplus);
-    return surplus ? std::exp(std::clamp(*surplus, -kMaxWeightExponent, kMaxWeightExponent)) : 0;
-  };
-  double total_weight = 0;
-  for (const Home& home : homes_) total_weight += get_weight(home);
-  Home* chosen = nullptr;
+  std::vector<Home*> usable_homes;
+  std::vector<double> weights;
   for (Home& home : homes_) {
-    if (get_weight(home) == 0) continue;
-    home.credit += get_weight(home) / total_weight;
-    if (chosen == nullptr || home.credit > chosen->credit) chosen = &home;
+    const std::optional<double> surplus = sum_surplus(home.triple, get_surplus);
+    if (!surplus) continue;
+    usable_homes.push_back(&home);
+    weights.push_back(std::exp(std::clamp(*surplus, -kMaxWeightExponent, kMaxWeightExponent)));
   }
-  if (chosen == nullptr) return std::nullopt;
+  if (weights.empty()) return std::nullopt;
+  const double weight_limit = compute_weight_limit(weights, max_weight_ratio);
+  for (double& weight : weights) weight = std::min(weight, weight_limit);
+  const double total_weight = std::reduce(weights.begin(), weights.end());
+  for (size_t index = 0; index < weights.size(); ++index) usable_homes[index]->credit += weights[index] / total_weight;
+  Home* chosen = std::ranges::max(usable_homes, {}, &Home::credit);
   --chosen->credit;
   ++chosen->usage;
   return chosen->triple;
@@ -68,7 +86,9 @@ void HomeTriples::add_home(std::span<const TargetTriple> proposals, SurplusFunct
     if (!best || std::pair(overlap_count, -*surplus) < std::pair(std::get<0>(*best), std::get<1>(*best)))
       best = {overlap_count, -*surplus, triple};
   }
-  if (best) homes_.push_back({std::get<TargetTriple>(*best)});
+  // With equal credits, a slightly higher weight would make one target next in every range.
+  const double credit = std::remainder(std::numbers::phi * static_cast<double>(homes_.size() + choice_count_), 1);
+  if (best) homes_.push_back({.triple = std::get<TargetTriple>(*best), .credit = credit});
 }
 
 void HomeTriples::review_homes(size_t home_count, SurplusFunction get_surplus, ProposalFunction propose_triples) {

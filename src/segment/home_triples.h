@@ -14,7 +14,10 @@ namespace zonestore {
 // share each target, and all weight their triples by free zones, which keeps the targets evenly filled.
 class HomeTriples {
  public:
-  // How far a target's free zones are above the mean, in units that change a triple's weight by a factor of e.
+  // Weights do not correct a larger surplus or deficit of one target, so a home is replaced.
+  static constexpr double kReplacementSurplus = 4;
+
+  // How far a target's free zones are above the median, in units that change a triple's weight by a factor of e.
   // Nothing if the target is unusable.
   using SurplusFunction = absl::FunctionRef<std::optional<double>(uint32_t target_id)>;
   // Returns the triples of a random target, preferably an empty one.
@@ -22,8 +25,9 @@ class HomeTriples {
 
   // Replaces homes with the first elements of `triples`.
   void inherit_triples(std::span<const CountedTriple> triples);
-  // Returns the triple of the next segment, or nothing if neither a home nor a proposal is usable.
-  std::optional<TargetTriple> choose_triple(size_t home_count, SurplusFunction get_surplus,
+  // Returns the triple of the next segment, or nothing if neither a home nor a proposal is usable. No home is
+  // chosen more often than `max_weight_ratio` times the mean, because every range reacts to the same surplus.
+  std::optional<TargetTriple> choose_triple(size_t home_count, double max_weight_ratio, SurplusFunction get_surplus,
                                             ProposalFunction propose_triples);
   std::vector<TargetTriple> list_triples() const;
 

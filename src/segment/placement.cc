@@ -1,5 +1,7 @@
 #include "segment/placement.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <cmath>
 #include <ranges>
@@ -36,6 +38,13 @@ constexpr double kSurplusUnitZoneCount = 8;
 // their layers for the partners of a failed target.
 constexpr double kFreeRatioThreshold = 1.5;
 constexpr double kPassesPerFreeRatio = 8;
+// From this size on, no target gets more than kMaxShareRatio times its share. In a smaller cluster, an empty target is
+// so much of the capacity that filling it matters more than its load.
+constexpr size_t kMinLargeTargetCount = 24;
+constexpr double kMaxShareRatio = 1.7;
+// The same for the weight of a home. It is lower, because an empty target also gains homes.
+constexpr double kMaxHomeWeightRatio = 1.3;
+constexpr double kHomeCountCorrection = 24;
 
 // Returns a value in (0, 1].
 double draw_uniform(Runtime& runtime) {
@@ -125,9 +134,12 @@ Result<TargetTriple> Placement::choose_targets(PlacementState& state, const Plac
   }
   // A preferred target receives data that it already holds, which does not count toward its share.
   const size_t preferred_count = chosen.size();
-  if (chosen.empty() && hint.avoided_targets.empty()) chosen = choose_home_triple(candidates, state.homes);
+  if (chosen.empty() && hint.avoided_targets.empty()) chosen = choose_home_triple(candidates, state);
   if (chosen.empty()) {
+    if (members_.size() >= kMinLargeTargetCount) remove_recent_targets(candidates, state);
     chosen = choose_bounded_triple(candidates, state.layer_seed);
+    for (const Candidate& candidate : chosen)
+      state.earliest_passes[candidate.target_id] = state.mean_pass + (candidate.fair_stride / kMaxShareRatio);
   }
   complete_triple(chosen, candidates);
 
@@ -140,28 +152,23 @@ Result<TargetTriple> Placement::choose_targets(PlacementState& state, const Plac
   return triple;
 }
 
-Result<uint32_t> Placement::choose_replacement(PlacementState& state, std::span<const uint32_t> kept_targets,
-                                               uint32_t preferred_target_id,
-                                               absl::FunctionRef<bool(const TargetInfo&)> has_space) {
-  Candidates candidates = list_candidates(state);
-  const size_t usable_count = candidates.size();
-  std::vector<TripleMember> kept;
-  for (const uint32_t target_id : kept_targets) {
-    const TripleMember* member = find_candidate(members_, target_id);
-    if (member == nullptr) return make_unknown_domain_error(target_id);
-    kept.push_back(*member);
+std::optional<uint32_t> Placement::choose_replacement(std::span<const uint32_t> kept_target_ids,
+                                                      WeightFunction get_weight) {
+  std::vector<std::string_view> kept_domains;
+  for (const uint32_t target_id : kept_target_ids) {
+    const TargetInfo* target = view_.find_target(target_id);
+    if (target == nullptr) return std::nullopt;
+    kept_domains.push_back(target->failure_domain);
   }
-  std::erase_if(candidates, [&](const Candidate& candidate) {
-    return !has_space(*view_.find_target(candidate.target_id)) || contains_domain(kept, candidate.domain_index);
-  });
-  if (candidates.empty()) {
-    return make_error(ErrorCode::kUnavailable, "no usable target in another failure domain has enough free zones");
+  std::optional<uint32_t> chosen_id;
+  double total_weight = 0;
+  for (const auto& [target_id, target] : view_.get_targets()) {
+    if (!is_usable(target) || std::ranges::count(kept_domains, target.failure_domain) > 0) continue;
+    const double weight = get_weight(target);
+    total_weight += weight;
+    if (weight > 0 && draw_uniform(runtime_) * total_weight <= weight) chosen_id = target_id;
   }
-  if (find_candidate(candidates, preferred_target_id) != nullptr) return preferred_target_id;
-  const Candidate chosen = std::ranges::min(candidates, {}, &Candidate::pass);
-  state.passes[chosen.target_id] += chosen.stride;
-  state.mean_pass += 1.0 / static_cast<double>(usable_count);
-  return chosen.target_id;
+  return chosen_id;
 }
 
 void Placement::inherit_triples(PlacementState& state, std::span<const CountedTriple> triples) {
@@ -212,7 +219,7 @@ Placement::Candidates Placement::list_candidates(PlacementState& state) {
   Candidates candidates;
   uint32_t member_index = 0;
   for (const auto& [target_id, target] : view_.get_targets()) {
-    if (is_writable(target) && !targets_.is_suspected(target_id)) {
+    if (is_usable(target)) {
       const auto [pass, is_new] = state.passes.try_emplace(target_id);
       pass->second = is_new ? state.mean_pass + draw_uniform(runtime_)
                             : std::max(pass->second, state.mean_pass - kMaxPassLag - draw_uniform(runtime_));
@@ -242,6 +249,7 @@ void Placement::assign_strides(Candidates& candidates) const {
     free_zones += candidate.free_zone_count;
     live_zones += get_live_zones(candidate);
   }
+  const bool is_large = members_.size() >= kMinLargeTargetCount;
   double total_weight = 0;
   for (Candidate& candidate : candidates) {
     const double capacity = candidate.total_zone_count;
@@ -252,15 +260,29 @@ void Placement::assign_strides(Candidates& candidates) const {
     const double weight = capacity * std::clamp(1 + (kFillGain * (live_deficit + candidate.free_surplus)),
                                                 kMinWeightFactor, kMaxWeightFactor);
     candidate.stride = 1 / weight;
-    const double free_ratio = candidate.free_zone_count / capacity * total_zones / std::max(1.0, free_zones);
-    candidate.pass -= kPassesPerFreeRatio * std::clamp(free_ratio - kFreeRatioThreshold, 0.0, 1.0);
+    candidate.fair_stride = total_zones / capacity / static_cast<double>(candidates.size());
     total_weight += weight;
+    const double free_ratio = candidate.free_zone_count / capacity * total_zones / std::max(1.0, free_zones);
+    if (!is_large) candidate.pass -= kPassesPerFreeRatio * std::clamp(free_ratio - kFreeRatioThreshold, 0.0, 1.0);
   }
   for (Candidate& candidate : candidates) candidate.stride *= total_weight / static_cast<double>(candidates.size());
 }
 
+// Bounds each target's share of this range's segments, as long as three failure domains remain.
+void Placement::remove_recent_targets(Candidates& candidates, PlacementState& state) {
+  // An absent target would otherwise be next in every range when it returns.
+  for (const auto& [target_id, target] : view_.get_targets()) {
+    if (!is_writable(target)) state.earliest_passes[target_id] = state.mean_pass + draw_uniform(runtime_);
+  }
+  std::erase_if(state.earliest_passes, [&](const auto& entry) { return entry.second <= state.mean_pass; });
+  Candidates remaining = candidates;
+  std::erase_if(remaining,
+                [&](const Candidate& candidate) { return state.earliest_passes.contains(candidate.target_id); });
+  if (has_enough_domains(remaining)) candidates = std::move(remaining);
+}
+
 // Returns nothing if ranges are large enough to use every target.
-Placement::Candidates Placement::choose_home_triple(const Candidates& candidates, HomeTriples& homes) {
+Placement::Candidates Placement::choose_home_triple(const Candidates& candidates, PlacementState& state) {
   double zone_count = 0;
   for (const auto& [target_id, target] : view_.get_targets()) zone_count += target.total_zone_count;
   const auto home_count =
@@ -268,13 +290,27 @@ Placement::Candidates Placement::choose_home_triple(const Candidates& candidates
   // A layer balances exactly, which is worth more triples.
   if (members_.size() <= 5 * home_count) return {};
 
+  // With the mean, an empty failure domain would make all other targets look too full.
+  std::vector<double> surpluses(candidates.size());
+  std::ranges::transform(candidates, surpluses.begin(), &Candidate::free_surplus);
+  const auto median = surpluses.begin() + (std::ssize(surpluses) / 2);
+  std::ranges::nth_element(surpluses, median);
+  // With few ranges, the count of homes differs much between targets, and weights must correct that.
+  const double home_probability =
+      static_cast<double>(kReplicaCount * home_count) / static_cast<double>(members_.size());
+  const double correction = kHomeCountCorrection / (home_probability * range_count_);
   const auto get_surplus = [&](uint32_t target_id) -> std::optional<double> {
     const Candidate* candidate = find_candidate(candidates, target_id);
     if (candidate == nullptr) return std::nullopt;
     const double capacity = candidate->total_zone_count;
-    const double mean_free_fraction = (candidate->free_zone_count / capacity) - candidate->free_surplus;
-    return candidate->free_surplus / std::max({kSurplusUnitFraction, kSurplusUnitFreeFraction * mean_free_fraction,
-                                               kSurplusUnitZoneCount / capacity});
+    const double difference = candidate->free_surplus - *median;
+    const double median_free_fraction = (candidate->free_zone_count / capacity) - difference;
+    const double surplus = difference / std::max({kSurplusUnitFraction, kSurplusUnitFreeFraction * median_free_fraction,
+                                                  kSurplusUnitZoneCount / capacity});
+    // Only as many ranges favour a nearly empty target as have a home on an average one.
+    const bool may_favour =
+        std::ldexp(XXH32(&target_id, sizeof(target_id), state.layer_seed), -32) < home_probability * (1 + correction);
+    return surplus > HomeTriples::kReplacementSurplus && !may_favour ? 0 : surplus;
   };
   const auto propose_triples = [&] {
     // Not the emptiest of all targets, because many ranges would adopt it at once.
@@ -282,7 +318,7 @@ Placement::Candidates Placement::choose_home_triple(const Candidates& candidates
     const Candidate* emptiest = nullptr;
     for (int count = 0; count < kSampleCount; ++count) {
       const Candidate& sample = candidates[runtime_.generate_random() % candidates.size()];
-      if (emptiest == nullptr || sample.free_surplus > emptiest->free_surplus) emptiest = &sample;
+      if (emptiest == nullptr || get_surplus(sample.target_id) > get_surplus(emptiest->target_id)) emptiest = &sample;
     }
     std::vector<TargetTriple> triples;
     for (uint32_t seed = runtime_.generate_random(); triples.size() < layers_.size(); ++seed)
@@ -290,7 +326,8 @@ Placement::Candidates Placement::choose_home_triple(const Candidates& candidates
     return triples;
   };
   Candidates chosen;
-  if (const std::optional<TargetTriple> triple = homes.choose_triple(home_count, get_surplus, propose_triples)) {
+  if (const std::optional<TargetTriple> triple =
+          state.homes.choose_triple(home_count, kMaxHomeWeightRatio + correction, get_surplus, propose_triples)) {
     for (const uint32_t target_id : *triple) chosen.push_back(*find_candidate(candidates, target_id));
   }
   return chosen;

@@ -63,6 +63,8 @@ struct PlacementState {
   // the lowest pass is next. `mean_pass` is the pass of a target that has received exactly its share.
   double mean_pass = 0;
   std::map<uint32_t, double> passes;
+  // In a large cluster, the `mean_pass` before which a target gets no replica from the rotation.
+  std::map<uint32_t, double> earliest_passes;
   HomeTriples homes;
   bool has_inherited_triples = false;
 };
@@ -78,12 +80,10 @@ class Placement {
   // Errors: kUnavailable if fewer than three failure domains are usable.
   Result<TargetTriple> choose_targets(PlacementState& state, const PlacementHint& hint = {});
 
-  // Chooses a target that satisfies `has_space`, outside the failure domains of `kept_targets`. It is
-  // `preferred_target_id` if that qualifies.
-  // Errors: kUnavailable.
-  Result<uint32_t> choose_replacement(PlacementState& state, std::span<const uint32_t> kept_targets,
-                                      uint32_t preferred_target_id,
-                                      absl::FunctionRef<bool(const TargetInfo&)> has_space);
+  using WeightFunction = absl::FunctionRef<double(const TargetInfo&)>;
+  // Draws a target outside the failure domains of `kept_target_ids`, in proportion to its weight. Returns nothing if
+  // all weights are 0, or the failure domain of a kept target is unknown.
+  std::optional<uint32_t> choose_replacement(std::span<const uint32_t> kept_target_ids, WeightFunction get_weight);
 
   // The first call makes the range keep to the triples on which earlier epochs left it many segments.
   // Requires: `triples` is in descending order of segment count.
@@ -107,15 +107,20 @@ class Placement {
     uint32_t total_zone_count = 0;
     double free_surplus = 0;  // Its free fraction, less the mean.
     double stride = 0;
+    double fair_stride = 0;  // If its weight were its capacity.
     double pass = 0;
   };
   using Candidates = std::vector<Candidate>;  // Ordered by target_id.
 
+  bool is_usable(const TargetInfo& target) const {
+    return is_writable(target) && !targets_.is_suspected(target.target_id);
+  }
   void refresh_members();
   const std::vector<TargetTriple>& get_layer(uint64_t layer_seed);
   Candidates list_candidates(PlacementState& state);
   void assign_strides(Candidates& candidates) const;
-  Candidates choose_home_triple(const Candidates& candidates, HomeTriples& homes);
+  void remove_recent_targets(Candidates& candidates, PlacementState& state);
+  Candidates choose_home_triple(const Candidates& candidates, PlacementState& state);
   Candidates choose_bounded_triple(const Candidates& candidates, uint64_t layer_seed);
 
   Runtime& runtime_;

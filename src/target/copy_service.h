@@ -1,12 +1,14 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
+#include "target/copy_pacer.h"
 #include "target/repair_plan.h"
 
 namespace zonestore {
 
-// The handlers of CopyRecords (GC) and CopyReplica (repair).
+// The handlers of CopyRecords (GC) and CopyReplica (repair). The gateways pace the former, and the targets the latter.
 class CopyService {
  public:
   CopyService(TargetContext& context, ReplicaDirectory& directory, RpcTransport& transport, ClusterView& view)
@@ -22,16 +24,20 @@ class CopyService {
     RecordFetcher fetcher;
     size_t item_count = 0;
     std::function<CopyItem(size_t)> make_item;
+    std::optional<pb::CopyPriority> priority;  // Of a CopyReplica.
     size_t next_index = 0;
     Result<void> status;
   };
 
   Task<Result<pb::CopyRecordsResponse>> copy_records(pb::CopyRecordsRequest request);
   Task<Result<pb::CopyReplicaResponse>> copy_replica(pb::CopyReplicaRequest request);
+  Task<Result<pb::ChargeCopyBatchResponse>> charge_copy_batch(pb::ChargeCopyBatchRequest request);
 
   CopyJob make_job(const ReplicaDirectory::Entry& destination);
   Task<Result<void>> run_job(CopyJob& job);
-  Task<Result<void>> copy_batches(CopyJob& job);
+  Task<Result<void>> copy_batches(CopyJob& job, int worker_index);
+  Task<> charge_source(CopyJob& job, uint32_t target_id, pb::CopyPriority priority, Duration read_duration);
+  double get_batch_concurrency() const;
   Task<> wait_for_turn();
 
   TargetContext& context_;
@@ -40,6 +46,9 @@ class CopyService {
   ClusterView& view_;
   Semaphore copy_slots_{kMaxConcurrentCopyCount};
   Semaphore turn_mutex_{1};
+  int replica_copy_count_ = 0;
+  CopyPacer read_pacer_;
+  CopyPacer write_pacer_;
 };
 
 }  // namespace zonestore

@@ -8,10 +8,11 @@
 
 namespace zonestore {
 
-Task<> RecordFetcher::fetch_records(std::span<CopyItem> items) {
-  // The last key spreads copies over equally good peers, and keeps the records of one segment on one of them.
+Task<> RecordFetcher::fetch_records(std::span<CopyItem> items, int worker_index) {
+  // The last key spreads copies over equally good peers, and keeps a batch's records of one segment on one of them.
+  const uint64_t multiplier = worker_index % 2 == 0 ? context_.boot_id : -context_.boot_id;
   const auto get_rank = [&](RecordCopy source) {
-    return std::pair(get_source_cost(*source.replica), source.replica->replica_id() * context_.boot_id);
+    return std::pair(get_source_cost(*source.replica), source.replica->replica_id() * multiplier);
   };
   while (true) {
     // The source of this round moves to the back of CopyItem::sources.

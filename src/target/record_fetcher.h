@@ -23,7 +23,7 @@ enum class MissingRecordAction : uint8_t {
 
 // One record that a copy operation writes.
 struct CopyItem {
-  // The copies that may exist. Each attempt removes one.
+  // The copies that may exist. Each failed attempt removes one, so the last one supplied `record`.
   boost::container::small_vector<RecordCopy, kReplicaCount> sources;
   uint32_t destination_record_number = 0;
   MissingRecordAction if_missing = MissingRecordAction::kFail;
@@ -38,7 +38,8 @@ class RecordFetcher {
       : context_(context), directory_(directory), transport_(transport), view_(view), kind_(kind) {}
 
   // Tries the sources of each record, a local one first, until one supplies it. Sends one request per target and round.
-  Task<> fetch_records(std::span<CopyItem> items);
+  // Workers with an even and an odd `worker_index` prefer different peers.
+  Task<> fetch_records(std::span<CopyItem> items, int worker_index);
 
   // Sends `request` to a target, which may be this one.
   template <typename Request, typename Response>

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "maintenance/origin_order.h"
+#include "maintenance/origin_compactor.h"
 
 namespace zonestore {
 namespace {

@@ -73,6 +73,7 @@ TEST_F(PlacementTest, SmallRangesUseFewTriplesAndTogetherFillEvenly) {
   add_domains(std::vector<size_t>(8, 15));
   placement.set_range_count(kRangeCount);
   std::vector<PlacementState> states(kRangeCount);
+  for (PlacementState& range_state : states) range_state.layer_seed = runtime.generate_random();
   std::vector<std::set<TargetTriple>> triples(kRangeCount);
   for (size_t count = 0; count < 36'000; ++count) {
     std::swap(state, states[count % kRangeCount]);
@@ -137,11 +138,11 @@ TEST_F(PlacementTest, ReplacementIsInAnotherDomainAndHasSpace) {
   add_domains({2, 2, 2});
   const std::vector<uint32_t> kept_targets{1, 3};
   const auto choose_below = [&](uint32_t id_limit) {
-    return placement.choose_replacement(state, kept_targets, /*preferred_target_id=*/2,
+    return placement.choose_replacement(kept_targets,
                                         [&](const TargetInfo& target) { return target.target_id < id_limit; });
   };
-  EXPECT_EQ(choose_below(6).value(), 5);
-  EXPECT_TRUE(has_error(choose_below(5), ErrorCode::kUnavailable));
+  EXPECT_EQ(choose_below(6), 5);
+  EXPECT_EQ(choose_below(5), std::nullopt);
 }
 
 TEST(TargetTriplesTest, RemovingOneOf320TargetsChangesFewTriples) {

@@ -92,6 +92,32 @@ TEST_F(CopyTest, RepairFromACompleteSourceDoesNotWaitForAnUnreachableOne) {
   EXPECT_LT(runtime.get_time() - start_time, 1s);
 }
 
+TEST_F(CopyTest, AdmitsMoreCopiesAtAHigherPriority) {
+  const std::vector sources{create_replica(1, {0})};
+  media[1][0].get_faults().is_paused = true;
+  TaskScope copies;
+  std::vector<ErrorCode> errors;
+  const auto start_copy = [&](pb::CopyPriority priority) {
+    pb::CopyReplicaRequest request = make_repair_request(sources, 1);
+    request.set_priority(priority);
+    copies.spawn([&, request]() -> Task<> {
+      if (const auto reply = co_await start_call(0, kCopyReplica, request); !reply)
+        errors.push_back(reply.error().code);
+    });
+    runtime.run_for(10ms);
+    return std::exchange(errors, {});
+  };
+  for (const auto priority : {pb::COPY_PRIORITY_MOVE, pb::COPY_PRIORITY_REPAIR}) {
+    EXPECT_THAT(start_copy(priority), testing::IsEmpty());
+    EXPECT_THAT(start_copy(priority), testing::ElementsAre(ErrorCode::kOverloaded));
+  }
+  EXPECT_THAT(start_copy(pb::COPY_PRIORITY_LAST_COPY), testing::IsEmpty());
+  media[1][0].get_faults().is_paused = false;
+  runtime.run_for(2s);
+  EXPECT_THAT(start_copy(pb::COPY_PRIORITY_MOVE), testing::IsEmpty());
+  runtime.run_task(copies.join_tasks());
+}
+
 TEST_F(CopyTest, RepairRejectsAShortSoleSource) {
   expect_repair_to_need_target_2(make_repair_request({create_replica(1, {0, 1}), create_replica(2, {0, 1, 2})}, 3));
 }

@@ -1,0 +1,89 @@
+#include "maintenance/origin_compactor.h"
+
+#include "protocol/origins.h"
+
+namespace zonestore {
+
+std::vector<SegmentId> order_by_freed_origins(const OriginGraph& graph) {
+  OriginGraph dependents;
+  for (const auto& [segment_id, origin_ids] : graph) {
+    for (const SegmentId origin_id : origin_ids) dependents[origin_id].insert(segment_id);
+  }
+  std::set<std::pair<size_t, SegmentId>> queue;  // Origins, by their count of remaining dependents.
+  for (const auto& [origin_id, segment_ids] : dependents) queue.emplace(segment_ids.size(), origin_id);
+
+  std::vector<SegmentId> order;
+  while (!queue.empty()) {
+    const SegmentId segment_id = order.emplace_back(*dependents[queue.begin()->second].begin());
+    for (const SegmentId origin_id : graph.at(segment_id)) {
+      std::set<SegmentId>& remaining_ids = dependents[origin_id];
+      queue.erase({remaining_ids.size(), origin_id});
+      remaining_ids.erase(segment_id);
+      if (!remaining_ids.empty()) queue.emplace(remaining_ids.size(), origin_id);
+    }
+  }
+  return order;
+}
+
+bool can_compact_origins(const ClusterView& view, const pb::Segment& segment, const ReplacementPlan& plan) {
+  if (plan.is_urgent() || segment.origins().empty() || plan.replaced_indexes.empty()) return false;
+  const pb::Replica& replica = segment.replicas(plan.replaced_indexes.front());
+  return is_deferred(replica) && get_copy_state(view, segment, replica) == ReplicaState::kHealthy;
+}
+
+Task<> OriginCompactor::run() {
+  while (true) {
+    OriginGraph graph;
+    for (const SegmentId segment_id : monitor_.get_last_scan().repairable_ids) {
+      const pb::Segment* segment = find_compactable_segment(segment_id);
+      if (segment == nullptr) continue;
+      for (const pb::Origin& origin : segment->origins()) graph[segment_id].insert(origin.source_segment_id());
+    }
+    for (const SegmentId segment_id : order_by_freed_origins(graph)) co_await compact_segment(segment_id);
+    co_await monitor_.get_scan_condition().wait();
+  }
+}
+
+const pb::Segment* OriginCompactor::find_compactable_segment(SegmentId segment_id) const {
+  const pb::Segment* segment = copier_.find_replaceable_segment(segment_id);
+  if (segment == nullptr || segment->origins().empty()) return nullptr;
+  const bool is_compactable = can_compact_origins(context_.view, *segment, monitor_.plan_segment(*segment)) &&
+                              context_.space.accepts_copies(segment->origins(0).source().target_id());
+  return is_compactable ? segment : nullptr;
+}
+
+// If the target has no zone, this waits for the reset of the previous origins, then has GC empty an origin, and finally
+// writes the replica on another target.
+Task<> OriginCompactor::compact_segment(SegmentId segment_id) {
+  constexpr Duration kResetTimeout = 100ms;
+  constexpr Duration kEvacuationTimeout = 5s;
+  const TimePoint start_time = context_.runtime.get_time();
+  while (const pb::Segment* segment = find_compactable_segment(segment_id)) {
+    const auto index =
+        static_cast<int>(std::ranges::find_if(segment->replicas(), is_deferred) - segment->replicas().begin());
+    const pb::Origin& origin = segment->origins(0);
+    const uint32_t origin_target_id = origin.source().target_id();
+    const Duration elapsed = context_.runtime.get_time() - start_time;
+    const Duration retry_delay = ReplicaCopier::get_admission_delay(*segment);
+    auto target_id = copier_.choose_destination(*segment, index, [&](const TargetInfo& target) {
+      return target.target_id == origin_target_id &&
+             context_.targets.has_zone(origin_target_id, pb::ZONE_CLASS_RECLAIM);
+    });
+    if (!target_id && elapsed >= kEvacuationTimeout) {
+      target_id = copier_.choose_destination(*segment, index, [&](const TargetInfo& target) {
+        return context_.targets.has_zone(target.target_id, pb::ZONE_CLASS_DATA);
+      });
+      if (!target_id) co_return;
+    }
+    if (target_id) {
+      const pb::ZoneClass zone_class = target_id == origin_target_id ? pb::ZONE_CLASS_RECLAIM : pb::ZONE_CLASS_DATA;
+      const Result<void> outcome = co_await copier_.replace_replica(*segment, {index, *target_id, zone_class});
+      if (!has_error(outcome, ErrorCode::kOverloaded) && !has_error(outcome, ErrorCode::kNoSpace)) co_return;
+    } else if (elapsed >= kResetTimeout) {
+      co_await collector_.evacuate_origin(origin.source_segment_id());
+    }
+    co_await context_.runtime.sleep_for(retry_delay);
+  }
+}
+
+}  // namespace zonestore

@@ -1,0 +1,110 @@
+#include "maintenance/redundancy_monitor.h"
+
+#include "base/log.h"
+#include "cluster/node_id.h"
+#include "protocol/origins.h"
+#include "segment/restarted_target.h"
+
+namespace zonestore {
+
+Task<> RedundancyMonitor::run() {
+  constexpr Duration kMinScanInterval = 100ms;
+  constexpr Duration kScanIntervalPerSegment = 100us;
+  Runtime& runtime = context_.runtime;
+  while (true) {
+    const bool is_exact = context_.range.get_index().has_exact_usage();
+    const uint64_t reconciler_version = reconciler_.get_version();
+    RedundancyScan scan{.topology_version = context_.view.get_topology_version()};
+    co_await context_.scan_segments([&](const pb::Segment& segment) { scan_segment(segment, scan); });
+    last_scan_ = std::move(scan);
+    scan_ended_.notify_all();
+    const TimePoint deadline = runtime.get_time() + (is_exact ? context_.config.scan_interval : Duration());
+    co_await runtime.sleep_for(context_.scale_interval(kMinScanInterval, kScanIntervalPerSegment));
+    while (runtime.get_time() < deadline && last_scan_.topology_version == context_.view.get_topology_version() &&
+           reconciler_version == reconciler_.get_version()) {
+      co_await context_.view.get_change_condition().wait_for(runtime, kMinScanInterval);
+    }
+  }
+}
+
+ReplacementPlan RedundancyMonitor::plan_segment(const pb::Segment& segment) const {
+  ZS_CHECK(segment.replicas_size() == kReplicaCount, "segment_id={:016x}", segment.segment_id());
+  std::array<ReplicaCondition, kReplicaCount> conditions;
+  std::ranges::transform(segment.replicas(), conditions.begin(), [&](const pb::Replica& replica) {
+    // A deferred replica counts as defective: it is readable through its origins, and its replacement frees them.
+    ReplicaCondition condition{.state = get_copy_state(context_.view, segment, replica),
+                               .is_defective = is_deferred(replica) || reconciler_.is_defective(replica),
+                               .is_verified = reconciler_.is_verified(segment, replica)};
+    if (const TargetInfo* target = context_.view.find_target(replica.target_id())) {
+      condition.failure_domain =
+          is_unknown_node_name(target->name) ? std::string_view() : std::string_view(target->failure_domain);
+    }
+    return condition;
+  });
+  return plan_replacements(conditions);
+}
+
+void RedundancyMonitor::scan_segment(const pb::Segment& segment, RedundancyScan& scan) {
+  pb::RangeReport& report = scan.report;
+  const bool is_primary = context_.range.is_primary(segment);
+  // It may remain in the table as an origin, with its other replicas reset.
+  if (is_primary && collector_.is_dead(segment)) {
+    // The range whose deferred replica names this origin may not have counted that replica yet.
+    if (!shared_.get_peer_usage(segment).value_or(PeerUsage()).origin_replica_ids.empty())
+      report.set_unverified_segments(report.unverified_segments() + 1);
+    return;
+  }
+  count_live_bytes(segment, scan);
+  const ReplacementPlan plan = plan_segment(segment);
+  // A drain is complete only when no range reads from the drive.
+  if (!is_primary && !context_.range.is_referenced(segment.segment_id())) return;
+  if (plan.is_draining) report.set_draining_segments(report.draining_segments() + 1);
+  if (!is_primary) {
+    // Until this range has adopted a repair, its GC would take the lost replica for the third copy.
+    if (plan.intact_count < kReplicaCount && segment.record_limit() > 0)
+      report.set_unverified_segments(report.unverified_segments() + 1);
+    return;
+  }
+  count_copies(segment, plan, report);
+  if (!plan.replaced_indexes.empty()) scan.repairable_ids.push_back(segment.segment_id());
+}
+
+void RedundancyMonitor::count_copies(const pb::Segment& segment, const ReplacementPlan& plan, pb::RangeReport& report) {
+  report.set_segment_count(report.segment_count() + 1);
+  const bool is_in_root = context_.range.is_in_root(segment.segment_id());
+  // Recovery needs a replica even of an empty segment in the root, to prove that it is empty.
+  if (plan.intact_count < kReplicaCount && (segment.record_limit() > 0 || is_in_root)) {
+    report.set_under_replicated_segments(report.under_replicated_segments() + 1);
+    if (!plan.is_readable) report.set_unreadable_segments(report.unreadable_segments() + 1);
+  } else if (is_in_root && segment.kind() == pb::SEGMENT_KIND_LOG &&
+             segment.epoch() == context_.range.get_root().epoch() && has_restarted_target(context_.view, segment)) {
+    // The restarted replica may have a torn tail, and recovery cannot rely on such a replica alone.
+    report.set_under_replicated_segments(report.under_replicated_segments() + 1);
+    context_.range.request_checkpoint();
+  }
+  if (segment.record_limit() == 0) return;
+  for (const int index : plan.unverified_indexes) reconciler_.request_report(segment.replicas(index).target_id());
+  if (!plan.unverified_indexes.empty()) report.set_unverified_segments(report.unverified_segments() + 1);
+  const auto verified_count = plan.intact_count - std::ssize(plan.unverified_indexes);
+  if (verified_count < 2) report.set_single_copy_segments(report.single_copy_segments() + 1);
+  if (verified_count == 0) report.set_no_intact_copy_segments(report.no_intact_copy_segments() + 1);
+}
+
+void RedundancyMonitor::count_live_bytes(const pb::Segment& segment, RedundancyScan& scan) const {
+  const SegmentUsage usage = context_.range.get_index().get_segment_usage(segment.segment_id());
+  if (usage.record_count == 0) return;
+  const uint64_t live_bytes =
+      std::min(usage.record_count * estimate_record_footprint(segment, usage), segment.capacity_bytes());
+  for (const pb::Replica& replica : segment.replicas()) {
+    const ReplicaState state = get_copy_state(context_.view, segment, replica);
+    if (state == ReplicaState::kLost || state == ReplicaState::kUnreachable) {
+      scan.report.set_missing_bytes(scan.report.missing_bytes() + live_bytes);
+      continue;
+    }
+    scan.report.set_live_bytes(scan.report.live_bytes() + live_bytes);
+    scan.live_zones[replica.target_id()] +=
+        static_cast<double>(live_bytes) / static_cast<double>(segment.capacity_bytes());
+  }
+}
+
+}  // namespace zonestore

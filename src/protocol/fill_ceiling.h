@@ -1,0 +1,21 @@
+#pragma once
+
+#include "protocol/controller.pb.h"
+
+namespace zonestore {
+
+// Above this ratio of live bytes to capacity, GC's cost rises steeply.
+inline constexpr double kFillCeiling = 0.9;
+
+// Whether three copies of all live data would exceed it.
+inline bool exceeds_fill_ceiling(const pb::ClusterSpace& space) {
+  return static_cast<double>(space.live_bytes() + space.missing_bytes()) >
+         kFillCeiling * static_cast<double>(space.capacity_bytes());
+}
+
+// A write needs three targets, so one empty target relieves a full cluster only through moves of replicas.
+inline bool are_moves_urgent(const pb::ClusterSpace& space) {
+  return exceeds_fill_ceiling(space) || space.gc().is_out_of_space();
+}
+
+}  // namespace zonestore
