@@ -14,6 +14,7 @@ constexpr double kNoiseFactor = 1.5;
 
 // After an abrupt change of the load, the moving averages of the ranges that lost it are too high for this long.
 constexpr Duration kSettlingTime = 4s;
+constexpr int kSpareCapacityDurationFactor = 3;
 constexpr double kUndelayedRoundCount = 3;
 constexpr double kMaxRecentRoundCount = 11;
 constexpr Duration kRoundLifetime = 5min;
@@ -107,7 +108,9 @@ std::optional<Overload::Cause> OverloadDetector::classify_thread(const LoadModel
   if (thread.has_new_penalty) return Overload::Cause::kSaturation;
   const double required_seconds =
       to_seconds(config_.overload_duration) * std::exp2(recent_round_count_ - kUndelayedRoundCount);
-  if (thread.overload_duration < config_.overload_duration || thread.evidence_seconds < required_seconds)
+  const int duration_factor = state_.members.at(id).has_spare_capacity ? kSpareCapacityDurationFactor : 1;
+  if (thread.overload_duration < duration_factor * config_.overload_duration ||
+      thread.evidence_seconds < required_seconds)
     return std::nullopt;
   return Overload::Cause::kPersistent;
 }
@@ -127,10 +130,9 @@ void OverloadDetector::update_penalties(const LoadModel& model, Duration elapsed
     ThreadState& thread = threads_[id];
     member.load_penalty = std::max(0.0, member.load_penalty - common_penalty -
                                             (kPenaltyStep * to_seconds(elapsed) / to_seconds(kPenaltyStepLifetime)));
-    // The previous step takes effect first.
+    // Saturation shows a lower capacity only once the thread has no more than its share of the load.
     const bool is_slow = member.round_trip_us > (kSaturatedRoundTripRatio * median_us) + kSaturatedRoundTripExcessUs;
-    const bool is_saturated = usage.load > config_.min_thread_load &&
-                              !(thread.has_new_penalty && is_overloaded(model, id)) &&
+    const bool is_saturated = usage.load > config_.min_thread_load && !is_overloaded(model, id) &&
                               (is_slow || backlogged_addresses.contains(member.address));
     thread.saturation_duration = is_saturated ? thread.saturation_duration + elapsed : Duration();
     if (thread.saturation_duration < config_.overload_duration || member.load_penalty + kPenaltyStep > kMaxPenalty)
