@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kInterval = 100ms;
 constexpr Duration kTargetQueueDelay = 20ms;
-constexpr Duration kBasePeriod = 5s;
+constexpr Duration kMaxBurstDelay = 200ms;
 // A queue that never empties would otherwise become part of the base latency.
 constexpr Duration kMaxBaseLatency = 80ms;
 // Enough for full rounds, and for some throughput after the drives have suddenly become slow.
@@ -37,20 +37,19 @@ uint64_t CreditIssuer::issue_credit(TimePoint now, uint64_t sender_id) {
 }
 
 void CreditIssuer::end_interval(TimePoint now) {
-  if (now - base_period_start_time_ >= kBasePeriod) {
-    base_period_start_time_ = now;
-    previous_base_latency_ = std::exchange(base_latency_, Duration::max());
-  }
-  base_latency_ = std::min(base_latency_, interval_min_latency_);
+  const auto get_served_bytes = [&](Duration duration) -> uint64_t {
+    return interval_bytes_ * (duration / 1us) / ((now - interval_start_time_) / 1us);
+  };
   const Duration target_latency =
-      std::min({base_latency_, previous_base_latency_, kMaxBaseLatency}) + kTargetQueueDelay;
+      std::min(base_latency_.add_sample(now, interval_min_latency_), kMaxBaseLatency) + kTargetQueueDelay;
   if (interval_min_latency_ > target_latency) {
     ZS_PROBE("gateway.credits_reduced");
+    congestion_end_time_ = now + kCreditLifetime;
     // One interval without commits, as during a hedge, does not show the rate.
-    const uint64_t required_bytes = interval_bytes_ * (target_latency / 1us) / ((now - interval_start_time_) / 1us);
-    window_bytes_ = std::clamp(required_bytes, window_bytes_ / 2, window_bytes_);
+    window_bytes_ = std::clamp(get_served_bytes(target_latency), window_bytes_ / 2, window_bytes_);
   } else {
-    window_bytes_ += window_bytes_ / 4;
+    window_bytes_ =
+        std::min(window_bytes_ + (window_bytes_ / 4), std::max(get_served_bytes(kMaxBurstDelay), kInitialWindowBytes));
   }
   window_bytes_ = std::clamp(window_bytes_, kMinWindowBytes, kMaxWindowBytes);
   interval_start_time_ = now;

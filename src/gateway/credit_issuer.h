@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bitset>
 
-#include "runtime/runtime.h"
+#include "runtime/recent_minimum.h"
 
 namespace zonestore {
 
@@ -17,14 +17,14 @@ constexpr uint64_t get_request_cost(uint64_t payload_bytes) { return std::max(pa
 // costs the owner nothing, delays neither GC nor heartbeats, and can be refused with a known outcome.
 //
 // The recent senders share a window equally. While even the fastest request of an interval has queued, the window is
-// what the measured rate needs for a short queue. Otherwise it grows to kMaxWindowBytes.
+// what the measured rate needs for a short queue. Otherwise it has room for bursts.
 class CreditIssuer {
  public:
   // `latency` runs from the sender's send time, so it includes the queues of the link and the socket.
   void record_response(TimePoint now, uint64_t cost, Duration latency);
   // `sender_id` is random.
   uint64_t issue_credit(TimePoint now, uint64_t sender_id);
-  bool is_congested() const { return window_bytes_ < kMaxWindowBytes; }
+  bool is_congested(TimePoint now) const { return now < congestion_end_time_; }
 
   // A sender may use a credit for this long.
   static constexpr Duration kCreditLifetime = 1s;
@@ -32,15 +32,14 @@ class CreditIssuer {
  private:
   void end_interval(TimePoint now);
 
-  uint64_t window_bytes_ = kMaxWindowBytes;
+  static constexpr uint64_t kInitialWindowBytes = kMaxWindowBytes / 4;
+
+  uint64_t window_bytes_ = kInitialWindowBytes;
   TimePoint interval_start_time_;
   uint64_t interval_bytes_ = 0;
   Duration interval_min_latency_ = Duration::max();
-
-  // The latency without queueing is the minimum of the current and the previous period.
-  TimePoint base_period_start_time_;
-  Duration base_latency_ = Duration::max();
-  Duration previous_base_latency_ = Duration::max();
+  RecentMinimum base_latency_;
+  TimePoint congestion_end_time_;
 
   TimePoint sender_period_start_time_;
   std::bitset<4093> seen_senders_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "gateway/credit_issuer.h"
 #include "runtime/fair_queue.h"
 
@@ -12,12 +14,14 @@ class CreditQueue {
   // A request that waits or is in flight. Destruction returns its credit.
   class Ticket : public FairQueue::Entry {
    public:
-    Ticket(CreditQueue& queue, uint64_t credential_hash, uint64_t cost) : queue_(queue) {
+    // `get_arrival_time` is called only if the request has to wait.
+    Ticket(CreditQueue& queue, uint64_t credential_hash, uint64_t cost, absl::FunctionRef<TimePoint()> get_arrival_time)
+        : queue_(queue) {
       byte_count = cost;
       if (queue.waiting_.find_next() == nullptr && queue.has_credit_for(cost)) {
         queue.bytes_in_flight_ += cost;
       } else {
-        queue.waiting_.push_entry(credential_hash, *this);
+        queue.waiting_.push_entry(credential_hash, get_arrival_time(), *this);
       }
     }
     Ticket(const Ticket&) = delete;
@@ -55,7 +59,8 @@ class CreditQueue {
     }
   }
 
-  uint64_t credit_bytes_ = kMaxWindowBytes;
+  // Until the first reply brings the owner's clock, each mutation also costs a confirmation.
+  uint64_t credit_bytes_ = uint64_t{512} << 10;
   TimePoint expiry_time_;
   uint64_t bytes_in_flight_ = 0;
   FairQueue waiting_;

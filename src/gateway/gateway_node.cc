@@ -53,7 +53,7 @@ struct GatewayNode::Components {
       constexpr double kMaxSpareUtilization = 0.6;  // Above it, queueing shows in the latency.
       report.set_has_spare_capacity(utilization.add_sample(runtime.get_time(), config.read_thread_cpu_time()) <
                                         kMaxSpareUtilization &&
-                                    !host.is_congested());
+                                    !host.is_congested(runtime.get_time()));
     }
     return report;
   }

@@ -5,6 +5,7 @@
 
 #include "gateway/credit_queue.h"
 #include "gateway/mutation_fence.h"
+#include "maintenance/arrival_times.h"
 
 namespace zonestore {
 
@@ -64,7 +65,7 @@ class RangeClient {
 
   Attempt start_attempt(std::string_view key, uint64_t payload_bytes, const Caller* caller);
   // Errors: kOverloaded, only if `may_refuse`; kUnavailable if the key's owner changes or `deadline` passes.
-  Task<Result<void>> wait_for_credit(Attempt& attempt, TimePoint deadline, bool may_refuse);
+  Task<Result<void>> wait_for_credit(Attempt& attempt, TimePoint deadline, absl::FunctionRef<bool()> may_refuse);
   Result<void> stamp_request(Attempt& attempt, ForwardedRequest& forwarded);
   // Returns whether the reply may still come.
   bool report_late_reply(Attempt& attempt);
@@ -81,7 +82,8 @@ class RangeClient {
   uint32_t gateway_thread_count_ = 1;
   std::set<std::string> backlogged_addresses_;
   uint32_t active_request_count_ = 0;
-  TimePoint held_response_time_;                   // Of the last request that had to wait for an owner.
+  TimePoint held_response_time_;  // Of the last request that had to wait for an owner.
+  ArrivalTimes arrival_times_;    // A refused write that its client repeats keeps its position, so none starves.
   std::unordered_map<std::string, Owner> owners_;  // By address.
 };
 

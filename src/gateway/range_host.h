@@ -26,7 +26,9 @@ class RangeHost {
   // Waits briefly for a range that is recovering. Errors: kNotOwner, and those of the request.
   Task<Result<WithPayload<ForwardedResponse>>> execute_request(const ForwardedRequest& forwarded, BufferChain payload);
   void fill_report(pb::NodeReport& report) const;
-  bool is_congested() const { return payload_credits_.is_congested() || metadata_credits_.is_congested(); }
+  bool is_congested(TimePoint now) const {
+    return payload_credits_.is_congested(now) || metadata_credits_.is_congested(now);
+  }
 
  private:
   struct HostedRange {

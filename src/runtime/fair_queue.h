@@ -7,16 +7,22 @@
 
 namespace zonestore {
 
-// A queue that serves the flows with waiting entries at equal byte rates, by deficit round robin. Each flow is FIFO.
+// A queue that serves the flows with waiting entries at equal byte rates, by deficit round robin. Within a flow, and
+// among the flows that have not had a turn yet, the earliest arrival is first.
 class FairQueue {
+  struct Position : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    bool operator<(const Position& other) const { return time < other.time; }
+    TimePoint time;
+  };
+
  public:
   // Destruction removes it from the queue.
-  struct Entry : ListHook {
+  struct Entry : Position {
     uint64_t byte_count = 0;
     Condition served;  // is_linked() is false by then.
   };
 
-  void push_entry(uint64_t flow_id, Entry& entry);
+  void push_entry(uint64_t flow_id, TimePoint arrival_time, Entry& entry);
   // Returns the entry that is next, or null.
   const Entry* find_next() { return active_flows_.empty() ? nullptr : rotate_flows(); }
   // Removes and notifies that entry. Requires: find_next() has just returned it.
@@ -25,15 +31,18 @@ class FairQueue {
  private:
   static constexpr int64_t kQuantumBytes = 64 << 10;
 
-  struct Flow : ListHook {
+  template <typename T>
+  using OrderedSet = boost::intrusive::multiset<T, boost::intrusive::constant_time_size<false>>;
+
+  struct Flow : Position {
     uint64_t id = 0;
     int64_t credit_bytes = kQuantumBytes;
-    IntrusiveList<Entry> entries;
+    OrderedSet<Entry> entries;
   };
 
   const Entry* rotate_flows();
 
-  IntrusiveList<Flow> active_flows_;
+  OrderedSet<Flow> active_flows_;
   std::unordered_map<uint64_t, Flow> flows_;
 };
 

@@ -23,6 +23,8 @@ constexpr double kMaxLatencyRatioForIncrease = 1.2;
 constexpr double kIncreaseFactor = 1.15;
 constexpr double kMinLatencyRatioForDecrease = 1.35;
 constexpr double kDecreaseFactor = 0.75;
+// A probe does not drain a long backlog of appends, which must not become the baseline.
+constexpr Duration kMaxBaselineQueueDelay = 3ms;
 
 }  // namespace
 
@@ -31,6 +33,7 @@ void ReadPacer::record_append(uint64_t byte_count, Duration latency) {
   ++interval_.append_count;
   interval_.append_bytes += static_cast<double>(byte_count);
   interval_.latency_sum_s += to_seconds(latency);
+  interval_.min_latency = std::min(interval_.min_latency, latency);
 }
 
 bool ReadPacer::try_admit_bytes(uint64_t byte_count) {
@@ -43,7 +46,7 @@ bool ReadPacer::try_admit_bytes(uint64_t byte_count) {
 Task<> ReadPacer::admit_bytes(uint64_t credential_hash, uint64_t byte_count) {
   FairQueue::Entry entry;
   entry.byte_count = byte_count;
-  queue_.push_entry(credential_hash, entry);
+  queue_.push_entry(credential_hash, runtime_.get_time(), entry);
   if (scope_.empty()) scope_.spawn(serve_queue());
   co_await entry.served.wait();
 }
@@ -66,6 +69,9 @@ void ReadPacer::adjust_limit(const Interval& ended) {
   // The bound keeps a failover from raising the baseline for seconds.
   if (is_probe || read_rate <= get_guaranteed_rate())
     baseline_latency_s_ = std::lerp(baseline_latency_s_, std::min(latency_s, 2 * baseline_latency_s_), kSampleWeight);
+  baseline_latency_s_ = std::min(
+      baseline_latency_s_,
+      to_seconds((2 * min_latency_.add_sample(runtime_.get_time(), ended.min_latency)) + kMaxBaselineQueueDelay));
   if (is_probe) return;
   rate_limit_ = std::max(rate_limit_, get_guaranteed_rate());
   // A limit that is not reached decays too, or it would admit any later burst.

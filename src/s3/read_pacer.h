@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "runtime/fair_queue.h"
+#include "runtime/recent_minimum.h"
 #include "runtime/task_scope.h"
 
 namespace zonestore {
@@ -28,6 +29,7 @@ class ReadPacer {
     double append_count = 0;
     double append_bytes = 0;
     double latency_sum_s = 0;
+    Duration min_latency = Duration::max();
     double read_bytes = 0;
     bool has_delayed_read = false;
   };
@@ -46,6 +48,7 @@ class ReadPacer {
   double append_count_rate_ = 0;
   double append_rate_ = 0;
   double baseline_latency_s_ = 0;
+  RecentMinimum min_latency_;
 
   double rate_limit_ = 0;
   double token_bytes_ = INFINITY;

@@ -49,6 +49,8 @@ TEST_F(OverloadTest, RefusesOnlyTheExcessAndDoesSoPromptly) {
 
 // The late writes arrive behind a backlog of which most is refused.
 TEST_F(OverloadTest, ServesAnotherCredentialAndRefusesALargeBodyUnread) {
+  // Each thread then knows the bucket, so the backlog forms at once.
+  for (int count = 0; count < 10; ++count) append_chunk({.gateway = &get_gateway(/*is_owner=*/false)});
   Response other_credential;
   Response large_body;
   const auto put_late = [&](uint64_t size, CallOptions options, Response& response) -> Task<> {
@@ -65,6 +67,42 @@ TEST_F(OverloadTest, ServesAnotherCredentialAndRefusesALargeBodyUnread) {
   run_task(scope.join_tasks());
   EXPECT_EQ(other_credential.outcome, Outcome::kSucceeded);
   EXPECT_TRUE(large_body.has_error(ErrorCode::kOverloaded));
+}
+
+class OneRangeOverloadTest : public ScenarioTest {
+ protected:
+  OneRangeOverloadTest() : ScenarioTest({.controller{.balancer{.min_thread_load = 1e9}}}) {}
+};
+
+// Each client repeats a refused PUT at once, and then sends its next one.
+TEST_F(OneRangeOverloadTest, RefusedWritesDoNotStarve) {
+  constexpr int kClientCount = 1500;
+  append_chunks(1);
+  int success_count = 0;
+  cluster.get_network().limit_packet_rate(get_gateway(/*is_owner=*/false).process, 5000);
+  const CallOptions options{.gateway = &get_gateway(/*is_owner=*/false)};
+  const Duration end_time = simulator.get_time() + 4s;
+  const auto run_client = [&]() -> Task<Duration> {
+    Duration longest_wait{};
+    while (simulator.get_time() < end_time) {
+      const Duration start_time = simulator.get_time();
+      const uint64_t id = client.allocate_id();
+      const Request request{.kind = RequestKind::kPut, .body = make_body(id, 16)};
+      const ObjectName name{kMainBucket, std::to_string(id)};
+      while (!(co_await client.execute_request(name, request, options)).is_definite()) {
+        co_await cluster.get_client_process().sleep_for(simulator.get_random().draw_duration(1ms, 50ms));
+      }
+      ++success_count;
+      longest_wait = std::max(longest_wait, simulator.get_time() - start_time);
+    }
+    co_return longest_wait;
+  };
+  std::vector<Task<Duration>> clients;
+  while (clients.size() < kClientCount) clients.push_back(run_client());
+  const Duration longest_wait = std::ranges::max(run_task(when_all(std::move(clients))));
+  const Duration mean_wait = (simulator.get_time() - end_time + 4s) * kClientCount / success_count;
+  EXPECT_GT(mean_wait / 1ms, 400);
+  EXPECT_LT(longest_wait / 1ms, 1.5 * mean_wait / 1ms);
 }
 
 TEST_F(OverloadTest, HoldsABacklogDuringFailover) {

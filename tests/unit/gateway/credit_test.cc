@@ -22,7 +22,7 @@ class CreditTest : public testing::Test {
     CreditQueue& queue = queues_[sender_index];
     while (true) {
       queue.expire_credit(runtime_.get_time(), queues_.size());
-      CreditQueue::Ticket ticket(queue, credential_hash, kCost);
+      CreditQueue::Ticket ticket(queue, credential_hash, kCost, [&] { return runtime_.get_time(); });
       if (!ticket.is_admitted()) co_await ticket.served.wait();
       const TimePoint send_time = runtime_.get_time();
       idle_time_ = std::max(idle_time_, send_time) + 500us;
@@ -57,7 +57,7 @@ TEST_F(CreditTest, KeepsTheOwnersQueueShortAtItsFullRate) {
   measure_one_second();
   EXPECT_NEAR(served_counts_[0], 2000, 20);
   EXPECT_LT(max_latency_, 35ms);  // kMaxWindowBytes would take 192 ms.
-  EXPECT_TRUE(issuer_.is_congested());
+  EXPECT_TRUE(issuer_.is_congested(runtime_.get_time()));
 }
 
 TEST_F(CreditTest, GivesALoneSenderTheFullRateOfADistantOwner) {
