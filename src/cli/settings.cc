@@ -168,6 +168,8 @@ std::vector<SettingDefinition> define_settings(Settings& settings) {
        assign_size(settings.repair_rate)},
       {"gateway", "chunk_cache_size", "Memory per thread for repeatedly read data; 0 disables the cache",
        assign_size(settings.chunk_cache_size, /*minimum=*/0)},
+      {"gateway", "index_memory_limit", "Memory for the indexes of all its ranges; 80% of the machine's by default",
+       assign_size(settings.index_memory_limit)},
       {"gateway", "max_connections", "S3 connections per thread",
        assign_integer(settings.max_connections, 1, 1'000'000)},
       {"gateway", "max_active_requests", "Requests in progress per thread",

@@ -54,6 +54,7 @@ struct Settings {
   uint64_t lifecycle_day_seconds = 86400;
   uint64_t repair_rate = 0;
   uint64_t chunk_cache_size = kDefaultChunkCacheBytes;
+  uint64_t index_memory_limit = 0;  // 0 selects a share of the machine's memory.
   uint64_t max_connections = HttpServerOptions().max_connections;
   AdmissionLimits admission_limits;
 

@@ -21,6 +21,10 @@ gtest_discover_tests(simulation_test TEST_PREFIX simulation_test. DISCOVERY_MODE
   NO_PRETTY_VALUES ${test_filter})
 add_test(NAME simulation_sample COMMAND zonestore_simulator --seeds 1:${sample_seed_count})
 add_test(NAME simulation_takeovers COMMAND zonestore_simulator --takeovers --seeds 1:${sample_seed_count} --seed 612)
+math(EXPR new_seed_count "${sample_seed_count} / 10")
+add_test(NAME simulation_new_seeds COMMAND zonestore_simulator --new-seeds ${new_seed_count})
+add_test(NAME simulation_new_rebuild_seeds COMMAND zonestore_simulator --rebuilds --new-seeds ${new_seed_count})
+add_test(NAME simulation_new_full_seeds COMMAND zonestore_simulator --full --new-seeds ${new_seed_count})
 add_test(NAME simulation_planted_bugs_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted_bugs/run.py --check)
 add_test(NAME simulation_regressions
   COMMAND zonestore_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)

@@ -18,6 +18,7 @@ struct Options {
   std::vector<uint64_t> seeds;
   std::pair<uint64_t, uint64_t> seed_range;
   std::string seed_file;
+  uint64_t new_seed_count = 0;
   size_t job_count = std::thread::hardware_concurrency();
   int cpu_limit_seconds = 120;
   RunFocus focus;
@@ -32,6 +33,8 @@ void add_options(CLI::App& app, Options& options) {
   seeds.add_option("--seed", options.seeds, "One seed; may be repeated");
   seeds.add_option("--seeds", options.seed_range, "Consecutive seeds")->delimiter(':')->type_name("FIRST:COUNT");
   seeds.add_option("--seed-file", options.seed_file, "A file with one seed per line")->check(CLI::ExistingFile);
+  seeds.add_option("--new-seeds", options.new_seed_count, "Seeds that change only with the simulated behavior")
+      ->type_name("COUNT");
   seeds.require_option();
   app.add_option("--jobs", options.job_count, "Worker processes")->check(CLI::PositiveNumber);
   app.add_option("--cpu-limit", options.cpu_limit_seconds, "CPU seconds after which a seed fails")
@@ -47,6 +50,11 @@ void add_options(CLI::App& app, Options& options) {
 bool collect_seeds(Options& options) {
   const auto [first_seed, seed_count] = options.seed_range;
   for (uint64_t index = 0; index < seed_count; ++index) options.seeds.push_back(first_seed + index);
+  if (options.new_seed_count > 0) {
+    // A change that leaves the schedules of the fixed seeds alone must not be able to fail these.
+    const uint64_t first_new_seed = run_seed(1).trace_hash >> 24;
+    for (uint64_t index = 0; index < options.new_seed_count; ++index) options.seeds.push_back(first_new_seed + index);
+  }
   if (options.seed_file.empty()) return true;
   std::ifstream file(options.seed_file);
   for (uint64_t seed = 0; file >> seed;) options.seeds.push_back(seed);

@@ -1,9 +1,9 @@
 #include "simulation/environment/process.h"
 
-#include <ctime>
 #include <utility>
 
 #include "base/log.h"
+#include "runtime/thread_cpu_time.h"
 
 namespace zonestore::simulation {
 namespace {
@@ -11,12 +11,6 @@ namespace {
 constexpr int64_t kStartUnixTimeMs = 1'800'000'000'000;
 // The duration of one event loop iteration. It makes time advance while a task yields in a loop.
 constexpr Duration kMinTimerDelay = 20us;
-
-Duration read_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return (time.tv_sec * 1s) + (time.tv_nsec * 1ns);
-}
 
 }  // namespace
 
