@@ -14,12 +14,13 @@ bool ClusterMap::has_gap_before(const pb::MapDelta& delta) const {
 
 bool ClusterMap::apply_delta(const pb::MapDelta& delta) {
   const bool is_outdated =
-      delta.version().map_id() == version_.map_id() && delta.version().version() < version_.version();
-  if (is_outdated || has_gap_before(delta)) return false;
+      delta.version().map_id() == version_.map_id() && delta.version().version() <= version_.version();
+  pb::MapEntries list;
+  if (is_outdated || has_gap_before(delta) || !list.ParseFromString(delta.entries())) return false;
   const uint64_t previous_topology_version = topology_version_;
   bool has_gateway_change = false;
-  if (delta.is_complete()) remove_unlisted_targets(delta);
-  for (const pb::MapEntry& entry : delta.entries()) {
+  if (delta.is_complete()) remove_unlisted_targets(list);
+  for (const pb::MapEntry& entry : list.entries()) {
     if (entry.has_target()) apply_target(entry.target());
     if (entry.has_route()) apply_route(entry.route());
     if (entry.has_revoked_incarnation()) {
@@ -31,7 +32,7 @@ bool ClusterMap::apply_delta(const pb::MapDelta& delta) {
     has_gateway_change |= entry.has_route() || entry.has_revoked_incarnation();
   }
   // A target's free space may precede the target itself in the delta.
-  for (const pb::MapEntry& entry : delta.entries()) {
+  for (const pb::MapEntry& entry : list.entries()) {
     if (!entry.has_free_space()) continue;
     const auto target = targets_.find(entry.free_space().target_id());
     if (target == targets_.end()) continue;
@@ -107,9 +108,9 @@ void ClusterMap::apply_route(const pb::MapEntry::Route& entry) {
                                                           .owner_endpoint = entry.owner_endpoint()};
 }
 
-void ClusterMap::remove_unlisted_targets(const pb::MapDelta& delta) {
+void ClusterMap::remove_unlisted_targets(const pb::MapEntries& list) {
   std::set<uint32_t> listed_ids;
-  for (const pb::MapEntry& entry : delta.entries()) listed_ids.insert(entry.target().target_id());
+  for (const pb::MapEntry& entry : list.entries()) listed_ids.insert(entry.target().target_id());
   const auto is_unlisted = [&](const auto& target) { return !listed_ids.contains(target.first); };
   std::erase_if(target_entries_, is_unlisted);
   topology_version_ += std::erase_if(targets_, is_unlisted);

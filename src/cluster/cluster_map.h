@@ -14,7 +14,7 @@ class ClusterMap {
  public:
   // Returns whether this map lacks changes that precede `delta`.
   bool has_gap_before(const pb::MapDelta& delta) const;
-  // Ignores a delta that follows a gap or is older than this map. Returns whether more than free space changed.
+  // Ignores a delta that follows a gap or is no newer than this map. Returns whether more than free space changed.
   bool apply_delta(const pb::MapDelta& delta);
 
   const pb::MapVersion& get_version() const { return version_; }
@@ -27,7 +27,7 @@ class ClusterMap {
  private:
   void apply_target(const pb::MapEntry::Target& entry);
   void apply_route(const pb::MapEntry::Route& entry);
-  void remove_unlisted_targets(const pb::MapDelta& delta);
+  void remove_unlisted_targets(const pb::MapEntries& list);
 
   pb::MapVersion version_;
   uint64_t topology_version_ = 0;

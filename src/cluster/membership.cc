@@ -114,9 +114,11 @@ void Membership::handle_map_update(const pb::UpdateMapRequest& request) {
   const bool is_new_term = std::exchange(controller_term_, request.term()) < request.term();
   if (is_new_term) locator_.set_active_controller(request.controller_address());
   // A target's directives change with its own entry.
-  const bool has_own_entry = std::ranges::any_of(request.map().entries(), [&](const pb::MapEntry& entry) {
-    return entry.target().target_id() == identity_.node_id;
-  });
+  pb::MapEntries list;
+  const bool has_own_entry = config_.role == pb::NODE_ROLE_TARGET && list.ParseFromString(request.map().entries()) &&
+                             std::ranges::any_of(list.entries(), [&](const pb::MapEntry& entry) {
+                               return entry.target().target_id() == identity_.node_id;
+                             });
   if (is_new_term || has_own_entry || is_departing_) schedule_early_heartbeat(interval_extension_);
   if (map_.has_gap_before(request.map())) {
     ZS_PROBE("membership.map_update_missed");

@@ -15,6 +15,7 @@ constexpr double kLoadTimeConstantSeconds = 2;
 constexpr double kAscendingLoadTimeConstantSeconds = 0.5;
 constexpr float kMinAscendingKeyShare = 0.1F;
 constexpr Duration kMinMeasuredTime = 300ms;
+constexpr size_t kRootsPerStep = 64;
 
 void remove_members(ClusterState& state, uint32_t node_id) {
   std::erase_if(state.members, [&](const auto& member) { return member.first.node_id == node_id; });
@@ -144,7 +145,9 @@ void ClusterState::install_root(pb::RangeRoot root, int64_t revision) {
 
 Task<Result<void>> ClusterState::load_roots() {
   ZS_CO_ASSIGN(const auto entries, co_await environment.coordinator.read_prefix(kRootKeyPrefix));
-  for (const CoordinatorEntry& entry : entries) {
+  const bool is_first_load = ranges.empty();  // No other task can then see a part of the snapshot.
+  for (size_t count = 0; const CoordinatorEntry& entry : entries) {
+    if (is_first_load && ++count % kRootsPerStep == 0) co_await environment.runtime.yield();
     ZS_CO_ASSIGN(pb::RangeRoot root, parse_entry<pb::RangeRoot>(entry));
     install_root(std::move(root), entry.revision);
   }

@@ -79,6 +79,7 @@ struct NodeEntry {
   std::map<uint64_t, pb::DriveReport> drive_watermarks;  // See NodeRecord.drives.
   bool has_unsaved_watermarks = false;
   uint32_t published_free_zone_count = 0;
+  std::pair<int64_t, pb::TargetState> published_state;  // With the revision of that time.
   std::map<uint64_t, DeviationStart> deviation_starts;  // By drive id.
   // See TargetInfo.
   std::vector<uint64_t> donor_drive_ids;

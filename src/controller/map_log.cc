@@ -12,11 +12,15 @@ uint64_t get_subject_id(const pb::MapEntry& entry) {
 }  // namespace
 
 void MapLog::publish_entry(pb::MapEntry entry) {
-  uint64_t& version = entry_versions_[{entry.value_case(), get_subject_id(entry)}];
-  if (version != 0 && entries_.at(version).SerializeAsString() == entry.SerializeAsString()) return;
+  const pb::MapEntry::ValueCase kind = entry.value_case();
+  uint64_t& version = entry_versions_[{kind, get_subject_id(entry)}];
+  pb::MapEntries list;
+  *list.add_entries() = std::move(entry);
+  std::string bytes = list.SerializeAsString();
+  if (version != 0 && entries_.at(version).bytes == bytes) return;
   entries_.erase(version);
-  version = advance_version(entry.value_case());
-  entries_[version] = std::move(entry);
+  version = advance_version(kind);
+  entries_[version] = {std::move(bytes), kind == pb::MapEntry::kTarget};
 }
 
 void MapLog::remove_target(uint32_t target_id) {
@@ -31,7 +35,7 @@ pb::MapDelta MapLog::make_delta(const pb::MapVersion& known, pb::NodeRole role) 
   delta.set_is_complete(!is_at_least(known, removal_version_));
   delta.set_base_version(delta.is_complete() ? 0 : known.version());
   for (auto entry = entries_.upper_bound(delta.base_version()); entry != entries_.end(); ++entry) {
-    if (role == pb::NODE_ROLE_GATEWAY || entry->second.has_target()) *delta.add_entries() = entry->second;
+    if (role == pb::NODE_ROLE_GATEWAY || entry->second.is_target) delta.mutable_entries()->append(entry->second.bytes);
   }
   return delta;
 }

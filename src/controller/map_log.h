@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
+#include <string>
 #include <utility>
 
 #include "protocol/controller.pb.h"
@@ -9,7 +12,7 @@
 namespace zonestore {
 
 // The cluster map as a compacted log: it keeps the latest entry of each target and range, ordered by version, so a
-// delta costs time and space in proportion to what changed.
+// delta costs time and space in proportion to what changed. Entries are encoded once, and not for each receiver.
 class MapLog {
  public:
   explicit MapLog(uint64_t map_id) { version_.set_map_id(map_id); }
@@ -32,6 +35,10 @@ class MapLog {
 
  private:
   using EntryId = std::pair<pb::MapEntry::ValueCase, uint64_t>;
+  struct EncodedEntry {
+    std::string bytes;  // A pb::MapEntries with one element.
+    bool is_target = false;
+  };
 
   bool is_at_least(const pb::MapVersion& known, uint64_t version) const {
     return known.map_id() == version_.map_id() && known.version() >= version;
@@ -43,7 +50,7 @@ class MapLog {
   uint64_t topology_version_ = 0;
   uint64_t urgent_version_ = 0;
   uint64_t removal_version_ = 0;  // A node with an older map gets a complete one.
-  std::map<uint64_t, pb::MapEntry> entries_;
+  absl::btree_map<uint64_t, EncodedEntry> entries_;
   std::map<EntryId, uint64_t> entry_versions_;
   Condition topology_changed_;
   Condition topology_or_route_changed_;

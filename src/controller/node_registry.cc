@@ -103,11 +103,11 @@ Task<Result<pb::RegisterNodeResponse>> NodeRegistry::register_node(pb::RegisterN
   if (state_.cluster_id == 0) co_return make_error(ErrorCode::kUnavailable, "halted: {}", state_.halt_reason);
   const uint32_t node_id = compute_node_id(request.name());
   // When every node starts at once, unlimited registrations would delay each other's probes beyond their timeout.
-  ZS_CO_ASSIGN(
-      const Semaphore::Permit slot,
-      co_await run_with_timeout(state_.environment.runtime, kRegistrationQueueTimeout, acquire_registration_slot()));
+  ZS_CO_ASSIGN(const RegistrationPermits permits,
+               co_await run_with_timeout(state_.environment.runtime, kRegistrationQueueTimeout,
+                                         acquire_registration_permits(node_id)));
   Result<void> stored;
-  do {  // The threads of one gateway register concurrently.
+  do {
     stored = co_await store_registration(node_id, request);
   } while (has_error(stored, ErrorCode::kConflict));
   ZS_CO_TRY(stored);
@@ -124,8 +124,9 @@ bool NodeRegistry::is_registered(uint32_t node_id, const pb::RegisterNodeRequest
   return member != nullptr && member->boot_id == request.boot_id() && member->address == request.address();
 }
 
-Task<Result<Semaphore::Permit>> NodeRegistry::acquire_registration_slot() {
-  co_return co_await registration_slots_.acquire();
+Task<Result<NodeRegistry::RegistrationPermits>> NodeRegistry::acquire_registration_permits(uint32_t node_id) {
+  Semaphore::Permit node_permit = co_await registration_mutexes_.try_emplace(node_id, 1).first->second.acquire();
+  co_return RegistrationPermits(std::move(node_permit), co_await registration_slots_.acquire());
 }
 
 Task<Result<void>> NodeRegistry::store_registration(uint32_t node_id, pb::RegisterNodeRequest request) {

@@ -24,8 +24,10 @@ class NodeRegistry {
   Task<> persist_loss_states();
 
  private:
+  using RegistrationPermits = std::pair<Semaphore::Permit, Semaphore::Permit>;
+
   bool is_registered(uint32_t node_id, const pb::RegisterNodeRequest& request) const;
-  Task<Result<Semaphore::Permit>> acquire_registration_slot();
+  Task<Result<RegistrationPermits>> acquire_registration_permits(uint32_t node_id);
   Task<Result<void>> store_registration(uint32_t node_id, pb::RegisterNodeRequest request);
   Task<bool> is_process_running(std::string address, uint64_t boot_id);
   Task<Result<void>> store_node(uint32_t node_id, NodeEntry node);
@@ -35,6 +37,8 @@ class NodeRegistry {
 
   ClusterState& state_;
   Semaphore registration_slots_{kMaxConcurrentRegistrations};
+  // The threads of a gateway write one record, so their concurrent registrations would conflict.
+  std::map<uint32_t, Semaphore> registration_mutexes_;
 };
 
 }  // namespace zonestore

@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kMaxBatchSize = 16;
 // Bounds one step of the controller, and its calls to etcd, when every range needs an owner.
 constexpr size_t kMaxPendingAssignmentCount = 128;
+// About ten times the CPU time of a pass.
+constexpr Duration kPassIntervalPerRange = 10us;
 constexpr Duration kOpenTimeout = 400ms;
 constexpr int kMaxOpenAttempts = 3;
 constexpr Duration kCloseTimeout = 10s;
@@ -113,7 +115,20 @@ void RangeAssigner::record_failure(RangeEntry& range, Failure failure) {
               range.root.epoch(), range.root.owner().address(), reason);
 }
 
+// When every gateway restarts, each of their threads causes a call. One pass serves all calls since the previous one.
 void RangeAssigner::assign_ranges() {
+  is_pass_requested_ = true;
+  if (std::exchange(is_running_passes_, true)) return;
+  scope_.spawn([this]() -> Task<> {
+    while (std::exchange(is_pass_requested_, false)) {
+      run_assignment_pass();
+      co_await state_.environment.runtime.sleep_for(kPassIntervalPerRange * std::ssize(state_.ranges));
+    }
+    is_running_passes_ = false;
+  });
+}
+
+void RangeAssigner::run_assignment_pass() {
   std::vector<RangeEntry*> failed_ranges;
   size_t pending_count = 0;
   for (auto& [range_id, range] : state_.ranges) {
@@ -150,7 +165,7 @@ Task<> RangeAssigner::assign_batch(std::vector<Assignment> batch) {
   for (const Assignment& assignment : batch) {
     if (RangeEntry* range = find_value(state_.ranges, assignment.range_id)) range->next_owner.reset();
   }
-  if (has_backlog_) state_.assignment_needed.notify_all();
+  if (has_backlog_) assign_ranges();
 }
 
 Task<Result<void>> RangeAssigner::commit_assignments(std::vector<Assignment> batch) {

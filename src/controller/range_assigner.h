@@ -46,6 +46,7 @@ class RangeAssigner {
 
   Failure detect_failure(const RangeEntry& range) const;
   void record_failure(RangeEntry& range, Failure failure);
+  void run_assignment_pass();
   Task<> assign_batch(std::vector<Assignment> batch);
   Task<Result<void>> commit_assignments(std::vector<Assignment> batch);
   bool is_latest_root(const pb::RangeRoot& root) const;
@@ -60,6 +61,8 @@ class RangeAssigner {
   Election& election_;
   TaskScope& scope_;
   OwnerSelection selection_{state_};
+  bool is_pass_requested_ = false;
+  bool is_running_passes_ = false;
   bool has_backlog_ = false;  // Ranges wait only for the end of other assignments.
 };
 

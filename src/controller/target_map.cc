@@ -90,12 +90,16 @@ void publish_target(ClusterState& state, uint32_t node_id) {
   NodeEntry& node = state.nodes.at(node_id);
   if (!node.is_target()) return;
   const pb::TargetState target_state = get_target_state(state, node_id);
+  node.published_state = {node.revision, target_state};
   state.map.publish_entry(make_target_entry(node_id, node, target_state));
   if (target_state == pb::TARGET_STATE_UP) publish_free_space(state.map, node_id, node);
 }
 
 void publish_targets(ClusterState& state) {
-  for (const auto& [node_id, node] : state.nodes) publish_target(state, node_id);
+  for (const auto& [node_id, node] : state.nodes) {
+    if (node.is_target() && node.published_state != std::pair(node.revision, get_target_state(state, node_id)))
+      publish_target(state, node_id);
+  }
 }
 
 }  // namespace zonestore

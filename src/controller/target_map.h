@@ -15,6 +15,7 @@ bool is_drive_serving(const ClusterState& state, uint32_t target_id, uint64_t dr
 
 // Brings the map's entries for a node up to date. A gateway has none.
 void publish_target(ClusterState& state, uint32_t node_id);
+// The same for each target whose record or state has changed. The rest of an entry changes only with a report.
 void publish_targets(ClusterState& state);
 
 }  // namespace zonestore

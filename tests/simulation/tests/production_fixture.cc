@@ -166,7 +166,7 @@ void ProductionTest::print_cpu_statistics(std::string_view phase) {
         fmt::format(" {0}_cores={1:.2f} {0}_event_ms={2:.1f}", name,
                     to_seconds(highest.busy_time) / to_seconds(elapsed), 1000 * to_seconds(highest.longest_event_time));
   }
-  if (is_full_scale()) fmt::print(stderr, "{}\n", line);
+  if (is_full_scale() && elapsed > 0s) fmt::print(stderr, "{}\n", line);
 }
 
 }  // namespace zonestore::simulation

@@ -11,7 +11,7 @@ class ProductionRestartTest : public ProductionTest {
   // Every range must have recovered and answered a read within `timeout`.
   void expect_service(std::string_view phase, Duration timeout) {
     const Duration start_time = simulator.get_time();
-    print_cpu_statistics("before");
+    print_cpu_statistics(fmt::format("before_{}", phase));
     wait_for_ranges(timeout);
     read_objects(0);
     EXPECT_LE(to_seconds(simulator.get_time() - start_time), to_seconds(timeout)) << phase;
