@@ -14,7 +14,7 @@
 namespace {
 
 constexpr size_t kMaxCachedSize = 8192;
-constexpr uint8_t kMaxBlocksPerClass = 128;
+constexpr uint16_t kMaxBlocksPerClass = 512;
 
 // Sizes up to 128 have classes 16 bytes apart. Above that, each power of two has four, as in mimalloc.
 constexpr size_t get_size_class(size_t size) {
@@ -40,8 +40,8 @@ constexpr size_t kClassCount = get_size_class(kMaxCachedSize) + 1;
 struct BlockCache {
   void* pop_block(size_t size_class) { return stacks[size_class][--block_counts[size_class]]; }
 
-  uint8_t max_block_count = 0;
-  std::array<uint8_t, kClassCount> block_counts{};
+  uint16_t max_block_count = 0;
+  std::array<uint16_t, kClassCount> block_counts{};
   std::array<std::array<void*, kMaxBlocksPerClass>, kClassCount> stacks{};
 };
 

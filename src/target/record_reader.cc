@@ -107,15 +107,10 @@ Task<Result<void>> read_records(std::span<ZoneRecordRead> reads, IoPriority prio
   TaskScope scope;
   for (std::span<const LocatedRead> remaining = located; !remaining.empty();) {
     const size_t length = get_run_length(remaining);
-    Task<> task = read_run(remaining.first(length), priority);
+    scope.start_task(read_run(remaining.first(length), priority));
     remaining = remaining.subspan(length);
-    if (remaining.empty()) {
-      co_await task;
-    } else {
-      scope.spawn(std::move(task));
-    }
   }
-  co_await scope.join_tasks();
+  if (!scope.empty()) co_await scope.join_tasks();
   co_return {};
 }
 
