@@ -8,7 +8,7 @@
 namespace zonestore {
 namespace {
 
-constexpr Duration kCopyTimeout = 1s;
+constexpr Duration kCallTimeout = 1s;
 constexpr uint64_t kMaxCopyBytes = uint64_t{2} << 20;
 
 // Adds the leading records of `pending` to `request` while they fit in the segment's `free_bytes`.
@@ -32,7 +32,7 @@ void fill_request(pb::CopyRecordsRequest& request, const pb::Segment& segment, u
 
 // Copies records to `segment` while they fit, and removes them from the front of `pending`.
 Task<Result<void>> fill_segment(SegmentServices& services, uint64_t root_sequence, pb::Segment& segment,
-                                std::span<RecoveredRecord*>& pending) {
+                                std::span<RecoveredRecord*>& pending, Duration copy_timeout) {
   uint64_t free_bytes = segment.capacity_bytes();
   while (true) {
     pb::CopyRecordsRequest request;
@@ -42,7 +42,7 @@ Task<Result<void>> fill_segment(SegmentServices& services, uint64_t root_sequenc
     std::vector<Task<Result<WithPayload<pb::CopyRecordsResponse>>>> calls;
     for (const pb::Replica& replica : segment.replicas()) {
       *request.mutable_destination() = replica;
-      calls.push_back(services.targets.call_target(replica.target_id(), kCopyRecords, request, kCopyTimeout));
+      calls.push_back(services.targets.call_target(replica.target_id(), kCopyRecords, request, copy_timeout));
     }
     for (const auto& reply : co_await when_all(std::move(calls))) ZS_CO_TRY(reply);
     ZS_PROBE("recovery.records_rewritten");
@@ -61,7 +61,7 @@ Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& roo
                              uint32_t target_id) {
   pb::ReportZonesRequest query;
   *query.mutable_interval() = root.interval();
-  const auto report = co_await fetch_zone_report(services.targets, target_id, query, kCopyTimeout);
+  const auto report = co_await fetch_zone_report(services.targets, target_id, query, kCallTimeout);
   if (!report) co_return;
   pb::ResetZoneRequest request;
   for (const pb::ReportZonesResponse::Entry& entry : report->entries) {
@@ -83,17 +83,19 @@ Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& roo
       *request.add_replicas() = entry.replica();
     }
   }
-  if (!request.replicas().empty()) co_await services.targets.call_target(target_id, kResetZone, request, kCopyTimeout);
+  if (!request.replicas().empty()) co_await services.targets.call_target(target_id, kResetZone, request, kCallTimeout);
 }
 
 }  // namespace
 
 Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& allocator, pb::ZoneClass zone_class,
-                                   std::span<RecoveredRecord*> records, std::vector<AllocatedSegment>& segments) {
+                                   std::span<RecoveredRecord*> records, Duration copy_timeout,
+                                   std::vector<AllocatedSegment>& segments) {
   while (!records.empty()) {
     ZS_CO_ASSIGN(AllocatedSegment allocated,
                  co_await allocator.allocate_segment(pb::SEGMENT_KIND_LOG, {.zone_class = zone_class}));
-    Result<void> outcome = co_await fill_segment(services, allocator.get_root_sequence(), allocated.segment, records);
+    Result<void> outcome =
+        co_await fill_segment(services, allocator.get_root_sequence(), allocated.segment, records, copy_timeout);
     allocator.seal_segment(allocated.segment);
     if (allocated.segment.record_limit() > 0) segments.push_back(std::move(allocated));
     ZS_CO_TRY(std::move(outcome));

@@ -13,7 +13,8 @@ namespace zonestore {
 // its sources. Appends the segments to `segments`. They are sealed, and are garbage unless the caller lists them in the
 // root. After an error, all this holds for the records that were copied.
 Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& allocator, pb::ZoneClass zone_class,
-                                   std::span<RecoveredRecord*> records, std::vector<AllocatedSegment>& segments);
+                                   std::span<RecoveredRecord*> records, Duration copy_timeout,
+                                   std::vector<AllocatedSegment>& segments);
 
 // Whether the checkpoint that `state` has loaded may refer to a record of the segment.
 bool has_checkpointed_records(const RangeState& state, SegmentId segment_id);

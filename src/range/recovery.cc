@@ -131,7 +131,9 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
     }
     const pb::ZoneClass zone_class = is_borrowing_ ? pb::ZONE_CLASS_CHECKPOINT : pb::ZONE_CLASS_OVERFLOW;
     const Result<void> outcome =
-        co_await rewrite_records(services_, allocator_, zone_class, records, tail.rewrite_segments);
+        co_await rewrite_records(services_, allocator_, zone_class, records, copy_timeout_, tail.rewrite_segments);
+    // A packed run is written one append at a time, which takes long on slow drives.
+    if (has_error(outcome, ErrorCode::kTimeout)) copy_timeout_ = std::min<Duration>(2 * copy_timeout_, 4s);
     if (outcome && is_last_step) co_return {};
     co_await checkpoint_scope.join_tasks();
     const std::vector<SegmentId> superseded_ids = take_superseded_segments(tail, /*includes_checkpointed=*/false);

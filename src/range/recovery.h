@@ -52,6 +52,7 @@ class Recovery {
   CopyVerifier copy_verifier_{services_};
   std::vector<uint32_t> unchecked_target_ids_;  // Those for which the restore check waits.
   uint64_t last_epoch_ = 0;
+  Duration copy_timeout_ = 1s;
   bool is_borrowing_ = false;  // A rewrite got no zone of ZONE_CLASS_OVERFLOW.
   std::string stall_reason_ = "waiting for targets";
 };
