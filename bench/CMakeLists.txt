@@ -3,6 +3,9 @@ target_link_libraries(relay_benchmark PRIVATE zonestore_http zonestore_protocol)
 
 add_executable(roofline roofline.cc)
 
+add_executable(write_amplification_model write_amplification_model.cc)
+target_link_libraries(write_amplification_model PRIVATE zonestore_maintenance)
+
 add_subdirectory(bulk_load)
 add_subdirectory(index)
 add_subdirectory(large_failover)

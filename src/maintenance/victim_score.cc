@@ -11,6 +11,12 @@ constexpr double kMinUtilization = 1.0 / 256;
 // For a victim with the cluster's mean score, and for any victim.
 constexpr double kTypicalPressure = 0.35;
 constexpr double kMaxRequiredPressure = 0.9;
+// A victim joins a group if its score is at most this far below that of the group's leader: a factor of three.
+constexpr double kGroupScoreRange = 1.6 * kScorePerDoubling;
+// A group prefers to end near the end of a survivor segment: leaving one empty costs as much as this many victims gain.
+constexpr double kOpenSpacePenalty = 6;
+constexpr double kUtilizationError = 0.04;
+constexpr uint64_t kMaxGroupRecordCount = 65536;  // Bounds the memory of an evacuation.
 
 }  // namespace
 
@@ -45,6 +51,25 @@ double get_required_pressure(const pb::GcSummary& cluster, double score) {
   if (cluster.segment_count() == 0) return kTypicalPressure;
   const double mean_score = cluster.weighted_score() / static_cast<double>(cluster.segment_count());
   return std::min(kTypicalPressure + ((mean_score - score) / kScorePerPressure), kMaxRequiredPressure);
+}
+
+size_t choose_group_size(std::span<const Victim> victims, double max_zone_count, double free_fraction) {
+  double zone_count = 0;
+  uint64_t record_count = 0;
+  std::pair<double, size_t> best{-kOpenSpacePenalty, 1};  // A rating, and its victim count.
+  for (size_t count = 1; count <= victims.size(); ++count) {
+    const Victim& victim = victims[count - 1];
+    zone_count += victim.utilization;
+    record_count += victim.record_count;
+    if (count > 1 && (victim.score < victims.front().score - kGroupScoreRange || zone_count > max_zone_count ||
+                      record_count > kMaxGroupRecordCount)) {
+      break;
+    }
+    const double end_position = zone_count + kUtilizationError - free_fraction;
+    const double rating = static_cast<double>(count) - (kOpenSpacePenalty * (std::ceil(end_position) - end_position));
+    best = std::max(best, {rating, count});
+  }
+  return best.second;
 }
 
 }  // namespace zonestore

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "index/object_index.h"
 #include "maintenance/maintenance_config.h"
@@ -32,5 +33,16 @@ double compute_victim_score(VictimPolicy policy, double utilization, int64_t age
 // Returns the pressure, below 1, above which a victim is collected. It is lower the more the victim's score exceeds
 // that of the best victims of the cluster's other ranges, so the ranges with the most garbage do the most GC.
 double get_required_pressure(const pb::GcSummary& cluster, double score);
+
+struct Victim {
+  SegmentId segment_id = 0;
+  double score = 0;
+  double utilization = 0;
+  uint32_t record_count = 0;
+};
+
+// Returns how many of the first `victims` one evacuation takes. Their survivors may fill `max_zone_count` zones,
+// beginning with `free_fraction` of an open one. Requires: after the first victim, scores descend.
+size_t choose_group_size(std::span<const Victim> victims, double max_zone_count, double free_fraction);
 
 }  // namespace zonestore

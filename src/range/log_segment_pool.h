@@ -6,15 +6,13 @@
 #include <string>
 #include <vector>
 
+#include "range/age_classifier.h"
 #include "range/root_store.h"
 #include "range/segment_table.h"
 #include "segment/segment_allocator.h"
 #include "segment/segment_services.h"
 
 namespace zonestore {
-
-// Which records a log segment is meant for. Any segment may hold any record.
-enum class AgeClass : uint8_t { kAny, kYoung, kOld };
 
 // A log segment of the current epoch that the root lists.
 struct WritableSegment {

@@ -131,7 +131,7 @@ class RangeLog {
   std::deque<Entry> entries_;   // From committed_lsn_ + 1.
   std::list<Round> rounds_;
   TimePoint last_commit_time_;
-  double median_append_offset_ = kMaxRecordPayloadSize;
+  AgeClassifier age_classifier_;
   Condition work_arrived_;
 
   uint64_t last_round_id_ = 0;
