@@ -42,11 +42,12 @@ double compute_weight_limit(std::vector<double> weights, double max_ratio) {
 
 }  // namespace
 
-void HomeTriples::inherit_triples(std::span<const CountedTriple> triples) {
+bool HomeTriples::inherit_triples(std::span<const CountedTriple> triples) {
   for (size_t index = 0; index < std::min(triples.size(), homes_.size()); ++index) {
     homes_[index].triple = triples[index].triple;
     homes_[index].usage = static_cast<double>(triples[index].segment_count);
   }
+  return !homes_.empty();
 }
 
 std::optional<TargetTriple> HomeTriples::choose_triple(size_t home_count, double max_weight_ratio,

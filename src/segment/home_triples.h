@@ -23,8 +23,8 @@ class HomeTriples {
   // Returns the triples of a random target, preferably an empty one.
   using ProposalFunction = absl::FunctionRef<std::vector<TargetTriple>()>;
 
-  // Replaces homes with the first elements of `triples`.
-  void inherit_triples(std::span<const CountedTriple> triples);
+  // Replaces homes with the first elements of `triples`. Returns false if the range has no homes.
+  bool inherit_triples(std::span<const CountedTriple> triples);
   // Returns the triple of the next segment, or nothing if neither a home nor a proposal is usable. No home is
   // chosen more often than `max_weight_ratio` times the mean, because every range reacts to the same surplus.
   std::optional<TargetTriple> choose_triple(size_t home_count, double max_weight_ratio, SurplusFunction get_surplus,

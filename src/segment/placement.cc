@@ -27,6 +27,9 @@ constexpr double kLiveZonePrior = 16;
 // A range with fewer segments per triple of a layer uses only some of the targets.
 constexpr double kSegmentsPerHome = 96;
 constexpr double kMinHomeCount = 9;
+// Building a layer takes time in proportion to the square of the target count, so one call builds few.
+constexpr uint64_t kHomeLayerCount = 6;
+constexpr size_t kTargetPairsPerCall = 250'000;
 constexpr size_t kMinInheritedSegmentCount = 24;  // Per triple.
 // The unit of HomeTriples::SurplusFunction is the largest of a fraction of the target's zones, a fraction of the mean
 // free zones, which the cluster map rounds, and a count. Standby segments delay the feedback, so a smaller one
@@ -174,15 +177,17 @@ std::optional<uint32_t> Placement::choose_replacement(std::span<const uint32_t> 
 void Placement::inherit_triples(PlacementState& state, std::span<const CountedTriple> triples) {
   while (!triples.empty() && triples.back().segment_count < kMinInheritedSegmentCount)
     triples = triples.first(triples.size() - 1);
-  if (std::exchange(state.has_inherited_triples, true) || triples.empty() || !has_enough_domains(members_)) return;
-  state.homes.inherit_triples(triples);
+  if (triples.empty() || !has_enough_domains(members_)) state.compared_layer_count = SIZE_MAX;
+  if (state.compared_layer_count == 0 && state.homes.inherit_triples(triples)) state.compared_layer_count = SIZE_MAX;
   const auto count_segments = [&](uint64_t layer_seed) {
     size_t total = 0;
     for (const auto& [triple, count] : triples)
       total += std::ranges::count(get_layer(layer_seed), triple) > 0 ? count : 0;
     return total;
   };
-  for (uint64_t layer_seed = 0; layer_seed < layers_.size(); ++layer_seed) {
+  for (size_t pair_count = 0; pair_count < kTargetPairsPerCall && state.compared_layer_count < layers_.size();
+       pair_count += members_.size() * members_.size()) {
+    const uint64_t layer_seed = state.compared_layer_count++;
     if (count_segments(layer_seed) > count_segments(state.layer_seed)) state.layer_seed = layer_seed;
   }
 }
@@ -321,8 +326,9 @@ Placement::Candidates Placement::choose_home_triple(const Candidates& candidates
       if (emptiest == nullptr || get_surplus(sample.target_id) > get_surplus(emptiest->target_id)) emptiest = &sample;
     }
     std::vector<TargetTriple> triples;
-    for (uint32_t seed = runtime_.generate_random(); triples.size() < layers_.size(); ++seed)
-      triples.push_back(get_layer(seed)[emptiest->member_index]);
+    const uint64_t offset = runtime_.generate_random();
+    for (uint64_t index = 0; index < kHomeLayerCount; ++index)
+      triples.push_back(get_layer(state.layer_seed + ((offset + index) % kHomeLayerCount))[emptiest->member_index]);
     return triples;
   };
   Candidates chosen;

@@ -66,7 +66,7 @@ struct PlacementState {
   // In a large cluster, the `mean_pass` before which a target gets no replica from the rotation.
   std::map<uint32_t, double> earliest_passes;
   HomeTriples homes;
-  bool has_inherited_triples = false;
+  size_t compared_layer_count = 0;  // By inherit_triples().
 };
 
 // Chooses targets for one gateway thread. Each range rotates over all targets in proportion to their weights, through
@@ -85,7 +85,7 @@ class Placement {
   // all weights are 0, or the failure domain of a kept target is unknown.
   std::optional<uint32_t> choose_replacement(std::span<const uint32_t> kept_target_ids, WeightFunction get_weight);
 
-  // The first call makes the range keep to the triples on which earlier epochs left it many segments.
+  // The first calls make the range keep to the triples on which earlier epochs left it many segments.
   // Requires: `triples` is in descending order of segment count.
   void inherit_triples(PlacementState& state, std::span<const CountedTriple> triples);
 

@@ -75,7 +75,7 @@ void append_rotations(std::span<const TripleMember> members, const Group& leftov
 
 }  // namespace
 
-uint32_t get_layer_count(size_t target_count) { return std::clamp<uint32_t>(target_count / 8, 6, 32); }
+uint32_t get_layer_count(size_t target_count) { return std::clamp<uint32_t>(target_count / 2, 6, 160); }
 
 std::vector<TargetTriple> build_triple_layer(std::span<const TripleMember> members, uint32_t layer_index) {
   std::vector<size_t> order(members.size());

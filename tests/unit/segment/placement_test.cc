@@ -160,7 +160,7 @@ TEST(TargetTriplesTest, RemovingOneOf320TargetsChangesFewTriples) {
   }
   RecordProperty("triple_count", static_cast<int>(triple_count));
   RecordProperty("changed_count", static_cast<int>(changed_count));
-  EXPECT_LT(triple_count, 3600);
+  EXPECT_LT(triple_count, 112 * get_layer_count(members.size()));
   EXPECT_LT(changed_count, triple_count / 5);
 }
 
