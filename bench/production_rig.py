@@ -94,18 +94,49 @@ def measure_rebuild(rig: RigCluster) -> JsonObject:
     return result
 
 
+def count_repair_bytes(rig: RigCluster) -> float:
+    return rig.sum_target_metric("zonestore_copy_bytes_total", purpose="repair")
+
+
+def measure_reboot(rig: RigCluster) -> JsonObject:
+    """Stops a target for --duration. Requires two triples."""
+    with rig.run_main_job(rig.arguments.duration) as result:
+        rig.stop_nodes(rig.targets[:1])
+    rig.start_nodes(rig.targets[:1])
+    rig.wait_for_targets()
+    rig.wait_until_healthy()
+    return result | {"repair_mb": round(count_repair_bytes(rig) / 1e6)}
+
+
+def measure_repair(rig: RigCluster) -> JsonObject:
+    """Loses a target for good, whose two partners are the sources. Requires two triples, and runs last."""
+    with rig.run_main_job(rig.arguments.duration) as before:
+        pass
+    victim = rig.targets.pop(0)
+    rig.stop_nodes([victim])
+    rig.declare_lost(victim)
+    with rig.run_main_job(rig.arguments.duration) as during:
+        initial_bytes = count_repair_bytes(rig)
+        start_time = time.monotonic()
+    rate = (count_repair_bytes(rig) - initial_bytes) / (time.monotonic() - start_time)
+    assert rig.get_status()["under_replicated_segments"] > 0, "the repair ended before the measurement"
+    return {"before": before, "during": during, "mb_per_s_per_source": round(rate / 2e6)}
+
+
 SCENARIOS: dict[str, Callable[[RigCluster], JsonObject]] = {
     "cold-reads": measure_cold_reads,
     "steady": measure_steady_state,
     "failover": measure_failover,
     "power-cut": measure_power_cut,
     "rebuild": measure_rebuild,
+    "reboot": measure_reboot,
+    "repair": measure_repair,
 }
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS)[:-1])
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS)[:-3])
     parser.add_argument("--duration", type=float, default=30, help="seconds of the steady state")
     parser.add_argument("--load", type=float, default=1, help="a multiple of production's load per target")
     parser.add_argument("--gateways", type=int, default=2)

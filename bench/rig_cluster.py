@@ -116,6 +116,13 @@ class RigCluster:
         status: JsonObject = json.loads(run_command(BINARY, "status", "--json", self.get_config_flag()))
         return status
 
+    def declare_lost(self, name: str) -> None:
+        def is_down() -> bool:
+            return any(node["name"] == name and node["state"] == "down" for node in self.get_status()["nodes"])
+
+        wait_until(is_down, f"{name} is down", TIMEOUT_S)
+        run_command(BINARY, "declare-lost", name, self.get_config_flag())
+
     def wait_for_targets(self) -> None:
         def are_up() -> bool:
             nodes = self.get_status()["nodes"]
