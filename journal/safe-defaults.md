@@ -52,8 +52,12 @@ must close too. A refusal of a small body that is already on its way waits up to
 
 ## The status
 
-A fill of 99% at 83% has two possible causes, and both are removed. The children of a split each report their parent's data, and the
-estimate kept the maximum. And capacity falls at once when a target goes down, but live bytes only with the next reports: 83% x 6/5 is 99.6%.
+A fill of 99% at 83% is 83% x 6/5: one of six targets leaves the capacity before the ranges report its replicas as missing. Pausing a
+target at 56.4% showed 67.7%. The first fix scaled the reports that predate the current map, passed its unit test, and still showed 67.7% on real
+processes, because the map changed up to a tick later than the target's state. The second bounded the fill by live plus missing bytes whenever a target
+was down, which understated it for an empty target. The bound now applies until the reports are current, and covers a new controller too.
+
+Separately, a recovering range reports no objects, and the children of a split each report their parent's data.
 The controller now holds each key interval's last exact figures until its ranges are exact again. Dividing a parent's figures
 between its children was rejected, because one exact child of an uneven split would still overshoot.
 

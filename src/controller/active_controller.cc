@@ -117,7 +117,7 @@ Task<> ActiveController::poll_coordinator() {
 
 void ActiveController::update_summary() {
   summary_ = summarize_cluster(state_);
-  state_.usage.record_usage(collect_usage(state_, summary_));
+  state_.usage.record_usage(collect_usage(state_));
   if (summary_.is_fully_replicated()) last_replicated_ = {state_.uptime, summary_.map_version, state_.failover_count};
   if (summary_.under_replicated_segments > 0) last_replicated_.reset();
   space_ = make_cluster_space(state_, summary_);
@@ -134,6 +134,7 @@ Task<Result<pb::AdministerNodeResponse>> ActiveController::administer_node(pb::A
 }
 
 Task<Result<pb::ClusterStatus>> ActiveController::get_status(pb::GetClusterStatusRequest /*request*/) {
+  publish_targets(state_);  // Otherwise reports that predate a failure would count as current until the next tick.
   const bool was_recently_replicated = last_replicated_ &&
                                        state_.uptime - last_replicated_->uptime < kMaxPlannedChangeDuration &&
                                        last_replicated_->failover_count == state_.failover_count &&

@@ -42,8 +42,7 @@ class StatusBuilder {
  public:
   StatusBuilder(const ClusterState& state, bool was_recently_replicated)
       : state_(state), summary_(summarize_cluster(state)), was_recently_replicated_(was_recently_replicated) {
-    summary_.live_bytes = 0;
-    for (const auto& [start_key, usage] : usage_) summary_.live_bytes += usage.live_bytes;
+    summary_.live_bytes = estimate_live_bytes(state, summary_, usage_);
   }
 
   pb::ClusterStatus build_status(std::string_view coordinator_error) {
@@ -264,7 +263,7 @@ class StatusBuilder {
 
   const ClusterState& state_;
   ClusterSummary summary_;
-  const UsageMap usage_ = state_.usage.estimate_usage(collect_usage(state_, summary_));
+  const UsageMap usage_ = state_.usage.estimate_usage(collect_usage(state_));
   bool was_recently_replicated_;
   pb::ClusterStatus status_;
   Health health_ = Health::kOk;

@@ -26,10 +26,6 @@ void add_target(ClusterSummary& summary, const NodeEntry& node) {
       std::max<uint64_t>(summary.free_zone_count - previous_free_zone_count, floor) - floor;
 }
 
-bool has_current_report(const ClusterState& state, const RangeEntry& range) {
-  return state.is_serving(range) && state.map.has_current_topology(state.find_owner(range)->reported_version);
-}
-
 }  // namespace
 
 ClusterSummary summarize_cluster(const ClusterState& state) {
@@ -53,7 +49,8 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
     summary.no_intact_copy_segments += range.report.no_intact_copy_segments();
     summary.unreadable_segments += range.report.unreadable_segments();
     summary.draining_segments += range.report.draining_segments();
-    const bool is_current = has_current_report(state, range);
+    const bool is_current =
+        state.is_serving(range) && state.map.has_current_topology(state.find_owner(range)->reported_version);
     summary.is_complete &= is_current;
     const Member* owner = state.find_owner(range);
     const bool is_blocked = owner != nullptr && range.has_report() && range.report.has_verified_copies() &&
@@ -66,18 +63,32 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
   return summary;
 }
 
-UsageMap collect_usage(const ClusterState& state, const ClusterSummary& summary) {
+UsageMap collect_usage(const ClusterState& state) {
   UsageMap usage;
   for (const auto& [start_key, range_id] : state.range_ids) {
     const RangeEntry& range = state.ranges.at(range_id);
     const bool has_counted_segments = range.report.is_index_loaded() && range.meter.get_measured_time() >= 500ms;
-    usage[start_key] = {
-        .live_bytes = range.report.live_bytes(),
-        .object_count = range.report.object_count(),
-        .is_exact = has_counted_segments && has_current_report(state, range) && !summary.has_unknown_target,
-        .capacity_bytes = summary.capacity_bytes};
+    usage[start_key] = {.live_bytes = range.report.live_bytes(),
+                        .object_count = range.report.object_count(),
+                        .is_exact = has_counted_segments && state.is_serving(range)};
   }
   return usage;
+}
+
+uint64_t estimate_live_bytes(const ClusterState& state, const ClusterSummary& summary, const UsageMap& usage) {
+  uint64_t live_bytes = 0;
+  for (const auto& [start_key, range] : usage) live_bytes += range.live_bytes;
+  if (summary.is_complete || summary.capacity_bytes == 0) return live_bytes;
+  // A target leaves the capacity before the ranges report its replicas as missing. The sum of both figures is steady.
+  uint64_t up_count = 0;
+  uint64_t expected_count = 0;
+  for (const auto& [node_id, node] : state.nodes) {
+    if (!node.is_target()) continue;
+    const pb::TargetState target_state = get_target_state(state, node_id);
+    if (target_state == pb::TARGET_STATE_UP) ++up_count;
+    if (target_state != pb::TARGET_STATE_LOST) ++expected_count;
+  }
+  return std::min(live_bytes, (live_bytes + summary.missing_bytes) / std::max<uint64_t>(expected_count, 1) * up_count);
 }
 
 pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSummary& summary) {

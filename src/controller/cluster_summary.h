@@ -51,7 +51,9 @@ struct ClusterSummary {
 };
 
 ClusterSummary summarize_cluster(const ClusterState& state);
-UsageMap collect_usage(const ClusterState& state, const ClusterSummary& summary);
+UsageMap collect_usage(const ClusterState& state);
+// For the status: the live bytes on the drives that `summary.capacity_bytes` counts.
+uint64_t estimate_live_bytes(const ClusterState& state, const ClusterSummary& summary, const UsageMap& usage);
 pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSummary& summary);
 
 }  // namespace zonestore

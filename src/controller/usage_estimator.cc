@@ -39,10 +39,7 @@ UsageMap UsageEstimator::estimate_usage(UsageMap reported) const {
     RangeUsage total;
     for (; old_begin != old_end; ++old_begin) {
       const RangeUsage& old = old_begin->second;
-      // Live bytes exclude the replicas on a target that has left the capacity.
-      const __uint128_t remaining_bytes = std::min(begin->second.capacity_bytes, old.capacity_bytes);
-      total.live_bytes +=
-          static_cast<uint64_t>(old.live_bytes * remaining_bytes / std::max<uint64_t>(old.capacity_bytes, 1));
+      total.live_bytes += old.live_bytes;
       total.object_count += old.object_count;
     }
     for (auto count = std::distance(begin, end); begin != end; ++begin, --count) {

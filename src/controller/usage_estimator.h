@@ -11,13 +11,12 @@ struct RangeUsage {
   uint64_t object_count = 0;
   // A range that has just opened reports nothing, or all of its parent's data.
   bool is_exact = false;
-  uint64_t capacity_bytes = 0;  // Of the cluster, at the time of the report.
 };
 
 // By the start key of each range.
 using UsageMap = std::map<std::string, RangeUsage>;
 
-// Keeps the status steady during splits, moves, failovers and the loss of a target.
+// Keeps the status steady during splits, moves and failovers.
 class UsageEstimator {
  public:
   // Remembers the figures of each key interval whose ranges are all exact.

@@ -23,23 +23,17 @@ class UsageEstimatorTest : public testing::Test {
 };
 
 TEST_F(UsageEstimatorTest, SplitDoesNotCountParentTwice) {
-  EXPECT_EQ(report_usage({{"", {61, 3001, true, 100}}, {"x", {22, 5, true, 100}}}), std::pair(83, 3006));
-  EXPECT_EQ(report_usage({{"", {50, 2000, true, 100}}, {"m", {61, 3001, false, 100}}, {"x", {23, 6, true, 100}}}),
+  EXPECT_EQ(report_usage({{"", {61, 3001, true}}, {"x", {22, 5, true}}}), std::pair(83, 3006));
+  EXPECT_EQ(report_usage({{"", {50, 2000, true}}, {"m", {61, 3001, false}}, {"x", {23, 6, true}}}),
             std::pair(84, 3007));
-  EXPECT_EQ(report_usage({{"", {50, 2000, true, 100}}, {"m", {9, 900, true, 100}}, {"x", {23, 6, true, 100}}}),
-            std::pair(82, 2906));
+  EXPECT_EQ(report_usage({{"", {50, 2000, true}}, {"m", {9, 900, true}}, {"x", {23, 6, true}}}), std::pair(82, 2906));
 }
 
 TEST_F(UsageEstimatorTest, FailoverAndMergeKeepObjectCount) {
-  EXPECT_EQ(report_usage({{"", {7, 70, false, 100}}, {"m", {0, 0, false, 100}}}), std::pair(7, 70));
-  report_usage({{"", {40, 1000, true, 100}}, {"m", {43, 2000, true, 100}}});
-  EXPECT_EQ(report_usage({{"", {0, 0, false, 100}}, {"m", {0, 0, false, 100}}}), std::pair(83, 3000));
-  EXPECT_EQ(report_usage({{"", {0, 0, false, 100}}}), std::pair(83, 3000));
-}
-
-TEST_F(UsageEstimatorTest, OutdatedReportDoesNotRaiseFillAfterLossOfTarget) {
-  report_usage({{"", {498, 1, true, 600}}});
-  EXPECT_EQ(report_usage({{"", {498, 1, false, 500}}}), std::pair(415, 1));
+  EXPECT_EQ(report_usage({{"", {7, 70, false}}, {"m", {0, 0, false}}}), std::pair(7, 70));
+  report_usage({{"", {40, 1000, true}}, {"m", {43, 2000, true}}});
+  EXPECT_EQ(report_usage({{"", {0, 0, false}}, {"m", {0, 0, false}}}), std::pair(83, 3000));
+  EXPECT_EQ(report_usage({{"", {0, 0, false}}}), std::pair(83, 3000));
 }
 
 }  // namespace
