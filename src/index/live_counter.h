@@ -25,6 +25,7 @@ class LiveCounter {
   void remove_stream(const LayerList& layers, const EntryKey& tombstone);
 
   SegmentUsage get_usage(SegmentId segment_id) const { return usage_.get_usage(segment_id); }
+  bool contains_chunk(RecordLocation location) const { return usage_.contains_record(location); }
   uint64_t get_object_count() const { return object_count_; }
   uint64_t get_entry_count() const { return object_count_ + bucket_count_ + chunk_count_; }
 

@@ -1,5 +1,6 @@
 #include "index/object_index.h"
 
+#include "base/log.h"
 #include "base/probe.h"
 #include "index/live_counter.h"
 #include "index/lookup.h"
@@ -264,6 +265,11 @@ SegmentUsage ObjectIndex::get_segment_usage(SegmentId segment_id) const {
   const SegmentUsage blocks = implementation_->store.get_usage(segment_id);
   return {.record_count = chunks.record_count + blocks.record_count,
           .payload_bytes = chunks.payload_bytes + blocks.payload_bytes};
+}
+
+bool ObjectIndex::is_chunk_live(RecordLocation location) const {
+  ZS_CHECK(has_exact_usage());
+  return implementation_->live.contains_chunk(location);
 }
 
 IndexStatistics ObjectIndex::get_statistics() const {

@@ -159,6 +159,8 @@ class ObjectIndex {
   bool has_exact_usage() const;
   // Counts live chunks, and the blocks of current runs and of runs being written.
   SegmentUsage get_segment_usage(SegmentId segment_id) const;
+  // Whether the index locates a chunk there, without a search. Requires: has_exact_usage().
+  bool is_chunk_live(RecordLocation location) const;
   IndexStatistics get_statistics() const;
   // Returns a key, above the interval's start, that divides the index's memory about evenly.
   std::optional<std::string> find_median_key() const;

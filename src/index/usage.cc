@@ -7,7 +7,8 @@
 namespace zonestore::lsm {
 
 void UsageTable::add_record(RecordLocation location) {
-  SegmentUsage& usage = segments_[location.segment_id];
+  auto& [usage, bitmaps] = segments_[location.segment_id];
+  bitmaps[location.record_number / kRecordsPerBitmap].set(location.record_number % kRecordsPerBitmap);
   ++usage.record_count;
   usage.payload_bytes += location.length;
 }
@@ -16,13 +17,22 @@ void UsageTable::remove_record(RecordLocation location) {
   const auto found = segments_.find(location.segment_id);
   ZS_CHECK(found != segments_.end(), "usage underflow: segment_id={:x} record_number={}", location.segment_id,
            location.record_number);
-  found->second.payload_bytes -= location.length;
-  if (--found->second.record_count == 0) segments_.erase(found);
+  auto& [usage, bitmaps] = found->second;
+  bitmaps[location.record_number / kRecordsPerBitmap].reset(location.record_number % kRecordsPerBitmap);
+  usage.payload_bytes -= location.length;
+  if (--usage.record_count == 0) segments_.erase(found);
 }
 
 SegmentUsage UsageTable::get_usage(SegmentId segment_id) const {
   const auto found = segments_.find(segment_id);
-  return found == segments_.end() ? SegmentUsage() : found->second;
+  return found == segments_.end() ? SegmentUsage() : found->second.usage;
+}
+
+bool UsageTable::contains_record(RecordLocation location) const {
+  const auto segment = segments_.find(location.segment_id);
+  if (segment == segments_.end()) return false;
+  const auto bitmap = segment->second.bitmaps.find(location.record_number / kRecordsPerBitmap);
+  return bitmap != segment->second.bitmaps.end() && bitmap->second[location.record_number % kRecordsPerBitmap];
 }
 
 StoredRecords::StoredRecords(std::shared_ptr<BlockUsage> usage, std::vector<RecordLocation> locations)

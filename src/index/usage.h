@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <bitset>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <vector>
@@ -10,15 +11,23 @@
 
 namespace zonestore::lsm {
 
-// Record counts and payload bytes by segment.
+// A set of records, with their count and payload bytes by segment.
 class UsageTable {
  public:
   void add_record(RecordLocation location);
   void remove_record(RecordLocation location);
   SegmentUsage get_usage(SegmentId segment_id) const;
+  bool contains_record(RecordLocation location) const;
 
  private:
-  boost::unordered_flat_map<SegmentId, SegmentUsage> segments_;
+  static constexpr uint32_t kRecordsPerBitmap = 512;
+
+  struct SegmentRecords {
+    SegmentUsage usage;
+    absl::btree_map<uint32_t, std::bitset<kRecordsPerBitmap>> bitmaps;  // By record number / kRecordsPerBitmap.
+  };
+
+  boost::unordered_flat_map<SegmentId, SegmentRecords> segments_;
 };
 
 // The records that hold index data. After a merge of ranges, two tables may refer to one record; it counts once.

@@ -11,14 +11,16 @@ namespace {
 constexpr Duration kSummaryTimeout = 5s;
 constexpr size_t kLookupsPerStep = 256;
 
-// The replicas that are likely to answer quickly are first.
+// The replicas that are likely to answer quickly are first. A range orders the targets in one way, so that the requests
+// for a group of victims share a message.
 std::vector<const pb::Replica*> list_summary_sources(const MaintenanceContext& context, const pb::Segment& segment) {
   std::vector<const pb::Replica*> replicas;
   for (const pb::Replica& replica : segment.replicas()) {
     if (!is_deferred(replica)) replicas.push_back(&replica);
   }
-  std::ranges::partition(replicas, [&](const pb::Replica* replica) {
-    return !context.targets.is_suspected(*replica) && context.space.accepts_copies(replica->target_id());
+  std::ranges::sort(replicas, {}, [&](const pb::Replica* replica) {
+    return std::pair(context.targets.is_suspected(*replica) || !context.space.accepts_copies(replica->target_id()),
+                     (context.range.get_root().range_id() | 1) * replica->target_id());
   });
   return replicas;
 }
@@ -26,6 +28,8 @@ std::vector<const pb::Replica*> list_summary_sources(const MaintenanceContext& c
 }  // namespace
 
 Task<Result<Survey>> survey_segment(const MaintenanceContext& context, const pb::Segment& segment) {
+  if (!context.range.get_index().has_exact_usage())
+    co_return make_error(ErrorCode::kUnavailable, "the index is still loading");
   const SegmentId segment_id = segment.segment_id();
   std::vector<Survivor> survivors;
   boost::container::flat_set<uint32_t> record_numbers;

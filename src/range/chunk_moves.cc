@@ -20,19 +20,17 @@ bool drops_chunk(const pb::LogRecord& record, const LiveChunk& chunk) {
 
 Result<std::optional<LiveChunk>> identify_live_chunk(ObjectIndex& index, SegmentId segment_id,
                                                      const pb::RecordHeader& record) {
-  if (record.payload_length() == 0) return std::nullopt;
+  const RecordLocation location{segment_id, record.record_number(), record.payload_length()};
+  if (!index.is_chunk_live(location)) return std::nullopt;
   pb::LogRecord metadata;
   if (!metadata.ParseFromString(record.metadata()) || !metadata.has_chunk()) {
     return make_error(ErrorCode::kCorruption, "record_number={} of segment={:016x} is not a chunk",
                       record.record_number(), segment_id);
   }
-  LiveChunk chunk{.key = std::move(*metadata.mutable_key()),
-                  .id = to_stream_id(metadata.chunk().id()),
-                  .offset = metadata.chunk().offset(),
-                  .location = {segment_id, record.record_number(), record.payload_length()}};
-  ZS_ASSIGN(const std::optional<RecordLocation> location, index.find_chunk(chunk.key, chunk.id, chunk.offset));
-  if (location != chunk.location) return std::nullopt;
-  return chunk;
+  return LiveChunk{.key = std::move(*metadata.mutable_key()),
+                   .id = to_stream_id(metadata.chunk().id()),
+                   .offset = metadata.chunk().offset(),
+                   .location = location};
 }
 
 Result<std::vector<LogWrite>> plan_chunk_moves(ObjectIndex& index, std::span<const pb::LogRecord* const> pending_drops,
@@ -43,8 +41,7 @@ Result<std::vector<LogWrite>> plan_chunk_moves(ObjectIndex& index, std::span<con
   pb::ChunkMoves* moves = nullptr;
   for (size_t chunk_index = 0; chunk_index < chunks.size(); ++chunk_index) {
     const LiveChunk& chunk = chunks[chunk_index];
-    ZS_ASSIGN(const std::optional<RecordLocation> location, index.find_chunk(chunk.key, chunk.id, chunk.offset));
-    if (location != chunk.location ||
+    if (!index.is_chunk_live(chunk.location) ||
         std::ranges::any_of(pending_drops, [&](const auto* record) { return drops_chunk(*record, chunk); })) {
       ZS_PROBE("gc.chunk_changed_during_copy");
       continue;

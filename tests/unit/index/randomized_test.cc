@@ -230,15 +230,20 @@ class RandomizedIndexTest : public testing::TestWithParam<uint64_t> {
     uint64_t object_count = 0;
     for (const auto& [key, expected] : model) {
       if (!contains_key(range.interval, key)) continue;
-      if (expected.object && !get_object_key(key).empty()) ++object_count;
+      if (expected.object && !get_object_key(key).empty() && get_bucket_id(key) != kCatalogBucketId) ++object_count;
       for (const auto& [id, stream] : expected.streams) {
         for (const auto& [offset, location] : stream.chunks) {
+          // The mutator repeats the lowest and the highest record numbers.
+          if (location.record_number + 1 > 3) expected_liveness_[location] = true;
           ++expected_usage_[location.segment_id].record_count;
           expected_usage_[location.segment_id].payload_bytes += location.length;
         }
       }
     }
     EXPECT_EQ(range.index->get_statistics().object_count, object_count);
+    for (const auto& [location, is_live] : expected_liveness_) EXPECT_EQ(range.index->is_chunk_live(location), is_live);
+    std::erase_if(expected_liveness_, [](const auto& entry) { return !entry.second; });
+    for (auto& [location, is_live] : expected_liveness_) is_live = false;
     for (const auto& [segment_id, usage] : expected_usage_) {
       EXPECT_EQ(range.index->get_segment_usage(segment_id).record_count, usage.record_count);
       EXPECT_EQ(range.index->get_segment_usage(segment_id).payload_bytes, usage.payload_bytes);
@@ -248,6 +253,7 @@ class RandomizedIndexTest : public testing::TestWithParam<uint64_t> {
   ManualRuntime runtime_{GetParam()};
   MemoryBlockStore store_{runtime_};
   IndexModel model_;
+  std::map<RecordLocation, bool> expected_liveness_;  // Includes the chunks that were live at the previous check.
   std::map<SegmentId, SegmentUsage> expected_usage_;  // Includes the segments that are no longer used.
   std::vector<std::unique_ptr<Range>> ranges_;
 };
