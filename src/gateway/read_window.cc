@@ -26,7 +26,7 @@ Task<Result<std::vector<BufferChain>>> ReadWindow::read_within_window(RecordBatc
   Semaphore::Permit lock = co_await admission_lock_.acquire();
   while (count_bytes_in_flight() >= window_bytes_) co_await read_ended_.wait_for(runtime_, kTargetLatency);
   // A window that is mostly unused must not grow, or it would admit any later burst.
-  const bool may_grow = 2 * count_bytes_in_flight() >= window_bytes_;
+  const bool may_grow = 2 * (count_bytes_in_flight() + byte_count) >= window_bytes_;
   const TimePoint start_time = runtime_.get_time();
   const auto read = reads_.insert(reads_.end(), {start_time + kReadExpiryTimeout, byte_count});
   const absl::Cleanup end_read = [&] {

@@ -14,6 +14,8 @@ class ReadWindow {
 
   // Calls RecordReader::read_records() once the window admits `batch`, in arrival order.
   Task<Result<std::vector<BufferChain>>> read_records(RecordBatch batch);
+  // The last batch that is admitted may exceed it.
+  uint64_t get_window_bytes() const { return window_bytes_; }
   bool has_backlog() const { return admission_lock_.get_available_units() == 0; }
 
  private:

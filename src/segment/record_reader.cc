@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <list>
 #include <numeric>
 
@@ -25,10 +27,10 @@ constexpr int kHedgeLatencyFactor = 5;
 constexpr Duration kBackgroundHedgeDelay = 500ms;
 constexpr Duration kReadTimeout = 5s;
 constexpr Duration kSearchTimeout = 1s;
-constexpr uint64_t kMaxRequestBytes = uint64_t{1024} * 1024;
+constexpr uint64_t kMaxRequestBytes = uint64_t{2} << 20;
 constexpr size_t kMaxRequestRecordCount = 1024;
-// The cost of one more RPC, in bytes of load on a target.
-constexpr uint64_t kRequestCostBytes = uint64_t{1024} * 1024;
+// A target that has more of a batch saves requests, which is worth this many times those bytes in load.
+constexpr int64_t kCoverageWeight = 8;
 constexpr int kMaxReplicaCount = 32;  // The width of RecordState::tried_replicas.
 
 }  // namespace
@@ -87,6 +89,19 @@ class RecordReader::BatchRead {
     bool is_finished = false;
   };
 
+  // What one send_requests() call knows of a target.
+  struct TargetPlan {
+    Request* open_request = nullptr;
+    int64_t available_bytes = 0;  // Of the records that it has and that no request includes yet.
+  };
+  using TargetPlans = boost::container::small_flat_map<uint32_t, TargetPlan, 16>;
+
+  void add_available_bytes(uint32_t record_index, int64_t sign, TargetPlans& plans) const {
+    const RecordRead& record = batch_.records[record_index];
+    for (const pb::Replica& replica : batch_.segments[record.segment_index].replicas())
+      plans[replica.target_id()].available_bytes += sign * record.length;
+  }
+
   RecordCopy get_copy(Item item) const {
     const RecordRead& record = batch_.records[item.record_index];
     const pb::Segment& segment = batch_.segments[record.segment_index];
@@ -101,11 +116,13 @@ class RecordReader::BatchRead {
 
   // Assigns each unsent record to a replica, and sends the requests. Fails if a record has no replica left.
   Result<void> send_requests() {
-    std::map<uint32_t, Request*> open_requests;
+    TargetPlans plans;
+    for (const uint32_t record_index : unsent_indexes_) add_available_bytes(record_index, 1, plans);
     for (const uint32_t record_index : std::exchange(unsent_indexes_, {})) {
       RecordState& state = states_[record_index];
       if (state.is_complete) continue;
-      const std::optional<Item> item = choose_replica(record_index, open_requests);
+      const std::optional<Item> item = choose_replica(record_index, plans);
+      add_available_bytes(record_index, -1, plans);
       if (batch_.fails_fast_if_absent && state.is_absent && (!item || is_silent(*item))) {
         return make_read_error(record_index);
       }
@@ -119,7 +136,7 @@ class RecordReader::BatchRead {
       state.tried_replicas |= 1U << item->replica_index;
       ++state.pending_count;
       const uint32_t target_id = get_replica(*item).target_id();
-      Request*& request = open_requests[target_id];
+      Request*& request = plans[target_id].open_request;
       if (request == nullptr) {
         request = &requests_.emplace_back(Request{.target_id = target_id, .start_time = reader_.runtime_.get_time()});
         scope_.spawn(run_request(request));  // It starts after this function has added every item.
@@ -128,27 +145,29 @@ class RecordReader::BatchRead {
       request->byte_count += batch_.records[record_index].length;
       reader_.bytes_in_flight_[target_id] += batch_.records[record_index].length;
       if (request->byte_count >= kMaxRequestBytes || request->items.size() == kMaxRequestRecordCount) {
-        open_requests.erase(target_id);
+        request = nullptr;
       }
     }
     return {};
   }
 
-  // Returns the untried replica that is most likely to reply, and among those the least loaded.
-  std::optional<Item> choose_replica(uint32_t record_index, const std::map<uint32_t, Request*>& open_requests) {
+  // Returns the untried replica that is most likely to reply, and among those the one that needs the fewest
+  // requests and adds the least to the load.
+  std::optional<Item> choose_replica(uint32_t record_index, TargetPlans& plans) {
     const int replica_count =
         std::min(batch_.segments[batch_.records[record_index].segment_index].replicas_size(), kMaxReplicaCount);
     std::optional<Item> best;
-    std::tuple<bool, bool, bool, uint64_t> best_cost;
+    std::tuple<bool, bool, bool, bool, int64_t> best_cost;
     for (int step = 0; step < replica_count; ++step) {
       const Item item{record_index, (replica_rotation_ + step) % replica_count};
       if ((states_[record_index].tried_replicas & (1U << item.replica_index)) != 0) continue;
       const pb::Replica& replica = get_replica(item);
       const uint32_t target_id = replica.target_id();
+      const TargetPlan& plan = plans[target_id];
       const std::tuple cost{
           reader_.view_.get_replica_state(replica) == ReplicaState::kLost, reader_.targets_.is_suspected(target_id),
-          reader_.targets_.has_unanswered_probe(target_id),
-          reader_.bytes_in_flight_[target_id] + (open_requests.contains(target_id) ? 0 : kRequestCostBytes)};
+          reader_.targets_.has_unanswered_probe(target_id), plan.open_request == nullptr,
+          static_cast<int64_t>(reader_.bytes_in_flight_[target_id]) - (kCoverageWeight * plan.available_bytes)};
       if (!best || cost < best_cost) {
         best = item;
         best_cost = cost;
