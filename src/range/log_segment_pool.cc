@@ -252,8 +252,15 @@ bool LogSegmentPool::is_usable(const WritableSegment& standby) const {
 }
 
 size_t LogSegmentPool::count_regular_standbys() const {
-  return std::ranges::count_if(standbys_,
-                               [&](const auto& standby) { return !standby->is_spare && is_usable(*standby); });
+  size_t usable_count = 0;
+  size_t healthy_count = 0;
+  for (const auto& standby : standbys_) {
+    if (standby->is_spare || !is_healthy(*standby)) continue;
+    ++healthy_count;
+    if (usable_count < kLowestMinimumCount && is_usable(*standby)) ++usable_count;
+  }
+  // Under load a target lacks zones for milliseconds at a time, which must not cost an etcd write each.
+  return usable_count < kLowestMinimumCount ? usable_count : healthy_count;
 }
 
 std::shared_ptr<WritableSegment> LogSegmentPool::take_standby(pb::ZoneClass zone_class) {
