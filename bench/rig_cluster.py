@@ -157,7 +157,7 @@ class RigCluster:
                     lambda index: run_command(*command, f"--index={index}", timeout_s=TIMEOUT_S), range(LOADER_COUNT)
                 )
             )
-        self.start_nodes(self.gateways)
+        self.stop_nodes(list(self.processes))
 
     def reopen_aged_zones(self) -> None:
         """Removes the footers that stopped targets have written to the active aged zones."""
@@ -170,13 +170,15 @@ class RigCluster:
         """Yields once the load has started. Leaving the context waits for its end, and fills in the result."""
         endpoints = [f"--endpoint=http://{address}" for address in self.s3_addresses.values()]
         result: JsonObject = {}
-        with subprocess.Popen(
-            [*self.make_rig_command("traffic"), *endpoints, *flags], stdout=subprocess.PIPE
-        ) as process:
+        command = [*self.make_rig_command("traffic"), *endpoints, *flags]
+        with (
+            (self.directory / "traffic.log").open("a") as log,
+            subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log) as process,
+        ):
             assert process.stdout
-            assert process.stdout.readline(), "the traffic did not start"
+            assert process.stdout.readline(), "the traffic did not start; see traffic.log"
             yield result
-            assert process.wait() == 0, "the traffic failed"
+            assert process.wait() == 0, "the traffic failed; see traffic.log"
             result.update(json.load(process.stdout))
 
     @contextlib.contextmanager
@@ -238,13 +240,24 @@ class RigCluster:
         }
 
 
+def copy_data(source_directory: Path, destination_directory: Path) -> None:
+    for path in filter(Path.is_dir, source_directory.iterdir()):
+        shutil.copytree(path, destination_directory / path.name)
+
+
 @contextlib.contextmanager
 def run_rig_cluster(directory: Path, arguments: argparse.Namespace) -> Iterator[RigCluster]:
     """Yields a cluster with aged drives. At the end it deletes the data, and keeps the logs."""
     with reserve_port_block() as base_port:
         rig = RigCluster(directory, base_port, arguments)
         try:
-            rig.create_aged_cluster()
+            if arguments.image and arguments.image.exists():
+                copy_data(arguments.image, directory)
+            else:
+                rig.create_aged_cluster()
+                if arguments.image:
+                    copy_data(directory, arguments.image)
+            rig.start_nodes(["etcd", "controller", *rig.gateways, *rig.targets])
             yield rig
         finally:
             rig.stop_nodes(list(rig.processes))

@@ -14,6 +14,7 @@ constexpr uint64_t kChunkBytes = AgedDataset::kChunkBytes;
 // Paced readers fetch whole trips in ranges of this size.
 constexpr uint64_t kReadRangeBytes = uint64_t{4} << 20;
 constexpr int kReaderCount = 8;
+constexpr size_t kMaxAppendsInFlight = 1024;  // The latency of a later append includes its wait for a slot.
 constexpr size_t kAuditInterval = 10;
 
 TrackedObject track_trip(const AgedTrip& trip) {
@@ -88,9 +89,11 @@ class RigTraffic {
   }
 
   Task<> start_appends() {
-    for (TimePoint time = loop_.get_time(); time < end_time_; time += draw_interval(options_.append_rate)) {
+    for (TimePoint time = loop_.get_time(); std::max(time, loop_.get_time()) < end_time_;
+         time += draw_interval(options_.append_rate)) {
       if (time > loop_.get_time()) co_await loop_.sleep_until(time);
-      while (idle_trips_.empty()) co_await append_ended_.wait();
+      while (idle_trips_.empty() || open_trips_.size() - idle_trips_.size() >= kMaxAppendsInFlight)
+        co_await append_ended_.wait();
       scope_.spawn(append_chunk(idle_trips_.front(), time));
       idle_trips_.pop_front();
       if (random_() % kProductionChunksPerTrip == 0) scope_.spawn(client_.delete_object(draw_trip(expiring_trips_)));
