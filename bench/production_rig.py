@@ -141,6 +141,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--load", type=float, default=1, help="a multiple of production's load per target")
     parser.add_argument("--gateways", type=int, default=2)
     parser.add_argument("--threads", type=int, default=4, help="per gateway")
+    parser.add_argument("--target-threads", type=int, default=1)
     parser.add_argument("--triples", type=int, default=1, help="groups of three targets")
     parser.add_argument("--drives", type=int, default=12, help="per target")
     parser.add_argument("--zones", type=int, default=8000, help="per drive")
@@ -163,7 +164,7 @@ def main() -> None:
     print(f"logs: {directory}", file=sys.stderr)
     with run_rig_cluster(directory, arguments) as rig:
         for name in arguments.scenarios:
-            rig.wait_until_healthy()
+            rig.wait_until_balanced()
             start_time = time.monotonic()
             result = SCENARIOS[name](rig)
             print(json.dumps({"scenario": name, **result, **rig.summarize_iterations(start_time)}), flush=True)

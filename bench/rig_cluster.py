@@ -64,7 +64,11 @@ class RigCluster:
             if name in self.gateways:
                 table |= {"threads": self.arguments.threads, "s3_listen": self.s3_addresses[name]}
             elif name in self.targets:
-                table |= {"failure_domain": name, "drives": [str(self.directory / name)]}
+                table |= {
+                    "threads": self.arguments.target_threads,
+                    "failure_domain": name,
+                    "drives": [str(self.directory / name)],
+                }
             role = name.partition("-")[0]
             (self.directory / f"{name}.toml").write_text(f"{format_table(common)}[{role}]\n{format_table(table)}")
 
@@ -141,6 +145,16 @@ class RigCluster:
 
         wait_until(is_healthy, "health is ok and every index is loaded", TIMEOUT_S)
         return status
+
+    def wait_until_balanced(self) -> None:
+        """A range that moves loads its index again, which is not part of any scenario."""
+
+        def is_balanced() -> bool:
+            change_count = self.wait_until_healthy()["planned_change_count"]
+            time.sleep(1.5)
+            return bool(self.get_status()["planned_change_count"] == change_count)
+
+        wait_until(is_balanced, "no range moves", TIMEOUT_S)
 
     def create_aged_cluster(self) -> None:
         self.start_nodes(["etcd", "controller", *self.targets])
@@ -219,7 +233,8 @@ class RigCluster:
             for path in Path(f"/proc/{process.pid}/task").glob("*/stat"):
                 thread_name, _, fields = path.read_text().rpartition(")")
                 if "synthetic" not in thread_name:
-                    seconds[name.partition("-")[0]] += sum(map(int, fields.split()[11:13])) / os.sysconf("SC_CLK_TCK")
+                    role = "target connections" if "rpc-" in thread_name else name.partition("-")[0]
+                    seconds[role] += sum(map(int, fields.split()[11:13])) / os.sysconf("SC_CLK_TCK")
         return seconds
 
     def read_resident_bytes(self, name: str) -> int:

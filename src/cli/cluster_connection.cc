@@ -8,7 +8,7 @@
 namespace zonestore {
 
 Result<ClusterConnection> ClusterConnection::create(EventLoop& loop, const Settings& settings,
-                                                    const Settings::Node& node) {
+                                                    const Settings::Node& node, size_t connection_thread_count) {
   if (settings.cluster_secret.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cluster_secret is required: set it in the configuration file or in ZONESTORE_CLUSTER_SECRET");
@@ -31,6 +31,7 @@ Result<ClusterConnection> ClusterConnection::create(EventLoop& loop, const Setti
                                         .cluster_secret = settings.cluster_secret,
                                         .previous_cluster_secret = settings.previous_cluster_secret,
                                         .tls = encrypts_rpcs ? connection.tls_ : nullptr,
+                                        .connection_thread_count = connection_thread_count,
                                         .use_zero_copy = is_node}));
   return connection;
 }

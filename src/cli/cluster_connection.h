@@ -13,7 +13,8 @@ namespace zonestore {
 class ClusterConnection {
  public:
   // With an empty `node.listen` it only makes calls.
-  static Result<ClusterConnection> create(EventLoop& loop, const Settings& settings, const Settings::Node& node = {});
+  static Result<ClusterConnection> create(EventLoop& loop, const Settings& settings, const Settings::Node& node = {},
+                                          size_t connection_thread_count = 0);
 
   NodeEnvironment get_environment() const { return {*loop_, *transport_, *coordinator_}; }
   // Null without TLS.

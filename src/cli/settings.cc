@@ -179,6 +179,8 @@ std::vector<SettingDefinition> define_settings(Settings& settings) {
       {"gateway", "large_body_budget", "Memory per thread for larger bodies",
        assign_size(settings.admission_limits.large_body_budget_bytes, AdmissionLimits().stream_window_bytes)},
 
+      {"target", "threads", "One serves the drives, and any others the connections",
+       assign_integer(settings.target_thread_count, 1, 64)},
       {"target", "failure_domain", "The rack or site. Replicas go to three different ones",
        assign_text(settings.failure_domain)},
       {"target", "drives", "The file or block device of each drive; for memory drives, a label",

@@ -59,6 +59,7 @@ struct Settings {
   AdmissionLimits admission_limits;
 
   Node target = {.listen = "127.0.0.1:7002", .metrics_listen = "127.0.0.1:7012"};
+  uint64_t target_thread_count = 1;
   std::string failure_domain;
   std::vector<std::string> drive_paths;
   DriveSettings drives;

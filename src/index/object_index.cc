@@ -6,7 +6,6 @@
 #include "index/lookup.h"
 #include "index/memtable.h"
 #include "index/run_set.h"
-#include "index/step_pacer.h"
 
 namespace zonestore {
 
@@ -94,10 +93,9 @@ Task<Result<void>> ObjectIndex::load_all_blocks() {
   if (has_exact_usage()) co_return {};
   ZS_CO_TRY(co_await state.runs.load_all_blocks());
   state.missing = {};
-  lsm::StepPacer pacer(state.runtime);
   while (!has_exact_usage()) {
     state.live.advance_scan(state.layers, state.options.entries_per_step);
-    if (!has_exact_usage()) co_await pacer.end_step();
+    if (!has_exact_usage()) co_await state.runtime.wait_for_step();
   }
   co_return {};
 }
@@ -230,11 +228,10 @@ Task<Result<IndexCheckpoint>> ObjectIndex::write_checkpoint() {
   state.frozen_memtables.erase(state.frozen_memtables.begin(), state.frozen_memtables.begin() + std::ssize(memtables));
   state.rebuild_layers();
   state.stored_live_count = live_count;
-  lsm::StepPacer pacer(state.runtime);
   for (const auto& memtable : memtables) {
     while (!memtable->empty()) {
       memtable->discard_entries(state.options.entries_per_step);
-      if (!memtable->empty()) co_await pacer.end_step();
+      if (!memtable->empty()) co_await state.runtime.wait_for_step();
     }
   }
   co_return state.runs.create_checkpoint();

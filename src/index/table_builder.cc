@@ -4,7 +4,6 @@
 #include "index/block_builder.h"
 #include "index/lookup.h"
 #include "index/merging_cursor.h"
-#include "index/step_pacer.h"
 #include "protocol/keys.h"
 
 namespace zonestore::lsm {
@@ -28,7 +27,6 @@ class TableBuilder {
   // Only the content section decides where the table ends, so it is merged first.
   Task<> merge_section(Section section) {
     MergingCursor cursor(input_.layers, section, missing_);
-    StepPacer pacer(runtime_);
     size_t step_cost = 0;
     for (cursor.seek_entry({.name = input_.interval.start()}); const Entry* entry = cursor.get_entry();
          cursor.move_next()) {
@@ -44,7 +42,7 @@ class TableBuilder {
       step_cost += get_merge_cost(*entry);
       if (step_cost < options_.entries_per_step) continue;
       step_cost = 0;
-      co_await pacer.end_step();
+      co_await runtime_.wait_for_step();
     }
     if (!block_builder_.empty()) finish_block(section);
   }

@@ -85,6 +85,7 @@ Task<Result<void>> TableStore::read_unclaimed_blocks(BlockList blocks, bool is_b
   ZS_CO_ASSIGN(const auto contents, co_await read_records(std::move(records), is_background));
   size_t step_bytes = 0;
   for (size_t index = 0; index < claimed.size(); ++index) {
+    if (is_background && is_step_complete(step_bytes, contents[index].size())) co_await runtime_.wait_for_step();
     if (claimed[index]->is_resident()) continue;
     // A slice would keep the whole receive buffer in memory.
     Buffer bytes = Buffer::allocate(contents[index].size());
@@ -94,7 +95,7 @@ Task<Result<void>> TableStore::read_unclaimed_blocks(BlockList blocks, bool is_b
       co_return make_error(result.error().code, "{} (segment_id={:x} record_number={})", result.error().message,
                            location.segment_id, location.record_number);
     }
-    if (is_step_complete(step_bytes, contents[index].size())) co_await runtime_.yield();
+    if (!is_background && is_step_complete(step_bytes, contents[index].size())) co_await runtime_.yield();
   }
   co_return {};
 }

@@ -67,7 +67,7 @@ struct MaintenanceContext : SegmentServices {
       const SegmentId segment_id = entry->first;
       visit((entry++)->second);
       if (++visited_count % kEntriesPerStep != 0) continue;
-      co_await runtime.yield();
+      co_await runtime.wait_for_step();
       entry = segments.upper_bound(segment_id);
     }
   }

@@ -9,7 +9,7 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kSummaryTimeout = 5s;
-constexpr size_t kLookupsPerStep = 256;
+constexpr size_t kLookupsPerStep = 64;
 
 // The replicas that are likely to answer quickly are first. A range orders the targets in one way, so that the requests
 // for a group of victims share a message.
@@ -43,6 +43,7 @@ Task<Result<Survey>> survey_segment(const MaintenanceContext& context, const pb:
     const auto summary =
         co_await context.targets.supervise_call(*replica, fetch_summary(context.targets, request, kSummaryTimeout));
     if (!summary) continue;
+    if (std::cmp_greater(summary->records_size(), kLookupsPerStep)) co_await context.runtime.wait_for_step();
     for (const pb::RecordHeader& record : summary->records()) {
       if (!record_numbers.insert(record.record_number()).second || record.payload_length() == 0) continue;
       ZS_CO_ASSIGN(std::optional<LiveChunk> chunk, context.range.find_live_chunk(segment_id, record));
@@ -52,11 +53,12 @@ Task<Result<Survey>> survey_segment(const MaintenanceContext& context, const pb:
         ZS_CO_ASSIGN(const auto object, context.range.get_index().find_object(chunk->key));
         survivors.push_back({*std::move(chunk), record.metadata().size(), object ? object->modified_ms() : INT64_MAX});
       }
-      if (record_numbers.size() % kLookupsPerStep == 0) co_await context.runtime.yield();
+      if (record_numbers.size() % kLookupsPerStep == 0) co_await context.runtime.wait_for_step();
     }
   }
   if (survivors.empty() && !is_complete())
     co_return make_error(ErrorCode::kUnavailable, "no summary lists a live chunk");
+  if (survivors.size() > kLookupsPerStep) co_await context.runtime.wait_for_step();
   std::sort(survivors.begin(), survivors.end());
   const size_t listed_count = record_numbers.index_of(record_numbers.lower_bound(segment.record_limit()));
   co_return Survey{std::move(survivors), listed_count == segment.record_limit()};

@@ -130,7 +130,7 @@ Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
     } else if (has_exact_usage && is_orphan(entry.header())) {
       orphans.push_back(std::move(entry));
     }
-    if ((index + 1) % kEntriesPerStep == 0) co_await context_.runtime.yield();
+    if ((index + 1) % kEntriesPerStep == 0) co_await context_.runtime.wait_for_step();
   }
   for (const auto& [replica_id, missing] : expected) {
     if (report.healthy_drive_ids.contains(missing.drive_id)) defective_ids.insert(replica_id);

@@ -2,11 +2,10 @@
 
 #include <array>
 
-#include "base/log.h"
 #include "rpc/client_connection.h"
+#include "rpc/connection_server.h"
 #include "rpc/in_process_endpoint.h"
 #include "rpc/rpc.h"
-#include "rpc/server_connection.h"
 #include "runtime/listener.h"
 #include "runtime/socket_address.h"
 
@@ -14,8 +13,6 @@ namespace zonestore {
 namespace {
 
 constexpr size_t kLaneCount = std::to_underlying(RpcLane::kBulk) + 1;
-constexpr size_t kMaxServerConnections = 16384;
-constexpr Duration kRejectionLogInterval = 10s;
 
 // Sends exactly one reply: the handler's, or an error if the handler is cancelled.
 class Responder {
@@ -53,11 +50,8 @@ class TcpTransportImpl final : public TcpTransport {
   }
 
   Result<void> start_listener() {
-    const auto accept = [this](std::unique_ptr<Stream> stream) {
-      stream->prioritize_events();
-      scope_.spawn(serve_connection(std::move(stream)));
-    };
-    ZS_ASSIGN(listener_, Listener::listen(loop_, options_.listen_address, /*reuse_port=*/false, accept));
+    ZS_ASSIGN(listener_, Listener::listen_for_sockets(loop_, options_.listen_address, /*reuse_port=*/false,
+                                                      std::bind_front(&ConnectionServer::add_connection, &server_)));
     listener_->prioritize_events();
     ZS_ASSIGN(HostPort advertised, parse_host_port(listener_->get_address()));
     if (!options_.advertised_host.empty()) advertised.host = options_.advertised_host;
@@ -123,18 +117,6 @@ class TcpTransportImpl final : public TcpTransport {
     }
   }
 
-  Task<> serve_connection(std::unique_ptr<Stream> stream) {
-    if (server_connection_count_ == kMaxServerConnections) co_return;
-    ++server_connection_count_;
-    const Result<void> result = co_await serve_rpc_connection(
-        loop_, options_, std::move(stream), std::bind_front(&TcpTransportImpl::dispatch_request, this));
-    --server_connection_count_;
-    if (!result.error().is_outcome_unknown() && loop_.get_time() >= next_rejection_log_time_) {
-      next_rejection_log_time_ = loop_.get_time() + kRejectionLogInterval;
-      log_warning("RPC: rejected a connection to address={}: {}", address_, result.error().message);
-    }
-  }
-
   EventLoop& loop_;
   const TcpTransportOptions options_;
   std::string address_;
@@ -142,8 +124,7 @@ class TcpTransportImpl final : public TcpTransport {
   const std::shared_ptr<CallTable> calls_ = std::make_shared<CallTable>();
   const std::shared_ptr<InProcessEndpoint> endpoint_;
   boost::unordered_flat_map<std::string, Peer> peers_;
-  size_t server_connection_count_ = 0;
-  TimePoint next_rejection_log_time_;
+  ConnectionServer server_{loop_, options_, *endpoint_, std::bind_front(&TcpTransportImpl::dispatch_request, this)};
   std::unique_ptr<Listener> listener_;
   TaskScope scope_;
 };

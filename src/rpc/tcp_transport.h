@@ -40,6 +40,8 @@ struct TcpTransportOptions {
   // Per connection. Above it, requests fail with kOverloaded, and a server stops reading requests.
   size_t max_queued_bytes = size_t{64} << 20;
   size_t max_concurrent_calls = 16384;
+  // Extra threads for the accepted connections. Handlers always run on the thread of the transport.
+  size_t connection_thread_count = 0;
   // Whether calls to another transport of this process bypass the sockets.
   bool use_in_process_calls = true;
   // Whether large messages are sent without a copy, unless `tls` is set. Requires: SIGPIPE is blocked or ignored.

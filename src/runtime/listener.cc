@@ -54,8 +54,21 @@ class ListenerRegistry {
 
 }  // namespace
 
+std::unique_ptr<Stream> AcceptedSocket::create_stream(EventLoop& loop) {
+  auto stream = std::make_unique<TcpStream>(loop, std::move(socket));
+  stream->backdate_input(earliest_arrival_time);
+  return stream;
+}
+
 Result<std::unique_ptr<Listener>> Listener::listen(EventLoop& loop, const std::string& address, bool reuse_port,
                                                    ConnectionCallback on_connection) {
+  return listen_for_sockets(
+      loop, address, reuse_port,
+      [&loop, accept = std::move(on_connection)](AcceptedSocket accepted) { accept(accepted.create_stream(loop)); });
+}
+
+Result<std::unique_ptr<Listener>> Listener::listen_for_sockets(EventLoop& loop, const std::string& address,
+                                                               bool reuse_port, SocketCallback on_connection) {
   ZS_ASSIGN(const HostPort host_port, parse_host_port(address));
   ZS_ASSIGN(const auto candidates, resolve_address(host_port));
   const SocketAddress& resolved = candidates.front();
@@ -68,7 +81,7 @@ Result<std::unique_ptr<Listener>> Listener::listen(EventLoop& loop, const std::s
   return std::unique_ptr<Listener>(new Listener(loop, std::move(socket), std::move(on_connection)));
 }
 
-Listener::Listener(EventLoop& loop, FileDescriptor socket, ConnectionCallback on_connection)
+Listener::Listener(EventLoop& loop, FileDescriptor socket, SocketCallback on_connection)
     : loop_(loop),
       socket_(std::move(socket)),
       watcher_(loop, socket_.get()),
@@ -107,9 +120,7 @@ Task<> Listener::accept_connections() {
 Task<> Listener::deliver_connections() {
   while (true) {
     for (AcceptedSocket& accepted : co_await mailbox_->receive_messages()) {
-      auto stream = std::make_unique<TcpStream>(loop_, std::move(accepted.socket));
-      stream->backdate_input(accepted.earliest_arrival_time);
-      on_connection_(std::move(stream));
+      on_connection_(std::move(accepted));
     }
   }
 }

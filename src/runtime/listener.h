@@ -10,6 +10,9 @@
 namespace zonestore {
 
 struct AcceptedSocket {
+  // Takes `socket`.
+  std::unique_ptr<Stream> create_stream(EventLoop& loop);
+
   FileDescriptor socket;
   TimePoint earliest_arrival_time;  // When the accept queue was last empty.
 };
@@ -18,11 +21,15 @@ struct AcceptedSocket {
 class Listener {
  public:
   using ConnectionCallback = std::function<void(std::unique_ptr<Stream>)>;
+  using SocketCallback = std::function<void(AcceptedSocket)>;
 
   // Listens on HOST:PORT; port 0 selects a free port. It blocks while it resolves HOST. With `reuse_port`, several
   // threads may listen on one address, and the process distributes its connections among them in round-robin order.
   static Result<std::unique_ptr<Listener>> listen(EventLoop& loop, const std::string& address, bool reuse_port,
                                                   ConnectionCallback on_connection);
+  // Like listen(), for a caller that passes the sockets to other threads.
+  static Result<std::unique_ptr<Listener>> listen_for_sockets(EventLoop& loop, const std::string& address,
+                                                              bool reuse_port, SocketCallback on_connection);
   ~Listener();
 
   // The numeric HOST:PORT that is bound.
@@ -34,7 +41,7 @@ class Listener {
   void limit_unsent_bytes(int byte_count);
 
  private:
-  Listener(EventLoop& loop, FileDescriptor socket, ConnectionCallback on_connection);
+  Listener(EventLoop& loop, FileDescriptor socket, SocketCallback on_connection);
   Task<> accept_connections();
   Task<> deliver_connections();
 
@@ -42,7 +49,7 @@ class Listener {
   FileDescriptor socket_;
   DescriptorWatcher watcher_;
   std::string address_;
-  ConnectionCallback on_connection_;
+  SocketCallback on_connection_;
   std::shared_ptr<Mailbox<AcceptedSocket>> mailbox_;
   TaskScope scope_;
 };

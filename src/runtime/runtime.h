@@ -24,6 +24,7 @@ struct Timer : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost
   }
 
   TimePoint deadline;
+  bool is_step = false;  // See Runtime::wait_for_step().
   Waiter waiter;
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> unsorted_hook;
 };
@@ -52,7 +53,10 @@ class TimerQueue {
 class Runtime {
  public:
   struct [[nodiscard]] SleepAwaiter : std::suspend_always {
-    SleepAwaiter(Runtime& owner, TimePoint deadline) : runtime(owner) { timer.deadline = deadline; }
+    SleepAwaiter(Runtime& owner, TimePoint deadline, bool is_step = false) : runtime(owner) {
+      timer.deadline = deadline;
+      timer.is_step = is_step;
+    }
     void await_suspend(std::coroutine_handle<> handle) {
       timer.waiter.handle = handle;
       runtime.add_timer(timer);
@@ -75,8 +79,11 @@ class Runtime {
 
   SleepAwaiter sleep_until(TimePoint deadline) { return {*this, deadline}; }
   SleepAwaiter sleep_for(Duration duration) { return {*this, get_time() + duration}; }
-  // Resumes after every ready task has run and I/O has been polled. Long computations call it between steps.
+  // Resumes after every ready task has run and I/O has been polled.
   SleepAwaiter yield() { return {*this, TimePoint()}; }
+  // Background work awaits it before each step of about 100 us. Steps run in FIFO order after the ready
+  // tasks, and only for a bounded time per iteration, however many tasks wait.
+  SleepAwaiter wait_for_step() { return {*this, TimePoint(), /*is_step=*/true}; }
 };
 
 }  // namespace zonestore

@@ -1,15 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <set>
-#include <vector>
 
 #include "segment/target_monitor.h"
 
 namespace zonestore {
 
 struct ZoneReport {
-  std::vector<pb::ReportZonesResponse::Entry> entries;
+  std::deque<pb::ReportZonesResponse::Entry> entries;
   std::set<uint64_t> healthy_drive_ids;  // The drives that every page was complete for.
 };
 

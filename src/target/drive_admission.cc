@@ -311,8 +311,9 @@ class DriveAdmission {
     ZS_CO_TRY(co_await commit_record());
     ZS_PROBE("target.generation_committed");
     co_await run_on_drives(&DriveAdmission::confirm_generation);
-    for (const Candidate& candidate : candidates_) {
-      if (candidate.is_accepted()) candidate.store->start_serving(candidate.inventory.replica_zones);
+    for (Candidate& candidate : candidates_) {
+      if (candidate.is_accepted())
+        co_await candidate.store->start_serving(std::move(candidate.inventory.replica_zones));
     }
     co_return {};
   }

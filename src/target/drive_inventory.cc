@@ -12,7 +12,7 @@
 namespace zonestore {
 namespace {
 
-constexpr ZoneId kHeaderBatchSize = 256;
+constexpr ZoneId kHeaderBatchSize = 64;
 constexpr int kMaxLostReplicaCount = 256;
 constexpr uint64_t kMinSuperblockScanBytes = uint64_t{64} << 10;
 constexpr uint64_t kMaxSuperblockVersionBytes = uint64_t{16} << 10;  // Both copies. More would only cost hints.

@@ -17,6 +17,7 @@ constexpr Duration kSlotPollInterval = 100ms;
 constexpr Duration kSlotPriorityTimeout = 500ms;
 constexpr Duration kSlotTimeout = 3s;
 constexpr int kInspectionConcurrency = 8;
+constexpr size_t kReplicasPerStep = 256;
 
 Result<void> check_unsealed(const StoredReplica& replica) {
   if (!replica.is_sealed) return {};
@@ -44,11 +45,12 @@ Task<Result<void>> DriveStore::format_drive(uint64_t cluster_id) {
   co_return {};
 }
 
-void DriveStore::start_serving(const std::map<ZoneId, pb::ZoneHeader>& replica_zones) {
-  state_ = pb::DRIVE_STATE_HEALTHY;
+Task<> DriveStore::start_serving(std::map<ZoneId, pb::ZoneHeader> replica_zones) {
   std::vector<std::shared_ptr<ReplicaZone>> zones;
   std::multimap<uint64_t, std::shared_ptr<StoredReplica>> active_replicas;  // By write pointer.
-  for (const auto& [zone_id, header] : replica_zones) {
+  for (; !replica_zones.empty(); replica_zones.erase(replica_zones.begin())) {
+    if (replica_zones.size() % kReplicasPerStep == 0) co_await context_.runtime.wait_for_step();
+    const auto& [zone_id, header] = *replica_zones.begin();
     const std::shared_ptr<StoredReplica> replica = insert_replica(header.replica(), header.boot_id());
     replica->is_sealed = true;
     attach_zone(*replica, zone_id, ReplicaZone::Origin::kEarlierBoot);
@@ -59,6 +61,7 @@ void DriveStore::start_serving(const std::map<ZoneId, pb::ZoneHeader>& replica_z
       zones.push_back(replica->zone);
     }
   }
+  state_ = pb::DRIVE_STATE_HEALTHY;
   // The shortest scans come first, because new replicas wait for the slots that they free.
   for (const auto& [write_pointer, replica] : active_replicas) {
     start_finishing(replica);

@@ -50,7 +50,7 @@ class DriveStore {
   // Resets every zone and assigns a new drive id, which the next superblock write stores.
   Task<Result<void>> format_drive(uint64_t cluster_id);
   // Makes the drive healthy. The replicas of `replica_zones` are sealed, and are inspected in the background.
-  void start_serving(const std::map<ZoneId, pb::ZoneHeader>& replica_zones);
+  Task<> start_serving(std::map<ZoneId, pb::ZoneHeader> replica_zones);
   // `state` is stale, foreign or withheld.
   void refuse_drive(pb::DriveState state) { state_ = state; }
 

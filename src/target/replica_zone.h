@@ -12,6 +12,9 @@
 
 namespace zonestore {
 
+// A pass over a larger summary is a background step.
+inline constexpr size_t kRecordsPerStep = 512;
+
 // The records of one replica in its zone. The summary is in memory until the footer is durable; afterwards it is read
 // on demand and cached.
 class ReplicaZone {

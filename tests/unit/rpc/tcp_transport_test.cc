@@ -370,5 +370,24 @@ TEST_F(TransportTest, EarlyExpiryStartsNewClockEpoch) {
   EXPECT_NE(read_frame(*stream).timing.clock_epoch, first.timing.clock_epoch);
 }
 
+TEST_F(TransportTest, ConnectionThreadsPassRequestsToTheTransportThread) {
+  enable_zero_copy();
+  options.connection_thread_count = 3;
+  start_server();
+  options.connection_thread_count = 0;
+  std::vector<std::unique_ptr<TcpTransport>> clients;
+  while (clients.size() < 4) {
+    clients.push_back(require_value(TcpTransport::create(loop, options)));
+    for (size_t index = 0; index < 30; ++index) scope.spawn(verify_echo(*clients.back(), address, index * 10'000));
+  }
+  loop.run_task(scope.join_tasks());
+  EXPECT_EQ(request_count, 120);
+
+  spawn_failing_call(ErrorCode::kConnectionLost, send_request("block"));
+  wait_until([&] { return request_count == 121; });
+  stop_server();
+  loop.run_task(scope.join_tasks());
+}
+
 }  // namespace
 }  // namespace zonestore

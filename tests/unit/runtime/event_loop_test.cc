@@ -151,5 +151,25 @@ TEST_F(EventLoopTest, WhenAnyReturnsFirstValue) {
   EXPECT_EQ(loop.run_task(when_any(return_after(1h, 1), return_after(1ms, 2), return_after(1ms, 3))), 2);
 }
 
+TEST(EventLoopStepTest, RunsOneLongStepPerIterationInFifoOrder) {
+  EventLoop loop;
+  std::string order;
+  std::set<TimePoint> iteration_times;
+  TaskScope scope;
+  for (const char name : {'a', 'b', 'c'}) {
+    scope.spawn([&, name]() -> Task<> {
+      for (int index = 0; index < 2; ++index) {
+        co_await loop.wait_for_step();
+        order += name;
+        iteration_times.insert(loop.get_time());
+        std::this_thread::sleep_for(1ms + (std::chrono::steady_clock::now() - loop.get_time()));
+      }
+    });
+  }
+  loop.run_task(scope.join_tasks());
+  EXPECT_EQ(order, "abcabc");
+  EXPECT_EQ(iteration_times.size(), 6);
+}
+
 }  // namespace
 }  // namespace zonestore
