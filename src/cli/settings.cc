@@ -9,6 +9,7 @@
 #include <cmath>
 #include <cstdlib>
 
+#include "base/log.h"
 #include "http/client.h"
 #include "s3/auth/credentials.h"
 #include "s3/text.h"
@@ -213,6 +214,8 @@ Result<void> load_environment_secrets(Settings& settings) {
     const std::string variable = "ZONESTORE_" + absl::AsciiStrToUpper(std::string(definition.key));
     const char* value = std::getenv(variable.c_str());
     if (value == nullptr) continue;
+    if (absl::StripAsciiWhitespace(value) != value)
+      log_warning("{} starts or ends with white space, which is part of its value", variable);
     if (const Result<void> result = definition.assign_values({value}); !result) {
       return make_error(ErrorCode::kInvalidArgument, "{}: {}", variable, result.error().message);
     }

@@ -118,6 +118,13 @@ def test_certificate_command_never_replaces_the_authority(tmp_path):
     assert {path: path.read_text() for path in tmp_path.iterdir()} == contents
 
 
+def test_line_ending_in_secret_is_reported():
+    error = run_failing_command(
+        BINARY, "gateway", environment=os.environ | {"ZONESTORE_CLUSTER_SECRET": "sixteen-characters\r"}
+    )
+    assert "ZONESTORE_CLUSTER_SECRET starts or ends with white space" in error
+
+
 def test_invalid_secret_in_environment_is_named():
     error = run_failing_command(BINARY, "gateway", environment=os.environ | {"ZONESTORE_CLUSTER_SECRET": "hunter2"})
     assert error == "zonestore: ZONESTORE_CLUSTER_SECRET: expected at least 16 characters\n"
