@@ -35,14 +35,12 @@ BalancePlanner::BalancePlanner(const ClusterState& state, bool may_add_ranges)
     limit =
         std::min(limit, summary.active_zone_limit / kRequiredFailureDomainCount / config_.active_segments_per_range);
   }
-  // Each range costs about six segments, open or reserved. A very small cluster cannot afford one per thread.
-  constexpr double kMinSegmentsPerRange = 16;
-  constexpr double kMinSegmentsPerIdleRange = 32;
   const double segment_count = compute_placeable_space(summary.domain_capacity_bytes) *
                                static_cast<double>(summary.zone_count) /
                                std::max(1.0, static_cast<double>(summary.capacity_bytes));
-  idle_range_count_ = std::min(thread_count, static_cast<size_t>(segment_count / kMinSegmentsPerIdleRange));
-  affordable_range_count_ = std::max<size_t>(1, static_cast<size_t>(segment_count / kMinSegmentsPerRange));
+  affordable_range_count_ =
+      std::max<size_t>(1, static_cast<size_t>(segment_count / config_.required_segments_per_range));
+  idle_range_count_ = std::min(thread_count, affordable_range_count_);
   // A full cluster cannot build up the reserve of free zones that each additional range needs.
   constexpr double kFreeSegmentsPerRange = 4;
   const auto space_limit =

@@ -29,7 +29,9 @@ struct BalancerConfig {
   uint64_t merge_index_bytes = uint64_t{256} << 20;
   Duration merge_delay = 30s;
 
-  // Limits on the range count. One range per gateway thread is always allowed.
+  // A range costs about six segments, open or below the floors, so a small cluster cannot afford one per thread.
+  uint32_t required_segments_per_range = 64;
+  // Further limits on the range count, beyond one range per gateway thread.
   uint32_t min_segments_per_range = 300;
   uint32_t active_segments_per_range = 4;  // 0 ignores the drives' active zone limit.
   uint32_t max_ranges_per_thread = 4;      // Not counting the ranges that index size requires.

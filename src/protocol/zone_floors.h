@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstdint>
 
+#include "base/result.h"
 #include "protocol/target.pb.h"
 
 namespace zonestore {
@@ -39,6 +40,15 @@ inline uint32_t compute_zone_floor(pb::ZoneClass zone_class, const TargetShape& 
   const uint32_t overflow_floor = std::min(std::max(kMinOverflowFloor + quota, margin), limit);
   if (zone_class == pb::ZONE_CLASS_OVERFLOW) return overflow_floor;
   return std::max(overflow_floor + margin, std::min(target.drive_count + quota, limit));
+}
+
+inline Result<void> check_target_size(uint64_t zone_count) {
+  if (zone_count >= kMinTargetZoneCount) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "a target's drives have zone_count={} in all, but it needs at least {}, of which {} stay free for "
+                    "deletes, GC and failover: use smaller zones, or larger or more drives",
+                    zone_count, kMinTargetZoneCount,
+                    compute_zone_floor(pb::ZONE_CLASS_DATA, {.zone_count = kMinTargetZoneCount, .range_count = 1}));
 }
 
 // The free zones that a reservation leaves on its drive, whose superblock log moves from zone to zone.

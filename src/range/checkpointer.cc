@@ -47,13 +47,11 @@ Task<> Checkpointer::write_due_checkpoints() {
   Runtime& runtime = services_.runtime;
   while (true) {
     const TimePoint deadline = runtime.get_time() + config_.max_tail_age;
-    while (!is_requested_ && !has_reached_tail_bound() && runtime.get_time() < deadline) {
+    while (!is_requested_ && !is_checkpoint_due() && runtime.get_time() < deadline)
       co_await checkpoint_due_.wait_until(runtime, std::min(deadline, runtime.get_time() + kPollInterval));
-      is_requested_ |= holds_last_zones() || has_index_backlog();
-    }
     const bool has_changes =
         get_tail_record_count() > 0 || !pool_.get_retired_segments().empty() || has_rewritten_tables_;
-    if (!std::exchange(is_requested_, false) && !has_changes) continue;
+    if (!std::exchange(is_requested_, false) && !has_changes && !is_checkpoint_due()) continue;
     if (holds_last_zones()) {
       ZS_PROBE("checkpoint.returns_last_zone");
       // A fault during this loan would leave no zone for a checkpoint, so it covers only the records that waited for
@@ -66,9 +64,10 @@ Task<> Checkpointer::write_due_checkpoints() {
       log_debug("checkpoint of range={:016x} failed: {}", root_store_.get_root().range_id(), result.error().message);
       is_requested_ = true;
     }
-    // While the log is stalled, a checkpoint cannot remove the segments that hold its uncommitted records. The random
-    // part keeps ranges from taking the last zones of different targets at the same time, again and again.
-    if (!result || log_.get_stall_duration() > kRetryInterval)
+    // A checkpoint that is still due has achieved nothing: the log is stalled, or a merge got no zone. The random part
+    // keeps ranges from taking the last zones of different targets at the same time, again and again.
+    const bool is_blocked = log_.get_stall_duration() > kRetryInterval || (!is_requested_ && !has_reached_tail_bound());
+    if (!result || (is_checkpoint_due() && is_blocked))
       co_await runtime.sleep_for((kRetryInterval / 2) + Duration(runtime.generate_random() % kRetryInterval.count()));
   }
 }
@@ -219,7 +218,7 @@ Task<Result<void>> Checkpointer::wait_for_index_backlog() {
     if (services_.runtime.get_time() >= deadline)
       co_return make_error(ErrorCode::kOverloaded, "the cluster is full, and the range's index is being compacted");
     ZS_PROBE("admission.delete_delayed");
-    request_checkpoint();
+    checkpoint_due_.notify_all();
     co_await checkpoint_installed_.wait_for(services_.runtime, kRetryInterval);
   }
   co_return {};
@@ -233,6 +232,10 @@ uint64_t Checkpointer::get_memtable_bytes() const { return log_.get_index_bytes(
 
 bool Checkpointer::has_large_memtable() const {
   return get_memtable_bytes() >= services_.targets.get_zone_capacity_bytes() / 2;
+}
+
+bool Checkpointer::is_checkpoint_due() const {
+  return has_reached_tail_bound() || holds_last_zones() || has_index_backlog();
 }
 
 bool Checkpointer::has_reached_tail_bound() const {

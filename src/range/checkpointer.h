@@ -43,6 +43,7 @@ class Checkpointer {
   bool fits_in_open_segment() const;
   bool has_reached_tail_bound() const;
   bool holds_last_zones() const;
+  bool is_checkpoint_due() const;
   void remove_unreferenced_shared_segments();
   Task<Result<void>> write_and_install_checkpoint(bool is_final, bool compacts_index);
   Task<Result<IndexCheckpoint>> write_index(bool compacts_index);

@@ -15,6 +15,14 @@ constexpr uint32_t kMaxUnboundReplicasPerDrive = 16384;
 // Leaves room in the zone header for the drive identity.
 constexpr size_t kMaxReplicaHeaderSize = kMaxZoneHeaderSize - 512;
 
+void record_grant(pb::ZoneClass zone_class) {
+  if (zone_class == pb::ZONE_CLASS_CHECKPOINT) ZS_PROBE("target.granted.CHECKPOINT");
+  if (zone_class == pb::ZONE_CLASS_LOG) ZS_PROBE("target.granted.LOG");
+  if (zone_class == pb::ZONE_CLASS_RECLAIM) ZS_PROBE("target.granted.RECLAIM");
+  if (zone_class == pb::ZONE_CLASS_OVERFLOW) ZS_PROBE("target.granted.OVERFLOW");
+  if (zone_class == pb::ZONE_CLASS_DATA) ZS_PROBE("target.granted.DATA");
+}
+
 }  // namespace
 
 pb::TargetSpace ReplicaDirectory::get_space() const {
@@ -143,6 +151,7 @@ Result<void> ReplicaDirectory::check_floor(const DriveStore& drive, const pb::Zo
   const uint32_t free_count = get_space().free_zone_count();
   if (free_count >= uint64_t{zone.floor()} + needed_count &&
       (needed_count == 0 || count_free_zones(drive) > get_drive_floor(zone.zone_class()))) {
+    if (needed_count > 0) record_grant(zone.zone_class());
     return {};
   }
   ZS_PROBE("target.no_space");

@@ -11,6 +11,7 @@
 #include "cli/certificates.h"
 #include "cli/local/process.h"
 #include "cli/node_commands.h"
+#include "protocol/zone_floors.h"
 #include "runtime/listener.h"
 #include "s3/auth/credentials.h"
 
@@ -191,6 +192,7 @@ bool ClusterDirectory::is_running(const LocalNode& node) const {
 
 Result<void> ClusterDirectory::initialize_cluster(const ClusterShape& shape) {
   ZS_TRY(make_drive_geometry({shape.backend, shape.drive_size, shape.zone_size, shape.block_size}));
+  ZS_TRY(check_target_size(shape.drives * (shape.drive_size / shape.zone_size)));
   if (shape.failure_domains > shape.targets) {
     return make_error(ErrorCode::kInvalidArgument, "--failure-domains {} exceeds --targets {}", shape.failure_domains,
                       shape.targets);

@@ -71,6 +71,8 @@ Node& SimulatedCluster::add_node(std::string name, Role role) {
 void SimulatedCluster::add_controller(const ClusterConfig& config, size_t index) {
   Node& node = add_node(fmt::format("controller{}", index), Role::kController);
   node.process.set_program([this, &node, node_config = config.controller]() mutable {
+    // Far more ranges than a real cluster of this size gets, so that their quotas and shared segments matter.
+    node_config.balancer.required_segments_per_range = 16;
     node_config.name = node.process.get_name();
     return std::make_shared<NodeThread<ControllerNode>>(*this, node.process, 0, node_config);
   });

@@ -35,6 +35,7 @@ Simulator::Simulator(uint64_t seed, TraceLevel trace_level)
   probe_observer = [this](std::string_view name) {
     update_trace_hash(name);
     write_trace(TraceLevel::kEvents, "probe {}", name);
+    if (check_probe && current_process_ != nullptr) check_probe(*current_process_, name);
     if (on_probe && current_process_ != nullptr) on_probe(*current_process_, name);
   };
 }

@@ -59,6 +59,8 @@ class Simulator {
 
   // Called after each ZS_PROBE, with the process that executed it.
   std::function<void(Process&, std::string_view)> on_probe;
+  // The same, before on_probe, for a checker that lasts for the whole run.
+  std::function<void(Process&, std::string_view)> check_probe;
 
  private:
   friend class Process;

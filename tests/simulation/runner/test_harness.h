@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "simulation/checks/durability_checker.h"
+#include "simulation/checks/zone_floor_checker.h"
 #include "simulation/cluster/cluster_config.h"
 #include "simulation/workload/client.h"
 
@@ -48,6 +49,7 @@ class TestHarness {
   SimulatedCluster cluster;
   History history;
   DurabilityChecker durability;
+  ZoneFloorChecker zone_floors{cluster};
   Client client;
 };
 

@@ -1,8 +1,10 @@
 #include <gtest/gtest.h>
 
+#include "protocol/zone_floors.h"
 #include "simulation/runner/test_harness.h"
 #include "simulation/tests/scenario_seed.h"
 #include "simulation/workload/workload.h"
+#include "target/target_node.h"
 
 namespace zonestore::simulation {
 namespace {
@@ -49,6 +51,38 @@ class ReserveExhaustionTest : public testing::TestWithParam<uint64_t>, public Te
     faults.append_failure_probability = 0;
   }
 
+  // Overwrites and deletes keep GC, checkpoints and merges busy at the floors. Never ends.
+  Task<> replace_objects() {
+    Random& random = simulator.get_random();
+    while (true) {
+      const ObjectName name = random.draw_element(names);
+      const uint64_t size = random.draw_log_uniform(1000, 300'000);
+      const Request put{.kind = RequestKind::kPut, .body = make_body(client.allocate_id(), size)};
+      const Request request = random.draw_boolean(0.6) ? put : Request{.kind = RequestKind::kDelete};
+      co_await client.execute_request(name, request);
+      co_await runtime.sleep_for(100ms);
+    }
+  }
+
+  // Each fault ends segments early.
+  void inject_random_fault() {
+    Random& random = simulator.get_random();
+    DriveFaults& faults = cluster.draw_node(Role::kTarget).drives.front().get_faults();
+    faults.append_failure_probability = random.draw_value({0.0, 0.05, 0.3});
+    const std::string_view step =
+        random.draw_value({"gc.survivors_copied", "checkpoint.manifest_written", "log.zones_reserved",
+                           "recovery.records_rewritten", "target.zone_opened", "index.table_merged"});
+    Process* crashed = nullptr;
+    simulator.on_probe = [&](Process& process, std::string_view name) {
+      if (name == step && crashed == nullptr && random.draw_boolean()) (crashed = &process)->crash_process();
+    };
+    simulator.run_until([&] { return crashed != nullptr; }, 1s);
+    simulator.on_probe = nullptr;
+    faults.append_failure_probability = 0;
+    if (crashed != nullptr) crashed->start_process();
+    simulator.run_for(200ms);
+  }
+
   Task<> delete_all_objects() {
     for (; !names.empty(); names.pop_back()) {
       co_await retry_until_definite("delete an object", 10s, [&] { return delete_last_object(); });
@@ -83,6 +117,28 @@ TEST_P(ReserveExhaustionTest, FullClusterDeletesAfterManyFailedAppends) {
 TEST_P(ReserveExhaustionTest, FailedAppendsLeaveAMarginForAnOfflineZone) {
   run_task(delete_during_failures());
   disable_empty_zones(cluster.draw_node(Role::kTarget), /*kept_count=*/0, /*max_count=*/1);
+  run_task(delete_all_objects());
+}
+
+// What tests/unit/range/zone_class_model_test.cc shows for a model.
+TEST_P(ReserveExhaustionTest, NoNumberOfFaultsTakesTheZonesOfDeletesAndGc) {
+  TaskScope clients;
+  cluster.get_client_process().deliver_input([&] {
+    for (int count = 0; count < 4; ++count) clients.spawn(replace_objects());
+  });
+  for (int count = 0; count < 60; ++count) inject_random_fault();
+  cluster.get_client_process().deliver_input([&] { clients.cancel_tasks(); });
+  run_task(retry_until_success("return the borrowed zones", 10s, [&]() -> Task<Problem> {
+    for (const Node* node : cluster.get_nodes(Role::kTarget)) {
+      const uint32_t free_count =
+          node->target->is_ready() ? node->target->make_report().drives(0).free_zone_count() : 0;
+      if (free_count <= compute_zone_floor(pb::ZONE_CLASS_RECLAIM, {}))
+        co_return fmt::format("free_zone_count={}", free_count);
+    }
+    co_return std::nullopt;
+  }));
+  // In key order, the deletes empty no segment until the end.
+  std::ranges::sort(names, {}, &ObjectName::key);
   run_task(delete_all_objects());
 }
 

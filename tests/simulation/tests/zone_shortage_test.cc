@@ -1,4 +1,5 @@
 #include "base/probe.h"
+#include "cluster/node_id.h"
 #include "protocol/target_methods.h"
 #include "simulation/tests/rebuild_fixture.h"
 
@@ -14,6 +15,20 @@ class ZoneShortageTest : public RebuildTest {
     full_target.process.crash_process();
     disable_empty_zones(full_target, zone_count);
     full_target.process.start_process();
+  }
+
+  // Reserves zones, for replicas that no range regards as its own, until `floor` are left.
+  Task<> reserve_zones(pb::ZoneClass zone_class, uint32_t floor) {
+    pb::AllocateZoneRequest request;
+    request.set_target_id(compute_node_id(full_target.process.get_name()));
+    request.mutable_zone()->set_zone_class(zone_class);
+    request.mutable_zone()->set_floor(floor);
+    request.add_headers()->set_creator_epoch(1000);
+    for (bool is_granted = true; is_granted;) {
+      request.mutable_headers(0)->set_replica_id(simulator.get_random().draw_bits());
+      is_granted =
+          (co_await call_rpc(transport, full_target.process.get_name() + ":1", kAllocateZone, request, 5s)).has_value();
+    }
   }
 
   // Among those of the root's epoch.
@@ -48,6 +63,32 @@ TEST_F(ZoneShortageTest, OneFreeZoneSufficesToRewriteRecordsOfManySegments) {
   for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.start_process();
   run_until_probe("recovery.whole_segment_rewritten", [](Process&) {});
   expect_complete_trip();
+}
+
+TEST_F(ZoneShortageTest, CheckerReportsAGrantBelowTheFloor) {
+  run_task(reserve_zones(pb::ZONE_CLASS_DATA, /*floor=*/0));
+  expected_violation = testing::HasSubstr("granted ZONE_CLASS_DATA with free_zone_count=5, below its floor");
+}
+
+TEST_F(ZoneShortageTest, WriteWithoutReservedSpaceGetsNoLsn) {
+  put_object("deleted", 1000);
+  run_task(reserve_zones(pb::ZONE_CLASS_OVERFLOW, /*floor=*/5));
+  const Request put{.kind = RequestKind::kPut, .body = make_body(client.allocate_id(), 1 << 20)};
+  EXPECT_EQ(run_task(client.execute_request({kMainBucket, "large"}, put)).outcome, Outcome::kNoEffect);
+  EXPECT_EQ(delete_object("deleted").outcome, Outcome::kSucceeded);
+}
+
+TEST_F(ZoneShortageTest, PayloadThatLostItsZoneDoesNotBlockDeletes) {
+  put_object("deleted", 1000);
+  run_task(reserve_zones(pb::ZONE_CLASS_OVERFLOW, /*floor=*/5));
+  drive_faults.append_failure_probability = 1;
+  ASSERT_FALSE(append_chunk({.timeout = 100ms}).is_definite());
+  drive_faults.append_failure_probability = 0;
+  run_until_probe("log.overflow_exhausted", [](Process&) {});
+  const auto send_delete = [&] {
+    return client.execute_request({kMainBucket, "deleted"}, {.kind = RequestKind::kDelete});
+  };
+  EXPECT_EQ(run_task(retry_until_definite("delete an object", 2s, send_delete)).outcome, Outcome::kSucceeded);
 }
 
 // A failed append retires a log segment without chunks, so the DELETE waits for a checkpoint, which needs etcd.

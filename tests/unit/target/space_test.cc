@@ -47,6 +47,19 @@ TEST_F(SpaceTest, ReplicaOccupiesAZoneFromItsReservationToItsReset) {
   EXPECT_EQ(read_presences(replica, 1), "A");
 }
 
+TEST_F(SpaceTest, TooSmallTargetStartsOnlyIfItHasStoredSomething) {
+  targets[0].reset();
+  media[0].clear();
+  geometry.zone_count = 8;
+  media[0].emplace_back("drive", geometry, runtime.generate_random());
+  launch_target(0);
+  const Result<void> started = runtime.run_task(targets[0]->wait_until_ready());
+  ASSERT_THAT(started, fails_with(ErrorCode::kInvalidArgument));
+  EXPECT_THAT(started.error().message, testing::HasSubstr("zone_count=8 in all, but it needs at least 16"));
+  media[0][0].force_zone_state(0, ZoneState::kFull);
+  start_target(0);
+}
+
 TEST_F(SpaceTest, EachClassLeavesItsFloor) {
   EXPECT_EQ(fill_target(8, pb::ZONE_CLASS_DATA), 8);
   EXPECT_EQ(fill_target(3, pb::ZONE_CLASS_RECLAIM), 3);
