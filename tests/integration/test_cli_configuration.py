@@ -139,7 +139,7 @@ def test_invalid_secret_in_environment_is_named():
         ("cluster up --dir d --failure-domains 7", "--failure-domains 7 exceeds --targets 6"),
         ("cluster up --dir d --drive-size large", "expected a size"),
         ("cluster up --dir d --drive-size 4MiB", "are not usable"),
-        ("cluster up --dir d --zone-size 256MiB", "zone_count=8 in all, but it needs at least 16"),
+        ("cluster up --dir d --drives 1 --zone-size 128MiB", "zone_count=8 in all, but it needs at least 16"),
         ("cluster up --dir d --zone-size 0MiB", "expected at least 1 byte"),
         ("cluster up --dir d --backend tape", "--backend"),
         ("cluster down --dir d", "d has no cluster.json"),

@@ -11,7 +11,7 @@ from support.process import wait_until
 from support.s3 import KIB, append_object, create_client, expect_error, list_keys, read_object
 
 BUCKET = "fleet"
-SHAPE = {"gateways": 2, "targets": 5, "drives": 1, "drive_size": "64MiB", "zone_size": "1MiB"}
+SHAPE = {"gateways": 2, "targets": 5, "drives": 1, "drive_size": "64MiB", "zone_size": "512KiB"}
 LIFECYCLE = {"Rules": [{"ID": "expiry", "Status": "Enabled", "Filter": {"Prefix": "a"}, "Expiration": {"Days": 30}}]}
 
 
