@@ -85,7 +85,7 @@ def test_status_page_shows_markup_as_text(start_cluster, browser):
     flags += ["--listen=127.0.0.1:0", "--metrics-listen=127.0.0.1:0", f"--config={cluster.directory}/cluster.toml"]
     open_status_page(browser, cluster)
     with run_daemon(cluster.directory / "logs/added.log", BINARY, "target", *flags):
-        wait_for_text(browser, "targets", re.escape(f"{name} up {name}"))
+        wait_for_text(browser, "targets", re.escape(f'{name} up <emclass="rack">a&b</em>'))
     wait_for_text(browser, "problems", re.escape(name))
     assert browser.find_elements("tag name", "em") == []
 
