@@ -25,7 +25,7 @@ def measure_burst(testbed: Testbed) -> list[Figure]:
     """A phase of the generator ends when its requests have ended, so the burst has drained before the last window."""
     steady_rates = [LOAD_SHARE * testbed.peak_rate] * PHASES_PER_WINDOW
     rates = join_values([*steady_rates, *[2 * testbed.peak_rate] * 2, *steady_rates])
-    count = min(BURST_TRIP_COUNT, testbed.scale_count(2 * BURST_TRIP_COUNT))
+    count = min(BURST_TRIP_COUNT, testbed.scale_count(4 * BURST_TRIP_COUNT))
     with testbed.run_cluster() as cluster:
         report = testbed.run_load(
             cluster, "fleet", rate=rates, duration=PHASE_S, open_trips=count, max_connections=count
@@ -45,17 +45,21 @@ def measure_burst(testbed: Testbed) -> list[Figure]:
 
 
 def measure_greedy_reader(testbed: Testbed) -> list[Figure]:
-    """The reader has 128 streams, and the same access key as the main job."""
+    """The reader has 128 streams, and the same access key as the main job. Its trips add 3% to the fill."""
     rates = join_values([LOAD_SHARE * testbed.peak_rate] * (2 * PHASES_PER_WINDOW + 1))
     options = {"trips": 16, "trip_size": testbed.scale_count(32 << 20), "connections": 128, "threads": 1}
     with (
         testbed.run_cluster() as cluster,
-        testbed.start_load(cluster, "fleet", rate=rates, duration=PHASE_S, fill=0.82) as load,
+        testbed.start_load(cluster, "fleet", rate=rates, duration=PHASE_S, fill=0.82, no_audit=True) as load,
     ):
         load.wait_for_measure_phase()
         start_unix_s = time.time() + WINDOW_S + PHASE_S
-        reader = testbed.run_load(cluster, "trip-read", start_at=start_unix_s, duration=WINDOW_S - 1, **options)
-        phases = list_phases(load.wait_for_report())
+        with testbed.start_load(
+            cluster, "trip-read", start_at=start_unix_s, duration=testbed.timeout_s, **options
+        ) as reader_load:
+            phases = list_phases(load.wait_for_report())
+            reader_load.process.send_signal(signal.SIGINT)
+            reader = reader_load.wait_for_report()
     before, during = phases[2:-PHASES_PER_WINDOW], phases[-PHASES_PER_WINDOW:]
     return [
         compare_latency("p99, during / before", get_append_p99_ms(during), get_append_p99_ms(before), 2),

@@ -43,6 +43,11 @@ class ObjectReader {
   virtual uint64_t get_end_offset() const = 0;
   // Returns verified bytes, or an empty chain at the end. No target is read before the first call.
   virtual Task<Result<BufferChain>> read_next() = 0;
+  // A paced reader reads only one small batch ahead.
+  void set_paced(bool is_paced) { is_paced_ = is_paced; }
+
+ protected:
+  bool is_paced_ = false;
 };
 
 struct ObjectName {

@@ -84,12 +84,20 @@ void AdmissionTicket::record_progress(uint64_t byte_count) {
   if (budget_ != nullptr && progress_bytes_ >= controller_.limits_.min_progress_bytes) restart_progress_interval();
 }
 
-bool AdmissionTicket::try_admit_response_bytes(uint64_t byte_count) {
-  return budget_ != &controller_.large_bodies_ || controller_.read_pacer_.try_admit_bytes(byte_count);
+bool AdmissionTicket::try_admit_read_ahead(uint64_t offset, uint64_t body_size) {
+  const uint64_t end_offset = std::min(offset + reserved_bytes_, body_size);
+  if (budget_ != &controller_.large_bodies_ || end_offset <= admitted_read_bytes_) return true;
+  if (!controller_.read_pacer_.try_admit_bytes(end_offset - admitted_read_bytes_)) return false;
+  admitted_read_bytes_ = end_offset;
+  return true;
 }
 
-Task<> AdmissionTicket::admit_response_bytes(uint64_t byte_count) {
-  return controller_.read_pacer_.admit_bytes(get_credential_hash(), byte_count);
+Task<> AdmissionTicket::wait_for_read_turn(uint64_t offset) {
+  // Short turns let every paced stream progress often, so that no client times out.
+  constexpr uint64_t kBytesPerTurn = uint64_t{128} << 10;
+  if (offset < admitted_read_bytes_) co_return;
+  const uint64_t previous_bytes = std::exchange(admitted_read_bytes_, offset + kBytesPerTurn);
+  co_await controller_.read_pacer_.admit_bytes(get_credential_hash(), admitted_read_bytes_ - previous_bytes);
 }
 
 void AdmissionTicket::record_append() {

@@ -82,9 +82,10 @@ class AdmissionTicket : public ListHook {
   }
   void record_progress(uint64_t byte_count);
 
-  // See ReadPacer. A small body is never delayed.
-  bool try_admit_response_bytes(uint64_t byte_count);
-  Task<> admit_response_bytes(uint64_t byte_count);
+  // Call it before each read of a response body, of which `offset` bytes have been read. It pays the ReadPacer for
+  // reading ahead. If it fails, the caller must not read ahead, and must await wait_for_read_turn().
+  bool try_admit_read_ahead(uint64_t offset, uint64_t body_size);
+  Task<> wait_for_read_turn(uint64_t offset);
   // Call it after the response to a successful append.
   void record_append();
 
@@ -101,6 +102,7 @@ class AdmissionTicket : public ListHook {
   ClientWaitBase* client_wait_ = nullptr;
   uint64_t reserved_bytes_ = 0;
   uint64_t progress_bytes_ = 0;
+  uint64_t admitted_read_bytes_ = 0;
   TimePoint progress_time_;
   std::optional<uint64_t> credential_hash_;
   uint64_t* credential_bytes_ = nullptr;

@@ -111,16 +111,21 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
 
 Task<Result<void>> stream_object(S3Request& request, ObjectReader& reader, ResponseHead head) {
   ZS_CO_TRY(request.ticket.reserve_body(head.content_length));
-  // The first read precedes the response head, so that its failure gets a status code.
-  ZS_CO_ASSIGN(BufferChain bytes, co_await reader.read_next());
-  request.start_response(head.status, std::move(head.headers), head.content_length);
-  for (uint64_t remaining_size = head.content_length; !bytes.empty() && bytes.size() <= remaining_size;) {
-    remaining_size -= bytes.size();
-    ZS_CO_TRY(co_await request.write_body(std::exchange(bytes, {})));
-    if (remaining_size == 0) co_return {};
-    ZS_CO_ASSIGN(bytes, co_await reader.read_next());
-  }
-  co_return make_error(ErrorCode::kInternal, "the reader did not return content_length={} bytes", head.content_length);
+  uint64_t offset = 0;
+  do {
+    const bool is_paced = !request.ticket.try_admit_read_ahead(offset, head.content_length);
+    reader.set_paced(is_paced);
+    if (is_paced) co_await request.ticket.wait_for_read_turn(offset);
+    ZS_CO_ASSIGN(BufferChain bytes, co_await reader.read_next());
+    if (bytes.empty() ? offset < head.content_length : bytes.size() > head.content_length - offset)
+      co_return make_error(ErrorCode::kInternal, "the reader did not return content_length={} bytes",
+                           head.content_length);
+    // The first read precedes the response head, so that its failure gets a status code.
+    if (offset == 0) request.start_response(head.status, std::exchange(head.headers, {}), head.content_length);
+    offset += bytes.size();
+    ZS_CO_TRY(co_await request.write_body(std::move(bytes)));
+  } while (offset < head.content_length);
+  co_return {};
 }
 
 Task<Result<void>> send_object(S3Request& request, Selection selection) {
