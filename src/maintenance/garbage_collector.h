@@ -35,7 +35,7 @@ class GarbageCollector {
   // Gives three new copies to the live records whose origin is in segment `origin_id`, so that its zone becomes free.
   Task<> evacuate_origin(SegmentId origin_id);
   // Stops writing to the segment if it is an open survivor segment.
-  void close_segment(SegmentId segment_id) { writer_.close_stream(segment_id); }
+  void close_segment(SegmentId segment_id) { writer_.close_output(segment_id); }
 
   // True if no range refers to the segment. Requires: this range is its primary.
   bool is_dead(const pb::Segment& segment) const;
@@ -47,7 +47,7 @@ class GarbageCollector {
     double score = 0;
     double utilization = 0;
     double priority = 0;  // The score, raised by the pressure on its targets at the time of the scan.
-    StreamKey key;
+    OutputKey key;
     bool is_groupable = false;  // It may be evacuated together with other victims that have its key.
   };
   // The victims of one evacuation.
@@ -86,7 +86,7 @@ class GarbageCollector {
 
   pb::GcSummary summary_;
   std::vector<Candidate> candidates_;  // The best ones.
-  std::map<StreamKey, std::vector<Candidate>> group_candidates_;
+  std::map<OutputKey, std::vector<Candidate>> group_candidates_;
   std::deque<SegmentId> requested_ids_;
   std::set<SegmentId> active_ids_;
   size_t evacuation_count_ = 0;

@@ -7,16 +7,27 @@
 #include <vector>
 
 #include "maintenance/maintenance_context.h"
+#include "maintenance/output_key.h"
 #include "maintenance/segment_releaser.h"
-#include "maintenance/stream_key.h"
-#include "maintenance/survey.h"
+#include "maintenance/survivor_list.h"
 #include "maintenance/victim_score.h"
+#include "runtime/task_scope.h"
 
 namespace zonestore {
 
-// Copies the live chunks of GC victims into survivor segments. A stream is an open survivor segment on the targets of
+struct RangeResources {
+  size_t segment_count = 0;
+  double garbage_segment_count = 0;
+  size_t active_segment_limit = 0;  // Its share of the drives' active zone slots.
+  size_t main_triple_count = 0;
+};
+
+// Returns how many survivor segments a range may keep open.
+size_t compute_output_limit(const RangeResources& resources);
+
+// Copies the live chunks of GC victims into survivor segments. An output is an open survivor segment on the targets of
 // its victims, so that each target copies from its own replica. Open segments are partly empty, so a range has few
-// streams; without a free one, a victim first fills up the cheapest stream over the network.
+// outputs; without a free one, a victim first fills up the cheapest output over the network.
 class SurvivorWriter {
  public:
   using ClosedCallback = std::function<void(SegmentId, const SegmentLayout&)>;
@@ -31,46 +42,48 @@ class SurvivorWriter {
                                     TargetTriple target_ids, bool may_defer = true);
 
   // False if collecting a victim with `key` now would exceed the share of GC bytes that may cross the network.
-  bool is_within_network_budget(const StreamKey& key) const;
+  bool is_within_network_budget(const OutputKey& key) const;
 
-  // Returns the free fraction of the stream that victims with `key` would fill first, or 0 if they would open one.
-  double get_free_fraction(const StreamKey& key) const;
+  // Returns the free fraction of the output that victims with `key` would fill first, or 0 if they would open one.
+  double get_free_fraction(const OutputKey& key) const;
 
   void set_main_triple_count(size_t count) { main_triple_count_ = count; }
 
-  // Closes the streams that are mostly dead or have lost the health of a replica.
-  void close_unusable_streams();
-  void close_stream(SegmentId segment_id);
+  // Closes the outputs that are mostly dead or have lost the health of a replica, and keeps the others open.
+  void close_unusable_outputs();
+  void close_output(SegmentId segment_id);
 
  private:
-  struct Stream;
+  struct Output;
   struct Batch;
   struct Evacuation;
 
   Result<void> update_plan(Evacuation& evacuation) const;
   Result<void> pin_victims(Evacuation& evacuation) const;
 
-  void finish_stream(const Stream& stream) const;
-  bool has_suspected_target(const StreamKey& key) const;
-  size_t get_stream_limit() const;
+  void finish_output(const Output& output) const;
+  void send_keepalive(Output& output);
+  bool has_suspected_target(const OutputKey& key) const;
+  size_t get_output_limit() const;
 
-  // Returns null if a new stream may be opened.
-  std::shared_ptr<Stream> find_stream(const StreamKey& key) const;
-  Task<Result<std::shared_ptr<Stream>>> open_stream(StreamKey key);
-  Task<Result<void>> acquire_stream(Evacuation* evacuation);
+  // Returns null if a new output may be opened.
+  std::shared_ptr<Output> find_output(const OutputKey& key) const;
+  Task<Result<std::shared_ptr<Output>>> open_output(OutputKey key);
+  Task<Result<void>> acquire_output(Evacuation* evacuation);
   Batch prepare_batch(Evacuation& evacuation);
   Task<Result<void>> copy_to_replicas(Batch* batch);
   Task<Result<void>> copy_batch(Batch* batch, Evacuation* evacuation);
-  void account_survivor(Stream& stream, const pb::Segment& victim, const Survivor& survivor);
+  void account_survivor(Output& output, const pb::Segment& victim, const Survivor& survivor);
 
   const MaintenanceContext& context_;
   const SegmentReleaser& releaser_;
   ClosedCallback on_segment_closed_;
-  std::map<StreamKey, std::shared_ptr<Stream>> streams_;
-  std::set<StreamKey> opening_keys_;
-  Condition stream_opened_;
+  std::map<OutputKey, std::shared_ptr<Output>> outputs_;
+  std::set<OutputKey> opening_keys_;
+  Condition output_opened_;
   size_t main_triple_count_ = 0;
   double network_budget_ = 0;  // In segments.
+  TaskScope keepalives_;
 };
 
 }  // namespace zonestore

@@ -23,12 +23,12 @@ void TripleCounts::finish_scan() {
   }
 }
 
-StreamKey TripleCounts::choose_destination(const pb::Segment& victim) const {
-  const StreamKey own = make_stream_key(context_, victim);
+OutputKey TripleCounts::choose_destination(const pb::Segment& victim) const {
+  const OutputKey own = make_output_key(context_, victim);
   if (own.deferred_target_id || std::ranges::count(main_triples_, own.target_ids) > 0) return own;
   SpaceMonitor& space = context_.space;
   const double max_pressure = sum_pressures(space, own.target_ids) + kMaxAddedPressure;
-  StreamKey best = own;
+  OutputKey best = own;
   std::pair<std::ptrdiff_t, double> best_rank;
   for (const TargetTriple& triple : main_triples_) {
     const auto local_count = std::ranges::count_if(triple, std::bind_front(has_target, std::cref(victim)));

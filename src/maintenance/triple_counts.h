@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "maintenance/stream_key.h"
+#include "maintenance/output_key.h"
 
 namespace zonestore {
 
@@ -18,7 +18,7 @@ class TripleCounts {
   void finish_scan();
 
   size_t get_main_triple_count() const { return main_triples_.size(); }
-  StreamKey choose_destination(const pb::Segment& victim) const;
+  OutputKey choose_destination(const pb::Segment& victim) const;
 
  private:
   const MaintenanceContext& context_;

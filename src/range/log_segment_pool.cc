@@ -1,6 +1,7 @@
 #include "range/log_segment_pool.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/log.h"
@@ -263,21 +264,31 @@ size_t LogSegmentPool::count_regular_standbys() const {
   return usable_count < kLowestMinimumCount ? usable_count : healthy_count;
 }
 
+// Placement reacts to free zones only a batch of standbys later, which is too late for targets near their floors.
+double LogSegmentPool::rank_standby(const WritableSegment& standby) const {
+  constexpr double kSufficientFreeFraction = 0.05;
+  double free_fraction = kSufficientFreeFraction;
+  for (const pb::Replica& replica : standby.segment.replicas()) {
+    const TargetInfo& target = *services_.view.find_target(replica.target_id());
+    free_fraction = std::min(
+        free_fraction, services_.targets.get_usable_zone_count(target) / std::max<double>(1, target.total_zone_count));
+  }
+  return standby.is_spare ? -1 : free_fraction;
+}
+
 std::shared_ptr<WritableSegment> LogSegmentPool::take_standby(pb::ZoneClass zone_class) {
   pool_shrank_.notify_all();
-  for (const bool is_spare : {false, true}) {
-    const auto entry = std::ranges::find_if(standbys_, [&](const auto& standby) {
-      return standby->is_spare == is_spare && is_healthy(*standby) && has_zones(*standby, zone_class);
-    });
-    if (entry == standbys_.end()) continue;
-    WritableSegment& segment = *active_.emplace_back(*entry);
-    standbys_.erase(entry);
-    table_.set_state(segment.get_id(), SegmentState::kReserving);
-    segment.zone_class = zone_class;
-    segment.last_record_time = services_.runtime.get_time();
-    return active_.back();
-  }
-  return nullptr;
+  auto eligible = standbys_ | std::views::filter([&](const auto& standby) {
+                    return is_healthy(*standby) && has_zones(*standby, zone_class);
+                  });
+  if (eligible.empty()) return nullptr;
+  std::shared_ptr segment = std::ranges::max(eligible, {}, [&](const auto& standby) { return rank_standby(*standby); });
+  std::erase(standbys_, segment);
+  active_.push_back(segment);
+  table_.set_state(segment->get_id(), SegmentState::kReserving);
+  segment->zone_class = zone_class;
+  segment->last_record_time = services_.runtime.get_time();
+  return segment;
 }
 
 std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_payload, AgeClass age_class) const {

@@ -106,6 +106,7 @@ class LogSegmentPool {
   Task<> watch_topology();
   bool has_zones(const WritableSegment& standby, pb::ZoneClass zone_class) const;
   bool is_usable(const WritableSegment& standby) const;
+  double rank_standby(const WritableSegment& standby) const;
   size_t count_regular_standbys() const;
   SegmentList list_segments() const;
   void seal_retired_segment(const WritableSegment& segment);

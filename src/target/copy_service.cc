@@ -47,6 +47,7 @@ Task<Result<pb::CopyRecordsResponse>> CopyService::copy_records(pb::CopyRecordsR
   }
   ZS_CO_ASSIGN(const auto destination,
                directory_.find_writable_replica(request.destination(), request.root_sequence()));
+  destination.replica->last_append_time = context_.runtime.get_time();
   CopyJob job = make_job(destination);
   job.item_count = record_count;
   job.make_item = [&](size_t position) {

@@ -1,4 +1,5 @@
 // etcd is lost after a failover whose new owner has served, but could write neither a log record nor a checkpoint.
+#include "base/probe.h"
 #include "cluster/coordinator_keys.h"
 #include "cluster/node_id.h"
 #include "format/zone_header.h"
@@ -223,6 +224,19 @@ class DroppedMoveTest : public UnrecordedEpochTest {
     ASSERT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
   }
 };
+
+using IdleOutputTest = DroppedMoveTest;
+
+TEST_F(IdleOutputTest, OutlastsTheTargetsIdleTimeout) {
+  put_survivor("first");
+  run_until_probe("gc.moves_committed", [](Process&) {});
+  simulator.run_for(TargetConfig().idle_seal_timeout + 1min);
+  const auto& failure_count = get_probe_counts().at("gc.evacuation_failed");
+  const uint64_t previous_failure_count = failure_count;
+  put_survivor("second");
+  run_until_probe("gc.moves_committed", [](Process&) {});
+  EXPECT_EQ(failure_count, previous_failure_count);
+}
 
 TEST_F(DroppedMoveTest, KeepsDestinationThatTheTableListsAsEmpty) {
   put_survivor("first");

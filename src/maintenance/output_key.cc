@@ -1,4 +1,4 @@
-#include "maintenance/stream_key.h"
+#include "maintenance/output_key.h"
 
 #include <limits>
 
@@ -44,8 +44,8 @@ bool can_write_deferred_replica(const MaintenanceContext& context, const pb::Seg
                                                                    : context.space.accepts_copies(source.target_id());
 }
 
-StreamKey make_stream_key(const MaintenanceContext& context, const pb::Segment& victim) {
-  StreamKey key{get_target_triple(victim), find_absent_target(context, victim)};
+OutputKey make_output_key(const MaintenanceContext& context, const pb::Segment& victim) {
+  OutputKey key{get_target_triple(victim), find_absent_target(context, victim)};
   // A survivor segment that ends at kMaxOriginBytes must have emptied more than one victim.
   if (key.deferred_target_id && victim.ByteSizeLong() + (victim.record_limit() / CHAR_BIT) > kMaxOriginBytes / 3)
     key.deferred_target_id.reset();
@@ -58,7 +58,7 @@ double sum_pressures(SpaceMonitor& space, const TargetTriple& triple) {
   return sum;
 }
 
-double count_spare_zones(SpaceMonitor& space, const StreamKey& key) {
+double count_spare_zones(SpaceMonitor& space, const OutputKey& key) {
   double zone_count = std::numeric_limits<double>::max();
   for (const uint32_t target_id : key.target_ids) {
     if (target_id != key.deferred_target_id) zone_count = std::min(zone_count, space.count_spare_zones(target_id));

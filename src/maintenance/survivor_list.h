@@ -21,13 +21,13 @@ struct Survivor {
   }
 };
 
-struct Survey {
+struct SurvivorList {
   std::vector<Survivor> survivors;  // Sorted.
   bool lists_all_records = false;   // The summaries had every record number below the segment's limit.
 };
 
 // Reads summaries until they account for every chunk that the index locates in `segment`, or no replica is left.
 // The arguments must outlive the task.
-Task<Result<Survey>> survey_segment(const MaintenanceContext& context, const pb::Segment& segment);
+Task<Result<SurvivorList>> list_survivors(const MaintenanceContext& context, const pb::Segment& segment);
 
 }  // namespace zonestore

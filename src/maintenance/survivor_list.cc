@@ -1,4 +1,4 @@
-#include "maintenance/survey.h"
+#include "maintenance/survivor_list.h"
 
 #include <boost/container/flat_set.hpp>
 
@@ -27,7 +27,7 @@ std::vector<const pb::Replica*> list_summary_sources(const MaintenanceContext& c
 
 }  // namespace
 
-Task<Result<Survey>> survey_segment(const MaintenanceContext& context, const pb::Segment& segment) {
+Task<Result<SurvivorList>> list_survivors(const MaintenanceContext& context, const pb::Segment& segment) {
   if (!context.range.get_index().has_exact_usage())
     co_return make_error(ErrorCode::kUnavailable, "the index is still loading");
   const SegmentId segment_id = segment.segment_id();
@@ -61,7 +61,7 @@ Task<Result<Survey>> survey_segment(const MaintenanceContext& context, const pb:
   if (survivors.size() > kLookupsPerStep) co_await context.runtime.wait_for_step();
   std::sort(survivors.begin(), survivors.end());
   const size_t listed_count = record_numbers.index_of(record_numbers.lower_bound(segment.record_limit()));
-  co_return Survey{std::move(survivors), listed_count == segment.record_limit()};
+  co_return SurvivorList{std::move(survivors), listed_count == segment.record_limit()};
 }
 
 }  // namespace zonestore

@@ -7,12 +7,12 @@
 namespace zonestore {
 
 // Where the survivors of a victim belong.
-struct StreamKey {
+struct OutputKey {
   TargetTriple target_ids{};  // In ascending order.
   // Set if GC works without this target. The victim's replica there then remains the third copy of the survivors.
   std::optional<uint32_t> deferred_target_id;
 
-  auto operator<=>(const StreamKey&) const = default;
+  auto operator<=>(const OutputKey&) const = default;
 };
 
 // A survivor segment ends when its origins reach this size, because each log record of a move repeats them.
@@ -34,7 +34,7 @@ std::optional<uint32_t> find_absent_target(const MaintenanceContext& context, co
 // True if the segment has a deferred replica, and repair would write it once the segment is closed.
 bool can_write_deferred_replica(const MaintenanceContext& context, const pb::Segment& segment);
 
-StreamKey make_stream_key(const MaintenanceContext& context, const pb::Segment& victim);
+OutputKey make_output_key(const MaintenanceContext& context, const pb::Segment& victim);
 
 // Survivors avoid targets whose pressures sum to this much more than those of their current ones. Repeated moves would
 // otherwise undo what placement does to fill the targets evenly.
@@ -42,6 +42,6 @@ inline constexpr double kMaxAddedPressure = 0.25;
 double sum_pressures(SpaceMonitor& space, const TargetTriple& triple);
 
 // How many zones GC may fill on each target that it writes to, before it frees one.
-double count_spare_zones(SpaceMonitor& space, const StreamKey& key);
+double count_spare_zones(SpaceMonitor& space, const OutputKey& key);
 
 }  // namespace zonestore
