@@ -1,7 +1,9 @@
 #include "gateway/object_writer.h"
 
 #include "base/probe.h"
+#include "format/record_limits.h"
 #include "gateway/chunk_checksums.h"
+#include "protocol/checksum.h"
 #include "protocol/etag.h"
 #include "protocol/range_methods.h"
 #include "range/replay_guard.h"
@@ -28,12 +30,12 @@ ObjectWriter::ObjectWriter(ReadServices services, BucketClient client, std::stri
 }
 
 Task<Result<pb::ObjectInfo>> ObjectWriter::write_object() {
-  if (body_.get_size() > kMaxUnadmittedBodySize) ZS_CO_TRY(co_await client_.admit_body(key_));
-  if (body_.get_size() <= kMaxRequestPayloadSize) {
-    ZS_CO_ASSIGN(pb::RangeResponse response, co_await commit_body(body_.get_size()));
-    if (response.is_possible_retry()) co_return co_await resolve_possible_retry(response.object());
-    co_return std::move(*response.mutable_object());
-  }
+  return body_.get_size() > kMaxUnadmittedBodySize ? write_large_body() : commit_body(body_.get_size());
+}
+
+Task<Result<pb::ObjectInfo>> ObjectWriter::write_large_body() {
+  ZS_CO_TRY(co_await client_.admit_body(key_));
+  if (body_.get_size() <= kMaxRequestPayloadSize) co_return co_await commit_body(body_.get_size());
 
   pb::RangeRequest request;
   *request.mutable_begin_body() = commit_request_.write().target();
@@ -75,13 +77,7 @@ Task<Result<pb::ObjectInfo>> ObjectWriter::write_staged_body(pb::StreamId upload
   pb::BodyChunks& last_piece = *commit_request_.mutable_write()->mutable_body();
   *last_piece.mutable_upload() = upload;
   last_piece.set_offset(offset);
-  ZS_CO_ASSIGN(const pb::RangeResponse response, co_await commit_body(body_.get_size() - offset));
-  if (response.is_possible_retry()) {
-    // The body is no longer available for comparison. The client's retry gets the definite answer.
-    co_return make_error(ErrorCode::kObjectChanged,
-                         "another append committed while the request body was being received");
-  }
-  co_return response.object();
+  co_return co_await commit_body(body_.get_size() - offset);
 }
 
 // Repeats a refused piece of a staged body, because the client could only repeat the whole body.
@@ -100,23 +96,33 @@ Task<Result<pb::RangeResponse>> ObjectWriter::send_piece(pb::RangeRequest& reque
   }
 }
 
-Task<Result<pb::RangeResponse>> ObjectWriter::commit_body(size_t last_size) {
+Task<Result<pb::ObjectInfo>> ObjectWriter::commit_body(size_t last_size) {
   if (last_size > 0) {
     ZS_CO_ASSIGN(last_payload_, co_await body_.read_bytes(last_size));
   }
-  ZS_CO_ASSIGN(BodyDigests digests, co_await body_.finish_body());
+  ZS_CO_ASSIGN(BodyDigests && digests, co_await body_.finish_body());
   is_body_finished_ = true;
   pb::WriteOperation& write = *commit_request_.mutable_write();
   if (!digests.md5.empty()) write.set_md5(std::move(digests.md5));
   *write.mutable_checksum() = std::move(digests.checksum);
-  add_chunk_checksums(last_payload_, *write.mutable_body());
-  Result<pb::RangeResponse> response =
-      co_await (write.body().has_upload() ? send_piece(commit_request_, last_payload_)
-                                          : client_.send_request(key_, commit_request_, last_payload_));
-  if (!response || !response->is_possible_replay()) co_return response;
-  co_await services_.runtime.sleep_for(kReplayRefusalDelay);
-  co_return make_error(ErrorCode::kObjectChanged,
-                       "the request may be a delayed copy of the deleted object's first append; sign it again");
+  if (write.checksum().algorithm() == pb::CHECKSUM_CRC32C && !write.body().has_upload() && last_size > 0 &&
+      last_size <= kMaxRecordPayloadSize) {
+    write.mutable_body()->add_crc32cs(static_cast<uint32_t>(get_crc_value(write.checksum())));
+  } else {
+    add_chunk_checksums(last_payload_, *write.mutable_body());
+  }
+  ZS_CO_ASSIGN(pb::RangeResponse && response,
+               co_await (write.body().has_upload() ? send_piece(commit_request_, last_payload_)
+                                                   : client_.send_request(key_, commit_request_, last_payload_)));
+  if (response.is_possible_replay()) {
+    co_await services_.runtime.sleep_for(kReplayRefusalDelay);
+    co_return make_error(ErrorCode::kObjectChanged,
+                         "the request may be a delayed copy of the deleted object's first append; sign it again");
+  }
+  if (!response.is_possible_retry()) co_return std::move(*response.mutable_object());
+  if (!write.body().has_upload()) co_return co_await resolve_possible_retry(response.object());
+  // The staged bytes are no longer available for comparison. The client's retry gets the definite answer.
+  co_return make_error(ErrorCode::kObjectChanged, "another append committed while the request body was being received");
 }
 
 // Compares the body with the bytes that `object` has at the append's offset.

@@ -14,9 +14,10 @@ class ObjectWriter {
   Task<Result<pb::ObjectInfo>> write_object();
 
  private:
+  Task<Result<pb::ObjectInfo>> write_large_body();
   Task<Result<pb::ObjectInfo>> write_staged_body(pb::StreamId upload);
   Task<Result<pb::RangeResponse>> send_piece(pb::RangeRequest& request, const BufferChain& payload);
-  Task<Result<pb::RangeResponse>> commit_body(size_t last_size);
+  Task<Result<pb::ObjectInfo>> commit_body(size_t last_size);
   Task<Result<pb::ObjectInfo>> resolve_possible_retry(pb::ObjectInfo object);
   Task<Result<pb::ObjectInfo>> close_object(pb::ObjectInfo object);
   std::unexpected<Error> make_offset_error(ErrorCode code, const pb::ObjectInfo& object, std::string_view reason) const;

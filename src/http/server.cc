@@ -128,7 +128,7 @@ class HttpServerImpl final : public HttpServer {
     } else if (!co_await exchange.send_error(get_error_status(head.error().code), head.error().message)) {
       co_return false;
     }
-    co_return co_await exchange.finish_exchange();
+    co_return exchange.is_ready_for_next_request() || co_await exchange.finish_exchange();
   }
 
   // Closing a socket with unread input resets it, which can destroy the response before the client reads it.

@@ -45,6 +45,11 @@ class ServerExchange final : public HttpExchange {
   Task<Result<void>> send_error(int status, std::string_view message);
   // Ends the response and discards the unread request body. Returns whether another request may follow.
   Task<bool> finish_exchange();
+  // Whether finish_exchange() would do nothing and return true.
+  bool is_ready_for_next_request() const {
+    return is_head_sent_ && is_stream_intact_ && content_length_ == body_bytes_ && keep_alive_ &&
+           reader_.is_body_complete();
+  }
 
  private:
   Task<Result<BufferChain>> send_continue_and_read_body();

@@ -1,15 +1,12 @@
 #include "protocol/checksum.h"
 
 namespace zonestore {
-namespace {
 
 uint64_t get_crc_value(const pb::Checksum& checksum) {
   uint64_t crc = 0;
   for (const char byte : checksum.value()) crc = (crc << 8) | static_cast<uint8_t>(byte);
   return crc;
 }
-
-}  // namespace
 
 std::optional<CrcAlgorithm> get_crc_algorithm(pb::ChecksumAlgorithm algorithm) {
   if (algorithm == pb::CHECKSUM_CRC32) return CrcAlgorithm::kCrc32;

@@ -10,6 +10,7 @@ namespace zonestore {
 // Returns nothing for an algorithm that is not a CRC.
 std::optional<CrcAlgorithm> get_crc_algorithm(pb::ChecksumAlgorithm algorithm);
 
+uint64_t get_crc_value(const pb::Checksum& checksum);
 pb::Checksum make_crc_checksum(pb::ChecksumAlgorithm algorithm, uint64_t crc);
 
 // Returns the checksum of a concatenation, or no checksum unless both are full CRCs of one algorithm.

@@ -68,9 +68,10 @@ void BodyHasher::add_bytes(std::string_view bytes) {
   if (md5_) md5_->add_bytes(bytes);
 }
 
-Task<> BodyHasher::add_bytes(const BufferChain& bytes, Md5Batcher& batcher) {
+std::optional<Task<>> BodyHasher::add_bytes(const BufferChain& bytes, Md5Batcher& batcher) {
   for (const Buffer& buffer : bytes) update_checksum(buffer.view());
-  if (md5_) co_await batcher.add_bytes(*md5_, bytes);
+  if (!md5_) return std::nullopt;
+  return batcher.add_bytes(*md5_, bytes);
 }
 
 BodyDigests BodyHasher::finish_digests() {

@@ -56,7 +56,8 @@ class BodyHasher {
   BodyHasher(bool needs_md5, pb::ChecksumAlgorithm algorithm);
 
   void add_bytes(std::string_view bytes);
-  Task<> add_bytes(const BufferChain& bytes, Md5Batcher& batcher);
+  // The caller awaits the returned task, which exists only if the MD5 is needed.
+  [[nodiscard]] std::optional<Task<>> add_bytes(const BufferChain& bytes, Md5Batcher& batcher);
   BodyDigests finish_digests();
 
  private:

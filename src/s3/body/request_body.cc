@@ -154,7 +154,7 @@ Task<Result<BufferChain>> RequestBody::read_bytes(size_t length) {
   for (const Buffer& buffer : bytes) {
     if (payload_hash_) payload_hash_->add_bytes(buffer.view());
   }
-  co_await hasher_.add_bytes(bytes, request_.context.md5_batcher);
+  if (auto md5_task = hasher_.add_bytes(bytes, request_.context.md5_batcher)) co_await *md5_task;
   co_return bytes;
 }
 

@@ -60,7 +60,7 @@ Task<Result<BufferChain>> FormBody::read_bytes(size_t length) {
   BufferChain bytes = Buffer::copy_from(std::string_view(pending_).substr(0, length));
   pending_.erase(0, length);
   offset_ += length;
-  co_await hasher_.add_bytes(bytes, request_.context.md5_batcher);
+  if (auto md5_task = hasher_.add_bytes(bytes, request_.context.md5_batcher)) co_await *md5_task;
   ZS_CO_TRY(co_await read_ahead());
   co_return bytes;
 }
