@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "range/checkpoint_store.h"
-#include "range/range_state.h"
+#include "range/committed_state.h"
 
 namespace zonestore::bench {
 
@@ -38,8 +38,8 @@ class RangeWriter {
   const pb::KeyInterval interval_;
   const uint64_t range_id_ = services_.runtime.generate_random();
   SegmentAllocator allocator_{services_, range_id_, kEpoch, interval_};
-  CheckpointStore store_{services_, allocator_, [this]() -> RangeState& { return state_; }};
-  RangeState state_{services_.runtime, store_, interval_, {}};  // For its segment table.
+  CheckpointStore store_{services_, allocator_, [this]() -> CommittedState& { return state_; }};
+  CommittedState state_{services_.runtime, store_, interval_, {}};  // For its segment table.
 };
 
 }  // namespace zonestore::bench

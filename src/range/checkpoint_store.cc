@@ -1,7 +1,7 @@
 #include "range/checkpoint_store.h"
 
 #include "base/log.h"
-#include "range/range_state.h"
+#include "range/committed_state.h"
 #include "segment/record_reader.h"
 
 namespace zonestore {
@@ -30,7 +30,7 @@ void restore_repeated_intervals(pb::Manifest& manifest) {
 }  // namespace
 
 CheckpointStore::CheckpointStore(SegmentServices& services, SegmentAllocator& allocator,
-                                 std::function<RangeState&()> get_state)
+                                 std::function<CommittedState&()> get_state)
     : services_(services),
       allocator_(allocator),
       get_state_(std::move(get_state)),

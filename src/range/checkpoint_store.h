@@ -10,7 +10,7 @@
 
 namespace zonestore {
 
-class RangeState;
+class CommittedState;
 
 inline constexpr uint32_t kManifestFormatVersion = 1;
 
@@ -18,7 +18,7 @@ inline constexpr uint32_t kManifestFormatVersion = 1;
 class CheckpointStore : public BlockStore {
  public:
   // `get_state` is first called after construction, because the state's index is built on this store.
-  CheckpointStore(SegmentServices& services, SegmentAllocator& allocator, std::function<RangeState&()> get_state);
+  CheckpointStore(SegmentServices& services, SegmentAllocator& allocator, std::function<CommittedState&()> get_state);
 
   Task<Result<std::vector<RecordLocation>>> write_blocks(std::vector<Buffer> blocks) override;
   Task<Result<std::vector<BufferChain>>> read_blocks(std::vector<RecordLocation> locations,
@@ -51,7 +51,7 @@ class CheckpointStore : public BlockStore {
 
   SegmentServices& services_;
   SegmentAllocator& allocator_;
-  std::function<RangeState&()> get_state_;
+  std::function<CommittedState&()> get_state_;
   SegmentWriter writer_;
   SegmentWriter merge_writer_;
   bool is_merging_ = false;

@@ -16,8 +16,8 @@ constexpr Duration kMaxBacklogWait = 2s;
 }  // namespace
 
 Checkpointer::Checkpointer(SegmentServices& services, const RangeConfig& config, RootStore& root_store,
-                           CheckpointStore& store, IndexCompactor& compactor, RangeState& state, LogSegmentPool& pool,
-                           LogSpace& log_space, RangeLog& log)
+                           CheckpointStore& store, IndexCompactor& compactor, CommittedState& state,
+                           LogSegmentPool& pool, LogSpace& log_space, RangeLog& log)
     : services_(services),
       config_(config),
       root_store_(root_store),

@@ -13,7 +13,8 @@ namespace zonestore {
 class Checkpointer {
  public:
   Checkpointer(SegmentServices& services, const RangeConfig& config, RootStore& root_store, CheckpointStore& store,
-               IndexCompactor& compactor, RangeState& state, LogSegmentPool& pool, LogSpace& log_space, RangeLog& log);
+               IndexCompactor& compactor, CommittedState& state, LogSegmentPool& pool, LogSpace& log_space,
+               RangeLog& log);
 
   // Reads the root's manifests and the block directories of their runs. After an error, call it again.
   Task<Result<void>> load_checkpoint();
@@ -54,7 +55,7 @@ class Checkpointer {
   RootStore& root_store_;
   CheckpointStore& store_;
   IndexCompactor& compactor_;
-  RangeState& state_;
+  CommittedState& state_;
   SegmentTable& table_ = state_.get_segment_table();
   LogSegmentPool& pool_;
   LogSpace& log_space_;

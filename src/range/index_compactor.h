@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "range/checkpoint_store.h"
-#include "range/range_state.h"
+#include "range/committed_state.h"
 #include "range/root_store.h"
 
 namespace zonestore {
@@ -13,7 +13,7 @@ namespace zonestore {
 // so a segment that no installed checkpoint needs can be reset first, and its blocks written again later.
 class IndexCompactor {
  public:
-  IndexCompactor(SegmentServices& services, const RootStore& root_store, CheckpointStore& store, RangeState& state)
+  IndexCompactor(SegmentServices& services, const RootStore& root_store, CheckpointStore& store, CommittedState& state)
       : services_(services), root_store_(root_store), store_(store), state_(state) {}
 
   // Loads the index, and then merges its runs while that needs no borrowed zone. Runs until it is cancelled.
@@ -40,7 +40,7 @@ class IndexCompactor {
   SegmentServices& services_;
   const RootStore& root_store_;
   CheckpointStore& store_;
-  RangeState& state_;
+  CommittedState& state_;
   std::vector<SegmentId> discarded_ids_;
   Semaphore table_lock_{1};
   Condition run_added_;

@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
+#include "range/committed_state.h"
 #include "range/log_segment_pool.h"
-#include "range/range_state.h"
 #include "range/write_admission.h"
 #include "runtime/task_scope.h"
 
@@ -30,7 +30,7 @@ class LogSpace final : public ReservedSpace {
     std::function<void()> on_overflow_exhausted;
   };
 
-  LogSpace(SegmentServices& services, LogSegmentPool& pool, RangeState& state, Callbacks callbacks)
+  LogSpace(SegmentServices& services, LogSegmentPool& pool, CommittedState& state, Callbacks callbacks)
       : services_(services), pool_(pool), state_(state), callbacks_(std::move(callbacks)) {}
 
   // Runs until it is cancelled.
@@ -85,7 +85,7 @@ class LogSpace final : public ReservedSpace {
 
   SegmentServices& services_;
   LogSegmentPool& pool_;
-  RangeState& state_;
+  CommittedState& state_;
   Callbacks callbacks_;
 
   Semaphore claims_{UINT64_MAX};  // Counts the bytes of admitted writes that no round has carried yet.

@@ -24,7 +24,7 @@ struct MutationContext {
 };
 
 // Validates a mutation of one key against the committed state. It is a lookup in the sense of
-// RangeState::read_index(). Requires: the caller holds the key's lock.
+// CommittedState::read_index(). Requires: the caller holds the key's lock.
 Result<MutationPlan> plan_mutation(MutationContext context, const pb::RangeRequest& request,
                                    const BufferChain& payload);
 

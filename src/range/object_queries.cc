@@ -24,7 +24,7 @@ Result<pb::ObjectInfo> find_version(ObjectIndex& index, const std::string& key, 
   return *std::move(object);
 }
 
-Result<pb::RangeResponse> read_object(RangeState& state, const std::string& key, const pb::ReadOperation& read) {
+Result<pb::RangeResponse> read_object(CommittedState& state, const std::string& key, const pb::ReadOperation& read) {
   pb::RangeResponse response;
   ZS_ASSIGN(*response.mutable_object(), find_version(state.get_index(), key, read.version()));
 
@@ -161,7 +161,7 @@ bool is_query(const pb::RangeRequest& request) {
          request.has_list_parts_of_version();
 }
 
-Result<pb::RangeResponse> answer_query(RangeState& state, const pb::KeyInterval& interval,
+Result<pb::RangeResponse> answer_query(CommittedState& state, const pb::KeyInterval& interval,
                                        const pb::RangeRequest& request) {
   if (request.has_read()) return read_object(state, request.key(), request.read());
   if (request.has_list()) return list_entries(state.get_index(), interval, request.key(), request.list());

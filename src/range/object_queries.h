@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/range.pb.h"
-#include "range/range_state.h"
+#include "range/committed_state.h"
 
 namespace zonestore {
 
@@ -14,8 +14,8 @@ std::pair<uint64_t, uint64_t> clamp_read_range(const pb::ReadOperation& read, ui
 bool is_query(const pb::RangeRequest& request);
 
 // Answers a request that changes nothing from the committed state. It is a lookup in the sense of
-// RangeState::read_index(), and the answer is valid only once a read barrier has passed.
-Result<pb::RangeResponse> answer_query(RangeState& state, const pb::KeyInterval& interval,
+// CommittedState::read_index(), and the answer is valid only once a read barrier has passed.
+Result<pb::RangeResponse> answer_query(CommittedState& state, const pb::KeyInterval& interval,
                                        const pb::RangeRequest& request);
 
 // Returns the part of [start, end_key) that is in `range`, and sets next_key if more follows in the next range.

@@ -41,8 +41,8 @@ struct Range::Components {
                        assigned_revision,
                        {.on_updated = [this] { allocator.set_root_sequence(root_store.get_root().sequence()); },
                         .on_ownership_lost = [this](std::string_view reason) { range.stop(reason); }}};
-  CheckpointStore checkpoint_store{services, allocator, [this]() -> RangeState& { return state; }};
-  RangeState state{runtime, checkpoint_store, assigned_root.interval(), config.index};
+  CheckpointStore checkpoint_store{services, allocator, [this]() -> CommittedState& { return state; }};
+  CommittedState state{runtime, checkpoint_store, assigned_root.interval(), config.index};
   KeyLocks locks{};
   LogSegmentPool pool{services, allocator, root_store, state.get_segment_table(),
                       [this] { checkpointer.request_checkpoint(); }};

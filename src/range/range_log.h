@@ -33,7 +33,7 @@ struct LogWrite {
 class RangeLog {
  public:
   RangeLog(SegmentServices& services, const RangeConfig& config, RootStore& root_store, LogSegmentPool& pool,
-           LogSpace& space, RangeState& state);
+           LogSpace& space, CommittedState& state);
 
   // Starts the log after `last_lsn`.
   void start(uint64_t last_lsn);
@@ -121,7 +121,7 @@ class RangeLog {
   RootStore& root_store_;
   LogSegmentPool& pool_;
   LogSpace& space_;
-  RangeState& state_;
+  CommittedState& state_;
 
   bool is_accepting_ = false;
   bool is_stopped_ = false;

@@ -13,7 +13,7 @@ namespace zonestore {
 // three copies. So nothing that any of those histories refers to is reset before then.
 class RebuildGuard {
  public:
-  RebuildGuard(const RootStore& root_store, const RangeState& state, RangeLog& log)
+  RebuildGuard(const RootStore& root_store, const CommittedState& state, RangeLog& log)
       : root_store_(root_store), state_(state), log_(log) {}
 
   // Selects the segments to retain, and submits the epoch's first record. `last_epoch` wrote the last recovered record
@@ -29,7 +29,7 @@ class RebuildGuard {
 
  private:
   const RootStore& root_store_;
-  const RangeState& state_;
+  const CommittedState& state_;
   RangeLog& log_;
   uint64_t first_lsn_ = UINT64_MAX;
   std::set<SegmentId> retained_ids_;

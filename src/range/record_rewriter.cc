@@ -57,7 +57,7 @@ Task<Result<void>> fill_segment(SegmentServices& services, uint64_t root_sequenc
   }
 }
 
-Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& root, const RangeState& state,
+Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& root, const CommittedState& state,
                              uint32_t target_id) {
   pb::ReportZonesRequest query;
   *query.mutable_interval() = root.interval();
@@ -103,14 +103,14 @@ Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& 
   co_return {};
 }
 
-bool has_checkpointed_records(const RangeState& state, SegmentId segment_id) {
+bool has_checkpointed_records(const CommittedState& state, SegmentId segment_id) {
   const auto entry = state.get_segments().find(segment_id);
   if (entry == state.get_segments().end()) return false;
   // A rebuilt root gives no record_limit for the segments of its manifest.
   return entry->second.kind() != pb::SEGMENT_KIND_LOG || entry->second.record_limit() > 0;
 }
 
-Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const RangeState& state) {
+Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const CommittedState& state) {
   TaskScope scope;
   for (const auto& [target_id, target] : services.view.get_targets()) {
     if (!services.targets.is_suspected(target_id)) scope.spawn(reset_zones_on_target(services, root, state, target_id));

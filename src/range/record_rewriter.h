@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "range/range_state.h"
+#include "range/committed_state.h"
 #include "range/recovery_plan.h"
 #include "segment/segment_allocator.h"
 
@@ -17,11 +17,11 @@ Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& 
                                    std::vector<AllocatedSegment>& segments);
 
 // Whether the checkpoint that `state` has loaded may refer to a record of the segment.
-bool has_checkpointed_records(const RangeState& state, SegmentId segment_id);
+bool has_checkpointed_records(const CommittedState& state, SegmentId segment_id);
 
 // Resets the range's log and checkpoint segments that neither `root` nor its checkpoint needs, so that failed rounds
 // and failed rewrites cannot use up a full cluster's reserve. Requires: `state` holds exactly the checkpoint, and the
 // caller holds no segment that it will list.
-Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const RangeState& state);
+Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const CommittedState& state);
 
 }  // namespace zonestore

@@ -20,7 +20,7 @@ constexpr size_t kMaxNamedTargetCount = 8;
 }  // namespace
 
 Recovery::Recovery(SegmentServices& services, const RangeConfig& config, SegmentAllocator& allocator,
-                   RootStore& root_store, RangeState& state, LogSegmentPool& pool, Checkpointer& checkpointer)
+                   RootStore& root_store, CommittedState& state, LogSegmentPool& pool, Checkpointer& checkpointer)
     : services_(services),
       config_(config),
       allocator_(allocator),

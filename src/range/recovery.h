@@ -15,7 +15,7 @@ namespace zonestore {
 class Recovery {
  public:
   Recovery(SegmentServices& services, const RangeConfig& config, SegmentAllocator& allocator, RootStore& root_store,
-           RangeState& state, LogSegmentPool& pool, Checkpointer& checkpointer);
+           CommittedState& state, LogSegmentPool& pool, Checkpointer& checkpointer);
 
   // Returns the last LSN. Retries until it succeeds or ownership is lost.
   Task<Result<uint64_t>> recover_range();
@@ -45,7 +45,7 @@ class Recovery {
   const RangeConfig& config_;
   SegmentAllocator& allocator_;
   RootStore& root_store_;
-  RangeState& state_;
+  CommittedState& state_;
   LogSegmentPool& pool_;
   Checkpointer& checkpointer_;
   LogSealer sealer_{services_, config_};

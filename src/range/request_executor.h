@@ -13,7 +13,7 @@ namespace zonestore {
 // passed the read barrier, so an owner that has been replaced gives none.
 class RequestExecutor {
  public:
-  RequestExecutor(Runtime& runtime, pb::KeyInterval interval, WriteAdmission& admission, RangeState& state,
+  RequestExecutor(Runtime& runtime, pb::KeyInterval interval, WriteAdmission& admission, CommittedState& state,
                   KeyLocks& locks, ReservedSpace& space, Checkpointer& checkpointer, RangeLog& log);
 
   Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload,
@@ -38,7 +38,7 @@ class RequestExecutor {
   WriteAdmission& admission_;
   ReservedSpace& space_;
   Checkpointer& checkpointer_;
-  RangeState& state_;
+  CommittedState& state_;
   KeyLocks& locks_;
   RangeLog& log_;
   ReplayGuard replay_guard_;

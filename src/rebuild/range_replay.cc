@@ -3,7 +3,7 @@
 #include "base/probe.h"
 #include "protocol/origins.h"
 #include "range/checkpoint_store.h"
-#include "range/range_state.h"
+#include "range/committed_state.h"
 #include "range/recovery_plan.h"
 
 namespace zonestore {
@@ -13,7 +13,7 @@ namespace {
 class VerifyingStore : public CheckpointStore {
  public:
   VerifyingStore(SegmentServices& services, const ZoneInventory& inventory, SegmentAllocator& allocator,
-                 std::function<RangeState&()> get_state)
+                 std::function<CommittedState&()> get_state)
       : CheckpointStore(services, allocator, std::move(get_state)), services_(services), inventory_(inventory) {}
 
   Task<Result<std::vector<BufferChain>>> read_blocks(std::vector<RecordLocation> locations,
@@ -48,7 +48,7 @@ class RangeReplay {
         found_(found),
         range_{.root = found.root},
         allocator_(services, /*range_id=*/0, /*epoch=*/0, found.root.interval()),
-        store_(services, inventory, allocator_, [this]() -> RangeState& { return state_; }),
+        store_(services, inventory, allocator_, [this]() -> CommittedState& { return state_; }),
         state_(services.runtime, store_, found.root.interval(), {}) {}
 
   Task<Result<RebuiltRange>> replay_range() {
@@ -212,7 +212,7 @@ class RangeReplay {
   std::map<SegmentId, pb::Segment> table_entries_;
   SegmentAllocator allocator_;
   VerifyingStore store_;
-  RangeState state_;
+  CommittedState state_;
 };
 
 }  // namespace

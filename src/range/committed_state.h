@@ -26,9 +26,9 @@ inline bool is_primary_range(const pb::RangeRoot& root, const pb::Segment& segme
 }
 
 // The state machine of a range: the result of its committed records.
-class RangeState {
+class CommittedState {
  public:
-  RangeState(Runtime& runtime, BlockStore& store, const pb::KeyInterval& interval, const IndexOptions& options)
+  CommittedState(Runtime& runtime, BlockStore& store, const pb::KeyInterval& interval, const IndexOptions& options)
       : index_(runtime, store, interval, options) {}
 
   // Changes to the segment table and the closed buckets are idempotent, so a manifest may be ahead of its LSN in them.

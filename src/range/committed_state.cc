@@ -1,4 +1,4 @@
-#include "range/range_state.h"
+#include "range/committed_state.h"
 
 #include <algorithm>
 
@@ -6,7 +6,7 @@
 
 namespace zonestore {
 
-void RangeState::apply_record(const pb::LogRecord& record, RecordLocation location) {
+void CommittedState::apply_record(const pb::LogRecord& record, RecordLocation location) {
   table_.add_record(location);
   if (!record.key().empty()) apply_object_effects(record, location);
   for (const pb::Segment& segment : record.put_segments()) table_.put_segment(segment);
@@ -20,7 +20,7 @@ void RangeState::apply_record(const pb::LogRecord& record, RecordLocation locati
   if (record.has_closed_bucket()) close_bucket(record.closed_bucket());
 }
 
-void RangeState::apply_object_effects(const pb::LogRecord& record, RecordLocation location) {
+void CommittedState::apply_object_effects(const pb::LogRecord& record, RecordLocation location) {
   const std::string& key = record.key();
   if (record.has_chunk()) index_.put_chunk(key, to_stream_id(record.chunk().id()), record.chunk().offset(), location);
   if (record.has_put_upload()) index_.put_upload(key, record.put_upload());
@@ -44,23 +44,23 @@ void RangeState::apply_object_effects(const pb::LogRecord& record, RecordLocatio
   }
 }
 
-Task<Result<void>> RangeState::load_missing_blocks() {
+Task<Result<void>> CommittedState::load_missing_blocks() {
   const Result<void> result = co_await index_.load_missing_blocks();
   if (!result) co_return make_error(ErrorCode::kUnavailable, "cannot load index blocks: {}", result.error().message);
   co_return {};
 }
 
-bool RangeState::is_bucket_closed(uint64_t bucket_id, uint64_t generation) const {
+bool CommittedState::is_bucket_closed(uint64_t bucket_id, uint64_t generation) const {
   const auto entry = closed_generations_.find(bucket_id);
   return entry != closed_generations_.end() && generation <= entry->second;
 }
 
-void RangeState::close_bucket(const pb::ClosedBucket& bucket) {
+void CommittedState::close_bucket(const pb::ClosedBucket& bucket) {
   uint64_t& generation = closed_generations_[bucket.bucket_id()];
   generation = std::max(generation, bucket.generation());
 }
 
-void RangeState::load_tables(const pb::Manifest& manifest, const pb::KeyInterval& interval) {
+void CommittedState::load_tables(const pb::Manifest& manifest, const pb::KeyInterval& interval) {
   for (const pb::Segment& segment : manifest.segments()) {
     if (has_overlap(segment.interval(), interval)) table_.put_segment(segment);
   }
@@ -70,7 +70,7 @@ void RangeState::load_tables(const pb::Manifest& manifest, const pb::KeyInterval
   }
 }
 
-void RangeState::save_tables(pb::Manifest& manifest, std::span<const SegmentId> omitted_ids) const {
+void CommittedState::save_tables(pb::Manifest& manifest, std::span<const SegmentId> omitted_ids) const {
   for (const auto& [segment_id, segment] : get_segments()) {
     if (std::ranges::count(omitted_ids, segment_id) == 0) *manifest.add_segments() = segment;
   }
