@@ -110,8 +110,9 @@ def measure_reboot(rig: RigCluster) -> JsonObject:
 
 def measure_repair(rig: RigCluster) -> JsonObject:
     """Loses a target for good, whose two partners are the sources. Requires two triples, and runs last."""
-    with rig.run_main_job(rig.arguments.duration) as before:
-        pass
+    for _ in ("warm-up", "baseline"):
+        with rig.run_main_job(rig.arguments.duration) as before:
+            pass
     victim = rig.targets.pop(0)
     rig.stop_nodes([victim])
     rig.declare_lost(victim)

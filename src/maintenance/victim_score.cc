@@ -16,7 +16,8 @@ constexpr double kGroupScoreRange = 1.6 * kScorePerDoubling;
 // A group prefers to end near the end of a survivor segment: leaving one empty costs as much as this many victims gain.
 constexpr double kOpenSpacePenalty = 6;
 constexpr double kUtilizationError = 0.04;
-constexpr uint64_t kMaxGroupRecordCount = 65536;  // Bounds the memory of an evacuation.
+// Bounds the memory of an evacuation, and allows eight zones of 1 GiB with chunks of 64 KiB.
+constexpr uint64_t kMaxGroupRecordCount = 140'000;
 
 }  // namespace
 
