@@ -96,10 +96,15 @@ void HomeTriples::review_homes(size_t home_count, SurplusFunction get_surplus, P
   const auto is_too_full = [&](uint32_t target_id) {
     return get_surplus(target_id).value_or(0) < -kReplacementSurplus;
   };
-  const auto is_too_empty = [&](uint32_t target_id) { return get_surplus(target_id) > kReplacementSurplus; };
+  // A second home on an empty target would let its share of ingest grow for as long as it is empty.
+  const auto needs_home = [&](uint32_t target_id) {
+    return get_surplus(target_id) > kReplacementSurplus && std::ranges::none_of(homes_, [&](const Home& home) {
+             return std::ranges::count(home.triple, target_id) > 0;
+           });
+  };
   std::vector<TargetTriple> proposals = propose_triples();
   if (std::ranges::none_of(homes_, [&](const Home& home) { return std::ranges::any_of(home.triple, is_too_full); })) {
-    std::erase_if(proposals, [&](const TargetTriple& triple) { return std::ranges::none_of(triple, is_too_empty); });
+    std::erase_if(proposals, [&](const TargetTriple& triple) { return std::ranges::none_of(triple, needs_home); });
   }
   const auto previous_count = std::ssize(homes_);
   add_home(proposals, get_surplus);
