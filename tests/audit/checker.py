@@ -7,13 +7,14 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from audit.history import MUTATIONS, Attempt, Request, Response
-from audit.linearizability import find_impossible_attempt
+from audit.linearizability import compute_documented_deadline, compute_retry_deadlines, find_impossible_attempt
 
 MAX_WAIT_S = 10.0
 REPLICA_COUNT = 3
 KEY_OPERATIONS = (*MUTATIONS, "get", "head")
 MODEL_ERRORS = {
     400: "InvalidWriteOffset",
+    403: "AccessDenied",
     404: "NoSuchKey",
     409: "ObjectNotAppendable",
     412: "PreconditionFailed",
@@ -67,16 +68,21 @@ def group_by_key(history: list[Attempt]) -> dict[str, list[Attempt]]:
 
 def check_linearizability(history: list[Attempt], allows_delayed_requests: bool = False) -> Iterator[Violation]:
     for attempts in group_by_key(history).values():
-        if result := find_impossible_attempt(attempts, allows_delayed_requests):
+        deadlines = [compute_documented_deadline(attempt, allows_delayed_requests) for attempt in attempts]
+        if result := find_impossible_attempt(attempts, deadlines):
             attempt, states = result
             expected = {(state.size, state.writes[-1].etag) if state.writes else "missing" for state in states}
             yield Violation("linearizability", f"no order explains the response; sizes and ETags: {expected}", attempt)
+        elif not allows_delayed_requests and (
+            result := find_impossible_attempt(attempts, compute_retry_deadlines(attempts))
+        ):
+            yield Violation("late_attempt", "an attempt took effect after the response to its retry", result[0])
 
 
 def is_status_allowed(attempt: Attempt) -> bool:
     request, response = attempt.request, attempt.response
     if response.is_retryable:
-        return True
+        return response.status != 503 or response.has_retry_after
     if request.has_wrong_checksum:
         return response.error_code in ("BadDigest", *MODEL_ERRORS.values())
     if request.operation == "complete_upload" and response.error_code == "NoSuchUpload":

@@ -11,7 +11,7 @@ MAX_BODY_SIZE = 8 << 20
 STATUS_NOT_SENT = -1
 STATUS_NO_RESPONSE = 0
 OVERLOAD_MESSAGE = "is overloaded"  # docs/s3-api.md promises that such a 503 has had no effect.
-MUTATIONS = ("put", "append", "delete", "complete_upload")
+MUTATIONS = ("put", "append", "delete", "complete_upload", "set_hold", "lift_hold", "put_tags")
 
 
 @functools.cache
@@ -50,6 +50,8 @@ class Response:
     size: int | None = None  # Of the object.
     etag: str = ""
     is_final: bool = False
+    is_held: bool = False
+    has_retry_after: bool = False
     body_length: int = 0
     body_crc32: int = 0
     is_interrupted: bool = False  # The connection ended within the body.
@@ -76,6 +78,7 @@ class Attempt:
     end_unix_s: float = 0
     endpoint: str = ""
     retry_count: int = 0  # Earlier attempts of this request.
+    request_id: int = 0  # Shared by the attempts of one request.
     wait_s: float = 0  # On the last attempt of a request with a short timeout: the time since its first attempt.
 
 

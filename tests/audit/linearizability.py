@@ -12,12 +12,25 @@ MAX_LATE_EFFECT_S = 1.25
 MAX_UNSTAGED_BODY_SIZE = 1152 << 10
 
 
-def compute_deadline(attempt: Attempt, allows_delayed_requests: bool) -> float:
-    """An attempt with an unknown outcome never takes effect after a mutation that started after the returned time."""
+class Deadline(NamedTuple):
+    """An attempt with an unknown outcome never takes effect after another that started later than these times."""
+
+    mutation_s: float = math.inf  # If the other is a successful mutation.
+    any_attempt_s: float = math.inf
+
+
+def compute_documented_deadline(attempt: Attempt, allows_delayed_requests: bool) -> Deadline:
     may_be_in_transit = allows_delayed_requests or attempt.request.length > MAX_UNSTAGED_BODY_SIZE
     if attempt.response.status == STATUS_NO_RESPONSE and may_be_in_transit:
-        return math.inf
-    return attempt.end_s + MAX_LATE_EFFECT_S
+        return Deadline()
+    return Deadline(mutation_s=attempt.end_s + MAX_LATE_EFFECT_S)
+
+
+def compute_retry_deadlines(attempts: list[Attempt]) -> list[Deadline]:
+    """P2 and P3 without exceptions: once a request has its final response, no attempt of it takes effect."""
+    answered = (item for item in attempts if item.request_id and not item.response.is_outcome_unknown)
+    end_times_s = {attempt.request_id: attempt.end_s for attempt in answered}
+    return [Deadline(any_attempt_s=end_times_s.get(attempt.request_id, math.inf)) for attempt in attempts]
 
 
 class Candidate(NamedTuple):
@@ -29,9 +42,9 @@ class Candidate(NamedTuple):
 
 
 class Search:
-    def __init__(self, attempts: list[Attempt], allows_delayed_requests: bool) -> None:
+    def __init__(self, attempts: list[Attempt], deadlines: list[Deadline]) -> None:
         self.attempts = attempts
-        self.deadlines = [compute_deadline(attempt, allows_delayed_requests) for attempt in attempts]
+        self.deadlines = deadlines
         self.candidates = [Candidate(State(), frozenset(), frozenset())]
         self.in_flight: set[int] = set()
         # A mutation with an unknown outcome may take effect once, between its start and its deadline.
@@ -65,10 +78,15 @@ class Search:
 
     def select_unexpired(self, applied: frozenset[int]) -> set[int]:
         """Returns the unknown attempts that may take effect after the attempts `applied`."""
-        attempts = (self.attempts[index] for index in applied)
+        attempts = [self.attempts[index] for index in applied]
         mutations = (item for item in attempts if item.request.operation in MUTATIONS and item.response.status < 300)
-        start_s = max((mutation.start_s for mutation in mutations), default=-math.inf)
-        return {index for index in self.unknown if self.deadlines[index] >= start_s}
+        mutation_s = max((mutation.start_s for mutation in mutations), default=-math.inf)
+        any_attempt_s = max((attempt.start_s for attempt in attempts), default=-math.inf)
+        return {
+            index
+            for index in self.unknown
+            if self.deadlines[index].mutation_s >= mutation_s and self.deadlines[index].any_attempt_s >= any_attempt_s
+        }
 
     def select_distinct_requests(self, indexes: set[int]) -> list[int]:
         """Unknown attempts of equal requests are interchangeable, so the search needs only the first to expire."""
@@ -82,13 +100,11 @@ class Search:
         return apply_request(state, self.attempts[index].request, self.attempts[index].response)
 
 
-def find_impossible_attempt(
-    attempts: list[Attempt], allows_delayed_requests: bool
-) -> tuple[Attempt, set[State]] | None:
+def find_impossible_attempt(attempts: list[Attempt], deadlines: list[Deadline]) -> tuple[Attempt, set[State]] | None:
     """Returns the first attempt whose response no order explains, and the states that were possible before it."""
     events = [(attempt.start_s, False, index) for index, attempt in enumerate(attempts)]
     events += [(item.end_s, True, index) for index, item in enumerate(attempts) if not item.response.is_outcome_unknown]
-    search = Search(attempts, allows_delayed_requests)
+    search = Search(attempts, deadlines)
     for _, is_end, index in sorted(events):
         if not is_end:
             search.start_attempt(index)

@@ -19,6 +19,7 @@ class Write(NamedTuple):
 class State(NamedTuple):
     writes: tuple[Write, ...] = ()  # Empty if the key is missing.
     is_final: bool = False
+    is_held: bool = False
 
     @property
     def size(self) -> int:
@@ -55,6 +56,10 @@ def find_failed_condition(state: State, request: Request) -> Outcome | None:
     return None
 
 
+def find_replacement_failure(state: State, request: Request) -> Outcome | None:
+    return find_failed_condition(state, request) or (Outcome(state, 403) if state.is_held else None)
+
+
 def split_write(state: State, end: int) -> tuple[State, int]:
     """Returns equal content with a write that ends at offset `end`, and that write's index."""
     ends = list(itertools.accumulate(write.length for write in state.writes))
@@ -71,7 +76,7 @@ def predict_append_below_size(state: State, request: Request) -> Outcome:
     stored = b"".join(iterate_content(state, request.offset, request.length))
     if stored != bytes(get_content(request.content_id, len(stored))):
         return Outcome(state, 400, state.size, offset_error="conflict")
-    if len(stored) < request.length:
+    if len(stored) < request.length or not request.length:
         return Outcome(state, 400, state.size, offset_error="overlap")
     end = request.offset + request.length
     state, index = split_write(state, end)
@@ -82,14 +87,17 @@ def predict_append_below_size(state: State, request: Request) -> Outcome:
 def predict_append(state: State, request: Request) -> Outcome:
     if request.offset < state.size:
         return predict_append_below_size(state, request)
+    if state.is_final and (request.offset, request.length) == (state.size, 0):
+        return Outcome(state, 200, state.size, len(state.writes) - 1)
     if failure := find_failed_condition(state, request):
         return failure
     if state.is_final:
         return Outcome(state, 409)
     if request.offset > state.size:
         return Outcome(state, 400, state.size, offset_error="gap") if state.writes else Outcome(state, 404)
-    appended = State((*state.writes, Write(request.content_id, request.length, "")), request.is_final)
-    return Outcome(appended, 200, appended.size, len(state.writes))
+    if request.length or not state.writes:
+        state = state._replace(writes=(*state.writes, Write(request.content_id, request.length, "")))
+    return Outcome(state._replace(is_final=request.is_final), 200, state.size, len(state.writes) - 1)
 
 
 def predict_read(state: State, request: Request) -> Outcome:
@@ -108,15 +116,18 @@ def predict_outcome(state: State, request: Request) -> Outcome:
     if request.operation == "append":
         return predict_append(state, request)
     if request.operation == "delete":
-        return (find_failed_condition(state, request) if state.writes else None) or Outcome(State(), 204)
+        return (find_replacement_failure(state, request) if state.writes else None) or Outcome(State(), 204)
     if request.operation in ("put", "complete_upload"):
         replaced = State((Write(request.content_id, request.length, request.expected_etag),))
-        return find_failed_condition(state, request) or Outcome(replaced, 200, etag_index=0)
+        return find_replacement_failure(state, request) or Outcome(replaced, 200, etag_index=0)
+    if request.operation in ("set_hold", "lift_hold", "put_tags"):
+        is_held = state.is_held if request.operation == "put_tags" else request.operation == "set_hold"
+        return Outcome(state._replace(is_held=is_held), 200) if state.writes else Outcome(state, 404)
     return predict_read(state, request)
 
 
 def is_read_correct(state: State, request: Request, response: Response) -> bool:
-    if response.is_final != state.is_final:
+    if (response.is_final, response.is_held) != (state.is_final, state.is_held):
         return False
     if request.operation == "head":
         return True

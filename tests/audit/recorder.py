@@ -36,12 +36,14 @@ class Recorder:
     def execute_request(self, request: Request) -> Response:
         connections = random.sample(self.connections, len(self.connections))
         first_start_s = time.monotonic()
+        request_id = random.getrandbits(63)
         retry_count = 0
         while True:
             connection = connections[retry_count % len(connections)]
             start_s = time.monotonic()
             response = connection.send_request(request)
             attempt = Attempt(request, response, start_s, time.monotonic(), time.time(), connection.host, retry_count)
+            attempt.request_id = request_id
             is_last = not response.is_retryable or attempt.end_s - first_start_s > RETRY_LIMIT_S
             if is_last and not self.has_long_timeout:
                 attempt.wait_s = attempt.end_s - first_start_s

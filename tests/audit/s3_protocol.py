@@ -13,11 +13,16 @@ from xml.etree import ElementTree
 from audit.history import STATUS_NO_RESPONSE, STATUS_NOT_SENT, Request, Response, get_content
 
 METHODS = {
-    **dict.fromkeys(("create_bucket", "put", "append", "upload_part"), "PUT"),
+    **dict.fromkeys(("create_bucket", "put", "append", "upload_part", "set_hold", "lift_hold", "put_tags"), "PUT"),
     **dict.fromkeys(("create_upload", "complete_upload"), "POST"),
     **dict.fromkeys(("get", "list"), "GET"),
     "head": "HEAD",
     "delete": "DELETE",
+}
+FIXED_BODIES = {
+    "set_hold": b"<LegalHold><Status>ON</Status></LegalHold>",
+    "lift_hold": b"<LegalHold><Status>OFF</Status></LegalHold>",
+    "put_tags": b"<Tagging><TagSet><Tag><Key>label</Key><Value>night</Value></Tag></TagSet></Tagging>",
 }
 
 
@@ -35,11 +40,16 @@ def build_query(request: Request) -> str:
         "create_upload": {"uploads": ""},
         "upload_part": {"partNumber": request.part_number, "uploadId": request.upload_id},
         "complete_upload": {"uploadId": request.upload_id},
+        "set_hold": {"legal-hold": ""},
+        "lift_hold": {"legal-hold": ""},
+        "put_tags": {"tagging": ""},
     }
     return urlencode(parameters.get(request.operation, {}), quote_via=quote)
 
 
 def build_body(request: Request) -> bytes:
+    if request.operation in FIXED_BODIES:
+        return FIXED_BODIES[request.operation]
     if request.operation == "complete_upload":
         parts = "".join(
             f"<Part><PartNumber>{number}</PartNumber><ETag>{etag}</ETag></Part>"
@@ -100,6 +110,8 @@ def read_response(request: Request, reply: http.client.HTTPResponse) -> Response
         etag=reply.getheader("etag", "").strip('"'),
         offset_error=reply.getheader("x-zonestore-offset-error", ""),
         is_final=reply.getheader("x-zonestore-final") == "true",
+        is_held=reply.getheader("x-amz-object-lock-legal-hold") == "ON",
+        has_retry_after="retry-after" in reply.headers,
     )
     if request.operation not in ("get", "head") or reply.status >= 300:
         if size := reply.getheader("x-amz-object-size"):

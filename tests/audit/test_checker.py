@@ -10,7 +10,7 @@ from audit.history import STATUS_NO_RESPONSE, Attempt, Request, Response, format
 KEY = "key"
 FIRST, SECOND = (1000, 10), (2000, 20)  # Content id and length.
 MISSING = Response(404, "NoSuchKey")
-UNKNOWN = Response(503)
+UNKNOWN = Response(503, has_retry_after=True)
 DELETE = Request("delete", KEY), Response(204)
 GET_MISSING = Request("get", KEY), MISSING
 REPLICAS = [("t1", "d1"), ("t2", "d2"), ("t3", "d3")]
@@ -24,10 +24,10 @@ def make_append(body, offset, etag, response=None, **fields):
     return Request("append", KEY, *body, offset, **fields), response or Response(200, size=offset + body[1], etag=etag)
 
 
-def make_get(bodies, etag):
+def make_get(bodies, etag, **fields):
     content = b"".join(get_content(*body) for body in bodies)
-    response = Response(200, size=len(content), etag=etag, body_length=len(content), body_crc32=zlib.crc32(content))
-    return Request("get", KEY), response
+    fields |= {"size": len(content), "body_length": len(content), "body_crc32": zlib.crc32(content)}
+    return Request("get", KEY), Response(200, etag=etag, **fields)
 
 
 def make_range_read(offset, returned_body, size, etag, if_match=""):
@@ -54,8 +54,14 @@ REPEAT_PREFIX = make_append((1000, 9), 0, "p")
 GET_FIRST, GET_SECOND = make_get([FIRST], "a"), make_get([SECOND], "b")
 PUT_UNKNOWN = make_put(SECOND, "b", UNKNOWN)
 CONFLICT = Response(400, "InvalidWriteOffset", offset_error="conflict", size=10)
+CLOSE_FIRST = make_append((0, 0), 10, "a", is_final=True)
+SET_HOLD, LIFT_HOLD, PUT_TAGS = ((Request(name, KEY), Response(200)) for name in ("set_hold", "lift_hold", "put_tags"))
+DELETE_DENIED = Request("delete", KEY), Response(403, "AccessDenied")
 
 VALID_HISTORIES = {
+    "repeated close": [APPEND_FIRST, CLOSE_FIRST, CLOSE_FIRST, make_get([FIRST], "a", is_final=True)],
+    "hold until lifted": [APPEND_FIRST, SET_HOLD, PUT_TAGS, APPEND_SECOND, DELETE_DENIED, LIFT_HOLD, DELETE],
+    "hold reported": [PUT_FIRST, SET_HOLD, make_get([FIRST], "a", is_held=True)],
     "retried append": [APPEND_FIRST, APPEND_SECOND, APPEND_FIRST, make_get([FIRST, SECOND], "b")],
     "conflicting append": [APPEND_FIRST, make_append(SECOND, 0, "", CONFLICT)],
     "unknown write applied late": [PUT_UNKNOWN, PUT_FIRST, GET_FIRST, GET_SECOND],
@@ -65,6 +71,14 @@ VALID_HISTORIES = {
     "key after a truncated page": [PUT_FIRST, make_list(is_truncated=True)],
 }
 INVALID_HISTORIES = {
+    "append after an empty final one": [APPEND_FIRST, CLOSE_FIRST, APPEND_SECOND],
+    "closed trip reported as open": [APPEND_FIRST, CLOSE_FIRST, GET_FIRST],
+    "close below the size": [APPEND_FIRST, APPEND_SECOND, CLOSE_FIRST],
+    "held object deleted": [PUT_FIRST, SET_HOLD, DELETE],
+    "held object replaced": [PUT_FIRST, SET_HOLD, PUT_SECOND],
+    "hold lifted by tags": [PUT_FIRST, SET_HOLD, PUT_TAGS, GET_FIRST],
+    "hold lifted by an append": [APPEND_FIRST, SET_HOLD, APPEND_SECOND, DELETE],
+    "lifted hold still applies": [PUT_FIRST, SET_HOLD, LIFT_HOLD, DELETE_DENIED],
     "lost object": [PUT_FIRST, GET_MISSING],
     "lost append": [APPEND_FIRST, APPEND_SECOND, GET_FIRST],
     "stale read": [PUT_FIRST, PUT_SECOND, GET_FIRST],
@@ -107,6 +121,16 @@ def test_only_an_unanswered_request_may_be_delayed_in_transit(status, violation_
     assert len(list(checker.check_linearizability(history, allows_delayed_requests=True))) == violation_count
 
 
+@pytest.mark.parametrize("body", [SECOND, (0, 2 << 20)])
+def test_attempt_has_no_effect_after_the_response_to_its_retry(body):
+    unanswered = make_put(body, "b", Response(STATUS_NO_RESPONSE))
+    exchanges = [unanswered, make_put(body, "b"), DELETE, make_get([body], "b")]
+    history = [Attempt(*exchange, index / 10, index / 10 + 0.05) for index, exchange in enumerate(exchanges)]
+    assert list(checker.check_linearizability(history)) == []
+    history[0].request_id = history[1].request_id = 1
+    assert [violation.check for violation in checker.check_linearizability(history)] == ["late_attempt"]
+
+
 @pytest.mark.parametrize(("reads", "violation_count"), [([GET_FIRST, GET_SECOND], 0), ([GET_SECOND, GET_FIRST], 1)])
 def test_concurrent_write_takes_effect_at_one_instant(reads, violation_count):
     history = [*make_sequential_history([PUT_FIRST, *reads]), Attempt(*PUT_SECOND, start_s=0.7, end_s=9)]
@@ -122,6 +146,7 @@ def test_concurrent_write_takes_effect_at_one_instant(reads, violation_count):
         (["read_back"], [PUT_FIRST, GET_FIRST]),
         (["read_back"], [PUT_FIRST, (Request("get", KEY), UNKNOWN), make_locate(REPLICAS)]),
         (["status"], [(Request("get", KEY), Response(500))]),
+        (["status"], [(Request("get", KEY), Response(503))]),
         (["status"], [(Request("get", KEY), Response(404, "NoSuchBucket"))]),
         (["status"], [make_put(FIRST, "a", has_wrong_checksum=True), GET_MISSING]),
         (["list_page"], [PUT_FIRST, make_list((KEY, 10, "a"), (KEY, 10, "a")), DELETE, GET_MISSING]),

@@ -77,6 +77,13 @@ class Client:
         if self.draw_boolean(0.2):
             self.execute_request(dataclasses.replace(request, length=request.length + self.draw_boolean(0.1)))
 
+    def close_trip(self) -> None:
+        self.execute_request(Request("append", self.key, offset=self.size, is_final=True))
+
+    def change_attributes(self) -> None:
+        (operation,) = self.random.choices(["set_hold", "lift_hold", "put_tags"], [1, 4, 2])
+        self.execute_request(Request(operation, self.key))
+
     def put_object(self) -> None:
         body = (0, 0) if self.draw_boolean(0.03) else draw_body(self.random, large_share=0.03)
         request = Request("put", self.key, *body, if_match=self.draw_if_match(0.3), expected_etag=compute_md5(*body))
@@ -120,7 +127,8 @@ class Client:
     def run_requests(self) -> None:
         reads = {self.get_object: 10.0, self.get_range: 12, self.head_object: 10, self.list_objects: 4}
         old_key_weights = {**reads, self.delete_object: 0.3, self.locate_object: 0.1}
-        trip_weights = {**reads, self.append_chunk: 40, self.locate_object: 0.1}
+        trip_weights = {**reads, self.append_chunk: 40, self.close_trip: 0.3, self.locate_object: 0.1}
+        trip_weights[self.change_attributes] = 7
         mixed_weights = {**trip_weights, self.put_object: 15, self.delete_object: 6, self.upload_parts: 0.3}
         key_count = max(2, self.workload.process_count * self.workload.thread_count // CLIENTS_PER_KEY)
         while (elapsed_s := time.monotonic() - self.workload.start_s) < self.workload.duration_s:
