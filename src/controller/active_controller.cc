@@ -81,6 +81,9 @@ Task<uint32_t> ActiveController::manage_cluster() {
     tick_time = runtime.get_time();
     state_.uptime += elapsed;
     detector_.check_members(elapsed);
+    publish_targets(state_);
+    assigner_.assign_ranges();
+    co_await runtime.yield();  // Each of these steps visits every member or range.
     update_summary();
   }
   ZS_PROBE("controller.resigned");

@@ -63,8 +63,10 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
   if (is_rate_limited(optional_rate_limit_time_, config_.optional_rebalance_period))
     std::erase_if(overloads, [](const Overload& overload) { return overload.has_spare_capacity; });
   if (!is_rate_limited(rate_limit_time_, config_.rebalance_period)) co_await plan_load_changes(planner, overloads);
+  co_await state_.environment.runtime.yield();  // Each step visits every range.
   planner->plan_size_splits();
   planner->plan_merges(/*keeps_range_per_thread=*/overloads.empty());
+  co_await state_.environment.runtime.yield();
   if (planner->get_changes().empty()) planner->plan_memory_move();
 }
 

@@ -24,29 +24,32 @@ bool shares_domain(std::span<const TripleMember> members, std::span<const size_t
                              [&](size_t other) { return members[other].domain_index == members[index].domain_index; });
 }
 
-// Adds the unassigned member outside the domains of `group` that has the lowest rendezvous hash, if there is any.
-bool add_partner(std::span<const TripleMember> members, std::vector<bool>& is_assigned, Group& group,
-                 uint32_t layer_index) {
-  std::optional<std::pair<uint64_t, size_t>> best;
-  for (size_t index = 0; index < members.size(); ++index) {
-    if (is_assigned[index] || shares_domain(members, group, index)) continue;
-    const std::pair rank{hash_target_pair(members[group[0]].target_id, members[index].target_id, layer_index), index};
-    best = std::min(best.value_or(rank), rank);
+// Adds the unassigned members with the lowest rendezvous hashes, each from another domain, as far as there are any.
+void add_partners(std::span<const TripleMember> members, std::vector<size_t>& unassigned, Group& group,
+                  uint32_t layer_index) {
+  std::vector<std::pair<uint64_t, size_t>> ranks;
+  ranks.reserve(unassigned.size());
+  for (const size_t index : unassigned)
+    ranks.emplace_back(hash_target_pair(members[group[0]].target_id, members[index].target_id, layer_index), index);
+  while (group.size() < kReplicaCount) {
+    std::optional<std::pair<uint64_t, size_t>> best;
+    for (const auto& rank : ranks) {
+      if ((!best || rank < *best) && !shares_domain(members, group, rank.second)) best = rank;
+    }
+    if (!best) return;
+    std::erase(unassigned, group.emplace_back(best->second));
   }
-  if (best) is_assigned[group.emplace_back(best->second)] = true;
-  return best.has_value();
 }
 
 // Adds a member of one of the complete `groups`, if an unassigned member can replace it there.
-bool add_exchanged_partner(std::span<const TripleMember> members, std::vector<bool>& is_assigned, Group& group,
+bool add_exchanged_partner(std::span<const TripleMember> members, std::vector<size_t>& unassigned, Group& group,
                            std::vector<Group>& groups) {
-  for (size_t index = 0; index < members.size(); ++index) {
-    if (is_assigned[index]) continue;
+  for (const size_t index : unassigned) {
     for (Group& other : groups) {
       if (shares_domain(members, other, index)) continue;
       size_t& partner = *std::ranges::find_if(other, [&](size_t own) { return !shares_domain(members, group, own); });
       group.push_back(std::exchange(partner, index));
-      is_assigned[index] = true;
+      std::erase(unassigned, index);
       return true;
     }
   }
@@ -80,20 +83,19 @@ uint32_t get_layer_count(size_t target_count) { return std::clamp<uint32_t>(targ
 std::vector<TargetTriple> build_triple_layer(std::span<const TripleMember> members, uint32_t layer_index) {
   std::vector<size_t> order(members.size());
   std::iota(order.begin(), order.end(), 0);
+  std::vector<size_t> unassigned = order;
   std::ranges::sort(order, {}, [&](size_t index) {
     return hash_target_pair(members[index].target_id, members[index].target_id, layer_index);
   });
 
-  std::vector<bool> is_assigned(members.size());
   std::vector<Group> groups;
   std::vector<Group> leftovers;
   for (const size_t first_index : order) {
-    if (is_assigned[first_index]) continue;
+    if (std::erase(unassigned, first_index) == 0) continue;
     Group group{first_index};
-    is_assigned[first_index] = true;
-    while (group.size() < kReplicaCount && (add_partner(members, is_assigned, group, layer_index) ||
-                                            add_exchanged_partner(members, is_assigned, group, groups))) {
-    }
+    do {
+      add_partners(members, unassigned, group, layer_index);
+    } while (group.size() < kReplicaCount && add_exchanged_partner(members, unassigned, group, groups));
     (group.size() == kReplicaCount ? groups : leftovers).push_back(std::move(group));
   }
   ZS_CHECK(!groups.empty(), "member_count={} spans fewer than three failure domains", members.size());
