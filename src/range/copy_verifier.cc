@@ -39,7 +39,12 @@ bool is_complete_or_released(const pb::Segment& segment, const Inventory& invent
     if (reported->second >= segment.record_limit()) return true;
     has_short_replica = true;
   }
-  return has_inspected_drive && !has_short_replica;
+  // The origins of a deferred replica may belong to another range, whose zones are not in the reports.
+  const bool has_origins =
+      !segment.origins().empty() && std::ranges::all_of(segment.origins(), [&](const pb::Origin& origin) {
+        return inventory.drive_ids.contains(origin.source().drive_id());
+      });
+  return has_origins || (has_inspected_drive && !has_short_replica);
 }
 
 }  // namespace
