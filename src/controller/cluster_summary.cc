@@ -52,9 +52,7 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
     const bool is_current =
         state.is_serving(range) && state.map.has_current_topology(state.find_owner(range)->reported_version);
     summary.is_complete &= is_current;
-    const Member* owner = state.find_owner(range);
-    const bool is_blocked = owner != nullptr && range.has_report() && range.report.has_verified_copies() &&
-                            state.map.has_current_topology(owner->reported_version);
+    const bool is_blocked = state.map.has_current_topology(range.verified_copies_version);
     const bool is_closing = range.has_report() && range.report.state() == pb::RANGE_STATE_CLOSING;
     summary.awaits_only_placement &=
         is_blocked || is_closing || (is_current && range.report.unreadable_segments() == 0);
