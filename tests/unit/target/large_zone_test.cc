@@ -12,7 +12,7 @@ class LargeZoneTest : public TargetFixture {
   static constexpr uint32_t kRecordCount = 5000;
 
   LargeZoneTest() {
-    geometry = {.zone_count = 12, .zone_capacity_bytes = 32 << 20, .block_size = 4096};
+    geometry = {.zone_count = 16, .zone_capacity_bytes = 32 << 20, .block_size = 4096};
     config.max_page_entry_count = 300;
   }
 
