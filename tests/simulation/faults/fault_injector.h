@@ -127,6 +127,7 @@ class FaultInjector {
   std::map<uint64_t, Simulator::Action> pending_undos_;
   std::map<std::string_view, uint64_t> probe_counts_;
   std::vector<Node*> damaged_targets_;
+  std::map<const Node*, uint64_t> initial_incarnations_;  // Of the targets, at start_faults().
   Node* silently_damaged_target_ = nullptr;
   std::map<SimulatedMedia*, SimulatedMedia::Snapshot> outage_images_;
   std::set<const SimulatedMedia*> foreign_drives_;

@@ -27,12 +27,18 @@ Task<> FaultInjector::run_operator() {
   const auto names_target = [&](const pb::ClusterStatus::Problem& problem) {
     return problem.remedy().contains(fmt::format("`zonestore declare-lost {}`", name));
   };
+  const auto has_other_fault = [&](const Node* target) {
+    return target != lost_target_ && (std::ranges::count(damaged_targets_, target) > 0 ||
+                                      target->process.get_incarnation() != initial_incarnations_.at(target));
+  };
   for (int poll_count = 0; lost_target_ != nullptr;) {
     co_await cluster_.get_client_process().sleep_for(500ms);
     const Result<pb::ClusterStatus> status = co_await cluster_.get_admin_client().get_status();
     poll_count = status && std::ranges::any_of(status->problems(), names_target) ? poll_count + 1 : 0;
     if (poll_count < kRequiredPollCount) continue;
     poll_count = 0;
+    if (std::ranges::none_of(cluster_.get_nodes(Role::kTarget), has_other_fault))
+      simulator_.report_violation(fmt::format("recovery waits for {}, although no other target has failed", name));
     simulator_.write_trace(TraceLevel::kEvents, "the operator gives up {}", name);
     if (random_.draw_boolean(0.7)) {
       std::ignore = co_await cluster_.get_admin_client().declare_lost(name);
