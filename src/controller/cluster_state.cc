@@ -95,7 +95,10 @@ double LoadMeter::get_load() const {
 void ClusterState::install_node(uint32_t node_id, pb::NodeRecord record, int64_t revision) {
   NodeEntry& node = nodes[node_id];
   if (revision <= node.revision) return;
-  if (record.boot_id() != node.record.boot_id()) remove_members(*this, node_id);
+  if (record.boot_id() != node.record.boot_id()) {
+    remove_members(*this, node_id);
+    node.boot_time = uptime;
+  }
   const bool has_unsaved_watermarks = node.has_unsaved_watermarks;
   for (const pb::DriveReport& drive : record.drives()) node.advance_watermark(drive);
   node.has_unsaved_watermarks = has_unsaved_watermarks;

@@ -78,6 +78,7 @@ struct NodeEntry {
   std::vector<pb::DriveReport> drives;                   // From the last report.
   std::map<uint64_t, pb::DriveReport> drive_watermarks;  // See NodeRecord.drives.
   bool has_unsaved_watermarks = false;
+  Duration boot_time{};  // The uptime at which its current process first registered.
   uint32_t published_free_zone_count = 0;
   std::pair<int64_t, pb::TargetState> published_state;  // With the revision of that time.
   std::map<uint64_t, DeviationStart> deviation_starts;  // By drive id.

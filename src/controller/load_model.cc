@@ -100,7 +100,8 @@ void LoadModel::add_usage(MemberId thread, const ResourceUsage& usage, double fa
 
 std::optional<MemberId> LoadModel::choose_owner(const RangeEntry& range, Limits limits) const {
   const MemberId owner = range.get_owner_id();
-  const bool is_counted = state_->find_owner(range) != nullptr && threads_.contains(owner);
+  const bool has_owner_process = state_->find_owner(range) != nullptr;
+  const bool is_counted = has_owner_process && threads_.contains(owner);
   std::optional<MemberId> best;
   std::tuple<double, bool, double> best_rank;
   for (const auto& [node_id, gateway] : gateways_) {
@@ -112,7 +113,8 @@ std::optional<MemberId> LoadModel::choose_owner(const RangeEntry& range, Limits 
          ++thread) {
       if (thread->second.range_count >= static_cast<double>(limits.max_ranges_per_thread)) continue;
       const std::tuple rank(has_memory ? 0 : 1 + (gateway.total.index_bytes / gateway.assignable_bytes),
-                            node_id == owner.node_id, compute_cost(thread->second, mean_) + gateway_cost);
+                            has_owner_process && node_id == owner.node_id,
+                            compute_cost(thread->second, mean_) + gateway_cost);
       if (best && rank >= best_rank) continue;
       best = thread->first;
       best_rank = rank;

@@ -42,7 +42,7 @@ class LoadModel {
 
   // Adds `usage`, multiplied by `factor`, to a thread. Ignores a thread that is not in the model.
   void add_usage(MemberId thread, const ResourceUsage& usage, double factor = 1);
-  // Returns the least used thread within `limits`, if possible of another gateway than the range's owner.
+  // Returns the least used thread within `limits`, if possible of another process than the range's owner.
   std::optional<MemberId> choose_owner(const RangeEntry& range, Limits limits) const;
 
  private:

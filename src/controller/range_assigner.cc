@@ -30,6 +30,16 @@ constexpr uint32_t kMaxStallDoublings = 6;
 constexpr uint32_t kMaxAbortDoublings = 5;
 constexpr Duration kAbortBackoff = 50ms;
 
+// The threads of a restarted gateway register in turn. If its ranges failed over at the first, the others would stay
+// empty.
+bool awaits_restarted_thread(const ClusterState& state, const RangeEntry& range) {
+  constexpr Duration kThreadRegistrationTimeout = 1s;
+  const NodeEntry* node = find_value(state.nodes, range.get_owner_id().node_id);
+  const Member* thread = find_value(state.members, range.get_owner_id());
+  return node != nullptr && state.uptime - node->boot_time < kThreadRegistrationTimeout &&
+         (thread == nullptr || thread->liveness != Liveness::kUp);
+}
+
 pb::RangeOwner make_owner(const Member& member) {
   pb::RangeOwner owner;
   owner.set_node_id(member.id.node_id);
@@ -82,6 +92,7 @@ RangeAssigner::Failure RangeAssigner::detect_failure(const RangeEntry& range) co
   const bool awaits_change = range.is_changing && unconfirmed_time < kConfirmationTimeout;
   if (!range.root.has_owner()) return awaits_change ? Failure::kNone : Failure::kNoOwner;
   const Member* owner = state_.find_owner(range);
+  if (owner == nullptr && awaits_restarted_thread(state_, range)) return Failure::kNone;
   if (owner == nullptr || owner->liveness == Liveness::kDown || owner->is_partitioned) return Failure::kOwnerFailed;
 
   const bool is_stopped = range.has_report() && range.report.state() == pb::RANGE_STATE_STOPPED;
