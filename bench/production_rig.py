@@ -86,7 +86,7 @@ def measure_rebuild(rig: RigCluster) -> JsonObject:
     rig.stop_nodes(list(rig.processes))
     (rig.directory / "etcd").rename(tempfile.mkdtemp(dir=rig.directory))
     rig.start_nodes(["etcd", "controller", *rig.targets])
-    rig.wait_for_targets()
+    rig.wait_for_nodes(rig.targets)
     result = rig.rebuild_etcd()
     rig.start_nodes(rig.gateways)
     remaining_count = count_objects()
@@ -103,7 +103,7 @@ def measure_reboot(rig: RigCluster) -> JsonObject:
     with rig.run_main_job(rig.arguments.duration) as result:
         rig.stop_nodes(rig.targets[:1])
     rig.start_nodes(rig.targets[:1])
-    rig.wait_for_targets()
+    rig.wait_for_nodes(rig.targets)
     rig.wait_until_healthy()
     return result | {"repair_mb": round(count_repair_bytes(rig) / 1e6)}
 
@@ -146,7 +146,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--triples", type=int, default=1, help="groups of three targets")
     parser.add_argument("--drives", type=int, default=12, help="per target")
     parser.add_argument("--zones", type=int, default=8000, help="per drive")
-    parser.add_argument("--free-zones", type=int, default=160, help="per drive")
+    parser.add_argument("--free-zones", type=int, default=104, help="per drive. GC is in equilibrium at 1.3%%")
     parser.add_argument("--active-zones", type=int, default=0, help="per drive: half written ones for the power cut")
     parser.add_argument("--zone-size", type=int, default=1 << 30)
     parser.add_argument("--zone-format", type=int, default=2, help="1 is that of version 0.1.0")

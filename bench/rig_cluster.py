@@ -127,12 +127,12 @@ class RigCluster:
         wait_until(is_down, f"{name} is down", TIMEOUT_S)
         run_command(BINARY, "declare-lost", name, self.get_config_flag())
 
-    def wait_for_targets(self) -> None:
+    def wait_for_nodes(self, names: list[str]) -> None:
         def are_up() -> bool:
-            nodes = self.get_status()["nodes"]
-            return {node["name"] for node in nodes if node["state"] == "up" and node["drives"]} >= set(self.targets)
+            nodes = [node for node in self.get_status()["nodes"] if node["role"] == "gateway" or node["drives"]]
+            return {node["name"] for node in nodes if node["state"] == "up"} >= set(names)
 
-        wait_until(are_up, "every target is up", TIMEOUT_S)
+        wait_until(are_up, f"{names} are up", TIMEOUT_S)
 
     def wait_until_healthy(self) -> JsonObject:
         status: JsonObject = {}
@@ -157,13 +157,17 @@ class RigCluster:
         wait_until(is_balanced, "no range moves", TIMEOUT_S)
 
     def create_aged_cluster(self) -> None:
-        self.start_nodes(["etcd", "controller", *self.targets])
-        self.wait_for_targets()
+        # The controller spreads the ranges only over gateways that have registered before.
+        self.start_nodes(["etcd", "controller", *self.gateways])
+        self.wait_for_nodes(self.gateways)
+        self.stop_nodes(self.gateways)
+        self.start_nodes(self.targets)
+        self.wait_for_nodes(self.targets)
         self.stop_nodes(["controller", *self.targets])
         for name in self.targets:
             run_command(*self.make_rig_command("age", name))
         self.start_nodes(["controller", *self.targets])
-        self.wait_for_targets()
+        self.wait_for_nodes(self.targets)
         command = [*self.make_rig_command("load"), f"--loaders={LOADER_COUNT}"]
         with ThreadPoolExecutor(LOADER_COUNT) as pool:
             list(

@@ -9,7 +9,8 @@ namespace {
 
 constexpr size_t kMatchAlignment = 64;  // That of the pool's slices.
 constexpr size_t kPaddingSize = 4096;
-// After this many bytes without a match, the input is probably an index block, and is searched only sparsely.
+// After this many bytes without a match, the input is probably an index block or a footer, and is searched only
+// sparsely.
 constexpr size_t kMaxDenseSearchLength = 1024;
 
 // It is followed by its literal bytes.
@@ -46,10 +47,10 @@ void ContentCompressor::compress_bytes(std::string_view bytes, std::string& comp
          index += index < kMaxDenseSearchLength ? 1 : kMatchAlignment - 1) {
       const auto match = offsets_.find(load_struct<uint64_t>(bytes.substr(index)).value_or(0));
       if (match == offsets_.end()) continue;
-      token.literal_length = index;
-      token.match_offset = match->second;
-      token.match_length =
+      const size_t length =
           get_common_prefix_length(bytes.substr(index), std::string_view(dictionary_).substr(match->second));
+      if (length < kMatchAlignment) continue;
+      token = {static_cast<uint32_t>(index), match->second, static_cast<uint32_t>(length)};
       break;
     }
     compressed.append(view_bytes(token)).append(bytes.substr(0, token.literal_length));
