@@ -35,6 +35,7 @@ PEAK_RATE_ROWS: dict[str, Row] = {
     "overload": latency_rows.measure_overload,
     "burst": overload_rows.measure_burst,
     "greedy-reader": overload_rows.measure_greedy_reader,
+    "lone-reader": overload_rows.measure_lone_reader,
     "ascending-keys": overload_rows.measure_ascending_keys,
     "gateway-outage": overload_rows.measure_gateway_outage,
     "failover": latency_rows.measure_failover,

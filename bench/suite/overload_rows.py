@@ -12,6 +12,7 @@ from suite.latency_rows import LOAD_SHARE, compare_latency, count_failovers, get
 from suite.results import Figure
 from suite.testbed import Testbed, join_values, list_phases
 
+LOW_LOAD_SHARE = 0.13
 WINDOW_S = 20
 PHASE_S = 5
 PHASES_PER_WINDOW = WINDOW_S // PHASE_S
@@ -67,10 +68,19 @@ def measure_greedy_reader(testbed: Testbed) -> list[Figure]:
     ]
 
 
+def measure_lone_reader(testbed: Testbed) -> list[Figure]:
+    """What the priority of appends costs one stream on a lightly loaded cluster."""
+    options = {"rate": LOW_LOAD_SHARE * testbed.peak_rate, "duration": testbed.timeout_s, "fill": 0.1, "warmup": 0}
+    with testbed.run_cluster() as cluster, testbed.start_load(cluster, "fleet", **options) as load:
+        load.wait_for_measure_phase()
+        report = testbed.run_load(cluster, "trip-read", trip_size=testbed.scale_count(1 << 30), no_audit=True)
+    return [Figure("one stream", list_phases(report)[0]["read_bytes_per_second"] / 1e6, "MB/s")]
+
+
 def measure_ascending_keys(testbed: Testbed) -> list[Figure]:
     """Time-ordered keys at a low rate, at which no change of the ranges pays."""
     options = {"keys": "ascending", "backlog_share": 0.2, "backlog_vehicles": 32, "duration": PHASE_S}
-    rates = join_values([0.13 * testbed.peak_rate] * (PHASES_PER_WINDOW + 1))
+    rates = join_values([LOW_LOAD_SHARE * testbed.peak_rate] * (PHASES_PER_WINDOW + 1))
     with testbed.run_cluster() as cluster, testbed.start_load(cluster, "fleet", rate=rates, **options) as load:
         load.wait_for_measure_phase()
         time.sleep(PHASE_S - 1)

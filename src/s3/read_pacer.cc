@@ -18,10 +18,11 @@ constexpr double kGuaranteedBytesPerAppendedByte = 1.5;
 constexpr double kMinGuaranteedRate = 32e6;
 constexpr double kBurstSeconds = 0.25;
 
-// Multiples of the baseline latency, and the factor that the limit then changes by.
-constexpr double kMaxLatencyRatioForIncrease = 1.2;
+// Reads may add the larger of these two to the mean latency. The limit rises while they add less than half of that.
+constexpr double kToleratedShareOfBaseline = 0.35;
+constexpr double kMinToleratedSeconds = 0.0005;
+constexpr double kSlowStartFactor = 1.5;
 constexpr double kIncreaseFactor = 1.15;
-constexpr double kMinLatencyRatioForDecrease = 1.35;
 constexpr double kDecreaseFactor = 0.75;
 // A probe does not drain a long backlog of appends, which must not become the baseline.
 constexpr Duration kMaxBaselineQueueDelay = 3ms;
@@ -74,11 +75,15 @@ void ReadPacer::adjust_limit(const Interval& ended) {
       to_seconds((2 * min_latency_.add_sample(runtime_.get_time(), ended.min_latency)) + kMaxBaselineQueueDelay));
   if (is_probe) return;
   rate_limit_ = std::max(rate_limit_, get_guaranteed_rate());
+  const double tolerance_share = (latency_s - baseline_latency_s_) /
+                                 std::max(kToleratedShareOfBaseline * baseline_latency_s_, kMinToleratedSeconds);
   // A limit that is not reached decays too, or it would admit any later burst.
-  if (latency_s > kMinLatencyRatioForDecrease * baseline_latency_s_ || 2 * read_rate < rate_limit_) {
+  const bool is_unused = 2 * read_rate < rate_limit_;
+  if (is_unused || tolerance_share > 1) {
     rate_limit_ *= kDecreaseFactor;
-  } else if (ended.has_delayed_read && latency_s <= kMaxLatencyRatioForIncrease * baseline_latency_s_) {
-    rate_limit_ *= kIncreaseFactor;
+    is_in_slow_start_ = !ended.has_delayed_read && read_rate <= get_guaranteed_rate();
+  } else if (ended.has_delayed_read && tolerance_share <= 0.5) {
+    rate_limit_ *= is_in_slow_start_ ? kSlowStartFactor : kIncreaseFactor;
   }
 }
 

@@ -51,6 +51,7 @@ class ReadPacer {
   RecentMinimum min_latency_;
 
   double rate_limit_ = 0;
+  bool is_in_slow_start_ = true;
   double token_bytes_ = INFINITY;
   TimePoint refill_time_;
   FairQueue queue_;

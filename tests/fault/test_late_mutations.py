@@ -3,10 +3,12 @@
 import contextlib
 import resource
 import socket
+import ssl
 import time
 
 import pytest
 from support.faults import list_names, pause_nodes, wait_until_healthy
+from support.operations import SMALL_SHAPE, connect_client
 from support.process import wait_until
 from support.raw_http import RawClient, read_response
 from support.s3 import create_client, list_keys, read_object
@@ -116,6 +118,22 @@ def test_paused_gateway_refuses_earlier_mutations(cluster, stack, owns_keys, has
     scenario.check_objects()
     for connection in [*connections, uploading, idle]:
         connection.sendall(format_request(scenario.client, "PUT", "retried", {}, b"body"))
+        assert receive_status(connection) == 200
+
+
+def test_paused_gateway_refuses_earlier_mutations_over_tls(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE, tls=True)
+    connect_client(cluster).create_bucket(Bucket=BUCKET)
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    context = ssl.create_default_context(cafile=cluster.read_description()["ca_file"])
+    request = format_request(client, *LATE_MUTATIONS[0])
+    with context.wrap_socket(client.open_connection(), server_hostname=client.url.hostname) as connection:
+        with pause_nodes(cluster, ["gateway-0"]):
+            time.sleep(INTERRUPTION_S)
+            connection.sendall(request)
+        assert receive_status(connection) == 503
+        assert list_keys(connect_client(cluster), BUCKET) == []
+        connection.sendall(request)
         assert receive_status(connection) == 200
 
 
