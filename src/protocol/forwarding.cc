@@ -27,7 +27,7 @@ std::string encode_parts(const Prefix& prefix, std::string_view text, const Mess
 template <typename Prefix>
 bool take_prefix(std::string_view& bytes, Prefix& prefix) {
   if (bytes.size() < sizeof(prefix)) return false;
-  std::memcpy(&prefix, bytes.data(), sizeof(prefix));
+  bytes.copy(reinterpret_cast<char*>(&prefix), sizeof(prefix));
   bytes.remove_prefix(sizeof(prefix));
   return true;
 }
