@@ -22,7 +22,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | Requests | [io-layer.md](io-layer.md) | The event loop, sockets and TLS |
 | | [baseline.md](baseline.md) | The first figures, and the gain since the tag `baseline` |
 | | [hot-path.md](hot-path.md) | CPU per request, and the gain of each change |
-| | [overload.md](overload.md) | Load shedding, TLS reconnects and stalled readers |
+| | [overload.md](overload.md) | Load shedding, credits, read pacing, TLS reconnects and stalled readers |
 | | [read-path.md](read-path.md) | The chunk cache, zero-copy replies and vectorized MD5 |
 | | [build-flags.md](build-flags.md) | Profile-guided and link-time optimization |
 | | [cache-misses.md](cache-misses.md) | What reads, small batches and cache misses cost; huge pages and prefetching |

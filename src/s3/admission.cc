@@ -39,6 +39,7 @@ AdmissionTicket::AdmissionTicket(AdmissionController& controller)
 AdmissionTicket::~AdmissionTicket() {
   release_reservation();
   --controller_.active_request_count_;
+  if (is_bulk_read_) controller_.read_pacer_.remove_stream();
   if (credential_hash_) --get_usage(controller_.request_counts_);
 }
 
@@ -86,7 +87,9 @@ void AdmissionTicket::record_progress(uint64_t byte_count) {
 
 bool AdmissionTicket::try_admit_read_ahead(uint64_t offset, uint64_t body_size) {
   const uint64_t end_offset = std::min(offset + reserved_bytes_, body_size);
-  if (budget_ != &controller_.large_bodies_ || end_offset <= admitted_read_bytes_) return true;
+  if (budget_ != &controller_.large_bodies_) return true;
+  if (!std::exchange(is_bulk_read_, true)) controller_.read_pacer_.add_stream();
+  if (end_offset <= admitted_read_bytes_) return true;
   if (!controller_.read_pacer_.try_admit_bytes(end_offset - admitted_read_bytes_)) return false;
   admitted_read_bytes_ = end_offset;
   return true;

@@ -103,6 +103,7 @@ class AdmissionTicket : public ListHook {
   uint64_t reserved_bytes_ = 0;
   uint64_t progress_bytes_ = 0;
   uint64_t admitted_read_bytes_ = 0;
+  bool is_bulk_read_ = false;
   TimePoint progress_time_;
   std::optional<uint64_t> credential_hash_;
   uint64_t* credential_bytes_ = nullptr;

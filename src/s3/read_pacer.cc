@@ -13,6 +13,7 @@ constexpr double kIntervalSeconds = kIntervalMs / 1000.0;
 constexpr int64_t kIntervalsPerProbe = 10;
 constexpr double kSampleWeight = 0.25;
 
+constexpr uint32_t kMaxUnpacedStreamCount = 2;
 constexpr double kMinAppendsPerSecond = 50;  // Fewer give no usable latency.
 constexpr double kGuaranteedBytesPerAppendedByte = 1.5;
 constexpr double kMinGuaranteedRate = 32e6;
@@ -22,8 +23,8 @@ constexpr double kBurstSeconds = 0.25;
 constexpr double kToleratedShareOfBaseline = 0.35;
 constexpr double kMinToleratedSeconds = 0.0005;
 constexpr double kSlowStartFactor = 1.5;
-constexpr double kIncreaseFactor = 1.15;
-constexpr double kDecreaseFactor = 0.75;
+constexpr double kIncreaseFactor = 1.05;
+constexpr double kDecreaseFactor = 0.7;
 // A probe does not drain a long backlog of appends, which must not become the baseline.
 constexpr Duration kMaxBaselineQueueDelay = 3ms;
 
@@ -38,6 +39,7 @@ void ReadPacer::record_append(uint64_t byte_count, Duration latency) {
 }
 
 bool ReadPacer::try_admit_bytes(uint64_t byte_count) {
+  if (stream_count_ <= kMaxUnpacedStreamCount) return true;
   refill_tokens();
   if (token_bytes_ <= 0 || queue_.find_next() != nullptr) return false;
   consume_tokens(byte_count);
@@ -67,9 +69,10 @@ void ReadPacer::adjust_limit(const Interval& ended) {
   const double read_rate = ended.read_bytes / kIntervalSeconds;
   const bool is_probe = ended.index % kIntervalsPerProbe == 0;
   if (baseline_latency_s_ == 0) baseline_latency_s_ = latency_s;
-  // The bound keeps a failover from raising the baseline for seconds.
+  // A failover must not raise the baseline for seconds, and the work that paced reads leave behind hardly at all.
+  const double max_sample_s = (ended.has_delayed_read ? 1.05 : 2) * baseline_latency_s_;
   if (is_probe || read_rate <= get_guaranteed_rate())
-    baseline_latency_s_ = std::lerp(baseline_latency_s_, std::min(latency_s, 2 * baseline_latency_s_), kSampleWeight);
+    baseline_latency_s_ = std::lerp(baseline_latency_s_, std::min(latency_s, max_sample_s), kSampleWeight);
   baseline_latency_s_ = std::min(
       baseline_latency_s_,
       to_seconds((2 * min_latency_.add_sample(runtime_.get_time(), ended.min_latency)) + kMaxBaselineQueueDelay));

@@ -19,6 +19,10 @@ class ReadPacer {
 
   void record_append(uint64_t byte_count, Duration latency);
 
+  // A few streams cannot form a long queue, because each reads only so far ahead. They are not paced.
+  void add_stream() { ++stream_count_; }
+  void remove_stream() { --stream_count_; }
+
   // Returns false if the caller must await admit_bytes() instead.
   bool try_admit_bytes(uint64_t byte_count);
   Task<> admit_bytes(uint64_t credential_hash, uint64_t byte_count);
@@ -44,6 +48,7 @@ class ReadPacer {
 
   Runtime& runtime_;
   Interval interval_;
+  uint32_t stream_count_ = 0;
   // Moving averages. Rates are per second, and in bytes unless named otherwise.
   double append_count_rate_ = 0;
   double append_rate_ = 0;

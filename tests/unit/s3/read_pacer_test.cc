@@ -17,6 +17,7 @@ class ReadPacerTest : public testing::Test {
  protected:
   void start_readers(uint64_t credential_hash, int stream_count, uint64_t batch_bytes = 1 << 18) {
     for (; stream_count > 0; --stream_count) {
+      pacer_.add_stream();
       scope_.spawn([=, this]() -> Task<> {
         while (true) {
           if (!pacer_.try_admit_bytes(batch_bytes)) co_await pacer_.admit_bytes(credential_hash, batch_bytes);
@@ -59,6 +60,12 @@ class ReadPacerTest : public testing::Test {
 
 TEST_F(ReadPacerTest, DoesNotLimitReadsWithoutAppends) {
   start_readers(0, 128);
+  EXPECT_GT(measure_read_rate(), 0.99 * capacity_);
+}
+
+TEST_F(ReadPacerTest, DoesNotLimitALoneStream) {
+  start_appends();
+  start_readers(0, 1, /*batch_bytes=*/4 << 20);
   EXPECT_GT(measure_read_rate(), 0.99 * capacity_);
 }
 
