@@ -80,7 +80,11 @@ Duration FaultInjector::inject_outage() {
         late_nodes.empty() ? random_.draw_boolean(node.role == Role::kTarget ? 0.5 : 0.2) : late_nodes.contains(&node);
     const Duration delay(random_.draw_integer(0, (is_late ? max_delay : 1s).count()));
     simulator_.schedule_event(delay, [this, &node] { start_node(node); });
-    simulator_.schedule_event(max_delay, [&node] { set_drive_latency(node, DriveFaults().max_latency); });
+    simulator_.schedule_event(max_delay, [this, &node] {
+      set_drive_latency(node, DriveFaults().max_latency);
+      // The requests that end a drain may all have failed during the outage.
+      if (config_.has_type("drain") && node.role != Role::kController) cluster_.request_drain(node, false);
+    });
   }
   return max_delay;
 }
