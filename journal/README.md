@@ -7,6 +7,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | --- | --- | --- |
 | Protocol | [range-protocol.md](range-protocol.md) | Standbys, key locks, splits, shared segments and bucket deletion |
 | | [witness-rule.md](witness-rule.md) | Which replicas recovery may believe, and the fault combinations that the simulator excludes |
+| | [production-control-plane.md](production-control-plane.md) | The restore check, index memory and mass restarts with 2,304 ranges; new seeds in CI |
 | | [failure-detection.md](failure-detection.md) | Fast failover without false suspicions, with 1,000 nodes on one controller |
 | | [range-balancing.md](range-balancing.md) | Balancing load with few ranges |
 | | [large-failover.md](large-failover.md) | Failover time against index size |

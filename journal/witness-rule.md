@@ -52,6 +52,18 @@ forgotten at the next checkpoint, and repair and GC reset replicas without that 
 | Expiry of staged bodies; idle seals; drive timeouts | Time | Unchanged: they discard nothing that was acknowledged |
 | Lifecycle expiration | The owner's clock | Unchanged: the user asked for it |
 
+Requiring verified copies first kept needed drives from being erased, in 5 of about 9,000 seeds:
+
+| Cause | Change |
+| --- | --- |
+| The evidence was the text of a stall reason, which flickered while recovery sealed again | A field of the report |
+| A range that cannot record its epoch retains GC victims that were reset without a log record, and counted them as lost | It verifies as a recovering range does: a segment that no inspected drive holds was released |
+| Both written replicas of a segment were gone, and its third copy was in origins | Origins on inspected drives count |
+| Each reassignment of a stalled recovery restarted the delay before the erasure | The evidence lasts until the topology changes |
+
+Random boot orders did not detect the planted bug `timeout_excuses_two_replicas` in 600 seeds: exactly the two intact holders of the open log segment must be
+late. Half of the rollbacks in an outage now choose that order, and seed 105 detects it.
+
 ## What the random schedules still exclude
 
 | Combination | Reason |
