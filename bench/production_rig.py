@@ -72,7 +72,7 @@ def measure_power_cut(rig: RigCluster) -> JsonObject:
     return {
         "serving_s": round(serving_s, 1),
         "healthy_s": round(time.monotonic() - start_time, 1),
-        "read_mb_per_target": round(rig.sum_target_metric("zonestore_drive_read_bytes_total") / 1e6 / len(rig.targets)),
+        "read_mb_per_target": rig.count_read_megabytes(),
     }
 
 

@@ -157,17 +157,13 @@ class RigCluster:
         wait_until(is_balanced, "no range moves", TIMEOUT_S)
 
     def create_aged_cluster(self) -> None:
-        # The controller spreads the ranges only over gateways that have registered before.
-        self.start_nodes(["etcd", "controller", *self.gateways])
-        self.wait_for_nodes(self.gateways)
-        self.stop_nodes(self.gateways)
-        self.start_nodes(self.targets)
+        self.start_nodes(["etcd", "controller", *self.targets])
         self.wait_for_nodes(self.targets)
         self.stop_nodes(["controller", *self.targets])
         for name in self.targets:
             run_command(*self.make_rig_command("age", name))
-        self.start_nodes(["controller", *self.targets])
-        self.wait_for_nodes(self.targets)
+        self.start_nodes(["controller", *self.targets, *self.gateways])
+        self.wait_for_nodes(self.targets + self.gateways)
         command = [*self.make_rig_command("load"), f"--loaders={LOADER_COUNT}"]
         with ThreadPoolExecutor(LOADER_COUNT) as pool:
             list(
@@ -175,6 +171,14 @@ class RigCluster:
                     lambda index: run_command(*command, f"--index={index}", timeout_s=TIMEOUT_S), range(LOADER_COUNT)
                 )
             )
+
+        def count_serving_ranges() -> int:
+            return sum(
+                entry["state"] == "serving" and entry["object_count"] > 0 for entry in self.get_status()["ranges"]
+            )
+
+        # Ranges without a previous owner would all go to the first thread that starts.
+        wait_until(lambda: count_serving_ranges() >= self.arguments.ranges, "every range has an owner", TIMEOUT_S)
         self.stop_nodes(list(self.processes))
 
     def reopen_aged_zones(self) -> None:
@@ -220,10 +224,15 @@ class RigCluster:
             "rebuild_s": round(time.monotonic() - start_time, 1),
             "rebuild_cpu_s": round(usage.ru_utime + usage.ru_stime, 2),
             "rebuild_resident_mib": usage.ru_maxrss >> 10,
-            "read_mb_per_target": round(
-                self.sum_target_metric("zonestore_drive_read_bytes_total") / 1e6 / len(self.targets)
-            ),
+            "read_mb_per_target": self.count_read_megabytes(),
         }
+
+    def count_read_megabytes(self) -> int:
+        """Returns what a target has read since its start, on average and without scrubbing."""
+        scrubbed_bytes = self.sum_target_metric("zonestore_scrubbed_bytes_total")
+        return round(
+            (self.sum_target_metric("zonestore_drive_read_bytes_total") - scrubbed_bytes) / 1e6 / len(self.targets)
+        )
 
     def sum_target_metric(self, metric_name: str, **labels: str) -> float:
         return sum(

@@ -1,5 +1,6 @@
 #include "cluster/coordinator_keys.h"
 #include "format/record_limits.h"
+#include "protocol/target_methods.h"
 #include "simulation/tests/rebuild_fixture.h"
 
 namespace zonestore::simulation {
@@ -38,6 +39,20 @@ TEST_F(RebuildTest, RestoresCoordinatorThatWasErasedUnderRunningNodes) {
   lose_coordinator(cluster.get_coordinator_store().get_snapshot());
   expect_rebuild();
   EXPECT_EQ(read_value(kClusterKey), cluster_record);
+  expect_complete_trip();
+}
+
+TEST_F(RebuildTest, SkipsLogSegmentsThatPrecedeTheCheckpoint) {
+  append_chunks(120);
+  simulator.run_for(60s);
+  lose_coordinator();
+  int request_count = 0;
+  cluster.get_network().on_idempotent_request = [&](uint16_t method_id, Simulator::Action) {
+    if (method_id == kReadSummary.id) ++request_count;
+  };
+  expect_rebuild();
+  cluster.get_network().on_idempotent_request = nullptr;
+  EXPECT_LT(request_count, 30);  // The trip's log segments have 120 replicas.
   expect_complete_trip();
 }
 
