@@ -14,13 +14,14 @@ constexpr Duration kMassRestartTimeout = 5s;
 constexpr size_t kMaxConcentrationFactor = 4;
 constexpr size_t kSafeRangesPerThread = 16;
 
-// At the start of a term, the first gateways to be heard must not receive every range.
+// At the start of a term, the first gateways to be heard must not receive every range. One that has restarted
+// counts as down until it registers.
 bool awaits_first_heartbeats(const ClusterState& state) {
   return state.uptime < kFirstHeartbeatTimeout && std::ranges::any_of(
                                                       state.members,
                                                       [](const auto& entry) {
                                                         return entry.second.role == pb::NODE_ROLE_GATEWAY &&
-                                                               entry.second.liveness == Liveness::kUnknown;
+                                                               entry.second.liveness != Liveness::kUp;
                                                       });
 }
 
