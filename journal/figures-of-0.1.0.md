@@ -149,3 +149,106 @@ are pessimistic.
 | `open_runs`, without I/O | 10 ms | 12 ms | 0.6 ms |
 | `load_all_blocks`, without I/O | 3.3 s | 3.6 s | 0.65 s |
 | Background step, p99 | 0.31 ms | 0.31 ms | 0.11 ms |
+
+## 48 gateways and 320 targets with small zones
+
+Each figure is one run.
+
+### On one machine
+
+`bench/production_shape.py` starts the shape as 374 processes with 15 GiB of memory drives, applies 1,000 appends/s,
+injects faults and checks the history. It takes a minute on 32 cores.
+
+| Fault | Longest wait |
+| --- | --- |
+| A gateway is killed; paused | 0.24 s; 1.1 s |
+| A gateway, two targets, the active controller and the etcd leader are paused | 5.3 s |
+| A failure domain of 40 targets is paused | 0.11 s |
+| Two targets restart empty | 0.02 s |
+
+The simulator's `LargeRangeTest` fails over, repairs and empties a range of 5,500 segments, as many as in production.
+
+### On separate machines
+
+Gateways had four virtual cores and two threads. Targets had one core and 12 memory drives of 128 MiB with 2 MiB zones,
+in eight failure domains. Each gateway had a two-core load generator, in a closed loop over random gateways. The network
+had a 2 ms round trip and ran through tunnels, which took three quarters of a gateway's CPU time. Processors differ by
+up to a factor of two. Bare TCP is `bench/roofline.cc` over the same hops.
+
+| Per gateway | 6 and 40 | 48 and 320 | Ratio (target 85%) | Against bare TCP (target 70%) |
+| --- | --- | --- | --- | --- |
+| Appends of 64 KiB | 1,167/s | 791/s (38,000/s in all) | 68%: missed | 76% and 75%: met |
+| Bare TCP | 1,537/s | 1,059/s | 69% | |
+| Reads of whole trips of 32 MiB | 235 MB/s | 179 MB/s (8.6 GB/s) | 76%: missed | 76% and 81%: met |
+| Bare TCP | 308 MB/s | 221 MB/s | 72% | |
+| Main job at 85% full | 697/s | 560/s (27,000/s) | 80% | |
+
+Appends and reads lose as much as the network does; their rows are from an earlier version. The main job's rate is that
+before the first fault. Over the runs with faults, its write amplification was 4.2 and 4.1, its p99 at saturation 0.6 and
+1.0 s, and 20% and 8% of GC's bytes crossed the network.
+
+**400,000 appends/s to 2 million open trips: missed.** Chunks of 2 KiB with owner routing reached 264,000/s from 2.4
+million vehicles, with a p99 of 0.45 s and a longest wait of 1.5 s. One attempt in 25 got a 503. Each gateway's machine
+passed 30,000 packets/s, and its tunnels took 60% of its CPU time. Six gateways reached 11,000/s each, twice as many.
+
+| Keys of a new bucket, on 48 gateways | All gateways in use after | Busiest / mean load (target 1.25) |
+| --- | --- | --- |
+| Vehicle first | 11 s | 1.07 to 1.15 after 14 s |
+| Date first (an earlier version) | 16 s | 1.10 to 1.21 |
+| Ascending, with trips of tens of minutes | 5 s | 1.09 to 1.18 after 25 s |
+
+At saturation the balancer moves load away from slow gateways, so in the main job that ratio was 1.2 to 1.6.
+
+#### Faults during the main job, at saturation and 85% full
+
+| Longest wait | 6 and 40 | 48 and 320 | 48 and 320, without balancing by backlog |
+| --- | --- | --- | --- |
+| No fault, while filling | 1.4 s | 5.0 s | **25.5 s** |
+| No fault, at 85% | 1.9 s | 3.1 s | 8.8 s |
+| A gateway is killed, and restarts after 8 s | 1.9 s | 3.7 s | **11.3 s** |
+| A gateway is paused for 8 s | 1.6 s | 6.4 s | **11.5 s** |
+| Targets are killed and repaired: one of 40, two of 320 | 1.3 s | Not run to the end | **13.6 s** |
+| A failure domain is cut off for 30 s | 3.3 s | Not run | 7.5 s |
+| After its return | 3.5 s | Not run | **15.8 s** |
+
+The histories of the first and last columns are linearizable, the latter with 7.3 million requests, and their audits read
+every object. In the last column 491 requests waited over 10 s, nearly all for a few saturated owners. The middle column
+is a run of two minutes with the fix for those. Its clients saw no error, but its audit and history check did not finish.
+While the domain was cut off, appends fell gradually from 23,000 to 14,000/s, and none got a 507.
+
+The audits, with 64 concurrent reads per gateway, saturated the links and caused 9 and 11 failovers and a wait of 6.4 s. They
+ran without the limit on read bytes in flight, which prevents such failovers in the simulator
+and has not been measured on these machines.
+
+| Repair under that load, after the grace period of 20 s | Half of the segments | 90% | 98% |
+| --- | --- | --- | --- |
+| One of 40 targets (510 segments) | 2 s | 5 s | 17 s |
+| Two of 320 targets (1,170 segments) | 4 s | 11 s | 19 s |
+
+Those runs had one repair slot on each gateway thread, and a target holds segments of about as many ranges at either size.
+Ranges now share the slots of all threads. In the simulator, that makes repair over three times as
+fast on 192 targets as on 48. It has not been measured on machines.
+
+#### 1,024 processes
+
+The same machines ran 384 gateways of one thread and 640 targets, with each of two controllers on a one-core machine. The
+load was 28,800 appends/s of 4 KiB through random gateways. No request failed or waited over 10 s, and the history is
+linearizable.
+
+| Measure | Result |
+| --- | --- |
+| From the first election until every node is up | 13 s |
+| Packets at the active controller's machine, etcd's included | 1,700 to 2,900/s; 7,200/s while the nodes register |
+| CPU of that machine; of the controller itself | 35 to 57%; 12 to 23% |
+| Eight gateways are killed | Longest wait 1.6 s |
+| Eight gateways are paused | Declared down within 1.4 s. Longest wait 2.5 s |
+| Eight gateways and the active controller are killed | Longest wait 6.9 s |
+
+The new bucket's split into 383 ranges saturated the gateways' machines with new connections. It caused 46 failovers and a
+wait of 5.2 s. Later rounds that changed about 200 ranges at once caused waits of up to 5.9 s. Such rounds now stop at about
+32 ranges unless a thread has twice the mean load, and an opening range asks only 64 targets at a time for its root sequence.
+Neither has been measured on these machines. Nor has this version run on 1,000 separate machines.
+
+The simulator's `ControlPlaneTest` runs 1,000 nodes with 4,000 packets/s for each controller, etcd's excluded. They use
+1,800/s. A killed gateway fails over within 0.3 s, a paused one within 1.6 s, and one that is paused together with the
+controller in 3.9 s. With only 1,200 or 300 packets/s, no node is declared down and no write is delayed.
