@@ -2,6 +2,7 @@
 
 #include "cluster/coordinator_keys.h"
 #include "cluster/jitter.h"
+#include "protocol/controller.pb.h"
 
 namespace zonestore {
 namespace {
@@ -52,6 +53,13 @@ Task<> ControllerLocator::load_addresses() {
   if (!entries || entries->empty()) {
     load_error_ = entries ? "no controller has registered in etcd" : entries.error().message;
     co_return;
+  }
+  // Starting with the leader saves a timeout for each controller that is down.
+  if (addresses_.empty() && entries->size() > 1) {
+    const Result<CoordinatorEntry> leader_entry = co_await environment_.coordinator.read_key(kLeaderKey);
+    if (pb::LeaderRecord leader;
+        current_address_.empty() && leader_entry && leader.ParseFromString(leader_entry->value))
+      current_address_ = leader.address();
   }
   addresses_.clear();
   for (const CoordinatorEntry& entry : *entries) addresses_.push_back(entry.value);

@@ -57,6 +57,13 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
 
   if (overload_detector_.detect_owner_change()) rate_limit_time_ = optional_rate_limit_time_ = {};
   std::vector<Overload> overloads = overload_detector_.find_overloads(model);
+  // While writes get 507, the load is mostly retries, and a change would only end segments early.
+  if (std::ranges::any_of(state_.members, [](const auto& entry) {
+        return entry.second.liveness == Liveness::kUp && entry.second.gc.is_out_of_space();
+      }))
+    std::erase_if(overloads, [](const Overload& overload) {
+      return overload.cause != Overload::Cause::kSevere || overload.has_spare_capacity;
+    });
   const auto is_rate_limited = [&](Duration rate_limit_time, Duration period) {
     return rate_limit_time > state_.uptime + (kBurstRoundCount - 1) * period;
   };

@@ -26,6 +26,11 @@ void add_target(ClusterSummary& summary, const NodeEntry& node) {
       std::max<uint64_t>(summary.free_zone_count - previous_free_zone_count, floor) - floor;
 }
 
+// A range's next scan of its segments follows the load of its index.
+bool has_counted_segments(const RangeEntry& range) {
+  return range.report.is_index_loaded() && range.meter.get_measured_time() >= 500ms;
+}
+
 }  // namespace
 
 ClusterSummary summarize_cluster(const ClusterState& state) {
@@ -42,6 +47,7 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
   for (const auto& [range_id, range] : state.ranges) {
     summary.live_bytes += range.report.live_bytes();
     summary.missing_bytes += range.report.missing_bytes();
+    summary.has_exact_live_bytes &= has_counted_segments(range);
     summary.index_bytes += range.report.index_bytes();
     summary.under_replicated_segments += range.report.under_replicated_segments();
     summary.unverified_segments += range.report.unverified_segments();
@@ -65,10 +71,9 @@ UsageMap collect_usage(const ClusterState& state) {
   UsageMap usage;
   for (const auto& [start_key, range_id] : state.range_ids) {
     const RangeEntry& range = state.ranges.at(range_id);
-    const bool has_counted_segments = range.report.is_index_loaded() && range.meter.get_measured_time() >= 500ms;
     usage[start_key] = {.live_bytes = range.report.live_bytes(),
                         .object_count = range.report.object_count(),
-                        .is_exact = has_counted_segments && state.is_serving(range)};
+                        .is_exact = has_counted_segments(range) && state.is_serving(range)};
   }
   return usage;
 }
@@ -102,7 +107,7 @@ pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSumm
   space.set_range_count(state.ranges.size());
   space.set_gateway_thread_count(std::ranges::count_if(
       state.members, [](const auto& entry) { return entry.second.role == pb::NODE_ROLE_GATEWAY; }));
-  space.set_is_provisional(summary.has_down_target || !summary.awaits_only_placement);
+  space.set_is_provisional(summary.has_down_target || !summary.has_exact_live_bytes || !summary.awaits_only_placement);
   for (const auto& [id, member] : state.members) {
     if (member.liveness == Liveness::kUp) add_gc_summary(*space.mutable_gc(), member.gc);
   }
