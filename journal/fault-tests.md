@@ -64,3 +64,4 @@ simulator seeds had identical traces. Neither cause is established.
   After those targets returned, four were readable again, and the load had deleted the fifth. The likely cause is that health did not wait for a
   [restarted target's zone reports](verified-replicas.md), which a simulated scenario reproduces.
 - **`test_one_replacement_relieves_cluster_that_is_full_after_losing_two_targets`.** One write did not succeed within 10 s after the replacement.
+  [zone-classes.md](zone-classes.md#the-intermittent-test-with-one-replacement) has the cause.

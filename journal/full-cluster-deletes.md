@@ -65,4 +65,4 @@ cluster of very small objects at 85% might have no victim left.
 
 With empty objects, seed 20 stalled during a merge of 8 runs, with 1 or 2 free zones per target. Such a merge keeps a partly
 read segment of each run, and the reserve has three segments per range. [zone-exhaustion.md](zone-exhaustion.md) has the
-changes after which it passes. They also made the rate limit of `ReserveThrottle` unnecessary.
+changes after which it passes. The rate limit of `ReserveThrottle` stayed until [zone-classes.md](zone-classes.md).

@@ -72,6 +72,8 @@ the full target, and would then stop reads as well as deletes.
 
 ## Still open
 
+[zone-classes.md](zone-classes.md) replaced these rules. Before that:
+
 Offline zones reduce the reserve for good. So do, until deletes free them, index growth and the chunks that were in flight or
 rewritten during the shortage. Once they leave one zone, a fault while the log holds it stops deletes. A range whose
 checkpoint segment fills up meanwhile cannot return that zone either, and other ranges then wait for its deletes.
