@@ -9,8 +9,9 @@ namespace {
 
 constexpr int kChecksPerSilenceTimeout = 4;
 // A receipt waits this long for a request with which to share a write.
-constexpr Duration kMaxReceiptDelay = 20ms;
+constexpr Duration kMaxReceiptDelay = 200ms;
 constexpr Duration kMaxDeferral = 10ms;
+constexpr Duration kMaxBusyWriteInterval = 50ms;
 
 void fail_calls(IntrusiveList<CallTable::Call>& calls, const Error& error) {
   while (!calls.empty()) calls.front().set_reply(std::unexpected(error));
@@ -40,7 +41,7 @@ Result<void> ClientConnection::enqueue_call(CallTable::Call& call, bool is_defer
                       options_.max_queued_bytes, options_.max_concurrent_calls);
   }
   unsent_calls_.push_back(call);
-  const bool is_busy = loop_.get_time() < last_write_time_ + kMaxDeferral;
+  const bool is_busy = loop_.get_time() < last_write_time_ + kMaxBusyWriteInterval;
   request_write(is_deferrable && is_busy ? loop_.get_time() + kMaxDeferral : TimePoint());
   if (scope_.empty()) scope_.spawn(run_sessions());
   return {};
