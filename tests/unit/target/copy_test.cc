@@ -175,5 +175,34 @@ TEST_F(CopyTest, RepairOmitsAnUnreadableUncommittedRecord) {
   EXPECT_EQ(read_presences(request.destination(), 2), "PA");
 }
 
+class PackedRoundTest : public CopyTest {
+ protected:
+  PackedRoundTest() { geometry.block_size = 4096; }
+};
+
+TEST_F(PackedRoundTest, RoundsOfAnyLengthFitInTheZoneAndInItsRepairCopy) {
+  for (const size_t round_length : {1, 3, 8, 20, 100}) {
+    const pb::Replica replica = create_replica(1);
+    uint64_t free_bytes = get_replica_capacity(geometry.zone_capacity_bytes, geometry.block_size);
+    uint32_t record_count = 0;
+    while (true) {
+      PackedRunFootprint footprint(geometry.block_size);
+      std::vector<uint32_t> record_numbers;
+      while (record_numbers.size() < round_length &&
+             footprint.try_add_record(std::to_string(record_count).size(), kPayloadSize, free_bytes)) {
+        record_numbers.push_back(record_count++);
+      }
+      if (record_numbers.empty()) break;
+      free_bytes -= footprint.get_bytes();
+      ASSERT_THAT(append_records(replica, record_numbers), is_successful()) << round_length;
+    }
+    if (round_length >= kMinPackedRunLength)
+      EXPECT_GT(record_count, geometry.zone_capacity_bytes / geometry.block_size);
+    const pb::CopyReplicaRequest request = make_repair_request({replica}, record_count);
+    ASSERT_THAT(call_target(0, kCopyReplica, request), is_successful()) << round_length;
+    EXPECT_EQ(read_presences(request.destination(), record_count), std::string(record_count, 'P'));
+  }
+}
+
 }  // namespace
 }  // namespace zonestore
