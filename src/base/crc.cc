@@ -115,13 +115,7 @@ bool can_fold_by_avx512(std::string_view bytes) {
 // Folds the register `crc` and the longest prefix of `bytes` that is a multiple of the result's size, which it removes.
 __attribute__((target("avx512f,vpclmulqdq"))) FoldedBytes fold_by_avx512(uint64_t crc, __m128i block_factors,
                                                                          std::string_view& bytes) {
-  // The hardware prefetcher alone reads stored records at two thirds of this speed (journal/cache-misses.md).
-  constexpr size_t kPrefetchDistance = 8192;
   __m512i lanes[sizeof(FoldedBytes) / sizeof(__m512i)];
-  for (size_t offset = 0; offset < std::min(bytes.size(), kPrefetchDistance + sizeof(lanes));
-       offset += sizeof(__m512i)) {
-    __builtin_prefetch(&bytes[offset]);
-  }
   bytes.remove_prefix(bytes.copy(reinterpret_cast<char*>(lanes), sizeof(lanes)));
   lanes[0] ^= _mm512_maskz_set1_epi64(1, static_cast<int64_t>(crc));
   const __m512i factors = _mm512_broadcast_i32x4(block_factors);
@@ -129,7 +123,6 @@ __attribute__((target("avx512f,vpclmulqdq"))) FoldedBytes fold_by_avx512(uint64_
   while (remainder.size() >= sizeof(lanes)) {
 #pragma unroll
     for (__m512i& lane : lanes) {
-      __builtin_prefetch(&remainder[std::min(kPrefetchDistance, remainder.size() - 1)]);
       lane = _mm512_clmulepi64_epi128(lane, factors, 0x00) ^ _mm512_clmulepi64_epi128(lane, factors, 0x11) ^
              _mm512_loadu_si512(remainder.data());
       remainder.remove_prefix(sizeof(lane));
@@ -157,12 +150,6 @@ uint64_t update_crc64(uint64_t crc, std::string_view bytes) {
 
 uint32_t compute_crc32c(std::string_view bytes, uint32_t previous) {
   uint32_t crc = ~previous;
-#if defined(__x86_64__)
-  if (can_fold_by_avx512(bytes)) {
-    FoldedBytes folded = fold_by_avx512(crc, get_fold_factors<Crc32cPolynomials, sizeof(FoldedBytes)>(), bytes);
-    crc = crc32_iscsi(reinterpret_cast<uint8_t*>(folded.data()), sizeof(folded), 0);
-  }
-#endif
   while (!bytes.empty()) {
     const std::string_view part = bytes.substr(0, size_t{1} << 30);  // ISA-L takes the length as an int.
     crc = crc32_iscsi(reinterpret_cast<uint8_t*>(const_cast<char*>(part.data())), static_cast<int>(part.size()), crc);
