@@ -11,12 +11,15 @@ namespace {
 // Reading a gap of this size costs less than another command.
 constexpr uint64_t kMaxMergedGap = uint64_t{16} << 10;
 constexpr uint64_t kMaxMergedLength = uint64_t{1} << 20;
+constexpr size_t kCacheLineSize = 64;
+constexpr size_t kPrefetchedBytes = 320;  // An envelope and typical metadata.
 
 struct LocatedRead {
   ZoneRecordRead* read = nullptr;
   uint64_t replica_id = 0;
   uint64_t start = 0;
   uint64_t end = 0;
+  Buffer bytes = {};  // Empty unless the read has succeeded.
 };
 
 void decode_read(ZoneRecordRead& read, const Buffer& bytes) {
@@ -30,14 +33,17 @@ void decode_read(ZoneRecordRead& read, const Buffer& bytes) {
                  bytes.slice(kRecordEnvelopeSize + record->metadata.size(), record->payload.size()), bytes};
 }
 
-Task<> read_run(std::span<const LocatedRead> run, IoPriority priority) {
+Task<> read_run(std::span<LocatedRead> run, IoPriority priority) {
   ReplicaZone& zone = *run.front().read->zone;
   const uint32_t block_size = zone.get_format().block_size;
   const uint64_t start = align_down(run.front().start, block_size);
   const Result<Buffer> bytes = co_await zone.read_bytes(start, align_up(run.back().end, block_size) - start, priority);
   if (!bytes) co_return;
-  for (const LocatedRead& located : run) {
-    decode_read(*located.read, bytes->slice(located.start - start, located.end - located.start));
+  for (LocatedRead& located : run) {
+    located.bytes = bytes->slice(located.start - start, located.end - located.start);
+    // No cache has a drive's bytes. Decoding follows all reads, so that their misses overlap.
+    for (size_t offset = 0; offset < std::min(kPrefetchedBytes, located.bytes.size()); offset += kCacheLineSize)
+      __builtin_prefetch(located.bytes.data() + offset);
   }
 }
 
@@ -105,12 +111,15 @@ Task<Result<void>> read_records(std::span<ZoneRecordRead> reads, IoPriority prio
   std::ranges::sort(located, {}, [](const LocatedRead& read) { return std::pair(read.replica_id, read.start); });
 
   TaskScope scope;
-  for (std::span<const LocatedRead> remaining = located; !remaining.empty();) {
+  for (std::span<LocatedRead> remaining = located; !remaining.empty();) {
     const size_t length = get_run_length(remaining);
     scope.start_task(read_run(remaining.first(length), priority));
     remaining = remaining.subspan(length);
   }
   if (!scope.empty()) co_await scope.join_tasks();
+  for (const LocatedRead& read : located) {
+    if (!read.bytes.empty()) decode_read(*read.read, read.bytes);
+  }
   co_return {};
 }
 
