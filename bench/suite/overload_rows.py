@@ -47,21 +47,22 @@ def measure_burst(testbed: Testbed) -> list[Figure]:
 
 def measure_greedy_reader(testbed: Testbed) -> list[Figure]:
     """The reader has 128 streams, and the same access key as the main job. Its trips add 3% to the fill."""
-    rates = join_values([LOAD_SHARE * testbed.peak_rate] * (2 * PHASES_PER_WINDOW + 1))
+    # The window is one phase, because appends pause while the reads of a phase end.
+    rates = join_values([LOAD_SHARE * testbed.peak_rate] * 3)
     options = {"trips": 16, "trip_size": testbed.scale_count(32 << 20), "connections": 128, "threads": 1}
     with (
         testbed.run_cluster() as cluster,
-        testbed.start_load(cluster, "fleet", rate=rates, duration=PHASE_S, fill=0.82, no_audit=True) as load,
+        testbed.start_load(cluster, "fleet", rate=rates, duration=WINDOW_S, fill=0.82, no_audit=True) as load,
     ):
         load.wait_for_measure_phase()
-        start_unix_s = time.time() + WINDOW_S + PHASE_S
+        start_unix_s = time.time() + 2 * WINDOW_S
         with testbed.start_load(
             cluster, "trip-read", start_at=start_unix_s, duration=testbed.timeout_s, **options
         ) as reader_load:
             phases = list_phases(load.wait_for_report())
             reader_load.process.send_signal(signal.SIGINT)
             reader = reader_load.wait_for_report()
-    before, during = phases[2:-PHASES_PER_WINDOW], phases[-PHASES_PER_WINDOW:]
+    before, during = phases[1:2], phases[2:]
     return [
         compare_latency("p99, during / before", get_append_p99_ms(during), get_append_p99_ms(before), 2),
         Figure("greedy reader", list_phases(reader)[0]["read_bytes_per_second"] / 1e6, "MB/s"),
