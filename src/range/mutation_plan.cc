@@ -235,7 +235,8 @@ class MutationPlanner {
     if (!has_legal_hold(write.attributes())) return {};
     ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(current));
     set_legal_hold(attributes, true);
-    get_last_record().set_set_attributes(attributes.SerializeAsString());
+    object.set_attributes(attributes.SerializeAsString());
+    get_last_record().set_set_attributes(object.attributes());
     return {};
   }
 

@@ -10,6 +10,7 @@ HOLD_REQUESTS = {
     "tagging": ("put_object_tagging", {"Tagging": HOLD_TAGS}),
     "put_header": ("put_object", {"Body": b"ab", "ObjectLockLegalHoldStatus": "ON"}),
     "put_tag": ("put_object", {"Body": b"ab", "Tagging": "zonestore-hold=incident"}),
+    "repeated_append": ("put_object", {"Body": b"a", "WriteOffsetBytes": 0, "ObjectLockLegalHoldStatus": "ON"}),
     "append_header": ("put_object", {"Body": b"b", "WriteOffsetBytes": 1, "ObjectLockLegalHoldStatus": "ON"}),
 }
 

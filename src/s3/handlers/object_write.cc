@@ -74,7 +74,11 @@ Task<Result<void>> append_object(S3Request& request) {
   if (body.get_size() == 0 && !write.is_final())
     co_return make_error(S3Error::kInvalidArgument, "Request body cannot be empty in an append");
   const uint64_t end_offset = write.target().append_offset() + body.get_size();
+  const bool requests_hold = has_legal_hold(write.attributes());
   ZS_CO_ASSIGN(const auto& object, co_await request.objects.write_object(request.name, std::move(write), body));
+  // An append whose bytes were already stored has changed nothing.
+  if (requests_hold && !has_legal_hold(object.attributes()))
+    ZS_CO_TRY(co_await request.objects.set_legal_hold(request.name, true));
   HttpHeaders headers = request.make_headers();
   headers.add_header("x-amz-object-size", end_offset).add_header("ETag", quote_etag(format_etag(object)));
   if (object.is_final()) headers.add_header(kFinalHeader, "true");
