@@ -65,6 +65,9 @@ Task<Result<std::vector<BufferChain>>> CheckpointStore::read_blocks(std::vector<
 }
 
 Task<Result<pb::ManifestReference>> CheckpointStore::write_manifest(pb::Manifest manifest, pb::ManifestPart part) {
+  // The caller has just copied the segment table, which takes as long as encoding it.
+  constexpr int kSegmentsPerStep = 1024;
+  if (manifest.segments_size() > kSegmentsPerStep) co_await services_.runtime.wait_for_step();
   manifest.set_format_version(kManifestFormatVersion);
   clear_repeated_intervals(manifest);
   BufferChain bytes = Buffer::copy_from(manifest.SerializeAsString());
