@@ -112,9 +112,26 @@ class RebuildAttempt {
     }
   }
 
+  // A restarted target reports a drive's zones only after it has scanned the active ones.
+  Task<Result<void>> wait_for_inspection(TargetMonitor& targets) {
+    const TimePoint deadline = environment_.runtime.get_time() + options_.target_timeout;
+    pb::ReportZonesRequest request;
+    request.set_segment_id(0);  // No replica matches.
+    for (const pb::ClusterStatus::Node& node : status_.nodes()) {
+      while (is_running_target(node) && environment_.runtime.get_time() < deadline) {
+        ZS_CO_ASSIGN(const auto reply,
+                     co_await targets.call_target(node.node_id(), kReportZones, request, options_.target_timeout));
+        if (reply.message.healthy_drive_ids_size() >= std::ranges::count_if(node.drives(), is_readable_drive)) break;
+        co_await environment_.runtime.sleep_for(kRetryInterval);
+      }
+    }
+    co_return {};
+  }
+
   Task<Result<void>> read_zones() {
     TargetAccess access(environment_, status_);
     SegmentServices& services = access.get_services();
+    ZS_CO_TRY(co_await wait_for_inspection(services.targets));
     ZS_CO_ASSIGN(inventory_, co_await seal_and_list_zones(services));
     ZS_CO_TRY(check_drives_are_listed());
     ZS_CO_TRY(check_coverage());
