@@ -41,6 +41,14 @@ bool Balancer::has_undecided_failures() const {
   return state_.is_congested || state_.count_overdue_nodes() * kMinNodesPerOverdueNode > state_.nodes.size();
 }
 
+// The load is then mostly retries, and a change adds to GC's work: it ends segments early, and a repartition shares
+// them.
+bool Balancer::has_space_backlog() const {
+  return std::ranges::any_of(state_.members, [](const auto& entry) {
+    return entry.second.liveness == Liveness::kUp && entry.second.gc.has_space_backlog();
+  });
+}
+
 // Closing a range writes a checkpoint, and so does opening one. Those have reserved zones, in three failure domains.
 bool Balancer::can_change_ranges(const LoadModel& model) const {
   return state_.halt_reason.empty() && !model.get_threads().empty() &&
@@ -57,13 +65,8 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
 
   if (overload_detector_.detect_owner_change()) rate_limit_time_ = optional_rate_limit_time_ = {};
   std::vector<Overload> overloads = overload_detector_.find_overloads(model);
-  // While writes get 507, the load is mostly retries, and a change would only end segments early.
-  if (std::ranges::any_of(state_.members, [](const auto& entry) {
-        return entry.second.liveness == Liveness::kUp && entry.second.gc.is_out_of_space();
-      }))
-    std::erase_if(overloads, [](const Overload& overload) {
-      return overload.cause != Overload::Cause::kSevere || overload.has_spare_capacity;
-    });
+  if (has_space_backlog())
+    std::erase_if(overloads, [](const Overload& overload) { return overload.cause != Overload::Cause::kSevere; });
   const auto is_rate_limited = [&](Duration rate_limit_time, Duration period) {
     return rate_limit_time > state_.uptime + (kBurstRoundCount - 1) * period;
   };
@@ -86,7 +89,9 @@ Task<> Balancer::plan_load_changes(BalancePlanner* planner, std::vector<Overload
     planner->reserve_growth(source);
     const auto is_overloaded = [&] { return overload_detector_.is_overloaded(planner->get_model(), source); };
     while (is_overloaded() && planner->plan_load_move(source)) continue;
-    if (is_overloaded() && planner->get_changes().size() == change_count) co_await plan_repartition(planner, source);
+    if (is_overloaded() && planner->get_changes().size() == change_count &&
+        !(has_spare_capacity && has_space_backlog()))
+      co_await plan_repartition(planner, source);
     overload_detector_.record_attempt(source);
     if (planner->get_changes().size() == change_count) continue;
     causes.insert(cause);

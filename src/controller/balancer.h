@@ -20,6 +20,7 @@ class Balancer {
 
  private:
   bool has_undecided_failures() const;
+  bool has_space_backlog() const;
   bool can_change_ranges(const LoadModel& model) const;
   Task<> plan_round(BalancePlanner* planner);
   Task<> plan_load_changes(BalancePlanner* planner, std::vector<Overload> overloads);

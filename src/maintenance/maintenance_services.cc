@@ -31,6 +31,7 @@ void MaintenanceServices::fill_report(pb::NodeReport& report) const {
     add_gc_summary(*report.mutable_gc(), range->collector_.get_summary());
   }
   if (throttle_.has_reported_no_space()) report.mutable_gc()->set_is_out_of_space(true);
+  if (throttle_.has_recent_backlog()) report.mutable_gc()->set_has_space_backlog(true);
 }
 
 void MaintenanceServices::apply_directives(const pb::Directives& directives) {
@@ -60,6 +61,9 @@ Task<Result<pb::PollSegmentsResponse>> MaintenanceServices::answer_poll(pb::Poll
   Runtime& runtime = environment_.runtime;
   const TimePoint deadline = runtime.get_time() + (request.evacuate() ? kMaxEvacuationWait : Duration());
   ZS_CO_ASSIGN(RangeMaintenance * range, find_range(request.key()));
+  // A partial count would make the primary choose full segments as victims.
+  if (!range->context_.range.get_index().has_exact_usage())
+    co_return make_error(ErrorCode::kUnavailable, "the range has not loaded its index");
   for (const pb::Segment& segment : request.segments()) {
     if (request.evacuate()) range->collector_.request_evacuation(segment.segment_id());
   }
