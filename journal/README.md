@@ -29,6 +29,9 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [build-flags.md](build-flags.md) | Profile-guided and link-time optimization |
 | | [cache-misses.md](cache-misses.md) | What reads, small batches and cache misses cost; huge pages and prefetching |
 | | [s3-front-end.md](s3-front-end.md) | Slow clients, credentials, conformance, form uploads and pipelined PUTs |
+| | [legal-hold.md](legal-hold.md) | Holds that survive tagging, and trips that stay closed |
+| | [gateway-cost.md](gateway-cost.md) | What the front end, reads and GC cost a gateway, and each attempt to lower it |
+| | [tls-cost.md](tls-cost.md) | Vector AES through an OpenSSL provider |
 | Testing | [simulation.md](simulation.md) | The simulator, and the bugs that it found |
 | | [planted-bugs.md](planted-bugs.md) | Whether the simulator detects known bugs |
 | | [fault-tests.md](fault-tests.md) | Faults on real processes |
