@@ -244,3 +244,21 @@ for a standby segment, and none was hedged. Gateways and targets share the cores
 A tenth of the p99 does not justify serializing a reader's round trips, so none is kept. Copies on a thread of idle priority were not
 tried. In this series, p99 at 30% varied from 4.0 to 10.2 ms after a short warm-up. The first accesses to the heap's huge pages are an
 untested explanation.
+
+## Production's geometry
+
+`bench/write_amplification_model` runs the product's footprints, age classes, victim scores and victim groups for one range: 4,452 segments of
+1 GiB on 46 triples, 870 open trips of 1 to 2 GB, 85% fill and 1.6% free zones. It omits small objects, the index, the pressure of
+single targets and faults. These are single runs of five or eight turnovers, after as many of warm-up.
+
+| Deletion | Block size | Records per group of victims | Write amplification | Of which padding |
+| --- | --- | --- | --- | --- |
+| `expiry` | 4,096 | 65,536 or **140,000** | 1.28 | 0.06 |
+| `mixed` | 4,096 | 65,536: four victims | 2.83 | 0.07 |
+| `mixed` | 4,096 | **140,000**: eight | 2.35 to 2.37 | 0.07 |
+| `mixed` | 4,096 | 600,000: 32 | 2.29 | 0.07 |
+| `mixed` | 512 | 65,536 | 2.08 | 0.01 |
+| `random` | 4,096 | **140,000** | 4.39 | 0.09 |
+
+The record limit, which small zones never reach, had halved the groups. Padding costs far more than its own bytes: it occupies 6% of each
+log zone, which leaves less garbage, so 512-byte blocks save 0.75 and not 0.06.

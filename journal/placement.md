@@ -73,3 +73,38 @@ the cluster, which these sizes do not show. The 10% target is still missed there
 
 The last row had 400 failed copies, and a target had about as many free zones as drives. Reserving a zone per drive
 cut the failed log rounds on 12 targets of 12 drives from 65 to 16, and raised the rate from 1,324 to 1,600 writes/s.
+
+## Empty capacity at production's size
+
+Every range reacted to the same empty drive, with a weight of up to e^20. The table has the highest share of new segments on an emptied
+target, as a multiple of the fair one, from `EmptyCapacityTest` with all ranges of 320 targets. "Before" covers 70 minutes and "after" 12 hours.
+
+| Ranges | Event | Before | After |
+| --- | --- | --- | --- |
+| 2,300, with homes | One drive is replaced | 63 | 1.80 |
+| 2,300 | The target is replaced | 61 | 1.77 |
+| 2,300 | A failure domain returns empty | 2.6 | 1.34 |
+| 768, with layers | The target is replaced | 24 | 1.51 |
+
+| Step | By itself |
+| --- | --- |
+| A home's weight is at most 1.3 times the mean | 2.6 in the first ten minutes. All homes began with equal credits, so any bonus made one next in every range. Staggered credits give 1.1 to 1.2 |
+| The same limit with 60 ranges on 120 targets | Some targets were 99.5% full at a mean of 90%, because their counts of homes vary by a quarter. The limit now rises as those counts fall |
+| In a layer, weights of at most 1.5 times the mean, and an absent target's pass keeps pace | 2.5 to 2.7: its partners had fallen behind, so their triple was next everywhere. Replaced by a minimum distance between a target's turns, with a random start after an absence |
+| Only a fixed subset of the ranges adds a home on an empty target | It still passed 2 after eight hours and reached 2.5, because they added several. Now each adds one |
+
+Clusters of under 24 targets keep the stronger reaction: there one empty target is most of the free space.
+
+## The number of layers
+
+A target's repair ends when its busiest partners finish. `RepairSourcesTest` computes that from the real homes of 2,300 ranges.
+
+| Layers | Triples | Repair rate in sources: median, worst | Three simultaneous target losses that destroy data |
+| --- | --- | --- | --- |
+| 32 | 3,427 | 37, 24 | 0.06% |
+| 80 | About 8,600 | 64, 46 | 0.16% |
+| **160** | 17,321 | 92, 70 | 0.32% |
+
+The wrong guess was that 32 layers give 64 equal sources. Five times the triples is a real price for simultaneous losses. For independent
+ones, the second and third must fall within the repair time, so by calculation the risk is 5 x (37/92)^2, or 0.8 times as high. After
+two losses, a fifth as much data on each source has one copy. There is now a layer for every two targets, from 6 to 160.

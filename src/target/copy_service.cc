@@ -17,7 +17,7 @@ constexpr size_t kMaxBatchRecordCount = 128;
 // A batch whose source has stalled gives up its slot, so that it does not block the drive's other copies.
 constexpr Duration kFetchStallTimeout = 300ms;
 // Replica copies have on average one batch in flight for this many drives, in each direction.
-constexpr double kDrivesPerBatch = 4;
+constexpr double kDrivesPerBatch = 6;
 // By priority, the replica copies that a target admits for each such batch. Each occupies an active zone.
 constexpr std::array kCopiesPerBatch{4, 2, 1};
 

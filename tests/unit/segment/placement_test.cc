@@ -160,7 +160,9 @@ TEST(TargetTriplesTest, RemovingOneOf320TargetsChangesFewTriples) {
   }
   RecordProperty("triple_count", static_cast<int>(triple_count));
   RecordProperty("changed_count", static_cast<int>(changed_count));
-  EXPECT_LT(triple_count, 112 * get_layer_count(members.size()));
+  // The durability budget: three simultaneous losses of targets destroy data in under a third of a percent of the
+  // cases.
+  EXPECT_LT(triple_count, 17'500);
   EXPECT_LT(changed_count, triple_count / 5);
 }
 
