@@ -37,9 +37,19 @@ owner's socket buffer, and the owner's queues.
 - **Isolation without a controller.** Missing heartbeat replies alone do not count, or a controller outage would refuse writes.
   A thread is isolated if a forwarded request is unanswered and it hears from no owner and no controller.
 
+## A partition between the client and its gateway
+
+I first listed this case as unrecognizable. The audit on 20 machines then hit it: after a partition of 5 s that cut off only the clients,
+TCP retransmitted four PUTs whose sockets had been closed 5.5 s earlier, and they replaced newer data. The gateway had noticed nothing,
+and the close looked like a half-close.
+
+Two signs together mark such a request: its connection was idle, and its age by `x-amz-date` differs by 1.1 s from what is usual for that
+connection. The gateway then waits 0.3 s, and refuses the request if the connection has closed. A wrong client clock or a presigned URL
+therefore costs only that wait. Refusing by the signing time alone would have locked out both.
+
 ## What no gateway can see
 
-A request that a proxy or the network holds arrives like a new one. So does the end of a large body whose client timed out
+A request that a proxy holds, and then sends on a new connection, arrives like a new one from a client whose clock is behind. So does the end of a large body whose client timed out
 while the gateway was not reading, because the close then directly follows the last byte.
 
 The simulator's clients used to cancel the gateway's task at their timeout, which real clients cannot do. They now only close.

@@ -25,8 +25,11 @@ class HttpExchange : public HttpBodyReader {
   // When the request's first byte arrived, at the earliest. See HttpServer::backdate_input().
   virtual TimePoint get_arrival_time() const = 0;
   // Whether the client has closed the connection after waiting for the response. A half-close that directly follows
-  // the request does not count.
+  // the request does not count, unless detect_transit_delay() has returned true.
   virtual bool is_abandoned() const = 0;
+  // Returns whether the request may have spent so long in the network that its client has timed out. `apparent_age` is
+  // the time since the request's own timestamp, which is in whole seconds on the client's clock.
+  virtual bool detect_transit_delay(Duration apparent_age) = 0;
 
   // Sends a complete response with one write.
   virtual Task<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) = 0;

@@ -24,6 +24,7 @@ struct HttpConnectionState {
   std::string peer_address;
   TimePoint idle_start_time;
   TimePoint request_arrival_time;
+  Duration usual_apparent_age{};  // How far the client's clock is behind.
 };
 
 class ServerExchange final : public HttpExchange {
@@ -36,6 +37,7 @@ class ServerExchange final : public HttpExchange {
   bool is_backlogged() const override { return is_backlogged_; }
   TimePoint get_arrival_time() const override;
   bool is_abandoned() const override;
+  bool detect_transit_delay(Duration apparent_age) override;
   Task<Result<BufferChain>> read_body() override;
   Task<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) override;
   void start_response(int status, HttpHeaders headers, std::optional<uint64_t> content_length) override;
@@ -65,6 +67,7 @@ class ServerExchange final : public HttpExchange {
   MessageReader& reader_;
   const HttpHead request_;
   const bool is_backlogged_ = context_.backlog_probe.observe_request();
+  bool may_be_delayed_ = false;
   bool is_continue_expected_ = false;
   bool keep_alive_ = false;
   bool is_head_sent_ = false;

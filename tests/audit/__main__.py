@@ -40,7 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     check.add_argument(
         "--allow-delayed-requests",
         action="store_true",
-        help="a proxy, or a fault between clients and gateways, may deliver a request after its timeout",
+        help="a proxy may deliver a request after its timeout",
     )
     return parser.parse_args()
 

@@ -9,6 +9,7 @@ import time
 import pytest
 from support.faults import list_names, pause_nodes, wait_until_healthy
 from support.operations import SMALL_SHAPE, connect_client
+from support.partitions import CLIENTS
 from support.process import wait_until
 from support.raw_http import RawClient, read_response
 from support.s3 import create_client, list_keys, read_object
@@ -181,6 +182,23 @@ def test_isolated_gateway_refuses_earlier_mutations(partitionable_cluster, stack
     scenario.check_objects()
 
 
+def test_mutations_that_tcp_retransmits_after_their_close_are_refused(partitionable_cluster, stack):
+    cluster = partitionable_cluster
+    scenario = Scenario(cluster, stack)
+    connections = scenario.open_connections(is_accepted=True)
+    waiting = scenario.open_connection(is_accepted=True)
+    with cluster.drop_packets([CLIENTS], [scenario.gateway]):
+        scenario.send_late_mutations(connections)
+        waiting.sendall(format_request(scenario.client, "PUT", "kept", {}, b"new"))
+        time.sleep(CLIENT_TIMEOUT_S)
+        for connection in connections:
+            connection.shutdown(socket.SHUT_WR)
+        scenario.continue_elsewhere()
+        time.sleep(INTERRUPTION_S - CLIENT_TIMEOUT_S)
+    assert [receive_status(connection) for connection in [waiting, *connections]] == [200, 503, 503, 503]
+    scenario.check_objects()
+
+
 def test_false_suspicion_leaves_15000_connections_open(partitionable_cluster, stack):
     cluster = partitionable_cluster
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -203,8 +221,8 @@ def test_false_suspicion_leaves_15000_connections_open(partitionable_cluster, st
     wait_until_healthy(cluster)
     scenario.check_objects()
 
-    request = format_request(scenario.client, "PUT", "kept", {}, b"new")
     for start in range(0, len(connections), 100):
+        request = format_request(scenario.client, "PUT", "kept", {}, b"new")
         for connection in connections[start : start + 100]:
             connection.sendall(request)
         assert [receive_status(connection) for connection in connections[start : start + 100]] == [200] * 100

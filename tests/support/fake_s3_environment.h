@@ -82,6 +82,7 @@ class FakeExchange : public HttpExchange {
   bool is_backlogged() const override { return false; }
   TimePoint get_arrival_time() const override { return {}; }
   bool is_abandoned() const override { return false; }
+  bool detect_transit_delay(Duration /*apparent_age*/) override { return false; }
   std::string_view get_peer_address() const override { return "127.0.0.1:1"; }
   Task<Result<BufferChain>> read_body() override { co_return std::exchange(unread_body_, {}); }
   Task<Result<void>> send_response(int /*status*/, HttpHeaders /*headers*/, BufferChain body) override {
