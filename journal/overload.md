@@ -124,3 +124,46 @@ worse than the others, which suggests that the host slowed down.
 
 The p99.9 still rises from 5 to over 20 ms in runs where the controller rebalances the ranges for the new keys: each change
 takes 15 to 40 ms.
+
+## Credits from the owner
+
+The figures from here on are from the rows `burst`, `greedy-reader`, `lone-reader` and `gateway-outage` of `bench/compare`, with 4 gateways of
+one thread and 6 targets on 6 cores, and 6 GiB of memory drives. The host's other cores were saturated, so the peak rate varied
+between 2,100 and 4,000 appends/s. Each figure is one run. Only 0.1.0 was built with PGO.
+
+Each sender used to shrink its own fixed share of 24 MiB, and only above 100 ms. Only the owner knows its rate and its senders, so its
+replies now carry a credit. The clock bound that [fences late mutations](late-mutations.md) also gives it each request's delay in the link
+and the socket.
+
+| Attempt | Result |
+| --- | --- |
+| A window of 24 MiB that shrinks under a standing queue | A lone sender got all of it. In the simulator, on a link of 5,000 packets/s, probes then timed out and the range failed over |
+| Also only 512 KiB before the first reply, because each mutation then needs a confirmation | I blamed the confirmations, but the failover remained. Kept anyway |
+| A window that starts at 6 MiB and follows 200 ms of the measured rate | No failover. Chosen |
+| Less than one request in flight per sender, by pacing | Not built. With 768 senders an owner's queue can therefore reach 768 requests |
+
+**Starvation.** On 20 machines with one of four gateways left, single writes waited 25 s, because every retry had the same small chance.
+A thread now remembers a refused key's first arrival and serves the oldest first. In `RefusedWritesDoNotStarve`, with a mean wait of
+907 ms, the longest fell from 4,462 to 948 ms. A retry that reaches another thread starts again there.
+
+## A greedy reader
+
+With 0.1.0, one reader with 128 streams took 4,705 MB/s and raised the append p99 from 5.2 to 1,278 ms. A limit on thread utilization
+would miss a saturated link or drive, and a fixed latency target would not suit both memory and disks. So each thread measures the append
+latency while reads are held at a guaranteed rate, in one interval per second, and allows more only while the latency stays near that.
+
+| Attempt | p99 during / before, ms | Greedy reader, MB/s | Lone stream at a low load, MB/s (0.1.0: 1,969) |
+| --- | --- | --- | --- |
+| Pace each batch of up to 1 MiB before it is sent | 1,229 / 406, already saturated | 1,273 | |
+| Turns of 128 KiB, and a baseline of at most twice the minimum plus 3 ms | 80.9 / 8.1 | 434 | |
+| Pace before the fetch, with one small batch ahead | 8.6 / 4.4; 32.3 / 6.1 | 673; 504 | 82 |
+| Slow start, and a tolerance of at least 0.5 ms | 23.8 / 6.0 | 592 | 255 |
+| Two streams per thread are never paced; the limit rises by 5%, not 15% (chosen) | 51.2 / 25.6 | 433 | 1,608 |
+| The same, measured within one phase of the generator | 11.9 / 18.9; 22.8 / 10.1 | 261; 159 | |
+
+- Equal turns synchronize the streams, so their read-ahead arrived all at once. That is why pacing the sends failed.
+- All rows but the last include an artifact. Between two phases the generator stops appending until its reads end, which turned the pacing off
+  for a moment. The slower increase may therefore have been unnecessary; it was not measured alone.
+- **The cost falls on other readers with the same credential.** They share by stream, so in the last run the main job's reads fell from
+  160 to about 100 MB/s, and up to 500 per second exceeded the generator's timeout of 0.5 s. Another credential gets an equal share whatever
+  its stream count.

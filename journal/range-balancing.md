@@ -116,3 +116,21 @@ range (32 while a target is down or 3% of the segments await repair, and for 10 
 late. Below twice the mean load, a round adds no change once it has 32 ranges. An owner refuses a split without about 6 spare segments per added range. Cold ranges merge down to
 one per thread, or to one per 32 segments of capacity if that is fewer. With under 16 segments per range, busy ranges
 merge too.
+
+## Changes that pay, and scarce zones
+
+On separate machines at 83% fill, a cluster stayed unbalanced for minutes after three gateways returned: the balancer waited for free zones,
+and the imbalance kept them scarce. Checkpoints now have reserved zones, so moves no longer depend on free ones. If an owner refuses a split,
+the next rounds keep the range count. A round also moves several ranges from one thread.
+
+Those rules had also limited churn, so a rule about benefit replaces them. A thread below 60% CPU and without a queue gains nothing from a change.
+Such threads get five rounds after the set of gateways changes, and then one per minute. CPU time alone had been rejected above as a sign of
+saturation; here it only permits waiting, and a queue at the owner overrides it.
+
+| `bench/compare`, 4 threads on 6 cores of a busy host, one run each | 0.1.0 | After |
+| --- | --- | --- |
+| `ascending-keys`: ranges changed in 18 s | 6 | 0 |
+| The same: append p99, at 520 and 390 appends/s | 18.9 ms | 11.9 ms |
+| `gateway-outage`: time until balanced | Not run | 0.9 s |
+
+A saturated thread now gets its penalty only once it has no more than its share. Before, the last gateway of an outage kept a penalty for ten minutes.
