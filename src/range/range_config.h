@@ -15,7 +15,7 @@ struct RangeConfig {
   Duration max_tail_age = 30s;
 
   // The longest time that a request waits for others to share its round. 0 disables the wait.
-  Duration max_round_interval = 6ms;
+  Duration max_round_interval = 5ms;
 
   // The log moves to a standby segment after this long without progress, or longer while rounds are slow.
   Duration min_hedge_delay = 25ms;
