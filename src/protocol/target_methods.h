@@ -26,7 +26,7 @@ inline constexpr RpcMethod<pb::AppendRecordsRequest, pb::AppendRecordsResponse> 
 inline constexpr RpcMethod<pb::AppendRecordsRequest, pb::AppendRecordsResponse> kAppendBulkRecords{102, RpcLane::kBulk};
 inline constexpr RpcMethod<pb::ReadExtentsRequest, pb::ReadExtentsResponse> kReadExtents{103, RpcLane::kBulk};
 inline constexpr RpcMethod<pb::ReadSummaryRequest, pb::ReadSummaryResponse> kReadSummary{104, RpcLane::kBulk};
-inline constexpr RpcMethod<pb::SealSegmentRequest, pb::SealSegmentResponse> kSealSegment{105, RpcLane::kDeferrable};
+inline constexpr RpcMethod<pb::SealSegmentRequest, pb::SealSegmentResponse> kSealSegment{105, RpcLane::kAppend};
 inline constexpr RpcMethod<pb::CopyRecordsRequest, pb::CopyRecordsResponse> kCopyRecords{106, RpcLane::kAppend};
 inline constexpr RpcMethod<pb::CopyReplicaRequest, pb::CopyReplicaResponse> kCopyReplica{107, RpcLane::kAppend};
 inline constexpr RpcMethod<pb::ResetZoneRequest, pb::ResetZoneResponse> kResetZone{108, RpcLane::kAppend};

@@ -10,8 +10,6 @@ namespace {
 constexpr int kChecksPerSilenceTimeout = 4;
 // A receipt waits this long for a request with which to share a write.
 constexpr Duration kMaxReceiptDelay = 200ms;
-constexpr Duration kMaxDeferral = 10ms;
-constexpr Duration kMaxBusyWriteInterval = 50ms;
 
 void fail_calls(IntrusiveList<CallTable::Call>& calls, const Error& error) {
   while (!calls.empty()) calls.front().set_reply(std::unexpected(error));
@@ -29,7 +27,7 @@ ClientConnection::ClientConnection(EventLoop& loop, const TcpTransportOptions& o
       call_slots_(options.max_concurrent_calls),
       sender_(options) {}
 
-Result<void> ClientConnection::enqueue_call(CallTable::Call& call, bool is_deferrable) {
+Result<void> ClientConnection::enqueue_call(CallTable::Call& call) {
   if (loop_.get_time() < backoff_deadline_) return std::unexpected(connect_error_);
   call.queue_space = queue_bytes_.try_acquire(std::min(call.request.get_size(), options_.max_queued_bytes));
   call.call_slot = call_slots_.try_acquire();
@@ -41,8 +39,7 @@ Result<void> ClientConnection::enqueue_call(CallTable::Call& call, bool is_defer
                       options_.max_queued_bytes, options_.max_concurrent_calls);
   }
   unsent_calls_.push_back(call);
-  const bool is_busy = loop_.get_time() < last_write_time_ + kMaxBusyWriteInterval;
-  request_write(is_deferrable && is_busy ? loop_.get_time() + kMaxDeferral : TimePoint());
+  request_write(TimePoint());
   if (scope_.empty()) scope_.spawn(run_sessions());
   return {};
 }
@@ -131,8 +128,7 @@ Task<Result<void>> ClientConnection::write_requests(Stream& stream) {
       batch.add_frame(std::move(call.request));
     }
     has_unanswered_frame_ |= expects_answer;
-    last_write_time_ = loop_.get_time();
-    if (unsent_calls_.empty()) next_write_time_ = last_write_time_ + options_.keepalive_interval;
+    if (unsent_calls_.empty()) next_write_time_ = loop_.get_time() + options_.keepalive_interval;
     ZS_CO_TRY(co_await write_batch(stream, batch.take_bytes(), last_call_id));
   }
 }

@@ -12,7 +12,7 @@ class ClientConnection {
   ClientConnection(EventLoop& loop, const TcpTransportOptions& options, CallTable& calls, std::string address);
 
   // Errors: kUnreachable during the backoff after a failed attempt to connect, kOverloaded.
-  Result<void> enqueue_call(CallTable::Call& call, bool is_deferrable);
+  Result<void> enqueue_call(CallTable::Call& call);
 
  private:
   void request_write(TimePoint time);
@@ -32,7 +32,6 @@ class ClientConnection {
   Semaphore call_slots_;
   IntrusiveList<CallTable::Call> unsent_calls_;
   IntrusiveList<CallTable::Call> sent_calls_;
-  TimePoint last_write_time_;
   TimePoint next_write_time_;  // Of queued requests, a receipt or a ping.
   Condition write_requested_;
   TimePoint backoff_deadline_;

@@ -101,11 +101,9 @@ class TcpTransportImpl final : public TcpTransport {
         return endpoint->send_request(std::move(call.request), endpoint_);
       }
     }
-    const bool is_deferrable = lane == RpcLane::kDeferrable;
-    std::unique_ptr<ClientConnection>& connection =
-        peer.connections[std::to_underlying(is_deferrable ? RpcLane::kAppend : lane)];
+    std::unique_ptr<ClientConnection>& connection = peer.connections[std::to_underlying(lane)];
     if (!connection) connection = std::make_unique<ClientConnection>(loop_, options_, *calls_, address);
-    return connection->enqueue_call(call, is_deferrable);
+    return connection->enqueue_call(call);
   }
 
   void dispatch_request(Frame request, std::shared_ptr<ReplySink> sink) {

@@ -12,9 +12,8 @@ namespace zonestore {
 
 class RpcDispatcher;
 
-// Each lane to a peer has its own connection, so bulk transfers delay neither appends nor heartbeats. The exception
-// is kDeferrable: it uses the connection of kAppend, and while that is busy it waits for another request's write.
-enum class RpcLane : uint8_t { kControl, kAppend, kBulk, kDeferrable };
+// Each lane to a peer has its own connection, so bulk transfers delay neither appends nor heartbeats.
+enum class RpcLane : uint8_t { kControl, kAppend, kBulk };
 
 struct RpcMessage {
   std::string header;  // A serialized protobuf message.
