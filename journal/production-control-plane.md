@@ -6,7 +6,7 @@ The simulator charged no time for computation, so no controller or target could 
 process's cores for 15 µs, which stands for the kernel and the transport. At full scale it also takes the CPU time that it really used.
 That finds costs that nobody thought of modelling, but makes a run irreproducible, so CI runs an eighth of the size without it.
 
-Full scale is 48 gateways of 16 threads, 320 targets of 12 drives, 5 controllers and 2,304 ranges: 2.5 GiB, and 3 to 6 minutes per scenario.
+Full scale is 48 gateways of 16 threads, 320 targets of 12 drives, 5 controllers and 2,304 ranges: 2.5 GiB, and 3 to 30 minutes per scenario.
 Its limits: drives have 128 zones and ranges four objects, so no index is loaded and no large zone is scanned. etcd answers in 0.4 to 6 ms
 under any load, connections cost nothing, and a gateway's events take any free core. All nodes share one real core and its caches, on a
 machine with a load of 40 to 90, which inflates the measured times. Every figure is a single run.
@@ -16,6 +16,7 @@ machine with a load of 40 to 90, which inflates the measured times. Every figure
 | One gateway is killed | Not comparable (see below) | 0.19 s |
 | All gateways restart together | 13.0 s, and one had 127 ranges instead of 48 | 2.3 s, and none has over 72 |
 | Then, until health is `ok` | 43 s in an intermediate version | 3.8 s |
+| Gateways start 30 s apart; counted from the 18th, with which the indexes fit | Not run | 0.40 s; each was within its limit before every start |
 | Power returns within 10 s; counted from the last boot | Not run | 4.2 s |
 
 ## The restore check
@@ -46,7 +47,7 @@ that bounds nothing, and GC needs the whole index. If no gateway is absent the l
 ## The controller
 
 With both changes the restart of all gateways still took 13 s, with the controller's core saturated. We had expected the targets or the
-choice of owners to be the limit. These three changes were measured only together (1.9 s):
+choice of owners to be the limit. These three changes were measured only together (1.9 s, with reads now in flight):
 
 - Each of 768 threads caused an assignment pass and the republication of all 320 targets. Passes are now coalesced, and only changed targets are published.
 - Each thread's first map was copied and encoded entry by entry, and each relay parsed and encoded it again. Entries are now encoded once.

@@ -64,6 +64,13 @@ Requiring verified copies first kept needed drives from being erased, in 5 of ab
 Random boot orders did not detect the planted bug `timeout_excuses_two_replicas` in 600 seeds: exactly the two intact holders of the open log segment must be
 late. Half of the rollbacks in an outage now choose that order, and seed 105 detects it.
 
+## A dropped write after a rebuild
+
+In 2 of 2,500 seeds that lose etcd, a PUT with an unknown outcome took effect after a later DELETE had succeeded. Recovery had dropped the partly
+stored record, the new epoch could write nothing, and the DELETE of the missing key passed only a read barrier. The rebuild must keep such a record,
+because with one rolled-back drive it could be acknowledged. We first exempted these runs in the checker, and reverted that: a mutation that succeeds
+without a record now commits an empty one until the zones record the epoch.
+
 ## What the random schedules still exclude
 
 | Combination | Reason |

@@ -60,7 +60,8 @@ struct Range::Components {
   Recovery recovery{services, config, allocator, root_store, state, pool, checkpointer};
   CopyVerifier copy_verifier{services};
   RebuildGuard rebuild_guard{root_store, state, log};
-  RequestExecutor executor{runtime, assigned_root.interval(), admission, state, locks, log_space, checkpointer, log};
+  RequestExecutor executor{
+      runtime, assigned_root.interval(), admission, state, locks, log_space, checkpointer, log, rebuild_guard};
 
   const TimePoint start_time = runtime.get_time();
   pb::RangeState phase = pb::RANGE_STATE_RECOVERING;

@@ -4,6 +4,7 @@
 #include "range/key_locks.h"
 #include "range/mutation_guard.h"
 #include "range/mutation_plan.h"
+#include "range/rebuild_guard.h"
 #include "range/replay_guard.h"
 #include "range/write_admission.h"
 
@@ -14,7 +15,8 @@ namespace zonestore {
 class RequestExecutor {
  public:
   RequestExecutor(Runtime& runtime, pb::KeyInterval interval, WriteAdmission& admission, CommittedState& state,
-                  KeyLocks& locks, ReservedSpace& space, Checkpointer& checkpointer, RangeLog& log);
+                  KeyLocks& locks, ReservedSpace& space, Checkpointer& checkpointer, RangeLog& log,
+                  const RebuildGuard& rebuild_guard);
 
   Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload,
                                                   MutationGuard* guard);
@@ -41,6 +43,7 @@ class RequestExecutor {
   CommittedState& state_;
   KeyLocks& locks_;
   RangeLog& log_;
+  const RebuildGuard& rebuild_guard_;
   ReplayGuard replay_guard_;
 };
 

@@ -120,6 +120,34 @@ class UnrecordedEpochTest : public RebuildTest {
   SimulatedTransport transport{cluster.get_network(), cluster.get_client_process(), "test:1"};
 };
 
+// The rebuild cannot tell the partly stored PUT from an acknowledged one, so no DELETE may have succeeded after it.
+TEST_F(UnrecordedEpochTest, DroppedPutDoesNotFollowTheDeleteOfItsMissingKey) {
+  append_chunks(1);
+  const auto set_links = [&](LinkState state) {
+    for (const Node* target : targets.subspan(1))
+      cluster.get_network().set_link_state(get_gateway(/*is_owner=*/true).process, target->process, state);
+  };
+  set_links(LinkState::kDropping);
+  const ObjectName name{kMainBucket, "dropped"};
+  const uint64_t id = client.allocate_id();
+  const Request put{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 100)};
+  ASSERT_FALSE(
+      run_task(client.execute_request(name, put, {.gateway = &get_gateway(/*is_owner=*/true), .timeout = 15ms}))
+          .is_definite());
+  fail_appends(targets);
+  set_links(LinkState::kConnected);
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) {
+    gateway->process.crash_process();
+    gateway->process.start_process();
+  }
+  simulator.run_for(3s);
+  ASSERT_EQ(run_task(client.get_object(name)).outcome, Outcome::kNotFound);
+  EXPECT_FALSE(delete_object(name.key).is_definite());
+  lose_coordinator();
+  expect_rebuild();
+  run_task(read_all_objects(10s));
+}
+
 TEST_F(UnrecordedEpochTest, DeleteSurvivesFailoverWithoutFreeZones) {
   put_object("deleted", 1000);
   put_object("kept", 1000);
