@@ -195,7 +195,7 @@ and resets. 11,700 power losses lost nothing. Each of five planted bugs failed i
 a marker, completion before an earlier table write, no table write at 4 MiB, concurrent table writes, and erasure before the
 Empty state is stored.
 
-## Open
+## Open at 0.1.0
 
 - Writes can wait over 10 s without a 507 while GC throttles them at 83 to 90%. The data turns over in under three minutes here;
   larger drives were not tried.
@@ -206,3 +206,61 @@ Empty state is stored.
 
 Since 7d10ccb, a completion that is repeated after an append gets `NoSuchUpload`. An integration test covers that. Runs 17 to 25
 did not reach that case.
+
+## Version 0.2.0
+
+A model that wrote none of the product listed the promises again, this time from the words of P1 to P4, without the exceptions
+in docs/promises.md.
+
+| Promise | Check | Change |
+| --- | --- | --- |
+| P1: three targets in different failure domains | `placement`, from `locate` | None |
+| P1: survives two failures and gateway crashes; P3: GC removes no live chunk | `read_back`, with two targets killed and every gateway restarted | None |
+| P2: new content through every gateway, in order, with no gap or duplicate; P3: 404 after a DELETE; P4: never stale | `linearizability` | None |
+| P2 and P3 for a request that was retried | `late_attempt`: no attempt takes effect after the final response to its request | New. The documented bound exempts large bodies, the first second, and keys with no later mutation |
+| P4: a retryable error, for at most 10 s | `status`, `availability` | A 503 needs `Retry-After` |
+| A legal hold blocks deletes and overwrites, survives appends and tags, and ends only when lifted | `linearizability` | New requests and model state |
+| An empty final append closes a trip | `linearizability` | New |
+| Conditions, ranges, checksums, ETags, LIST; refused requests have no effect | `linearizability`, `etag`, `list_page` | None |
+| Expiry, copies, bucket deletion, credentials, the rebuild of etcd | Not audited | The simulator and the integration tests cover them |
+
+Each new rule rejects a history in `test_checker.py`. With gateways paused for 0.5 to 3 s on one machine, 0.1.0 had five violations in
+42,542 attempts, all of which only `late_attempt` found. The new code had none in 135,962.
+
+### Runs 26 to 31
+
+Three stores ran side by side, each on twenty machines as above, with drives of 768 MiB. `fleet` filled them to 82.5% and then sent 350
+appends/s, instead of 250 at 72 to 75%. The audit's 32 clients raised the fill to 87%. The builds had no profile.
+
+- **S**, six domains: clock offsets of +5, -7 and +60 minutes; gateways paused for 6 s and 2 s; a gateway cut off from the servers, from
+  everything, from one gateway, from the client, and one-way from the targets; power loss on a gateway, two targets and a control machine;
+  a domain cut off for 30 s; two targets paused; power loss on every server, with ten targets booting 12 s late.
+- **R**, three domains: twice, two targets paused and then a power loss on every server, with two domains booting 25 to 40 s late.
+- **D**: two targets in different domains destroyed, one gateway crashed with them and another 10 s later. Empty replacements started after 77 s and 128 s.
+- **O**, on each store afterwards, with the audit alone: drives copied, 4 s of writes, power loss on every server, the copies restored, and
+  those targets booted first.
+
+Waits count from the last boot if every server was off.
+
+| Run | Commit | Schedule | Audit attempts | `fleet` requests | Wrong answers | Longest audit wait, and count over 10 s | Longest `fleet` wait |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 26 | dc9fb8d | S | 58,822 | 282,387 | **4** | **51 s, 5** | **16 s** |
+| 27 | dc9fb8d | R | 30,990 | 283,449 | 0 | **21 s, 7** | **11 s** |
+| 28 | dc9fb8d | D | 57,130 | 329,463 | 0 | **61 s (timeout), 9** | **14.5 s** |
+| 29 | dc9fb8d | O: two targets in two domains; the others 15 s later | 34,880 | | 0 | 3.3 s | |
+| 30 | dc9fb8d | O: two targets in one of three domains; the other domains 35 s later | 22,520 | | 0 | 2.2 s | |
+| 31 | dc9fb8d | O: one target; the others 3 s apart | 25,750 | | 0 | 2.1 s | |
+
+**Run 26 lost acknowledged writes to late PUTs.** During the 5 s partition between the client and one gateway, four PUTs timed out, succeeded
+elsewhere, and were followed by other writes. After the partition TCP retransmitted them, and they executed 5.5 s after their connections were
+closed. The gateway had neither stalled nor lost its peers. docs/promises.md allowed this; P2 does not. [late-mutations.md](late-mutations.md) has the fix.
+
+**The long waits were writes that GC throttled,** at 85 to 92% fill, after a total power loss or with targets missing. In run 26 under 2% of the
+zones were free for 70 s after the restart, until the load ended. The longest had bodies of 1 to 5 MB. Each piece of such a body queues again,
+so it exceeded the client's 1.5 s timeout up to 40 times.
+
+The rollbacks of runs 30 and 31 went undetected, and recovery waited for the other targets. In run 29 three of the four drives were
+recognized as stale. At 87% fill repair then lacked space, and 845 segments stayed under-replicated until those drives were erased, two minutes later.
+`locate` omits lost targets, so `placement` reported objects in runs 28 and 29 while targets or drives were lost.
+
+A mistake: S and R were meant to include the rollbacks, under `fleet`. Copying the drives of a paused target outlasted the pause, so nothing was restored. O replaced that.
