@@ -1,7 +1,6 @@
 #include "cli/node_process.h"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -84,9 +83,6 @@ void initialize_process() {
 void initialize_node_process(const Settings& settings, std::string_view role, Settings::Node& node) {
   block_signals({SIGHUP, SIGINT, SIGPIPE, SIGTERM, SIGXFSZ});
   reserve_huge_page_heap((settings.thread_count + 1) * kHugePageHeapBytesPerThread);
-  // A loop that wakes on a busy core then lets the running one finish its batch (journal/append-path.md).
-  if (const sched_param parameters{}; role != "controller" && sched_getscheduler(0) == SCHED_OTHER)
-    sched_setscheduler(0, SCHED_BATCH, &parameters);
   utsname host{};
   uname(&host);
   if (node.name.empty()) node.name = fmt::format("{}-{}", role, host.nodename);
