@@ -24,6 +24,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | Requests | [io-layer.md](io-layer.md) | The event loop, sockets and TLS |
 | | [baseline.md](baseline.md) | The first figures, and the gain since the tag `baseline` |
 | | [hot-path.md](hot-path.md) | CPU per request, and the gain of each change |
+| | [append-path.md](append-path.md) | Loop pacing, packed rounds, deadlines, and randomized trials of each change |
 | | [overload.md](overload.md) | Load shedding, credits, read pacing, TLS reconnects and stalled readers |
 | | [read-path.md](read-path.md) | The chunk cache, zero-copy replies and vectorized MD5 |
 | | [build-flags.md](build-flags.md) | Profile-guided and link-time optimization |
