@@ -60,7 +60,8 @@ def test_one_replacement_relieves_cluster_that_is_full_after_losing_two_targets(
     with run_scenario(cluster, max_wait_s=0) as scenario:
         client = scenario.create_client(0, attempt_count=1)
         keys = put_until_full(client, "before")
-        kill_nodes(cluster, ["target-0", "target-1"])
+        # Both are in one failure domain. The repair of segments with a single copy could fill the replacement.
+        kill_nodes(cluster, ["target-0", "target-6"])
         wait_until(lambda: list_problem_codes(cluster).count("target_lost") == 2, "both targets are lost")
         keys += put_until_full(client, "during")
         wait_until(lambda: "writes get 507" in str(cluster.get_status()["problems"]), "status reports the capacity")
