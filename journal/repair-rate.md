@@ -21,7 +21,7 @@ attempts. In a small cluster the others have no space, and the copies wait for i
 
 `bench/production_rig.py --triples 2 --zones 100 --free-zones 50 --ranges-per-triple 4 --vehicles-per-range 400 --chunks-per-trip 2000
 --duration 10 --scenarios repair`, single runs. Six targets, their synthetic drives, two gateways and the load share ten cores of a busy
-host, so the baseline itself varies sixfold. Every surviving target is a source at its full rate or a destination at two thirds of it, which is
+host, so the baseline itself varies widely. Every surviving target is a source at its full rate or a destination at two thirds of it, which is
 heavier than in production.
 
 | Batches per 12 drives | Share of production's load | MB/s per source | Append p99 before and during, in ms |
@@ -29,8 +29,8 @@ heavier than in production.
 | 3 | 0.25 | 992 | 8.4, 12.8 |
 | 3 | 0.5 | 890; 1,007 | 9.5, 18.4; 3.4, 16.9 |
 | **2** | 0.25 | 1,096 | 3.0, 8.4 |
-| **2** | 0.5 | 562 | 18.9, 23.0 |
-| **2** | 1 | 271 | 295, 319: the cores were saturated before the repair |
+| **2** | 0.5 | 562; 1,094; 809 | 18.9, 23.0; 5.5, 10.9; 7.7, 11.4 |
+| **2** | 1 | 775; 271 | 10.2, 22.5; 295, 319 with cores that were saturated before the repair |
 | 1.5 | 0.5 | 610 | 4.5, 15.7 |
 | 1.5 | 1 | 488 | 13.7, 48.6 |
 | 1 | 0.5 | 575 | 5.1, 8.7 |
@@ -38,7 +38,7 @@ heavier than in production.
 
 A target of 101 TB has [92 effective sources](placement.md#the-number-of-layers), so 30 minutes need 610 MB/s each, and a drive's five minutes
 305 MB/s. Two batches are the fewest that clearly exceeded that in any run. A real link adds time to each batch, which lowers both rate and load.
-No setting met the time and kept p99 within a factor of two in the same run, except three batches in two runs with a high baseline.
+At full load, 775 MB/s means 24 minutes for a target and two for a drive, at 2.2 times the p99: just over the goal of two.
 
 ## What else changed
 
