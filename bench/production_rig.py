@@ -146,7 +146,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--triples", type=int, default=1, help="groups of three targets")
     parser.add_argument("--drives", type=int, default=12, help="per target")
     parser.add_argument("--zones", type=int, default=8000, help="per drive")
-    parser.add_argument("--free-zones", type=int, default=104, help="per drive. GC is in equilibrium at 1.3%%")
+    parser.add_argument("--free-zones", type=int, default=128, help="per drive. With 200, GC is idle")
     parser.add_argument("--active-zones", type=int, default=0, help="per drive: half written ones for the power cut")
     parser.add_argument("--zone-size", type=int, default=1 << 30)
     parser.add_argument("--zone-format", type=int, default=2, help="1 is that of version 0.1.0")

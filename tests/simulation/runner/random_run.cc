@@ -247,6 +247,7 @@ class RandomRun {
       return put_object(random_.draw_element(workload_.get_names()).key, 4096);
     });
     co_await harness_.wait_for_redundancy(kMaintenanceTimeout);
+    co_await harness_.wait_for_settled_replacements(kMaintenanceTimeout);
   }
 
   // Shows that the checkpoints, and not only the gateways' memory, are complete and have three copies.

@@ -1,5 +1,6 @@
 #include "simulation/runner/test_harness.h"
 
+#include "cluster/coordinator_keys.h"
 #include "gateway/mutation_fence.h"
 #include "simulation/checks/linearizability.h"
 
@@ -83,6 +84,13 @@ Task<> TestHarness::wait_for_redundancy(Duration timeout) {
   return retry_until_success("restore three copies", timeout, [this, scrub_deadline]() -> Task<Problem> {
     const Problem problem = find_status_problem(co_await cluster.get_admin_client().get_status());
     co_return problem ? problem : durability.find_under_replicated_chunk(simulator.get_time() < scrub_deadline);
+  });
+}
+
+Task<> TestHarness::wait_for_settled_replacements(Duration timeout) {
+  return retry_until_success("settle the drive replacements", timeout, [this]() -> Task<Problem> {
+    const auto entries = cluster.get_coordinator_store().read_prefix(kDriveReplacementsKey);
+    co_return entries.empty() || entries.front().value.empty() ? Problem() : Problem("etcd still lists targets");
   });
 }
 

@@ -36,6 +36,8 @@ class TestHarness {
   Task<> create_bucket(std::string bucket);
   // Waits until the status shows full redundancy and the drives hold three intact copies of every live chunk.
   Task<> wait_for_redundancy(Duration timeout);
+  // Waits until the controller has noticed that, so that two more targets may rejoin with empty drives.
+  Task<> wait_for_settled_replacements(Duration timeout);
   // Reads every key of the history completely, and returns the sizes of the objects.
   Task<std::vector<std::pair<ObjectName, uint64_t>>> read_all_objects(Duration timeout);
   void check_history(std::optional<Duration> min_expiry_age = {});
