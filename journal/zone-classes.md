@@ -84,6 +84,11 @@ At 83% fill, writes resumed 11.8 to 12.7 s after a power loss of all nodes, beca
 It now waits for that backlog: 7.0 to 8.9 s in six seeds. Before that change, 20 machines at 86% showed waits of 5 to 16 s for appends and 39 to 60 s
 for staged bodies of several megabytes. That run has not been repeated here.
 
+## A busy loop on a full cluster
+
+With 256 KiB zones, the two manifests of an eviction left another sparse checkpoint segment. `FullClusterRepairTest` had 19,246 evictions and 78,795 zone resets
+in 160 virtual seconds. Scans now skip checkpoint segments for 500 ms after an eviction: 628 and 4,677. That bounds the cycle's rate, and does not remove it.
+
 ## Few large zones
 
 Real processes with memory drives, 64 MiB zones and `fleet`, one run each. No run had a retry or an error.

@@ -95,6 +95,7 @@ class GarbageCollector {
   std::map<SegmentId, TimePoint> retry_times_;  // Victims that are not chosen again before a time.
   uint64_t evicted_tail_garbage_ = 0;           // The dead records in the log's tail when it was last evicted.
   TimePoint next_eviction_time_;
+  TimePoint next_relocation_time_;  // Scans skip checkpoint segments until then.
   Condition work_available_;
   TaskScope scope_;
 };

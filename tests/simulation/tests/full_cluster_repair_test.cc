@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
@@ -27,6 +28,8 @@ class FullClusterRepairTest : public ScenarioTest {
 };
 
 TEST_F(FullClusterRepairTest, RepairOfOneDriveOutranksIngest) {
+  auto& eviction_count = get_probe_counts().at("gc.checkpoint_segment_evicted");
+  eviction_count = 0;
   TaskScope writers;
   for (int count = 0; count < 4; ++count) start_task(writers, [this] { return put_objects(); });
   ASSERT_TRUE(simulator.run_until([&] { return is_full; }, 10min));
@@ -37,6 +40,7 @@ TEST_F(FullClusterRepairTest, RepairOfOneDriveOutranksIngest) {
   cluster.get_nodes(Role::kTarget).front()->process.start_process();
   run_until_probe("repair.committed", [](Process&) {});
   run_task(wait_for_redundancy(5min));
+  EXPECT_LT(eviction_count.load(), 5000) << "each eviction of a checkpoint segment causes another";
 }
 
 }  // namespace
