@@ -112,3 +112,8 @@ new ranges reported no data until their first scan, so the repair looked small, 
 The test with real processes still failed 2 of 12 runs. In an instrumented failure, 156 segments lacked a replica instead of the usual 235, and about 100 were
 repaired in the first second. By inference, some 80 segments had replicas on both lost targets. Their repair outranks ingest by design, and it filled the new target.
 The test now loses two targets of one failure domain, so that no segment has a single copy: 0 of 20 runs fail.
+
+## Tail latency at 85% fill
+
+Six targets with 1 MiB zones, 9,000 appends/s of 16 KiB, four steps of 4 s per fill on one host. The append p99 was 5.3, 7.6, 6.5 and 68.6 ms at 85%,
+and 3.5, 5.0, 4.7 and 4.8 ms at 30%. The outlier was not investigated.
