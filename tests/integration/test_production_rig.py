@@ -8,7 +8,7 @@ from support.process import REPOSITORY_ROOT, run_command
 
 def test_drive_reads_do_not_grow_with_the_zone_size():
     sizes = ["--drives=2", "--zones=200", "--free-zones=40", "--ranges=2", "--ranges-per-triple=2", "--threads=1"]
-    load = ["--vehicles-per-range=1000", "--chunks-per-trip=700", "--load=0.02"]
+    load = ["--vehicles-per-range=1000", "--chunks-per-trip=700", "--load=0.02", "--target-threads=2"]
     scenarios = ["--scenarios", "cold-reads", "power-cut", "failover", "rebuild"]
     output = run_command(sys.executable, REPOSITORY_ROOT / "bench/production_rig.py", *sizes, *load, *scenarios)
     results = {result["scenario"]: result for result in map(json.loads, output.splitlines())}
