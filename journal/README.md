@@ -46,6 +46,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [wait-tails-and-false-failovers.md](wait-tails-and-false-failovers.md) | Rare long waits with two failed targets, saturated links, and staggered heartbeats |
 | | [late-mutations.md](late-mutations.md) | Fencing the requests that a paused or isolated gateway still holds |
 | | [production-shape.md](production-shape.md) | What failed with 48 gateways and 320 targets, and on 1,000 machines |
+| | [production-geometry.md](production-geometry.md) | The rig with synthetic drives; lookups, restarts and stalls with 94,000 large zones |
 | | [stale-reads-and-replays.md](stale-reads-and-replays.md) | Stale etcd reads, and delayed copies of a first append |
 | | [figures-of-0.1.0.md](figures-of-0.1.0.md) | Waits under faults, large failovers and index costs in that version |
 | Tools | [load-generator.md](load-generator.md) | Verified load and history checking |
