@@ -32,7 +32,7 @@ Duration get_transfer_time(uint64_t size, double bytes_per_second) {
   return std::chrono::round<Duration>(1s * (static_cast<double>(size) / bytes_per_second));
 }
 
-// What the drives of one target share.
+// The state that the drives of one target share.
 struct Enclosure {
   AgedDataset dataset;
   uint32_t target_index = 0;

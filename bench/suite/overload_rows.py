@@ -79,7 +79,7 @@ def measure_lone_reader(testbed: Testbed) -> list[Figure]:
 
 
 def measure_ascending_keys(testbed: Testbed) -> list[Figure]:
-    """Time-ordered keys at a low rate, at which no change of the ranges pays."""
+    """Time-ordered keys at a low rate, at which no range change improves throughput."""
     options = {"keys": "ascending", "backlog_share": 0.2, "backlog_vehicles": 32, "duration": PHASE_S}
     rates = join_values([LOW_LOAD_SHARE * testbed.peak_rate] * (PHASES_PER_WINDOW + 1))
     with testbed.run_cluster() as cluster, testbed.start_load(cluster, "fleet", rate=rates, **options) as load:

@@ -64,7 +64,7 @@ Task<> Checkpointer::write_due_checkpoints() {
       log_debug("checkpoint of range={:016x} failed: {}", root_store_.get_root().range_id(), result.error().message);
       is_requested_ = true;
     }
-    // A checkpoint that is still due has achieved nothing: the log is stalled, or a merge got no zone. The random part
+    // A checkpoint that is still due has made no progress: the log is stalled, or a merge got no zone. The random part
     // keeps ranges from taking the last zones of different targets at the same time, again and again.
     const bool is_blocked = log_.get_stall_duration() > kRetryInterval || (!is_requested_ && !has_reached_tail_bound());
     if (!result || (is_checkpoint_due() && is_blocked))

@@ -17,7 +17,7 @@ constexpr Duration kReservationTimeout = 2s;
 // Zones are reserved ahead of the claims, so that writes do not wait for a round trip.
 constexpr Duration kLookaheadDuration = 10ms;
 constexpr uint64_t kMaxIdleLookaheadBytes = uint64_t{32} << 20;
-// Other ranges' GC usually supplies a zone for a payload, which spares its client an unknown outcome.
+// Other ranges' GC usually supplies a zone for a payload, which avoids an unknown outcome.
 constexpr Duration kOverflowTimeout = 2s;
 // The fields of a chunk's record that its request does not have.
 constexpr uint64_t kRecordOverheadBytes = 128;

@@ -89,7 +89,7 @@ class RecordReader::BatchRead {
     bool is_finished = false;
   };
 
-  // What one send_requests() call knows of a target.
+  // The state of one target in a send_requests() call.
   struct TargetPlan {
     Request* open_request = nullptr;
     int64_t available_bytes = 0;  // Of the records that it has and that no request includes yet.

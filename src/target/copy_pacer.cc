@@ -6,7 +6,7 @@ namespace zonestore {
 namespace {
 
 constexpr std::array kConcurrencyFactors{4.0, 1.0, 0.25};
-// A longer batch has met a fault, and its duration does not measure the load that it caused.
+// A longer batch was delayed by a fault, and its duration does not measure the load that it caused.
 constexpr Duration kMaxBatchDuration = 100ms;
 // Higher priorities postpone a batch by at most this, so that its copy neither times out nor loses its zone.
 constexpr Duration kMaxYieldDuration = 250ms;

@@ -151,7 +151,7 @@ class DriveAdmission {
     co_return {};
   }
 
-  // Withholds the drives that stand in for absent ones, unless DriveReplacements admits this target. Returns the
+  // Withholds the drives that replace absent ones, unless DriveReplacements admits this target. Returns the
   // revision of that record.
   Task<Result<int64_t>> register_replacements() {
     ZS_CO_ASSIGN(DriveReplacements replacements, co_await DriveReplacements::read_record(coordinator_));

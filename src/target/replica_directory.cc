@@ -105,7 +105,7 @@ Error ReplicaDirectory::make_drive_error(const pb::Replica& name) const {
     if (drive->get_drive_id() == name.drive_id() && drive->get_state() == pb::DRIVE_STATE_FAILED)
       detail = kDriveFailedDetail;
   }
-  // After an address changes hands, this target knows nothing about the drive.
+  // After an address is reassigned, this target has no record of the drive.
   if (name.target_id() != context_.target_id) detail = kDriveDetachedDetail;
   return {ErrorCode::kUnavailable,
           fmt::format("drive_id={:016x} of target={} is failed, stale or not attached", name.drive_id(),

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from audit.history import MUTATIONS, STATUS_NO_RESPONSE, Attempt
 from audit.model import State, apply_request
 
-# The second of docs/promises.md, and time for a closed connection to be noticed.
+# The bound of 1 s in docs/promises.md, and time for a closed connection to be noticed.
 MAX_LATE_EFFECT_S = 1.25
 MAX_UNSTAGED_BODY_SIZE = 1152 << 10
 

@@ -1,4 +1,4 @@
-"""Runs nginx or HAProxy in front of gateways, with the settings that docs/s3-api.md recommends."""
+"""Runs nginx or HAProxy in front of gateways, with the settings that docs/deployment.md recommends."""
 
 import contextlib
 import os

@@ -114,7 +114,7 @@ Task<std::vector<std::pair<ObjectName, uint64_t>>> TestHarness::read_all_objects
 }
 
 void TestHarness::check_history(std::optional<Duration> min_expiry_age) {
-  // An owner needs its clock to tell a delayed mutation from a recent one.
+  // An owner needs its clock to distinguish a delayed mutation from a recent one.
   const bool has_stopped_clock = std::ranges::any_of(
       cluster.get_nodes(Role::kGateway), [](const Node* node) { return node->process.was_clock_ever_stopped(); });
   for (const auto& [key, operations] : history.get_keys()) {

@@ -12,7 +12,7 @@ class ProductionRestartTest : public ProductionTest {
   void expect_service(std::string_view phase, Duration timeout) {
     const Duration start_time = simulator.get_time();
     print_cpu_statistics(fmt::format("before_{}", phase));
-    // The reads retry for 10 s. Their failures also tell the controller of a dead owner.
+    // The reads retry for 10 s. Their failures also notify the controller of a failed owner.
     if (timeout > 10s) wait_for_ranges(timeout);
     read_objects(0);
     EXPECT_LE(to_seconds(simulator.get_time() - start_time), to_seconds(timeout)) << phase;

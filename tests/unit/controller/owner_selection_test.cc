@@ -58,7 +58,7 @@ TEST_F(OwnerSelectionTest, DrainStopsAtTheLimitOfTheOthers) {
   EXPECT_EQ(count_open_ranges(), kRangeCount);
 }
 
-// A verified root spares its owner the restore check.
+// The owner of a verified root skips the restore check.
 class RootVerificationTest : public ControllerFixture {
  protected:
   RootVerificationTest() { start_cluster({.range_count = 3}); }
