@@ -8,7 +8,7 @@ loop period would save a quarter, and that the rest lay in messages. **The chang
 ## Method
 
 The hosts' noise was the main obstacle. Phases of 1.2 s with identical settings differed by 25%, and one benchmark machine lost a
-quarter of its CPU time to other tenants. Write amplification also drifts upwards for a minute, which once made a longer run look
+quarter of its CPU time to other virtual machines. Write amplification also drifts upwards for a minute, which once made a longer run look
 like a regression.
 
 What worked was a randomized trial. A temporary build read its switches from shared memory, and a script drew all of them

@@ -25,7 +25,7 @@ reverted and those seeds were run. The other verdicts come from reading the code
 | Gateway faults at 85% use a closed loop instead of 200 appends/s | A rate above the machine's capacity was wrong. But a closed loop builds no backlog, so it cannot show the known waits beyond 10 s |
 | Recovery waits with one torn replica, one wiped and one on a lost target | Waiting is right: the tear could be bit rot, and the silence a partition. But two failures and a power loss then need an operator, which docs/promises.md now states |
 | At most four zones go offline per run | Without the bound, none of 1,500 seeds failed for that reason. The failure that prompted it is real but rare: a full cluster that loses a reserve refuses deletes. Now in docs/promises.md |
-| A snapshot is retaken after each rebuild; no bucket changes run while etcd is lost | Both avoid real limits, which docs/rebuild.md states |
+| A snapshot is retaken after each rebuild; no bucket changes run while etcd is lost | Both avoid real limits, which [etcd-rebuild.md](etcd-rebuild.md#what-remains) and the runbook state |
 
 ## The test was wrong, or the change loses nothing
 
@@ -74,7 +74,7 @@ author confirmed that the test was wrong, and asked for a final GET from the own
 | --- | --- | --- |
 | The gateways got a chunk cache (7a02652), and `tests/fault` did not change | The read-back after the loss of two more targets came partly from memory: about 4 MB of 50 in one run. The simulator was not affected, because it restarts the gateways first | The drive and process fault tests disable the cache, and the local audit restarts the gateways |
 | The test of abandoned uploads uses keys in write order, to be shorter (b9e1db1), and then smaller zones (8eb2c9b) | Each change alone passes. With the original keys and the smaller zones, the last 20 MB of free zones are gone within 5 s of DeleteBucket, and the ranges are still stalled 240 s later | 05fefc1 restores the keys, after fixes to the product |
-| Other faults stop before the failovers without writes, which three in ten rebuilds have instead of four (c007b97) | The phase was 11 minutes old. With both reverted, 1 of 800 `--rebuilds` seeds failed, for an unrelated bug that 5393efb fixed | Kept. It avoids a limit that docs/rebuild.md states |
+| Other faults stop before the failovers without writes, which three in ten rebuilds have instead of four (c007b97) | The phase was 11 minutes old. With both reverted, 1 of 800 `--rebuilds` seeds failed, for an unrelated bug that 5393efb fixed | Kept. It avoids a limit that [etcd-rebuild.md](etcd-rebuild.md#what-remains) states |
 | `ScaleTest` sent a peer's report before its 500 ms check of a killed gateway (e40a74f) | This review missed it. Without the report, the check failed | The original check is restored, after [a fix to the product](wait-tails-and-false-failovers.md) |
 
 ### Stricter
@@ -114,7 +114,7 @@ three targets that were lost and repaired one at a time therefore kept every ran
 | Change | Finding | Now |
 | --- | --- | --- |
 | `ScaleTest` reported the killed gateway through a peer before its 500 ms check (e40a74f) | Never reviewed, and weaker: an idle cluster has no such report | b03f778 changed the product and restored the original lines. A new test repeats the check with 12 kills |
-| A random run recovers before it loses etcd, if a replaced drive held the last copy of an inline record (cbf56dd) | Reverted, seed 50621 fails: a change of tags that reads had observed is undone after two wiped drives and the loss of etcd. None of 2,000 other `--rebuilds` seeds meets the condition | Kept. That is outside the failure model, and docs/rebuild.md already stated the limit. The seed passes only because its schedule changed |
+| A random run recovers before it loses etcd, if a replaced drive held the last copy of an inline record (cbf56dd) | Reverted, seed 50621 fails: a change of tags that reads had observed is undone after two wiped drives and the loss of etcd. None of 2,000 other `--rebuilds` seeds meets the condition | Kept. That is outside the failure model, and the manual already stated the limit. The seed passes only because its schedule changed |
 
 ### As strict, or stricter
 

@@ -209,7 +209,7 @@ did not reach that case.
 
 ## Version 0.2.0
 
-A model that wrote none of the product listed the promises again, this time from the words of P1 to P4, without the exceptions
+A language model that wrote none of the product listed the promises again, this time from the words of P1 to P4, without the exceptions
 in docs/promises.md.
 
 | Promise | Check | Change |

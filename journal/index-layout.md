@@ -6,7 +6,7 @@ A gateway owns 300 million objects and 500 million chunks in memory. The budget 
 with a 50-byte key, an MD5 and a CRC32, and 6 per appended chunk. The key and the two digests alone are 70 bytes. An append
 should cost about 1 µs, and no background step should hold the thread for much more than 0.3 ms.
 
-All figures come from `index_benchmark` (docs/index-format.md). They are single runs on a machine with a load average of 18 to
+All figures come from `index_benchmark` ([commands](figures-of-0.1.0.md#the-index-alone)). They are single runs on a machine with a load average of 18 to
 60. Byte counts are repeatable; times of unchanged code varied by up to 50%.
 
 ## Choices made by reasoning, without building the alternative

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A gateway owns 300 million objects, and all must be served again within 1 s of a kill and 2 s of a pause. docs/large-failover.md has
+A gateway owns 300 million objects, and all must be served again within 1 s of a kill and 2 s of a pause. [figures-of-0.1.0.md](figures-of-0.1.0.md#method) has
 the method. All figures below come from one machine at a load average of 45 to 90. Versions were run one after the other, not
 alternately, so only large differences mean anything.
 

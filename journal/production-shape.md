@@ -3,7 +3,7 @@
 ## Problem
 
 The shape passed at once as processes on one machine, under light load. Separate machines add saturated links and
-unequal processors, and most of the failures below needed those. [docs/scale.md](../docs/scale.md) has the setup.
+unequal processors, and most of the failures below needed those. [figures-of-0.1.0.md](figures-of-0.1.0.md#48-gateways-and-320-targets-with-small-zones) has the setup.
 Each figure is one run, and other changes landed between runs, so the pairs are not controlled comparisons.
 
 ## Failures and fixes

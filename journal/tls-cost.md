@@ -13,7 +13,7 @@ With TLS the main job cost about 90 µs more per append, for 141 KB encrypted or
 
 | Option | Outcome |
 | --- | --- |
-| Kernel TLS | This kernel lacks it, and OpenSSL 3.0 cannot receive TLS 1.3 through it |
+| Kernel TLS | The test machine's kernel lacks it, and OpenSSL 3.0 cannot receive TLS 1.3 through it |
 | Our own record layer after the handshake | Not built. It would also save three copies, about 2% of the CPU, but would duplicate key updates and alerts |
 | **An OpenSSL provider for the one cipher** | Kept. Tests compare it with OpenSSL's own, and connect with TLS 1.2 and 1.3 |
 
@@ -26,6 +26,6 @@ In a profile of the main job with TLS, 4 KiB blocks, and a connection and creden
 samples, the rest of OpenSSL 3.6%, and its copies about 1.6%. The only comparison of totals ran on contended cores and resolved
 nothing: 961 and 1,084 µs before, 996 and 1,020 after. The gain does not depend on NICs or drives, but needs VAES and AVX-512.
 
-Wrong guess: that OpenSSL 3.0's locks made a handshake cost 3 ms. This machine's `openssl.cnf` prefers P-384, which OpenSSL 3.0
+Wrong guess: that OpenSSL 3.0's locks made a handshake cost 3 ms. The test machine's `openssl.cnf` prefers P-384, which OpenSSL 3.0
 computes with generic big numbers: two thirds of a handshake. X25519 takes 39 µs. The key exchange groups are the operator's policy, so
 ZoneStore does not override them.

@@ -12,7 +12,7 @@ needed: a refusal tells a step exactly when it must return what it takes. [maint
 
 ## Differences from the first design
 
-A design review proposed three classes, with six metadata segments per range that each target counts.
+The first design had three classes, with six metadata segments per range that each target counts.
 
 | Proposal | Built | Reason |
 | --- | --- | --- |
