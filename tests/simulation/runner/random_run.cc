@@ -208,10 +208,23 @@ class RandomRun {
     for (const Node& node : cluster_.get_nodes()) {
       if (restores_snapshot && config_.faults.has_type("drain")) cluster_.request_drain(node, false);
     }
+    if (restores_snapshot) cluster_.get_client_process().deliver_input([&] { clients.spawn(admit_withheld_drives()); });
     harness_.run_task(recover_cluster(clients));
     cluster_.get_client_process().deliver_input([&] { clients.cancel_tasks(); });
     // A rebuild may change the cluster id, so an earlier snapshot is that of another cluster.
     coordinator_snapshot_ = cluster_.get_coordinator_store().get_snapshot();
+  }
+
+  // A snapshot may list drive replacements that were repaired since. With later ones they can span three failure
+  // domains.
+  Task<> admit_withheld_drives() {
+    for (const Node* target : cluster_.get_nodes(Role::kTarget)) {
+      const auto is_withheld = [&](const SimulatedMedia& drive) {
+        return target->get_reported_state(drive) == pb::DRIVE_STATE_WITHHELD;
+      };
+      if (std::ranges::any_of(target->drives, is_withheld))
+        std::ignore = co_await cluster_.get_admin_client().admit_drives(target->process.get_name());
+    }
   }
 
   Task<> run_clients_and_recover(Condition& faults_stopped) {
