@@ -111,7 +111,8 @@ new ranges reported no data until their first scan, so the repair looked small, 
 
 The test with real processes still failed 2 of 12 runs. In an instrumented failure, 156 segments lacked a replica instead of the usual 235, and about 100 were
 repaired in the first second. By inference, some 80 segments had replicas on both lost targets. Their repair outranks ingest by design, and it filled the new target.
-The test now loses two targets of one failure domain, so that no segment has a single copy: 0 of 20 runs fail.
+Status now shows that count: 0 to 5 in 11 runs, and 94 in one. The test subtracts the zones of that repair from those that its writes may expect (0 of 12 runs fail).
+A second case loses two targets of one failure domain, and always expects all 24 writes (0 of 20).
 
 ## Tail latency at 85% fill
 

@@ -149,9 +149,11 @@ class StatusBuilder {
                   "Start the targets that are down, with their original drives.");
     }
     if (summary_.under_replicated_segments > 0) {
-      add_problem(Health::kDegraded, "segments_under_replicated",
-                  fmt::format("{} segments have fewer than three healthy replicas", summary_.under_replicated_segments),
-                  "Repair is automatic. If the count does not fall, add capacity.");
+      add_problem(
+          Health::kDegraded, "segments_under_replicated",
+          fmt::format("{} segments have fewer than three healthy replicas, and {} have fewer than two verified ones",
+                      summary_.under_replicated_segments, summary_.single_copy_segments),
+          "Repair is automatic. If the count does not fall, add capacity.");
     }
     // After a planned change, the previous owner's verification still holds.
     if (summary_.unverified_segments > 0 && !was_recently_replicated_) {
