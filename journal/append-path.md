@@ -3,7 +3,9 @@
 ## Problem
 
 The aim was twice the main job's peak rate at 0.55 times the CPU per append. A prototype had suggested that pinning, timed rounds and a
-loop period would save a quarter, and that the rest lay in messages. **The changes here reach about a tenth, not a half.**
+loop period would save a quarter, and that the rest lay in messages. **Measured singly, the changes here add up to about a tenth. The
+whole version, which also gained zone reservations, fencing and fair admission, was not faster:** in three alternating runs on Zen 3, before the
+optimization profile was retrained, its median peak was 18,164/s at 714 µs against 0.1.0's 19,356/s at 718 µs.
 
 ## Method
 
@@ -60,6 +62,8 @@ That was the wrong test, because the peak is defined by an open loop's tail. At 
 
 Further below the peak a fixed period doubled the median. `LoopPacer` therefore derives it from the thread's run queue delay, and only
 for a busy thread. With a core per loop it stays at 0, so production gains from it only where loops share cores.
+The adaptive version's gain is unconfirmed. In its one comparison, with 6 threads and 6 targets on 7 cores, it left the median at low load
+unchanged (0.96 against 0.95 ms). At high load that cluster waited for GC with or without it, and discarded most of its standby segments unused.
 
 `SCHED_BATCH` was the default from "Run gateways and targets under SCHED_BATCH, and prefetch record envelopes" until "Return to the default
 scheduling policy". Beside running compilers, a lone client fell from 930-1,330 appends/s to 130-300, because no wake-up preempts.
