@@ -146,6 +146,12 @@ and the socket.
 A thread now remembers a refused key's first arrival and serves the oldest first. In `RefusedWritesDoNotStarve`, with a mean wait of
 907 ms, the longest fell from 4,462 to 948 ms. A retry that reaches another thread starts again there.
 
+| Row | Two runs each, unless stated |
+| --- | --- |
+| `burst`: p99 after / before, ms | 23.8 / 19.5; 34.8 / 34.8 |
+| `gateway-outage`: goodput / closed loop of one gateway | 2,074 / 1,580; 2,404 / 1,904. That closed loop understates the capacity: goodput was 99% and 95% of the offered rate |
+| `repair` under overload with 4 KiB chunks, one run | Three copies after 25.5 s, including the grace period. Goodput fell from 29,500 to 6,400/s meanwhile |
+
 ## A greedy reader
 
 With 0.1.0, one reader with 128 streams took 4,705 MB/s and raised the append p99 from 5.2 to 1,278 ms. A limit on thread utilization
@@ -159,8 +165,10 @@ latency while reads are held at a guaranteed rate, in one interval per second, a
 | Pace before the fetch, with one small batch ahead | 8.6 / 4.4; 32.3 / 6.1 | 673; 504 | 82 |
 | Slow start, and a tolerance of at least 0.5 ms | 23.8 / 6.0 | 592 | 255 |
 | Two streams per thread are never paced; the limit rises by 5%, not 15% (chosen) | 51.2 / 25.6 | 433 | 1,608 |
-| The same, measured within one phase of the generator | 11.9 / 18.9; 22.8 / 10.1 | 261; 159 | |
+| The same, measured within one phase of the generator | 11.9 / 18.9; 22.8 / 10.1; 15.0 / 3.3; 17.4 / 6.9 | 261; 159; 208; 215 | 1,795 |
 
+- The goal of twice the earlier p99 is missed in three of the last four runs. In the second, server CPU per append rose by 30%, which at 70% load
+  leaves little slack. The first three ran with `SCHED_BATCH`, which was removed afterwards.
 - Equal turns synchronize the streams, so their read-ahead arrived all at once. That is why pacing the sends failed.
 - All rows but the last include an artifact. Between two phases the generator stops appending until its reads end, which turned the pacing off
   for a moment. The slower increase may therefore have been unnecessary; it was not measured alone.

@@ -127,10 +127,10 @@ Those rules had also limited churn, so a rule about benefit replaces them. A thr
 Such threads get five rounds after the set of gateways changes, and then one per minute. CPU time alone had been rejected above as a sign of
 saturation; here it only permits waiting, and a queue at the owner overrides it.
 
-| `bench/compare`, 4 threads on 6 cores of a busy host, one run each | 0.1.0 | After |
+| `bench/compare`, 4 threads on 6 cores of a busy host, each run | 0.1.0 | After |
 | --- | --- | --- |
-| `ascending-keys`: ranges changed in 18 s | 6 | 0 |
-| The same: append p99, at 520 and 390 appends/s | 18.9 ms | 11.9 ms |
-| `gateway-outage`: time until balanced | Not run | 0.9 s |
+| `ascending-keys`: ranges changed in 18 s | 6 | 0; 12 |
+| The same: append p99, at 520, then 390 and 360 appends/s | 18.9 ms | 11.9 ms; 6.2 ms |
+| `gateway-outage`: time until balanced | Not run | 0.9 s; 0.8 s |
 
 A saturated thread now gets its penalty only once it has no more than its share. Before, the last gateway of an outage kept a penalty for ten minutes.
