@@ -252,3 +252,112 @@ Neither has been measured on these machines. Nor has this version run on 1,000 s
 The simulator's `ControlPlaneTest` runs 1,000 nodes with 4,000 packets/s for each controller, etcd's excluded. They use
 1,800/s. A killed gateway fails over within 0.3 s, a paused one within 1.6 s, and one that is paused together with the
 controller in 3.9 s. With only 1,200 or 300 packets/s, no node is declared down and no write is delayed.
+
+## Throughput, cost and latency
+
+On a virtual machine with 32 AMD EPYC cores, over loopback, with default settings and memory drives unless stated. Each
+row is one run at 6f313d6, except that `file-drives` is the median of three on a second such machine. The peers ran earlier, on
+the same CPU family. [Repeated runs](baseline.md) of the closed loop differ by up to 16%.
+
+| Row | Figure | Measured | Target |
+| --- | --- | --- | --- |
+| `main` | peak appends | 17,116/s (1,070/s per server core) | |
+| | append p99 | 20.2 ms (p50 5.7, p99.9 29.4, max 47) | ≤ 25 ms: met |
+| | CPU per append at peak | 766 µs = 3.20 R = 3.28 Rc (WA 2.29) | ≤ 3 R: **missed** |
+| | CPU per append, closed loop | 783 µs = 3.27 R = 3.36 Rc (17,823/s, WA 2.18) | |
+| `appends` | CPU, random gateway | 368 µs = 1.89 R = 1.96 Rc (37,417/s, p99 7.3 ms, WA 1.01) | ≤ 1.5 R: **missed** |
+| | CPU, owner gateway | 312 µs = 1.60 R = 1.66 Rc (44,025/s, p99 6.4 ms, WA 1.01) | ≤ 1.15 R: **missed** |
+| `tails-mixed` | p99, 85% / 30% full | 2.00x (7.0 / 3.5 ms) | ≤ 1.5x: **missed** |
+| | p99.9, 85% / 30% full | 2.20x (12.4 / 5.6 ms) | ≤ 2x: **missed** |
+| | write amplification | 2.26 | ≤ 3: met |
+| | GC bytes over the network | 0.03% | ≤ 10%: met |
+| | p99, 5% deleted at once | 11.1x (77.8 / 7.0 ms) | ≤ 2x: **missed** |
+| `tails-expiry` | p99, 85% / 30% full | 1.63x (4.8 / 2.9 ms) | ≤ 1.5x: **missed** |
+| | p99.9, 85% / 30% full | 1.60x (7.2 / 4.5 ms) | ≤ 2x: met |
+| | write amplification | 1.29 | ≤ 1.3: met |
+| | GC bytes over the network | 0.20% | ≤ 10%: met |
+| `tails-random` | p99, 85% / 30% full | 2.76x (9.7 / 3.5 ms) | ≤ 1.5x: **missed** |
+| | p99.9, 85% / 30% full | 1.23x (14.6 / 11.9 ms) | ≤ 2x: met |
+| | write amplification | 3.83 | |
+| | GC bytes over the network | 0.08% | ≤ 10%: met |
+| `repair` | p99, during / before | 1.17x (5.6 / 4.8 ms) | ≤ 2x: met |
+| | time to three copies | 23.4 s (788 MB repaired) | |
+| `overload` | goodput / closed loop | 122% (23,722 / 19,515/s; 34,232/s offered) | ≥ 90%: met |
+| | gateway memory | 962 MiB before; 1,942, 1,952 and 1,956 MiB during | |
+| | longest wait | 2.3 s (37,379 503s and 1,459 timeouts, which were retried) | |
+| | range failovers | 0 | 0: met |
+| `failover` | longest wait | 167 ms | ≤ 1 s: met |
+| `trip-read` | one stream | 2.70 GB/s | ≥ 2 GB/s: met |
+| | CPU per 64 KiB read | 39.2 µs = 0.19 R = 0.19 Rc | ≤ 0.6 R: met |
+| | median first byte | 0.84 ms (max 1.1) | ≤ 10 ms: met |
+| `objects` | 4 KiB GET against the best peer | 6.37x (8,637/s per core) | ≥ 5x: met |
+| | HEAD against the best peer | 5.42x (15,578/s per core) | ≥ 5x: met |
+| | DELETE against the best peer | 14.7x (15,913/s per core) | ≥ 5x: met |
+| | 4 KiB PUT against the best peer | 14.5x (10,612/s per core) | ≥ 5x: met |
+| `list` | LIST of 1,000 against the best peer | 15.7x (744/s per core) | ≥ 5x: met |
+| `file-drives` | drive writes against fio, appends alone | 59% of 5,460 MB/s; 66% with reads (15,042/s, p99 83 ms, WA 1.09) | ≥ 70%: **missed** |
+| | drive writes against fio, `fleet` | 42%; 58% with reads (10,083/s, p99 133 ms, WA 1.10) | ≥ 70%: **missed** |
+| | against fio with the same requests | 84% for appends alone, 76% for `fleet` | |
+| `connections` | idle connection | 2.13 KiB (slow clients add 46 MiB) | ≤ 16 KiB: met |
+| | p99, 15,000 / 500 vehicles | 1.13x (1.6 / 1.4 ms) | ≤ 1.2x: met |
+| `tls-reconnects` | 15,000 handshakes and appends | 7.34 s (median 6.4 s, no retry, 3,750 µs of CPU each) | |
+| | range failovers | 0 | 0: met |
+| `tls` | CPU per append | 873 µs = 4.44 R = 4.38 Rc (15,897/s, WA 2.32) | |
+| `signed-payloads` | CPU per append | 812 µs = 4.00 R = 4.22 Rc (17,449/s, WA 2.39) | |
+| `4k-blocks` | CPU per append | 945 µs = 4.72 R = 4.99 Rc (14,971/s, WA 3.59) | |
+| `large-zones` | CPU per append, one thread at 12.5% full | 235 µs = 1.10 R = 1.15 Rc (7,120/s, WA 1.12) | |
+
+Some figures vary widely between runs:
+
+- R was 239 µs around `main` and about 200 µs around most rows. With the latter, `main` would cost 3.8 R.
+- Two more runs of `tails-mixed` gave 1.51x and 4.26x for p99, and 1.32x and 3.31x for p99.9. The second had a contended host.
+- `tails-random` meets its p99.9 target only because its reference was twice that of the other two rows.
+- `file-drives` ranged from 46 to 64% and from 36 to 46%. A fourth run, on the first machine, gave 17% and 13%; the cause is not
+  established.
+
+| Peer | Server CPU per 64 KiB PUT | 4 KiB GET/s per core | HEAD | DELETE | 4 KiB PUT | LIST of 1,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| MinIO | 1,992 µs = 8.69 R | 1,354 | 1,697 | 632 | 731 | 5.3 |
+| SeaweedFS | 3,556 µs = 15.9 R | 1,356 | 2,872 | 1,083 | 418 | 36.7 |
+| Ceph | 4,422 µs = 19.9 R | 850 | 1,188 | 331 | 273 | 47.3 |
+
+![Append latency against load](figures-of-0.1.0/latency-by-load.svg)
+
+![Append latency against fill](figures-of-0.1.0/latency-by-fill.svg)
+
+![Throughput and longest wait around a gateway failure](figures-of-0.1.0/failover.svg)
+
+The last plot shows 4 s of the 7 s run. The drop about 2 s after the kill is the balancer changing ranges.
+
+## Bottlenecks of the missed targets
+
+This [profile](cache-misses.md) is in µs per append, from 10 cores of a faster machine, and includes the profiler's cost.
+
+| Part | Roofline | Appends, random gateway | Main job (WA 2.56) |
+| --- | --- | --- | --- |
+| TCP and other kernel code | 76 | 114 | 163 |
+| Copies out of sockets | 30 | 65 | 75 |
+| Copies and page references into sockets | 7 | 11 | 33 |
+| Wake-ups, context switches, epoll | 23 | 40 | 56 |
+| Checksums and hashes | | 19 | 60 |
+| Copies into memory drives | | 16 | 44 |
+| The index, GC's planning, write admission | | 6 | 40 |
+| Other gateway code; all of the roofline's | 6 | 97 | 154 |
+| Other target code | | 31 | 82 |
+| etcd | | 9 | 14 |
+| Total | 142 | 408 | 720 |
+
+- **`appends`:** without the profiler, the kernel takes 1.07 R, and checksums, drive copies and etcd 0.21 R. To reach 1.5 R,
+  the remaining 0.63 R would have to shrink by two thirds, but its largest function has 1% of the samples. Microbenchmarks
+  point to cache misses after sleeps, migrations and payload copies; the machine has no hardware counters to confirm that.
+- **`main`:** reads, small objects and GC add their own cost. They also halve each thread's append rate, so fewer appends share
+  a round, a packet and a wake-up.
+- **`tails-mixed`, `tails-expiry`:** with `mixed`, [GC's copies](garbage-collection.md) raise the p99 by a factor of 1.7,
+  because gateways and targets share the cores. Trips are 2.8 times as long at 85% full, and reading them adds a factor of 1.4.
+  `expiry` was not analyzed separately.
+- **5% deleted at once:** not established. In the two other runs, the p99 after the deletion was 7.1 and 16.6 ms, which met the target.
+- **`tails-random`:** GC copies over twice as much as with `mixed`. The offered 12,000 appends/s are 76% of this workload's
+  closed loop (15,713/s at 930 µs, WA 4.06).
+- **`file-drives`:** the disk is saturated by this mix of scattered writes, short writes and reads. A
+  [replay](drive-write-path.md) of the requests without ZoneStore reached 57 to 63% of fio for appends alone, and 41 to 50%
+  for `fleet`. The comparison with fio's job of the same requests does not count toward the 70%.
