@@ -48,7 +48,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [production-shape.md](production-shape.md) | What failed with 48 gateways and 320 targets, and on 1,000 machines |
 | | [production-geometry.md](production-geometry.md) | The rig with synthetic drives; lookups, restarts and stalls with 94,000 large zones |
 | | [stale-reads-and-replays.md](stale-reads-and-replays.md) | Stale etcd reads, and delayed copies of a first append |
-| | [figures-of-0.1.0.md](figures-of-0.1.0.md) | Waits under faults, large failovers, index costs and large clusters in that version |
+| | [figures-of-0.1.0.md](figures-of-0.1.0.md) | Throughput, peers, waits under faults, index costs and large clusters in that version |
 | Tools | [load-generator.md](load-generator.md) | Verified load and history checking |
 | | [safe-defaults.md](safe-defaults.md) | Revocations, changing the cluster secret, HAProxy and host resources |
 | | [operations.md](operations.md) | Build time, the status page, etcd restarts and operator errors |

@@ -70,7 +70,7 @@ was probed, and a node that found no controller retried ten times per second.
 | 48 gateways and 320 targets | About 8,000 (11,300 less an etcd member's 3,300) | 2,100 |
 | About 1,000 nodes | 10,000, and no append served | 1,700 to 2,900, as processes on 368 machines |
 
-The changes were measured only together. [docs/scale.md](../docs/scale.md) has the failover times.
+The changes were measured only together. [figures-of-0.1.0.md](figures-of-0.1.0.md#1024-processes) has the failover times.
 
 - A gateway that failed together with the controller took 14 s to fail over in the simulator, and 11 s with 128 real
   processes. Every node is late at the start of a term, so verdicts needed peers, but the controller learned addresses only

@@ -1,4 +1,4 @@
-# Fault and index figures of 0.1.0
+# The figures of 0.1.0
 
 These runs were in the manual of that version. [docs/performance.md](../docs/performance.md) has the current figures.
 

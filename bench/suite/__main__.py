@@ -1,4 +1,4 @@
-"""Measures ZoneStore against the roofline and other stores. docs/performance.md describes each row."""
+"""Measures ZoneStore against the roofline and other stores. docs/performance.md has the method."""
 
 import argparse
 import os
