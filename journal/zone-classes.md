@@ -81,7 +81,9 @@ Three variants of the throttle, one run each in the shape above, all raised writ
 ## Range changes after a power loss
 
 At 83% fill, writes resumed 11.8 to 12.7 s after a power loss of all nodes, because the balancer repartitioned ranges while writes waited for zones.
-It now waits for that backlog: 7.0 to 8.9 s in six seeds. Before that change, 20 machines at 86% showed waits of 5 to 16 s for appends and 39 to 60 s
+The first fix exempted threads without spare capacity, which the simulator's threads never report, and 16 seeds still took 3.5 to 12.2 s.
+No thread now causes a repartition in the first 12 s of a backlog: 3.4 to 5.4 s in the same seeds. In both sets of runs, a staged body kept the queue position of its first request.
+Before these changes, 20 machines at 86% showed waits of 5 to 16 s for appends and 39 to 60 s
 for staged bodies of several megabytes. That run has not been repeated here.
 
 ## A busy loop on a full cluster

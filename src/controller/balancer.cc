@@ -18,6 +18,8 @@ constexpr int kBurstRoundCount = 5;
 constexpr Duration kSampleTimeout = 300ms;
 constexpr int kAscendingKeyRoundsPerPeriod = 4;
 constexpr Duration kSplitRetryDelay = 20s;
+// The writes that an outage has delayed may wait for zones for this long, and their retries look like an overload.
+constexpr Duration kTransientBacklogDuration = 12s;
 constexpr double kColdLoadRatio = 0.1;
 
 }  // namespace
@@ -49,6 +51,11 @@ bool Balancer::has_space_backlog() const {
   });
 }
 
+bool Balancer::may_repartition(bool has_spare_capacity) const {
+  if (!has_space_backlog()) return true;
+  return !has_spare_capacity && state_.uptime - last_backlog_free_time_ >= kTransientBacklogDuration;
+}
+
 // Closing a range writes a checkpoint, and so does opening one. Those have reserved zones, in three failure domains.
 bool Balancer::can_change_ranges(const LoadModel& model) const {
   return state_.halt_reason.empty() && !model.get_threads().empty() &&
@@ -65,8 +72,11 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
 
   if (overload_detector_.detect_owner_change()) rate_limit_time_ = optional_rate_limit_time_ = {};
   std::vector<Overload> overloads = overload_detector_.find_overloads(model);
-  if (has_space_backlog())
+  if (has_space_backlog()) {
     std::erase_if(overloads, [](const Overload& overload) { return overload.cause != Overload::Cause::kSevere; });
+  } else {
+    last_backlog_free_time_ = state_.uptime;
+  }
   const auto is_rate_limited = [&](Duration rate_limit_time, Duration period) {
     return rate_limit_time > state_.uptime + (kBurstRoundCount - 1) * period;
   };
@@ -89,8 +99,7 @@ Task<> Balancer::plan_load_changes(BalancePlanner* planner, std::vector<Overload
     planner->reserve_growth(source);
     const auto is_overloaded = [&] { return overload_detector_.is_overloaded(planner->get_model(), source); };
     while (is_overloaded() && planner->plan_load_move(source)) continue;
-    if (is_overloaded() && planner->get_changes().size() == change_count &&
-        !(has_spare_capacity && has_space_backlog()))
+    if (is_overloaded() && planner->get_changes().size() == change_count && may_repartition(has_spare_capacity))
       co_await plan_repartition(planner, source);
     overload_detector_.record_attempt(source);
     if (planner->get_changes().size() == change_count) continue;

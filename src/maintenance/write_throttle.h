@@ -15,7 +15,7 @@ class WriteThrottle {
   struct Write {
     std::string_view key;
     WriteSize size;
-    bool continues_body;
+    bool is_staged;
     ReservedSpace& space;
     size_t range_count;  // On this thread.
   };

@@ -31,10 +31,10 @@ class WriteAdmission {
  public:
   virtual ~WriteAdmission() = default;
 
-  // Paces the write, and returns its claim on `space`. Waits for about a second, or for two if the write continues a
+  // Paces the write, and returns its claim on `space`. Waits for about a second, or for two if the write is part of a
   // staged body. A retry with the same `key` keeps its position in the queue.
   // Errors: kNoSpace (the cluster is full), kOverloaded (GC is behind), kUnavailable.
-  virtual Task<Result<Semaphore::Permit>> admit_write(std::string_view key, WriteSize size, bool continues_body,
+  virtual Task<Result<Semaphore::Permit>> admit_write(std::string_view key, WriteSize size, bool is_staged,
                                                       ReservedSpace& space) = 0;
 };
 

@@ -55,6 +55,11 @@ def test_full_cluster_serves_reads_deletes_and_failover(cluster):
             assert read_object(scenario.s3, BUCKET, key) == FILLER
 
 
+def count_single_copy_segments(cluster):
+    match = re.search(r"(\d+) have fewer than two", str(cluster.get_status()["problems"]))
+    return int(match[1]) if match else 0
+
+
 @pytest.mark.parametrize("second_target", ["target-6", "target-1"], ids=["one_domain", "two_domains"])
 def test_one_replacement_relieves_cluster_that_is_full_after_losing_two_targets(start_cluster, second_target):
     """A write needs three targets with free zones, so replicas must first move to the empty one."""
@@ -68,8 +73,7 @@ def test_one_replacement_relieves_cluster_that_is_full_after_losing_two_targets(
         wait_until(lambda: "writes get 507" in str(cluster.get_status()["problems"]), "status reports the capacity")
 
         # Repair outranks ingest for a segment with a single copy, and takes two zones. A write takes up to three.
-        match = re.search(r"(\d+) have fewer than two", str(cluster.get_status()["problems"]))
-        single_copy_count = int(match[1]) if match else 0
+        single_copy_count = count_single_copy_segments(cluster)
         usable_zone_count = 100  # Of the replacement's 128. The rest is for superblocks, floors and GC's reserve.
         write_count = min(24, max(0, usable_zone_count - 2 * single_copy_count) // 3)
         print(f"single_copy_count={single_copy_count} write_count={write_count}")
@@ -78,6 +82,9 @@ def test_one_replacement_relieves_cluster_that_is_full_after_losing_two_targets(
         for index in range(write_count):
             keys.append(f"after-{index}")
             wait_until(lambda: try_put(client, keys[-1]), "a write succeeds", timeout_s=10)
+        if write_count < 24:
+            max_count = max(0, single_copy_count - usable_zone_count // 3)
+            wait_until(lambda: count_single_copy_segments(cluster) <= max_count, "repair has used the replacement")
         for key in keys:
             assert read_object(scenario.s3, BUCKET, key) == FILLER
             scenario.s3.delete_object(Bucket=BUCKET, Key=key)

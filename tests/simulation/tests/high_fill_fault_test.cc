@@ -49,7 +49,9 @@ struct Fault {
 // Overwrites at a constant rate, which uses the free zones above the reserve in about two seconds.
 class HighFillTest : public testing::Test, public TestHarness {
  protected:
-  HighFillTest() : TestHarness(get_scenario_seed(), make_config()) { run_task(create_bucket(kMainBucket)); }
+  HighFillTest() : TestHarness(get_scenario_seed(), make_config(), get_scenario_trace_level()) {
+    run_task(create_bucket(kMainBucket));
+  }
 
   static std::string make_small_key(uint64_t index) { return fmt::format("{:02}/{}", index % 97, index); }
 

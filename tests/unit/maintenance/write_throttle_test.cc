@@ -55,8 +55,7 @@ class WriteThrottleTest : public testing::Test, protected SegmentServicesFixture
   }
 
   Result<Semaphore::Permit> admit_write() {
-    return runtime.run_task(
-        throttle.admit_write({"key", {65536}, /*continues_body=*/false, reserved, /*range_count=*/1}));
+    return runtime.run_task(throttle.admit_write({"key", {65536}, /*is_staged=*/false, reserved, /*range_count=*/1}));
   }
 
   size_t count_writes_in(Duration duration) {
@@ -123,7 +122,7 @@ TEST_F(WriteThrottleTest, RetryOfRefusedWritePrecedesNewerWrites) {
   TaskScope scope;
   for (const char* key : {"newer", "key", "newest"}) {
     scope.spawn([&, key]() -> Task<> {
-      if (co_await throttle.admit_write({key, {65536}, /*continues_body=*/false, reserved, /*range_count=*/1}))
+      if (co_await throttle.admit_write({key, {65536}, /*is_staged=*/false, reserved, /*range_count=*/1}))
         admitted_keys.emplace_back(key);
     });
     runtime.run_for(10ms);
