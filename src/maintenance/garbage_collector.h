@@ -27,7 +27,7 @@ class GarbageCollector {
   // Never ends.
   Task<> run();
 
-  // Moves this range's records out of a segment that its primary range has chosen as a victim.
+  // Moves this range's records out of a segment that its primary range has chosen as a victim, or cannot repair.
   void request_evacuation(SegmentId segment_id);
   bool is_evacuating(SegmentId segment_id) const {
     return active_ids_.contains(segment_id) || std::ranges::count(requested_ids_, segment_id) > 0;
@@ -55,6 +55,7 @@ class GarbageCollector {
     std::vector<SegmentId> segment_ids;
     TargetTriple target_ids{};  // Of the survivors.
     double zone_count = 0;
+    bool is_requested = false;  // Its survivors are copied even if that frees no space.
   };
   struct ScanResult;
 
@@ -70,8 +71,8 @@ class GarbageCollector {
   Group choose_group(const Candidate& leader);
   Group take_requested_group();
   Task<> collect_segments(Group group);
-  Task<Result<void>> evacuate_victims(std::vector<pb::Segment> victims, TargetTriple target_ids);
-  Task<Result<void>> evacuate_chunks(std::vector<pb::Segment> victims, TargetTriple target_ids);
+  Task<Result<void>> evacuate_victims(std::vector<pb::Segment> victims, const Group& group);
+  Task<Result<void>> evacuate_chunks(std::vector<pb::Segment> victims, const Group& group);
   Task<Result<void>> remove_origins(pb::Segment segment, SegmentId origin_id);
   void measure_layout(const pb::Segment& victim, std::span<const Survivor> survivors);
 

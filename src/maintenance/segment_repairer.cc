@@ -107,6 +107,10 @@ Task<> SegmentRepairer::repair_segment(QueueEntry entry) {
   if (!outcome) {
     ZS_PROBE("repair.failed");
     log_debug("repair of segment_id={:016x} failed: {}", segment_id, outcome.error().message);
+    // The sources lack a record, and a target cannot tell whether it is live. GC copies only those that the index
+    // lists.
+    if (outcome.error().detail == kRecordMissingDetail && !context_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW))
+      collector_.request_evacuation(segment_id);
     Backoff& backoff = backoffs_[segment_id];
     backoff.delay =
         std::clamp(2 * std::max(backoff.delay, runtime.get_time() - start_time), kMinRetryDelay, kMaxRetryDelay);

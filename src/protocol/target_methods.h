@@ -14,6 +14,8 @@ inline constexpr uint32_t kSlowLatencyRatio = 4;
 inline constexpr uint64_t kDriveDetachedDetail = 0;  // Nothing is known about it.
 inline constexpr uint64_t kDriveGoneDetail = 1;      // etcd records it as stale, or another drive as its replacement.
 inline constexpr uint64_t kDriveFailedDetail = 2;    // It has failed, or an unusable drive is attached instead.
+// The Error::detail of a copy whose reachable sources lack a record.
+inline constexpr uint64_t kRecordMissingDetail = 3;
 
 // The limits of one ReadExtents. A larger request fails with kTooLarge.
 inline constexpr uint64_t kMaxReadRecordCount = 65536;

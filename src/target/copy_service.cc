@@ -167,8 +167,10 @@ Task<Result<void>> CopyService::copy_batches(CopyJob& job, int worker_index) {
         size += item.record->fields.get_record_size();
         records.push_back(*std::move(item.record));
       } else if (item.if_missing == MissingRecordAction::kFail) {
-        co_return make_error(ErrorCode::kUnavailable, "no source supplies destination record_number={}",
-                             item.destination_record_number);
+        co_return std::unexpected(
+            Error{ErrorCode::kUnavailable,
+                  fmt::format("no source supplies destination record_number={}", item.destination_record_number),
+                  kRecordMissingDetail});
       }
     }
     const TimePoint write_time = context_.runtime.get_time();
