@@ -40,3 +40,14 @@ Bit rot is exempt too: only a read or a scrub finds it.
 | Above 90% fill nothing with two copies was repaired | A repair that needs at most a third of the space that is not live runs at any fill, and may take zones that ingest may not |
 
 The first test of the last fix failed for a physical reason: a drive of 48 zones did not fit in the 42 zones that the reserves could spare.
+
+## A fourth stall: a missing record that is not live
+
+Seeds 10019428 and 10019653 at 2792576, two of about 30,000, left a segment at one copy. Two replicas were lost, and no reachable source
+had every record below the limit. A target cannot tell whether a missing record is live, so it refused the repair until an operator
+would declare the silent target lost. The owner now has GC move such a segment's live records, which needs only what the index lists.
+Both seeds pass at that commit with this change. Sending the live set with the repair was not built: a shared segment's is spread over ranges.
+
+The first test of it passed without the fix. Its fixture drains the surviving target, and since repair runs several copies at once, the drain
+had replaced the corrupt replica before the other two were lost. `OneUnrepairableSegmentDoesNotDelayTheOthers` had become vacuous in the
+same way. The fixture now corrupts a segment that the drain has not moved, and that test requires a failed repair.
