@@ -2,7 +2,7 @@
 
 ## Problem
 
-Earlier runs on machines were typed anew each time. `bench/machines.py` now configures and starts a machine's nodes, and runs the
+Earlier runs on machines had no script. `bench/machines.py` now configures and starts a machine's nodes, and runs the
 load, so that only the faults depend on the environment. The machines are virtual, with a 2 ms round trip through tunnels that use
 their cores, and their processors differ by up to a factor of two. Each figure is one run. New builds had no profile-guided or
 link-time optimization. No run had an error or a violation.
@@ -46,7 +46,7 @@ Without any fault, health was `degraded` and a quarter of GC's bytes crossed the
 | Two, and standbys placed regardless of the data floor | 1,120, 1,111 | 4.8, 5.1 | 21%, 17% | 124, 58 |
 | Two, and watermarks three zones higher | 1,063 | 6.0 | 23% | 185 |
 
-Deleting the rule fails `ModeratelySlowDrives`, so it stays, with eight. That is a changed threshold and not a cure: a saturated
+Deleting the rule fails `ModeratelySlowDrives`, so it stays, with eight. That is a changed threshold and not a fix of the cause: a saturated
 healthy target still looks slow at times.
 
 The wrong guess was that placement breaks up triples whenever a target touches its floor. **The higher remote share is unexplained.**
