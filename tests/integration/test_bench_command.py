@@ -20,8 +20,10 @@ SHORT_RUN = ["--duration=0.3", "--threads=1", "--cleanup", "--json"]
         "vehicles --vehicles=200 --append-interval=0.5 --stalled-readers=5 --slow-senders=5",
     ],
 )
-def test_workload_reports_server_cost(shared_cluster, bucket, arguments):
-    report = json.loads(shared_cluster.run_command("bench", *arguments.split(), f"--bucket={bucket}", *SHORT_RUN))
+def test_workload_reports_server_cost(start_cluster, arguments):
+    # Other tests' objects in the shared cluster would count toward --fill.
+    cluster = start_cluster(gateways=2, targets=3, drives=1, drive_size="768MiB", backend="memory")
+    report = json.loads(cluster.run_command("bench", *arguments.split(), *SHORT_RUN))
     assert report["passed"]
     assert report["summary"]["rate"] > 0
     assert report["summary"]["server_cpu_us_per_operation"]["gateway"] > 0
