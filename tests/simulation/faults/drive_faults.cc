@@ -1,4 +1,8 @@
+#include <algorithm>
+#include <ranges>
+
 #include "cluster/placeable_space.h"
+#include "format/zone_header.h"
 #include "simulation/faults/fault_injector.h"
 #include "target/target_node.h"
 
@@ -160,6 +164,25 @@ void FaultInjector::corrupt_zones() {
     if (!zone_id) continue;
     durability_.declare_zone_damaged(drive, *zone_id);
     drive.inject_bit_rot(*zone_id);
+  }
+}
+
+void FaultInjector::replace_unidentifiable_drives() {
+  for (Node* target : damaged_targets_) {
+    for (SimulatedMedia& drive : target->drives) {
+      if (target->get_reported_state(drive) != pb::DRIVE_STATE_FOREIGN) continue;
+      const ZoneTable& table = drive.get_zone_table();
+      const auto has_header = [&](ZoneId zone_id) {
+        const ZoneInfo zone = table.get_zone_info(zone_id);
+        return zone.state != ZoneState::kEmpty && !zone.is_defective() &&
+               decode_zone_header(drive.read_durable_bytes(zone_id).view()).has_value();
+      };
+      if (std::ranges::any_of(std::views::iota(ZoneId{0}, table.get_geometry().zone_count), has_header)) continue;
+      simulator_.schedule_event(0s, [this, target, &drive] {
+        replace_content(*target, drive, std::nullopt);
+        start_node(*target);
+      });
+    }
   }
 }
 

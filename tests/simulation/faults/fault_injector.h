@@ -57,6 +57,8 @@ class FaultInjector {
   // Call it after stop_faults(). Cuts the power of every node, and may roll drives back to a time since start_faults().
   // The nodes boot in any order, up to kMaxBootDelay apart. Returns the time until all of that has ended.
   Duration inject_outage();
+  // A target must refuse a drive whose zone headers are all destroyed. The operator replaces it like a failed one.
+  void replace_unidentifiable_drives();
 
   // Node faults.
   void crash_node();

@@ -238,7 +238,10 @@ class RandomRun {
   Task<> recover_cluster(TaskScope& scope) {
     scope.spawn(delete_object(random_.draw_element(workload_.get_names())));
     // The status cannot show a fault before the heartbeats have reported it.
-    scope.spawn([this]() -> Task<> { co_await cluster_.get_client_process().sleep_for(3s); });
+    scope.spawn([this]() -> Task<> {
+      co_await cluster_.get_client_process().sleep_for(3s);
+      injector_.replace_unidentifiable_drives();
+    });
     auto objects = co_await harness_.read_all_objects(kFailoverTimeout);
     co_await scope.join_tasks();
 
