@@ -176,3 +176,44 @@ state in the leak check, or a wrong stale state in the reset check. It is as str
 
 The flag is not saved with the snapshot, as that review proposed. It instead needs earlier injected damage to the same drive, and at least two
 written zones, which an interrupted format cannot leave. That variant was not reviewed again.
+
+## Sixth review: 8ceac3d to 05bbba3
+
+Model-reviewed, by a model that wrote none of these changes. The verdicts come from reading the diffs; the planted bugs were not rerun.
+
+### Weaker
+
+| Change | Finding | Now |
+| --- | --- | --- |
+| The simulated operator ended any wait whose status named the lost target | A regression in which one destroyed target needs an operator would have passed | That is a violation unless another target has restarted or is damaged |
+| The replacement test lost two targets of one domain instead of two domains (36be335) | A failing test's workload was changed | Both cases run. With two domains it expects fewer than 24 writes only if single-copy repair, which now outranks ingest, needs the zones, and then checks that repair |
+| The bound on the triples of 320 targets followed the product's layer count instead of being 3,600 (2f0b037) | Undeclared, and it could no longer fail for more layers | A literal 17,500. [placement.md](placement.md) has the trade-off: three lost targets hit a triple five times as often |
+| Bit rot reaches two targets only in runs whose grace period exceeds every outage | A limit of the [witness rule](witness-rule.md): a third target that is absent for longer counts as a failure | Kept. Undetected rollbacks now combine with all other faults |
+| Small clusters of real processes get fewer ranges | A side effect of the zone reserves | Kept. The simulator keeps its many ranges, and the rebuild test has smaller zones |
+
+### The specification changed, or the test was wrong
+
+| Change | Reason |
+| --- | --- |
+| One restarted replica is no witness; three silent targets need `declare-lost` | The old expectations lost data. The tests expect the wait, and then service |
+| The models have legal holds, empty final appends, and final retries that close a trip | New behaviour. A held object must refuse PUT and DELETE |
+| Two unit tests of the zone reserve are replaced, and three scenarios build their state differently | Their rules are gone. The scenarios keep their assertions |
+| A round of faults waits until drive replacements have settled (dfd4142) | Empty drives in a third domain need `admit`. The wait itself has a limit |
+| The operator admits withheld drives after a restore of etcd (aa30d17), and ends drains again after an outage (eb230ff) | The schedule had undone or dropped the operator's state. Withheld drives are admitted in no other round |
+| The operator replaces a drive without any zone header (05bbba3) | The test was wrong: a target must not erase what it cannot identify. It applies only to a damaged target, and the test decodes the headers itself, so a wrong `foreign` state still fails. With only three targets, reads of a recovering range wait for that operator too |
+| `RestoredSnapshotServesNoOldObject` waits 1 s before its snapshot | Another check halted the cluster before the one under test |
+| A failover test counts opened ranges instead of roots; the production restart test reads from the start of the fault | The limits are unchanged |
+| The 15,000-connection test signs each batch; the fill tests of the load generator have their own cluster | The assertions are unchanged |
+
+### As strict, or stricter
+
+| Change | Finding |
+| --- | --- |
+| All three checkers bound late mutations | Stricter. The simulator drops the bound for bucket requests, and for a whole run if a gateway's clock ever stopped |
+| A simulated client's timeout no longer cancels its mutation, and 40% of the calls have short timeouts | The cancellation had hidden late execution. The real server cancels a running handler only at shutdown |
+| The simulated transport drops seven in eight expired requests | Undeclared. The real one drops them all |
+| Random runs have outages with staggered boots, slow starts, stale etcd reads, and checkers of health and zone floors | Stricter. The exemption for records that were only in a root is gone |
+| The takeover's intact replicas answer after up to 2 minutes; `ReserveExhaustionTest` has five more seeds, including 49 | Stricter |
+| The power loss test replaces `IoRing` | The same tearing, plus interruptions and short reads |
+| `RepairStarvationTest` scales its timeout, and corrupts its sample after the drain has begun (8a8c53b) | It had stopped reaching a failed repair, which this review missed. It now asserts one |
+| Six planted bugs follow moved code | Their expected violations are unchanged |

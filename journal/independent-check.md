@@ -264,3 +264,36 @@ recognized as stale. At 87% fill repair then lacked space, and 845 segments stay
 `locate` omits lost targets, so `placement` reported objects in runs 28 and 29 while targets or drives were lost.
 
 A mistake: S and R were meant to include the rollbacks, under `fleet`. Copying the drives of a paused target outlasted the pause, so nothing was restored. O replaced that.
+
+### Runs 32 to 34
+
+These repeat S, R and D after the last changes to the product: 7244343 for the late PUTs, and 3757c82 and 4f66de7 for the throttling.
+The drives were now copied to memory, which shortened those pauses from over 10 s to about 1 s, so the waits of S and R are not strictly comparable.
+Each total power loss therefore had its rollback under full load: two targets lost 5 to 6 s of writes, undetected, and booted first.
+D began with three more partitions between the client and a gateway, of 2 to 4 s, two of them one-way.
+
+| Run | Commit | Schedule, and the fill at its end | Audit attempts | `fleet` requests | Wrong answers | Longest audit wait, and count over 10 s | The same for `fleet` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 32 | 1646dfc | S, 89% | 84,788 | 282,925 | 0 | **12.5 s, 1** | 7.1 s |
+| 33 | 1646dfc | R, 87% | 71,712 | 283,273 | 0 | 4.9 s | 6.1 s |
+| 34 | 1646dfc | D, 88% | 70,713 | 329,653 | 0 | **40 s, 4** | **17.4 s, 53** |
+
+**Neither checker found lost data or a wrong answer.** `fleet` verified its 5.3 GB each time. Every audit key was read back, and
+again with two targets in different domains killed and all gateways restarted. In run 34 `placement` reported two objects while the destroyed targets were lost,
+and none after repair.
+
+**The 10 s of P4 are still missed for writes.** All five long audit waits were parts of 5 MiB. In run 32 one followed the total power loss at 88%.
+In run 34 the first append over 10 s ended about 70 s after the loss, with the ten other targets 91% full, and more followed each replacement. That is no better than
+run 28, which had 11. No read or delete waited that long outside a total outage.
+
+### Data stored by 0.1.0
+
+Three times, 0.1.0 filled a local cluster of eight targets with file drives to 84 or 85%, under `fleet` and the audit. One target was killed, and 4 s
+or 27 s later every process. The new code, in the last run that of 1646dfc, opened it without that target. All 1,699 to 1,790 objects of `fleet` had the
+sizes, CRCs and ETags that 0.1.0 read from a copy. Their contents were unchanged after the target's return, two rewrites of about half of them, and
+the loss of two other targets. The audit's histories passed 0.1.0's checker.
+
+### Not checked
+
+TLS and proxies on separate machines; stopped clocks; zones of 1 GiB; and two undetected rollbacks beside a third replica that
+boots later than the restart grace period, which [can lose writes](witness-rule.md).
