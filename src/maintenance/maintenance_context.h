@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -17,6 +19,14 @@ struct MaintenanceContext : SegmentServices {
   const MaintenanceConfig& config;
   SpaceMonitor& space;
   Range& range;
+  // The topology version at the start of each running copy, whose destination the segment table may not list yet.
+  mutable std::multiset<uint64_t> copy_topology_versions = {};
+
+  // Lists a copy in copy_topology_versions until the result is destroyed.
+  [[nodiscard]] auto register_copy() const {
+    const auto entry = copy_topology_versions.insert(view.get_topology_version());
+    return absl::Cleanup([this, entry] { copy_topology_versions.erase(entry); });
+  }
 
   // True if another range may refer to the segment.
   bool is_shared(const pb::Segment& segment) const {

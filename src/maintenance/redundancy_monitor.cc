@@ -15,6 +15,9 @@ Task<> RedundancyMonitor::run() {
     const bool is_exact = context_.range.get_index().has_exact_usage();
     const uint64_t reconciler_version = reconciler_.get_version();
     RedundancyScan scan{.topology_version = context_.view.get_topology_version()};
+    // A copy from before the last topology change may still add a replica on a lost drive to the table.
+    const std::multiset<uint64_t>& copy_versions = context_.copy_topology_versions;
+    scan.report.set_unverified_segments(copy_versions.size() - copy_versions.count(scan.topology_version));
     co_await context_.scan_segments([&](const pb::Segment& segment) { scan_segment(segment, scan); });
     last_scan_ = std::move(scan);
     scan_ended_.notify_all();

@@ -27,6 +27,7 @@ Task<Result<void>> ReplicaCopier::replace_replica(pb::Segment segment, Replaceme
   ZS_CHECK(find_replaceable_segment(segment_id) != nullptr, "segment_id={:016x}", segment_id);
   SegmentAllocator& allocator = context_.range.get_allocator();
   const SegmentPin pin = allocator.pin_segment(segment_id);
+  const auto registration = context_.register_copy();
   copied_ids_.insert(segment_id);
   const absl::Cleanup end_copy = [&] { copied_ids_.erase(segment_id); };
   pb::CopyReplicaRequest request;
