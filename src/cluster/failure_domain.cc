@@ -1,5 +1,8 @@
 #include "cluster/failure_domain.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 #include <boost/locale/encoding_utf.hpp>
 #include <locale>
 #include <string_view>
@@ -7,6 +10,12 @@
 namespace zonestore {
 
 std::string normalize_failure_domain(const std::string& name) {
+  // Minimal images have no locale files.
+  if (std::ranges::all_of(name, absl::ascii_isascii)) {
+    std::string normalized = absl::AsciiStrToLower(name);
+    std::erase_if(normalized, absl::ascii_isspace);
+    return normalized;
+  }
   // No-break and zero-width spaces, which isspace() excludes.
   constexpr std::wstring_view kOtherSpaces = L"\u00a0\u2007\u200b\u202f\u2060\ufeff";
   static const std::locale kUnicodeLocale("C.UTF-8");

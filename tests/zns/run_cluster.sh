@@ -22,7 +22,14 @@ restart_target() {
 }
 
 wait_until_healthy() {
-  until zonestore status --config defaults.toml --json 2>status.log | grep -q '"health": *"ok"'; do sleep 1; done
+  deadline=$(($(date +%s) + 300))
+  until zonestore status --config defaults.toml --json 2>status.log | grep -q '"health": *"ok"'; do
+    if [ "$(date +%s)" -ge "$deadline" ]; then
+      zonestore status --config defaults.toml
+      exit 1
+    fi
+    sleep 1
+  done
 }
 
 etcd --data-dir etcd --listen-client-urls http://127.0.0.1:2379 --advertise-client-urls http://127.0.0.1:2379 \
