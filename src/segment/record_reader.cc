@@ -339,7 +339,10 @@ class RecordReader::BatchRead {
 
   std::unexpected<Error> make_read_error(uint32_t record_index) const {
     const RecordRead& record = batch_.records[record_index];
-    return make_error(states_[record_index].error_code,
+    const RecordState& state = states_[record_index];
+    // If a replica is absent, the location may be outdated, so a corrupt one proves no loss.
+    const bool may_have_moved = state.is_absent && state.error_code == ErrorCode::kCorruption;
+    return make_error(may_have_moved ? ErrorCode::kNotFound : state.error_code,
                       "no replica of segment_id={:016x} returned record_number={}: {}",
                       batch_.segments[record.segment_index].segment_id(), record.record_number,
                       last_failure_.empty() ? "it is absent" : last_failure_);

@@ -177,6 +177,13 @@ TEST_F(SegmentIoTest, ReadFallsBackFromCorruptReplicasAndReportsThem) {
   EXPECT_TRUE(has_error(runtime.run_task(reader.read_records(batch)), ErrorCode::kCorruption));
 }
 
+TEST_F(SegmentIoTest, CorruptLeftoverOfAMovedSegmentIsNotReportedAsCorruption) {
+  const RecordBatch batch = runtime.run_task(write_records(1));
+  corrupt_first_record(batch.segments[0].replicas(0));
+  for (const int index : {1, 2}) targets.at(batch.segments[0].replicas(index).target_id()).replicas.clear();
+  EXPECT_TRUE(has_error(runtime.run_task(reader.read_records(batch)), ErrorCode::kNotFound));
+}
+
 TEST_F(SegmentIoTest, ReadRejectsWrongTagOrLength) {
   RecordBatch batch = runtime.run_task(write_records(1));
   batch.records[0].content_tag = 99;
