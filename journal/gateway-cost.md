@@ -75,6 +75,16 @@ and last, and its two results differ by more than most variants do.
 Wrong guess: that the throttle's horizon limited the rate. We also took these figures for a regression from 2.25, but write amplification
 keeps rising after the usual warm-up, in 0.1.0's code too.
 
+In an open loop at 17,500/s, no write was delayed after the first 12 s with the defaults. Starting at a pressure of 0.15, a horizon of 15 ms, or
+both, left p99 at 11 to 19 ms and write amplification at 2.3 to 2.6 in the last two of three rounds, so the constants stay. Closer to saturation
+many writes do wait for GC while cores are idle. An earlier start was not tried there in an open loop.
+
+## The whole version
+
+Before the profile was regenerated, three undisturbed pairs of runs gave 0.94 times 0.1.0's peak, 0.82 times its trip read rate, and 0.91 to 0.96
+times its rates for a lone client and small objects. With the new profile, the one undisturbed pair gave 0.99, 1.03, and 0.98 to 1.09.
+Only TLS with 4 KiB blocks gained clearly: 1.35 times in the closed loop.
+
 ## The load generator
 
 Its search bisected below the closed loop's rate, so a server that trades latency for throughput could not show its peak. It now also searches

@@ -11,9 +11,11 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from support.cluster import Cluster, JsonObject, format_flags, run_cluster
+from support.cluster import Cluster, JsonObject, format_flags, run_cluster_at_port
+from support.ports import reserve_port_block
 from support.process import REPOSITORY_ROOT, wait_until
 
+PORT_COUNT = 600  # Enough for the nodes of the row `wide`.
 # ZONESTORE_BINARY selects only the servers, so that two versions receive the same load.
 GENERATOR = os.environ.get("ZONESTORE_GENERATOR", REPOSITORY_ROOT / "build/release/bin/zonestore")
 
@@ -82,7 +84,10 @@ class Testbed:
     def run_cluster(self, **overrides: object) -> Iterator[Cluster]:
         with tempfile.TemporaryDirectory(prefix="zonestore-compare-") as directory:
             try:
-                with run_cluster(Path(directory), **(self.shape | overrides)) as cluster:
+                with (
+                    reserve_port_block(PORT_COUNT) as port,
+                    run_cluster_at_port(Path(directory), port, **(self.shape | overrides)) as cluster,
+                ):
                     yield cluster
             finally:
                 for logs in Path(directory).glob("logs"):

@@ -24,9 +24,9 @@ def is_listening(port: int) -> bool:
         return connection.connect_ex(("127.0.0.1", port)) == 0
 
 
-def try_reserve_port_block(stack: contextlib.ExitStack, base_port: int) -> bool:
-    """Reserves BLOCK_SIZE - 1 ports until `stack` closes. A listener on the block's last port is the reservation."""
-    lock_port = base_port + BLOCK_SIZE - 1
+def try_reserve_port_block(stack: contextlib.ExitStack, base_port: int, size: int = BLOCK_SIZE) -> bool:
+    """Reserves `size` - 1 ports until `stack` closes. A listener on the block's last port is the reservation."""
+    lock_port = base_port + size - 1
     try:
         lock = stack.enter_context(socket.create_server(("127.0.0.1", lock_port)))
     except OSError:
@@ -38,11 +38,11 @@ def try_reserve_port_block(stack: contextlib.ExitStack, base_port: int) -> bool:
 
 
 @contextlib.contextmanager
-def reserve_port_block() -> Iterator[int]:
-    """Yields the first of BLOCK_SIZE - 1 free ports."""
+def reserve_port_block(size: int = BLOCK_SIZE) -> Iterator[int]:
+    """Yields the first of `size` - 1 free ports."""
     with contextlib.ExitStack() as stack:
-        for base_port in range(FIRST_PORT, END_PORT - BLOCK_SIZE, BLOCK_SIZE):
-            if try_reserve_port_block(stack, base_port):
+        for base_port in range(FIRST_PORT, END_PORT - size, size):
+            if try_reserve_port_block(stack, base_port, size):
                 yield base_port
                 return
-    raise RuntimeError(f"no block of {BLOCK_SIZE} ports is free between {FIRST_PORT} and {END_PORT}")
+    raise RuntimeError(f"no block of {size} ports is free between {FIRST_PORT} and {END_PORT}")
