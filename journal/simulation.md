@@ -228,3 +228,18 @@ In seed 52552, three wiped targets started first after the loss of etcd. They co
 as foreign, and nothing halted. A cluster that has never had a bucket no longer counts.
 
 At 70cb6e4, seeds 1 to 100,000 pass, and execute 159 of 162 probes. They are the seeds that guided these fixes, so new ones may still fail.
+
+## Seeds 11,000,001 to 11,100,000
+
+The first 74,000 ran at 6768a6d and the others at 1840600, so no commit has run them all. Five failed, and none lost data. Each fix was
+confirmed on its seed, with a trace that is equal up to the failure. All 26 planted bugs were detected at 05bbba3.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 11036891 | Bit rot destroyed every zone header on the only drive of one of three targets. The target refused it as foreign, as intended, and two failure domains remained | In the test: the simulated operator replaces such a drive |
+| 11050803 | **Health was `ok` for a second with two copies.** GC's copy to a drive ended, the drive was replaced, and the moves committed after the range's scan | A copy that predates the last topology change counts as an unverified segment |
+| 11073307 | **An intact object got a final error.** A paused reader passed its deadline with one corrupt replica and, by inference, two that had been reset | Corruption is reported only if no replica is absent |
+| 11086299 | A false `writes_discarded`: the "lost" record was an epoch start, which recovery drops on purpose | The check skips it |
+| 11075529 | **Open.** Of four full targets, one was lost and one rolled back. The stale drive was erased only after the stalled range had been reassigned, 14 s after the faults, and deletes waited until then | None. It is the expected failure `simulation_known_stall` |
+
+11050803 and 11086299 have no directed test, only their seeds, whose schedules change with the code.

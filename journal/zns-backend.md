@@ -25,3 +25,6 @@ The cluster test took 178 s with 640 MiB of drives on two emulated cores, and 79
 
 Not tested: reordered appends, power loss, Read Only and Offline zones (the simulator has all four), the cost of Finish,
 and any hardware.
+
+The guest later found a bug that has nothing to do with zones: it has no locale files, and the controller crashed when it loaded `C.UTF-8`
+to compare failure domains. ASCII names no longer need that locale. Other names still do.
