@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "lifecycle/lifecycle_config.h"
 #include "runtime/runtime.h"
 
 namespace zonestore {
@@ -29,11 +30,7 @@ struct MaintenanceConfig {
   // Each range compares its segment table with the zone report of one target per interval.
   Duration zone_report_interval = 1s;
 
-  // The pause between passes over a range's objects and uploads, and the maximum age of the rules that they apply.
-  Duration lifecycle_interval = 5s;
-  Duration lifecycle_day_length = 24h;
-  // A request body that has staged no chunk for this long is aborted.
-  Duration staged_body_timeout = 5min;
+  LifecycleConfig lifecycle;
 };
 
 }  // namespace zonestore

@@ -17,7 +17,7 @@ MaintenanceServices::MaintenanceServices(NodeEnvironment environment, SegmentSer
       config_(config),
       space_(segments, config_),
       throttle_(segments, space_),
-      lifecycle_rules_(environment.runtime, environment.coordinator, config.lifecycle_interval) {}
+      lifecycle_rules_(environment.runtime, environment.coordinator, config.lifecycle.interval) {}
 
 void MaintenanceServices::register_handlers(RpcDispatcher& dispatcher) {
   dispatcher.register_handler(kPollSegments,

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "cluster/node_environment.h"
-#include "maintenance/lifecycle_rules.h"
+#include "lifecycle/lifecycle_rules.h"
 #include "maintenance/maintenance_config.h"
 #include "maintenance/space_monitor.h"
 #include "maintenance/write_throttle.h"

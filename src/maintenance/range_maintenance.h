@@ -1,7 +1,7 @@
 #pragma once
 
+#include "lifecycle/lifecycle_worker.h"
 #include "maintenance/garbage_collector.h"
-#include "maintenance/lifecycle_worker.h"
 #include "maintenance/maintenance_services.h"
 #include "maintenance/origin_compactor.h"
 #include "maintenance/replica_mover.h"

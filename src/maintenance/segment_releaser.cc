@@ -2,7 +2,7 @@
 
 #include "base/metrics.h"
 #include "base/probe.h"
-#include "range/excused_replicas.h"
+#include "recovery/excused_replicas.h"
 
 namespace zonestore {
 namespace {

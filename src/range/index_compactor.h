@@ -5,7 +5,7 @@
 
 #include "range/checkpoint_store.h"
 #include "range/committed_state.h"
-#include "range/root_store.h"
+#include "segment/root_store.h"
 
 namespace zonestore {
 

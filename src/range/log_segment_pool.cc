@@ -41,19 +41,6 @@ std::vector<uint32_t> find_covering_targets(std::span<const pb::Segment* const> 
   return {};
 }
 
-void add_log_segments(pb::RangeRoot& root, std::span<const AllocatedSegment> segments) {
-  for (const AllocatedSegment& allocated : segments) *root.add_log_segments()->mutable_segment() = allocated.segment;
-}
-
-void remove_log_segments(pb::RangeRoot& root, std::span<const SegmentId> segment_ids) {
-  auto& listings = *root.mutable_log_segments();
-  const auto is_removed = [&](const pb::LogSegment& listing) {
-    return std::ranges::count(segment_ids, listing.segment().segment_id()) > 0;
-  };
-  // NOLINTNEXTLINE(modernize-use-ranges): not a C++20 range.
-  listings.erase(std::remove_if(listings.begin(), listings.end(), is_removed), listings.end());
-}
-
 LogSegmentPool::LogSegmentPool(SegmentServices& services, SegmentAllocator& allocator, RootStore& root_store,
                                SegmentTable& table, std::function<void()> request_checkpoint)
     : services_(services),

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "range/age_classifier.h"
-#include "range/root_store.h"
 #include "range/segment_table.h"
+#include "segment/root_store.h"
 #include "segment/segment_allocator.h"
 #include "segment/segment_services.h"
 
@@ -40,9 +40,6 @@ struct WritableSegment {
 
 // Returns two targets that together hold a replica of each of `segments`, or nothing if no two do.
 std::vector<uint32_t> find_covering_targets(std::span<const pb::Segment* const> segments);
-
-void add_log_segments(pb::RangeRoot& root, std::span<const AllocatedSegment> segments);
-void remove_log_segments(pb::RangeRoot& root, std::span<const SegmentId> segment_ids);
 
 // The log segments in a range's root. It lists standbys ahead of need, and retires those that are used up or unusable.
 class LogSegmentPool {

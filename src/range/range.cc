@@ -7,18 +7,19 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "range/chunk_moves.h"
-#include "range/copy_verifier.h"
-#include "range/excused_replicas.h"
 #include "range/key_sampler.h"
 #include "range/rebuild_guard.h"
-#include "range/recovery.h"
 #include "range/request_executor.h"
+#include "recovery/copy_verifier.h"
+#include "recovery/excused_replicas.h"
+#include "recovery/recovery.h"
 
 namespace zonestore {
 namespace {
 
 constexpr Duration kReleaseCommitTimeout = 300ms;
 constexpr Duration kCopyVerificationInterval = 1s;
+constexpr size_t kReplayStepRecordCount = 512;
 constexpr uint64_t kMaxActiveRequestCount = 8192;
 constexpr uint64_t kMaxActivePayloadBytes = uint64_t{128} << 20;
 
@@ -57,7 +58,7 @@ struct Range::Components {
   RangeLog log{services, config, root_store, pool, log_space, state};
   IndexCompactor compactor{services, root_store, checkpoint_store, state};
   Checkpointer checkpointer{services, config, root_store, checkpoint_store, compactor, state, pool, log_space, log};
-  Recovery recovery{services, config, allocator, root_store, state, pool, checkpointer};
+  Recovery recovery{services, allocator, root_store, state.get_segments()};
   CopyVerifier copy_verifier{services};
   RebuildGuard rebuild_guard{root_store, state, log};
   RequestExecutor executor{
@@ -103,10 +104,29 @@ Task<> Range::run() {
   co_await wait_for_state(pb::RANGE_STATE_STOPPED);
 }
 
+// Rebuilds the state from the checkpoint and the tail, and starts the log after it.
+Task<Result<void>> Range::recover_state() {
+  ZS_CO_ASSIGN(Recovery::Tail tail,
+               co_await parts_->recovery.recover_tail([this] { return parts_->checkpointer.load_checkpoint(); }));
+  const std::vector<AllocatedSegment> standbys = co_await parts_->pool.allocate_standbys();
+  ZS_CO_TRY(co_await parts_->recovery.install_root(tail, standbys));
+  for (const pb::LogSegment& listing : get_root().log_segments()) {
+    if (listing.has_last_lsn()) parts_->pool.add_closed_segment(listing);
+  }
+  parts_->pool.add_listed_segments(standbys);
+  for (size_t index = 0; index < tail.records.size(); ++index) {
+    parts_->state.apply_record(tail.records[index].record, tail.records[index].location);
+    if ((index + 1) % kReplayStepRecordCount == 0) co_await parts_->runtime.yield();
+  }
+  parts_->log.start(get_root().committed_lsn());
+  co_return parts_->rebuild_guard.start_epoch(tail.records);
+}
+
 Task<> Range::recover_and_serve(TaskScope* scope) {
-  const Result<uint64_t> last_lsn = co_await parts_->recovery.recover_range();
-  if (!last_lsn) co_return;
-  parts_->log.start(*last_lsn);
+  if (const Result<void> recovered = co_await recover_state(); !recovered) {
+    stop(recovered.error().message);
+    co_return;
+  }
   scope->spawn(parts_->log.send_rounds());
   scope->spawn(parts_->pool.maintain_standbys([this] {
     parts_->log_space.retry_reservations();
@@ -115,10 +135,6 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
   scope->spawn(parts_->log_space.reserve_zones());
   scope->spawn(parts_->compactor.maintain_index([this] { parts_->checkpointer.notify_tables_rewritten(); }));
   scope->spawn(parts_->checkpointer.write_due_checkpoints());
-  if (const auto started = parts_->rebuild_guard.start_epoch(parts_->recovery.get_last_epoch()); !started) {
-    stop(started.error().message);
-    co_return;
-  }
   scope->spawn(parts_->rebuild_guard.record_epoch(parts_->runtime));
   scope->spawn(verify_excused_replicas(parts_->services, parts_->root_store));
   scope->spawn(parts_->verify_copies_while_blocked());
@@ -126,7 +142,7 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
   parts_->advance_phase(pb::RANGE_STATE_SERVING);
   log_info("range={:016x} serves epoch={} after {:.3f} s; replayed record_count={}", get_root().range_id(),
            get_root().epoch(), to_seconds(parts_->runtime.get_time() - parts_->start_time),
-           *last_lsn - get_root().checkpoint_lsn());
+           get_root().committed_lsn() - get_root().checkpoint_lsn());
 
   while (true) {
     while (!parts_->is_close_requested) co_await parts_->phase_changed.wait();

@@ -95,6 +95,7 @@ class Range {
  private:
   struct Components;
 
+  Task<Result<void>> recover_state();
   Task<> recover_and_serve(TaskScope* scope);
   Task<Result<void>> write_closed_root();
 

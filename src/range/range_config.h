@@ -19,8 +19,6 @@ struct RangeConfig {
 
   // The log moves to a standby segment after this long without progress, or longer while rounds are slow.
   Duration min_hedge_delay = 25ms;
-  // How long recovery waits for summaries that it does not need, but that may spare it a rewrite.
-  Duration witness_timeout = 100ms;
 
   // Appends to young and to old trips go to separate segments, whose data then expires at more similar times.
   // It costs an open segment and smaller rounds, so it needs a range of this size and a cluster that is 75% full.

@@ -25,8 +25,12 @@ bool may_free_chunks(const pb::InlineRecord& stored) {
 
 }  // namespace
 
-Result<void> RebuildGuard::start_epoch(uint64_t last_epoch) {
+Result<void> RebuildGuard::start_epoch(std::span<const RecoveredRecord> tail) {
   const pb::RangeRoot& root = root_store_.get_root();
+  uint64_t last_epoch = 0;  // It wrote the last recovered record or manifest.
+  for (const pb::ManifestReference& reference : root.manifests())
+    last_epoch = std::max(last_epoch, reference.segments(0).epoch());
+  if (!tail.empty()) last_epoch = tail.back().record.epoch();
   const bool retains_all_chunks = std::ranges::any_of(root.inline_records(), may_free_chunks);
   for (const auto& [segment_id, segment] : state_.get_segments()) {
     const bool may_be_destination = segment.kind() == pb::SEGMENT_KIND_SURVIVOR && segment.epoch() >= last_epoch;

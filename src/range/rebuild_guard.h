@@ -3,6 +3,7 @@
 #include <set>
 
 #include "range/range_log.h"
+#include "recovery/recovery_plan.h"
 
 namespace zonestore {
 
@@ -16,9 +17,9 @@ class RebuildGuard {
   RebuildGuard(const RootStore& root_store, const CommittedState& state, RangeLog& log)
       : root_store_(root_store), state_(state), log_(log) {}
 
-  // Selects the segments to retain, and submits the epoch's first record. `last_epoch` wrote the last recovered record
-  // or manifest. Requires: the log has just started.
-  Result<void> start_epoch(uint64_t last_epoch);
+  // Selects the segments to retain, and submits the epoch's first record. Requires: the log has just started after
+  // `tail`.
+  Result<void> start_epoch(std::span<const RecoveredRecord> tail);
   // Ends the retention with an empty record if neither a checkpoint nor a request does. Requires: start_epoch() has
   // run.
   Task<> record_epoch(Runtime& runtime);

@@ -4,7 +4,7 @@
 #include "protocol/origins.h"
 #include "range/checkpoint_store.h"
 #include "range/committed_state.h"
-#include "range/recovery_plan.h"
+#include "recovery/recovery_plan.h"
 
 namespace zonestore {
 namespace {

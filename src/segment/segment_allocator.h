@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -14,6 +15,8 @@ namespace zonestore {
 // Marks a segment as work in progress, which GC, repair and orphan collection skip, until every copy of the pin is
 // destroyed or reset. A default-constructed pin marks nothing. A pin may outlive its allocator.
 using SegmentPin = std::shared_ptr<const SegmentId>;
+
+using SegmentMap = std::map<SegmentId, pb::Segment>;
 
 struct AllocatedSegment {
   pb::Segment segment;

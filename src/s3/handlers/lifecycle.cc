@@ -1,6 +1,6 @@
 #include <set>
 
-#include "maintenance/lifecycle_rules.h"
+#include "lifecycle/lifecycle_rules.h"
 #include "s3/body/request_body.h"
 #include "s3/handlers/bucket_documents.h"
 #include "s3/handlers/handlers.h"

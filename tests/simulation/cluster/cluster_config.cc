@@ -37,9 +37,9 @@ GatewayConfig draw_gateway_config(Random& random) {
   maintenance.max_concurrent_evacuations = random.draw_integer(1, 4);
   maintenance.scan_interval = random.draw_duration(250ms, 1s);
   maintenance.zone_report_interval = random.draw_duration(250ms, 1s);
-  maintenance.lifecycle_interval = random.draw_duration(500ms, 4s);
-  maintenance.lifecycle_day_length = random.draw_log_uniform(250, 8000) * 1ms;
-  maintenance.staged_body_timeout = random.draw_duration(2s, 16s);
+  maintenance.lifecycle.interval = random.draw_duration(500ms, 4s);
+  maintenance.lifecycle.day_length = random.draw_log_uniform(250, 8000) * 1ms;
+  maintenance.lifecycle.staged_body_timeout = random.draw_duration(2s, 16s);
   return config;
 }
 

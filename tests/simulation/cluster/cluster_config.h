@@ -27,7 +27,7 @@ struct ClusterConfig {
 
   // The data that the drives can hold with one copy in each of three failure domains, without any overhead.
   uint64_t get_usable_bytes() const;
-  Duration get_lifecycle_day() const { return gateway.maintenance.lifecycle_day_length; }
+  Duration get_lifecycle_day() const { return gateway.maintenance.lifecycle.day_length; }
 };
 
 // Sizes and thresholds are small, so that a short run reaches all of them. The failure detector keeps its defaults.

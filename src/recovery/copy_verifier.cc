@@ -1,4 +1,4 @@
-#include "range/copy_verifier.h"
+#include "recovery/copy_verifier.h"
 
 #include <algorithm>
 #include <set>
@@ -49,7 +49,7 @@ bool is_complete_or_released(const pb::Segment& segment, const Inventory& invent
 
 }  // namespace
 
-Task<> CopyVerifier::verify_copies(pb::RangeRoot root, std::map<SegmentId, pb::Segment> segments) {
+Task<> CopyVerifier::verify_copies(pb::RangeRoot root, SegmentMap segments) {
   if (has_verified_copies()) co_return;
   const uint64_t topology_version = services_.view.get_topology_version();
   Inventory inventory;

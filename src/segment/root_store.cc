@@ -1,4 +1,4 @@
-#include "range/root_store.h"
+#include "segment/root_store.h"
 
 #include "base/log.h"
 #include "base/probe.h"
@@ -10,6 +10,19 @@ namespace {
 constexpr Duration kRetryInterval = 50ms;
 
 }  // namespace
+
+void add_log_segments(pb::RangeRoot& root, std::span<const AllocatedSegment> segments) {
+  for (const AllocatedSegment& allocated : segments) *root.add_log_segments()->mutable_segment() = allocated.segment;
+}
+
+void remove_log_segments(pb::RangeRoot& root, std::span<const SegmentId> segment_ids) {
+  auto& listings = *root.mutable_log_segments();
+  const auto is_removed = [&](const pb::LogSegment& listing) {
+    return std::ranges::count(segment_ids, listing.segment().segment_id()) > 0;
+  };
+  // NOLINTNEXTLINE(modernize-use-ranges): not a C++20 range.
+  listings.erase(std::remove_if(listings.begin(), listings.end(), is_removed), listings.end());
+}
 
 RootStore::RootStore(Runtime& runtime, Coordinator& coordinator, pb::RangeRoot root, int64_t revision,
                      Callbacks callbacks)

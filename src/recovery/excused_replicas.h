@@ -2,8 +2,8 @@
 
 #include <span>
 
-#include "range/root_store.h"
-#include "range/witness_rule.h"
+#include "recovery/witness_rule.h"
+#include "segment/root_store.h"
 #include "segment/segment_services.h"
 
 // After three failures, or a mistaken declaration of loss, recovery may fix the end of a log below committed records.

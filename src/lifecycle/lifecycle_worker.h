@@ -4,15 +4,17 @@
 #include <string>
 #include <vector>
 
-#include "maintenance/lifecycle_rules.h"
-#include "maintenance/maintenance_context.h"
+#include "lifecycle/lifecycle_config.h"
+#include "lifecycle/lifecycle_rules.h"
+#include "range/range.h"
 
 namespace zonestore {
 
 // Deletes one range's expired objects, and aborts its expired multipart uploads and abandoned request bodies.
 class LifecycleWorker {
  public:
-  LifecycleWorker(const MaintenanceContext& context, LifecycleRuleCache& rules) : context_(context), rules_(rules) {}
+  LifecycleWorker(Runtime& runtime, const LifecycleConfig& config, Range& range, LifecycleRuleCache& rules)
+      : runtime_(runtime), config_(config), range_(range), rules_(rules) {}
 
   // Never ends.
   Task<> run();
@@ -24,7 +26,7 @@ class LifecycleWorker {
   };
   using BodyProgressMap = std::map<std::pair<std::string, StreamId>, BodyProgress>;
 
-  LifecycleTime get_time() const { return {rules_.get_confirmed_time_ms(), context_.config.lifecycle_day_length}; }
+  LifecycleTime get_time() const { return {rules_.get_confirmed_time_ms(), config_.day_length}; }
   Task<> repeat_pass(Task<Result<void>> (LifecycleWorker::*run_pass)());
   Task<Result<void>> expire_objects();
   Task<Result<void>> expire_interval(uint64_t bucket_id, pb::KeyInterval interval);
@@ -32,7 +34,9 @@ class LifecycleWorker {
   bool is_body_idle(const std::string& key, const pb::UploadInfo& upload, BodyProgressMap& current) const;
   Task<> execute_requests(std::vector<pb::RangeRequest> requests, std::string bucket_name = {});
 
-  const MaintenanceContext& context_;
+  Runtime& runtime_;
+  const LifecycleConfig& config_;
+  Range& range_;
   LifecycleRuleCache& rules_;
   BodyProgressMap body_progress_;  // As of the previous pass.
 };

@@ -1,4 +1,4 @@
-#include "range/witness_rule.h"
+#include "recovery/witness_rule.h"
 
 #include <gtest/gtest.h>
 

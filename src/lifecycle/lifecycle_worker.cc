@@ -1,8 +1,10 @@
-#include "maintenance/lifecycle_worker.h"
+#include "lifecycle/lifecycle_worker.h"
 
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/probe.h"
+#include "protocol/keys.h"
+#include "runtime/task_scope.h"
 
 namespace zonestore {
 namespace {
@@ -23,18 +25,17 @@ Task<> LifecycleWorker::run() {
 
 Task<> LifecycleWorker::repeat_pass(Task<Result<void>> (LifecycleWorker::*run_pass)()) {
   while (true) {
-    co_await context_.runtime.sleep_for(context_.config.lifecycle_interval);
-    if (!context_.range.get_index().has_exact_usage()) continue;
+    co_await runtime_.sleep_for(config_.interval);
+    if (!range_.get_index().has_exact_usage()) continue;
     if (const Result<void> outcome = co_await (this->*run_pass)(); !outcome) {
-      log_debug("lifecycle pass of range={:016x} failed: {}", context_.range.get_root().range_id(),
-                outcome.error().message);
+      log_debug("lifecycle pass of range={:016x} failed: {}", range_.get_root().range_id(), outcome.error().message);
     }
   }
 }
 
 Task<Result<void>> LifecycleWorker::expire_objects() {
   ZS_CO_ASSIGN(const auto buckets, co_await rules_.get_buckets());
-  const pb::KeyInterval range_interval = context_.range.get_root().interval();
+  const pb::KeyInterval range_interval = range_.get_root().interval();
   for (const auto& [bucket_id, bucket] : *buckets) {
     for (const std::string& prefix : list_expiration_prefixes(bucket.settings())) {
       const std::string start_key = make_index_key(bucket_id, prefix);
@@ -56,42 +57,40 @@ Task<Result<void>> LifecycleWorker::expire_interval(uint64_t bucket_id, pb::KeyI
     size_t entry_count = 0;
     uint64_t expired_bytes = 0;
     const LifecycleTime time = get_time();
-    ZS_CO_TRY(
-        context_.range.get_index().scan_objects(interval, [&](std::string_view key, const pb::ObjectInfo& object) {
-          if (++entry_count > kEntriesPerStep || expired_bytes >= kMaxExpiredBytesPerStep) {
-            next_key = key;
-          } else if (is_object_expired(bucket->second.settings(), get_object_key(key), object, time)) {
-            expired_bytes += object.size();
-            pb::RangeRequest& request = requests.emplace_back();
-            request.set_key(std::string(key));
-            request.set_bucket_generation(bucket->second.generation());
-            // An append, a tag or a legal hold that commits first cancels the deletion.
-            *request.mutable_delete_object()->mutable_if_unchanged() = object;
-          }
-          return !next_key;
-        }));
+    ZS_CO_TRY(range_.get_index().scan_objects(interval, [&](std::string_view key, const pb::ObjectInfo& object) {
+      if (++entry_count > kEntriesPerStep || expired_bytes >= kMaxExpiredBytesPerStep) {
+        next_key = key;
+      } else if (is_object_expired(bucket->second.settings(), get_object_key(key), object, time)) {
+        expired_bytes += object.size();
+        pb::RangeRequest& request = requests.emplace_back();
+        request.set_key(std::string(key));
+        request.set_bucket_generation(bucket->second.generation());
+        // An append, a tag or a legal hold that commits first cancels the deletion.
+        *request.mutable_delete_object()->mutable_if_unchanged() = object;
+      }
+      return !next_key;
+    }));
     co_await execute_requests(std::move(requests), bucket->second.name());
     if (!next_key) co_return {};
     interval.set_start(*next_key);
-    co_await context_.runtime.sleep_for(kStepInterval);
+    co_await runtime_.sleep_for(kStepInterval);
   }
 }
 
 Task<Result<void>> LifecycleWorker::abort_uploads() {
   BodyProgressMap body_progress;
-  pb::KeyInterval interval = context_.range.get_root().interval();
+  pb::KeyInterval interval = range_.get_root().interval();
   while (true) {
     std::vector<std::pair<std::string, pb::UploadInfo>> uploads;
     std::optional<std::string> next_key;
-    ZS_CO_TRY(
-        context_.range.get_index().scan_uploads(interval, [&](std::string_view key, const pb::UploadInfo& upload) {
-          if (uploads.size() >= kEntriesPerStep && key != uploads.back().first) {
-            next_key = key;
-          } else if (upload.kind() != pb::UPLOAD_KIND_PART) {
-            uploads.emplace_back(key, upload);
-          }
-          return !next_key;
-        }));
+    ZS_CO_TRY(range_.get_index().scan_uploads(interval, [&](std::string_view key, const pb::UploadInfo& upload) {
+      if (uploads.size() >= kEntriesPerStep && key != uploads.back().first) {
+        next_key = key;
+      } else if (upload.kind() != pb::UPLOAD_KIND_PART) {
+        uploads.emplace_back(key, upload);
+      }
+      return !next_key;
+    }));
     if (uploads.empty()) break;
 
     ZS_CO_ASSIGN(const auto buckets, co_await rules_.get_buckets());
@@ -99,7 +98,7 @@ Task<Result<void>> LifecycleWorker::abort_uploads() {
     std::optional<std::set<uint64_t>> bucket_ids;
     for (const auto& [key, upload] : uploads) {
       // DeleteBucket leaves the bucket's uploads behind if it is interrupted after the removal from etcd.
-      const bool was_closed = context_.range.was_bucket_closed(get_bucket_id(key));
+      const bool was_closed = range_.was_bucket_closed(get_bucket_id(key));
       if (was_closed && !bucket_ids) {
         ZS_CO_ASSIGN(bucket_ids, co_await rules_.read_bucket_ids());
       }
@@ -119,7 +118,7 @@ Task<Result<void>> LifecycleWorker::abort_uploads() {
     co_await execute_requests(std::move(requests));
     if (!next_key) break;
     interval.set_start(*next_key);
-    co_await context_.runtime.sleep_for(kStepInterval);
+    co_await runtime_.sleep_for(kStepInterval);
   }
   body_progress_ = std::move(body_progress);
   co_return {};
@@ -128,26 +127,25 @@ Task<Result<void>> LifecycleWorker::abort_uploads() {
 // Also adds the body's progress to `current`.
 bool LifecycleWorker::is_body_idle(const std::string& key, const pb::UploadInfo& upload,
                                    BodyProgressMap& current) const {
-  const TimePoint now = context_.runtime.get_time();
+  const TimePoint now = runtime_.get_time();
   const std::pair body{key, StreamId{upload.id().version(), upload.id().stream()}};
   const auto previous = body_progress_.find(body);
   BodyProgress progress = previous == body_progress_.end() ? BodyProgress{.change_time = now} : previous->second;
   // The upload entry has no size, so this follows the chunks from the last known end.
   for (size_t count = 0; count < kEntriesPerStep; ++count) {
-    const auto chunk =
-        context_.range.get_index().find_chunk(key, body.second, progress.staged_bytes).value_or(std::nullopt);
+    const auto chunk = range_.get_index().find_chunk(key, body.second, progress.staged_bytes).value_or(std::nullopt);
     if (!chunk) break;
     progress = {progress.staged_bytes + chunk->length, now};
   }
   current[body] = progress;
-  return now - progress.change_time >= context_.config.staged_body_timeout;
+  return now - progress.change_time >= config_.staged_body_timeout;
 }
 
 Task<> LifecycleWorker::execute_requests(std::vector<pb::RangeRequest> requests, std::string bucket_name) {
   TaskScope scope;
   for (const pb::RangeRequest& request : requests) {
     scope.spawn([this, &request, &bucket_name]() -> Task<> {
-      if (!co_await context_.range.execute_request(request, {})) co_return;
+      if (!co_await range_.execute_request(request, {})) co_return;
       if (request.has_delete_object()) {
         ZS_PROBE("lifecycle.object_expired");
         const pb::ObjectInfo& object = request.delete_object().if_unchanged();

@@ -1,4 +1,4 @@
-#include "range/excused_replicas.h"
+#include "recovery/excused_replicas.h"
 
 #include <algorithm>
 

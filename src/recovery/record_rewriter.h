@@ -3,8 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "range/committed_state.h"
-#include "range/recovery_plan.h"
+#include "recovery/recovery_plan.h"
 #include "segment/segment_allocator.h"
 
 namespace zonestore {
@@ -16,12 +15,12 @@ Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& 
                                    std::span<RecoveredRecord*> records, Duration copy_timeout,
                                    std::vector<AllocatedSegment>& segments);
 
-// Whether the checkpoint that `state` has loaded may refer to a record of the segment.
-bool has_checkpointed_records(const CommittedState& state, SegmentId segment_id);
+// Whether the checkpoint whose segment table is `table` may refer to a record of the segment.
+bool has_checkpointed_records(const SegmentMap& table, SegmentId segment_id);
 
 // Resets the range's log and checkpoint segments that neither `root` nor its checkpoint needs, so that failed rounds
-// and failed rewrites cannot use up a full cluster's reserve. Requires: `state` holds exactly the checkpoint, and the
-// caller holds no segment that it will list.
-Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const CommittedState& state);
+// and failed rewrites cannot use up a full cluster's reserve. Requires: `table` is exactly that of the checkpoint, and
+// the caller holds no segment that it will list.
+Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const SegmentMap& table);
 
 }  // namespace zonestore

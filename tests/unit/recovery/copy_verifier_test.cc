@@ -1,4 +1,4 @@
-#include "range/copy_verifier.h"
+#include "recovery/copy_verifier.h"
 
 #include <gtest/gtest.h>
 

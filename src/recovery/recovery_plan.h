@@ -7,7 +7,7 @@
 #include "format/record_limits.h"
 #include "protocol/log.pb.h"
 #include "protocol/target.pb.h"
-#include "range/witness_rule.h"
+#include "recovery/witness_rule.h"
 
 namespace zonestore {
 

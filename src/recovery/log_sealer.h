@@ -4,8 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "range/range_config.h"
-#include "range/witness_rule.h"
+#include "recovery/witness_rule.h"
 #include "segment/segment_services.h"
 
 namespace zonestore {
@@ -13,7 +12,7 @@ namespace zonestore {
 // Fences the earlier owners of a range and collects the summaries of its log, for one recovery.
 class LogSealer {
  public:
-  LogSealer(SegmentServices& services, const RangeConfig& config) : services_(services), config_(config) {}
+  explicit LogSealer(SegmentServices& services) : services_(services) {}
 
   // Seals every log segment of `root`, and returns the summaries once get_witness_strength() accepts each segment. The
   // wait has no timeout. A repeated call waits longer for optional summaries, which the previous result may have
@@ -29,7 +28,6 @@ class LogSealer {
   void update_absences(SealedSegment& segment) const;
 
   SegmentServices& services_;
-  const RangeConfig& config_;
   std::optional<TimePoint> first_attempt_time_;
   TimePoint optional_deadline_;
   std::vector<SealedSegment> segments_;

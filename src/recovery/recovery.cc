@@ -1,4 +1,4 @@
-#include "range/recovery.h"
+#include "recovery/recovery.h"
 
 #include <fmt/ranges.h>
 
@@ -6,33 +6,25 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "range/excused_replicas.h"
-#include "range/record_rewriter.h"
-#include "range/restore_check.h"
+#include "recovery/excused_replicas.h"
+#include "recovery/record_rewriter.h"
+#include "recovery/restore_check.h"
 
 namespace zonestore {
 namespace {
 
 constexpr Duration kRetryInterval = 200ms;
-constexpr size_t kReplayStepRecordCount = 512;
 constexpr size_t kMaxNamedTargetCount = 8;
 
 }  // namespace
 
-Recovery::Recovery(SegmentServices& services, const RangeConfig& config, SegmentAllocator& allocator,
-                   RootStore& root_store, CommittedState& state, LogSegmentPool& pool, Checkpointer& checkpointer)
-    : services_(services),
-      config_(config),
-      allocator_(allocator),
-      root_store_(root_store),
-      state_(state),
-      pool_(pool),
-      checkpointer_(checkpointer) {}
-
-Task<Result<uint64_t>> Recovery::recover_range() {
+Task<Result<Recovery::Tail>> Recovery::recover_tail(CheckpointLoader load_checkpoint) {
   services_.targets.detect_silent_targets();
   TaskScope checkpoint_scope;
-  checkpoint_scope.spawn(load_checkpoint());
+  checkpoint_scope.spawn([&]() -> Task<> {
+    for (auto loaded = co_await load_checkpoint(); !loaded; loaded = co_await load_checkpoint())
+      co_await wait_to_retry(loaded.error());
+  });
 
   if (root_store_.get_root().sequence() == 0) co_await wait_for_failure_domains(services_);
   const uint64_t zone_sequence =
@@ -42,23 +34,13 @@ Task<Result<uint64_t>> Recovery::recover_range() {
     co_return make_error(ErrorCode::kNotOwner, "a zone names root sequence={}", zone_sequence);
   }
 
-  Result<Tail> tail = co_await recover_tail(checkpoint_scope);
+  Result<Tail> tail = co_await try_recover_tail(checkpoint_scope);
   while (!tail) {
     co_await wait_to_retry(tail.error());
-    tail = co_await recover_tail(checkpoint_scope);
+    tail = co_await try_recover_tail(checkpoint_scope);
   }
   co_await checkpoint_scope.join_tasks();
-
-  const uint64_t last_lsn = root_store_.get_root().checkpoint_lsn() + tail->records.size();
-  for (const pb::ManifestReference& reference : root_store_.get_root().manifests())
-    last_epoch_ = std::max(last_epoch_, reference.segments(0).epoch());
-  if (!tail->records.empty()) last_epoch_ = tail->records.back().record.epoch();
-  ZS_CO_TRY(co_await install_root(*tail, last_lsn));
-  for (size_t index = 0; index < tail->records.size(); ++index) {
-    state_.apply_record(tail->records[index].record, tail->records[index].location);
-    if ((index + 1) % kReplayStepRecordCount == 0) co_await services_.runtime.yield();
-  }
-  co_return last_lsn;
+  co_return tail;
 }
 
 void Recovery::fill_report(pb::RangeReport& report) const {
@@ -84,15 +66,7 @@ void Recovery::fill_report(pb::RangeReport& report) const {
   }
 }
 
-Task<> Recovery::load_checkpoint() {
-  while (true) {
-    const Result<void> result = co_await checkpointer_.load_checkpoint();
-    if (result) co_return;
-    co_await wait_to_retry(result.error());
-  }
-}
-
-Task<Result<Recovery::Tail>> Recovery::recover_tail(TaskScope& checkpoint_scope) {
+Task<Result<Recovery::Tail>> Recovery::try_recover_tail(TaskScope& checkpoint_scope) {
   std::vector<SealedSegment> segments = co_await sealer_.seal_segments(root_store_.get_root());
   ZS_PROBE("recovery.sealed");
   // Version 0.1.0 stored records in the root if it had no zones for their rewrite.
@@ -111,8 +85,8 @@ Task<Result<Recovery::Tail>> Recovery::recover_tail(TaskScope& checkpoint_scope)
 
 // The tail's own records need no entry, because their summaries have just been read. Requires: the checkpoint is
 // loaded.
-std::map<SegmentId, pb::Segment> Recovery::predict_segment_table(const Tail& tail) const {
-  std::map<SegmentId, pb::Segment> segments = state_.get_segments();
+SegmentMap Recovery::predict_segment_table(const Tail& tail) const {
+  SegmentMap segments = table_;
   for (const RecoveredRecord& recovered : tail.records) {
     for (const pb::Segment& segment : recovered.record.put_segments()) segments[segment.segment_id()] = segment;
     for (const SegmentId segment_id : recovered.record.released_segments()) segments.erase(segment_id);
@@ -149,7 +123,7 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
       }));
       if (!std::exchange(tail.rewrite_segments, {}).empty()) ZS_PROBE("recovery.partial_rewrite_listed");
     }
-    co_await reset_unlisted_segments(services_, root_store_.get_root(), state_);
+    co_await reset_unlisted_segments(services_, root_store_.get_root(), table_);
     if (has_progressed) continue;
     is_borrowing_ |= lacks_zones;
     co_return outcome;
@@ -160,7 +134,7 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
 std::vector<RecoveredRecord*> Recovery::plan_next_segment_rewrite(Tail& tail) const {
   if (!is_borrowing_) return {};
   for (const SealedSegment& source : tail.sealed_segments) {
-    if (has_checkpointed_records(state_, source.listing.segment().segment_id())) continue;
+    if (has_checkpointed_records(table_, source.listing.segment().segment_id())) continue;
     auto records = plan_segment_rewrite(source, tail.sealed_segments, root_store_.get_root(), tail.records);
     if (records.empty()) continue;
     ZS_PROBE("recovery.whole_segment_rewritten");
@@ -175,7 +149,7 @@ std::vector<SegmentId> Recovery::take_superseded_segments(Tail& tail, bool inclu
   std::vector<SegmentId> segment_ids;
   std::erase_if(tail.sealed_segments, [&](const SealedSegment& segment) {
     const SegmentId segment_id = segment.listing.segment().segment_id();
-    if (!includes_checkpointed && has_checkpointed_records(state_, segment_id)) return false;
+    if (!includes_checkpointed && has_checkpointed_records(table_, segment_id)) return false;
     if (!is_superseded(segment, root_store_.get_root(), tail.records)) return false;
     segment_ids.push_back(segment_id);
     return true;
@@ -183,9 +157,9 @@ std::vector<SegmentId> Recovery::take_superseded_segments(Tail& tail, bool inclu
   return segment_ids;
 }
 
-Task<Result<void>> Recovery::install_root(Tail& tail, uint64_t last_lsn) {
+Task<Result<void>> Recovery::install_root(Tail& tail, std::span<const AllocatedSegment> standbys) {
+  const uint64_t last_lsn = root_store_.get_root().checkpoint_lsn() + tail.records.size();
   const std::vector<SegmentId> superseded_ids = take_superseded_segments(tail, /*includes_checkpointed=*/true);
-  const std::vector<AllocatedSegment> standbys = co_await pool_.allocate_standbys();
   stall_reason_ = "etcd has not confirmed the new root";
   ZS_CO_TRY(co_await root_store_.update_root([&](pb::RangeRoot& root) {
     remove_log_segments(root, superseded_ids);
@@ -199,10 +173,6 @@ Task<Result<void>> Recovery::install_root(Tail& tail, uint64_t last_lsn) {
     root.set_recovered_epoch(root.epoch());
   }));
   ZS_PROBE("recovery.root_installed");
-  for (const pb::LogSegment& listing : root_store_.get_root().log_segments()) {
-    if (listing.has_last_lsn()) pool_.add_closed_segment(listing);
-  }
-  pool_.add_listed_segments(standbys);
   co_return {};
 }
 

@@ -1,8 +1,8 @@
-#include "range/record_rewriter.h"
+#include "recovery/record_rewriter.h"
 
 #include "base/probe.h"
 #include "protocol/keys.h"
-#include "range/excused_replicas.h"
+#include "recovery/excused_replicas.h"
 #include "segment/zone_report.h"
 
 namespace zonestore {
@@ -57,7 +57,7 @@ Task<Result<void>> fill_segment(SegmentServices& services, uint64_t root_sequenc
   }
 }
 
-Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& root, const CommittedState& state,
+Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& root, const SegmentMap& table,
                              uint32_t target_id) {
   pb::ReportZonesRequest query;
   *query.mutable_interval() = root.interval();
@@ -77,7 +77,7 @@ Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& roo
       return listing.segment().segment_id() == header.segment_id();
     };
     if (is_eligible && !is_excused_replica(root, header.replica_id()) &&
-        !has_checkpointed_records(state, header.segment_id()) &&
+        !has_checkpointed_records(table, header.segment_id()) &&
         std::ranges::none_of(root.log_segments(), is_same_segment)) {
       ZS_PROBE("recovery.abandoned_zone_reset");
       *request.add_replicas() = entry.replica();
@@ -103,17 +103,17 @@ Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& 
   co_return {};
 }
 
-bool has_checkpointed_records(const CommittedState& state, SegmentId segment_id) {
-  const auto entry = state.get_segments().find(segment_id);
-  if (entry == state.get_segments().end()) return false;
+bool has_checkpointed_records(const SegmentMap& table, SegmentId segment_id) {
+  const auto entry = table.find(segment_id);
+  if (entry == table.end()) return false;
   // A rebuilt root gives no record_limit for the segments of its manifest.
   return entry->second.kind() != pb::SEGMENT_KIND_LOG || entry->second.record_limit() > 0;
 }
 
-Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const CommittedState& state) {
+Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const SegmentMap& table) {
   TaskScope scope;
   for (const auto& [target_id, target] : services.view.get_targets()) {
-    if (!services.targets.is_suspected(target_id)) scope.spawn(reset_zones_on_target(services, root, state, target_id));
+    if (!services.targets.is_suspected(target_id)) scope.spawn(reset_zones_on_target(services, root, table, target_id));
   }
   co_await scope.join_tasks();
 }

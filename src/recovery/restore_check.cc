@@ -1,4 +1,4 @@
-#include "range/restore_check.h"
+#include "recovery/restore_check.h"
 
 #include <algorithm>
 #include <map>

@@ -1,4 +1,4 @@
-#include "maintenance/lifecycle_rules.h"
+#include "lifecycle/lifecycle_rules.h"
 
 #include <algorithm>
 #include <set>

@@ -1,13 +1,18 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <string_view>
 
 #include "cluster/coordinator.h"
 #include "protocol/segment.pb.h"
 #include "runtime/sync.h"
+#include "segment/segment_allocator.h"
 
 namespace zonestore {
+
+void add_log_segments(pb::RangeRoot& root, std::span<const AllocatedSegment> segments);
+void remove_log_segments(pb::RangeRoot& root, std::span<const SegmentId> segment_ids);
 
 // An owner's access to its range's root. Updates run one at a time, and each one is settled before the next starts.
 class RootStore {

@@ -1,4 +1,4 @@
-#include "range/log_sealer.h"
+#include "recovery/log_sealer.h"
 
 #include <algorithm>
 #include <ranges>
@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kRetryInterval = 200ms;
+// For summaries that recovery does not need, but that may spare it a rewrite.
+constexpr Duration kMinOptionalWait = 100ms;
 constexpr Duration kMaxOptionalWait = 3s;
 
 }  // namespace
@@ -19,7 +21,7 @@ Task<std::vector<SealedSegment>> LogSealer::seal_segments(pb::RangeRoot root) {
   Runtime& runtime = services_.runtime;
   const TimePoint now = runtime.get_time();
   const TimePoint first_attempt_time = first_attempt_time_.emplace(first_attempt_time_.value_or(now));
-  optional_deadline_ = now + std::clamp<Duration>(now - first_attempt_time, config_.witness_timeout, kMaxOptionalWait);
+  optional_deadline_ = now + std::clamp<Duration>(now - first_attempt_time, kMinOptionalWait, kMaxOptionalWait);
 
   for (const pb::LogSegment& listing : root.log_segments()) segments_.push_back({.listing = listing});
   TaskScope scope;

@@ -1,4 +1,4 @@
-#include "range/recovery_plan.h"
+#include "recovery/recovery_plan.h"
 
 #include <gmock/gmock.h>
 

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <map>
 #include <optional>
 
-#include "segment/segment_services.h"
+#include "segment/segment_allocator.h"
 
 namespace zonestore {
 
@@ -15,7 +14,7 @@ class CopyVerifier {
 
   // Asks the targets whether each of the `segments` of which `root` is the primary range has a full-length replica on a
   // healthy drive. Does nothing while has_verified_copies().
-  Task<> verify_copies(pb::RangeRoot root, std::map<SegmentId, pb::Segment> segments);
+  Task<> verify_copies(pb::RangeRoot root, SegmentMap segments);
 
   // Returns whether that has succeeded since the last change of the topology.
   bool has_verified_copies() const { return verified_topology_version_ == services_.view.get_topology_version(); }

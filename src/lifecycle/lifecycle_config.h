@@ -1,0 +1,15 @@
+#pragma once
+
+#include "runtime/runtime.h"
+
+namespace zonestore {
+
+struct LifecycleConfig {
+  // The pause between passes over a range's objects and uploads, and the maximum age of the rules that they apply.
+  Duration interval = 5s;
+  Duration day_length = 24h;
+  // A request body that has staged no chunk for this long is aborted.
+  Duration staged_body_timeout = 5min;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "protocol/range.pb.h"
+#include "recovery/copy_verifier.h"
+#include "recovery/log_sealer.h"
+#include "recovery/recovery_plan.h"
+#include "segment/root_store.h"
+
+namespace zonestore {
+
+// Takes a range over: fences its earlier owners, and fixes the end of their log in the root. Its duration depends on
+// the tail, and not on the number of objects.
+class Recovery {
+ public:
+  struct Tail {
+    std::vector<RecoveredRecord> records;
+    std::vector<AllocatedSegment> rewrite_segments;
+    std::vector<SealedSegment> sealed_segments;  // Those that the root still lists.
+    std::vector<pb::ExcusedReplica> excused_replicas;
+  };
+  using CheckpointLoader = std::function<Task<Result<void>>()>;
+
+  Recovery(SegmentServices& services, SegmentAllocator& allocator, RootStore& root_store, const SegmentMap& table)
+      : services_(services), allocator_(allocator), root_store_(root_store), table_(table) {}
+
+  // Returns the records after the checkpoint, each with three copies. Meanwhile it calls `load_checkpoint`, which fills
+  // the constructor's `table`. Retries both until they succeed or ownership is lost.
+  Task<Result<Tail>> recover_tail(CheckpointLoader load_checkpoint);
+  // Stores the root of the new epoch, in which the earlier log ends with `tail`.
+  Task<Result<void>> install_root(Tail& tail, std::span<const AllocatedSegment> standbys);
+  // Sets the fields that say what the recovery waits for.
+  void fill_report(pb::RangeReport& report) const;
+
+ private:
+  Task<Result<Tail>> try_recover_tail(TaskScope& checkpoint_scope);
+  Task<Result<void>> rewrite_tail(Tail& tail, TaskScope& checkpoint_scope);
+  std::vector<RecoveredRecord*> plan_next_segment_rewrite(Tail& tail) const;
+  std::vector<SegmentId> take_superseded_segments(Tail& tail, bool includes_checkpointed) const;
+  SegmentMap predict_segment_table(const Tail& tail) const;
+  Task<> wait_to_retry(Error error);
+
+  SegmentServices& services_;
+  SegmentAllocator& allocator_;
+  RootStore& root_store_;
+  const SegmentMap& table_;
+  LogSealer sealer_{services_};
+  CopyVerifier copy_verifier_{services_};
+  std::vector<uint32_t> unchecked_target_ids_;  // Those for which the restore check waits.
+  Duration copy_timeout_ = 1s;
+  bool is_borrowing_ = false;  // A rewrite got no zone of ZONE_CLASS_OVERFLOW.
+  std::string stall_reason_ = "waiting for targets";
+};
+
+}  // namespace zonestore
