@@ -3,8 +3,8 @@
 #include <set>
 
 #include "gateway/object_writer.h"
+#include "protocol/backing_extents.h"
 #include "protocol/keys.h"
-#include "protocol/origins.h"
 
 namespace zonestore {
 namespace {
@@ -27,7 +27,7 @@ pb::ObjectPlacement::Segment locate_record(const ClusterView& view, const pb::Se
                                            uint32_t record_number) {
   pb::ObjectPlacement::Segment located;
   for (const pb::Replica& listed : segment.replicas()) {
-    const pb::Replica& replica = *locate_copy(segment.origins(), listed, record_number).replica;
+    const pb::Replica& replica = *locate_copy(segment.backing_extents(), listed, record_number).replica;
     const TargetInfo* target = view.find_target(replica.target_id());
     if (target == nullptr || view.get_replica_state(replica) == ReplicaState::kLost) continue;
     pb::ObjectPlacement::Replica& entry = *located.add_replicas();
@@ -130,7 +130,7 @@ Task<Result<pb::ObjectPlacement>> GatewayService::locate_object(ObjectName name)
   pb::ReadOperation& read = *request.mutable_read();
   read.set_end_offset(ByteRange().end_offset);
   pb::ObjectPlacement placement;
-  std::set<std::pair<uint64_t, uint64_t>> located_ids;  // Of a segment, and of the drive of an origin or 0.
+  std::set<std::pair<uint64_t, uint64_t>> located_ids;  // Of a segment, and of the drive of a backing replica or 0.
   while (read.start_offset() < read.end_offset()) {
     ZS_CO_ASSIGN(const pb::RangeResponse response, co_await client.send_request(name.key, request));
     read.set_version(response.object().version());
@@ -139,8 +139,8 @@ Task<Result<pb::ObjectPlacement>> GatewayService::locate_object(ObjectName name)
     for (int index = 0; index < page.lengths_size(); ++index) {
       read.set_start_offset(read.start_offset() + page.lengths(index));
       const pb::Segment& segment = page.segments(static_cast<int>(page.segment_indexes(index)));
-      const pb::Origin* origin = find_origin(segment.origins(), page.record_numbers(index));
-      if (located_ids.emplace(segment.segment_id(), origin == nullptr ? 0 : origin->source().drive_id()).second)
+      const pb::BackingExtent* extent = find_origin(segment.backing_extents(), page.record_numbers(index));
+      if (located_ids.emplace(segment.segment_id(), extent == nullptr ? 0 : extent->source().drive_id()).second)
         *placement.add_segments() = locate_record(view_, segment, page.record_numbers(index));
     }
   }

@@ -32,8 +32,9 @@ class GarbageCollector {
   bool is_evacuating(SegmentId segment_id) const {
     return active_ids_.contains(segment_id) || std::ranges::count(requested_ids_, segment_id) > 0;
   }
-  // Gives three new copies to the live records whose origin is in segment `origin_id`, so that its zone becomes free.
-  Task<> evacuate_origin(SegmentId origin_id);
+  // Gives three new copies to the live records whose backing replica is in segment `backing_id`, so that its zone
+  // becomes free.
+  Task<> evacuate_backing_replica(SegmentId backing_id);
   // Stops writing to the segment if it is an open survivor segment.
   void close_segment(SegmentId segment_id) { writer_.close_output(segment_id); }
 
@@ -73,7 +74,7 @@ class GarbageCollector {
   Task<> collect_segments(Group group);
   Task<Result<void>> evacuate_victims(std::vector<pb::Segment> victims, const Group& group);
   Task<Result<void>> evacuate_chunks(std::vector<pb::Segment> victims, const Group& group);
-  Task<Result<void>> remove_origins(pb::Segment segment, SegmentId origin_id);
+  Task<Result<void>> remove_backing_extents(pb::Segment segment, SegmentId backing_id);
   void measure_layout(const pb::Segment& victim, std::span<const Survivor> survivors);
 
   const MaintenanceContext& context_;

@@ -55,14 +55,14 @@ struct MaintenanceContext : SegmentServices {
     return make_error(ErrorCode::kConflict, "segment_id={:016x} has changed since GC chose it", segment_id);
   }
 
-  // Returns the replicas that this range's data needs as origins, by the id of their own segment. The result only
-  // shrinks for a segment that the range no longer refers to.
-  std::map<SegmentId, std::set<uint64_t>> list_origin_replicas() const {
+  // Returns the replicas that this range's data needs as backing replicas, by the id of their own segment. The result
+  // only shrinks for a segment that the range no longer refers to.
+  std::map<SegmentId, std::set<uint64_t>> list_backing_replicas() const {
     std::map<SegmentId, std::set<uint64_t>> replica_ids;
     for (const auto& [segment_id, segment] : range.get_segments()) {
-      if (segment.origins().empty() || !range.is_referenced(segment_id)) continue;
-      for (const pb::Origin& origin : segment.origins())
-        replica_ids[origin.source_segment_id()].insert(origin.source().replica_id());
+      if (segment.backing_extents().empty() || !range.is_referenced(segment_id)) continue;
+      for (const pb::BackingExtent& extent : segment.backing_extents())
+        replica_ids[extent.source_segment_id()].insert(extent.source().replica_id());
     }
     return replica_ids;
   }

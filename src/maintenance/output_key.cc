@@ -3,14 +3,15 @@
 #include <limits>
 
 #include "cluster/node_id.h"
-#include "protocol/origins.h"
+#include "protocol/backing_extents.h"
 
 namespace zonestore {
 
 ReplicaState get_copy_state(const ClusterView& view, const pb::Segment& segment, const pb::Replica& replica) {
   if (!is_deferred(replica)) return view.get_replica_state(replica);
   ReplicaState worst = ReplicaState::kHealthy;
-  for (const pb::Origin& origin : segment.origins()) worst = std::max(worst, view.get_replica_state(origin.source()));
+  for (const pb::BackingExtent& extent : segment.backing_extents())
+    worst = std::max(worst, view.get_replica_state(extent.source()));
   return worst;
 }
 
@@ -37,9 +38,9 @@ std::optional<uint32_t> find_absent_target(const MaintenanceContext& context, co
 }
 
 bool can_write_deferred_replica(const MaintenanceContext& context, const pb::Segment& segment) {
-  if (segment.origins().empty()) return false;
+  if (segment.backing_extents().empty()) return false;
   // It may be on another target of the deferred one's failure domain.
-  const pb::Replica& source = segment.origins(0).source();
+  const pb::Replica& source = segment.backing_extents(0).source();
   return needs_replacement(context.view.get_replica_state(source)) ? !context.space.lacks_repair_space()
                                                                    : context.space.accepts_copies(source.target_id());
 }
@@ -47,7 +48,7 @@ bool can_write_deferred_replica(const MaintenanceContext& context, const pb::Seg
 OutputKey make_output_key(const MaintenanceContext& context, const pb::Segment& victim) {
   OutputKey key{get_target_triple(victim), find_absent_target(context, victim)};
   // A survivor segment that ends at kMaxOriginBytes must have emptied more than one victim.
-  if (key.deferred_target_id && victim.ByteSizeLong() + (victim.record_limit() / CHAR_BIT) > kMaxOriginBytes / 3)
+  if (key.deferred_target_id && victim.ByteSizeLong() + (victim.record_limit() / CHAR_BIT) > kMaxBackingExtentBytes / 3)
     key.deferred_target_id.reset();
   return key;
 }

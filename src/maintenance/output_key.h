@@ -15,10 +15,10 @@ struct OutputKey {
   auto operator<=>(const OutputKey&) const = default;
 };
 
-// A survivor segment ends when its origins reach this size, because each log record of a move repeats them.
-inline constexpr size_t kMaxOriginBytes = size_t{48} << 10;
+// A survivor segment ends when its backing extents reach this size, because each log record of a move repeats them.
+inline constexpr size_t kMaxBackingExtentBytes = size_t{48} << 10;
 
-// Like ClusterView::get_replica_state(), but a deferred replica has the worst state among its origins.
+// Like ClusterView::get_replica_state(), but a deferred replica has the worst state among its backing replicas.
 ReplicaState get_copy_state(const ClusterView& view, const pb::Segment& segment, const pb::Replica& replica);
 
 inline bool needs_replacement(ReplicaState state) {

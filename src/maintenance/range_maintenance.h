@@ -1,9 +1,9 @@
 #pragma once
 
 #include "lifecycle/lifecycle_worker.h"
+#include "maintenance/backing_compactor.h"
 #include "maintenance/garbage_collector.h"
 #include "maintenance/maintenance_services.h"
-#include "maintenance/origin_compactor.h"
 #include "maintenance/replica_mover.h"
 #include "maintenance/segment_releaser.h"
 #include "maintenance/segment_repairer.h"
@@ -36,7 +36,7 @@ class RangeMaintenance {
   RedundancyMonitor monitor_;
   ReplicaCopier copier_;
   SegmentRepairer repairer_;
-  OriginCompactor compactor_;
+  BackingCompactor compactor_;
   ReplicaMover mover_;
   LifecycleWorker lifecycle_;
   TaskScope scope_;

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "cluster/node_id.h"
-#include "protocol/origins.h"
+#include "protocol/backing_extents.h"
 #include "segment/restarted_target.h"
 
 namespace zonestore {
@@ -34,7 +34,8 @@ ReplacementPlan RedundancyMonitor::plan_segment(const pb::Segment& segment) cons
   ZS_CHECK(segment.replicas_size() == kReplicaCount, "segment_id={:016x}", segment.segment_id());
   std::array<ReplicaCondition, kReplicaCount> conditions;
   std::ranges::transform(segment.replicas(), conditions.begin(), [&](const pb::Replica& replica) {
-    // A deferred replica counts as defective: it is readable through its origins, and its replacement frees them.
+    // A deferred replica counts as defective: it is readable through its backing replicas, and its replacement frees
+    // them.
     ReplicaCondition condition{.state = get_copy_state(context_.view, segment, replica),
                                .is_defective = is_deferred(replica) || reconciler_.is_defective(replica),
                                .is_verified = reconciler_.is_verified(segment, replica)};
@@ -50,10 +51,10 @@ ReplacementPlan RedundancyMonitor::plan_segment(const pb::Segment& segment) cons
 void RedundancyMonitor::scan_segment(const pb::Segment& segment, RedundancyScan& scan) {
   pb::RangeReport& report = scan.report;
   const bool is_primary = context_.range.is_primary(segment);
-  // It may remain in the table as an origin, with its other replicas reset.
+  // It may remain in the table as a backing replica, with its other replicas reset.
   if (is_primary && collector_.is_dead(segment)) {
-    // The range whose deferred replica names this origin may not have counted that replica yet.
-    if (!shared_.get_peer_usage(segment).value_or(PeerUsage()).origin_replica_ids.empty())
+    // The range whose deferred replica names this backing replica may not have counted that replica yet.
+    if (!shared_.get_peer_usage(segment).value_or(PeerUsage()).backing_replica_ids.empty())
       report.set_unverified_segments(report.unverified_segments() + 1);
     return;
   }

@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "protocol/origins.h"
+#include "protocol/backing_extents.h"
 
 namespace zonestore {
 
@@ -35,7 +35,7 @@ Task<Result<void>> ReplicaCopier::replace_replica(pb::Segment segment, Replaceme
                co_await allocator.allocate_repair_replica(segment, replacement.target_id, replacement.zone_class));
   // Unreachable replicas are listed too, so that the copy fails rather than omit a record that only they hold.
   *request.mutable_sources() = segment.replicas();
-  *request.mutable_origins() = segment.origins();
+  *request.mutable_backing_extents() = segment.backing_extents();
   request.set_record_limit(segment.record_limit());
   request.set_priority(replacement.priority);
   // Probes detect a failed destination, so this only ends the wait for a lost reply. It allows for 500 KB/s.
@@ -52,18 +52,18 @@ Task<Result<void>> ReplicaCopier::replace_replica(pb::Segment segment, Replaceme
   ZS_PROBE("repair.replica_copied");
 
   const std::array replaced{std::exchange(*segment.mutable_replicas(replacement.replica_index), request.destination())};
-  if (is_deferred(replaced.front())) segment.clear_origins();
+  if (is_deferred(replaced.front())) segment.clear_backing_extents();
   segment.set_replica_version(segment.replica_version() + 1);
   ZS_CO_TRY(co_await context_.range.commit_segments(std::vector{segment}));
-  // GC's removal of an origin may have been in the log when the copy began. It then took this replica version.
+  // GC's removal of a backing extent may have been in the log when the copy began. It then took this replica version.
   const pb::Segment* entry = context_.find_segment(segment_id);
   ZS_CHECK(entry != nullptr, "pinned segment_id={:016x} left the table", segment_id);
   if (entry->replicas(replacement.replica_index).replica_id() != request.destination().replica_id())
     co_return make_error(ErrorCode::kConflict, "segment_id={:016x} changed during the copy", segment_id);
   ZS_PROBE("repair.committed");
   // The replica of a shared segment becomes an orphan once the other ranges have adopted its replacement.
-  // An origin becomes one when no segment names it.
-  if (!context_.is_shared(segment) && !context_.list_origin_replicas().contains(segment_id))
+  // A backing replica becomes one when no segment names it.
+  if (!context_.is_shared(segment) && !context_.list_backing_replicas().contains(segment_id))
     releaser_.reset_replicas(replaced);
   co_return {};
 }

@@ -18,7 +18,7 @@ Task<> SegmentReleaser::run() {
     while (requested_ids_.empty() || is_blocked()) co_await release_requested_.wait();
     std::vector<SegmentId> segment_ids;
     std::vector<pb::Replica> replicas;
-    auto origin_ids = context_.list_origin_replicas();
+    auto backing_ids = context_.list_backing_replicas();
     const TimePoint now = context_.runtime.get_time();
     std::erase_if(partial_reset_times_, [&](const auto& entry) { return now - entry.second >= kPartialResetInterval; });
     while (!requested_ids_.empty() && replicas.size() < kMaxReleaseCount * kReplicaCount) {
@@ -27,8 +27,8 @@ Task<> SegmentReleaser::run() {
       const SegmentId segment_id = segment->segment_id();
       const std::optional<PeerUsage> peers = shared_.get_peer_usage(*segment);
       if (!peers) continue;
-      std::set<uint64_t>& kept_ids = origin_ids[segment_id];
-      kept_ids.insert(peers->origin_replica_ids.begin(), peers->origin_replica_ids.end());
+      std::set<uint64_t>& kept_ids = backing_ids[segment_id];
+      kept_ids.insert(peers->backing_replica_ids.begin(), peers->backing_replica_ids.end());
       if (kept_ids.empty()) {
         segment_ids.push_back(segment_id);
       } else if (!partial_reset_times_.emplace(segment_id, now).second) {

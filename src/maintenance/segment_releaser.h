@@ -9,7 +9,7 @@
 namespace zonestore {
 
 // Removes dead segments from a range's table. Every zone reset goes through it. A segment stays in the table
-// while one of its replicas is an origin, and only its other replicas are reset.
+// while one of its replicas is a backing replica, and only its other replicas are reset.
 class SegmentReleaser {
  public:
   SegmentReleaser(const MaintenanceContext& context, const SharedSegments& shared)

@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/probe.h"
-#include "maintenance/origin_compactor.h"
+#include "maintenance/backing_compactor.h"
 
 namespace zonestore {
 namespace {
@@ -41,11 +41,11 @@ void SegmentRepairer::enqueue_segment(SegmentId segment_id) {
   if (!context_.is_in_use(segment_id)) {
     const auto backoff = backoffs_.find(segment_id);
     if (backoff != backoffs_.end() && context_.runtime.get_time() < backoff->second.retry_time) return;
-    if (!can_compact_origins(context_.view, *segment, plan)) queue_.emplace(plan.intact_count, segment_id);
+    if (!can_compact_backing_replicas(context_.view, *segment, plan)) queue_.emplace(plan.intact_count, segment_id);
     return;
   }
   // GC closes a segment with a deferred replica once that can be written, and the log replaces its unused standbys.
-  if (!plan.is_urgent() && (!segment->origins().empty() || collector_.is_evacuating(segment_id))) return;
+  if (!plan.is_urgent() && (!segment->backing_extents().empty() || collector_.is_evacuating(segment_id))) return;
   if (segment->record_limit() == 0) return;
   ZS_PROBE("repair.segment_evicted");
   collector_.close_segment(segment_id);

@@ -21,7 +21,7 @@ Task<> SharedSegments::run() {
     co_await context_.scan_segments([&](const pb::Segment& segment) {
       if (!context_.range.is_primary(segment)) return;
       const std::optional<PeerUsage> peers = get_peer_usage(segment);
-      if (peers && !peers->is_referenced && peers->origin_replica_ids.empty()) return;
+      if (peers && !peers->is_referenced && peers->backing_replica_ids.empty()) return;
       if (batches.empty() || batches.back().size() == kMaxPollSegmentCount) batches.emplace_back();
       batches.back().push_back(segment);
     });
@@ -86,7 +86,7 @@ Task<Result<std::string>> SharedSegments::poll_range(std::string key, std::vecto
     total.usage.record_count += usage.record_count();
     total.usage.payload_bytes += usage.payload_bytes();
     total.is_referenced |= usage.is_referenced();
-    std::ranges::copy(usage.origin_replica_ids(), std::back_inserter(total.origin_replica_ids));
+    std::ranges::copy(usage.backing_replica_ids(), std::back_inserter(total.backing_replica_ids));
     if (usage.has_outdated_replicas()) total.adopted_version.reset();
   }
   co_return reply.message.interval().end();
@@ -104,11 +104,11 @@ pb::PollSegmentsResponse SharedSegments::answer_poll(const pb::PollSegmentsReque
   *response.mutable_interval() = range.get_root().interval();
   std::vector<pb::Segment> repaired;
   size_t repaired_bytes = 0;
-  auto origin_ids = context_.list_origin_replicas();
+  auto backing_ids = context_.list_backing_replicas();
   for (const pb::Segment& segment : request.segments()) {
     const SegmentId segment_id = segment.segment_id();
     auto& usage = *response.add_usages();
-    usage.mutable_origin_replica_ids()->Add(origin_ids[segment_id].begin(), origin_ids[segment_id].end());
+    usage.mutable_backing_replica_ids()->Add(backing_ids[segment_id].begin(), backing_ids[segment_id].end());
     // A deposed owner from before the segment was written does not know the references to it.
     const bool is_deposed = range.get_root().epoch() <= segment.epoch();
     if (!is_deposed && !range.is_referenced(segment_id)) continue;
@@ -121,7 +121,7 @@ pb::PollSegmentsResponse SharedSegments::answer_poll(const pb::PollSegmentsReque
     const pb::Segment* entry = is_deposed ? nullptr : context_.find_segment(segment_id);
     const bool is_outdated = entry != nullptr && entry->replica_version() < segment.replica_version();
     const bool is_in_root = entry != nullptr && range.is_in_root(segment_id);
-    // GC pins a victim while it makes origins of its replicas.
+    // GC pins a victim while it makes backing replicas of its replicas.
     const bool is_pinned = range.get_allocator().is_pinned(segment_id);
     usage.set_has_outdated_replicas(is_deposed || is_outdated || is_in_root || is_pinned);
     if (is_in_root) range.evict_segment(segment_id);
@@ -133,7 +133,8 @@ pb::PollSegmentsResponse SharedSegments::answer_poll(const pb::PollSegmentsReque
 }
 
 Task<> SharedSegments::adopt_replicas(std::vector<pb::Segment> segments) {
-  // GC may be passing a pinned victim's origins on to its survivors, so the table must name them until it has finished.
+  // GC may be passing a pinned victim's backing extents on to its survivors, so the table must name them until it has
+  // finished.
   const SegmentAllocator& allocator = context_.range.get_allocator();
   std::erase_if(segments, [&](const pb::Segment& segment) { return allocator.is_pinned(segment.segment_id()); });
   if (segments.empty()) co_return;

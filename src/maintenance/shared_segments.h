@@ -17,7 +17,7 @@ struct PeerUsage {
   bool is_referenced = false;
   // Set if no range that refers to the segment lists replicas of a lower version.
   std::optional<uint32_t> adopted_version;
-  std::vector<uint64_t> origin_replica_ids;  // See MaintenanceContext::list_origin_replicas().
+  std::vector<uint64_t> backing_replica_ids;  // See MaintenanceContext::list_backing_replicas().
 };
 
 // Both sides of the protocol between a segment's primary range and the other ranges in its key interval. A range of a

@@ -2,7 +2,7 @@
 
 #include <boost/container/flat_set.hpp>
 
-#include "protocol/origins.h"
+#include "protocol/backing_extents.h"
 #include "segment/summary_reader.h"
 
 namespace zonestore {

@@ -3,7 +3,8 @@
 namespace zonestore {
 namespace {
 
-// A main triple is a home, or has this many segments, or the largest count divided by kMainTripleDivisor.
+// A main triple is assigned to the range, or has this many segments, or the largest count divided by
+// kMainTripleDivisor.
 constexpr size_t kMainTripleSegmentCount = 16;
 constexpr size_t kMainTripleDivisor = 5;
 
@@ -16,7 +17,7 @@ void TripleCounts::finish_scan() {
   PlacementState& state = context_.range.get_allocator().get_placement_state();
   context_.placement.inherit_triples(state, triples);
 
-  main_triples_ = state.homes.list_triples();
+  main_triples_ = state.assigned_triples.list_triples();
   for (const auto& [triple, count] : triples) {
     if (count < kMainTripleSegmentCount && count * kMainTripleDivisor < triples.front().segment_count) break;
     if (std::ranges::count(main_triples_, triple) == 0) main_triples_.push_back(triple);

@@ -183,10 +183,10 @@ bool ZoneReconciler::is_orphan(const pb::ReplicaHeader& header) const {
   if (segment == nullptr) return !context_.range.is_referenced(header.segment_id());
   if (context_.is_in_use(header.segment_id())) return false;
   if (std::ranges::count(segment->replicas(), header.replica_id(), &pb::Replica::replica_id) > 0) return false;
-  // A replica that repair has replaced is kept while another range lists it, or it is an origin.
+  // A replica that repair has replaced is kept while another range lists it, or it is a backing replica.
   const std::optional<PeerUsage> peers = shared_.get_peer_usage(*segment);
-  if (!peers || std::ranges::count(peers->origin_replica_ids, header.replica_id()) > 0 ||
-      context_.list_origin_replicas()[header.segment_id()].contains(header.replica_id())) {
+  if (!peers || std::ranges::count(peers->backing_replica_ids, header.replica_id()) > 0 ||
+      context_.list_backing_replicas()[header.segment_id()].contains(header.replica_id())) {
     return false;
   }
   return !peers->is_referenced || peers->adopted_version == segment->replica_version();

@@ -3,8 +3,8 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "protocol/backing_extents.h"
 #include "protocol/list_entries.h"
-#include "protocol/origins.h"
 #include "range/content_tag.h"
 #include "range/write_rules.h"
 
@@ -53,9 +53,10 @@ Result<pb::RangeResponse> read_object(CommittedState& state, const std::string& 
       copy.set_segment_id(segment->segment_id());
       *copy.mutable_replicas() = segment->replicas();
     }
-    if (const pb::Origin* origin = find_origin(segments[entry->second]->origins(), chunk.location.record_number)) {
-      Origins& origins = *page.mutable_segments(static_cast<int>(entry->second))->mutable_origins();
-      if (find_origin(origins, chunk.location.record_number) == nullptr) *origins.Add() = *origin;
+    if (const pb::BackingExtent* extent =
+            find_origin(segments[entry->second]->backing_extents(), chunk.location.record_number)) {
+      BackingExtents& extents = *page.mutable_segments(static_cast<int>(entry->second))->mutable_backing_extents();
+      if (find_origin(extents, chunk.location.record_number) == nullptr) *extents.Add() = *extent;
     }
     page.add_lengths(chunk.location.length);
     page.add_segment_indexes(entry->second);

@@ -41,13 +41,14 @@ void SegmentTable::put_segment(const pb::Segment& segment) {
   pb::Segment& entry = segments_.try_emplace(segment.segment_id(), segment).first->second;
   if (segment.replica_version() > entry.replica_version()) {
     *entry.mutable_replicas() = segment.replicas();
-    *entry.mutable_origins() = segment.origins();
+    *entry.mutable_backing_extents() = segment.backing_extents();
     entry.set_replica_version(segment.replica_version());
   }
   if (segment.record_limit() > entry.record_limit()) {
     entry.set_record_limit(segment.record_limit());
     entry.set_data_time_ms(segment.data_time_ms());
-    if (segment.replica_version() == entry.replica_version()) *entry.mutable_origins() = segment.origins();
+    if (segment.replica_version() == entry.replica_version())
+      *entry.mutable_backing_extents() = segment.backing_extents();
   }
 }
 

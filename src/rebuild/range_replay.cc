@@ -1,7 +1,7 @@
 #include "rebuild/range_replay.h"
 
 #include "base/probe.h"
-#include "protocol/origins.h"
+#include "protocol/backing_extents.h"
 #include "range/checkpoint_store.h"
 #include "range/committed_state.h"
 #include "recovery/recovery_plan.h"

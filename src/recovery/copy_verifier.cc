@@ -39,12 +39,13 @@ bool is_complete_or_released(const pb::Segment& segment, const Inventory& invent
     if (reported->second >= segment.record_limit()) return true;
     has_short_replica = true;
   }
-  // The origins of a deferred replica may belong to another range, whose zones are not in the reports.
-  const bool has_origins =
-      !segment.origins().empty() && std::ranges::all_of(segment.origins(), [&](const pb::Origin& origin) {
-        return inventory.drive_ids.contains(origin.source().drive_id());
+  // The backing replicas of a deferred replica may belong to another range, whose zones are not in the reports.
+  const bool has_backing_replicas =
+      !segment.backing_extents().empty() &&
+      std::ranges::all_of(segment.backing_extents(), [&](const pb::BackingExtent& extent) {
+        return inventory.drive_ids.contains(extent.source().drive_id());
       });
-  return has_origins || (has_inspected_drive && !has_short_replica);
+  return has_backing_replicas || (has_inspected_drive && !has_short_replica);
 }
 
 }  // namespace

@@ -25,14 +25,14 @@ constexpr double kMaxWeightFactor = 2;
 // Added to both sides of the live data ratio, so that a thread with few segments does not react to rounding.
 constexpr double kLiveZonePrior = 16;
 // A range with fewer segments per triple of a layer uses only some of the targets.
-constexpr double kSegmentsPerHome = 96;
-constexpr double kMinHomeCount = 9;
+constexpr double kSegmentsPerAssignment = 96;
+constexpr double kMinAssignmentCount = 9;
 // Building a layer takes time in proportion to the square of the target count, so one call builds few.
-constexpr uint64_t kHomeLayerCount = 6;
+constexpr uint64_t kAssignmentLayerCount = 6;
 constexpr size_t kTargetPairsPerCall = 250'000;
 constexpr size_t kMinInheritedSegmentCount = 24;  // Per triple.
-// The unit of HomeTriples::SurplusFunction is the largest of a fraction of the target's zones, a fraction of the mean
-// free zones, which the cluster map rounds, and a count. Standby segments delay the feedback, so a smaller one
+// The unit of AssignedTriples::SurplusFunction is the largest of a fraction of the target's zones, a fraction of the
+// mean free zones, which the cluster map rounds, and a count. Standby segments delay the feedback, so a smaller one
 // oscillates.
 constexpr double kSurplusUnitFraction = 0.005;
 constexpr double kSurplusUnitFreeFraction = 0.1;
@@ -45,9 +45,9 @@ constexpr double kPassesPerFreeRatio = 8;
 // so much of the capacity that filling it matters more than its load.
 constexpr size_t kMinLargeTargetCount = 24;
 constexpr double kMaxShareRatio = 1.7;
-// The same for the weight of a home. It is lower, because an empty target also gains homes.
-constexpr double kMaxHomeWeightRatio = 1.3;
-constexpr double kHomeCountCorrection = 24;
+// The same for the weight of an assigned triple. It is lower, because an empty target also gains assigned triples.
+constexpr double kMaxAssignmentWeightRatio = 1.3;
+constexpr double kAssignmentCountCorrection = 24;
 
 // Returns a value in (0, 1].
 double draw_uniform(Runtime& runtime) {
@@ -137,7 +137,7 @@ Result<TargetTriple> Placement::choose_targets(PlacementState& state, const Plac
   }
   // A preferred target receives data that it already holds, which does not count toward its share.
   const size_t preferred_count = chosen.size();
-  if (chosen.empty() && hint.avoided_targets.empty()) chosen = choose_home_triple(candidates, state);
+  if (chosen.empty() && hint.avoided_targets.empty()) chosen = choose_assigned_triple(candidates, state);
   if (chosen.empty()) {
     if (members_.size() >= kMinLargeTargetCount) remove_recent_targets(candidates, state);
     chosen = choose_bounded_triple(candidates, state.layer_seed);
@@ -178,7 +178,8 @@ void Placement::inherit_triples(PlacementState& state, std::span<const CountedTr
   while (!triples.empty() && triples.back().segment_count < kMinInheritedSegmentCount)
     triples = triples.first(triples.size() - 1);
   if (triples.empty() || !has_enough_domains(members_)) state.compared_layer_count = SIZE_MAX;
-  if (state.compared_layer_count == 0 && state.homes.inherit_triples(triples)) state.compared_layer_count = SIZE_MAX;
+  if (state.compared_layer_count == 0 && state.assigned_triples.inherit_triples(triples))
+    state.compared_layer_count = SIZE_MAX;
   const auto count_segments = [&](uint64_t layer_seed) {
     size_t total = 0;
     for (const auto& [triple, count] : triples)
@@ -287,23 +288,23 @@ void Placement::remove_recent_targets(Candidates& candidates, PlacementState& st
 }
 
 // Returns nothing if ranges are large enough to use every target.
-Placement::Candidates Placement::choose_home_triple(const Candidates& candidates, PlacementState& state) {
+Placement::Candidates Placement::choose_assigned_triple(const Candidates& candidates, PlacementState& state) {
   double zone_count = 0;
   for (const auto& [target_id, target] : view_.get_targets()) zone_count += target.total_zone_count;
-  const auto home_count =
-      static_cast<size_t>(std::max(kMinHomeCount, zone_count / kReplicaCount / range_count_ / kSegmentsPerHome));
+  const auto assignment_count = static_cast<size_t>(
+      std::max(kMinAssignmentCount, zone_count / kReplicaCount / range_count_ / kSegmentsPerAssignment));
   // A layer balances exactly, which is worth more triples.
-  if (members_.size() <= 5 * home_count) return {};
+  if (members_.size() <= 5 * assignment_count) return {};
 
   // With the mean, an empty failure domain would make all other targets look too full.
   std::vector<double> surpluses(candidates.size());
   std::ranges::transform(candidates, surpluses.begin(), &Candidate::free_surplus);
   const auto median = surpluses.begin() + (std::ssize(surpluses) / 2);
   std::ranges::nth_element(surpluses, median);
-  // With few ranges, the count of homes differs much between targets, and weights must correct that.
-  const double home_probability =
-      static_cast<double>(kReplicaCount * home_count) / static_cast<double>(members_.size());
-  const double correction = kHomeCountCorrection / (home_probability * range_count_);
+  // With few ranges, the count of assigned triples differs much between targets, and weights must correct that.
+  const double assignment_probability =
+      static_cast<double>(kReplicaCount * assignment_count) / static_cast<double>(members_.size());
+  const double correction = kAssignmentCountCorrection / (assignment_probability * range_count_);
   const auto get_surplus = [&](uint32_t target_id) -> std::optional<double> {
     const Candidate* candidate = find_candidate(candidates, target_id);
     if (candidate == nullptr) return std::nullopt;
@@ -312,10 +313,10 @@ Placement::Candidates Placement::choose_home_triple(const Candidates& candidates
     const double median_free_fraction = (candidate->free_zone_count / capacity) - difference;
     const double surplus = difference / std::max({kSurplusUnitFraction, kSurplusUnitFreeFraction * median_free_fraction,
                                                   kSurplusUnitZoneCount / capacity});
-    // Only as many ranges favour a nearly empty target as have a home on an average one.
-    const bool may_favour =
-        std::ldexp(XXH32(&target_id, sizeof(target_id), state.layer_seed), -32) < home_probability * (1 + correction);
-    return surplus > HomeTriples::kReplacementSurplus && !may_favour ? 0 : surplus;
+    // Only as many ranges favour a nearly empty target as have an assigned triple on an average one.
+    const bool may_favour = std::ldexp(XXH32(&target_id, sizeof(target_id), state.layer_seed), -32) <
+                            assignment_probability * (1 + correction);
+    return surplus > AssignedTriples::kReplacementSurplus && !may_favour ? 0 : surplus;
   };
   const auto propose_triples = [&] {
     // Not the emptiest of all targets, because many ranges would adopt it at once.
@@ -327,13 +328,14 @@ Placement::Candidates Placement::choose_home_triple(const Candidates& candidates
     }
     std::vector<TargetTriple> triples;
     const uint64_t offset = runtime_.generate_random();
-    for (uint64_t index = 0; index < kHomeLayerCount; ++index)
-      triples.push_back(get_layer(state.layer_seed + ((offset + index) % kHomeLayerCount))[emptiest->member_index]);
+    for (uint64_t index = 0; index < kAssignmentLayerCount; ++index)
+      triples.push_back(
+          get_layer(state.layer_seed + ((offset + index) % kAssignmentLayerCount))[emptiest->member_index]);
     return triples;
   };
   Candidates chosen;
-  if (const std::optional<TargetTriple> triple =
-          state.homes.choose_triple(home_count, kMaxHomeWeightRatio + correction, get_surplus, propose_triples)) {
+  if (const std::optional<TargetTriple> triple = state.assigned_triples.choose_triple(
+          assignment_count, kMaxAssignmentWeightRatio + correction, get_surplus, propose_triples)) {
     for (const uint32_t target_id : *triple) chosen.push_back(*find_candidate(candidates, target_id));
   }
   return chosen;

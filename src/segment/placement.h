@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
-#include "segment/home_triples.h"
+#include "segment/assigned_triples.h"
 #include "segment/target_monitor.h"
 #include "segment/target_triples.h"
 
@@ -65,7 +65,7 @@ struct PlacementState {
   std::map<uint32_t, double> passes;
   // In a large cluster, the `mean_pass` before which a target gets no replica from the rotation.
   std::map<uint32_t, double> earliest_passes;
-  HomeTriples homes;
+  AssignedTriples assigned_triples;
   size_t compared_layer_count = 0;  // By inherit_triples().
 };
 
@@ -120,7 +120,7 @@ class Placement {
   Candidates list_candidates(PlacementState& state);
   void assign_strides(Candidates& candidates) const;
   void remove_recent_targets(Candidates& candidates, PlacementState& state);
-  Candidates choose_home_triple(const Candidates& candidates, PlacementState& state);
+  Candidates choose_assigned_triple(const Candidates& candidates, PlacementState& state);
   Candidates choose_bounded_triple(const Candidates& candidates, uint64_t layer_seed);
 
   Runtime& runtime_;

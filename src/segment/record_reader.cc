@@ -10,7 +10,7 @@
 #include "base/crc.h"
 #include "base/probe.h"
 #include "format/record_limits.h"
-#include "protocol/origins.h"
+#include "protocol/backing_extents.h"
 #include "segment/placement.h"
 #include "segment/zone_report.h"
 
@@ -105,7 +105,7 @@ class RecordReader::BatchRead {
   RecordCopy get_copy(Item item) const {
     const RecordRead& record = batch_.records[item.record_index];
     const pb::Segment& segment = batch_.segments[record.segment_index];
-    return locate_copy(segment.origins(), segment.replicas(item.replica_index), record.record_number);
+    return locate_copy(segment.backing_extents(), segment.replicas(item.replica_index), record.record_number);
   }
   const pb::Replica& get_replica(Item item) const { return *get_copy(item).replica; }
 

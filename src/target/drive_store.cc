@@ -53,7 +53,7 @@ Task<> DriveStore::start_serving(std::map<ZoneId, pb::ZoneHeader> replica_zones)
     const auto& [zone_id, header] = *replica_zones.begin();
     const std::shared_ptr<StoredReplica> replica = insert_replica(header.replica(), header.boot_id());
     replica->is_sealed = true;
-    attach_zone(*replica, zone_id, ReplicaZone::Origin::kEarlierBoot);
+    attach_zone(*replica, zone_id, ReplicaZone::Creator::kEarlierBoot);
     replica->zone->set_footer_hint(superblock_log_.get_footer_hints().get_offset(zone_id));
     if (const ZoneInfo zone = scheduler_.get_drive().get_zone_info(zone_id); zone.is_active()) {
       active_replicas.emplace(zone.write_pointer, replica);
@@ -148,10 +148,10 @@ void DriveStore::advance_root_sequence(StoredReplica& replica, uint64_t root_seq
   context_.replica_index.insert_replica(get_drive_id(), replica.header, is_of_this_boot);
 }
 
-void DriveStore::attach_zone(StoredReplica& replica, ZoneId zone_id, ReplicaZone::Origin origin) {
+void DriveStore::attach_zone(StoredReplica& replica, ZoneId zone_id, ReplicaZone::Creator creator) {
   const ZoneFormat format{superblock_log_.get_identity().envelope_key(), replica.header.replica_id(),
                           get_geometry().block_size};
-  replica.zone = std::make_shared<ReplicaZone>(context_, scheduler_, zone_id, format, origin);
+  replica.zone = std::make_shared<ReplicaZone>(context_, scheduler_, zone_id, format, creator);
 }
 
 Task<Result<void>> DriveStore::append_records(std::shared_ptr<StoredReplica> replica, std::span<ZoneRecord> records) {
@@ -200,7 +200,7 @@ Task<Result<void>> DriveStore::bind_zone(std::shared_ptr<StoredReplica> replica)
   if (has_error(zone_id, ErrorCode::kNoSpace)) ZS_PROBE("target.reserved_zone_offline");
   if (!zone_id) co_return make_error(ErrorCode::kIoError, "cannot open the reserved zone: {}", zone_id.error().message);
   ZS_PROBE("target.zone_opened");
-  attach_zone(*replica, *zone_id, ReplicaZone::Origin::kNew);
+  attach_zone(*replica, *zone_id, ReplicaZone::Creator::kThisBoot);
   --unbound_replica_count_;
   if (replica->is_sealed) {
     start_finishing(replica);

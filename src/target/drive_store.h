@@ -92,7 +92,7 @@ class DriveStore {
  private:
   std::shared_ptr<StoredReplica> insert_replica(const pb::ReplicaHeader& header, uint64_t boot_id);
   void erase_replica(const StoredReplica& replica);
-  void attach_zone(StoredReplica& replica, ZoneId zone_id, ReplicaZone::Origin origin);
+  void attach_zone(StoredReplica& replica, ZoneId zone_id, ReplicaZone::Creator creator);
   Task<Result<void>> bind_zone(std::shared_ptr<StoredReplica> replica);
   Task<Result<void>> wait_for_slot(std::shared_ptr<StoredReplica> replica);
   bool evict_replica(WriteKind highest_kind);

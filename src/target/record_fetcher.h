@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
-#include "protocol/origins.h"
+#include "protocol/backing_extents.h"
 #include "protocol/target_methods.h"
 #include "target/replica_directory.h"
 

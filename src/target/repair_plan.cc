@@ -24,7 +24,7 @@ bool has_gap(const std::vector<uint32_t>& record_numbers) {
 Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fetcher,
                                             const pb::CopyReplicaRequest& request) {
   RepairPlan plan;
-  plan.origins_ = &request.origins();
+  plan.backing_extents_ = &request.backing_extents();
   plan.record_limit_ = request.record_limit();
   for (const pb::Replica& replica : request.sources()) {
     plan.sources_.push_back(
@@ -38,7 +38,7 @@ Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fet
     const bool is_responsive = fetcher.is_responsive(source.replica->target_id());
     if (is_responsive) ++responsive_pending_count;
     scope.spawn([&, is_responsive]() -> Task<> {
-      co_await read_source(fetcher, source, request.origins(), request.record_limit());
+      co_await read_source(fetcher, source, request.backing_extents(), request.record_limit());
       --pending_count;
       if (is_responsive) --responsive_pending_count;
       source_ended.notify_all();
@@ -58,11 +58,12 @@ Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fet
   co_return plan;
 }
 
-Task<> RepairPlan::read_source(RecordFetcher& fetcher, Source& source, const Origins& origins, uint32_t record_limit) {
+Task<> RepairPlan::read_source(RecordFetcher& fetcher, Source& source, const BackingExtents& extents,
+                               uint32_t record_limit) {
   if (is_deferred(*source.replica)) {
-    for (const pb::Origin& origin : origins) {
-      for (uint32_t index = 0; index < origin.record_count(); ++index)
-        source.record_numbers.push_back(origin.first_record_number() + index);
+    for (const pb::BackingExtent& extent : extents) {
+      for (uint32_t index = 0; index < extent.record_count(); ++index)
+        source.record_numbers.push_back(extent.first_record_number() + index);
     }
     source.state = Source::State::kIncomplete;
     co_return;
@@ -95,8 +96,8 @@ bool RepairPlan::has_source(Source::State state) const {
 }
 
 Result<void> RepairPlan::merge_sources() {
-  // Origins cover every record that may be live, so no other source is needed.
-  if (!origins_->empty()) {
+  // Backing extents cover every record that may be live, so no other source is needed.
+  if (!backing_extents_->empty()) {
     record_numbers_.resize(record_limit_);
     std::iota(record_numbers_.begin(), record_numbers_.end(), 0);
   }
@@ -138,7 +139,7 @@ CopyItem RepairPlan::make_item(size_t index) const {
   for (const Source& source : sources_) {
     if (source.state == Source::State::kUnreachable ||
         std::ranges::binary_search(source.record_numbers, record_number)) {
-      item.sources.push_back(locate_copy(*origins_, *source.replica, record_number));
+      item.sources.push_back(locate_copy(*backing_extents_, *source.replica, record_number));
     } else if (source.state == Source::State::kComplete) {
       item.if_missing = MissingRecordAction::kSkip;
     } else if (source.state == Source::State::kTornTail) {
@@ -146,8 +147,9 @@ CopyItem RepairPlan::make_item(size_t index) const {
     }
   }
   if (torn_source_count >= 2) item.if_missing = MissingRecordAction::kSkip;
-  // GC removes an origin only after it has moved that origin's live records.
-  if (!origins_->empty() && record_number < record_limit_ && find_origin(*origins_, record_number) == nullptr)
+  // GC removes a backing extent only after it has moved that backing extent's live records.
+  if (!backing_extents_->empty() && record_number < record_limit_ &&
+      find_origin(*backing_extents_, record_number) == nullptr)
     item.if_missing = MissingRecordAction::kWriteEmpty;
   return item;
 }

@@ -27,11 +27,12 @@ class RepairPlan {
     std::vector<uint32_t> record_numbers;  // Ascending.
   };
 
-  static Task<> read_source(RecordFetcher& fetcher, Source& source, const Origins& origins, uint32_t record_limit);
+  static Task<> read_source(RecordFetcher& fetcher, Source& source, const BackingExtents& extents,
+                            uint32_t record_limit);
   bool has_source(Source::State state) const;
   Result<void> merge_sources();
 
-  const Origins* origins_ = nullptr;
+  const BackingExtents* backing_extents_ = nullptr;
   uint32_t record_limit_ = 0;
   std::vector<Source> sources_;
   std::vector<uint32_t> record_numbers_;

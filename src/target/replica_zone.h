@@ -19,17 +19,17 @@ inline constexpr size_t kRecordsPerStep = 512;
 // on demand and cached.
 class ReplicaZone {
  public:
-  enum class Origin : uint8_t { kNew, kEarlierBoot };
+  enum class Creator : uint8_t { kThisBoot, kEarlierBoot };
 
   ReplicaZone(TargetContext& context, DriveScheduler& scheduler, ZoneId zone_id, const ZoneFormat& format,
-              Origin origin);
+              Creator creator);
 
   ZoneId get_zone_id() const { return zone_id_; }
   const ZoneFormat& get_format() const { return format_; }
 
   // Returns once every record is durable. A record that is stored or in flight is not written again.
   // Errors: kZoneFull and kInvalidArgument (a record number has other content), which change nothing stored; kIoError.
-  // Requires: the origin is kNew, write_footer() was not called, the payload checksums are verified, and
+  // Requires: the zone is from this boot, write_footer() was not called, the payload checksums are verified, and
   // `kind` is the same in every call.
   Task<Result<void>> write_records(std::span<ZoneRecord> records, WriteKind kind);
   // Does nothing if the zone has a footer. Requires: no write is in flight.

@@ -105,14 +105,14 @@ TEST_F(MaintenanceScenarioTest, LostDomainReturnsAndSurvivorsRegainThreeCopies) 
   run_task(wait_for_redundancy(30s));
 }
 
-TEST_F(MaintenanceScenarioTest, LocateListsTheOriginOfADeferredReplica) {
+TEST_F(MaintenanceScenarioTest, LocateListsTheBackingReplicaOfADeferredReplica) {
   overwrite_without_one_target(0.1).process.start_process();
   simulator.run_for(500ms);
   for (uint64_t index = 0; index < object_count; index += 20)
     ASSERT_EQ(locate_first_segment(make_name(index)).size(), 3) << index;
 }
 
-// Without origins, the data that GC moved during the outage would be only on the two destroyed targets.
+// Without backing replicas, the data that GC moved during the outage would be only on the two destroyed targets.
 TEST_F(MaintenanceScenarioTest, DataMovedDuringOutageSurvivesLossOfBothNewCopies) {
   Node& returning = overwrite_without_one_target(0.1);
   std::vector<Node*> targets;

@@ -57,9 +57,9 @@ TEST_F(CopyVerifierTest, SegmentCountsAsReleasedOnlyIfAnInspectedDriveLacksIt) {
   EXPECT_TRUE(verify_copies());
 }
 
-TEST_F(CopyVerifierTest, OriginsStandForADeferredReplica) {
-  *segment.add_origins()->mutable_source() = std::exchange(*segment.mutable_replicas(0), {});
-  segment.add_origins()->mutable_source()->set_drive_id(4);
+TEST_F(CopyVerifierTest, BackingExtentsStandForADeferredReplica) {
+  *segment.add_backing_extents()->mutable_source() = std::exchange(*segment.mutable_replicas(0), {});
+  segment.add_backing_extents()->mutable_source()->set_drive_id(4);
   EXPECT_FALSE(verify_copies());
   report.add_healthy_drive_ids(4);
   EXPECT_TRUE(verify_copies());

@@ -80,7 +80,7 @@ TEST_P(EmptyCapacityTest, ReturnedDomainGetsAtMostTwiceItsShare) {
   expect_bounded_share(kTargetZoneCount, /*is_absent_first=*/true);
 }
 
-// Ranges use whole layers in the first case, and home triples in the second.
+// Ranges use whole layers in the first case, and assigned triples in the second.
 INSTANTIATE_TEST_SUITE_P(, EmptyCapacityTest, testing::Values(768, 2300), testing::PrintToStringParamName());
 
 }  // namespace

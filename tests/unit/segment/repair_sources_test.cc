@@ -42,7 +42,7 @@ TEST_F(RepairSourcesTest, TargetsOfTheProductionShapeHaveEnough) {
   for (uint32_t index = 0; index < kRangeCount; ++index) {
     PlacementState state{.layer_seed = runtime.generate_random()};
     ASSERT_TRUE(placement.choose_targets(state));
-    for (const TargetTriple& triple : state.homes.list_triples()) {
+    for (const TargetTriple& triple : state.assigned_triples.list_triples()) {
       for (const uint32_t target_id : triple)
         std::erase(backlogs[target_id].emplace_back(std::vector(triple.begin(), triple.end())).source_ids, target_id);
     }

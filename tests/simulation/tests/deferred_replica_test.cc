@@ -5,9 +5,9 @@
 namespace zonestore::simulation {
 namespace {
 
-class OriginTest : public ScenarioTest {
+class DeferredReplicaTest : public ScenarioTest {
  protected:
-  OriginTest() : ScenarioTest({.gateway{.chunk_cache_bytes = 0, .maintenance{.gc_free_fraction = 8}}}) {}
+  DeferredReplicaTest() : ScenarioTest({.gateway{.chunk_cache_bytes = 0, .maintenance{.gc_free_fraction = 8}}}) {}
 
   // Announces a new version of the segment's replicas, as the primary of a shared segment does after a repair.
   // Returns whether the owner has yet to adopt it.
@@ -24,8 +24,8 @@ class OriginTest : public ScenarioTest {
   SimulatedTransport transport{cluster.get_network(), cluster.get_client_process(), "test:1"};
 };
 
-// The new version would not name the origins that the survivors inherit.
-TEST_F(OriginTest, RangeAdoptsNoReplicasOfAVictimDuringItsEvacuation) {
+// The new version would not name the backing extents that the survivors inherit.
+TEST_F(DeferredReplicaTest, RangeAdoptsNoReplicasOfAVictimDuringItsEvacuation) {
   put_object("survivor", 1000);
   const std::vector<Node*> holders = locate_first_segment({kMainBucket, "survivor"});
   const auto listings = cluster.read_roots().at(0).log_segments();
@@ -48,7 +48,7 @@ TEST_F(OriginTest, RangeAdoptsNoReplicasOfAVictimDuringItsEvacuation) {
 
 // GC closes a sparse survivor segment so that repair can write its deferred replica. If it collected that segment
 // first, it would defer the replica again, because the returned target is full.
-TEST_F(OriginTest, RepairGetsADeferredSegmentBeforeGcCollectsItAgain) {
+TEST_F(DeferredReplicaTest, RepairGetsADeferredSegmentBeforeGcCollectsItAgain) {
   put_object("survivor", 1000);
   put_object("filler", 4 * kChunkSize);
   Node& holder = *locate_first_segment({kMainBucket, "survivor"}).front();

@@ -6,9 +6,9 @@ namespace {
 constexpr int kSurvivorCount = 8;
 
 // GC copies the survivors of several victims while the first holder is down, and defers that holder's replica.
-class RemovedOriginTest : public ScenarioTest {
+class RemovedBackingExtentTest : public ScenarioTest {
  protected:
-  RemovedOriginTest() : ScenarioTest({.gateway{.chunk_cache_bytes = 0, .maintenance{.gc_free_fraction = 8}}}) {
+  RemovedBackingExtentTest() : ScenarioTest({.gateway{.chunk_cache_bytes = 0, .maintenance{.gc_free_fraction = 8}}}) {
     simulator.run_for(2s);
     for (int index = 0; index < kSurvivorCount; ++index) {
       put_object(fmt::format("survivor{}", index), 1000);
@@ -39,13 +39,13 @@ class RemovedOriginTest : public ScenarioTest {
   std::vector<Node*> holders;
 };
 
-TEST_F(RemovedOriginTest, RepairsSegmentAfterOneOfItsOriginsWasRemoved) {
+TEST_F(RemovedBackingExtentTest, RepairsSegmentAfterOneOfItsBackingExtentsWasRemoved) {
   holders[0]->process.start_process();
-  run_until_probe("gc.origins_removed", [](Process&) {});
+  run_until_probe("gc.backing_extents_removed", [](Process&) {});
   expect_repair_without_other_holders();
 }
 
-TEST_F(RemovedOriginTest, ControlWithAllOrigins) { expect_repair_without_other_holders(); }
+TEST_F(RemovedBackingExtentTest, ControlWithAllBackingExtents) { expect_repair_without_other_holders(); }
 
 }  // namespace
 }  // namespace zonestore::simulation

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/segment.pb.h"
+
+namespace zonestore {
+
+using BackingExtents = google::protobuf::RepeatedPtrField<pb::BackingExtent>;
+
+// A deferred replica has no zone. Its target_id only names the failure domain of the segment's backing replicas.
+inline bool is_deferred(const pb::Replica& replica) { return replica.drive_id() == 0; }
+
+// One copy of a record.
+struct RecordCopy {
+  const pb::Replica* replica = nullptr;
+  uint32_t record_number = 0;
+};
+
+// Returns null if no element of `extents` covers the record.
+const pb::BackingExtent* find_origin(const BackingExtents& extents, uint32_t record_number);
+
+// Returns the copy that stands for the record in `replica`: that of its backing replica if `replica` is deferred.
+RecordCopy locate_copy(const BackingExtents& extents, const pb::Replica& replica, uint32_t record_number);
+
+// Makes the copy of `record_number` in `replica`, which `victim` lists, the backing extent of the next record of
+// `destination`.
+void append_backing_record(pb::Segment& destination, const pb::Segment& victim, const pb::Replica& replica,
+                           uint32_t record_number);
+
+}  // namespace zonestore
