@@ -41,6 +41,10 @@ enum class ReplicaState : uint8_t {
   kLost,         // Its target is pb::TARGET_STATE_LOST, or its drive is failed, stale, replaced or detached.
 };
 
+inline bool is_readable(ReplicaState state) {
+  return state == ReplicaState::kHealthy || state == ReplicaState::kDraining;
+}
+
 struct RangeRoute {
   uint64_t range_id = 0;
   uint64_t epoch = 0;

@@ -10,9 +10,13 @@ constexpr Duration kBlockedRepairTimeout = 60s;
 }  // namespace
 
 void StaleDrivePolicy::record_summary(const ClusterSummary& summary) {
-  const uint64_t previous_count = std::exchange(under_replicated_count_, summary.under_replicated_segments);
-  if (!summary.is_fully_readable() || previous_count != under_replicated_count_) repair_progress_time_ = state_.uptime;
   const bool has_same_topology = state_.map.has_current_topology(std::exchange(summary_version_, summary.map_version));
+  const bool is_count_comparable = has_same_topology && summary.is_fully_readable();
+  // Only a new minimum is progress, because GC raises and lowers the count while it defers replicas.
+  if (!is_count_comparable || summary.under_replicated_segments < min_under_replicated_count_) {
+    min_under_replicated_count_ = is_count_comparable ? summary.under_replicated_segments : UINT64_MAX;
+    repair_progress_time_ = state_.uptime;
+  }
   if (!has_same_topology || !has_sufficient_copies(summary)) insufficient_copies_time_ = state_.uptime;
 }
 
@@ -23,11 +27,12 @@ bool StaleDrivePolicy::may_erase_drives() const {
 
 bool StaleDrivePolicy::has_sufficient_copies(const ClusterSummary& summary) const {
   if (summary.is_fully_replicated()) return true;
+  if (!summary.has_verified_copies) return false;
   if (compute_placeable_space(summary.domain_free_zone_counts) >= 1)
-    return summary.single_copy_segments == 0 && state_.uptime - repair_progress_time_ >= kBlockedRepairTimeout;
+    return !summary.has_repairable_single_copy && state_.uptime - repair_progress_time_ >= kBlockedRepairTimeout;
   const bool needs_down_target =
       summary.has_down_target && summary.writable_or_stale_domains.size() < kRequiredFailureDomainCount;
-  return summary.has_verified_copies && !needs_down_target;
+  return !needs_down_target;
 }
 
 }  // namespace zonestore

@@ -7,7 +7,7 @@ namespace zonestore {
 // Decides when stale drives are erased. That takes evidence from every range that each segment has copies elsewhere:
 //
 //   Repair has ended                                  three verified copies
-//   Repair makes no progress, as above its ceiling    two
+//   Repair makes no progress, as above its ceiling    two, or one if the other drives have no zone for a second
 //   Without those drives no segment can be placed     one
 //
 // The timeouts only postpone an erasure.
@@ -24,7 +24,7 @@ class StaleDrivePolicy {
 
   const ClusterState& state_;
   pb::MapVersion summary_version_;
-  uint64_t under_replicated_count_ = 0;
+  uint64_t min_under_replicated_count_ = UINT64_MAX;  // In the current topology.
   // Values of ClusterState::uptime.
   Duration repair_progress_time_{};
   Duration insufficient_copies_time_{};

@@ -19,6 +19,8 @@ Task<> RedundancyMonitor::run() {
     const std::multiset<uint64_t>& copy_versions = context_.copy_topology_versions;
     scan.report.set_unverified_segments(copy_versions.size() - copy_versions.count(scan.topology_version));
     co_await context_.scan_segments([&](const pb::Segment& segment) { scan_segment(segment, scan); });
+    if (scan.report.single_copy_segments() > 0)
+      scan.report.set_lacks_repair_zones(context_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW));
     last_scan_ = std::move(scan);
     scan_ended_.notify_all();
     const TimePoint deadline = runtime.get_time() + (is_exact ? context_.config.scan_interval : Duration());
@@ -91,7 +93,11 @@ void RedundancyMonitor::count_copies(const pb::Segment& segment, const Replaceme
   if (!plan.unverified_indexes.empty()) report.set_unverified_segments(report.unverified_segments() + 1);
   const auto verified_count = plan.intact_count - std::ssize(plan.unverified_indexes);
   if (verified_count < 2) report.set_single_copy_segments(report.single_copy_segments() + 1);
-  if (verified_count == 0) report.set_no_intact_copy_segments(report.no_intact_copy_segments() + 1);
+  const auto is_readable_deferred = [&](const pb::Replica& replica) {
+    return is_deferred(replica) && is_readable(get_copy_state(context_.view, segment, replica));
+  };
+  if (verified_count == 0 && std::ranges::none_of(segment.replicas(), is_readable_deferred))
+    report.set_no_intact_copy_segments(report.no_intact_copy_segments() + 1);
 }
 
 void RedundancyMonitor::count_live_bytes(const pb::Segment& segment, RedundancyScan& scan) const {

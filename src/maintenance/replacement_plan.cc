@@ -11,9 +11,7 @@ ReplacementPlan plan_replacements(std::span<const ReplicaCondition> conditions) 
       if (matches(replicas[index])) indexes.push_back(index);
     }
   };
-  const auto is_readable = [](ReplicaCondition replica) {
-    return replica.state == ReplicaState::kHealthy || replica.state == ReplicaState::kDraining;
-  };
+  const auto is_readable = [](ReplicaCondition replica) { return zonestore::is_readable(replica.state); };
   const auto is_intact = [&](ReplicaCondition replica) { return is_readable(replica) && !replica.is_defective; };
   const auto is_defective = [&](ReplicaCondition replica) { return is_readable(replica) && replica.is_defective; };
 

@@ -33,10 +33,11 @@ Task<std::vector<SealedSegment>> LogSealer::seal_segments(pb::RangeRoot root) {
   while (true) {
     WitnessStrength weakest = WitnessStrength::kComplete;
     for (const SealedSegment& segment : segments_) weakest = std::min(weakest, get_witness_strength(segment));
+    const TimePoint deadline = expects_further_summary() ? optional_deadline_ : now + config_.witness_timeout;
     if (weakest == WitnessStrength::kInsufficient) {
       co_await evidence_changed_.wait();
-    } else if (weakest == WitnessStrength::kSufficient && runtime.get_time() < optional_deadline_) {
-      co_await evidence_changed_.wait_until(runtime, optional_deadline_);
+    } else if (weakest == WitnessStrength::kSufficient && runtime.get_time() < deadline) {
+      co_await evidence_changed_.wait_until(runtime, deadline);
     } else {
       if (weakest == WitnessStrength::kSufficient) ZS_PROBE("recovery.replica_not_awaited");
       break;
@@ -45,6 +46,19 @@ Task<std::vector<SealedSegment>> LogSealer::seal_segments(pb::RangeRoot root) {
   scope.cancel_tasks();
   reported_absences_.clear();
   co_return std::exchange(segments_, {});
+}
+
+bool LogSealer::expects_further_summary() const {
+  for (const SealedSegment& segment : segments_) {
+    for (int index = 0; index < kReplicaCount; ++index) {
+      if (segment.summaries[index] || segment.absences[index] != Absence::kSilent) continue;
+      const pb::Replica& replica = segment.listing.segment().replicas(index);
+      if (is_readable(services_.view.get_replica_state(replica)) ||
+          !services_.targets.is_suspected(replica.target_id()))
+        return true;
+    }
+  }
+  return false;
 }
 
 std::vector<pb::Replica> LogSealer::list_awaited_replicas() const {

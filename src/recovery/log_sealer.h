@@ -16,13 +16,14 @@ class LogSealer {
 
   // Seals every log segment of `root`, and returns the summaries once get_witness_strength() accepts each segment. The
   // wait has no timeout. A repeated call waits longer for optional summaries, which the previous result may have
-  // lacked.
+  // lacked, unless their targets are down.
   Task<std::vector<SealedSegment>> seal_segments(pb::RangeRoot root);
 
   // Returns one replica for each drive for which a running seal_segments() waits beyond the usual time.
   std::vector<pb::Replica> list_awaited_replicas() const;
 
  private:
+  bool expects_further_summary() const;
   Task<> seal_replica(SealedSegment* segment, int replica_index, uint64_t min_lsn);
   Task<> follow_cluster_map();
   void update_absences(SealedSegment& segment) const;

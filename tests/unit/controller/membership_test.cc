@@ -128,6 +128,31 @@ TEST_F(MembershipTest, ReleasesStaleDriveDuringAStalledRepairOnlyWithTwoVerified
   EXPECT_TRUE(wait_until([&] { return directives.released_drive_ids_size() == 1; }, 5s));
 }
 
+TEST_F(MembershipTest, ReleasesStaleDriveWhoseZonesTheRepairOfALastCopyNeeds) {
+  start_cluster({});
+  workload_.under_replicated_segments = workload_.single_copy_segments = workload_.no_intact_copy_segments = 1;
+  workload_.lacks_repair_zones = true;
+  targets_["target-1"]->report.mutable_drives(0)->set_state(pb::DRIVE_STATE_STALE);
+  const pb::Directives& directives = targets_["target-1"]->get_membership().get_directives();
+  EXPECT_FALSE(wait_until([&] { return directives.released_drive_ids_size() == 1; }, 3min));
+  workload_.no_intact_copy_segments = 0;
+  EXPECT_TRUE(wait_until([&] { return directives.released_drive_ids_size() == 1; }, 5s));
+}
+
+TEST_F(MembershipTest, OnlyANewMinimumOfUnderReplicatedSegmentsPostponesTheReleaseOfAStaleDrive) {
+  start_cluster({});
+  targets_["target-1"]->report.mutable_drives(0)->set_state(pb::DRIVE_STATE_STALE);
+  const auto is_released_after = [&](std::initializer_list<uint32_t> segment_counts) {
+    for (const uint32_t segment_count : segment_counts) {
+      workload_.under_replicated_segments = segment_count;
+      runtime_.run_for(20s);
+    }
+    return targets_["target-1"]->get_membership().get_directives().released_drive_ids_size() == 1;
+  };
+  EXPECT_FALSE(is_released_after({9, 8, 7, 6, 5}));
+  EXPECT_TRUE(is_released_after({6, 5, 6, 5}));
+}
+
 TEST_F(MembershipTest, HealthIsDegradedWhileReportsPredateTopology) {
   start_cluster({});
   workload_.topology_version = 0;
