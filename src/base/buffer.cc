@@ -94,6 +94,14 @@ BufferChain BufferChain::take_prefix(size_t length) {
   return prefix;
 }
 
+Buffer BufferChain::take_flat_prefix(size_t length) {
+  if (length == 0) return {};
+  if (!empty() && length <= begin()->size()) return take_first_buffer(length);
+  Buffer prefix = Buffer::allocate(length);
+  move_prefix_to(prefix.mutable_data(), length);
+  return prefix;
+}
+
 void BufferChain::remove_prefix(size_t length) {
   ZS_CHECK(length <= size_, "length={} size={}", length, size_);
   while (length > 0) {

@@ -17,6 +17,16 @@ class Buffer {
   // Refers to `size` bytes at `data`. Use the aliasing constructor of shared_ptr for memory that another object owns.
   Buffer(std::shared_ptr<char[]> data, size_t size) : data_(std::move(data)), size_(size) {}
 
+  Buffer(const Buffer&) = default;
+  Buffer& operator=(const Buffer&) = default;
+  Buffer(Buffer&& other) noexcept : data_(std::move(other.data_)), size_(std::exchange(other.size_, 0)) {}
+  Buffer& operator=(Buffer&& other) noexcept {
+    data_ = std::move(other.data_);
+    size_ = std::exchange(other.size_, 0);
+    return *this;
+  }
+  ~Buffer() = default;
+
   // The contents are uninitialized.
   static Buffer allocate(size_t size);
   static Buffer allocate_aligned(size_t size, size_t alignment);
@@ -63,6 +73,8 @@ class BufferChain {
 
   // Removes and returns the first `length` bytes, in time proportional to the buffers removed.
   BufferChain take_prefix(size_t length);
+  // The same as one buffer. Copies only if the bytes span several.
+  Buffer take_flat_prefix(size_t length);
   void remove_prefix(size_t length);
   // Copies the first `length` bytes to `destination`, and removes them.
   void move_prefix_to(char* destination, size_t length);

@@ -15,11 +15,11 @@ struct RequestPrefix {
 };
 
 template <typename Prefix, typename Message>
-std::string encode_parts(const Prefix& prefix, std::string_view text, const Message& message) {
+Buffer encode_parts(const Prefix& prefix, std::string_view text, const Message& message) {
   static_assert(std::has_unique_object_representations_v<Prefix>);
-  std::string bytes(sizeof(prefix) + text.size() + message.ByteSizeLong(), '\0');
-  std::memcpy(bytes.data(), &prefix, sizeof(prefix));
-  char* message_start = std::ranges::copy(text, bytes.data() + sizeof(prefix)).out;
+  Buffer bytes = Buffer::allocate(sizeof(prefix) + text.size() + message.ByteSizeLong());
+  std::memcpy(bytes.mutable_data(), &prefix, sizeof(prefix));
+  char* message_start = std::ranges::copy(text, bytes.mutable_data() + sizeof(prefix)).out;
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(message_start));
   return bytes;
 }
@@ -32,25 +32,32 @@ bool take_prefix(std::string_view& bytes, Prefix& prefix) {
   return true;
 }
 
+Result<void> parse_message(bool has_prefix, std::string_view bytes, google::protobuf::MessageLite& message) {
+  if (has_prefix && message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return {};
+  return make_error(ErrorCode::kCorruption, "malformed forwarded {} of size={}", message.GetTypeName(), bytes.size());
+}
+
 }  // namespace
 
-std::string ForwardedRequest::SerializeAsString() const {
+Buffer ForwardedRequest::encode() const {
   return encode_parts(RequestPrefix{stamp, sender_address.size()}, sender_address, get_request());
 }
 
-bool ForwardedRequest::ParseFromString(std::string_view bytes) {
+Result<void> ForwardedRequest::decode(const Buffer& header) {
+  std::string_view bytes = header.view();
   RequestPrefix prefix;
-  if (!take_prefix(bytes, prefix) || prefix.address_size > bytes.size()) return false;
+  const bool has_prefix = take_prefix(bytes, prefix) && prefix.address_size <= bytes.size();
   stamp = prefix.stamp;
   sender_address = bytes.substr(0, prefix.address_size);
-  bytes.remove_prefix(prefix.address_size);
-  return parsed_request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  return parse_message(has_prefix, bytes.substr(sender_address.size()), parsed_request);
 }
 
-std::string ForwardedResponse::SerializeAsString() const { return encode_parts(stamp, {}, response); }
+Buffer ForwardedResponse::encode() const { return encode_parts(stamp, {}, response); }
 
-bool ForwardedResponse::ParseFromString(std::string_view bytes) {
-  return take_prefix(bytes, stamp) && response.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+Result<void> ForwardedResponse::decode(const Buffer& header) {
+  std::string_view bytes = header.view();
+  const bool has_prefix = take_prefix(bytes, stamp);
+  return parse_message(has_prefix, bytes, response);
 }
 
 }  // namespace zonestore

@@ -24,15 +24,13 @@ struct ResponseStamp {
   uint64_t credit_bytes = 0;  // See CreditIssuer.
 };
 
-// NOLINTBEGIN(readability-identifier-naming): RpcMethod requires the method names of protobuf.
 struct ForwardedRequest {
   const pb::RangeRequest& get_request() const {
     return borrowed_request != nullptr ? *borrowed_request : parsed_request;
   }
 
-  std::string SerializeAsString() const;
-  bool ParseFromString(std::string_view bytes);
-  static std::string_view GetTypeName() { return "ForwardedRequest"; }
+  Buffer encode() const;
+  Result<void> decode(const Buffer& header);
 
   RequestStamp stamp;
   std::string sender_address;                          // Empty if the sender is the owner, or the sequence is 0.
@@ -41,14 +39,12 @@ struct ForwardedRequest {
 };
 
 struct ForwardedResponse {
-  std::string SerializeAsString() const;
-  bool ParseFromString(std::string_view bytes);
-  static std::string_view GetTypeName() { return "ForwardedResponse"; }
+  Buffer encode() const;
+  Result<void> decode(const Buffer& header);
 
   ResponseStamp stamp;
   pb::RangeResponse response;
 };
-// NOLINTEND(readability-identifier-naming)
 
 // kNotOwner means that the request did not execute.
 inline constexpr RpcMethod<ForwardedRequest, ForwardedResponse> kExecuteRequest{200, RpcLane::kAppend, false};

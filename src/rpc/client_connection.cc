@@ -11,10 +11,6 @@ constexpr int kChecksPerSilenceTimeout = 4;
 // A receipt waits this long for a request with which to share a write.
 constexpr Duration kMaxReceiptDelay = 200ms;
 
-void fail_calls(IntrusiveList<CallTable::Call>& calls, const Error& error) {
-  while (!calls.empty()) calls.front().set_reply(std::unexpected(error));
-}
-
 }  // namespace
 
 ClientConnection::ClientConnection(EventLoop& loop, const TcpTransportOptions& options, CallTable& calls,
@@ -27,21 +23,27 @@ ClientConnection::ClientConnection(EventLoop& loop, const TcpTransportOptions& o
       call_slots_(options.max_concurrent_calls),
       sender_(options) {}
 
-Result<void> ClientConnection::enqueue_call(CallTable::Call& call) {
+Result<void> ClientConnection::enqueue_call(RpcCall& call, RpcMessage&& request) {
   if (loop_.get_time() < backoff_deadline_) return std::unexpected(connect_error_);
-  call.queue_space = queue_bytes_.try_acquire(std::min(call.request.get_size(), options_.max_queued_bytes));
-  call.call_slot = call_slots_.try_acquire();
-  if (!call.queue_space || !call.call_slot) {
-    call.queue_space.reset();
-    call.call_slot.reset();
+  call.queue_space_ =
+      queue_bytes_.try_acquire(std::min(kFramePrefixBytes + request.get_size(), options_.max_queued_bytes));
+  call.call_slot_ = call_slots_.try_acquire();
+  if (!call.queue_space_ || !call.call_slot_) {
+    call.queue_space_.reset();
+    call.call_slot_.reset();
     return make_error(ErrorCode::kOverloaded,
                       "calls to address={} exceed max_queued_bytes={} or max_concurrent_calls={}", address_,
                       options_.max_queued_bytes, options_.max_concurrent_calls);
   }
+  call.message_ = std::move(request);
   unsent_calls_.push_back(call);
   request_write(TimePoint());
   if (scope_.empty()) scope_.spawn(run_sessions());
   return {};
+}
+
+void ClientConnection::fail_calls(IntrusiveList<RpcCall>& calls, const Error& error) {
+  while (!calls.empty()) calls.front().set_reply(std::unexpected(error));
 }
 
 void ClientConnection::request_write(TimePoint time) {
@@ -94,8 +96,8 @@ Task<Result<void>> ClientConnection::read_replies(Stream& stream, FrameDecoder& 
       calls_.send_reply(call_id, parse_reply_frame(*std::move(frame)));
     } else if (frame->type == FrameType::kExpired) {
       if (drain_scope_.empty()) sender_.release_batches(frame->call_id);
-      CallTable::Call* call = calls_.find_call(frame->call_id);
-      if (call == nullptr || loop_.get_time() >= call->deadline) continue;
+      RpcCall* call = calls_.find_call(frame->call_id);
+      if (call == nullptr || loop_.get_time() >= call->timer_.deadline) continue;
       ++clock_epoch_;
       call->set_reply(make_error(ErrorCode::kOverloaded, "address={} dropped the request as expired", address_));
     } else if (frame->type == FrameType::kReceipt) {
@@ -119,13 +121,15 @@ Task<Result<void>> ClientConnection::write_requests(Stream& stream) {
       batch.add_frame({.type = FrameType::kReceipt, .call_id = std::exchange(unsent_receipt_id_, 0)});
     }
     while (!unsent_calls_.empty() && !batch.is_full()) {
-      CallTable::Call& call = unsent_calls_.front();
+      RpcCall& call = unsent_calls_.front();
       sent_calls_.splice(sent_calls_.end(), unsent_calls_, unsent_calls_.begin());
-      call.queue_space.reset();
-      last_call_id = call.id;
-      call.request.timing = timing;
-      call.request.timing.timeout = call.deadline - timing.send_time;
-      batch.add_frame(std::move(call.request));
+      call.queue_space_.reset();
+      last_call_id = call.id_;
+      batch.add_frame({.type = FrameType::kRequest,
+                       .method_id = call.options_.method_id,
+                       .call_id = call.id_,
+                       .timing = {timing.send_time, call.timer_.deadline - timing.send_time, clock_epoch_},
+                       .message = *std::move(call.message_)});
     }
     has_unanswered_frame_ |= expects_answer;
     if (unsent_calls_.empty()) next_write_time_ = loop_.get_time() + options_.keepalive_interval;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rpc/call_table.h"
+#include "rpc/frame.h"
 #include "rpc/tcp_transport.h"
 #include "rpc/zero_copy_sender.h"
 
@@ -12,9 +12,10 @@ class ClientConnection {
   ClientConnection(EventLoop& loop, const TcpTransportOptions& options, CallTable& calls, std::string address);
 
   // Errors: kUnreachable during the backoff after a failed attempt to connect, kOverloaded.
-  Result<void> enqueue_call(CallTable::Call& call);
+  Result<void> enqueue_call(RpcCall& call, RpcMessage&& request);
 
  private:
+  static void fail_calls(IntrusiveList<RpcCall>& calls, const Error& error);
   void request_write(TimePoint time);
   Task<> run_sessions();
   Task<Result<std::unique_ptr<Stream>>> open_session(FrameDecoder& decoder);
@@ -30,8 +31,8 @@ class ClientConnection {
   const std::string address_;
   Semaphore queue_bytes_;
   Semaphore call_slots_;
-  IntrusiveList<CallTable::Call> unsent_calls_;
-  IntrusiveList<CallTable::Call> sent_calls_;
+  IntrusiveList<RpcCall> unsent_calls_;
+  IntrusiveList<RpcCall> sent_calls_;
   TimePoint next_write_time_;  // Of queued requests, a receipt or a ping.
   Condition write_requested_;
   TimePoint backoff_deadline_;

@@ -18,7 +18,7 @@ class CrossThreadSink final : public ReplySink {
     if (connection_) send_reply(call_id_, make_error(ErrorCode::kTimeout, "the request expired in the server's queue"));
   }
 
-  void send_reply(uint64_t call_id, Result<RpcMessage> reply) override {
+  void send_reply(uint64_t call_id, Result<RpcMessage>&& reply) override {
     queue_->post([connection = std::exchange(connection_, nullptr), call_id, owned = std::move(reply)]() mutable {
       connection->send_reply(call_id, std::move(owned));
     });

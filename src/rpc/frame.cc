@@ -3,7 +3,7 @@
 #include <boost/endian/arithmetic.hpp>
 
 #include "base/crc.h"
-#include "rpc/tcp_transport.h"
+#include "rpc/codec.h"
 
 namespace zonestore {
 namespace {
@@ -31,45 +31,32 @@ struct ErrorPrefix {
   boost::endian::little_uint64_t detail;
 };
 
-template <typename Layout>
-std::string_view view_bytes(const Layout& layout) {
-  return {reinterpret_cast<const char*>(&layout), sizeof(layout)};
-}
-
 uint32_t compute_prefix_crc(const FramePrefix& prefix) {
   return compute_crc32c(view_bytes(prefix).substr(0, offsetof(FramePrefix, prefix_crc)));
 }
 
-Result<void> check_size(size_t size, size_t max_bytes) {
-  if (size <= max_bytes) return {};
-  return make_error(ErrorCode::kTooLarge, "RPC message of size={} exceeds max_bytes={}", size, max_bytes);
-}
-
 }  // namespace
 
-Result<void> check_message_size(const RpcMessage& message) {
-  return check_size(message.header.size() + message.payload.size(), kMaxRpcMessageBytes);
-}
-
-Frame make_reply_frame(uint64_t call_id, Result<RpcMessage> reply) {
+Frame make_reply_frame(uint64_t call_id, Result<RpcMessage>&& reply) {
   if (reply) return {.type = FrameType::kReply, .call_id = call_id, .message = *std::move(reply)};
   const ErrorPrefix prefix{.code = reply.error().code, .detail = reply.error().detail};
   return {.type = FrameType::kError,
           .call_id = call_id,
-          .message = {.header = std::string(view_bytes(prefix)) + reply.error().message}};
+          .message = {.header = Buffer::copy_from(std::string(view_bytes(prefix)) + reply.error().message)}};
 }
 
-Result<RpcMessage> parse_reply_frame(Frame frame) {
+Result<RpcMessage> parse_reply_frame(Frame&& frame) {
   if (frame.type != FrameType::kError) return std::move(frame.message);
-  const std::string& header = frame.message.header;
+  const std::string_view header = frame.message.header.view();
   ErrorPrefix prefix{.code = ErrorCode::kInternal};
   if (header.copy(reinterpret_cast<char*>(&prefix), sizeof(prefix)) < sizeof(prefix)) {
     return make_error(ErrorCode::kUnknownOutcome, "malformed RPC error of size={}", header.size());
   }
-  return std::unexpected(Error{.code = prefix.code, .message = header.substr(sizeof(prefix)), .detail = prefix.detail});
+  return std::unexpected(
+      Error{.code = prefix.code, .message = std::string(header.substr(sizeof(prefix))), .detail = prefix.detail});
 }
 
-void FrameBatch::add_frame(Frame frame) {
+void FrameBatch::add_frame(Frame&& frame) {
   FramePrefix prefix{
       .version = kProtocolVersion,
       .type = frame.type,
@@ -80,9 +67,9 @@ void FrameBatch::add_frame(Frame frame) {
       .clock_epoch = frame.timing.clock_epoch,
       .header_bytes = static_cast<uint32_t>(frame.message.header.size()),
       .payload_bytes = static_cast<uint32_t>(frame.message.payload.size()),
-      .header_crc = compute_crc32c(frame.message.header)};
+      .header_crc = compute_crc32c(frame.message.header.view())};
   prefix.prefix_crc = compute_prefix_crc(prefix);
-  trailing_bytes_.append(view_bytes(prefix)).append(frame.message.header);
+  trailing_bytes_.append(view_bytes(prefix)).append(frame.message.header.view());
   if (frame.message.payload.empty()) return;
   flush_trailing_bytes();
   bytes_.append(std::move(frame.message.payload));
@@ -117,7 +104,7 @@ Result<FrameDecoder::PartialFrame> FrameDecoder::take_frame_prefix(size_t max_me
     return make_error(ErrorCode::kNotImplemented, "peer uses RPC protocol version={}, expected {}", prefix.version,
                       kProtocolVersion);
   }
-  ZS_TRY(check_size(size_t{prefix.header_bytes} + prefix.payload_bytes, max_message_bytes));
+  ZS_TRY(check_message_size(size_t{prefix.header_bytes} + prefix.payload_bytes, max_message_bytes));
   constexpr uint64_t kMaxTimeUs = uint64_t{1} << 51;  // Keeps arithmetic on the peer's time from overflowing.
   const FrameTiming timing{.send_time = TimePoint(static_cast<int64_t>(prefix.send_time_us % kMaxTimeUs) * 1us),
                            .timeout = int64_t{prefix.timeout_ms} * 1ms,
@@ -136,10 +123,9 @@ Result<std::optional<Frame>> FrameDecoder::take_frame(size_t max_message_bytes) 
   }
   if (input_.size() < partial_frame_->header_bytes + partial_frame_->payload_bytes) return std::nullopt;
   Frame frame = std::move(partial_frame_->frame);
-  frame.message.header.resize(partial_frame_->header_bytes);
-  input_.move_prefix_to(frame.message.header.data(), partial_frame_->header_bytes);
+  frame.message.header = input_.take_flat_prefix(partial_frame_->header_bytes);
   frame.message.payload = input_.take_prefix(partial_frame_->payload_bytes);
-  if (compute_crc32c(frame.message.header) != partial_frame_->header_crc) {
+  if (compute_crc32c(frame.message.header.view()) != partial_frame_->header_crc) {
     return make_error(ErrorCode::kCorruption, "RPC header of call_id={} has a wrong checksum", frame.call_id);
   }
   partial_frame_.reset();

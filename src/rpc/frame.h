@@ -1,17 +1,18 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
-#include "rpc/transport.h"
+#include "rpc/message.h"
 #include "runtime/stream.h"
 
 namespace zonestore {
 
 // A frame is a prefix, a header and a payload. The prefix has these little-endian fields, with their sizes: version
 // (1), type (1), method id (2), call id (8), send time in microseconds (8), timeout in milliseconds (4), clock epoch
-// (4), header length (4), payload length (4), CRC32C of the header (4) and of the preceding bytes (4). The header is a
-// protobuf message, or an error's code (1), detail (8) and text. Payloads carry their own checksums.
+// (4), header length (4), payload length (4), CRC32C of the header (4) and of the preceding bytes (4). The header is
+// that of an RpcMessage, or an error's code (1), detail (8) and text. Payloads carry their own checksums.
 enum class FrameType : uint8_t { kHandshake = 1, kRequest, kReply, kError, kPing, kPong, kReceipt, kExpired };
 
 inline constexpr size_t kFramePrefixBytes = 44;
@@ -24,7 +25,7 @@ struct FrameTiming {
 };
 
 struct Frame {
-  size_t get_size() const { return kFramePrefixBytes + message.header.size() + message.payload.size(); }
+  size_t get_size() const { return kFramePrefixBytes + message.get_size(); }
 
   FrameType type = FrameType::kPing;
   uint16_t method_id = 0;
@@ -33,17 +34,17 @@ struct Frame {
   RpcMessage message;
 };
 
-// Returns kTooLarge above kMaxRpcMessageBytes.
-Result<void> check_message_size(const RpcMessage& message);
+// Starts the handler of a request. The sink receives exactly one reply.
+using RequestCallback = std::function<void(Frame&&, std::shared_ptr<ReplySink>&&)>;
 
-Frame make_reply_frame(uint64_t call_id, Result<RpcMessage> reply);
+Frame make_reply_frame(uint64_t call_id, Result<RpcMessage>&& reply);
 // Returns the error of a kError frame, and the message of any other.
-Result<RpcMessage> parse_reply_frame(Frame frame);
+Result<RpcMessage> parse_reply_frame(Frame&& frame);
 
 // Encodes frames for one vectored write. Payloads are not copied, and the bytes between two payloads share a buffer.
 class FrameBatch {
  public:
-  void add_frame(Frame frame);
+  void add_frame(Frame&& frame);
   bool is_full() const { return bytes_.size() + trailing_bytes_.size() >= kTargetBytes; }
   BufferChain take_bytes();
 

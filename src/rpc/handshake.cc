@@ -58,8 +58,8 @@ Task<Result<void>> send_frame(Stream& stream, Frame frame) {
   return stream.write_all(batch.take_bytes(), kWriteTimeout);
 }
 
-Task<Result<void>> send_message(Stream& stream, std::string message) {
-  return send_frame(stream, {.type = FrameType::kHandshake, .message = {.header = std::move(message)}});
+Task<Result<void>> send_message(Stream& stream, std::string_view message) {
+  return send_frame(stream, {.type = FrameType::kHandshake, .message = {.header = Buffer::copy_from(message)}});
 }
 
 Task<Result<std::string>> receive_message(Stream& stream, FrameDecoder& decoder, size_t size, TimePoint deadline) {
@@ -68,7 +68,8 @@ Task<Result<std::string>> receive_message(Stream& stream, FrameDecoder& decoder,
     ZS_CO_TRY(decoder.add_input(co_await stream.read_some(deadline)));
     ZS_CO_ASSIGN(frame, decoder.take_frame(kMaxHandshakeMessageBytes));
   }
-  if (frame->type == FrameType::kHandshake && frame->message.header.size() == size) co_return frame->message.header;
+  if (frame->type == FrameType::kHandshake && frame->message.header.size() == size)
+    co_return std::string(frame->message.header.view());
   ZS_CO_TRY(parse_reply_frame(*std::move(frame)));
   co_return make_error(ErrorCode::kPermissionDenied, "expected a handshake message of size={}", size);
 }

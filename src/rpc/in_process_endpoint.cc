@@ -23,7 +23,7 @@ Result<void> InProcessEndpoint::send_request(Frame request, std::shared_ptr<Repl
   return {};
 }
 
-void InProcessEndpoint::send_reply(uint64_t call_id, Result<RpcMessage> reply) {
+void InProcessEndpoint::send_reply(uint64_t call_id, Result<RpcMessage>&& reply) {
   mailbox_->send_message({.frame = make_reply_frame(call_id, std::move(reply))});
 }
 

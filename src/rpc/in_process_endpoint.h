@@ -3,7 +3,8 @@
 #include <atomic>
 #include <string>
 
-#include "rpc/call_table.h"
+#include "rpc/call.h"
+#include "rpc/frame.h"
 #include "runtime/mailbox.h"
 
 namespace zonestore {
@@ -15,7 +16,7 @@ class InProcessEndpoint final : public ReplySink {
 
   // These two are thread-safe. Errors: kUnreachable after close(), kOverloaded.
   Result<void> send_request(Frame request, std::shared_ptr<ReplySink> caller);
-  void send_reply(uint64_t call_id, Result<RpcMessage> reply) override;
+  void send_reply(uint64_t call_id, Result<RpcMessage>&& reply) override;
 
   Task<> deliver_messages(CallTable& calls, RequestCallback on_request);
   // Answers the undelivered requests with kUnreachable.

@@ -22,7 +22,7 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
   ServerConnection(EventLoop& loop, const TcpTransportOptions& options)
       : loop_(loop), options_(options), sender_(options) {}
 
-  void send_reply(uint64_t call_id, Result<RpcMessage> reply) override {
+  void send_reply(uint64_t call_id, Result<RpcMessage>&& reply) override {
     if (is_closed_) return;
     --running_call_count_;
     if (queued_bytes_ > kReplyDropFactor * options_.max_queued_bytes) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rpc/call_table.h"
+#include "rpc/frame.h"
 #include "rpc/tcp_transport.h"
 
 namespace zonestore {

@@ -14,27 +14,6 @@ namespace {
 
 constexpr size_t kLaneCount = std::to_underlying(RpcLane::kBulk) + 1;
 
-// Sends exactly one reply: the handler's, or an error if the handler is cancelled.
-class Responder {
- public:
-  Responder(std::shared_ptr<ReplySink> sink, uint64_t call_id) : sink_(std::move(sink)), call_id_(call_id) {}
-  Responder(Responder&&) = default;
-  ~Responder() {
-    if (sink_) (*this)(make_error(ErrorCode::kConnectionLost, "the server cancelled the handler"));
-  }
-
-  void operator()(Result<RpcMessage> reply) {
-    if (reply) {
-      if (const Result<void> checked = check_message_size(*reply); !checked) reply = std::unexpected(checked.error());
-    }
-    std::exchange(sink_, nullptr)->send_reply(call_id_, std::move(reply));
-  }
-
- private:
-  std::shared_ptr<ReplySink> sink_;
-  uint64_t call_id_;
-};
-
 class TcpTransportImpl final : public TcpTransport {
  public:
   TcpTransportImpl(EventLoop& loop, TcpTransportOptions options)
@@ -67,51 +46,54 @@ class TcpTransportImpl final : public TcpTransport {
   const std::string& get_address() const override { return address_; }
   void set_dispatcher(RpcDispatcher* dispatcher) override { dispatcher_ = dispatcher; }
 
-  Task<Result<RpcMessage>> send_request(std::string address, CallOptions options, RpcMessage request) override {
-    CallTable::Call call(*calls_, options.method_id, std::move(request));
-    call.deadline = loop_.get_time() + options.timeout;
-    call.request.timing = {.send_time = loop_.get_time(), .timeout = options.timeout};
-    if (const Result<void> started = start_call(address, options.lane, call); !started) {
-      co_await loop_.yield();  // Otherwise a caller that retries at once would block the loop.
-      co_return std::unexpected(started.error());
-    }
-    if (!call.reply) co_await call.replied.wait_for(loop_, options.timeout);
-    if (call.reply) co_return *std::move(call.reply);
-    co_return make_error(ErrorCode::kTimeout, "no reply to RPC method_id={} from address={} within timeout={}s",
-                         options.method_id, address, to_seconds(options.timeout));
+  void start_call(RpcCall& call, const std::string& address, const CallOptions& options,
+                  RpcMessage&& request) override {
+    std::unique_ptr<Peer>& peer = peers_[address];
+    if (!peer) peer = std::make_unique<Peer>(address, listener_ && address == address_, get_slot(address));
+    const uint64_t call_id = calls_->add_call(call, peer->address, options);
+    if (Result<void> sent = route_request(*peer, call, call_id, options, std::move(request)); !sent)
+      scope_.spawn(fail_call(call_id, std::move(sent).error()));
   }
 
  private:
   struct Peer {
-    InProcessSlot* slot = nullptr;
-    std::array<std::unique_ptr<ClientConnection>, kLaneCount> connections;
+    std::string address;
+    bool is_this_transport;
+    InProcessSlot& slot;
+    std::array<std::unique_ptr<ClientConnection>, kLaneCount> connections = {};
   };
 
   InProcessSlot& get_slot(const std::string& address) const {
     return InProcessSlot::get_instance(address, options_.cluster_secret);
   }
 
-  Result<void> start_call(const std::string& address, RpcLane lane, CallTable::Call& call) {
-    ZS_TRY(check_message_size(call.request.message));
-    if (listener_ && address == address_) return endpoint_->send_request(std::move(call.request), calls_);
-    Peer& peer = peers_[address];
+  Result<void> route_request(Peer& peer, RpcCall& call, uint64_t call_id, const CallOptions& options,
+                             RpcMessage&& request) {
+    ZS_TRY(check_message_size(request.get_size()));
+    const auto make_frame = [&] {
+      return Frame{
+          FrameType::kRequest, options.method_id, call_id, {loop_.get_time(), options.timeout}, std::move(request)};
+    };
+    if (peer.is_this_transport) return endpoint_->send_request(make_frame(), calls_);
     if (options_.use_in_process_calls) {
-      if (peer.slot == nullptr) peer.slot = &get_slot(address);
-      if (const auto endpoint = peer.slot->get_endpoint()) {
-        return endpoint->send_request(std::move(call.request), endpoint_);
-      }
+      if (const auto endpoint = peer.slot.get_endpoint()) return endpoint->send_request(make_frame(), endpoint_);
     }
-    std::unique_ptr<ClientConnection>& connection = peer.connections[std::to_underlying(lane)];
-    if (!connection) connection = std::make_unique<ClientConnection>(loop_, options_, *calls_, address);
-    return connection->enqueue_call(call);
+    std::unique_ptr<ClientConnection>& connection = peer.connections[std::to_underlying(options.lane)];
+    if (!connection) connection = std::make_unique<ClientConnection>(loop_, options_, *calls_, peer.address);
+    return connection->enqueue_call(call, std::move(request));
   }
 
-  void dispatch_request(Frame request, std::shared_ptr<ReplySink> sink) {
-    Responder respond(std::move(sink), request.call_id);
+  Task<> fail_call(uint64_t call_id, Error error) {
+    co_await loop_.yield();  // Otherwise a caller that retries at once would block the loop.
+    calls_->send_reply(call_id, std::unexpected(std::move(error)));
+  }
+
+  void dispatch_request(Frame&& request, std::shared_ptr<ReplySink>&& sink) {
+    RpcResponder responder(std::move(sink), request.call_id);
     if (dispatcher_ == nullptr) {
-      respond(make_error(ErrorCode::kUnavailable, "address={} is not serving requests", address_));
+      responder.send_reply(make_error(ErrorCode::kUnavailable, "address={} is not serving requests", address_));
     } else {
-      dispatcher_->dispatch_request(request.method_id, std::move(request.message), std::move(respond));
+      dispatcher_->dispatch_request(request.method_id, std::move(request.message), std::move(responder));
     }
   }
 
@@ -119,9 +101,9 @@ class TcpTransportImpl final : public TcpTransport {
   const TcpTransportOptions options_;
   std::string address_;
   RpcDispatcher* dispatcher_ = nullptr;
-  const std::shared_ptr<CallTable> calls_ = std::make_shared<CallTable>();
+  const std::shared_ptr<CallTable> calls_ = std::make_shared<CallTable>(loop_);
   const std::shared_ptr<InProcessEndpoint> endpoint_;
-  boost::unordered_flat_map<std::string, Peer> peers_;
+  boost::unordered_flat_map<std::string, std::unique_ptr<Peer>> peers_;
   ConnectionServer server_{loop_, options_, *endpoint_, std::bind_front(&TcpTransportImpl::dispatch_request, this)};
   std::unique_ptr<Listener> listener_;
   TaskScope scope_;

@@ -9,9 +9,6 @@
 
 namespace zonestore {
 
-// The limit on the header plus the payload of a request or a reply. A larger message fails with kTooLarge.
-inline constexpr size_t kMaxRpcMessageBytes = size_t{256} << 20;
-
 struct TcpTransportOptions {
   // HOST:PORT; port 0 selects a free port. If empty, the transport only makes calls.
   std::string listen_address;

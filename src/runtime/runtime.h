@@ -58,7 +58,7 @@ class Runtime {
       timer.is_step = is_step;
     }
     void await_suspend(std::coroutine_handle<> handle) {
-      timer.waiter.handle = handle;
+      timer.waiter.callback = Callback(handle);
       runtime.add_timer(timer);
     }
 

@@ -14,9 +14,9 @@ void schedule_waiter(Waiter& waiter) {
 
 void run_ready_tasks() {
   while (!ready_queue.empty()) {
-    const std::coroutine_handle<> handle = ready_queue.front().handle;
+    const Callback callback = ready_queue.front().callback;
     ready_queue.pop_front();
-    handle.resume();
+    callback();
   }
 }
 

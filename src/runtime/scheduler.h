@@ -10,16 +10,38 @@ using ListHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<bo
 template <typename T>
 using IntrusiveList = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
 
-// A suspended coroutine. It lives in that coroutine's frame, so destroying the coroutine removes it from any queue.
+// Resumes a coroutine, or calls a method. It owns nothing.
+class Callback {
+ public:
+  Callback() = default;
+  explicit Callback(std::coroutine_handle<> handle)
+      : Callback([](void* frame) { std::coroutine_handle<>::from_address(frame).resume(); }, handle.address()) {}
+
+  template <auto kMethod, typename Object>
+  static Callback bind_method(Object& object) {
+    return {[](void* argument) { (static_cast<Object*>(argument)->*kMethod)(); }, &object};
+  }
+
+  explicit operator bool() const { return function_ != nullptr; }
+  void operator()() const { function_(argument_); }
+
+ private:
+  Callback(void (*function)(void*), void* argument) : function_(function), argument_(argument) {}
+
+  void (*function_)(void*) = nullptr;
+  void* argument_ = nullptr;
+};
+
+// It lives in the coroutine frame or the object of its callback, so destroying that removes it from any queue.
 struct Waiter : ListHook {
-  std::coroutine_handle<> handle;
+  Callback callback;
 };
 
 // Moves `waiter` to the end of the calling thread's ready queue. Coroutines resume only from that queue, so code that
 // wakes a task is never reentered by it.
 void schedule_waiter(Waiter& waiter);
 
-// Resumes the calling thread's ready coroutines in FIFO order until none is ready.
+// Runs the calling thread's ready waiters in FIFO order until none is ready.
 void run_ready_tasks();
 bool has_ready_tasks();
 

@@ -16,7 +16,7 @@ class Condition {
       timer.deadline = deadline;
     }
     void await_suspend(std::coroutine_handle<> handle) {
-      timer.waiter.handle = handle;
+      timer.waiter.callback = Callback(handle);
       condition.waiters_.push_back(timer.waiter);
       if (runtime != nullptr) runtime->add_timer(timer);
     }
@@ -31,6 +31,12 @@ class Condition {
   // These resume at the notification or the deadline, whichever is first.
   Awaiter wait_until(Runtime& runtime, TimePoint deadline) { return {*this, &runtime, deadline}; }
   Awaiter wait_for(Runtime& runtime, Duration timeout) { return {*this, &runtime, runtime.get_time() + timeout}; }
+
+  // For code that is not a coroutine.
+  void add_waiter(Waiter& waiter) {
+    waiter.unlink();
+    waiters_.push_back(waiter);
+  }
 
   void notify_all() {
     while (!waiters_.empty()) schedule_waiter(waiters_.front());

@@ -6,7 +6,7 @@ namespace zonestore {
 struct TaskScope::RootTask {
   struct promise_type : Entry {
     RootTask get_return_object() {
-      start.handle = std::coroutine_handle<promise_type>::from_promise(*this);
+      handle = std::coroutine_handle<promise_type>::from_promise(*this);
       return {this};
     }
     promise_type() {}  // NOLINT(modernize-use-equals-default): an aggregate would be initialized from the arguments.
@@ -27,17 +27,18 @@ TaskScope::RootTask TaskScope::run_task(Task<> task) {
 void TaskScope::spawn(Task<> task) {
   Entry& entry = *run_task(std::move(task)).entry;
   tasks_.push_back(entry);
+  entry.start.callback = Callback(entry.handle);
   schedule_waiter(entry.start);
 }
 
 void TaskScope::start_task(Task<> task) {
   Entry& entry = *run_task(std::move(task)).entry;
   tasks_.push_back(entry);
-  entry.start.handle.resume();
+  entry.handle.resume();
 }
 
 void TaskScope::cancel_tasks() {
-  while (!tasks_.empty()) tasks_.back().start.handle.destroy();
+  while (!tasks_.empty()) tasks_.back().handle.destroy();
   task_ended_.notify_all();
 }
 

@@ -39,6 +39,7 @@ class TaskScope {
  private:
   struct RootTask;
   struct Entry : ListHook {
+    std::coroutine_handle<> handle;
     Waiter start;
   };
 

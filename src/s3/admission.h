@@ -48,7 +48,7 @@ class AdmissionTicket : public ListHook {
     void cancel_task() override { task.reset(); }
 
     std::coroutine_handle<> await_suspend(std::coroutine_handle<> handle) {
-      waiter.handle = handle;
+      waiter.callback = Callback(handle);
       ticket.set_client_wait(this);
       return task ? task->await_suspend(handle) : handle;
     }

@@ -25,15 +25,14 @@ class TargetMonitor {
   template <typename Request, typename Response>
   Task<Result<WithPayload<Response>>> call_target(uint32_t target_id, RpcMethod<Request, Response> method,
                                                   const Request& request, Duration timeout, BufferChain payload = {}) {
-    return send_encoded_request(target_id, method, {request.SerializeAsString(), std::move(payload)}, timeout);
+    return send_encoded_request(target_id, method, {encode_rpc_header(request), std::move(payload)}, timeout);
   }
 
   // Like call_target(), for a request that is already serialized.
   template <typename Request, typename Response>
   Task<Result<WithPayload<Response>>> send_encoded_request(uint32_t target_id, RpcMethod<Request, Response> method,
                                                            RpcMessage request, Duration timeout) {
-    return exchange_messages<Response>(target_id, {method.id, method.lane, method.is_idempotent, timeout},
-                                       std::move(request));
+    return exchange_messages<Response>(target_id, method.get_options(timeout), std::move(request));
   }
 
   // Runs `call`, which may take long on a healthy target. Cancels it with kTimeout if the target stops answering
@@ -132,8 +131,7 @@ class TargetMonitor {
   };
 
   template <typename Response>
-  Task<Result<WithPayload<Response>>> exchange_messages(uint32_t target_id, RpcTransport::CallOptions options,
-                                                        RpcMessage request) {
+  Task<Result<WithPayload<Response>>> exchange_messages(uint32_t target_id, CallOptions options, RpcMessage request) {
     ZS_CO_ASSIGN(std::string address, find_address(target_id));
     const TimePoint start_time = runtime_.get_time();
     Result<RpcMessage> encoded = co_await transport_.send_request(std::move(address), options, std::move(request));
@@ -141,8 +139,7 @@ class TargetMonitor {
     if (encoded || !std::is_same_v<Response, pb::ResetZoneResponse>) record_outcome(target_id, encoded);
     if (std::is_same_v<Response, pb::AllocateZoneResponse> && encoded)
       record_round_trip(runtime_.get_time() - start_time);
-    ZS_CO_ASSIGN(RpcMessage message, std::move(encoded));
-    Result<WithPayload<Response>> reply = parse_rpc_message<Response>(std::move(message));
+    Result<WithPayload<Response>> reply = parse_rpc_reply<Response>(std::move(encoded));
     if constexpr (requires { reply->message.space(); }) {
       if (reply && reply->message.has_space()) record_space(target_id, reply->message.space());
     }

@@ -10,7 +10,7 @@ namespace zonestore {
 void fuzz_input(std::string_view input) {
   constexpr size_t kMaxMessageBytes = 1024;
   constexpr size_t kCrcOffset = kFramePrefixBytes - sizeof(uint32_t);
-  std::ignore = parse_reply_frame({.type = FrameType::kError, .message = {.header = std::string(input)}});
+  std::ignore = parse_reply_frame({.type = FrameType::kError, .message = {.header = Buffer::copy_from(input)}});
   if (input.size() < kFramePrefixBytes) return;
   Buffer bytes = Buffer::copy_from(input);
   const uint32_t prefix_crc = compute_crc32c(input.substr(0, kCrcOffset));

@@ -36,8 +36,9 @@ class MemoryNetwork {
     Node(MemoryNetwork& owner, std::string own_address) : network(owner), address(std::move(own_address)) {}
     const std::string& get_address() const override { return address; }
     void set_dispatcher(RpcDispatcher* new_dispatcher) override { dispatcher = new_dispatcher; }
-    Task<Result<RpcMessage>> send_request(std::string destination, CallOptions options, RpcMessage request) override {
-      return network.perform_call(address, std::move(destination), options, std::move(request));
+    void start_call(RpcCall& call, const std::string& destination, const CallOptions& options,
+                    RpcMessage&& request) override {
+      network.start_call(call, address, destination, options, std::move(request));
     }
 
     MemoryNetwork& network;
@@ -47,48 +48,41 @@ class MemoryNetwork {
     Duration extra_delay{};
   };
 
-  struct Call {
-    Result<RpcMessage> reply;
-    Condition replied;
-  };
-
   Node& get_node(const std::string& address) { return nodes_.try_emplace(address, *this, address).first->second; }
 
-  Task<Result<RpcMessage>> perform_call(std::string source, std::string destination, RpcTransport::CallOptions options,
-                                        RpcMessage request) {
+  void start_call(RpcCall& call, const std::string& source, const std::string& destination, const CallOptions& options,
+                  RpcMessage request) {
+    constexpr uint64_t kUnusedCallId = 0;
     const auto node = nodes_.find(destination);
     Fault fault = node == nodes_.end() ? Fault::kRefuse : node->second.fault;
     if (fault == Fault::kNone && select_fault) fault = select_fault(source, destination, options.method_id);
+    const uint64_t call_id = calls_->add_call(call, node == nodes_.end() ? std::string_view() : node->first, options);
     if (fault == Fault::kRefuse) {
-      co_await runtime_.sleep_for(latency_);
-      co_return make_error(ErrorCode::kUnreachable, "address={} refused the connection", destination);
+      scope_.start_task(refuse_call(call_id, destination));
+    } else if (fault != Fault::kDropRequest) {
+      scope_.spawn(deliver_request(&node->second, options.method_id, std::move(request),
+                                   {calls_, fault == Fault::kDropReply ? kUnusedCallId : call_id}));
     }
-    const auto call = std::make_shared<Call>();
-    call->reply = make_error(ErrorCode::kTimeout, "no reply from address={}", destination);
-    const auto send_reply = [call, fault](Result<RpcMessage> reply) {
-      if (fault == Fault::kDropReply) return;
-      call->reply = std::move(reply);
-      call->replied.notify_all();
-    };
-    if (fault != Fault::kDropRequest) {
-      scope_.spawn(deliver_request(&node->second, options.method_id, std::move(request), send_reply));
-    }
-    co_await call->replied.wait_for(runtime_, options.timeout);
-    co_return std::move(call->reply);
   }
 
-  Task<> deliver_request(Node* node, uint16_t method_id, RpcMessage request, RpcDispatcher::ReplyCallback send_reply) {
+  Task<> refuse_call(uint64_t call_id, std::string destination) {
+    co_await runtime_.sleep_for(latency_);
+    calls_->send_reply(call_id, make_error(ErrorCode::kUnreachable, "address={} refused the connection", destination));
+  }
+
+  Task<> deliver_request(Node* node, uint16_t method_id, RpcMessage request, RpcResponder responder) {
     co_await runtime_.sleep_for(latency_ + node->extra_delay);
     if (node->dispatcher == nullptr) {
-      send_reply(make_error(ErrorCode::kUnavailable, "address={} has no dispatcher", node->address));
+      responder.send_reply(make_error(ErrorCode::kUnavailable, "address={} has no dispatcher", node->address));
     } else {
-      node->dispatcher->dispatch_request(method_id, std::move(request), std::move(send_reply));
+      node->dispatcher->dispatch_request(method_id, std::move(request), std::move(responder));
     }
   }
 
   Runtime& runtime_;
   Duration latency_;
   std::map<std::string, Node> nodes_;
+  const std::shared_ptr<CallTable> calls_ = std::make_shared<CallTable>(runtime_);
   TaskScope scope_;
 };
 

@@ -11,6 +11,7 @@
 #include "drive/simulated_drive.h"
 #include "gateway/object_service.h"
 #include "simulation/environment/network.h"
+#include "simulation/environment/pending_reply.h"
 #include "simulation/environment/simulated_coordinator.h"
 
 namespace zonestore {

@@ -18,21 +18,30 @@ class CountingTransport : public RpcTransport {
 
   const std::string& get_address() const override { return inner_.get_address(); }
   void set_dispatcher(RpcDispatcher* dispatcher) override { inner_.set_dispatcher(dispatcher); }
-  Task<Result<RpcMessage>> send_request(std::string address, CallOptions options, RpcMessage request) override {
+  void start_call(RpcCall& call, const std::string& address, const CallOptions& options,
+                  RpcMessage&& request) override {
+    const uint64_t call_id = calls_.add_call(call, {}, {.timeout = send_delay_ + options.timeout});
+    scope_.start_task(forward_call(call_id, address, options, std::move(request)));
+  }
+
+ private:
+  Task<> forward_call(uint64_t call_id, std::string address, CallOptions options, RpcMessage request) {
     if (send_delay_ > 0s) co_await runtime_.sleep_for(send_delay_);
+    if (calls_.find_call(call_id) == nullptr) co_return;
     ++rpc_count_;
     rpc_bytes_ += request.header.size();
     Result<RpcMessage> reply = co_await inner_.send_request(std::move(address), options, std::move(request));
     if (reply) rpc_bytes_ += reply->header.size();
-    co_return reply;
+    calls_.send_reply(call_id, std::move(reply));
   }
 
- private:
   RpcTransport& inner_;
   uint64_t& rpc_count_;
   uint64_t& rpc_bytes_;
   Runtime& runtime_;
   const Duration& send_delay_;
+  CallTable calls_{runtime_};
+  TaskScope scope_;
 };
 
 }  // namespace

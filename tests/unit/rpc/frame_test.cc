@@ -7,8 +7,10 @@ namespace {
 
 BufferChain encode_request(const Buffer& payload) {
   FrameBatch batch;
-  batch.add_frame(
-      {.type = FrameType::kRequest, .method_id = 7, .call_id = 9, .message = {.header = "header", .payload = payload}});
+  batch.add_frame({.type = FrameType::kRequest,
+                   .method_id = 7,
+                   .call_id = 9,
+                   .message = {.header = Buffer::copy_from("header"), .payload = payload}});
   return batch.take_bytes();
 }
 
@@ -23,7 +25,7 @@ TEST(FrameTest, DecodesOnlyAfterLastByte) {
   EXPECT_EQ(frame.type, FrameType::kRequest);
   EXPECT_EQ(frame.method_id, 7);
   EXPECT_EQ(frame.call_id, 9);
-  EXPECT_EQ(frame.message.header, "header");
+  EXPECT_EQ(frame.message.header.view(), "header");
   EXPECT_EQ(frame.message.payload.to_string(), "payload");
   EXPECT_FALSE(decoder.has_input());
 }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/endian/arithmetic.hpp>
 #include <csignal>
 #include <thread>
 
@@ -14,18 +15,18 @@
 namespace zonestore {
 namespace {
 
-// Has the part of the protobuf interface that RpcDispatcher uses.
-// NOLINTBEGIN(readability-identifier-naming)
 struct TextMessage {
-  bool ParseFromString(const std::string& bytes) {
-    text = bytes;
-    return true;
+  Result<void> decode(const Buffer& bytes) {
+    text = bytes.view();
+    return {};
   }
-  std::string SerializeAsString() const { return text; }
-  static std::string GetTypeName() { return "TextMessage"; }
+  Buffer encode() const { return Buffer::copy_from(text); }
   std::string text;
 };
-// NOLINTEND(readability-identifier-naming)
+
+struct NumberMessage {
+  boost::endian::little_uint32_t number;
+};
 
 class TransportTest : public LoopbackTest {
  protected:
@@ -63,10 +64,11 @@ class TransportTest : public LoopbackTest {
     server.reset();
   }
 
-  Task<Result<RpcMessage>> send_request(std::string header, BufferChain payload = {}, Duration timeout = kTestTimeout) {
+  Task<Result<RpcMessage>> send_request(std::string_view header, BufferChain payload = {},
+                                        Duration timeout = kTestTimeout) {
     if (!client) client = require_value(TcpTransport::create(loop, options));
     return client->send_request(address, {.timeout = timeout},
-                                {.header = std::move(header), .payload = std::move(payload)});
+                                {.header = Buffer::copy_from(header), .payload = std::move(payload)});
   }
 
   // Starts a call that is expected to fail with `expected_code`.
@@ -99,10 +101,10 @@ class TransportTest : public LoopbackTest {
 
   static Task<> verify_echo(RpcTransport& transport, std::string destination, size_t size) {
     const std::string bytes = make_random_bytes(size, size);
-    const RpcMessage reply = require_value(
-        co_await transport.send_request(destination, {.lane = static_cast<RpcLane>(size % 3), .timeout = kTestTimeout},
-                                        {.header = std::to_string(size), .payload = Buffer::copy_from(bytes)}));
-    EXPECT_EQ(reply.header, std::to_string(size));
+    const RpcMessage reply = require_value(co_await transport.send_request(
+        destination, {.lane = static_cast<RpcLane>(size % 3), .timeout = kTestTimeout},
+        {.header = Buffer::copy_from(std::to_string(size)), .payload = Buffer::copy_from(bytes)}));
+    EXPECT_EQ(reply.header.view(), std::to_string(size));
     EXPECT_TRUE(reply.payload.to_string() == bytes);
   }
 
@@ -151,7 +153,7 @@ TEST_P(TransportRouteTest, IgnoresReplyAfterTimeout) {
   EXPECT_EQ(await_error(send_request("block", {}, 10ms)).code, ErrorCode::kTimeout);
   wait_until([&] { return unblocked.has_waiters(); });
   unblocked.notify_all();
-  EXPECT_EQ(await_value(send_request("next")).header, "next");
+  EXPECT_EQ(await_value(send_request("next")).header.view(), "next");
 }
 
 TEST_P(TransportRouteTest, ReportsCancelledHandlerAndMissingDispatcher) {
@@ -160,6 +162,44 @@ TEST_P(TransportRouteTest, ReportsCancelledHandlerAndMissingDispatcher) {
   dispatcher.reset();
   loop.run_task(scope.join_tasks());
   EXPECT_EQ(await_error(send_request("next")).code, ErrorCode::kUnavailable);
+}
+
+TEST_P(TransportRouteTest, RunsSynchronousHandlerOfFixedLayout) {
+  constexpr RpcMethod<NumberMessage, NumberMessage> kIncrement;
+  dispatcher->register_handler(
+      kIncrement, [](NumberMessage request) -> Result<NumberMessage> { return NumberMessage{request.number + 1}; });
+  EXPECT_EQ(await_error(send_request("abc")).code, ErrorCode::kCorruption);
+  EXPECT_EQ(await_value(call_rpc(*client, address, kIncrement, {41}, kTestTimeout)).message.number, 42U);
+}
+
+TEST_P(TransportRouteTest, RestartsCallFromItsCallback) {
+  std::vector<RpcResponder> responders;
+  dispatcher->register_handler(RpcMethod<TextMessage, TextMessage>(),
+                               [&](const TextMessage& request, const BufferChain& /*payload*/, RpcResponder responder) {
+                                 if (request.text.empty()) responders.push_back(std::move(responder));
+                               });
+  EXPECT_EQ(await_error(send_request("dropped")).code, ErrorCode::kConnectionLost);
+
+  struct Caller {
+    void start_call() { transport.start_call(call, address, {.timeout = kTestTimeout}, {}); }
+    void handle_reply() {
+      replies += call.get_reply().value().header.view();
+      start_call();
+    }
+    RpcTransport& transport;
+    std::string address;
+    std::string replies;
+    RpcCall call;
+  } caller{.transport = *client, .address = address};
+  caller.call.set_callback(Callback::bind_method<&Caller::handle_reply>(caller));
+  caller.start_call();
+  for (const char* text : {"a", "b", "cancelled"}) {
+    wait_until([&] { return !responders.empty(); });
+    if (caller.replies == "ab") caller.call.cancel();
+    std::exchange(responders, {}).front().send_reply(encode_rpc_message(TextMessage{text}));
+  }
+  EXPECT_EQ(await_error(send_request("dropped")).code, ErrorCode::kConnectionLost);
+  EXPECT_EQ(caller.replies, "ab");
 }
 
 TEST_P(TransportRouteTest, RejectsOversizedRequest) {
@@ -201,7 +241,7 @@ TEST_F(TransportTest, RejectsServerWithWrongProof) {
   const auto stream = accept_stream();
   FrameBatch batch;
   for (const char byte : {'n', 'p'}) {
-    batch.add_frame({.type = FrameType::kHandshake, .message = {.header = std::string(32, byte)}});
+    batch.add_frame({.type = FrameType::kHandshake, .message = {.header = Buffer::copy_from(std::string(32, byte))}});
   }
   await_value(stream->write_all(batch.take_bytes(), kTestTimeout));
   EXPECT_FALSE(read_text(*stream).contains("confidential"));
@@ -299,7 +339,7 @@ TEST_F(TransportTest, RetainsUnreadReplyUntilPausedClientCloses) {
   auto stream = open_stream(address);
   await_value(authenticate_as_client(*stream, decoder, options, get_deadline()));
   FrameBatch batch;
-  batch.add_frame({.type = FrameType::kRequest, .message = {.header = "read"}});
+  batch.add_frame({.type = FrameType::kRequest, .message = {.header = Buffer::copy_from("read")}});
   await_value(stream->write_all(batch.take_bytes(), kTestTimeout));
   wait_until([&] { return request_count == 1; });
   run_for(4 * options.stall_timeout);
@@ -316,7 +356,7 @@ TEST_F(TransportTest, KeepsConnectionDuringSlowHandler) {
     while (!unblocked.has_waiters()) co_await loop.sleep_for(10 * options.silence_timeout);
     unblocked.notify_all();
   });
-  EXPECT_EQ(await_value(send_request("block")).header, "block");
+  EXPECT_EQ(await_value(send_request("block")).header.view(), "block");
 }
 
 TEST_F(TransportTest, BoundsQueueToPausedServerAndDropsTimedOutRequests) {
