@@ -33,7 +33,7 @@ Task<std::vector<SealedSegment>> LogSealer::seal_segments(pb::RangeRoot root) {
   while (true) {
     WitnessStrength weakest = WitnessStrength::kComplete;
     for (const SealedSegment& segment : segments_) weakest = std::min(weakest, get_witness_strength(segment));
-    const TimePoint deadline = expects_further_summary() ? optional_deadline_ : now + config_.witness_timeout;
+    const TimePoint deadline = expects_further_summary() ? optional_deadline_ : now + kMinOptionalWait;
     if (weakest == WitnessStrength::kInsufficient) {
       co_await evidence_changed_.wait();
     } else if (weakest == WitnessStrength::kSufficient && runtime.get_time() < deadline) {
