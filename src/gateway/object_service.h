@@ -12,7 +12,7 @@
 #include "gateway/caller.h"
 #include "protocol/list_entries.h"
 #include "protocol/range.pb.h"
-#include "runtime/task.h"
+#include "runtime/ready_or_task.h"
 
 namespace zonestore {
 
@@ -28,9 +28,9 @@ class BodySource {
   // Except in an append, it may be a lower bound while more than kMaxRequestPayloadSize bytes of it are unread.
   virtual uint64_t get_size() const = 0;
   // Returns exactly the next `length` bytes.
-  virtual Task<Result<BufferChain>> read_bytes(size_t length) = 0;
+  virtual ReadyOrTask<Result<BufferChain>> read_bytes(size_t length) = 0;
   // Called once, after the last byte. Verifies the body; nothing becomes visible unless it succeeds.
-  virtual Task<Result<BodyDigests>> finish_body() = 0;
+  virtual ReadyOrTask<Result<BodyDigests>> finish_body() = 0;
 };
 
 // Streams one byte range of one version at one size, reading ahead within a memory budget.

@@ -68,9 +68,9 @@ class HttpClientImpl final : public HttpClient {
     }
   }
 
-  Task<Result<BufferChain>> read_body() override {
-    if (!reader_) co_return make_no_request_error();
-    co_return co_await reader_->read_body();
+  ReadyOrTask<Result<BufferChain>> read_body() override {
+    if (!reader_) return make_no_request_error();
+    return reader_->read_body();
   }
 
  private:

@@ -1,25 +1,12 @@
 #include "http/message.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
 
+#include "http/tokens.h"
+
 namespace zonestore {
-namespace {
-
-constexpr size_t kInitialHeadersCapacity = 511;
-
-char sanitize_name_byte(char byte) {
-  return absl::ascii_isalnum(byte) || std::string_view("-!#$%&'*+.^_`|~").contains(byte) ? byte : '-';
-}
-
-char sanitize_value_byte(char byte) {
-  return (static_cast<uint8_t>(byte) < ' ' && byte != '\t') || byte == '\x7F' ? ' ' : byte;
-}
-
-}  // namespace
 
 std::optional<std::string_view> HttpHead::find_header(std::string_view lowercase_name) const {
   const auto header = std::ranges::find(headers, lowercase_name, &HttpHeader::name);
@@ -27,14 +14,18 @@ std::optional<std::string_view> HttpHead::find_header(std::string_view lowercase
 }
 
 HttpHeaders& HttpHeaders::add_header(std::string_view name, std::string_view value) {
-  const auto has_name = [&](const char* other) { return absl::EqualsIgnoreCase({name.data(), name.size()}, other); };
-  if (name.empty() || has_name("content-length") || has_name("transfer-encoding")) return *this;
-  has_host_ = has_host_ || has_name("host");
-  const auto offset = std::ssize(text_);
-  text_.reserve(kInitialHeadersCapacity);
-  text_.append(name).append(": ").append(value).append("\r\n");
-  const auto name_end = std::ranges::transform(name, text_.begin() + offset, sanitize_name_byte).out;
-  std::ranges::transform(value, name_end + 2, sanitize_value_byte);
+  if (name.empty() || equals_ignoring_case(name, "content-length") || equals_ignoring_case(name, "transfer-encoding"))
+    return *this;
+  has_host_ = has_host_ || equals_ignoring_case(name, "host");
+  const size_t name_offset = text_.size();
+  const size_t value_offset = name_offset + name.size() + 2;
+  add_trusted_header(name, value);
+  const auto match_unusual_byte = [](ByteVector bytes) { return ~(match_alphanumeric(bytes) | (bytes == '-')); };
+  for (size_t index = find_first_byte(name, match_unusual_byte); index < name.size(); ++index) {
+    if (!is_token_byte(name[index])) text_[name_offset + index] = '-';
+  }
+  for (size_t index = 0; (index += find_first_byte(value.substr(index), kMatchControlByte)) < value.size(); ++index)
+    text_[value_offset + index] = ' ';
   return *this;
 }
 

@@ -8,9 +8,13 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
-#include "runtime/task.h"
+#include "http/byte_scan.h"
+#include "runtime/ready_or_task.h"
 
 namespace zonestore {
+
+// Whether a response with `status` can have a body (RFC 9112, section 6.3).
+constexpr bool can_have_body(int status) { return status >= 200 && status != 204 && status != 304; }
 
 struct HttpHeader {
   std::string_view name;   // In lower case.
@@ -40,12 +44,20 @@ class HttpHeaders {
  public:
   HttpHeaders& add_header(std::string_view name, std::string_view value);
   HttpHeaders& add_header(std::string_view name, uint64_t value);
+  // Checks nothing, so no argument may come from a peer.
+  template <typename... Parts>
+  void add_trusted_header(std::string_view name, const Parts&... value_parts) {
+    if (text_.empty()) text_.reserve(kInitialCapacity);
+    append_text(text_, name, ": ", value_parts..., "\r\n");
+  }
 
   // One "name: value\r\n" line per header.
   std::string_view get_text() const { return text_; }
   bool has_host() const { return has_host_; }
 
  private:
+  static constexpr size_t kInitialCapacity = 511;
+
   std::string text_;
   bool has_host_ = false;
 };
@@ -57,7 +69,7 @@ class HttpBodyReader {
 
   // Returns the next bytes, or an empty chain at the end of the body.
   // Errors: kIncompleteBody (the peer closed), kInvalidArgument (malformed chunk), kTimeout, kConnectionLost.
-  virtual Task<Result<BufferChain>> read_body() = 0;
+  virtual ReadyOrTask<Result<BufferChain>> read_body() = 0;
 
   // Returns the rest of the body, or kTooLarge if it exceeds `max_bytes`.
   Task<Result<BufferChain>> read_full_body(size_t max_bytes);

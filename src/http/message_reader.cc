@@ -16,29 +16,41 @@ constexpr size_t kMinChunkSliceBytes = 4096;
 
 }  // namespace
 
-Task<Result<void>> MessageReader::wait_for_input(TimePoint deadline) {
-  if (input_.empty()) {
-    ZS_CO_ASSIGN(input_, co_await stream_.read_some(deadline));
-  }
-  if (input_.empty()) co_return make_error(ErrorCode::kConnectionLost, "peer closed the connection");
-  co_return {};
+Result<void> MessageReader::add_input(Result<Buffer> bytes) {
+  ZS_ASSIGN(input_, std::move(bytes));
+  if (input_.empty()) return make_error(ErrorCode::kConnectionLost, "peer closed the connection");
+  return {};
 }
 
-Task<Result<HttpHead>> MessageReader::read_head(HttpMessageType type, TimePoint deadline) {
-  Buffer bytes;
-  while (bytes.empty()) {
-    if (input_.empty()) ZS_CO_TRY(co_await wait_for_input(deadline));
-    // RFC 9112, section 2.2: empty lines may precede a request.
-    if (partial_text_.empty()) input_.remove_prefix(std::min(input_.size(), input_.view().find_first_not_of(kLineEnd)));
-    ZS_CO_ASSIGN(bytes, take_through(kHeadEnd, limits_.max_header_bytes));
-    const std::string_view text = bytes.empty() ? partial_text_ : bytes.view();
-    if (!text.empty() && (!absl::ascii_isalpha(text.front()) || text.ends_with("\n\n"))) {
-      co_return make_error(ErrorCode::kInvalidArgument, "input is not plain HTTP with CRLF line endings");
-    }
+ReadyOrTask<Result<HttpHead>> MessageReader::read_head(HttpMessageType type, TimePoint deadline) {
+  ZS_ASSIGN(Buffer bytes, take_head_bytes());
+  if (bytes.empty()) return wait_for_head(type, deadline);
+  return start_message(type, std::move(bytes));
+}
+
+Task<Result<HttpHead>> MessageReader::wait_for_head(HttpMessageType type, TimePoint deadline) {
+  while (true) {
+    ZS_CO_TRY(add_input(co_await stream_.read_some(deadline)));
+    ZS_CO_ASSIGN(Buffer bytes, take_head_bytes());
+    if (!bytes.empty()) co_return start_message(type, std::move(bytes));
   }
-  Result<HttpHead> head = parse_http_head(type, std::move(bytes));
+}
+
+Result<Buffer> MessageReader::take_head_bytes() {
+  // RFC 9112, section 2.2: empty lines may precede a request.
+  if (partial_text_.empty()) input_.remove_prefix(std::min(input_.size(), input_.view().find_first_not_of(kLineEnd)));
+  ZS_ASSIGN(Buffer bytes, take_through(kHeadEnd, limits_.max_header_bytes));
+  const std::string_view text = bytes.empty() ? partial_text_ : bytes.view();
+  if (!text.empty() && (!absl::ascii_isalpha(text.front()) || text.ends_with("\n\n"))) {
+    return make_error(ErrorCode::kInvalidArgument, "input is not plain HTTP with CRLF line endings");
+  }
+  return bytes;
+}
+
+Result<HttpHead> MessageReader::start_message(HttpMessageType type, Buffer head_bytes) {
+  Result<HttpHead> head = parse_http_head(type, std::move(head_bytes));
   if (head) start_body(type, *head);
-  co_return head;
+  return head;
 }
 
 Result<Buffer> MessageReader::take_through(std::string_view delimiter, size_t max_bytes) {
@@ -56,7 +68,7 @@ Result<Buffer> MessageReader::take_through(std::string_view delimiter, size_t ma
   }
   Buffer bytes = Buffer::copy_from(text.substr(0, index + delimiter.size()));
   input_.remove_prefix(bytes.size() - previous_size);
-  std::string().swap(partial_text_);
+  if (previous_size > 0) std::string().swap(partial_text_);
   return bytes;
 }
 
@@ -80,18 +92,23 @@ bool MessageReader::is_remainder_within(uint64_t max_bytes) const {
          (body_status_ && !is_read_unfinished_ && state_ == State::kFixedLength && remaining_bytes_ <= max_bytes);
 }
 
-Task<Result<BufferChain>> MessageReader::read_body() {
+ReadyOrTask<Result<BufferChain>> MessageReader::read_body() {
+  BufferChain body;
+  if (body_status_) body_status_ = decode_input(body);
+  ZS_TRY(body_status_);
+  if (body.empty() && !is_body_complete()) return wait_for_body();
+  return body;
+}
+
+Task<Result<BufferChain>> MessageReader::wait_for_body() {
   BufferChain body;
   while (body_status_ && body.empty() && !is_body_complete()) {
-    if (input_.empty()) {
-      const TimePoint start_time = loop_.get_time();
-      is_read_unfinished_ = true;
-      Result<Buffer> bytes = co_await stream_.read_some(start_time + limits_.stall_timeout - stall_time_);
-      is_read_unfinished_ = false;
-      body_status_ = add_body_input(std::move(bytes), loop_.get_time() - start_time);
-    } else {
-      body_status_ = decode_input(body);
-    }
+    const TimePoint start_time = loop_.get_time();
+    is_read_unfinished_ = true;
+    Result<Buffer> bytes = co_await stream_.read_some(start_time + limits_.stall_timeout - stall_time_);
+    is_read_unfinished_ = false;
+    body_status_ = add_body_input(std::move(bytes), loop_.get_time() - start_time);
+    if (body_status_) body_status_ = decode_input(body);
   }
   ZS_CO_TRY(body_status_);
   co_return body;

@@ -7,9 +7,6 @@
 
 namespace zonestore {
 
-// Whether a response with `status` can have a body (RFC 9112, section 6.3).
-constexpr bool can_have_body(int status) { return status >= 200 && status != 204 && status != 304; }
-
 // Reads the HTTP messages of one connection. Between messages it holds only the bytes of pipelined ones.
 class MessageReader {
  public:
@@ -22,12 +19,13 @@ class MessageReader {
 
   MessageReader(EventLoop& loop, Stream& stream, Limits limits) : loop_(loop), stream_(stream), limits_(limits) {}
 
-  // Succeeds once a byte is buffered. The end of the stream is kConnectionLost.
-  Task<Result<void>> wait_for_input(TimePoint deadline);
-  // Errors: kTooLarge, and those of parse_http_head() and wait_for_input().
-  Task<Result<HttpHead>> read_head(HttpMessageType type, TimePoint deadline);
+  bool has_input() const { return !input_.empty(); }
+  // Takes the result of Stream::read_some(). The end of the stream is kConnectionLost. Requires: !has_input().
+  Result<void> add_input(Result<Buffer> bytes);
+  // Errors: kTooLarge, and those of parse_http_head() and add_input().
+  ReadyOrTask<Result<HttpHead>> read_head(HttpMessageType type, TimePoint deadline);
   // See HttpBodyReader. Every call after an error returns that error.
-  Task<Result<BufferChain>> read_body();
+  ReadyOrTask<Result<BufferChain>> read_body();
 
   // Declares that the message has no body, whatever its head says: it is the response to a HEAD request.
   void omit_body() { state_ = State::kComplete; }
@@ -38,6 +36,11 @@ class MessageReader {
  private:
   enum class State : uint8_t { kComplete, kFixedLength, kUntilClose, kChunkSize, kChunkData, kChunkEnd, kTrailer };
 
+  // Returns an empty buffer if more input is needed.
+  Result<Buffer> take_head_bytes();
+  Task<Result<HttpHead>> wait_for_head(HttpMessageType type, TimePoint deadline);
+  Result<HttpHead> start_message(HttpMessageType type, Buffer head_bytes);
+  Task<Result<BufferChain>> wait_for_body();
   // Returns a copy of the input up to and including `delimiter`, or an empty buffer if more input is needed.
   Result<Buffer> take_through(std::string_view delimiter, size_t max_bytes);
   void start_body(HttpMessageType type, const HttpHead& head);

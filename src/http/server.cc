@@ -108,7 +108,8 @@ class HttpServerImpl final : public HttpServer {
     for (bool keep_alive = true; keep_alive;) {
       connection.is_idle = true;
       connection.idle_start_time = context_.loop.get_time();
-      if (context_.is_draining || !co_await reader.wait_for_input(get_deadline(idle_timeout))) co_return;
+      if (context_.is_draining) co_return;
+      if (!reader.has_input() && !reader.add_input(co_await stream->read_some(get_deadline(idle_timeout)))) co_return;
       connection.is_idle = false;
       connection.request_arrival_time = stream->get_arrival_time();
       keep_alive = co_await serve_request(connection, reader);

@@ -32,13 +32,13 @@ class HttpExchange : public HttpBodyReader {
   virtual bool detect_transit_delay(Duration apparent_age) = 0;
 
   // Sends a complete response with one write.
-  virtual Task<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) = 0;
+  virtual ReadyOrTask<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) = 0;
 
   // Starts a streamed response, which is chunked if `content_length` is absent. The head is sent with the first
   // write_body(), or when the handler returns (which is how to answer HEAD). The response ends when the handler
   // returns; if it is then shorter than `content_length`, the connection closes and the client sees a failure.
   virtual void start_response(int status, HttpHeaders headers, std::optional<uint64_t> content_length) = 0;
-  virtual Task<Result<void>> write_body(BufferChain bytes) = 0;
+  virtual ReadyOrTask<Result<void>> write_body(BufferChain bytes) = 0;
 };
 
 // A handler that returns without a response produces status 500. A client's disconnection does not cancel it.

@@ -7,8 +7,8 @@ namespace zonestore {
 
 // The state that the connections of one HttpServer share.
 struct HttpServerContext {
-  // The value of the Date header, formatted once per second.
-  const std::string& get_date();
+  // Returns the status line and the Date header, which are formatted only if they differ from the previous ones.
+  const std::string& get_head_start(int status);
 
   EventLoop& loop;
   HttpServerOptions options;
@@ -16,6 +16,9 @@ struct HttpServerContext {
   bool is_draining = false;
   int64_t date_unix_seconds = -1;
   std::string date;
+  int head_start_status = 0;
+  std::string head_start;
+  std::string response_head;
 };
 
 // The state that the exchanges of one connection share.
@@ -38,13 +41,13 @@ class ServerExchange final : public HttpExchange {
   TimePoint get_arrival_time() const override;
   bool is_abandoned() const override;
   bool detect_transit_delay(Duration apparent_age) override;
-  Task<Result<BufferChain>> read_body() override;
-  Task<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) override;
+  ReadyOrTask<Result<BufferChain>> read_body() override;
+  ReadyOrTask<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) override;
   void start_response(int status, HttpHeaders headers, std::optional<uint64_t> content_length) override;
-  Task<Result<void>> write_body(BufferChain bytes) override;
+  ReadyOrTask<Result<void>> write_body(BufferChain bytes) override;
 
   // Responds with `message` as plain text.
-  Task<Result<void>> send_error(int status, std::string_view message);
+  ReadyOrTask<Result<void>> send_error(int status, std::string_view message);
   // Ends the response and discards the unread request body. Returns whether another request may follow.
   Task<bool> finish_exchange();
   // Whether finish_exchange() would do nothing and return true.
@@ -55,9 +58,10 @@ class ServerExchange final : public HttpExchange {
 
  private:
   Task<Result<BufferChain>> send_continue_and_read_body();
-  Task<Result<void>> postpone_response(BufferChain body);
   Task<Result<void>> send_postponed_response();
-  Buffer format_response_head();
+  // The result is valid until the next call on this thread.
+  std::string_view format_response_head();
+  Task<Result<void>> write_output(BufferChain output);
   bool has_response_body() const { return can_have_body(status_) && request_.method != "HEAD"; }
   bool is_response_chunked() const { return has_response_body() && !content_length_ && !request_.is_http_1_0; }
 

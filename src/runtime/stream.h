@@ -27,6 +27,9 @@ class Stream {
   // Errors: kTimeout (the peer accepted nothing for `stall_timeout`), kConnectionLost.
   virtual Task<Result<void>> write_all(BufferChain bytes, Duration stall_timeout) = 0;
 
+  // Writes what needs no wait, and returns its size. It leaves an error to the write_all() of the remainder.
+  virtual size_t try_write(std::string_view /*bytes*/) { return 0; }
+
   // Like write_all(), but the kernel may refer to the memory of `bytes`. The caller keeps a reference to it until the
   // peer has read the bytes or closed the connection. Requires: SIGPIPE is blocked or ignored.
   virtual Task<Result<void>> write_all_by_reference(BufferChain bytes, Duration stall_timeout) {

@@ -103,6 +103,8 @@ Task<> AdmissionTicket::wait_for_read_turn(uint64_t offset) {
   co_await controller_.read_pacer_.admit_bytes(get_credential_hash(), admitted_read_bytes_ - previous_bytes);
 }
 
+void AdmissionTicket::start_response() { cluster_wait_ = controller_.runtime_.get_time() - client_wait_end_time_; }
+
 void AdmissionTicket::record_append() {
   if (budget_ == &controller_.small_bodies_) controller_.read_pacer_.record_append(reserved_bytes_, cluster_wait_);
 }
@@ -112,9 +114,7 @@ void AdmissionTicket::set_client_wait(ClientWaitBase* client_wait) {
   controller_.active_request_count_ += change;
   if (credential_hash_) get_usage(controller_.request_counts_) += change;
   client_wait_ = client_wait;
-  const TimePoint now = controller_.runtime_.get_time();
-  if (client_wait_ != nullptr) cluster_wait_ = now - client_wait_end_time_;
-  client_wait_end_time_ = now;
+  client_wait_end_time_ = controller_.runtime_.get_time();
 }
 
 void AdmissionTicket::restart_progress_interval() {

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "base/result.h"
+#include "runtime/ready_or_task.h"
 #include "runtime/runtime.h"
-#include "runtime/task.h"
 #include "s3/read_pacer.h"
 
 namespace zonestore {
@@ -41,24 +41,25 @@ class AdmissionTicket : public ListHook {
     Waiter waiter;
   };
 
-  template <typename T>
-  struct [[nodiscard]] ClientWait final : ClientWaitBase, std::suspend_always {
-    ClientWait(AdmissionTicket& owner, Task<Result<T>> client_task) : ticket(owner), task(std::move(client_task)) {}
+  template <typename Awaitable>
+  struct [[nodiscard]] ClientWait final : ClientWaitBase {
+    ClientWait(AdmissionTicket& owner, Awaitable client_task) : ticket(owner), task(std::move(client_task)) {}
     ~ClientWait() override { ticket.set_client_wait(nullptr); }
     void cancel_task() override { task.reset(); }
 
+    bool await_ready() const { return task && task->await_ready(); }
     std::coroutine_handle<> await_suspend(std::coroutine_handle<> handle) {
       waiter.callback = Callback(handle);
       ticket.set_client_wait(this);
       return task ? task->await_suspend(handle) : handle;
     }
-    Result<T> await_resume() {
+    auto await_resume() -> decltype(std::declval<Awaitable>().await_resume()) {
       if (task) return task->await_resume();
       return make_error(ErrorCode::kOverloaded, "the gateway is short of buffer memory and the client is too slow");
     }
 
     AdmissionTicket& ticket;
-    std::optional<Task<Result<T>>> task;
+    std::optional<Awaitable> task;
   };
 
  public:
@@ -76,8 +77,8 @@ class AdmissionTicket : public ListHook {
   Result<void> reserve_body(uint64_t body_size);
 
   // Awaits `task`, which reads from or writes to the client. An eviction cancels it and returns kOverloaded.
-  template <typename T>
-  ClientWait<T> wait_for_client(Task<Result<T>> task) {
+  template <typename Awaitable>
+  ClientWait<Awaitable> wait_for_client(Awaitable task) {
     return {*this, std::move(task)};
   }
   void record_progress(uint64_t byte_count);
@@ -86,6 +87,8 @@ class AdmissionTicket : public ListHook {
   // reading ahead. If it fails, the caller must not read ahead, and must await wait_for_read_turn().
   bool try_admit_read_ahead(uint64_t offset, uint64_t body_size);
   Task<> wait_for_read_turn(uint64_t offset);
+  // Ends the request's wait for the cluster.
+  void start_response();
   // Call it after the response to a successful append.
   void record_append();
 
@@ -108,7 +111,7 @@ class AdmissionTicket : public ListHook {
   std::optional<uint64_t> credential_hash_;
   uint64_t* credential_bytes_ = nullptr;
   TimePoint client_wait_end_time_;
-  Duration cluster_wait_{};  // Between the last two waits for the client.
+  Duration cluster_wait_{};  // From the last wait for the client to the start of the response.
 };
 
 struct BodyBudget {

@@ -9,33 +9,19 @@
 
 namespace zonestore {
 
-std::string_view take_token(std::string_view& text, char separator) {
-  const std::string_view token = text.substr(0, text.find(separator));
-  text.remove_prefix(std::min(text.size(), token.size() + 1));
-  return token;
-}
-
-std::string_view trim_whitespace(std::string_view text) {
-  const absl::string_view trimmed = absl::StripAsciiWhitespace({text.data(), text.size()});
-  return {trimmed.data(), trimmed.size()};
-}
-
-bool equals_ignoring_case(std::string_view left, std::string_view right) {
-  return std::ranges::equal(left, right, {}, absl::ascii_tolower, absl::ascii_tolower);
-}
-
 bool is_valid_utf8(std::string_view text) {
-  return google::protobuf::internal::IsStructurallyValidUTF8(text.data(), static_cast<int>(text.size()));
+  text.remove_prefix(find_first_byte(text, [](ByteVector bytes) { return bytes > 0x7F; }));
+  return text.empty() ||
+         google::protobuf::internal::IsStructurallyValidUTF8(text.data(), static_cast<int>(text.size()));
 }
 
 void append_hex(std::string& output, std::string_view bytes) {
-  constexpr std::string_view kDigits = "0123456789abcdef";
-  output.resize(output.size() + (2 * bytes.size()));
-  char* digit = output.data() + output.size() - (2 * bytes.size());
-  for (const unsigned char byte : bytes) {
-    *digit++ = kDigits[byte >> 4];
-    *digit++ = kDigits[byte & 15];
-  }
+  const size_t offset = output.size();
+  const size_t size = offset + (2 * bytes.size());
+  output.resize_and_overwrite(size, [&](char* data, size_t /*capacity*/) {
+    write_hex(data + offset, bytes);
+    return size;
+  });
 }
 
 std::string encode_hex(std::string_view bytes) {
@@ -59,13 +45,14 @@ std::optional<std::string> decode_base64(std::string_view text) {
 
 void append_percent_encoded(std::string& output, std::string_view bytes, bool keep_slashes) {
   constexpr std::string_view kDigits = "0123456789ABCDEF";
-  const auto is_unreserved = [keep_slashes](unsigned char byte) {
-    return absl::ascii_isalnum(byte) || byte == '-' || byte == '.' || byte == '_' || byte == '~' ||
-           (byte == '/' && keep_slashes);
+  const uint8_t last_punctuation = keep_slashes ? '/' : '.';
+  const auto match_reserved = [&](ByteVector vector) {
+    return ~(match_alphanumeric(vector) | match_range(vector, '-', last_punctuation) | (vector == '_') |
+             (vector == '~'));
   };
   while (true) {
-    const size_t length = std::ranges::find_if_not(bytes, is_unreserved) - bytes.begin();
-    output += bytes.substr(0, length);
+    const size_t length = find_first_byte(bytes, match_reserved);
+    append_text(output, bytes.substr(0, length));
     if (length == bytes.size()) return;
     const auto byte = static_cast<unsigned char>(bytes[length]);
     output += {'%', kDigits[byte >> 4], kDigits[byte & 15]};
@@ -74,7 +61,7 @@ void append_percent_encoded(std::string& output, std::string_view bytes, bool ke
 }
 
 std::string decode_percent(std::string_view text, bool plus_is_space) {
-  if (!text.contains('%') && !text.contains('+')) return std::string(text);
+  if (!text.contains('%') && !(plus_is_space && text.contains('+'))) return std::string(text);
   std::string bytes;
   bytes.reserve(text.size());
   for (size_t index = 0; index < text.size(); ++index) {

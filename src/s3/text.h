@@ -1,29 +1,26 @@
 #pragma once
 
-#include <charconv>
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
+#include "http/tokens.h"
+#include "protocol/hex.h"
+
 namespace zonestore {
 
-// Returns nothing unless all of `text` is one number that fits in T.
-template <typename T>
-std::optional<T> parse_integer(std::string_view text, int base = 10) {
-  T value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value, base);
-  return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
-}
-
-// Removes the text up to and including the first `separator`, or all of it, and returns it without the separator.
-std::string_view take_token(std::string_view& text, char separator);
-std::string_view trim_whitespace(std::string_view text);
-bool equals_ignoring_case(std::string_view left, std::string_view right);
 bool is_valid_utf8(std::string_view text);
 
 // Uses lowercase digits.
+template <size_t kSize>
+std::array<char, 2 * kSize> encode_hex_array(const std::array<char, kSize>& bytes) {
+  std::array<char, 2 * kSize> digits;
+  write_hex(digits.data(), {bytes.data(), bytes.size()});
+  return digits;
+}
 void append_hex(std::string& output, std::string_view bytes);
 std::string encode_hex(std::string_view bytes);
 std::optional<std::string> decode_hex(std::string_view text);

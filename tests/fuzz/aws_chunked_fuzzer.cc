@@ -18,7 +18,8 @@ std::optional<std::string> decode_body(AwsChunkedDecoder decoder, std::string_vi
 
 void fuzz_input(std::string_view input) {
   ZS_CHECK(decode_body({}, input, 1) == decode_body({}, input, input.size()));
-  ZS_CHECK(!decode_body({SigningContext{.signing_key = HmacKey("key")}, "seed"}, input, input.size()));
+  const HmacKey signing_key("key");
+  ZS_CHECK(!decode_body({SigningContext{.signing_key = &signing_key}, "seed"}, input, input.size()));
 }
 
 }  // namespace zonestore

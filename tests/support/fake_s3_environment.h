@@ -84,12 +84,12 @@ class FakeExchange : public HttpExchange {
   bool is_abandoned() const override { return false; }
   bool detect_transit_delay(Duration /*apparent_age*/) override { return false; }
   std::string_view get_peer_address() const override { return "127.0.0.1:1"; }
-  Task<Result<BufferChain>> read_body() override { co_return std::exchange(unread_body_, {}); }
-  Task<Result<void>> send_response(int /*status*/, HttpHeaders /*headers*/, BufferChain body) override {
+  ReadyOrTask<Result<BufferChain>> read_body() override { co_return std::exchange(unread_body_, {}); }
+  ReadyOrTask<Result<void>> send_response(int /*status*/, HttpHeaders /*headers*/, BufferChain body) override {
     return write_body(std::move(body));
   }
   void start_response(int /*status*/, HttpHeaders /*headers*/, std::optional<uint64_t> /*content_length*/) override {}
-  Task<Result<void>> write_body(BufferChain bytes) override {
+  ReadyOrTask<Result<void>> write_body(BufferChain bytes) override {
     response_body += bytes.to_string();
     co_return {};
   }

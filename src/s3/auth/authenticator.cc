@@ -1,5 +1,6 @@
 #include "s3/auth/authenticator.h"
 
+#include <xxhash.h>
 #include <algorithm>
 #include <cstdlib>
 
@@ -68,8 +69,8 @@ Result<SignatureFields> parse_signature_fields(const S3Request& request) {
   return make_error(S3Error::kAccessDenied, "the request is not signed");
 }
 
-// Returns the signing time in the x-amz-date format.
-Result<std::string> check_signing_time(const S3Request& request, const SignatureFields& fields, int64_t now_s) {
+// Sets the signing time of `request.authentication`.
+Result<void> check_signing_time(S3Request& request, const SignatureFields& fields, int64_t now_s) {
   const auto text = fields.lifetime_s ? request.find_parameter("X-Amz-Date") : request.find_header("x-amz-date");
   const auto time_s = text ? parse_amz_time(*text) : parse_http_time(request.find_header("date").value_or(""));
   if (!time_s) return make_error(S3Error::kAccessDenied, "the request needs a valid x-amz-date or Date header");
@@ -83,7 +84,11 @@ Result<std::string> check_signing_time(const S3Request& request, const Signature
     return make_error(S3Error::kRequestTimeTooSkewed, "request time {} is more than {} seconds from server time {}",
                       format_amz_time(*time_s), kMaxClockSkewSeconds, format_amz_time(now_s));
   }
-  return text ? std::string(*text) : format_amz_time(*time_s);
+  Authentication& authentication = request.authentication;
+  authentication.signed_s = *time_s;
+  if (!text) authentication.converted_date = format_amz_time(*time_s);
+  authentication.amz_time = text.value_or(authentication.converted_date);
+  return {};
 }
 
 // Returns whether `credential` is KEY/DATE/REGION/s3/aws4_request, with the date of `authentication.amz_time`.
@@ -233,19 +238,20 @@ Result<void> Authenticator::authenticate_request(S3Request& request) {
   const int64_t now_s = runtime_.get_unix_time_ms() / 1000;
   Authentication& authentication = request.authentication;
   ZS_ASSIGN(const SignatureFields fields, parse_signature_fields(request));
-  ZS_ASSIGN(authentication.amz_time, check_signing_time(request, fields, now_s));
+  ZS_TRY(check_signing_time(request, fields, now_s));
   ZS_TRY(parse_credential(fields, authentication));
   ZS_ASSIGN(authentication.payload_hash, get_payload_hash(request, fields));
   authentication.signature = fields.signature;
 
   const std::string_view session_token = request.find_header("x-amz-security-token").value_or("");
-  cache_key_.assign(fields.credential).append("/").append(session_token);
-  CacheEntry& cached = cache_[std::hash<std::string>()(cache_key_) % kCacheEntryCount];
+  cache_key_.clear();
+  append_text(cache_key_, fields.credential, "/", session_token);
+  CacheEntry& cached = cache_[XXH3_64bits(cache_key_.data(), cache_key_.size()) % kCacheEntryCount];
   const bool is_cached = cached.key == cache_key_;
   ZS_ASSIGN(auto identity, is_cached ? cached.identity : derive_identity(authentication, session_token));
 
   ZS_ASSIGN(const Sha256Digest digest, hash_canonical_request(request, fields));
-  const SigningContext context{.signing_key = identity->signing_key,
+  const SigningContext context{.signing_key = &identity->signing_key,
                                .amz_time = authentication.amz_time,
                                .scope = authentication.credential_scope};
   if (!matches_signature(context.sign_digest(digest), fields.signature)) {
@@ -264,6 +270,7 @@ Result<void> Authenticator::authenticate_form(S3Request& request) const {
   if (policy.empty()) return make_error(S3Error::kAccessDenied, "the form has no signed policy");
   Authentication& authentication = request.authentication;
   authentication.amz_time = get_field("x-amz-date");
+  authentication.signed_s = parse_amz_time(authentication.amz_time).value_or(0);
   authentication.signature = get_field("x-amz-signature");
   if (!split_credential(get_field("x-amz-credential"), authentication) || authentication.signature.empty() ||
       get_field("x-amz-algorithm") != kSignatureAlgorithm) {

@@ -30,7 +30,7 @@ void RequestSigner::sign_request(std::string_view method, std::string_view targe
     (signed_headers += name) += ';';
   }
   signed_headers.pop_back();
-  const SigningContext context{.signing_key = signing_key_, .amz_time = amz_time, .scope = scope_};
+  const SigningContext context{.signing_key = &signing_key_, .amz_time = amz_time, .scope = scope_};
   const Sha256Digest signature = context.sign_digest(request.finish_digest(signed_headers, payload_hash));
   headers.emplace_back("authorization",
                        fmt::format("{} Credential={}/{}, SignedHeaders={}, Signature={}", kSignatureAlgorithm,

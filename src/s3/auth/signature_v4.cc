@@ -24,6 +24,12 @@ void append_canonical_query(std::string& output, const QueryParameters& paramete
   if (!encoded.empty()) output.pop_back();
 }
 
+void collapse_whitespace(std::string& text) {
+  std::ranges::replace(text, '\t', ' ');
+  const auto removed = std::ranges::unique(text, [](char left, char right) { return left == ' ' && right == ' '; });
+  text.erase(removed.begin(), removed.end());
+}
+
 }  // namespace
 
 HmacKey derive_signing_key(std::string_view secret_access_key, std::string_view scope) {
@@ -34,32 +40,24 @@ HmacKey derive_signing_key(std::string_view secret_access_key, std::string_view 
 
 CanonicalRequest::CanonicalRequest(std::string_view method, std::string_view path, const QueryParameters& parameters) {
   text_.reserve(kTypicalCanonicalRequestSize);
-  (text_ += method) += '\n';
+  append_text(text_, method, "\n");
   append_percent_encoded(text_, path, /*keep_slashes=*/true);
   text_ += '\n';
-  append_canonical_query(text_, parameters);
+  if (!parameters.empty()) append_canonical_query(text_, parameters);
 }
 
 void CanonicalRequest::add_header(std::string_view name, std::string_view value) {
-  if (name == previous_name_) {
-    text_ += ',';
+  if (name == std::exchange(previous_name_, name)) {
+    (text_ += ',') += trim_whitespace(value);
   } else {
-    ((text_ += '\n') += name) += ':';
-  }
-  previous_name_ = name;
-  value = trim_whitespace(value);
-  if (!value.contains("  ") && !value.contains('\t')) {
-    text_ += value;
-    return;
-  }
-  for (const char byte : value) {
-    const bool is_space = byte == ' ' || byte == '\t';
-    if (!is_space || text_.back() != ' ') text_ += is_space ? ' ' : byte;
+    append_text(text_, "\n", name, ":", trim_whitespace(value));
   }
 }
 
 Sha256Digest CanonicalRequest::finish_digest(std::string_view signed_headers, std::string_view payload_hash) {
-  (((text_ += "\n\n") += signed_headers) += '\n') += payload_hash;
+  // The path and the query are percent-encoded, so this changes only headers.
+  if (text_.contains(' ') || text_.contains('\t')) collapse_whitespace(text_);
+  append_text(text_, "\n\n", signed_headers, "\n", payload_hash);
   return Sha256().add_bytes(text_).finish_digest();
 }
 
@@ -67,17 +65,20 @@ Sha256Digest SigningContext::sign_digest(const Sha256Digest& digest, std::string
                                          std::string_view extra_lines) const {
   std::string text;
   text.reserve(kTypicalStringToSignSize);
-  text += kSignatureAlgorithm;
-  for (const std::string_view line : {algorithm_suffix, amz_time, scope}) (text += line) += '\n';
-  text += extra_lines;
+  append_text(text, kSignatureAlgorithm, algorithm_suffix, "\n", amz_time, "\n", scope, "\n", extra_lines);
   append_hex(text, digest.view());
-  return signing_key.sign_message(text);
+  return signing_key->sign_message(text);
 }
 
 bool matches_signature(const Sha256Digest& expected, std::string_view hexadecimal_signature) {
-  const std::string expected_text = encode_hex(expected.view());
-  return hexadecimal_signature.size() == expected_text.size() &&
-         CRYPTO_memcmp(hexadecimal_signature.data(), expected_text.data(), hexadecimal_signature.size()) == 0;
+  const auto digits = encode_hex_array(expected.bytes);
+  if (hexadecimal_signature.size() != digits.size()) return false;
+  // CRYPTO_memcmp() compares single bytes, except at this size.
+  constexpr size_t kBlockSize = 16;
+  int difference = 0;
+  for (size_t offset = 0; offset < digits.size(); offset += kBlockSize)
+    difference |= CRYPTO_memcmp(&hexadecimal_signature[offset], &digits[offset], kBlockSize);
+  return difference == 0;
 }
 
 }  // namespace zonestore

@@ -38,7 +38,7 @@ struct SigningContext {
   Sha256Digest sign_digest(const Sha256Digest& digest, std::string_view algorithm_suffix = {},
                            std::string_view extra_lines = {}) const;
 
-  HmacKey signing_key;
+  const HmacKey* signing_key = nullptr;
   std::string_view amz_time;
   std::string_view scope;
 };

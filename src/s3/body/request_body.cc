@@ -16,6 +16,11 @@ void compact_fragments(BufferChain& chain) {
   if (count > kMaxFragmentCount && chain.size() < count * kMinMeanFragmentSize) chain = chain.flatten();
 }
 
+Task<Result<BufferChain>> return_after(Task<> task, BufferChain bytes) {
+  co_await task;
+  co_return bytes;
+}
+
 }  // namespace
 
 std::unexpected<Error> translate_read_error(const Error& error) {
@@ -71,7 +76,7 @@ Result<void> RequestBody::parse_payload_hash() {
   } else if (hash == "STREAMING-UNSIGNED-PAYLOAD-TRAILER") {
     decoder_ = std::make_unique<AwsChunkedDecoder>();
   } else if (hash == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD" || hash == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER") {
-    const SigningContext signing{.signing_key = authentication.identity->signing_key,
+    const SigningContext signing{.signing_key = &authentication.identity->signing_key,
                                  .amz_time = authentication.amz_time,
                                  .scope = authentication.credential_scope};
     decoder_ = std::make_unique<AwsChunkedDecoder>(signing, authentication.signature);
@@ -102,9 +107,9 @@ Result<void> RequestBody::parse_digest_headers(const Options& options) {
   return {};
 }
 
-Task<Result<void>> RequestBody::open_body(Options options) {
-  ZS_CO_TRY(parse_payload_hash());
-  ZS_CO_TRY(parse_digest_headers(options));
+ReadyOrTask<Result<void>> RequestBody::open_body(Options options) {
+  ZS_TRY(parse_payload_hash());
+  ZS_TRY(parse_digest_headers(options));
   std::optional<uint64_t> size;
   if (!request_.http.is_chunked) size = request_.http.content_length.value_or(0);
   if (decoder_) {
@@ -112,12 +117,12 @@ Task<Result<void>> RequestBody::open_body(Options options) {
       return parse_integer<uint64_t>(text);
     });
   }
-  if (!size) co_return co_await buffer_unsized_body(std::min(options.max_size, kMaxUnsizedBodySize));
+  if (!size) return buffer_unsized_body(std::min(options.max_size, kMaxUnsizedBodySize));
   size_ = *size;
   if (size_ > options.max_size) {
-    co_return make_error(options.size_error, "the body has {} bytes; the limit is {}", size_, options.max_size);
+    return make_error(options.size_error, "the body has {} bytes; the limit is {}", size_, options.max_size);
   }
-  co_return request_.ticket.reserve_body(size_);
+  return request_.ticket.reserve_body(size_);
 }
 
 Task<Result<void>> RequestBody::buffer_unsized_body(uint64_t max_size) {
@@ -128,47 +133,76 @@ Task<Result<void>> RequestBody::buffer_unsized_body(uint64_t max_size) {
   co_return make_error(S3Error::kMissingContentLength, "a body of more than {} bytes needs Content-Length", max_size);
 }
 
-Task<Result<void>> RequestBody::receive_bytes(uint64_t length) {
+ReadyOrTask<Result<void>> RequestBody::receive_bytes(uint64_t length) {
   while (pending_.size() < length && !has_ended_) {
-    Result<BufferChain> received = co_await request_.ticket.wait_for_client(request_.exchange.read_body());
-    if (!received) co_return translate_read_error(received.error());
-    request_.ticket.record_progress(received->size());
-    received_size_ += received->size();
-    has_ended_ = received->empty() || received_size_ == request_.http.content_length;
-    if (decoder_) {
-      for (const Buffer& buffer : *received) ZS_CO_TRY(decoder_->decode_buffer(buffer, pending_));
-    } else {
-      pending_.append(*std::move(received));
-    }
-    compact_fragments(pending_);
+    ReadyOrTask<Result<BufferChain>> reading = request_.exchange.read_body();
+    if (!reading.await_ready()) return wait_for_bytes(std::move(reading), length);
+    ZS_TRY(add_received_bytes(reading.await_resume()));
   }
+  return {};
+}
+
+Task<Result<void>> RequestBody::wait_for_bytes(ReadyOrTask<Result<BufferChain>> reading, uint64_t length) {
+  ZS_CO_TRY(add_received_bytes(co_await request_.ticket.wait_for_client(std::move(reading))));
+  while (pending_.size() < length && !has_ended_)
+    ZS_CO_TRY(add_received_bytes(co_await request_.ticket.wait_for_client(request_.exchange.read_body())));
   co_return {};
 }
 
-Task<Result<BufferChain>> RequestBody::read_bytes(size_t length) {
-  ZS_CO_TRY(co_await receive_bytes(length));
+Result<void> RequestBody::add_received_bytes(Result<BufferChain> received) {
+  if (!received) return translate_read_error(received.error());
+  request_.ticket.record_progress(received->size());
+  received_size_ += received->size();
+  has_ended_ = received->empty() || received_size_ == request_.http.content_length;
+  if (decoder_) {
+    for (const Buffer& buffer : *received) ZS_TRY(decoder_->decode_buffer(buffer, pending_));
+  } else {
+    pending_.append(*std::move(received));
+  }
+  compact_fragments(pending_);
+  return {};
+}
+
+ReadyOrTask<Result<BufferChain>> RequestBody::read_bytes(size_t length) {
+  ReadyOrTask<Result<void>> receiving = receive_bytes(length);
+  if (!receiving.await_ready()) return wait_and_take_bytes(std::move(receiving), length);
+  ZS_TRY(receiving.await_resume());
+  return take_bytes(length);
+}
+
+Task<Result<BufferChain>> RequestBody::wait_and_take_bytes(ReadyOrTask<Result<void>> receiving, size_t length) {
+  ZS_CO_TRY(co_await receiving);
+  co_return co_await take_bytes(length);
+}
+
+ReadyOrTask<Result<BufferChain>> RequestBody::take_bytes(size_t length) {
   if (pending_.size() < length) {
-    co_return make_error(S3Error::kIncompleteBody, "the body is shorter than its declared {} bytes", size_);
+    return make_error(S3Error::kIncompleteBody, "the body is shorter than its declared {} bytes", size_);
   }
   BufferChain bytes = pending_.take_prefix(length);
   for (const Buffer& buffer : bytes) {
     if (payload_hash_) payload_hash_->add_bytes(buffer.view());
   }
-  if (auto md5_task = hasher_.add_bytes(bytes, request_.context.md5_batcher)) co_await *md5_task;
-  co_return bytes;
+  if (auto md5_task = hasher_.add_bytes(bytes, request_.context.md5_batcher))
+    return return_after(*std::move(md5_task), std::move(bytes));
+  return bytes;
 }
 
-Task<Result<BodyDigests>> RequestBody::finish_body() {
-  if (!has_ended_) ZS_CO_TRY(co_await receive_bytes(1));
+ReadyOrTask<Result<BodyDigests>> RequestBody::finish_body() {
+  if (!has_ended_) return wait_and_verify_body();
+  return verify_body();
+}
+
+Task<Result<BodyDigests>> RequestBody::wait_and_verify_body() {
+  ZS_CO_TRY(co_await receive_bytes(1));
+  co_return verify_body();
+}
+
+Result<BodyDigests> RequestBody::verify_body() {
   if (!pending_.empty()) {
-    co_return make_error(S3Error::kIncompleteBody, "the body is longer than its declared {} bytes", size_);
+    return make_error(S3Error::kIncompleteBody, "the body is longer than its declared {} bytes", size_);
   }
-  if (decoder_) ZS_CO_TRY(decoder_->finish_input());
-  ZS_CO_TRY(verify_digests());
-  co_return digests_;
-}
-
-Result<void> RequestBody::verify_digests() {
+  if (decoder_) ZS_TRY(decoder_->finish_input());
   if (payload_hash_ &&
       !equals_ignoring_case(encode_hex(payload_hash_->finish_digest().view()), request_.authentication.payload_hash)) {
     return make_error(S3Error::kXAmzContentSHA256Mismatch, "x-amz-content-sha256 does not match the body");
@@ -181,8 +215,8 @@ Result<void> RequestBody::verify_digests() {
   }
   BodyDigests computed = hasher_.finish_digests();
   ZS_TRY(compare_digests(digests_, computed));
-  digests_ = std::move(computed);
-  return {};
+  digests_ = computed;
+  return computed;
 }
 
 Task<Result<std::string>> read_document(S3Request& request, uint64_t max_size, bool ignores_checksum) {

@@ -27,11 +27,11 @@ class RequestBody final : public BodySource {
   explicit RequestBody(S3Request& request) : request_(request) {}
 
   // Validates the headers and reserves memory. It must succeed before any other call.
-  Task<Result<void>> open_body(Options options);
+  ReadyOrTask<Result<void>> open_body(Options options);
 
   uint64_t get_size() const override { return size_; }
-  Task<Result<BufferChain>> read_bytes(size_t length) override;
-  Task<Result<BodyDigests>> finish_body() override;
+  ReadyOrTask<Result<BufferChain>> read_bytes(size_t length) override;
+  ReadyOrTask<Result<BodyDigests>> finish_body() override;
 
   // Valid once finish_body() has succeeded.
   const BodyDigests& get_digests() const { return digests_; }
@@ -41,8 +41,13 @@ class RequestBody final : public BodySource {
   Result<void> parse_digest_headers(const Options& options);
   Task<Result<void>> buffer_unsized_body(uint64_t max_size);
   // Reads until `pending_` has `length` bytes or the body ends.
-  Task<Result<void>> receive_bytes(uint64_t length);
-  Result<void> verify_digests();
+  ReadyOrTask<Result<void>> receive_bytes(uint64_t length);
+  Task<Result<void>> wait_for_bytes(ReadyOrTask<Result<BufferChain>> reading, uint64_t length);
+  Result<void> add_received_bytes(Result<BufferChain> received);
+  Task<Result<BufferChain>> wait_and_take_bytes(ReadyOrTask<Result<void>> receiving, size_t length);
+  ReadyOrTask<Result<BufferChain>> take_bytes(size_t length);
+  Task<Result<BodyDigests>> wait_and_verify_body();
+  Result<BodyDigests> verify_body();
 
   S3Request& request_;
   uint64_t size_ = 0;

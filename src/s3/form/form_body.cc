@@ -56,7 +56,7 @@ Task<Result<void>> FormBody::read_ahead() {
   }
 }
 
-Task<Result<BufferChain>> FormBody::read_bytes(size_t length) {
+ReadyOrTask<Result<BufferChain>> FormBody::read_bytes(size_t length) {
   BufferChain bytes = Buffer::copy_from(std::string_view(pending_).substr(0, length));
   pending_.erase(0, length);
   offset_ += length;
@@ -65,7 +65,7 @@ Task<Result<BufferChain>> FormBody::read_bytes(size_t length) {
   co_return bytes;
 }
 
-Task<Result<BodyDigests>> FormBody::finish_body() {
+ReadyOrTask<Result<BodyDigests>> FormBody::finish_body() {
   ZS_CHECK(offset_ == size_);
   if (size_ < limits_.min_size) {
     co_return make_error(S3Error::kEntityTooSmall, "the file has {} bytes; the minimum is {}", size_, limits_.min_size);

@@ -19,8 +19,8 @@ class FormBody final : public BodySource {
   Task<Result<void>> open_body();
 
   uint64_t get_size() const override { return size_; }
-  Task<Result<BufferChain>> read_bytes(size_t length) override;
-  Task<Result<BodyDigests>> finish_body() override;
+  ReadyOrTask<Result<BufferChain>> read_bytes(size_t length) override;
+  ReadyOrTask<Result<BodyDigests>> finish_body() override;
 
  private:
   Task<Result<void>> read_ahead();

@@ -16,7 +16,7 @@ class CopyBody final : public BodySource {
 
   uint64_t get_size() const override { return reader_.get_end_offset() - reader_.get_start_offset(); }
 
-  Task<Result<BufferChain>> read_bytes(size_t length) override {
+  ReadyOrTask<Result<BufferChain>> read_bytes(size_t length) override {
     while (pending_.size() < length) {
       ZS_CO_ASSIGN(BufferChain bytes, co_await reader_.read_next());
       if (bytes.empty()) co_return make_error(ErrorCode::kInternal, "the copy source ended before size={}", get_size());
@@ -26,7 +26,7 @@ class CopyBody final : public BodySource {
     co_return pending_.take_prefix(length);
   }
 
-  Task<Result<BodyDigests>> finish_body() override {
+  ReadyOrTask<Result<BodyDigests>> finish_body() override {
     digests_ = hasher_.finish_digests();
     if (has_source_md5()) digests_.md5 = reader_.get_object().md5();
     co_return digests_;

@@ -30,7 +30,7 @@ std::string make_redirect_url(std::string_view base_url, const ObjectName& name,
   return url.append(fragment);
 }
 
-Task<Result<void>> send_result(S3Request& request, const pb::ObjectInfo& object) {
+ReadyOrTask<Result<void>> send_result(S3Request& request, const pb::ObjectInfo& object) {
   const std::string etag = quote_etag(format_etag(object));
   HttpHeaders headers = request.make_headers();
   headers.add_header("ETag", etag);

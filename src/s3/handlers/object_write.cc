@@ -4,7 +4,6 @@
 #include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"
 #include "s3/handlers/object_metadata.h"
-#include "s3/timestamp.h"
 
 namespace zonestore::s3_handlers {
 namespace {
@@ -41,7 +40,7 @@ Result<void> parse_append_headers(const S3Request& request, pb::WriteOperation& 
     }
   }
   if (!request.allows_action(kActionWrite)) target.mutable_conditions()->set_forbid_recreation(true);
-  target.set_signed_s(static_cast<uint32_t>(parse_amz_time(request.authentication.amz_time).value_or(0)));
+  target.set_signed_s(static_cast<uint32_t>(request.authentication.signed_s));
   if (target.append_offset() == 0) {
     const std::string_view invocation_id = request.find_header("amz-sdk-invocation-id").value_or("");
     target.set_invocation_hash(compute_crc(CrcAlgorithm::kCrc64Nvme, invocation_id));

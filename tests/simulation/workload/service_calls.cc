@@ -28,12 +28,12 @@ class MemoryBody : public BodySource {
 
   uint64_t get_size() const override { return size_; }
 
-  Task<Result<BufferChain>> read_bytes(size_t length) override {
+  ReadyOrTask<Result<BufferChain>> read_bytes(size_t length) override {
     if (options_.transfer_delay > 0s) co_await runtime_.sleep_for(options_.transfer_delay);
     co_return bytes_.take_prefix(length);
   }
 
-  Task<Result<BodyDigests>> finish_body() override {
+  ReadyOrTask<Result<BodyDigests>> finish_body() override {
     if (options_.has_bad_digest) co_return make_error(ErrorCode::kBadDigest, "the body does not match its checksum");
     co_return BodyDigests{.md5 = digest_};
   }

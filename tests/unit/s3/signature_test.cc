@@ -30,8 +30,8 @@ TEST(RequestSignerTest, ReproducesPublishedSignatures) {
 }
 
 AwsChunkedDecoder make_signed_decoder(std::string_view seed_signature) {
-  return {{.signing_key = derive_signing_key(kExampleSecret, kScope), .amz_time = "20130524T000000Z", .scope = kScope},
-          seed_signature};
+  static const HmacKey kSigningKey = derive_signing_key(kExampleSecret, kScope);
+  return {{.signing_key = &kSigningKey, .amz_time = "20130524T000000Z", .scope = kScope}, seed_signature};
 }
 
 std::string make_example_chunks(std::string_view first, std::string_view second, std::string_view last) {
