@@ -6,19 +6,25 @@
 
 namespace zonestore::lsm {
 
+UsageTable::Bitmap& UsageTable::SegmentRecords::get_bitmap(uint32_t record_number) {
+  const uint32_t index = record_number / kRecordsPerBitmap;
+  // Usually no bitmap is missing, so no search is needed.
+  return index < bitmaps.size() && bitmaps.nth(index)->first == index ? bitmaps.nth(index)->second : bitmaps[index];
+}
+
 void UsageTable::add_record(RecordLocation location) {
-  auto& [usage, bitmaps] = segments_[location.segment_id];
-  bitmaps[location.record_number / kRecordsPerBitmap].set(location.record_number % kRecordsPerBitmap);
-  ++usage.record_count;
-  usage.payload_bytes += location.length;
+  SegmentRecords& records = segments_[location.segment_id];
+  records.get_bitmap(location.record_number).set(location.record_number % kRecordsPerBitmap);
+  ++records.usage.record_count;
+  records.usage.payload_bytes += location.length;
 }
 
 void UsageTable::remove_record(RecordLocation location) {
   const auto found = segments_.find(location.segment_id);
   ZS_CHECK(found != segments_.end(), "usage underflow: segment_id={:x} record_number={}", location.segment_id,
            location.record_number);
-  auto& [usage, bitmaps] = found->second;
-  bitmaps[location.record_number / kRecordsPerBitmap].reset(location.record_number % kRecordsPerBitmap);
+  SegmentUsage& usage = found->second.usage;
+  found->second.get_bitmap(location.record_number).reset(location.record_number % kRecordsPerBitmap);
   usage.payload_bytes -= location.length;
   if (--usage.record_count == 0) segments_.erase(found);
 }

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <bitset>
+#include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <vector>
@@ -21,10 +22,13 @@ class UsageTable {
 
  private:
   static constexpr uint32_t kRecordsPerBitmap = 512;
+  using Bitmap = std::bitset<kRecordsPerBitmap>;
 
   struct SegmentRecords {
+    Bitmap& get_bitmap(uint32_t record_number);
+
     SegmentUsage usage;
-    absl::btree_map<uint32_t, std::bitset<kRecordsPerBitmap>> bitmaps;  // By record number / kRecordsPerBitmap.
+    boost::container::flat_map<uint32_t, Bitmap> bitmaps;  // By record number / kRecordsPerBitmap.
   };
 
   boost::unordered_flat_map<SegmentId, SegmentRecords> segments_;
