@@ -19,7 +19,6 @@ void RangeWriter::add_segment(const pb::Segment& segment) { state_.get_segment_t
 
 Task<Result<pb::RangeRoot>> RangeWriter::write_checkpoint(ObjectGroups groups, uint64_t checkpoint_lsn) {
   ZS_CO_ASSIGN(pb::Manifest manifest, co_await write_index(groups));
-  state_.save_tables(manifest);
   pb::ManifestPart part;
   part.set_checkpoint_lsn(checkpoint_lsn);
   pb::RangeRoot root;

@@ -112,7 +112,7 @@ Result<void> RangeHost::open_range(const pb::OpenRangeRequest& request) {
 }
 
 Task<> RangeHost::run_range(std::list<HostedRange>::iterator hosted) {
-  const std::shared_ptr<Range> range = hosted->range;
+  std::shared_ptr<Range> range = hosted->range;
   TaskScope scope;
   scope.spawn(range->run());
   co_await range->wait_for_state(pb::RANGE_STATE_SERVING);
@@ -126,6 +126,7 @@ Task<> RangeHost::run_range(std::list<HostedRange>::iterator hosted) {
   co_await scope.join_tasks();
   ranges_.erase(hosted);
   membership_.request_report();
+  co_await Range::release_in_steps(std::move(range));
 }
 
 // Safety does not depend on this: it only frees a replaced owner's requests sooner.

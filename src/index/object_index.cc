@@ -283,6 +283,13 @@ IndexStatistics ObjectIndex::get_statistics() const {
   return statistics;
 }
 
+std::vector<std::shared_ptr<const void>> ObjectIndex::retain_tables() const {
+  std::vector<std::shared_ptr<const void>> tables;
+  for (const auto& run : implementation_->runs.get_runs())
+    tables.insert(tables.end(), run->get_tables().begin(), run->get_tables().end());
+  return tables;
+}
+
 std::optional<std::string> ObjectIndex::find_median_key() const {
   return lsm::find_median_key(implementation_->layers);
 }

@@ -164,6 +164,8 @@ class ObjectIndex {
   IndexStatistics get_statistics() const;
   // Returns a key, above the interval's start, that divides the index's memory about evenly.
   std::optional<std::string> find_median_key() const;
+  // Returns references that keep the blocks alive, so that the caller can free them gradually after the index.
+  std::vector<std::shared_ptr<const void>> retain_tables() const;
 
  private:
   struct Implementation;

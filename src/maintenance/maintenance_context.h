@@ -70,7 +70,7 @@ struct MaintenanceContext : SegmentServices {
   // Calls `visit` for each entry of the segment table, in short steps. `visit` must not remove entries.
   template <std::invocable<const pb::Segment&> Visitor>
   Task<> scan_segments(Visitor visit) const {
-    constexpr size_t kEntriesPerStep = 512;
+    constexpr size_t kEntriesPerStep = 128;
     const auto& segments = range.get_segments();
     size_t visited_count = 0;
     for (auto entry = segments.begin(); entry != segments.end();) {

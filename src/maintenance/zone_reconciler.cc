@@ -11,7 +11,7 @@ constexpr Duration kReportTimeout = 2s;
 // For a target that this epoch has not reconciled since it started.
 constexpr Duration kUrgentInterval = 100ms;
 constexpr Duration kIntervalPerSegment = 20us;
-constexpr size_t kEntriesPerStep = 512;
+constexpr size_t kEntriesPerStep = 256;
 constexpr int kConcurrentRequestCount = 8;
 
 struct ExpectedReplica {
@@ -104,7 +104,7 @@ Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
   const bool has_exact_usage = context_.range.get_index().has_exact_usage();
   state.attempt_time = context_.runtime.get_time();
   // Only what the table lists before the request must be in the report.
-  std::map<uint64_t, ExpectedReplica> expected;
+  boost::unordered_flat_map<uint64_t, ExpectedReplica> expected;
   co_await context_.scan_segments([&](const pb::Segment& segment) {
     for (const pb::Replica& replica : segment.replicas()) {
       if (replica.target_id() != target_id || segment.record_limit() == 0 || !context_.range.is_primary(segment))
@@ -121,12 +121,13 @@ Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
   std::vector<pb::ReportZonesResponse::Entry> orphans;
   uint64_t root_sequence = 0;
   for (size_t index = 0; index < report.entries.size(); ++index) {
-    auto& entry = report.entries[index];
+    auto entry = std::move(report.entries[index]);  // Each step frees its own entries.
     root_sequence = std::max(root_sequence, entry.header().root_sequence());
     if (!entry.damaged() && entry.replica().boot_id() != boot_id)
       record_limits[entry.replica().replica_id()] = entry.record_limit();
-    if (const auto listed = expected.extract(entry.replica().replica_id())) {
-      if (entry.damaged() || entry.record_limit() < listed.mapped().record_limit) defective_ids.insert(listed.key());
+    if (const auto listed = expected.find(entry.replica().replica_id()); listed != expected.end()) {
+      if (entry.damaged() || entry.record_limit() < listed->second.record_limit) defective_ids.insert(listed->first);
+      expected.erase(listed);
     } else if (has_exact_usage && is_orphan(entry.header())) {
       orphans.push_back(std::move(entry));
     }

@@ -2,32 +2,10 @@
 
 #include "base/log.h"
 #include "range/committed_state.h"
+#include "range/manifest_codec.h"
 #include "segment/record_reader.h"
 
 namespace zonestore {
-namespace {
-
-// The segments of one epoch are adjacent and share an interval, whose two keys would be most of a manifest.
-void clear_repeated_intervals(pb::Manifest& manifest) {
-  const pb::KeyInterval* previous = nullptr;
-  for (pb::Segment& segment : *manifest.mutable_segments()) {
-    const pb::KeyInterval* interval = segment.mutable_interval();
-    if (previous != nullptr && previous->start() == interval->start() && previous->end() == interval->end()) {
-      segment.clear_interval();
-    } else {
-      previous = interval;
-    }
-  }
-}
-
-void restore_repeated_intervals(pb::Manifest& manifest) {
-  for (int index = 1; index < manifest.segments_size(); ++index) {
-    if (!manifest.segments(index).has_interval())
-      *manifest.mutable_segments(index)->mutable_interval() = manifest.segments(index - 1).interval();
-  }
-}
-
-}  // namespace
 
 CheckpointStore::CheckpointStore(SegmentServices& services, SegmentAllocator& allocator,
                                  std::function<CommittedState&()> get_state)
@@ -64,13 +42,11 @@ Task<Result<std::vector<BufferChain>>> CheckpointStore::read_blocks(std::vector<
   co_return co_await services_.reader.read_records(std::move(batch));
 }
 
-Task<Result<pb::ManifestReference>> CheckpointStore::write_manifest(pb::Manifest manifest, pb::ManifestPart part) {
-  // The caller has just copied the segment table, which takes as long as encoding it.
-  constexpr int kSegmentsPerStep = 1024;
-  if (manifest.segments_size() > kSegmentsPerStep) co_await services_.runtime.wait_for_step();
-  manifest.set_format_version(kManifestFormatVersion);
-  clear_repeated_intervals(manifest);
-  BufferChain bytes = Buffer::copy_from(manifest.SerializeAsString());
+Task<Result<pb::ManifestReference>> CheckpointStore::write_manifest(pb::Manifest manifest, pb::ManifestPart part,
+                                                                    std::vector<SegmentId> omitted_ids) {
+  get_state_().save_closed_buckets(manifest);
+  BufferChain bytes = co_await encode_manifest(services_.runtime, std::move(manifest), get_state_().get_segments(),
+                                               std::move(omitted_ids));
   part.set_manifest_id(services_.runtime.generate_random());
   part.set_part_count((bytes.size() + kMaxRecordPayloadSize - 1) / kMaxRecordPayloadSize);
   std::vector<RecordData> records;
@@ -105,16 +81,7 @@ Task<Result<pb::Manifest>> CheckpointStore::read_manifest(pb::ManifestReference 
                co_await read_blocks(std::move(locations), /*is_background=*/false));
   std::string bytes;
   for (const BufferChain& part : parts) bytes += part.to_string();
-  pb::Manifest manifest;
-  if (!manifest.ParseFromString(bytes))
-    co_return make_error(ErrorCode::kCorruption, "malformed manifest of size={}", bytes.size());
-  if (manifest.format_version() != kManifestFormatVersion) {
-    co_return make_error(ErrorCode::kNotImplemented,
-                         "the manifest has format_version={}, but this gateway reads {}: upgrade it",
-                         manifest.format_version(), kManifestFormatVersion);
-  }
-  restore_repeated_intervals(manifest);
-  co_return manifest;
+  co_return co_await decode_manifest(services_.runtime, std::move(bytes));
 }
 
 std::vector<std::pair<uint64_t, SegmentId>> CheckpointStore::list_closed_segments() const {

@@ -12,8 +12,6 @@ namespace zonestore {
 
 class CommittedState;
 
-inline constexpr uint32_t kManifestFormatVersion = 1;
-
 // Stores a range's index blocks and manifests in checkpoint segments, which it adds to the segment table.
 class CheckpointStore : public BlockStore {
  public:
@@ -24,8 +22,10 @@ class CheckpointStore : public BlockStore {
   Task<Result<std::vector<BufferChain>>> read_blocks(std::vector<RecordLocation> locations,
                                                      bool is_background) override;
 
+  // Adds the closed buckets and the segment table, without `omitted_ids`, to `manifest`.
   // The caller sets the `checkpoint_lsn` and `root_sequence` of `part`, and the interval of the result.
-  Task<Result<pb::ManifestReference>> write_manifest(pb::Manifest manifest, pb::ManifestPart part);
+  Task<Result<pb::ManifestReference>> write_manifest(pb::Manifest manifest, pb::ManifestPart part,
+                                                     std::vector<SegmentId> omitted_ids = {});
   Task<Result<pb::Manifest>> read_manifest(pb::ManifestReference reference);
 
   void retire_segment(SegmentId segment_id) {

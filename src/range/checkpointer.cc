@@ -32,7 +32,7 @@ Task<Result<void>> Checkpointer::load_checkpoint() {
   const auto references = root_store_.get_root().manifests();
   std::vector<IndexSource> sources;
   for (const pb::ManifestReference& reference : references) {
-    ZS_CO_ASSIGN(const pb::Manifest manifest, co_await store_.read_manifest(reference));
+    ZS_CO_ASSIGN(pb::Manifest manifest, co_await store_.read_manifest(reference));
     state_.load_tables(manifest, reference.interval());
     for (const SegmentId segment_id : manifest.index_segment_ids())
       table_.set_state(segment_id, std::max(table_.get_state(segment_id), SegmentState::kIndex));
@@ -129,11 +129,10 @@ Task<Result<void>> Checkpointer::write_and_install_checkpoint(bool is_final, boo
   pb::Manifest manifest;
   manifest.set_index_state(std::move(checkpoint.state));
   manifest.mutable_index_segment_ids()->Add(checkpoint.segment_ids.begin(), checkpoint.segment_ids.end());
-  state_.save_tables(manifest, reset_ids);
   pb::ManifestPart part;
   part.set_checkpoint_lsn(lsn);
   part.set_root_sequence(root_store_.get_root().sequence());
-  ZS_CO_ASSIGN(pb::ManifestReference reference, co_await store_.write_manifest(std::move(manifest), part));
+  ZS_CO_ASSIGN(pb::ManifestReference reference, co_await store_.write_manifest(std::move(manifest), part, reset_ids));
   ZS_PROBE("checkpoint.manifest_written");
   *reference.mutable_interval() = root_store_.get_root().interval();
 

@@ -1,7 +1,5 @@
 #include "range/committed_state.h"
 
-#include <algorithm>
-
 #include "protocol/keys.h"
 
 namespace zonestore {
@@ -60,9 +58,9 @@ void CommittedState::close_bucket(const pb::ClosedBucket& bucket) {
   generation = std::max(generation, bucket.generation());
 }
 
-void CommittedState::load_tables(const pb::Manifest& manifest, const pb::KeyInterval& interval) {
-  for (const pb::Segment& segment : manifest.segments()) {
-    if (has_overlap(segment.interval(), interval)) table_.put_segment(segment);
+void CommittedState::load_tables(pb::Manifest& manifest, const pb::KeyInterval& interval) {
+  for (pb::Segment& segment : *manifest.mutable_segments()) {
+    if (has_overlap(segment.interval(), interval)) table_.put_segment(std::move(segment));
   }
   for (const pb::ClosedBucket& bucket : manifest.closed_buckets()) {
     const std::string prefix = make_index_key(bucket.bucket_id(), "");
@@ -70,10 +68,7 @@ void CommittedState::load_tables(const pb::Manifest& manifest, const pb::KeyInte
   }
 }
 
-void CommittedState::save_tables(pb::Manifest& manifest, std::span<const SegmentId> omitted_ids) const {
-  for (const auto& [segment_id, segment] : get_segments()) {
-    if (std::ranges::count(omitted_ids, segment_id) == 0) *manifest.add_segments() = segment;
-  }
+void CommittedState::save_closed_buckets(pb::Manifest& manifest) const {
   for (const auto& [bucket_id, generation] : closed_generations_) {
     pb::ClosedBucket& bucket = *manifest.add_closed_buckets();
     bucket.set_bucket_id(bucket_id);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <span>
 #include <type_traits>
 
 #include "index/object_index.h"
@@ -57,8 +56,9 @@ class CommittedState {
   bool is_bucket_closed(uint64_t bucket_id, uint64_t generation) const;
   void close_bucket(const pb::ClosedBucket& bucket);
 
-  void load_tables(const pb::Manifest& manifest, const pb::KeyInterval& interval);
-  void save_tables(pb::Manifest& manifest, std::span<const SegmentId> omitted_ids = {}) const;
+  // Moves the segments out of `manifest`.
+  void load_tables(pb::Manifest& manifest, const pb::KeyInterval& interval);
+  void save_closed_buckets(pb::Manifest& manifest) const;
 
  private:
   void apply_object_effects(const pb::LogRecord& record, RecordLocation location);

@@ -13,13 +13,13 @@
 #include "recovery/copy_verifier.h"
 #include "recovery/excused_replicas.h"
 #include "recovery/recovery.h"
+#include "runtime/steps.h"
 
 namespace zonestore {
 namespace {
 
 constexpr Duration kReleaseCommitTimeout = 300ms;
 constexpr Duration kCopyVerificationInterval = 1s;
-constexpr size_t kReplayStepRecordCount = 512;
 constexpr uint64_t kMaxActiveRequestCount = 8192;
 constexpr uint64_t kMaxActivePayloadBytes = uint64_t{128} << 20;
 
@@ -98,6 +98,18 @@ Range::Range(SegmentServices& services, Coordinator& coordinator, WriteAdmission
 
 Range::~Range() = default;
 
+Task<> Range::release_in_steps(std::shared_ptr<Range> range) {
+  constexpr size_t kSegmentsPerStep = 256;
+  Runtime& runtime = range->parts_->runtime;
+  if (range.use_count() > 1) co_await runtime.yield();  // The requests that the stop has failed end first.
+  if (range.use_count() > 1) co_return;
+  auto tables = range->get_index().retain_tables();
+  auto segments = range->parts_->state.get_segment_table().take_segments();
+  range.reset();
+  co_await destroy_in_steps(runtime, std::move(tables), /*elements_per_step=*/1);
+  co_await destroy_in_steps(runtime, std::move(segments), kSegmentsPerStep);
+}
+
 Task<> Range::run() {
   TaskScope scope;
   scope.spawn(recover_and_serve(&scope));
@@ -105,7 +117,7 @@ Task<> Range::run() {
 }
 
 // Rebuilds the state from the checkpoint and the tail, and starts the log after it.
-Task<Result<void>> Range::recover_state() {
+Task<Result<void>> Range::recover_state(TaskScope* scope) {
   ZS_CO_ASSIGN(Recovery::Tail tail,
                co_await parts_->recovery.recover_tail([this] { return parts_->checkpointer.load_checkpoint(); }));
   const std::vector<AllocatedSegment> standbys = co_await parts_->pool.allocate_standbys();
@@ -116,14 +128,16 @@ Task<Result<void>> Range::recover_state() {
   parts_->pool.add_listed_segments(standbys);
   for (size_t index = 0; index < tail.records.size(); ++index) {
     parts_->state.apply_record(tail.records[index].record, tail.records[index].location);
-    if ((index + 1) % kReplayStepRecordCount == 0) co_await parts_->runtime.yield();
+    if ((index + 1) % kRecoveredRecordsPerStep == 0) co_await parts_->runtime.yield();
   }
   parts_->log.start(get_root().committed_lsn());
-  co_return parts_->rebuild_guard.start_epoch(tail.records);
+  ZS_CO_TRY(parts_->rebuild_guard.start_epoch(tail.records));
+  scope->spawn(parts_->recovery.release_tail(std::move(tail)));
+  co_return {};
 }
 
 Task<> Range::recover_and_serve(TaskScope* scope) {
-  if (const Result<void> recovered = co_await recover_state(); !recovered) {
+  if (const Result<void> recovered = co_await recover_state(scope); !recovered) {
     stop(recovered.error().message);
     co_return;
   }

@@ -36,6 +36,8 @@ class Range {
   Range(SegmentServices& services, Coordinator& coordinator, WriteAdmission& admission, const RangeConfig& config,
         pb::RangeRoot root, int64_t revision);
   ~Range();
+  // Drops the reference. If it is the last one, the index and the segment table are freed in steps.
+  static Task<> release_in_steps(std::shared_ptr<Range> range);
 
   // Recovers the range and runs its background work. Ends when the range has stopped.
   Task<> run();
@@ -95,7 +97,7 @@ class Range {
  private:
   struct Components;
 
-  Task<Result<void>> recover_state();
+  Task<Result<void>> recover_state(TaskScope* scope);
   Task<> recover_and_serve(TaskScope* scope);
   Task<Result<void>> write_closed_root();
 

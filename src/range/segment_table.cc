@@ -52,6 +52,14 @@ void SegmentTable::put_segment(const pb::Segment& segment) {
   }
 }
 
+void SegmentTable::put_segment(pb::Segment&& segment) {
+  if (const auto [entry, is_new] = segments_.try_emplace(segment.segment_id()); is_new) {
+    entry->second = std::move(segment);
+  } else {
+    put_segment(std::as_const(segment));
+  }
+}
+
 void SegmentTable::add_record(RecordLocation location) {
   if (const auto entry = segments_.find(location.segment_id); entry != segments_.end())
     entry->second.set_record_limit(std::max(entry->second.record_limit(), location.record_number + 1));

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "base/result.h"
@@ -36,10 +37,12 @@ class SegmentTable {
   Result<const pb::Segment*> find_segment(SegmentId segment_id) const;
   // Adds the entry, or takes the newer replicas and the higher record limit.
   void put_segment(const pb::Segment& segment);
+  void put_segment(pb::Segment&& segment);
   // Raises the record limit of the record's segment, if the table has that.
   void add_record(RecordLocation location);
   // Keeps the state, because a replayed release may be newer than the manifest of a rebuilt root.
   void remove_segment(SegmentId segment_id) { segments_.erase(segment_id); }
+  std::map<SegmentId, pb::Segment> take_segments() { return std::exchange(segments_, {}); }
 
   SegmentState get_state(SegmentId segment_id) const {
     const auto entry = states_.find(segment_id);

@@ -80,7 +80,7 @@ class RangeReplay {
     std::vector<IndexSource> sources;
     bool may_lack_blocks = false;
     for (pb::ManifestReference& reference : *range_.root.mutable_manifests()) {
-      ZS_CO_ASSIGN(const pb::Manifest manifest, co_await store_.read_manifest(reference));
+      ZS_CO_ASSIGN(pb::Manifest manifest, co_await store_.read_manifest(reference));
       for (const pb::Segment& segment : manifest.segments()) table_entries_.try_emplace(segment.segment_id(), segment);
       for (const SegmentId segment_id : manifest.index_segment_ids()) {
         const auto found = inventory_.segments.find(segment_id);
@@ -116,7 +116,8 @@ class RangeReplay {
   // The new root fixes the end of the log, so it must not include a partly stored record that recovery cannot rewrite.
   Task<Result<std::vector<RecoveredRecord>>> plan_readable_tail(std::vector<SealedSegment> segments) {
     while (true) {
-      ZS_CO_ASSIGN(std::vector<RecoveredRecord> records, plan_recovery(range_.root, segments));
+      ZS_CO_ASSIGN(std::vector<RecoveredRecord> records,
+                   co_await plan_recovery(services_.runtime, range_.root, segments));
       bool is_readable = true;
       uint64_t lsn = range_.root.checkpoint_lsn();
       for (const RecoveredRecord& record : records) {
@@ -172,7 +173,8 @@ class RangeReplay {
 
   void read_tables() {
     pb::Manifest tables;
-    state_.save_tables(tables);
+    state_.save_closed_buckets(tables);
+    for (const auto& [segment_id, segment] : state_.get_segments()) *tables.add_segments() = segment;
     for (const pb::ClosedBucket& bucket : tables.closed_buckets()) {
       range_.buckets[bucket.bucket_id()].closed_generation = bucket.generation();
     }

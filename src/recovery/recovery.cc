@@ -9,6 +9,7 @@
 #include "recovery/excused_replicas.h"
 #include "recovery/record_rewriter.h"
 #include "recovery/restore_check.h"
+#include "runtime/steps.h"
 
 namespace zonestore {
 namespace {
@@ -43,6 +44,17 @@ Task<Result<Recovery::Tail>> Recovery::recover_tail(CheckpointLoader load_checkp
   co_return tail;
 }
 
+Task<> Recovery::release_tail(Tail tail) const {
+  Runtime& runtime = services_.runtime;
+  tail.rewrite_segments.clear();  // Releases their pins.
+  co_await destroy_in_steps(runtime, std::move(tail.records), kRecoveredRecordsPerStep);
+  for (SealedSegment& segment : tail.sealed_segments) {
+    for (auto& summary : segment.summaries) {
+      if (summary) co_await destroy_in_steps(runtime, std::move(*summary->mutable_records()), kRecoveredRecordsPerStep);
+    }
+  }
+}
+
 void Recovery::fill_report(pb::RangeReport& report) const {
   report.set_has_verified_copies(copy_verifier_.has_verified_copies());
   for (pb::Replica& replica : sealer_.list_awaited_replicas()) *report.add_awaited_replicas() = std::move(replica);
@@ -72,7 +84,7 @@ Task<Result<Recovery::Tail>> Recovery::try_recover_tail(TaskScope& checkpoint_sc
   // Version 0.1.0 stored records in the root if it had no zones for their rewrite.
   segments.insert(segments.begin(), make_inline_segment(root_store_.get_root()));
   Tail tail;
-  ZS_CO_ASSIGN(tail.records, plan_recovery(root_store_.get_root(), segments));
+  ZS_CO_ASSIGN(tail.records, co_await plan_recovery(services_.runtime, root_store_.get_root(), segments));
   segments.erase(segments.begin());
   tail.excused_replicas =
       list_excused_replicas(segments, root_store_.get_root().checkpoint_lsn() + tail.records.size());

@@ -31,6 +31,8 @@ class Recovery {
   Task<Result<Tail>> recover_tail(CheckpointLoader load_checkpoint);
   // Stores the root of the new epoch, in which the earlier log ends with `tail`.
   Task<Result<void>> install_root(Tail& tail, std::span<const AllocatedSegment> standbys);
+  // Frees `tail` in steps of background work.
+  Task<> release_tail(Tail tail) const;
   // Sets the fields that say what the recovery waits for.
   void fill_report(pb::RangeReport& report) const;
 

@@ -21,24 +21,31 @@ struct RecordCopy {
   auto get_sort_key() const { return std::tuple(lsn, segment_index, record_number, replica_index); }
 };
 
-std::vector<RecordCopy> list_copies(uint64_t checkpoint_lsn, std::span<const SealedSegment> segments) {
+Task<std::vector<RecordCopy>> list_copies(Runtime& runtime, uint64_t checkpoint_lsn,
+                                          std::span<const SealedSegment> segments) {
   std::vector<RecordCopy> copies;
   for (size_t segment_index = 0; segment_index < segments.size(); ++segment_index) {
     const pb::LogSegment& listing = segments[segment_index].listing;
     for (int replica_index = 0; replica_index < kReplicaCount; ++replica_index) {
       const auto& summary = segments[segment_index].summaries[replica_index];
       if (!summary) continue;
+      std::vector<RecordCopy> added;
       for (const pb::RecordHeader& header : summary->records()) {
         if (listing.has_last_lsn() && header.lsn() > listing.last_lsn()) {
           ZS_PROBE("recovery.record_above_last_lsn");
         } else if (header.lsn() > checkpoint_lsn) {
-          copies.push_back({header.lsn(), segment_index, header.record_number(), replica_index, &header});
+          added.push_back({header.lsn(), segment_index, header.record_number(), replica_index, &header});
         }
       }
+      constexpr auto kGetKey = &RecordCopy::get_sort_key;
+      if (!std::ranges::is_sorted(added, {}, kGetKey)) std::ranges::sort(added, {}, kGetKey);
+      std::vector<RecordCopy> merged(copies.size() + added.size());
+      std::ranges::merge(copies, added, merged.begin(), {}, kGetKey, kGetKey);
+      copies = std::move(merged);
+      if (std::cmp_greater(summary->records_size(), kRecoveredRecordsPerStep)) co_await runtime.yield();
     }
   }
-  std::ranges::sort(copies, {}, &RecordCopy::get_sort_key);
-  return copies;
+  co_return copies;
 }
 
 // Removes and returns the leading copies for which `get_key` has the same value.
@@ -119,9 +126,10 @@ void choose_location(RecoveredRecord& recovered, std::span<const RecordCopy> cop
 bool is_inline(const RecoveredRecord& record) { return record.location.segment_id == 0; }
 bool is_replicated(const RecoveredRecord& record) { return !is_inline(record) && record.rewrite_sources.empty(); }
 
-// Returns the indexes of the `records` for which a later recovery or a rebuild may read `segment`.
+// Returns the indexes of the `records` for which a later recovery or a rebuild may read `segment`, at most
+// `max_count`.
 std::set<size_t> list_needed_records(const SealedSegment& segment, const pb::RangeRoot& root,
-                                     std::span<const RecoveredRecord> records) {
+                                     std::span<const RecoveredRecord> records, size_t max_count = SIZE_MAX) {
   std::set<size_t> indexes;
   for (const auto& summary : segment.summaries) {
     if (!summary) continue;
@@ -132,6 +140,7 @@ std::set<size_t> list_needed_records(const SealedSegment& segment, const pb::Ran
       if (!is_replicated(record) || (record.location.length > 0 && !record.is_rewritten) ||
           record.location.segment_id == segment.listing.segment().segment_id()) {
         indexes.insert(index);
+        if (indexes.size() == max_count) return indexes;
       }
     }
   }
@@ -152,9 +161,11 @@ SealedSegment make_inline_segment(const pb::RangeRoot& root) {
   return segment;
 }
 
-Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, std::span<const SealedSegment> segments) {
-  const std::vector<RecordCopy> copies = list_copies(root.checkpoint_lsn(), segments);
+Task<Result<std::vector<RecoveredRecord>>> plan_recovery(Runtime& runtime, const pb::RangeRoot& root,
+                                                         std::span<const SealedSegment> segments) {
+  const std::vector<RecordCopy> copies = co_await list_copies(runtime, root.checkpoint_lsn(), segments);
   std::vector<RecoveredRecord> records;
+  if (!copies.empty()) records.reserve(std::min(copies.size(), copies.back().lsn - root.checkpoint_lsn()));
   std::vector<std::span<const RecordCopy>> record_copies;
   uint64_t replicated_lsn = 0;
   for (std::span<const RecordCopy> remaining = copies; !remaining.empty();) {
@@ -162,12 +173,13 @@ Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, st
     const pb::RecordHeader& header = *group.front().header;
     RecoveredRecord recovered{.metadata_size = header.metadata().size()};
     if (!recovered.record.ParseFromString(header.metadata())) {
-      return make_error(ErrorCode::kCorruption, "the metadata of lsn={} is malformed", header.lsn());
+      co_return make_error(ErrorCode::kCorruption, "the metadata of lsn={} is malformed", header.lsn());
     }
     replicated_lsn = std::max(replicated_lsn, recovered.record.committed_lsn());
     if (header.lsn() == root.checkpoint_lsn() + records.size() + 1) {
       records.push_back(std::move(recovered));
       record_copies.push_back(group);
+      if (records.size() % kRecoveredRecordsPerStep == 0) co_await runtime.yield();
     } else {
       ZS_PROBE("recovery.record_after_gap");
     }
@@ -188,14 +200,14 @@ Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, st
   }
   const uint64_t last_lsn = root.checkpoint_lsn() + records.size();
   if (last_lsn < committed_lsn) {
-    return make_error(ErrorCode::kCorruption, "the reachable replicas end at lsn={}, but lsn={} was committed",
-                      last_lsn, committed_lsn);
+    co_return make_error(ErrorCode::kCorruption, "the reachable replicas end at lsn={}, but lsn={} was committed",
+                         last_lsn, committed_lsn);
   }
   for (size_t index = 0; index < records.size(); ++index) {
     choose_location(records[index], record_copies[index], record_copies[index].front().lsn <= replicated_lsn, segments,
                     root.recovered_epoch());
   }
-  return records;
+  co_return records;
 }
 
 // A second complete copy of a record does not supersede the first: a manifest that was never installed may refer to
@@ -207,7 +219,7 @@ bool is_superseded(const SealedSegment& segment, const pb::RangeRoot& root, std:
       std::ranges::all_of(records, is_replicated);
   if (segment.listing.has_last_lsn() && !has_witness && get_witness_strength(segment) != WitnessStrength::kComplete)
     return false;
-  return list_needed_records(segment, root, records).empty();
+  return list_needed_records(segment, root, records, /*max_count=*/1).empty();
 }
 
 std::vector<RecoveredRecord*> plan_segment_rewrite(const SealedSegment& source, std::span<const SealedSegment> segments,

@@ -8,8 +8,13 @@
 #include "protocol/log.pb.h"
 #include "protocol/target.pb.h"
 #include "recovery/witness_rule.h"
+#include "runtime/runtime.h"
+#include "runtime/task.h"
 
 namespace zonestore {
+
+// Recovery yields after it has planned or replayed this many records.
+inline constexpr size_t kRecoveredRecordsPerStep = 512;
 
 // Presents the root's inline records as a closed segment with three complete replicas.
 SealedSegment make_inline_segment(const pb::RangeRoot& root);
@@ -25,7 +30,9 @@ struct RecoveredRecord {
 
 // Returns the log after root.checkpoint_lsn: the gap-free prefix of the union of the summaries, in whole groups.
 // Errors: kCorruption if it ends below an LSN that the root or any record reports as committed.
-Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, std::span<const SealedSegment> segments);
+// The arguments must outlive the task.
+Task<Result<std::vector<RecoveredRecord>>> plan_recovery(Runtime& runtime, const pb::RangeRoot& root,
+                                                         std::span<const SealedSegment> segments);
 
 // Whether neither a later recovery nor a rebuild of etcd needs `segment` for any of `records`, which is the result of
 // plan_recovery() for `root`, and may be partly rewritten.

@@ -13,6 +13,7 @@ namespace zonestore {
 namespace {
 
 constexpr ZoneId kHeaderBatchSize = 64;
+constexpr ZoneId kZonesPerStep = 512;
 constexpr int kMaxLostReplicaCount = 256;
 constexpr uint64_t kMinSuperblockScanBytes = uint64_t{64} << 10;
 constexpr uint64_t kMaxSuperblockVersionBytes = uint64_t{16} << 10;  // Both copies. More would only cost hints.
@@ -31,7 +32,7 @@ class InventoryReader {
       }
       for (const Result<void>& result : co_await when_all(std::move(reads))) ZS_CO_TRY(result);
     }
-    identify_drive();
+    co_await identify_drive();
     if (inventory_.identity && !inventory_.has_foreign_content)
       ZS_CO_TRY(co_await classify_zones(*inventory_.identity));
     co_return std::move(inventory_);
@@ -59,14 +60,20 @@ class InventoryReader {
     co_return {};
   }
 
-  void identify_drive() {
+  // Ends a step when the loops over the headers have visited another kZonesPerStep of them.
+  Task<> count_visited_zone() {
+    if (++visited_zone_count_ % kZonesPerStep == 0) co_await scheduler_.get_runtime().wait_for_step();
+  }
+
+  Task<> identify_drive() {
     // A Read Only zone keeps its header when the drive is formatted again, so it counts only if no other zone has one.
     for (const auto& [zone_id, header] : headers_) {
+      co_await count_visited_zone();
       if (drive_.get_zone_info(zone_id).is_defective()) continue;
       if (!inventory_.identity) inventory_.identity = header.drive();
       if (header.drive().drive_id() != inventory_.identity->drive_id()) inventory_.has_foreign_content = true;
     }
-    if (inventory_.identity) return;
+    if (inventory_.identity) co_return;
     if (!headers_.empty()) inventory_.identity = headers_.begin()->second.drive();
     // An interrupted format leaves at most one zone without a header.
     inventory_.has_foreign_content = std::ranges::count_if(headerless_zone_ids_, [&](ZoneId zone_id) {
@@ -76,6 +83,7 @@ class InventoryReader {
 
   Task<Result<void>> classify_zones(pb::DriveIdentity identity) {
     for (const auto& [zone_id, header] : headers_) {
+      co_await count_visited_zone();
       if (header.has_replica()) continue;
       ZS_CO_ASSIGN(const ZoneScan scan, co_await scan_superblock_tail(identity, zone_id));
       if (adopt_newer_superblock(scan)) inventory_.superblock_zone_id = zone_id;
@@ -89,9 +97,13 @@ class InventoryReader {
     for (const auto& [zone_id, scan] : headerless_scans) {
       if (!is_retired(zone_id)) record_loss(zone_id, scan);
     }
-    for (auto& [zone_id, header] : headers_) {
+    while (!headers_.empty()) {
+      co_await count_visited_zone();
+      auto entry = headers_.extract(headers_.begin());
+      const ZoneId zone_id = entry.key();
+      const pb::ZoneHeader& header = entry.mapped();
       if (header.has_replica() && header.drive().drive_id() == identity.drive_id() && !is_retired(zone_id)) {
-        inventory_.replica_zones[zone_id] = std::move(header);
+        inventory_.replica_zones.insert(inventory_.replica_zones.end(), std::move(entry));
       } else if (zone_id != inventory_.superblock_zone_id) {
         inventory_.obsolete_zone_ids.push_back(zone_id);
       }
@@ -171,6 +183,7 @@ class InventoryReader {
   const ZonedDrive& drive_;
   std::map<ZoneId, pb::ZoneHeader> headers_;
   std::set<ZoneId> headerless_zone_ids_;
+  size_t visited_zone_count_ = 0;
   DriveInventory inventory_;
 };
 

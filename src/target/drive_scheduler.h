@@ -46,6 +46,7 @@ class DriveScheduler {
   // For how long commands have been in flight without any completing.
   Duration get_stall_duration() const { return stall_duration_; }
   // Of an append or a flush.
+  Runtime& get_runtime() const { return context_.runtime; }
   Duration get_write_latency() const { return write_latency_.get_latency(context_.runtime.get_time()); }
   bool has_recent_error() const { return error_sample_count_ > 0; }
 

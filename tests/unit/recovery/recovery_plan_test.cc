@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "support/manual_runtime.h"
+
 namespace zonestore {
 namespace {
 
@@ -15,6 +17,11 @@ struct StoredRecord {
 using Reply = std::optional<std::vector<StoredRecord>>;
 const Reply kSilent;
 const Reply kEmpty = std::vector<StoredRecord>();
+
+Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, std::span<const SealedSegment> segments) {
+  ManualRuntime runtime;
+  return runtime.run_task(zonestore::plan_recovery(runtime, root, segments));
+}
 
 Reply make_reply(std::initializer_list<StoredRecord> records) { return records; }
 
