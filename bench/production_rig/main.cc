@@ -6,6 +6,7 @@
 #include "cli/node_process.h"
 #include "production_rig/aged_range.h"
 #include "production_rig/rig_traffic.h"
+#include "production_rig/stub_members.h"
 #include "production_rig/synthetic_drive.h"
 
 namespace zonestore::bench {
@@ -49,7 +50,10 @@ Result<void> run_command(const Arguments& arguments) {
   if (arguments.command == "age")
     return loop.run_task(age_synthetic_drives(loop, settings.drive_paths.at(0), dataset, arguments.index));
   if (arguments.command == "traffic") return print_traffic_result(loop, arguments, settings);
+  if (arguments.command == "stub-gateway") return run_stub_gateway(loop, settings, arguments.index);
+  if (arguments.command == "stub-domain") return run_stub_domain(loop, settings, arguments.index);
   ZS_ASSIGN(const ClusterConnection connection, ClusterConnection::create(loop, settings));
+  if (arguments.command == "stub-roots") return loop.run_task(write_stub_roots(connection.get_environment()));
   return loop.run_task(
       load_aged_ranges(connection.get_environment(), dataset, arguments.index, arguments.loader_count));
 }
@@ -62,7 +66,8 @@ int run_program(int argument_count, char** argument_values) {
   app.option_defaults()->always_capture_default();
   app.add_option("command", arguments.command)
       ->required()
-      ->check(CLI::IsMember({"controller", "gateway", "target", "age", "load", "traffic"}));
+      ->check(CLI::IsMember(
+          {"controller", "gateway", "target", "age", "load", "traffic", "stub-gateway", "stub-domain", "stub-roots"}));
   app.add_option("--config", arguments.config_path, "For a target, `drives` is one directory")->required();
   app.add_option("--targets", dataset.target_count)->check(CLI::Range(3, 999));
   app.add_option("--drives", dataset.drive_count)->check(CLI::PositiveNumber);
@@ -75,7 +80,7 @@ int run_program(int argument_count, char** argument_values) {
   app.add_option("--segments-per-range", dataset.segments_per_range)->check(CLI::PositiveNumber);
   app.add_option("--vehicles-per-range", dataset.vehicles_per_range)->check(CLI::PositiveNumber);
   app.add_option("--chunks-per-trip", dataset.chunks_per_trip)->check(CLI::PositiveNumber);
-  app.add_option("--index", arguments.index, "Of the target or loader");
+  app.add_option("--index", arguments.index, "Of the target, loader or stub");
   app.add_option("--loaders", arguments.loader_count)->check(CLI::PositiveNumber);
   app.add_option("--endpoint", arguments.endpoints);
   app.add_option("--duration", arguments.traffic.duration_s, "In seconds");

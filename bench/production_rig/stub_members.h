@@ -1,0 +1,18 @@
+#pragma once
+
+#include "cli/settings.h"
+#include "cluster/node_environment.h"
+#include "runtime/event_loop.h"
+
+// Members that register, relay the map and send production's reports, but hold no data. With them one machine can give
+// the real controller production's counts.
+namespace zonestore::bench {
+
+// Replaces the root of a new cluster with 2,304 of production's size. Requires: no controller is running.
+Task<Result<void>> write_stub_roots(NodeEnvironment environment);
+
+// These run the 16 threads of one gateway, or the 40 targets of one failure domain, until the process is killed.
+Result<void> run_stub_gateway(EventLoop& loop, const Settings& settings, uint32_t gateway_index);
+Result<void> run_stub_domain(EventLoop& loop, const Settings& settings, uint32_t domain_index);
+
+}  // namespace zonestore::bench
