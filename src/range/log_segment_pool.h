@@ -2,13 +2,10 @@
 
 #include <map>
 #include <memory>
-#include <span>
-#include <string>
 #include <vector>
 
 #include "range/age_classifier.h"
 #include "range/segment_table.h"
-#include "segment/root_store.h"
 #include "segment/segment_allocator.h"
 #include "segment/segment_services.h"
 
@@ -18,6 +15,7 @@ namespace zonestore {
 struct WritableSegment {
   pb::Segment segment;
   uint64_t topology_version = 0;                   // Of the cluster view before it was allocated.
+  uint64_t listing_index = 0;                      // How many segments the epoch had listed before it.
   pb::ZoneClass zone_class = pb::ZONE_CLASS_DATA;  // From SegmentState::kReserving on.
   uint64_t used_bytes = 0;
   uint32_t next_record_number = 0;
@@ -27,9 +25,7 @@ struct WritableSegment {
   TimePoint last_progress_time;
   TimePoint last_record_time;
   bool is_slow = false;  // It passed the hedge delay, and is not used until its rounds have ended.
-  bool is_full = false;  // It serves read barriers only.
   AgeClass age_class = AgeClass::kAny;
-  bool is_spare = false;  // It exists to survive two failures, and is used only if no other standby can be.
   bool has_durable_payload = false;
 
   SegmentId get_id() const { return segment.segment_id(); }
@@ -38,10 +34,7 @@ struct WritableSegment {
   bool is_borrowed() const { return zone_class < pb::ZONE_CLASS_OVERFLOW; }
 };
 
-// Returns two targets that together hold a replica of each of `segments`, or nothing if no two do.
-std::vector<uint32_t> find_covering_targets(std::span<const pb::Segment* const> segments);
-
-// The log segments in a range's root. It lists standbys ahead of need, and retires those that are used up or unusable.
+// The log segments that a range's root lists, from their selection for a round until they leave the root.
 class LogSegmentPool {
  public:
   using SegmentList = std::vector<std::shared_ptr<WritableSegment>>;
@@ -49,28 +42,31 @@ class LogSegmentPool {
   struct RetiredSegment {
     uint64_t highest_lsn = 0;  // It leaves the root with a checkpoint of this LSN, or without one if that is 0.
     bool is_borrowed = false;
+    bool may_hold_zones = false;  // Records were sent to it.
   };
 
-  LogSegmentPool(SegmentServices& services, SegmentAllocator& allocator, RootStore& root_store, SegmentTable& table,
-                 std::function<void()> request_checkpoint);
+  LogSegmentPool(SegmentServices& services, SegmentAllocator& allocator, SegmentTable& table)
+      : services_(services), allocator_(allocator), table_(table) {}
 
-  // Allocates the standbys that are missing. They are usable only after a root lists them and add_listed_segments().
-  Task<std::vector<AllocatedSegment>> allocate_standbys();
-  void add_listed_segments(const std::vector<AllocatedSegment>& segments);
+  // Requires: the root lists the segment, and `state` is kStandby or kSpare.
+  void add_standby(WritableSegment segment, SegmentState state);
   // Adds a listed segment that recovery has closed.
   void add_closed_segment(const pb::LogSegment& segment);
-  // Replaces used and failed segments forever. Calls `on_change` after each batch.
-  Task<> maintain_standbys(std::function<void()> on_change);
 
   // Moves the best standby whose targets have zones for that class to kReserving, or returns null.
   std::shared_ptr<WritableSegment> take_standby(pb::ZoneClass zone_class);
-  // Those in kReserving or kOpen, oldest first.
+  // Those in kStandby or kSpare, oldest first.
+  const SegmentList& get_standbys() const { return standbys_; }
+  // Those in kReserving, kOpen or kFull, oldest first.
   const SegmentList& get_active_segments() const { return active_; }
+  SegmentList list_segments() const;
   const std::map<SegmentId, RetiredSegment>& get_retired_segments() const { return retired_; }
   bool is_open(const WritableSegment& segment) const {
     return table_.get_state(segment.get_id()) == SegmentState::kOpen;
   }
   bool is_healthy(const WritableSegment& segment) const;
+  // Whether it is healthy, and its targets are expected to grant zones of that class.
+  bool can_reserve_zones(const WritableSegment& standby, pb::ZoneClass zone_class) const;
   // Whether an open segment is healthy.
   bool has_healthy_segment() const;
 
@@ -93,44 +89,25 @@ class LogSegmentPool {
   // Also resets the segment if it is disposable.
   void remove_unlisted_segment(SegmentId segment_id);
 
-  // How many segments the log fills in `duration` at its recent rate, rounded down.
-  size_t count_segments_filled_in(Duration duration) const;
-  // Why there may be no standby.
-  const std::string& get_shortage_reason() const { return shortage_reason_; }
+  // The segments that the log fills per second, averaged over about the last second.
+  double get_fill_rate() const;
+  // Notified when a segment is taken or retired, or none is found.
+  Condition& get_demand_condition() { return demand_changed_; }
 
  private:
-  Task<> allocate_spares(std::vector<AllocatedSegment>& allocated);
-  Task<> watch_topology();
-  bool has_zones(const WritableSegment& standby, pb::ZoneClass zone_class) const;
-  bool is_usable(const WritableSegment& standby) const;
   double rank_standby(const WritableSegment& standby) const;
-  size_t count_regular_standbys() const;
-  SegmentList list_segments() const;
   void seal_retired_segment(const WritableSegment& segment);
-  void update_minimum_count();
-  void retire_failed_segments();
-  void retire_excess_segments();
 
   SegmentServices& services_;
   SegmentAllocator& allocator_;
-  RootStore& root_store_;
   SegmentTable& table_;
-  std::function<void()> request_checkpoint_;
 
-  SegmentList standbys_;  // Oldest first.
+  SegmentList standbys_;
   SegmentList active_;
   std::map<SegmentId, RetiredSegment> retired_;
-  std::vector<SegmentId> spare_ids_;  // Among the latest result of allocate_standbys().
-  // The highest class for which a segment could recently be placed. Standbys that cannot get it are replaced.
-  std::optional<pb::ZoneClass> placeable_class_;
-
-  size_t minimum_count_;
-  size_t filled_count_ = 0;  // Since rate_start_time_.
-  TimePoint rate_start_time_;
-  TimePoint next_coverage_time_;
-  uint64_t allocation_topology_version_ = 0;
-  std::string shortage_reason_;
-  Condition pool_shrank_;
+  double fill_rate_ = 0;  // At last_fill_time_.
+  TimePoint last_fill_time_;
+  Condition demand_changed_;
 };
 
 }  // namespace zonestore

@@ -72,7 +72,8 @@ uint64_t LogSpace::get_unclaimed_bytes() const {
 uint64_t LogSpace::get_lookahead_bytes() const {
   const uint64_t zone_bytes = services_.targets.get_zone_capacity_bytes();
   return std::min(zone_bytes / 2, kMaxIdleLookaheadBytes) +
-         (pool_.count_segments_filled_in(kLookaheadDuration) * zone_bytes);
+         static_cast<uint64_t>(pool_.get_fill_rate() * to_seconds(kLookaheadDuration) *
+                               static_cast<double>(zone_bytes));
 }
 
 Semaphore::Permit LogSpace::take_bytes(WriteSize size) {
@@ -181,7 +182,7 @@ size_t LogSpace::count_borrowed_segments() const {
 // The log first returns the segments without live chunks, which include those that earlier epochs borrowed.
 bool LogSpace::may_borrow(uint64_t committed_lsn) {
   for (const SegmentId segment_id : pool_.list_removable_segments(committed_lsn)) {
-    const auto [highest_lsn, is_borrowed] = pool_.get_retired_segments().at(segment_id);
+    const auto [highest_lsn, is_borrowed, may_hold_zones] = pool_.get_retired_segments().at(segment_id);
     if (highest_lsn == 0 ? !is_borrowed : state_.get_index().get_segment_usage(segment_id).record_count > 0) continue;
     if (highest_lsn > 0) callbacks_.request_checkpoint();
     return false;
@@ -281,7 +282,7 @@ Duration LogSpace::get_stall_duration() const {
 }
 
 std::string LogSpace::get_stall_reason() const {
-  if (!pool_.get_shortage_reason().empty()) return pool_.get_shortage_reason();
+  if (!supplier_.get_shortage_reason().empty()) return supplier_.get_shortage_reason();
   if (request_ && services_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW))
     return "fewer than three responsive failure domains have free zones";
   return "no three targets have stored the log's records";

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "range/committed_state.h"
-#include "range/log_segment_pool.h"
+#include "range/standby_supplier.h"
 #include "range/write_admission.h"
 #include "runtime/task_scope.h"
 
@@ -30,8 +30,9 @@ class LogSpace final : public ReservedSpace {
     std::function<void()> on_overflow_exhausted;
   };
 
-  LogSpace(SegmentServices& services, LogSegmentPool& pool, CommittedState& state, Callbacks callbacks)
-      : services_(services), pool_(pool), state_(state), callbacks_(std::move(callbacks)) {}
+  LogSpace(SegmentServices& services, LogSegmentPool& pool, const StandbySupplier& supplier, CommittedState& state,
+           Callbacks callbacks)
+      : services_(services), pool_(pool), supplier_(supplier), state_(state), callbacks_(std::move(callbacks)) {}
 
   // Runs until it is cancelled.
   Task<> reserve_zones();
@@ -85,6 +86,7 @@ class LogSpace final : public ReservedSpace {
 
   SegmentServices& services_;
   LogSegmentPool& pool_;
+  const StandbySupplier& supplier_;
   CommittedState& state_;
   Callbacks callbacks_;
 

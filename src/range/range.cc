@@ -45,11 +45,13 @@ struct Range::Components {
   CheckpointStore checkpoint_store{services, allocator, [this]() -> CommittedState& { return state; }};
   CommittedState state{runtime, checkpoint_store, assigned_root.interval(), config.index};
   KeyLocks locks{};
-  LogSegmentPool pool{services, allocator, root_store, state.get_segment_table(),
-                      [this] { checkpointer.request_checkpoint(); }};
+  LogSegmentPool pool{services, allocator, state.get_segment_table()};
+  StandbySupplier supplier{
+      services, allocator, root_store, state.get_segment_table(), pool, [this] { checkpointer.request_checkpoint(); }};
   LogSpace log_space{
       services,
       pool,
+      supplier,
       state,
       {.on_segment_opened = [this] { log.notify_segments_added(); },
        .request_checkpoint = [this] { checkpointer.request_checkpoint(); },
@@ -120,12 +122,12 @@ Task<> Range::run() {
 Task<Result<void>> Range::recover_state(TaskScope* scope) {
   ZS_CO_ASSIGN(Recovery::Tail tail,
                co_await parts_->recovery.recover_tail([this] { return parts_->checkpointer.load_checkpoint(); }));
-  const std::vector<AllocatedSegment> standbys = co_await parts_->pool.allocate_standbys();
-  ZS_CO_TRY(co_await parts_->recovery.install_root(tail, standbys));
+  const StandbySupplier::Batch standbys = co_await parts_->supplier.allocate_batch();
+  ZS_CO_TRY(co_await parts_->recovery.install_root(tail, standbys.segments));
   for (const pb::LogSegment& listing : get_root().log_segments()) {
     if (listing.has_last_lsn()) parts_->pool.add_closed_segment(listing);
   }
-  parts_->pool.add_listed_segments(standbys);
+  parts_->supplier.add_listed_batch(standbys);
   for (size_t index = 0; index < tail.records.size(); ++index) {
     parts_->state.apply_record(tail.records[index].record, tail.records[index].location);
     if ((index + 1) % kRecoveredRecordsPerStep == 0) co_await parts_->runtime.yield();
@@ -142,7 +144,7 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
     co_return;
   }
   scope->spawn(parts_->log.send_rounds());
-  scope->spawn(parts_->pool.maintain_standbys([this] {
+  scope->spawn(parts_->supplier.supply_standbys([this] {
     parts_->log_space.retry_reservations();
     parts_->log.notify_segments_added();
   }));

@@ -11,12 +11,15 @@ bool is_valid_transition(SegmentState from, SegmentState to) {
   using enum SegmentState;
   switch (from) {
     case kClosed:  // Recovery inherits retired segments.
-      return to == kStandby || to == kRetired || to >= kUninstalled;
+      return to == kStandby || to == kSpare || to == kRetired || to >= kUninstalled;
     case kStandby:
+    case kSpare:
       return to == kReserving || to == kRetired;
     case kReserving:
       return to == kOpen || to == kRetired;
     case kOpen:
+      return to == kFull || to == kRetired;
+    case kFull:
       return to == kRetired;
     case kRetired:
       return to == kDisposable || to == kClosed;

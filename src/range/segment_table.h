@@ -17,8 +17,10 @@ enum class SegmentState : uint8_t {
 
   // Log segments that the root lists.
   kStandby,     // It has no zones, and serves read barriers.
+  kSpare,       // A standby that lets the log survive two failures. It is taken only if no other can be.
   kReserving,   // Its targets have been asked for zones.
   kOpen,        // It has three zones, and takes records.
+  kFull,        // It is the last one, and serves read barriers until there is another.
   kRetired,     // It takes no records, and leaves the root once a checkpoint covers its own.
   kDisposable,  // Retired, and no chunk can commit in it. It is reset when it leaves the root.
 
