@@ -31,8 +31,7 @@ void run_sink(EventLoop& loop, const std::string& address) {
       require_value(TcpTransport::create(loop, {.listen_address = address, .cluster_secret = kSecret}));
   RpcDispatcher dispatcher(*transport);
   dispatcher.register_handler(
-      kAppendRecords,
-      [&](pb::AppendRecordsRequest, BufferChain payload) -> Task<Result<WithPayload<pb::AppendRecordsResponse>>> {
+      kAppendRecords, [&](AppendRecordsRequest, BufferChain payload) -> Task<Result<WithPayload<SpaceResponse>>> {
         ZS_CHECK(payload.size() <= kChunkBytes);
         payload.copy_to(&storage[std::exchange(offset, (offset + kChunkBytes) % kSinkBytes)]);
         co_return {};
@@ -45,7 +44,7 @@ void run_relay(EventLoop& loop, const std::string& address, std::span<const std:
   const auto relay_body = [&](HttpExchange& exchange) -> Task<> {
     const Result<BufferChain> body = co_await exchange.read_full_body(kChunkBytes);
     if (!body) co_return;
-    std::vector<Task<Result<WithPayload<pb::AppendRecordsResponse>>>> calls;
+    std::vector<Task<Result<WithPayload<SpaceResponse>>>> calls;
     calls.reserve(sinks.size());
     for (const std::string& sink : sinks) calls.push_back(call_rpc(*transport, sink, kAppendRecords, {}, 10s, *body));
     for (auto& reply : co_await when_all(std::move(calls))) require_value(std::move(reply));

@@ -79,14 +79,14 @@ class RangeBuilder {
     ZS_CO_ASSIGN(AllocatedSegment allocated, co_await writer_.get_allocator().allocate_segment(pb::SEGMENT_KIND_LOG));
     pb::Segment& segment = allocated.segment;
     while (!samples.empty()) {
-      pb::AppendRecordsRequest request;
+      AppendRecordsRequest request;
       BufferChain payload;
       for (; !samples.empty() && payload.size() < kMaxBatchBytes; samples = samples.subspan(1)) {
-        payload.append(encode_sample(samples.front(), segment, *request.add_records()));
+        payload.append(encode_sample(samples.front(), segment, request.records));
       }
-      std::vector<Task<Result<WithPayload<pb::AppendRecordsResponse>>>> calls;
+      std::vector<Task<Result<WithPayload<SpaceResponse>>>> calls;
       for (const pb::Replica& replica : segment.replicas()) {
-        *request.mutable_replica() = replica;
+        request.replica = replica;
         calls.push_back(
             services_.targets.call_target(replica.target_id(), kAppendBulkRecords, request, kAppendTimeout, payload));
       }
@@ -99,21 +99,22 @@ class RangeBuilder {
   }
 
   // Makes `sample` the next record of `segment`, and returns its payload.
-  BufferChain encode_sample(const Sample& sample, pb::Segment& segment, pb::RecordHeader& header) {
+  BufferChain encode_sample(const Sample& sample, pb::Segment& segment, RecordList& records) {
     Payload payload = pool_.make_payload(dataset_.get_content(sample.key), sample.chunk_index);
     pb::LogRecord record;
     record.set_epoch(RangeWriter::kEpoch);
     record.set_key(make_index_key(bucket_.bucket_id(), sample.key));
     *record.mutable_chunk()->mutable_id() = make_stream_id(sample.version);
     record.mutable_chunk()->set_offset(sample.chunk_index * dataset_.chunk_bytes);
-    header.set_record_number(segment.record_limit());
-    header.set_lsn(sample.lsn);
-    header.set_content_tag(compute_content_tag(record.key(), sample.version, 0, record.chunk().offset()));
-    header.set_payload_length(payload.bytes.size());
-    header.set_payload_crc32c(payload.crc32c);
-    header.set_metadata(record.SerializeAsString());
-    sample_locations_[sample.lsn] = {segment.segment_id(), header.record_number(), header.payload_length()};
-    segment.set_record_limit(header.record_number() + 1);
+    const RecordFields fields{
+        .lsn = sample.lsn,
+        .content_tag = compute_content_tag(record.key(), sample.version, 0, record.chunk().offset()),
+        .record_number = segment.record_limit(),
+        .payload_length = static_cast<uint32_t>(payload.bytes.size()),
+        .payload_crc32c = payload.crc32c};
+    records.add_record(fields, record.SerializeAsString());
+    sample_locations_[sample.lsn] = {segment.segment_id(), fields.record_number, fields.payload_length};
+    segment.set_record_limit(fields.record_number + 1);
     return std::move(payload.bytes);
   }
 

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "bulk_load/range_writer.h"
 #include "format/binary_layout.h"
+#include "format/record_run.h"
 #include "format/zone_header.h"
 #include "protocol/keys.h"
 #include "range/content_tag.h"
@@ -63,10 +64,14 @@ std::pair<BufferChain, uint64_t> AgedZone::generate_unit(uint64_t offset) const 
   const uint64_t pages_offset = get_record_offset(footer_.record_limit);
   if (offset < pages_offset) {
     const uint32_t record_number = (offset - get_record_offset(0)) / record_stride_;
-    auto [entry, payload] = make_record(record_number);
-    AppendBuilder builder(format_, /*durable_count=*/record_number);
-    builder.add_record(entry.fields, entry.metadata, std::move(payload), /*write_index=*/record_number);
-    return {std::move(builder.take_appends().front()), entry.offset};
+    std::string metadata;
+    const auto [entry, payload] = make_record(record_number, metadata);
+    std::array records{ZoneRecord{entry.fields, entry.metadata, {}}};
+    for (const Buffer& part : payload) records[0].payload_parts.push_back(part.view());
+    Buffer bytes = Buffer::allocate(record_stride_);
+    const RunFields run{.first_write_index = record_number, .durable_count = record_number};
+    encode_run(records, format_, run, bytes.mutable_data()).value();
+    return {std::move(bytes), entry.offset};
   }
   if (offset < footer_.start_offset) {
     const uint32_t page_index = (offset - pages_offset) / kOffsetPageSize;
@@ -76,7 +81,7 @@ std::pair<BufferChain, uint64_t> AgedZone::generate_unit(uint64_t offset) const 
   return {encode_part(part_index), footer_.start_offset + (part_index * kMaxRecordSize)};
 }
 
-std::pair<SummaryEntry, BufferChain> AgedZone::make_record(uint32_t record_number) const {
+std::pair<SummaryEntry, BufferChain> AgedZone::make_record(uint32_t record_number, std::string& metadata) const {
   const auto [trip, chunk_index] = dataset_.find_chunk(segment_index_, record_number);
   const uint64_t version = dataset_.get_lsn(trip, 0);
   const uint64_t lsn = dataset_.get_lsn(trip, chunk_index);
@@ -87,16 +92,18 @@ std::pair<SummaryEntry, BufferChain> AgedZone::make_record(uint32_t record_numbe
   record.mutable_chunk()->mutable_id()->set_version(version);
   record.mutable_chunk()->set_offset(chunk_index * AgedDataset::kChunkBytes);
   Payload payload = pool_.make_payload(trip.content, chunk_index);
-  SummaryEntry entry{.fields = {.lsn = lsn,
-                                .content_tag = compute_content_tag(record.key(), version, 0, record.chunk().offset()),
-                                .record_number = record_number,
-                                .metadata_length = dataset_.get_metadata_size(),
-                                .payload_length = AgedDataset::kChunkBytes,
-                                .payload_crc32c = payload.crc32c},
-                     .offset = get_record_offset(record_number),
-                     .metadata = record.SerializeAsString()};
-  pad_message(entry.metadata, dataset_.get_metadata_size());
-  return {std::move(entry), std::move(payload.bytes)};
+  metadata = record.SerializeAsString();
+  pad_message(metadata, dataset_.get_metadata_size());
+  const SummaryEntry entry{
+      .fields = {.lsn = lsn,
+                 .content_tag = compute_content_tag(record.key(), version, 0, record.chunk().offset()),
+                 .record_number = record_number,
+                 .metadata_length = dataset_.get_metadata_size(),
+                 .payload_length = AgedDataset::kChunkBytes,
+                 .payload_crc32c = payload.crc32c},
+      .offset = get_record_offset(record_number),
+      .metadata = metadata};
+  return {entry, std::move(payload.bytes)};
 }
 
 BufferChain AgedZone::encode_page(uint32_t page_index) const {
@@ -112,8 +119,9 @@ BufferChain AgedZone::encode_part(uint32_t part_index) const {
   const uint64_t start = part_index * kMaxRecordContentSize;
   const uint64_t end = std::min(start + kMaxRecordContentSize, total_size);
   std::string entries;
+  std::string metadata;
   for (uint32_t number = start / entry_size_; number * entry_size_ < end; ++number)
-    encode_footer_entry(make_record(number).first, entries);
+    encode_footer_entry(make_record(number, metadata).first, entries);
   return encode_footer_part(footer_, format_, /*durable_count=*/footer_.record_limit, part_index,
                             std::string_view(entries).substr(start % entry_size_, end - start), end == total_size);
 }

@@ -19,7 +19,8 @@ class AgedZone {
  private:
   // Returns the header, record, offset page or footer part that contains `offset`, and its own offset.
   std::pair<BufferChain, uint64_t> generate_unit(uint64_t offset) const;
-  std::pair<SummaryEntry, BufferChain> make_record(uint32_t record_number) const;
+  // The entry refers to `metadata`.
+  std::pair<SummaryEntry, BufferChain> make_record(uint32_t record_number, std::string& metadata) const;
   uint32_t get_record_offset(uint32_t record_number) const {
     return format_.block_size + (record_number * record_stride_);
   }

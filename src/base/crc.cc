@@ -132,6 +132,38 @@ __attribute__((target("avx512f,vpclmulqdq"))) FoldedBytes fold_by_avx512(uint64_
   return std::bit_cast<FoldedBytes>(lanes);
 }
 
+constexpr size_t kCacheLineSize = 64;
+constexpr size_t kStreamedBlockSize = 2 * kCacheLineSize;
+constexpr size_t kPrefetchDistance = 4096;
+
+// Requires: `destination` is aligned to a cache line, and the size is a multiple of kStreamedBlockSize and at least
+// kPrefetchDistance.
+__attribute__((target("avx2,vpclmulqdq"))) uint32_t stream_with_crc32c(std::string_view bytes, char* destination,
+                                                                       uint32_t previous) {
+  const char* const source = bytes.data();
+  for (size_t offset = 0; offset < kPrefetchDistance; offset += kCacheLineSize) __builtin_prefetch(source + offset);
+  const __m256i factors = _mm256_broadcastsi128_si256(get_fold_factors<Crc32cPolynomials, kStreamedBlockSize>());
+  __m256i lanes[kStreamedBlockSize / sizeof(__m256i)]{};
+  // What the preceding bytes add to the next block.
+  __m256i carries[std::size(lanes)]{_mm256_set_epi64x(0, 0, 0, ~previous)};
+  for (size_t offset = 0; offset < bytes.size();) {
+    const char* const prefetched = source + std::min(offset + kPrefetchDistance, bytes.size() - kStreamedBlockSize);
+    __builtin_prefetch(prefetched);
+    __builtin_prefetch(prefetched + kCacheLineSize);
+#pragma unroll
+    for (size_t index = 0; index < std::size(lanes); ++index, offset += sizeof(__m256i)) {
+      const __m256i vector = _mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(source + offset));
+      _mm256_stream_si256(reinterpret_cast<__m256i*>(destination + offset), vector);
+      lanes[index] = carries[index] ^ vector;
+      carries[index] =
+          _mm256_clmulepi64_epi128(lanes[index], factors, 0x00) ^ _mm256_clmulepi64_epi128(lanes[index], factors, 0x11);
+    }
+  }
+  _mm_sfence();
+  const __m256i folded[]{lanes[0], lanes[1], lanes[2], lanes[3]};
+  return compute_crc32c(std::string_view(reinterpret_cast<const char*>(folded), sizeof(folded)), /*previous=*/~0U);
+}
+
 // NOLINTEND(portability-simd-intrinsics)
 #endif
 
@@ -161,6 +193,22 @@ uint32_t compute_crc32c(std::string_view bytes, uint32_t previous) {
 uint32_t compute_crc32c(const BufferChain& bytes, uint32_t previous) {
   for (const Buffer& buffer : bytes) previous = compute_crc32c(buffer.view(), previous);
   return previous;
+}
+
+uint32_t copy_with_crc32c(std::string_view bytes, char* destination, uint32_t previous) {
+#if defined(__x86_64__)
+  if (bytes.size() >= kPrefetchDistance + kCacheLineSize && __builtin_cpu_supports("avx2") &&
+      __builtin_cpu_supports("vpclmulqdq")) {
+    const size_t start = -reinterpret_cast<uintptr_t>(destination) % kCacheLineSize;
+    const size_t end = bytes.size() - ((bytes.size() - start) % kStreamedBlockSize);
+    previous = compute_crc32c(bytes.substr(0, bytes.copy(destination, start)), previous);
+    previous = stream_with_crc32c(bytes.substr(start, end - start), destination + start, previous);
+    bytes.remove_prefix(end);
+    destination += end;
+  }
+#endif
+  bytes.copy(destination, bytes.size());
+  return compute_crc32c(bytes, previous);
 }
 
 uint64_t compute_crc(CrcAlgorithm algorithm, std::string_view bytes, uint64_t previous) {

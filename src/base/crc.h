@@ -12,6 +12,9 @@ enum class CrcAlgorithm : uint8_t { kCrc32, kCrc32c, kCrc64Nvme };
 // `previous` is the CRC of the preceding bytes. The CRC of no bytes is 0.
 uint32_t compute_crc32c(std::string_view bytes, uint32_t previous = 0);
 uint32_t compute_crc32c(const BufferChain& bytes, uint32_t previous = 0);
+// Copies `bytes` to `destination` in the pass that computes their CRC. Like a device's DMA, a long copy neither reads
+// `destination` nor evicts other data from the caches for it.
+uint32_t copy_with_crc32c(std::string_view bytes, char* destination, uint32_t previous = 0);
 uint64_t compute_crc(CrcAlgorithm algorithm, std::string_view bytes, uint64_t previous = 0);
 
 // Returns the CRC of a concatenation from the CRCs of its two parts.

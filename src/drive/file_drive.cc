@@ -18,7 +18,8 @@ namespace {
 using boost::alignment::align_down;
 
 constexpr size_t kMaxBatchBytes = size_t{2} << 20;
-static_assert(kMaxBatchBytes / kDriveFilePageSize < IOV_MAX - 1);
+static_assert(kMaxBatchBytes / kDriveFilePageSize < IOV_MAX - 4);
+constexpr size_t kMinUncopiedAppendBytes = 4 * kDriveFilePageSize;
 // A durable write to blocks that were never written also writes file system metadata. A short one is therefore extended
 // with zeroes, which spares the next writes that cost. A busy disk has long writes, so it loses no bandwidth.
 constexpr size_t kMaxExtendedWriteBytes = size_t{80} << 10;
@@ -45,9 +46,14 @@ class FileDrive final : public EmulatedDrive {
     }
   }
 
+  Buffer allocate_append_buffer(ZoneId /*zone_id*/, uint64_t expected_offset, size_t size) override {
+    const size_t page_offset = expected_offset % kDriveFilePageSize;
+    return buffer_pool_.allocate_pages(page_offset + size).slice(page_offset, size);
+  }
+
   Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data) override {
     ZS_CO_ASSIGN(const uint64_t offset, table_.reserve_append(zone_id, data.size()));
-    std::shared_ptr<WriteBatch> batch = add_to_batch(zone_id, offset, std::exchange(data, {}));
+    std::shared_ptr<WriteBatch> batch = add_to_batch(zone_id, offset, std::exchange(data, {}).flatten());
     ZS_CO_TRY(co_await wait_for_batch(zone_id, std::move(batch)));
     co_return offset;
   }
@@ -118,7 +124,7 @@ class FileDrive final : public EmulatedDrive {
 
   const ZoneTable& get_zone_table() const override { return table_; }
 
-  std::shared_ptr<WriteBatch> add_to_batch(ZoneId zone_id, uint64_t offset, const BufferChain& data) {
+  std::shared_ptr<WriteBatch> add_to_batch(ZoneId zone_id, uint64_t offset, Buffer data) {
     ZoneWriter& writer = writers_[zone_id];
     const uint64_t page_offset = align_down(offset, kDriveFilePageSize);
     if (writer.batches.empty() || writer.batches.back()->pages.size() >= kMaxBatchBytes) {
@@ -128,6 +134,7 @@ class FileDrive final : public EmulatedDrive {
     batch.end = offset + data.size();
     // The new pages replace the one with the previous end marker.
     batch.pages = batch.pages.take_prefix(page_offset - batch.start);
+    batch.pages.append(take_aligned_pages(writer.partial_page, data));
     batch.pages.append(copy_to_pages(writer.partial_page, data, zone_id, batch.end));
     return writer.batches.back();
   }
@@ -146,13 +153,33 @@ class FileDrive final : public EmulatedDrive {
     co_return co_await wait_for_batch(zone_id, writer->second.first_batch.lock());
   }
 
+  // If the address of `data` has the alignment of its file offset, removes and returns the whole pages of
+  // `partial_page` and `data`. Only the page that they share is copied.
+  BufferChain take_aligned_pages(Buffer& partial_page, Buffer& data) {
+    BufferChain pages;
+    if (reinterpret_cast<uintptr_t>(data.data()) % kDriveFilePageSize != partial_page.size() ||
+        data.size() < kMinUncopiedAppendBytes) {
+      return pages;
+    }
+    if (!partial_page.empty()) {
+      Buffer page = buffer_pool_.allocate_pages(kDriveFilePageSize);
+      const Buffer prefix = data.take_prefix(kDriveFilePageSize - partial_page.size());
+      std::ranges::copy(prefix.view(), std::ranges::copy(partial_page.view(), page.mutable_data()).out);
+      partial_page = {};
+      pages.append(std::move(page));
+    }
+    pages.append(data.take_prefix(align_down(data.size(), kDriveFilePageSize)));
+    return pages;
+  }
+
   // Returns `partial_page`, `data` and an end marker at zone offset `end`, and updates `partial_page`.
-  Buffer copy_to_pages(Buffer& partial_page, const BufferChain& data, ZoneId zone_id, uint64_t end) {
+  Buffer copy_to_pages(Buffer& partial_page, const Buffer& data, ZoneId zone_id, uint64_t end) {
     const EndMarker marker{marker_key_, get_zone_file_offset(get_geometry(), zone_id) + end};
     const size_t marker_size = end < get_geometry().zone_capacity_bytes ? sizeof(marker) : 0;
     const size_t size = partial_page.size() + data.size();
+    if (size + marker_size == 0) return {};
     Buffer pages = buffer_pool_.allocate_pages(size + marker_size);
-    data.copy_to(std::ranges::copy(partial_page.view(), pages.mutable_data()).out);
+    std::ranges::copy(data.view(), std::ranges::copy(partial_page.view(), pages.mutable_data()).out);
     std::memset(pages.mutable_data() + size, 0, pages.size() - size);
     std::memcpy(pages.mutable_data() + size, &marker, marker_size);
     partial_page =

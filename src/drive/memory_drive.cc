@@ -3,38 +3,14 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/file_descriptor.h"
 #include "base/huge_pages.h"
 #include "drive/emulated_drive.h"
 
-#if defined(__x86_64__)
-#include <emmintrin.h>
-#endif
-
 namespace zonestore {
 namespace {
-
-// Like a device's DMA, it neither reads `destination` nor evicts other data from the caches for it.
-void copy_non_temporally(const BufferChain& data, char* destination) {
-#if defined(__x86_64__)
-  constexpr size_t kCacheLineSize = 64;
-  for (const Buffer& buffer : data) {
-    const std::string_view source = buffer.view();
-    size_t offset = source.copy(destination, -reinterpret_cast<uintptr_t>(destination) % kCacheLineSize);
-    const size_t end_offset = source.size() - ((source.size() - offset) % kCacheLineSize);
-#pragma unroll 4
-    for (; offset < end_offset; offset += sizeof(__m128i)) {
-      _mm_stream_si128(reinterpret_cast<__m128i*>(destination + offset),
-                       _mm_loadu_si128(reinterpret_cast<const __m128i_u*>(&source[offset])));
-    }
-    destination = std::ranges::copy(source.substr(offset), destination + offset).out;
-  }
-  _mm_sfence();
-#else
-  data.copy_to(destination);
-#endif
-}
 
 class MemoryDrive final : public EmulatedDrive {
  public:
@@ -47,11 +23,25 @@ class MemoryDrive final : public EmulatedDrive {
     }
   }
 
+  Buffer allocate_append_buffer(ZoneId zone_id, uint64_t expected_offset, size_t size) override {
+    // The memory of an Empty zone may still belong to a read from before its reset.
+    const bool is_in_place = table_.get_zone_info(zone_id).is_active() &&
+                             expected_offset == table_.get_written_bytes(zone_id) &&
+                             expected_offset + size <= zones_[zone_id].size();
+    return is_in_place ? zones_[zone_id].slice(expected_offset, size) : Buffer::allocate(size);
+  }
+
   Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data) override {
-    ZS_CO_ASSIGN(const uint64_t offset, table_.reserve_append(zone_id, data.size()));
-    if (offset == 0) detach_from_readers(zones_[zone_id]);
-    copy_non_temporally(data, zones_[zone_id].mutable_data() + offset);
-    co_return offset;
+    co_return store_append(zone_id, data.flatten());
+  }
+
+  std::optional<uint64_t> try_append_inline(ZoneId zone_id, const Buffer& data) override {
+    const Result<uint64_t> offset = store_append(zone_id, data);
+    return offset ? std::optional(*offset) : std::nullopt;
+  }
+
+  Buffer try_read_inline(ZoneId zone_id, uint64_t offset, size_t length) override {
+    return offset + length <= table_.get_written_bytes(zone_id) ? zones_[zone_id].slice(offset, length) : Buffer();
   }
 
   Task<Result<Buffer>> read_from_zone(ZoneId zone_id, uint64_t offset, size_t length) override {
@@ -67,6 +57,14 @@ class MemoryDrive final : public EmulatedDrive {
 
  private:
   const ZoneTable& get_zone_table() const override { return table_; }
+
+  Result<uint64_t> store_append(ZoneId zone_id, const Buffer& data) {
+    ZS_ASSIGN(const uint64_t offset, table_.reserve_append(zone_id, data.size()));
+    if (offset == 0) detach_from_readers(zones_[zone_id]);
+    char* const destination = zones_[zone_id].mutable_data() + offset;
+    if (data.data() != destination) std::memmove(destination, data.data(), data.size());
+    return offset;
+  }
 
   // Exchanges `zone` for unreferenced memory if the result of a read from before the reset still refers to it.
   void detach_from_readers(Buffer& zone) {

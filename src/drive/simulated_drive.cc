@@ -47,10 +47,8 @@ class SimulatedMedia::Drive final : public EmulatedDrive {
     // The delay before the offset is assigned reorders placement, and the one after it reorders completion.
     ZS_CO_TRY(co_await delay_command(draw_latency() / 2));
     ZS_CO_ASSIGN(const uint64_t offset, state_.table.reserve_append(zone_id, data.size()));
-    Buffer bytes = Buffer::allocate(data.size());
-    data.copy_to(bytes.mutable_data());
     std::vector<Write>& writes = state_.zones[zone_id].writes;
-    writes.push_back({.offset = offset, .data = std::move(bytes), .sequence = kInFlightSequence});
+    writes.push_back({.offset = offset, .data = data.flatten(), .sequence = kInFlightSequence});
     const bool fails = media_.draw_event(faults_.append_failure_probability);
     if (fails) media_.tear_write(writes.back());
 

@@ -58,12 +58,19 @@ class ZnsDrive final : public ZonedDrive {
   const DriveGeometry& get_geometry() const override { return device_.geometry; }
   ZoneInfo get_zone_info(ZoneId zone_id) const override { return table_.get_zone_info(zone_id); }
 
+  Buffer allocate_append_buffer(ZoneId /*zone_id*/, uint64_t /*expected_offset*/, size_t size) override {
+    return allocate_blocks(size);
+  }
+
   Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data) override {
     ZS_CO_TRY(table_.check_writable(zone_id));
     Semaphore::Permit shared_lock = co_await zone_locks_[zone_id].acquire();
     ZS_CO_TRY(table_.reserve_append(zone_id, data.size()));
-    Buffer blocks = allocate_blocks(data.size());
-    std::exchange(data, {}).copy_to(blocks.mutable_data());
+    Buffer blocks = data.flatten();
+    if (reinterpret_cast<uintptr_t>(blocks.data()) % IoBufferPool::kPageSize != 0) {
+      blocks = allocate_blocks(data.size());
+      std::exchange(data, {}).copy_to(blocks.mutable_data());
+    }
     const Result<uint64_t> lba = co_await transfer_blocks(nvme_zns_cmd_append, zone_id, 0, std::move(blocks));
     if (lba) co_return *lba* device_.geometry.block_size - zone_id* device_.zone_stride_bytes;
     shared_lock.reset();

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/buffer.h"
@@ -55,10 +56,17 @@ class ZonedDrive {
   // Blocks below the write pointer may still be in flight, and after a crash they may be unwritten.
   virtual ZoneInfo get_zone_info(ZoneId zone_id) const = 0;
 
+  // Returns uninitialized memory for consecutive appends, which the drive need not copy if it places them at
+  // `expected_offset`. Fill it and start those appends, or drop it, before starting any other append to the zone.
+  virtual Buffer allocate_append_buffer(ZoneId /*zone_id*/, uint64_t /*expected_offset*/, size_t size) {
+    return Buffer::allocate(size);
+  }
   // Returns the byte offset that the drive assigned. Concurrent appends receive offsets, and complete, in any order.
   // Nothing is written on kInvalidArgument (the size is not a multiple of the block size in (0, max_append_bytes]),
   // kZoneFull or kTooManyActiveZones. An append that fails with kIoError may consume space.
   virtual Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data) = 0;
+  // Completes append_to_zone() durably inside this call, or returns no value and does nothing.
+  virtual std::optional<uint64_t> try_append_inline(ZoneId /*zone_id*/, const Buffer& /*data*/) { return std::nullopt; }
   // Appends at most 4 KiB to an Empty zone without I/O, or returns false and does nothing. No flush covers the data:
   // it becomes durable with the zone's next append, and until then a crash leaves it complete or the zone Empty.
   virtual bool try_defer_first_append(ZoneId /*zone_id*/, const Buffer& /*data*/) { return false; }
@@ -67,6 +75,8 @@ class ZonedDrive {
   // content: any but the first may hold data from before a reset. The written part of the result never changes, even
   // after a reset.
   virtual Task<Result<Buffer>> read_from_zone(ZoneId zone_id, uint64_t offset, size_t length) = 0;
+  // Completes a read of any written bytes inside this call, or returns an empty buffer.
+  virtual Buffer try_read_inline(ZoneId /*zone_id*/, uint64_t /*offset*/, size_t /*length*/) { return {}; }
 
   // If false, a command is durable when it completes, and flush_writes() only reports whether the drive has failed.
   virtual bool has_volatile_write_cache() const = 0;

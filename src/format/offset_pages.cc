@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/crc.h"
 #include "format/binary_layout.h"
+#include "format/record_run.h"
 
 namespace zonestore {
 
@@ -18,14 +18,8 @@ uint64_t get_offset_pages_size(uint32_t record_limit, uint32_t block_size) {
 
 BufferChain encode_offset_page(const OffsetPage& page, const ZoneFormat& format) {
   const std::string_view payload(reinterpret_cast<const char*>(page.spans.data()), std::span(page.spans).size_bytes());
-  const RecordFields fields{.lsn = page.entry_position,
-                            .record_number = page.page_index,
-                            .payload_length = static_cast<uint32_t>(payload.size()),
-                            .payload_crc32c = compute_crc32c(payload)};
-  AppendBuilder builder(format, /*durable_count=*/0);
-  builder.add_record(fields, {}, Buffer::copy_from(payload), /*write_index=*/0,
-                     RecordEnvelope::kFooterPart | RecordEnvelope::kOffsetPage);
-  return std::move(builder.take_appends().front());
+  return encode_single_record({.lsn = page.entry_position, .record_number = page.page_index}, /*metadata=*/{}, payload,
+                              format, {.flags = RecordEnvelope::kFooterPart | RecordEnvelope::kOffsetPage});
 }
 
 Task<Result<OffsetPage>> read_offset_page(ZoneReadFunction read, ZoneFormat format, uint64_t end_offset,

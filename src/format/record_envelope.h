@@ -3,7 +3,6 @@
 #include <array>
 #include <optional>
 #include <string_view>
-#include <vector>
 
 #include "base/buffer.h"
 #include "format/record_limits.h"
@@ -16,21 +15,6 @@ inline constexpr std::array<char, 3> kEnvelopeMagic{'\xd7', 'Z', 'R'};
 // The replica id of the records in a superblock zone.
 inline constexpr uint64_t kSuperblockReplicaId = 0;
 
-// The fixed-size fields of pb::RecordHeader, as stored in envelopes and footers.
-struct RecordFields {
-  uint64_t lsn = 0;
-  uint64_t content_tag = 0;
-  uint32_t record_number = 0;
-  uint32_t metadata_length = 0;
-  uint32_t payload_length = 0;
-  uint32_t payload_crc32c = 0;
-
-  // The size of the envelope, the metadata and the payload.
-  uint64_t get_record_size() const { return kRecordEnvelopeSize + metadata_length + payload_length; }
-  bool operator==(const RecordFields&) const = default;
-};
-
-RecordFields make_record_fields(const pb::RecordHeader& header);
 pb::RecordHeader make_record_header(const RecordFields& fields, std::string_view metadata);
 
 struct RecordEnvelope {
@@ -49,6 +33,7 @@ struct RecordEnvelope {
   uint32_t durable_count = 0;
   uint64_t checksum = 0;  // XXH3 of the preceding bytes, seeded with the drive's envelope key.
 
+  uint64_t compute_checksum(uint64_t envelope_key) const;
   bool has_flag(uint8_t flag) const { return (flags & flag) != 0; }
 };
 static_assert(sizeof(RecordEnvelope) == kRecordEnvelopeSize);
@@ -75,43 +60,5 @@ struct RecordView {
 // Returns the record at the start of `bytes` if it belongs to the replica, is complete, and has an intact envelope and
 // metadata. The payload is not verified.
 std::optional<RecordView> decode_record(std::string_view bytes, const ZoneFormat& format);
-
-enum class RecordLayout : uint8_t {
-  kPadded,  // No record spans two appends, so they may be written concurrently.
-  kPacked,  // Only the last append has padding, so they must be contiguous in the zone.
-};
-
-// Puts records, in order, into zone appends of at most `max_append_bytes`. Payloads are not copied.
-class AppendBuilder {
- public:
-  struct Position {
-    uint32_t append_index = 0;
-    uint32_t offset = 0;  // From the start of that append.
-  };
-
-  AppendBuilder(const ZoneFormat& format, uint32_t durable_count, RecordLayout layout = RecordLayout::kPadded,
-                size_t max_append_bytes = kMaxRecordSize)
-      : format_(format),
-        durable_count_(durable_count),
-        layout_(layout),
-        max_append_bytes_(max_append_bytes - (max_append_bytes % format.block_size)) {}
-
-  // Requires: `fields` describes `metadata` and `payload`, and the record size is at most kMaxRecordSize.
-  Position add_record(const RecordFields& fields, std::string_view metadata, BufferChain payload, uint32_t write_index,
-                      uint8_t flags = 0);
-  std::vector<BufferChain> take_appends();
-
- private:
-  void complete_last_record(bool ends_append);
-
-  ZoneFormat format_;
-  uint32_t durable_count_;
-  RecordLayout layout_;
-  size_t max_append_bytes_;
-  std::vector<BufferChain> appends_;
-  // The last envelope is stored once it is known whether its record ends an append.
-  RecordEnvelope last_envelope_;
-  char* last_envelope_bytes_ = nullptr;
-};
 
 }  // namespace zonestore

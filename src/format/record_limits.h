@@ -5,14 +5,15 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "protocol/record_fields.h"
+
 namespace zonestore {
 
 using SegmentId = uint64_t;
 
 inline constexpr int kReplicaCount = 3;
 
-// A record fits in one zone append of 128 KiB. The envelope is the fixed-size part that targets parse.
-inline constexpr size_t kRecordEnvelopeSize = 64;
+// A record fits in one zone append of 128 KiB.
 inline constexpr size_t kMaxRecordContentSize = (size_t{128} * 1024) - kRecordEnvelopeSize;  // Metadata plus payload.
 inline constexpr size_t kMaxRecordPayloadSize = size_t{96} * 1024;
 // The upper bound of a record's entry in the zone summary, without its metadata.

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/crc.h"
 #include "format/binary_layout.h"
+#include "format/record_run.h"
 #include "format/zone_header.h"
 
 namespace zonestore {
@@ -31,8 +31,7 @@ void consume_entries(std::string& bytes, ZoneSummary& summary) {
     const std::optional<uint32_t> offset = load_struct<uint32_t>(remaining.substr(sizeof(RecordFields)));
     if (!offset || remaining.size() < kStoredFooterEntrySize + fields->metadata_length) break;
     const std::string_view metadata = remaining.substr(kStoredFooterEntrySize, fields->metadata_length);
-    summary.records.try_emplace(summary.records.end(), fields->record_number,
-                                SummaryEntry{*fields, *offset, std::string(metadata)});
+    summary.add_record({*fields, *offset, metadata});
     remaining.remove_prefix(kStoredFooterEntrySize + metadata.size());
   }
   bytes.erase(0, bytes.size() - remaining.size());
@@ -152,15 +151,11 @@ BufferChain encode_footer_part(const FooterInfo& footer, const ZoneFormat& forma
                       .is_damaged = static_cast<uint8_t>(footer.is_damaged),
                       .has_torn_tail = static_cast<uint8_t>(footer.has_torn_tail),
                       .has_recovered_gap = static_cast<uint8_t>(footer.has_recovered_gap)};
-  const RecordFields fields{.lsn = footer.lsn_limit,
-                            .content_tag = std::bit_cast<uint64_t>(tag),
-                            .record_number = part_index,
-                            .payload_length = static_cast<uint32_t>(payload.size()),
-                            .payload_crc32c = compute_crc32c(payload)};
-  AppendBuilder builder(format, durable_count);
-  builder.add_record(fields, {}, Buffer::copy_from(payload), /*write_index=*/0,
-                     RecordEnvelope::kFooterPart | (footer.has_offset_pages ? RecordEnvelope::kHasOffsetPages : 0));
-  return std::move(builder.take_appends().front());
+  const RecordFields fields{
+      .lsn = footer.lsn_limit, .content_tag = std::bit_cast<uint64_t>(tag), .record_number = part_index};
+  const uint8_t flags = RecordEnvelope::kFooterPart | (footer.has_offset_pages ? RecordEnvelope::kHasOffsetPages : 0);
+  return encode_single_record(fields, /*metadata=*/{}, payload, format,
+                              {.durable_count = durable_count, .flags = flags});
 }
 
 std::optional<FooterInfo> decode_footer_info(const RecordEnvelope& envelope, uint64_t offset, uint32_t block_size) {

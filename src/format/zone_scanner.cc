@@ -65,9 +65,7 @@ class ZoneScanner {
   }
 
   void add_summary_entry(const RecordView& record) {
-    const RecordFields& fields = record.envelope.fields;
-    SummaryEntry entry{fields, static_cast<uint32_t>(position_), std::string(record.metadata)};
-    if (scan_.summary.records.try_emplace(fields.record_number, std::move(entry)).second) {
+    if (scan_.summary.add_record({record.envelope.fields, static_cast<uint32_t>(position_), record.metadata})) {
       write_indexes_.push_back(record.envelope.write_index);
     }
   }

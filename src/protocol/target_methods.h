@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/target.pb.h"
+#include "protocol/target_messages.h"
 #include "rpc/rpc.h"
 
 namespace zonestore {
@@ -23,13 +23,13 @@ inline constexpr uint64_t kMaxReadExtentsBytes = uint64_t{64} << 20;
 
 // Method ids: 100 to 199 for targets, 200 to 299 for gateways, 300 to 399 for controllers.
 inline constexpr RpcMethod<pb::AllocateZoneRequest, pb::AllocateZoneResponse> kAllocateZone{100, RpcLane::kAppend};
-inline constexpr RpcMethod<pb::AppendRecordsRequest, pb::AppendRecordsResponse> kAppendRecords{101, RpcLane::kAppend};
+inline constexpr RpcMethod<AppendRecordsRequest, SpaceResponse> kAppendRecords{101, RpcLane::kAppend};
 // The same operation at background priority, for checkpoints.
-inline constexpr RpcMethod<pb::AppendRecordsRequest, pb::AppendRecordsResponse> kAppendBulkRecords{102, RpcLane::kBulk};
-inline constexpr RpcMethod<pb::ReadExtentsRequest, pb::ReadExtentsResponse> kReadExtents{103, RpcLane::kBulk};
+inline constexpr RpcMethod<AppendRecordsRequest, SpaceResponse> kAppendBulkRecords{102, RpcLane::kBulk};
+inline constexpr RpcMethod<ReadExtentsRequest, ReadExtentsResponse> kReadExtents{103, RpcLane::kBulk};
 inline constexpr RpcMethod<pb::ReadSummaryRequest, pb::ReadSummaryResponse> kReadSummary{104, RpcLane::kBulk};
 inline constexpr RpcMethod<pb::SealSegmentRequest, pb::SealSegmentResponse> kSealSegment{105, RpcLane::kAppend};
-inline constexpr RpcMethod<pb::CopyRecordsRequest, pb::CopyRecordsResponse> kCopyRecords{106, RpcLane::kAppend};
+inline constexpr RpcMethod<CopyRecordsRequest, SpaceResponse> kCopyRecords{106, RpcLane::kAppend};
 inline constexpr RpcMethod<pb::CopyReplicaRequest, pb::CopyReplicaResponse> kCopyReplica{107, RpcLane::kAppend};
 inline constexpr RpcMethod<pb::ResetZoneRequest, pb::ResetZoneResponse> kResetZone{108, RpcLane::kAppend};
 inline constexpr RpcMethod<pb::ReportZonesRequest, pb::ReportZonesResponse> kReportZones{109, RpcLane::kBulk};

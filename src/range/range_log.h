@@ -72,7 +72,8 @@ class RangeLog {
  private:
   struct Entry {
     pb::LogRecord record;
-    pb::RecordHeader header;
+    RecordFields fields;
+    std::string metadata;
     BufferChain payload;
     std::optional<KeyLocks::Lock> lock;
     SegmentPin pin;
@@ -103,9 +104,9 @@ class RangeLog {
   bool is_round_due(bool has_records) const;
   std::shared_ptr<WritableSegment> select_segment(const Entry& first_entry);
   bool start_round(TaskScope& scope);
-  bool add_unsent_records(Round& round, pb::AppendRecordsRequest& request, BufferChain& payload);
+  bool add_unsent_records(Round& round, AppendRecordsRequest& request, BufferChain& payload);
   Task<> await_replica(std::list<Round>::iterator round, int replica_index,
-                       Task<Result<WithPayload<pb::AppendRecordsResponse>>> call);
+                       Task<Result<WithPayload<SpaceResponse>>> call);
   void complete_round(const Round& round);
   void commit_durable_prefix();
   void resend_records(const WritableSegment& segment);

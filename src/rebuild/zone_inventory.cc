@@ -117,16 +117,12 @@ Task<Result<void>> check_record_is_readable(SegmentServices& services, const Zon
   const auto found = inventory.segments.find(location.segment_id);
   const FoundSegment segment = found == inventory.segments.end() ? FoundSegment() : found->second;
   for (const FoundReplica& replica : segment.replicas) {
-    pb::ReadExtentsRequest request;
-    pb::ReadExtentsRequest::Extent& extent = *request.add_extents();
-    extent.set_replica_id(replica.name.replica_id());
-    extent.set_drive_id(replica.name.drive_id());
-    extent.set_first_record_number(location.record_number);
-    extent.set_record_count(1);
+    ReadExtentsRequest request;
+    request.add_record(replica.name, location.record_number);
     ZS_CO_ASSIGN(const auto reply, co_await services.targets.call_target(replica.name.target_id(), kReadExtents,
                                                                          request, kRequestTimeout));
-    if (reply.message.presences(0) == pb::PRESENCE_PRESENT &&
-        compute_crc32c(reply.payload) == reply.message.records(0).payload_crc32c()) {
+    if (reply.message.presences == std::vector{Presence::kPresent} &&
+        compute_crc32c(reply.payload) == (*reply.message.records.begin()).fields.payload_crc32c) {
       co_return {};
     }
   }

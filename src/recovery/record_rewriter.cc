@@ -12,21 +12,19 @@ constexpr Duration kCallTimeout = 1s;
 constexpr uint64_t kMaxCopyBytes = uint64_t{2} << 20;
 
 // Adds the leading records of `pending` to `request` while they fit in the segment's `free_bytes`.
-void fill_request(pb::CopyRecordsRequest& request, const pb::Segment& segment, uint64_t& free_bytes,
+void fill_request(CopyRecordsRequest& request, const pb::Segment& segment, uint64_t& free_bytes,
                   std::span<RecoveredRecord*> pending) {
-  request.set_first_record_number(segment.record_limit());
+  request.first_record_number = segment.record_limit();
   uint64_t byte_count = 0;
   for (const RecoveredRecord* record : pending) {
     const uint64_t footprint =
         get_packed_footprint(record->metadata_size, record->location.length, segment.block_size());
     // Only the last request may end with a short run, whose padding needs another block.
-    const bool is_complete = byte_count >= kMaxCopyBytes && request.sources_size() % kMinPackedRunLength == 0;
+    const bool is_complete = byte_count >= kMaxCopyBytes && request.records.size() % kMinPackedRunLength == 0;
     if (is_complete || footprint + segment.block_size() > free_bytes) return;
     free_bytes -= footprint;
     byte_count += footprint;
-    request.add_source_indexes(request.sources_size());
-    request.add_sources()->mutable_replicas()->Add(record->rewrite_sources.begin(), record->rewrite_sources.end());
-    request.add_source_record_numbers(record->location.record_number);
+    request.records.push_back({request.add_source(record->rewrite_sources), record->location.record_number});
   }
 }
 
@@ -35,25 +33,25 @@ Task<Result<void>> fill_segment(SegmentServices& services, uint64_t root_sequenc
                                 std::span<RecoveredRecord*>& pending, Duration copy_timeout) {
   uint64_t free_bytes = segment.capacity_bytes();
   while (true) {
-    pb::CopyRecordsRequest request;
+    CopyRecordsRequest request;
     fill_request(request, segment, free_bytes, pending);
-    if (request.sources().empty()) co_return {};
-    request.set_root_sequence(root_sequence);
-    std::vector<Task<Result<WithPayload<pb::CopyRecordsResponse>>>> calls;
+    if (request.records.empty()) co_return {};
+    request.root_sequence = root_sequence;
+    std::vector<Task<Result<WithPayload<SpaceResponse>>>> calls;
     for (const pb::Replica& replica : segment.replicas()) {
-      *request.mutable_destination() = replica;
+      request.destination = replica;
       calls.push_back(services.targets.call_target(replica.target_id(), kCopyRecords, request, copy_timeout));
     }
     for (const auto& reply : co_await when_all(std::move(calls))) ZS_CO_TRY(reply);
     ZS_PROBE("recovery.records_rewritten");
-    for (RecoveredRecord* record : pending.first(request.sources_size())) {
+    for (RecoveredRecord* record : pending.first(request.records.size())) {
       record->rewrite_sources.clear();
       record->is_rewritten = true;
       record->location.segment_id = segment.segment_id();
       record->location.record_number = segment.record_limit();
       segment.set_record_limit(segment.record_limit() + 1);
     }
-    pending = pending.subspan(request.sources_size());
+    pending = pending.subspan(request.records.size());
   }
 }
 

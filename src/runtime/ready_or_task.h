@@ -20,11 +20,15 @@ class [[nodiscard]] ReadyOrTask {
   ReadyOrTask(Value&& value) : value_(std::in_place, std::forward<Value>(value)) {}
   ReadyOrTask(Task<T> task) : task_(std::move(task)) {}
 
-  bool await_ready() const noexcept { return !task_; }
+  bool is_ready() const { return !task_; }
+  // Requires: is_ready().
+  T take_value() { return *std::move(value_); }
+
+  bool await_ready() const noexcept { return is_ready(); }
   std::coroutine_handle<> await_suspend(std::coroutine_handle<> continuation) noexcept {
     return task_->await_suspend(continuation);
   }
-  T await_resume() { return task_ ? task_->await_resume() : *std::move(value_); }
+  T await_resume() { return task_ ? task_->await_resume() : take_value(); }
   // NOLINTEND(google-explicit-constructor, bugprone-unchecked-optional-access)
 
  private:

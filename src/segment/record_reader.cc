@@ -6,6 +6,7 @@
 #include <boost/container/small_vector.hpp>
 #include <list>
 #include <numeric>
+#include <ranges>
 
 #include "base/crc.h"
 #include "base/probe.h"
@@ -80,26 +81,43 @@ class RecordReader::BatchRead {
   };
 
   struct Request {
+    void handle_reply() { owner->handle_reply(*this); }
+
+    BatchRead* owner = nullptr;
     uint32_t target_id = 0;
     TimePoint start_time;
-    std::vector<Item> items;
+    boost::container::small_vector<Item, 16> items;
     uint64_t byte_count = 0;
     bool has_probed_alternatives = false;
     bool is_hedged = false;
     bool is_finished = false;
+    TargetMonitor::Call<ReadExtentsResponse> call;
   };
 
   // The state of one target in a send_requests() call.
   struct TargetPlan {
     Request* open_request = nullptr;
     int64_t available_bytes = 0;  // Of the records that it has and that no request includes yet.
+    uint64_t* bytes_in_flight = nullptr;
+    bool is_suspected = false;
+    bool has_unanswered_probe = false;
   };
   using TargetPlans = boost::container::small_flat_map<uint32_t, TargetPlan, 16>;
+
+  TargetPlan& get_plan(uint32_t target_id, TargetPlans& plans) const {
+    TargetPlan& plan = plans[target_id];
+    if (plan.bytes_in_flight == nullptr) {
+      plan = {.bytes_in_flight = &reader_.bytes_in_flight_[target_id],
+              .is_suspected = reader_.targets_.is_suspected(target_id),
+              .has_unanswered_probe = reader_.targets_.has_unanswered_probe(target_id)};
+    }
+    return plan;
+  }
 
   void add_available_bytes(uint32_t record_index, int64_t sign, TargetPlans& plans) const {
     const RecordRead& record = batch_.records[record_index];
     for (const pb::Replica& replica : batch_.segments[record.segment_index].replicas())
-      plans[replica.target_id()].available_bytes += sign * record.length;
+      get_plan(replica.target_id(), plans).available_bytes += sign * record.length;
   }
 
   RecordCopy get_copy(Item item) const {
@@ -117,6 +135,7 @@ class RecordReader::BatchRead {
   // Assigns each unsent record to a replica, and sends the requests. Fails if a record has no replica left.
   Result<void> send_requests() {
     TargetPlans plans;
+    const size_t previous_count = requests_.size();
     for (const uint32_t record_index : unsent_indexes_) add_available_bytes(record_index, 1, plans);
     for (const uint32_t record_index : std::exchange(unsent_indexes_, {})) {
       RecordState& state = states_[record_index];
@@ -136,18 +155,17 @@ class RecordReader::BatchRead {
       state.tried_replicas |= 1U << item->replica_index;
       ++state.pending_count;
       const uint32_t target_id = get_replica(*item).target_id();
-      Request*& request = plans[target_id].open_request;
-      if (request == nullptr) {
-        request = &requests_.emplace_back(Request{.target_id = target_id, .start_time = reader_.runtime_.get_time()});
-        scope_.spawn(run_request(request));  // It starts after this function has added every item.
-      }
+      TargetPlan& plan = get_plan(target_id, plans);
+      Request*& request = plan.open_request;
+      if (request == nullptr) request = &requests_.emplace_back(this, target_id, reader_.runtime_.get_time());
       request->items.push_back(*item);
       request->byte_count += batch_.records[record_index].length;
-      reader_.bytes_in_flight_[target_id] += batch_.records[record_index].length;
+      *plan.bytes_in_flight += batch_.records[record_index].length;
       if (request->byte_count >= kMaxRequestBytes || request->items.size() == kMaxRequestRecordCount) {
         request = nullptr;
       }
     }
+    for (Request& request : requests_ | std::views::drop(previous_count)) start_request(request);
     return {};
   }
 
@@ -162,12 +180,10 @@ class RecordReader::BatchRead {
       const Item item{record_index, (replica_rotation_ + step) % replica_count};
       if ((states_[record_index].tried_replicas & (1U << item.replica_index)) != 0) continue;
       const pb::Replica& replica = get_replica(item);
-      const uint32_t target_id = replica.target_id();
-      const TargetPlan& plan = plans[target_id];
-      const std::tuple cost{
-          reader_.view_.get_replica_state(replica) == ReplicaState::kLost, reader_.targets_.is_suspected(target_id),
-          reader_.targets_.has_unanswered_probe(target_id), plan.open_request == nullptr,
-          static_cast<int64_t>(reader_.bytes_in_flight_[target_id]) - (kCoverageWeight * plan.available_bytes)};
+      const TargetPlan& plan = get_plan(replica.target_id(), plans);
+      const std::tuple cost{reader_.view_.get_replica_state(replica) == ReplicaState::kLost, plan.is_suspected,
+                            plan.has_unanswered_probe, plan.open_request == nullptr,
+                            static_cast<int64_t>(*plan.bytes_in_flight) - (kCoverageWeight * plan.available_bytes)};
       if (!best || cost < best_cost) {
         best = item;
         best_cost = cost;
@@ -213,36 +229,27 @@ class RecordReader::BatchRead {
     }
   }
 
-  pb::ReadExtentsRequest encode_request(const Request& request) const {
-    pb::ReadExtentsRequest message;
-    message.set_is_background(batch_.is_background);
-    pb::ReadExtentsRequest::Extent* extent = nullptr;
+  void start_request(Request& request) const {
+    ReadExtentsRequest message{.is_background = batch_.is_background};
+    message.extents.reserve(request.items.size());
     for (const Item item : request.items) {
-      const pb::Replica& replica = get_replica(item);
-      const uint32_t record_number = get_copy(item).record_number;
-      if (extent == nullptr || extent->replica_id() != replica.replica_id() ||
-          extent->first_record_number() + extent->record_count() != record_number) {
-        extent = message.add_extents();
-        extent->set_replica_id(replica.replica_id());
-        extent->set_drive_id(replica.drive_id());
-        extent->set_first_record_number(record_number);
-      }
-      extent->set_record_count(extent->record_count() + 1);
+      const RecordCopy copy = get_copy(item);
+      message.add_record(*copy.replica, copy.record_number);
     }
-    return message;
+    request.call.set_callback(Callback::bind_method<&Request::handle_reply>(request));
+    reader_.targets_.start_call(request.call, request.target_id, kReadExtents, message, kReadTimeout);
   }
 
-  Task<> run_request(Request* request) {
-    auto reply =
-        co_await reader_.targets_.call_target(request->target_id, kReadExtents, encode_request(*request), kReadTimeout);
-    finish_request(*request);
+  void handle_reply(Request& request) {
+    auto reply = request.call.take_reply();
+    finish_request(request);
     if (reply && !batch_.is_background) {
-      reader_.mean_latency_ += (reader_.runtime_.get_time() - request->start_time - reader_.mean_latency_) / 32;
+      reader_.mean_latency_ += (reader_.runtime_.get_time() - request.start_time - reader_.mean_latency_) / 32;
     }
     const Result<void> outcome =
-        reply ? accept_reply(*request, reply->message, std::move(reply->payload)) : std::unexpected(reply.error());
-    if (!outcome) last_failure_ = fmt::format("target_id={}: {}", request->target_id, outcome.error().message);
-    for (const Item item : request->items) {
+        reply ? accept_reply(request, reply->message, std::move(reply->payload)) : std::unexpected(reply.error());
+    if (!outcome) last_failure_ = fmt::format("target_id={}: {}", request.target_id, outcome.error().message);
+    for (const Item item : request.items) {
       RecordState& state = states_[item.record_index];
       --state.pending_count;
       if (!outcome) state.error_code = ErrorCode::kUnavailable;
@@ -255,18 +262,17 @@ class RecordReader::BatchRead {
     if (!std::exchange(request.is_finished, true)) reader_.bytes_in_flight_[request.target_id] -= request.byte_count;
   }
 
-  Result<void> accept_reply(const Request& request, const pb::ReadExtentsResponse& reply, BufferChain payloads) {
-    const auto item_count = static_cast<int>(request.items.size());
-    if (reply.presences_size() != item_count || reply.records_size() != item_count) {
+  Result<void> accept_reply(const Request& request, const ReadExtentsResponse& reply, BufferChain payloads) {
+    if (reply.records.size() != request.items.size()) {
       return make_error(ErrorCode::kCorruption, "ReadExtents returned record_count={}, expected {}",
-                        reply.records_size(), item_count);
+                        reply.records.size(), request.items.size());
     }
-    for (int index = 0; index < item_count; ++index) {
+    for (size_t index = 0; const auto [fields, metadata] : reply.records) {
       const Item item = request.items[index];
-      const pb::RecordHeader& header = reply.records(index);
-      if (reply.presences(index) == pb::PRESENCE_PRESENT) {
-        accept_record(item, header, payloads.take_prefix(std::min<size_t>(header.payload_length(), payloads.size())));
-      } else if (reply.presences(index) == pb::PRESENCE_ABSENT) {
+      const Presence presence = reply.presences[index++];
+      if (presence == Presence::kPresent) {
+        accept_record(item, fields, payloads.take_prefix(std::min<size_t>(fields.payload_length, payloads.size())));
+      } else if (presence == Presence::kAbsent) {
         states_[item.record_index].is_absent = true;
       } else {
         ZS_PROBE("reader.presence_unknown");
@@ -277,13 +283,13 @@ class RecordReader::BatchRead {
     return {};
   }
 
-  void accept_record(Item item, const pb::RecordHeader& header, BufferChain payload) {
+  void accept_record(Item item, const RecordFields& fields, BufferChain payload) {
     const RecordRead& record = batch_.records[item.record_index];
     RecordState& state = states_[item.record_index];
     if (state.is_complete) return;
-    if (header.record_number() == get_copy(item).record_number && payload.size() == record.length &&
-        header.content_tag() == record.content_tag.value_or(header.content_tag()) &&
-        compute_crc32c(payload) == header.payload_crc32c()) {
+    if (fields.record_number == get_copy(item).record_number && payload.size() == record.length &&
+        fields.content_tag == record.content_tag.value_or(fields.content_tag) &&
+        compute_crc32c(payload) == fields.payload_crc32c) {
       state.is_complete = true;
       payloads_[item.record_index] = std::move(payload);
       --remaining_count_;

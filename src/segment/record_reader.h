@@ -1,8 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "base/buffer.h"
@@ -49,8 +49,8 @@ class RecordReader {
   Runtime& runtime_;
   ClusterView& view_;
   TargetMonitor& targets_;
-  std::map<uint32_t, uint64_t> bytes_in_flight_;  // By target id.
-  Duration mean_latency_{};                       // A moving average over foreground requests.
+  std::unordered_map<uint32_t, uint64_t> bytes_in_flight_;  // By target id.
+  Duration mean_latency_{};                                 // A moving average over foreground requests.
 };
 
 }  // namespace zonestore

@@ -23,13 +23,13 @@ struct SegmentWriter::OpenSegment : AllocatedSegment {
     return used_bytes + get_footprint(record, segment.block_size()) <= segment.capacity_bytes();
   }
 
-  RecordLocation add_record(const RecordData& record, pb::RecordHeader& header) {
+  RecordLocation add_record(const RecordData& record, RecordList& records) {
     used_bytes += get_footprint(record, segment.block_size());
-    header.set_record_number(next_record_number++);
-    header.set_payload_length(record.payload.size());
-    header.set_payload_crc32c(compute_crc32c(record.payload));
-    header.set_metadata(record.metadata);
-    return {segment.segment_id(), header.record_number(), header.payload_length()};
+    const RecordFields fields{.record_number = next_record_number++,
+                              .payload_length = static_cast<uint32_t>(record.payload.size()),
+                              .payload_crc32c = compute_crc32c(record.payload)};
+    records.add_record(fields, record.metadata);
+    return {segment.segment_id(), fields.record_number, fields.payload_length};
   }
 
   uint64_t used_bytes = 0;
@@ -97,11 +97,11 @@ Task<Result<void>> SegmentWriter::write_batch(Call* call, size_t first_index, si
   while (first_index < end_index) {
     ZS_CO_ASSIGN(const std::shared_ptr<OpenSegment> open, co_await open_segment(&call->records[first_index]));
     call->pins.push_back(open->pin);
-    pb::AppendRecordsRequest request;
+    AppendRecordsRequest request;
     BufferChain payload;
     size_t index = first_index;
     for (; index < end_index && open->has_capacity(call->records[index]); ++index) {
-      call->locations[index] = open->add_record(call->records[index], *request.add_records());
+      call->locations[index] = open->add_record(call->records[index], request.records);
       payload.append(call->records[index].payload);
     }
     const Result<void> outcome = co_await append_records(open, std::move(request), std::move(payload),
@@ -133,19 +133,20 @@ Task<Result<std::shared_ptr<SegmentWriter::OpenSegment>>> SegmentWriter::open_se
   co_return open_;
 }
 
-Task<Result<void>> SegmentWriter::append_records(std::shared_ptr<OpenSegment> open, pb::AppendRecordsRequest request,
+Task<Result<void>> SegmentWriter::append_records(std::shared_ptr<OpenSegment> open, AppendRecordsRequest request,
                                                  BufferChain payload, Duration timeout) {
   pb::Segment& segment = open->segment;
   const uint32_t record_limit = open->next_record_number;
-  request.set_root_sequence(allocator_.get_root_sequence());
-  std::vector<Task<Result<WithPayload<pb::AppendRecordsResponse>>>> calls;
+  request.root_sequence = allocator_.get_root_sequence();
+  std::vector<Task<Result<WithPayload<SpaceResponse>>>> calls;
   for (const pb::Replica& replica : segment.replicas()) {
-    *request.mutable_replica() = replica;
-    auto call = services_.targets.call_target(replica.target_id(), kAppendBulkRecords, request, timeout, payload);
+    request.replica = replica;
+    TargetMonitor& targets = services_.targets;
     // Requests wait for a closing range's checkpoint, so the first attempt leaves a silent target early.
-    const bool is_first_attempt = timeout == kFirstAppendTimeout;
-    calls.push_back(is_first_attempt ? services_.targets.supervise_call(replica, std::move(call), &is_urgent_)
-                                     : std::move(call));
+    calls.push_back(
+        timeout == kFirstAppendTimeout
+            ? targets.call_responsive_target(replica, kAppendBulkRecords, request, timeout, payload, &is_urgent_)
+            : targets.call_target(replica.target_id(), kAppendBulkRecords, request, timeout, payload));
   }
   ++open->pending_append_count;
   const auto replies = co_await when_all(std::move(calls));

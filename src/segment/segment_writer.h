@@ -44,7 +44,7 @@ class SegmentWriter {
 
   Task<Result<void>> write_batch(Call* call, size_t first_index, size_t end_index);
   Task<Result<std::shared_ptr<OpenSegment>>> open_segment(const RecordData* first_record);
-  Task<Result<void>> append_records(std::shared_ptr<OpenSegment> open, pb::AppendRecordsRequest request,
+  Task<Result<void>> append_records(std::shared_ptr<OpenSegment> open, AppendRecordsRequest request,
                                     BufferChain payload, Duration timeout);
 
   SegmentServices& services_;

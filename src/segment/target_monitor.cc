@@ -249,10 +249,14 @@ Result<void> TargetMonitor::check_urgent_call(uint32_t target_id, TimePoint star
   return make_error(ErrorCode::kTimeout, "target_id={} has not answered a probe", target_id);
 }
 
-Result<std::string> TargetMonitor::find_address(uint32_t target_id) {
-  if (const TargetInfo* target = view_.find_target(target_id)) return target->address;
+void TargetMonitor::send_request(RpcCall& call, uint32_t target_id, const CallOptions& options, RpcMessage&& request) {
+  if (const TargetInfo* target = view_.find_target(target_id)) {
+    transport_.start_call(call, target->address, options, std::move(request));
+    return;
+  }
   view_.request_refresh();
-  return make_error(ErrorCode::kUnreachable, "target_id={} is not in the cluster map", target_id);
+  unsent_calls_.send_reply(unsent_calls_.add_call(call, /*address=*/"", options),
+                           make_error(ErrorCode::kUnreachable, "target_id={} is not in the cluster map", target_id));
 }
 
 void TargetMonitor::record_outcome(uint32_t target_id, const Result<RpcMessage>& reply) {

@@ -5,11 +5,13 @@
 #include <cstdint>
 #include <map>
 #include <span>
+#include <unordered_map>
 
 #include "cluster/cluster_view.h"
 #include "protocol/target_methods.h"
 #include "protocol/zone_floors.h"
 #include "rpc/rpc.h"
+#include "runtime/running_task.h"
 
 namespace zonestore {
 
@@ -20,50 +22,79 @@ class TargetMonitor {
   TargetMonitor(Runtime& runtime, RpcTransport& transport, ClusterView& view)
       : runtime_(runtime), transport_(transport), view_(view) {}
 
-  // Like call_rpc(). A target that is not in the view is kUnreachable. A transport error calls suspect_target(), and
-  // a reply with a `space` field calls record_space().
+  // An RpcCall to a target. The caller awaits it, or calls take_reply() in its callback.
+  template <typename Response>
+  class Call : public RpcCall {
+   public:
+    // A transport error calls suspect_target(), and a reply with a `space` field calls record_space().
+    Result<WithPayload<Response>> take_reply() {
+      // Resets are also sent to silent targets, which may have recovered by the time that those fail.
+      if (get_reply() || !std::is_same_v<Response, pb::ResetZoneResponse>)
+        monitor_->record_outcome(target_id_, get_reply());
+      if (std::is_same_v<Response, pb::AllocateZoneResponse> && get_reply())
+        monitor_->record_round_trip(monitor_->runtime_.get_time() - start_time_);
+      Result<WithPayload<Response>> reply = parse_rpc_reply<Response>(std::move(get_reply()));
+      if constexpr (std::is_same_v<Response, SpaceResponse>) {
+        if (reply) monitor_->record_space(target_id_, reply->message.space);
+      } else if constexpr (requires { reply->message.space(); }) {
+        if (reply && reply->message.has_space()) monitor_->record_space(target_id_, reply->message.space());
+      }
+      return reply;
+    }
+    Result<WithPayload<Response>> await_resume() {
+      set_callback({});
+      return take_reply();
+    }
+
+   private:
+    friend class TargetMonitor;
+
+    TargetMonitor* monitor_ = nullptr;
+    uint32_t target_id_ = 0;
+    TimePoint start_time_;
+  };
+
+  // Like RpcTransport::start_call(). A target that is not in the view is kUnreachable.
+  template <typename Request, typename Response>
+  void start_call(Call<Response>& call, uint32_t target_id, RpcMethod<Request, Response> method, const Request& request,
+                  Duration timeout, BufferChain payload = {}) {
+    start_encoded_call(call, target_id, method.get_options(timeout), {encode_rpc_header(request), std::move(payload)});
+  }
+
+  // start_call() as a task. It encodes `request` before it returns.
   template <typename Request, typename Response>
   Task<Result<WithPayload<Response>>> call_target(uint32_t target_id, RpcMethod<Request, Response> method,
                                                   const Request& request, Duration timeout, BufferChain payload = {}) {
-    return send_encoded_request(target_id, method, {encode_rpc_header(request), std::move(payload)}, timeout);
-  }
-
-  // Like call_target(), for a request that is already serialized.
-  template <typename Request, typename Response>
-  Task<Result<WithPayload<Response>>> send_encoded_request(uint32_t target_id, RpcMethod<Request, Response> method,
-                                                           RpcMessage request, Duration timeout) {
-    return exchange_messages<Response>(target_id, method.get_options(timeout), std::move(request));
+    return await_call<Response>(target_id, method.get_options(timeout),
+                                {encode_rpc_header(request), std::move(payload)});
   }
 
   // Runs `call`, which may take long on a healthy target. Cancels it with kTimeout if the target stops answering
   // probes, or if it or the drive of `replica` is slow. While `*is_urgent` is true, a shorter silence suffices.
   template <typename T>
   Task<Result<T>> supervise_call(pb::Replica replica, Task<Result<T>> call, const bool* is_urgent = nullptr) {
-    std::optional<Result<T>> result;
     Condition ended;
-    TaskScope scope;
-    scope.spawn([&]() -> Task<> {
-      Task<Result<T>> owned = std::move(call);
-      result.emplace(co_await owned);
-      ended.notify_all();
-    });
+    RunningTask running(std::move(call), ended);
     const TimePoint start_time = runtime_.get_time();
-    while (!result) {
+    while (running.get_result() == nullptr) {
       ZS_CO_TRY(check_responsiveness(replica, start_time));
       const bool is_urgent_now = is_urgent != nullptr && *is_urgent;
       if (is_urgent_now) ZS_CO_TRY(check_urgent_call(replica.target_id(), start_time));
       co_await ended.wait_for(runtime_, is_urgent_now ? kUrgentSupervisionInterval : kSupervisionInterval);
     }
     record_supervised_duration(runtime_.get_time() - start_time);
-    co_return *std::move(result);
+    co_return std::move(*running.get_result());
   }
 
   // call_target() within supervise_call().
   template <typename Request, typename Response>
   Task<Result<WithPayload<Response>>> call_responsive_target(const pb::Replica& replica,
                                                              RpcMethod<Request, Response> method,
-                                                             const Request& request, Duration timeout) {
-    return supervise_call(replica, call_target(replica.target_id(), method, request, timeout));
+                                                             const Request& request, Duration timeout,
+                                                             BufferChain payload = {},
+                                                             const bool* is_urgent = nullptr) {
+    return supervise_call(replica, call_target(replica.target_id(), method, request, timeout, std::move(payload)),
+                          is_urgent);
   }
 
   // Sends `request` once, in the background, and ignores the outcome.
@@ -131,19 +162,18 @@ class TargetMonitor {
   };
 
   template <typename Response>
-  Task<Result<WithPayload<Response>>> exchange_messages(uint32_t target_id, CallOptions options, RpcMessage request) {
-    ZS_CO_ASSIGN(std::string address, find_address(target_id));
-    const TimePoint start_time = runtime_.get_time();
-    Result<RpcMessage> encoded = co_await transport_.send_request(std::move(address), options, std::move(request));
-    // Resets are also sent to silent targets, which may have recovered by the time that those fail.
-    if (encoded || !std::is_same_v<Response, pb::ResetZoneResponse>) record_outcome(target_id, encoded);
-    if (std::is_same_v<Response, pb::AllocateZoneResponse> && encoded)
-      record_round_trip(runtime_.get_time() - start_time);
-    Result<WithPayload<Response>> reply = parse_rpc_reply<Response>(std::move(encoded));
-    if constexpr (requires { reply->message.space(); }) {
-      if (reply && reply->message.has_space()) record_space(target_id, reply->message.space());
-    }
-    co_return reply;
+  void start_encoded_call(Call<Response>& call, uint32_t target_id, const CallOptions& options, RpcMessage&& request) {
+    call.monitor_ = this;
+    call.target_id_ = target_id;
+    call.start_time_ = runtime_.get_time();
+    send_request(call, target_id, options, std::move(request));
+  }
+
+  template <typename Response>
+  Task<Result<WithPayload<Response>>> await_call(uint32_t target_id, CallOptions options, RpcMessage request) {
+    Call<Response> call;
+    start_encoded_call(call, target_id, options, std::move(request));
+    co_return co_await call;
   }
 
   void record_supervised_duration(Duration duration) {
@@ -158,14 +188,15 @@ class TargetMonitor {
   Result<void> check_responsiveness(const pb::Replica& replica, TimePoint start_time);
   Result<void> check_urgent_call(uint32_t target_id, TimePoint start_time);
   const pb::TargetSpace* find_recent_space(uint32_t target_id) const;
-  Result<std::string> find_address(uint32_t target_id);
+  void send_request(RpcCall& call, uint32_t target_id, const CallOptions& options, RpcMessage&& request);
   void record_outcome(uint32_t target_id, const Result<RpcMessage>& reply);
   Task<> probe_target(uint32_t target_id);
 
   Runtime& runtime_;
   RpcTransport& transport_;
   ClusterView& view_;
-  std::map<uint32_t, TargetState> states_;
+  CallTable unsent_calls_{runtime_};  // Ends the calls to unknown targets.
+  std::unordered_map<uint32_t, TargetState> states_;
   Duration mean_supervised_duration_{};
   Duration mean_round_trip_{};  // Of allocations and probes.
   uint32_t range_count_ = 1;

@@ -9,8 +9,8 @@
 namespace zonestore {
 namespace {
 
-// One worker reads while the others write and flush.
-constexpr int kWorkerCount = 3;
+// One worker reads while the others write and flush. A job adds one whenever a read has to wait.
+constexpr int kMaxWorkerCount = 3;
 // Record sizes are unknown until they are read, so each batch is sized from the previous one.
 constexpr size_t kBatchBytes = size_t{512} << 10;
 constexpr size_t kMaxBatchRecordCount = 128;
@@ -34,34 +34,19 @@ void CopyService::register_handlers(RpcDispatcher& dispatcher) {
   dispatcher.register_handler(kChargeCopyBatch, std::bind_front(&CopyService::charge_copy_batch, this));
 }
 
-Task<Result<pb::CopyRecordsResponse>> CopyService::copy_records(pb::CopyRecordsRequest request) {
-  const uint64_t record_count = request.source_indexes_size();
-  const auto is_valid_index = [&](uint32_t index) { return std::cmp_less(index, request.sources_size()); };
-  if (request.source_record_numbers_size() != request.source_indexes_size() ||
-      !std::ranges::all_of(request.source_indexes(), is_valid_index) ||
-      request.first_record_number() + record_count > UINT32_MAX) {
-    co_return make_error(
-        ErrorCode::kInvalidArgument,
-        "inconsistent copy: {} source_indexes, {} source_record_numbers, {} sources, first_record_number={}",
-        record_count, request.source_record_numbers_size(), request.sources_size(), request.first_record_number());
-  }
-  ZS_CO_ASSIGN(const auto destination,
-               directory_.find_writable_replica(request.destination(), request.root_sequence()));
+Task<Result<SpaceResponse>> CopyService::copy_records(const CopyRecordsRequest& request) {
+  ZS_CO_ASSIGN(const auto destination, directory_.find_writable_replica(request.destination, request.root_sequence));
   destination.replica->last_append_time = context_.runtime.get_time();
   CopyJob job = make_job(destination);
-  job.item_count = record_count;
-  job.make_item = [&](size_t position) {
-    const auto index = static_cast<int>(position);
-    CopyItem item{.destination_record_number = request.first_record_number() + index};
-    for (const pb::Replica& source : request.sources(static_cast<int>(request.source_indexes(index))).replicas()) {
-      item.sources.push_back({&source, request.source_record_numbers(index)});
-    }
+  job.item_count = request.records.size();
+  job.make_item = [&](size_t index) {
+    const auto& [source, record_number] = request.records[index];
+    CopyItem item{.destination_record_number = static_cast<uint32_t>(request.first_record_number + index)};
+    for (const ReplicaName& replica : request.get_replicas(source)) item.sources.push_back({replica, record_number});
     return item;
   };
   ZS_CO_TRY(co_await run_job(job));
-  pb::CopyRecordsResponse response;
-  *response.mutable_space() = directory_.get_space();
-  co_return response;
+  co_return SpaceResponse{directory_.get_space()};
 }
 
 Task<Result<pb::CopyReplicaResponse>> CopyService::copy_replica(pb::CopyReplicaRequest request) {
@@ -124,68 +109,67 @@ Task<Result<void>> CopyService::run_job(CopyJob& job) {
     co_return make_error(ErrorCode::kOverloaded, "target={} has copy_count={}", context_.config.name,
                          kMaxConcurrentCopyCount);
   }
-  TaskScope workers;
-  for (int index = 0; index < kWorkerCount; ++index) {
-    workers.spawn([&, index]() -> Task<> {
-      const Result<void> copied = co_await copy_batches(job, index);
-      if (job.status) job.status = copied;
-    });
-  }
-  co_await workers.join_tasks();
+  add_worker(job);
+  co_await job.workers.join_tasks();
   co_return job.status;
 }
 
+void CopyService::add_worker(CopyJob& job) {
+  if (job.worker_count == kMaxWorkerCount || job.next_index == job.item_count) return;
+  job.workers.spawn([this, &job, index = job.worker_count++]() -> Task<> {
+    const Result<void> copied = co_await copy_batches(job, index);
+    if (job.status) job.status = copied;
+  });
+}
+
 Task<Result<void>> CopyService::copy_batches(CopyJob& job, int worker_index) {
+  const auto& [drive, replica] = job.destination;
+  CopyBatch batch{.worker_index = worker_index};
   size_t batch_record_count = kMinPackedRunLength;
   while (job.status && job.next_index < job.item_count) {
-    std::vector<CopyItem> items;
-    while (items.size() < batch_record_count && job.next_index < job.item_count) {
-      items.push_back(job.make_item(job.next_index++));
-    }
-    Semaphore::Permit permit = co_await job.destination.drive->get_copy_batch_slots().acquire();
+    batch.reserve(batch_record_count);
+    while (batch.items.size() < batch_record_count && job.next_index < job.item_count)
+      batch.items.push_back(job.make_item(job.next_index++));
+    Semaphore::Permit permit = drive->get_copy_batch_slots().try_acquire();
+    if (!permit) permit = co_await drive->get_copy_batch_slots().acquire();
     co_await wait_for_turn();
-    TaskScope stall_timer;
-    stall_timer.spawn([&]() -> Task<> {
-      co_await context_.runtime.sleep_for(kFetchStallTimeout);
-      permit.reset();
-    });
-    const TimePoint start_time = context_.runtime.get_time();
-    co_await job.fetcher.fetch_records(items, worker_index);
-    stall_timer.cancel_tasks();
     TaskScope pauses;
-    if (job.priority && items.front().record) {
-      pauses.spawn(charge_source(job, items.front().sources.back().replica->target_id(), *job.priority,
-                                 context_.runtime.get_time() - start_time));
-    }
-
-    std::vector<ZoneRecord> records;
-    size_t size = 1;
-    for (CopyItem& item : items) {
-      if (!item.record && item.if_missing == MissingRecordAction::kWriteEmpty) item.record.emplace();
-      if (item.record) {
-        item.record->fields.record_number = item.destination_record_number;
-        size += item.record->fields.get_record_size();
-        records.push_back(*std::move(item.record));
-      } else if (item.if_missing == MissingRecordAction::kFail) {
-        co_return std::unexpected(
-            Error{ErrorCode::kUnavailable,
-                  fmt::format("no source supplies destination record_number={}", item.destination_record_number),
-                  kRecordMissingDetail});
+    TimePoint write_time;
+    Result<void> written;
+    do {
+      const TimePoint read_time = context_.runtime.get_time();
+      ReadyOrTask<Result<void>> fetch = job.fetcher.fetch_records(batch);
+      if (!fetch.is_ready()) {
+        add_worker(job);
+        fetch = await_fetch(std::move(fetch), permit);
       }
-    }
-    const TimePoint write_time = context_.runtime.get_time();
-    ZS_CO_TRY(co_await job.destination.drive->append_records(job.destination.replica, records));
-    if (job.priority) {
-      records.clear();
-      permit.reset();
-      const TimePoint now = context_.runtime.get_time();
-      co_await context_.runtime.sleep_for(
-          write_pacer_.charge_batch(now, *job.priority, now - write_time, get_batch_concurrency()));
-      co_await pauses.join_tasks();
-    }
-    batch_record_count = std::clamp(kBatchBytes * items.size() / size, kMinPackedRunLength, kMaxBatchRecordCount);
+      ZS_CO_TRY(co_await fetch);
+      write_time = context_.runtime.get_time();
+      if (const CopyItem& item = batch.items.front(); job.priority && item.record)
+        pauses.spawn(charge_source(job, item.sources.back().replica.target_id, *job.priority, write_time - read_time));
+      written = co_await drive->append_records(replica, batch.records);
+    } while (has_error(written, ErrorCode::kCorruption) && co_await job.fetcher.reject_corrupt_records(batch));
+    ZS_CO_TRY(std::move(written));
+    const uint64_t size = get_run_size(batch.records, /*block_size=*/1) + 1;
+    batch_record_count = std::clamp(kBatchBytes * batch.items.size() / size, kMinPackedRunLength, kMaxBatchRecordCount);
+    batch.clear();
+    if (!job.priority) continue;
+    permit.reset();
+    const TimePoint now = context_.runtime.get_time();
+    co_await context_.runtime.sleep_for(
+        write_pacer_.charge_batch(now, *job.priority, now - write_time, get_batch_concurrency()));
+    co_await pauses.join_tasks();
   }
   co_return {};
+}
+
+Task<Result<void>> CopyService::await_fetch(ReadyOrTask<Result<void>> fetch, Semaphore::Permit& batch_slot) {
+  TaskScope stall_timer;
+  stall_timer.spawn([&]() -> Task<> {
+    co_await context_.runtime.sleep_for(kFetchStallTimeout);
+    batch_slot.reset();
+  });
+  co_return co_await fetch;
 }
 
 // Resumes when the source allows the next read.

@@ -27,15 +27,19 @@ class CopyService {
     std::optional<pb::CopyPriority> priority;  // Of a CopyReplica.
     size_t next_index = 0;
     Result<void> status;
+    int worker_count = 0;
+    TaskScope workers;
   };
 
-  Task<Result<pb::CopyRecordsResponse>> copy_records(pb::CopyRecordsRequest request);
+  Task<Result<SpaceResponse>> copy_records(const CopyRecordsRequest& request);
   Task<Result<pb::CopyReplicaResponse>> copy_replica(pb::CopyReplicaRequest request);
   Task<Result<pb::ChargeCopyBatchResponse>> charge_copy_batch(pb::ChargeCopyBatchRequest request);
 
   CopyJob make_job(const ReplicaDirectory::Entry& destination);
   Task<Result<void>> run_job(CopyJob& job);
+  void add_worker(CopyJob& job);
   Task<Result<void>> copy_batches(CopyJob& job, int worker_index);
+  Task<Result<void>> await_fetch(ReadyOrTask<Result<void>> fetch, Semaphore::Permit& batch_slot);
   Task<> charge_source(CopyJob& job, uint32_t target_id, pb::CopyPriority priority, Duration read_duration);
   double get_batch_concurrency() const;
   Task<> wait_for_turn();

@@ -145,7 +145,7 @@ class InventoryReader {
     const uint64_t previous_write_count = inventory_.superblock.write_count();
     for (const auto& [record_number, entry] : scan.summary.records) {
       pb::Superblock superblock;
-      if (superblock.ParseFromString(entry.metadata) &&
+      if (superblock.ParseFromString(std::string(entry.metadata)) &&
           superblock.write_count() > inventory_.superblock.write_count()) {
         inventory_.footer_hints.load_slice(superblock);
         inventory_.superblock = std::move(superblock);

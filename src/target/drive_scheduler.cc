@@ -15,6 +15,11 @@ constexpr size_t kMaxQueuedReadBytes = size_t{256} << 20;
 constexpr int kMaxAttemptCount = 4;
 constexpr int kRecentErrorSampleCount = 3;
 
+void count_read_bytes(const TargetMetrics& metrics, IoPriority priority, size_t length) {
+  auto& counter = priority == IoPriority::kBackground ? metrics.background_read_bytes : metrics.foreground_read_bytes;
+  counter.Increment(static_cast<double>(length));
+}
+
 }  // namespace
 
 template <typename Function>
@@ -52,6 +57,23 @@ Task<Result<uint64_t>> DriveScheduler::append_to_zone(ZoneId zone_id, BufferChai
   co_return offset;
 }
 
+std::optional<uint64_t> DriveScheduler::try_append_inline(ZoneId zone_id, const Buffer& data, WriteKind kind) {
+  const std::optional<uint64_t> offset = status_ ? drive_.try_append_inline(zone_id, data) : std::nullopt;
+  if (!offset) return offset;
+  ++change_count_;
+  ++completed_command_count_;
+  context_.metrics.count_written_bytes(kind, data.size());
+  return offset;
+}
+
+Buffer DriveScheduler::try_read_inline(ZoneId zone_id, uint64_t offset, size_t length, IoPriority priority) {
+  Buffer bytes = status_ ? drive_.try_read_inline(zone_id, offset, length) : Buffer();
+  if (bytes.empty()) return bytes;
+  ++completed_command_count_;
+  count_read_bytes(context_.metrics, priority, length);
+  return bytes;
+}
+
 bool DriveScheduler::try_defer_zone_header(ZoneId zone_id, const Buffer& header) {
   if (!status_ || !drive_.try_defer_first_append(zone_id, header)) return false;
   context_.metrics.count_written_bytes(WriteKind::kMetadata, header.size());
@@ -68,9 +90,7 @@ Task<Result<Buffer>> DriveScheduler::read_from_zone(ZoneId zone_id, uint64_t off
   Result<Buffer> bytes =
       co_await run_command(kMaxAttemptCount, [&] { return drive_.read_from_zone(zone_id, offset, length); });
   release_bytes(priority, length);
-  const TargetMetrics& metrics = context_.metrics;
-  auto& counter = priority == IoPriority::kBackground ? metrics.background_read_bytes : metrics.foreground_read_bytes;
-  if (bytes) counter.Increment(static_cast<double>(length));
+  if (bytes) count_read_bytes(context_.metrics, priority, length);
   co_return bytes;
 }
 

@@ -21,7 +21,13 @@ class DriveScheduler {
   const ZonedDrive& get_drive() const { return drive_; }
   const DriveGeometry& get_geometry() const { return drive_.get_geometry(); }
 
+  Buffer allocate_append_buffer(ZoneId zone_id, uint64_t expected_offset, size_t size) {
+    return drive_.allocate_append_buffer(zone_id, expected_offset, size);
+  }
   Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data, WriteKind kind);
+  // A command that completes inline is never in flight, so these two need no queue.
+  std::optional<uint64_t> try_append_inline(ZoneId zone_id, const Buffer& data, WriteKind kind);
+  Buffer try_read_inline(ZoneId zone_id, uint64_t offset, size_t length, IoPriority priority);
   bool try_defer_zone_header(ZoneId zone_id, const Buffer& header);
   // Errors: also kOverloaded.
   Task<Result<Buffer>> read_from_zone(ZoneId zone_id, uint64_t offset, size_t length, IoPriority priority);

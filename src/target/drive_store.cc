@@ -142,10 +142,8 @@ void DriveStore::erase_replica(const StoredReplica& replica) {
 
 void DriveStore::advance_root_sequence(StoredReplica& replica, uint64_t root_sequence) {
   if (root_sequence <= replica.header.root_sequence()) return;
-  const bool is_of_this_boot = replica.boot_id == context_.boot_id;
-  context_.replica_index.erase_replica(get_drive_id(), replica.header, is_of_this_boot);
+  context_.replica_index.change_root_sequence(get_drive_id(), replica.header, root_sequence);
   replica.header.set_root_sequence(root_sequence);
-  context_.replica_index.insert_replica(get_drive_id(), replica.header, is_of_this_boot);
 }
 
 void DriveStore::attach_zone(StoredReplica& replica, ZoneId zone_id, ReplicaZone::Creator creator) {
@@ -154,25 +152,29 @@ void DriveStore::attach_zone(StoredReplica& replica, ZoneId zone_id, ReplicaZone
   replica.zone = std::make_shared<ReplicaZone>(context_, scheduler_, zone_id, format, creator);
 }
 
-Task<Result<void>> DriveStore::append_records(std::shared_ptr<StoredReplica> replica, std::span<ZoneRecord> records) {
-  ZS_CO_TRY(check_unsealed(*replica));
-  if (records.empty()) co_return {};
+ReadyOrTask<Result<void>> DriveStore::append_records(const std::shared_ptr<StoredReplica>& replica,
+                                                     std::span<const ZoneRecord> records) {
+  ZS_TRY(check_unsealed(*replica));
+  if (records.empty()) return {};
   const WriteKind kind = get_write_kind(replica->header);
   // Background work gets half of the limit, so that it cannot make the drive refuse the log.
   if (in_flight_append_bytes_ > kMaxInFlightAppendBytes / (kind == WriteKind::kLog ? 1 : 2)) {
-    co_return make_error(ErrorCode::kOverloaded, "drive={} has in_flight_append_bytes={}", get_name(),
-                         in_flight_append_bytes_);
+    return make_error(ErrorCode::kOverloaded, "drive={} has in_flight_append_bytes={}", get_name(),
+                      in_flight_append_bytes_);
   }
-  uint64_t size = 0;
-  for (const ZoneRecord& record : records) size += record.fields.get_record_size();
+  replica->last_append_time = context_.runtime.get_time();
+  ReadyOrTask<Result<void>> append =
+      replica->zone ? replica->zone->write_records(records, kind) : write_first_records(replica, records);
+  if (append.is_ready()) return append;
+  return await_append(replica, get_run_size(records, /*block_size=*/1), std::move(append));
+}
+
+Task<Result<void>> DriveStore::await_append(std::shared_ptr<StoredReplica> replica, uint64_t size,
+                                            ReadyOrTask<Result<void>> append) {
+  ZS_CHECK(!replica->is_sealed, "the caller of append_records() suspended before it awaited the result");
   in_flight_append_bytes_ += size;
   ++replica->in_flight_append_count;
-  replica->last_append_time = context_.runtime.get_time();
-
-  Result<void> result;
-  if (!replica->zone) result = co_await bind_zone(replica);
-  if (result) result = co_await replica->zone->write_records(records, kind);
-
+  const Result<void> result = co_await append;
   in_flight_append_bytes_ -= size;
   --replica->in_flight_append_count;
   replica->append_ended.notify_all();
@@ -182,6 +184,12 @@ Task<Result<void>> DriveStore::append_records(std::shared_ptr<StoredReplica> rep
     seal_replica(replica);
   }
   co_return result;
+}
+
+Task<Result<void>> DriveStore::write_first_records(std::shared_ptr<StoredReplica> replica,
+                                                   std::span<const ZoneRecord> records) {
+  ZS_CO_TRY(co_await bind_zone(replica));
+  co_return co_await replica->zone->write_records(records, get_write_kind(replica->header));
 }
 
 Task<Result<void>> DriveStore::bind_zone(std::shared_ptr<StoredReplica> replica) {

@@ -79,8 +79,10 @@ class DriveStore {
   // Requires: the replica is unsealed.
   void advance_root_sequence(StoredReplica& replica, uint64_t root_sequence);
   // Takes a zone first if the replica has none. An I/O error seals the replica.
+  // Requires: the caller awaits the result without suspending first.
   // Errors: kFenced, kOverloaded, kNoSpace, and those of ReplicaZone::write_records().
-  Task<Result<void>> append_records(std::shared_ptr<StoredReplica> replica, std::span<ZoneRecord> records);
+  ReadyOrTask<Result<void>> append_records(const std::shared_ptr<StoredReplica>& replica,
+                                           std::span<const ZoneRecord> records);
   // Rejects later appends at once. The footer and Finish follow in the background.
   void seal_replica(std::shared_ptr<StoredReplica> replica);
   // Seals every written replica, and returns when each has its footer, so that the next start scans no zone.
@@ -93,6 +95,9 @@ class DriveStore {
   std::shared_ptr<StoredReplica> insert_replica(const pb::ReplicaHeader& header, uint64_t boot_id);
   void erase_replica(const StoredReplica& replica);
   void attach_zone(StoredReplica& replica, ZoneId zone_id, ReplicaZone::Creator creator);
+  Task<Result<void>> await_append(std::shared_ptr<StoredReplica> replica, uint64_t size,
+                                  ReadyOrTask<Result<void>> append);
+  Task<Result<void>> write_first_records(std::shared_ptr<StoredReplica> replica, std::span<const ZoneRecord> records);
   Task<Result<void>> bind_zone(std::shared_ptr<StoredReplica> replica);
   Task<Result<void>> wait_for_slot(std::shared_ptr<StoredReplica> replica);
   bool evict_replica(WriteKind highest_kind);

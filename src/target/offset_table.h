@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <optional>
 #include <vector>
 
@@ -16,6 +17,7 @@ class OffsetTable {
   explicit OffsetTable(const ZoneSummary& summary) : is_complete_(true) {
     for (const auto& [record_number, entry] : summary.records) {
       std::vector<RecordSpan>& spans = pages_.try_emplace(pages_.end(), record_number / kRecordsPerOffsetPage)->second;
+      if (spans.empty()) spans.reserve(std::min<size_t>(summary.records.size(), kRecordsPerOffsetPage));
       spans.resize(record_number % kRecordsPerOffsetPage);
       spans.push_back(make_record_span(entry));
     }
@@ -38,7 +40,7 @@ class OffsetTable {
   }
 
  private:
-  boost::container::flat_map<uint32_t, std::vector<RecordSpan>> pages_;  // By page index.
+  boost::container::small_flat_map<uint32_t, std::vector<RecordSpan>, 1> pages_;  // By page index.
   bool is_complete_ = false;
 };
 

@@ -1,40 +1,94 @@
 #include "target/record_fetcher.h"
 
 #include <algorithm>
-#include <map>
 
 #include "base/log.h"
 #include "base/probe.h"
 
 namespace zonestore {
+namespace {
 
-Task<> RecordFetcher::fetch_records(std::span<CopyItem> items, int worker_index) {
-  // The last key spreads copies over equally good peers, and keeps a batch's records of one segment on one of them.
-  const uint64_t multiplier = worker_index % 2 == 0 ? context_.boot_id : -context_.boot_id;
-  const auto get_rank = [&](RecordCopy source) {
-    return std::pair(get_source_cost(*source.replica), source.replica->replica_id() * multiplier);
-  };
-  while (true) {
-    // The source of this round moves to the back of CopyItem::sources.
-    std::map<uint32_t, std::vector<CopyItem*>> items_by_target;
-    for (CopyItem& item : items) {
-      if (item.record || item.sources.empty()) continue;
-      std::swap(*std::ranges::min_element(item.sources, {}, get_rank), item.sources.back());
-      items_by_target[item.sources.back().replica->target_id()].push_back(&item);
+// Sets `batch.records` from the fetched items.
+Result<void> collect_records(CopyBatch& batch) {
+  batch.records.clear();
+  for (const CopyItem& item : batch.items) {
+    if (item.record || item.if_missing == MissingRecordAction::kWriteEmpty) {
+      batch.records.emplace_back(item.record.value_or(ZoneRecord())).fields.record_number =
+          item.destination_record_number;
+    } else if (item.if_missing == MissingRecordAction::kFail) {
+      return std::unexpected(
+          Error{ErrorCode::kUnavailable,
+                fmt::format("no source supplies destination record_number={}", item.destination_record_number),
+                kRecordMissingDetail});
     }
-    if (items_by_target.empty()) co_return;
-    TaskScope scope;
-    for (auto& [target_id, group] : items_by_target) {
-      scope.spawn(target_id == context_.target_id ? fetch_from_drives(std::move(group))
-                                                  : fetch_from_peer(target_id, std::move(group)));
+  }
+  return {};
+}
+
+}  // namespace
+
+ReadyOrTask<Result<void>> RecordFetcher::fetch_records(CopyBatch& batch) {
+  do {
+    ItemsByTarget remote_items;
+    for (CopyItem& item : batch.items) {
+      if (!item.needs_fetch()) continue;
+      select_source(item, batch.worker_index);
+      const auto& [replica, record_number] = item.sources.back();
+      if (is_local(item.sources.back())) {
+        batch.reads.push_back(directory_.prepare_read(replica.drive_id, replica.replica_id, record_number));
+      } else {
+        remote_items[replica.target_id].push_back(&item);
+      }
     }
-    co_await scope.join_tasks();
-    for (CopyItem& item : items) {
-      if (item.record || item.sources.empty()) continue;
+    ReadyOrTask<Result<void>> local_reads = read_records(batch.reads, IoPriority::kBackground);
+    if (!local_reads.is_ready() || !remote_items.empty())
+      return await_attempt(batch, std::move(local_reads), std::move(remote_items));
+  } while (end_attempt(batch));
+  return collect_records(batch);
+}
+
+// Moves the source of the next attempt to the back of `item.sources`.
+void RecordFetcher::select_source(CopyItem& item, int worker_index) const {
+  auto source = std::ranges::find_if(item.sources, std::bind_front(&RecordFetcher::is_local, this));
+  if (source == item.sources.end()) {
+    // The last key spreads copies over equally good peers, and keeps a batch's records of one segment on one of them.
+    const uint64_t multiplier = worker_index % 2 == 0 ? context_.boot_id : -context_.boot_id;
+    source = std::ranges::min_element(item.sources, {}, [&](const CopySource& peer) {
+      return std::pair(!is_responsive(peer.replica.target_id), peer.replica.replica_id * multiplier);
+    });
+  }
+  std::swap(*source, item.sources.back());
+}
+
+Task<Result<void>> RecordFetcher::await_attempt(CopyBatch& batch, ReadyOrTask<Result<void>> local_reads,
+                                                ItemsByTarget remote_items) {
+  TaskScope scope;
+  for (auto& [target_id, items] : remote_items) scope.spawn(fetch_from_peer(batch, target_id, std::move(items)));
+  std::ignore = co_await local_reads;  // After an error no record is present.
+  if (!scope.empty()) co_await scope.join_tasks();
+  if (!end_attempt(batch)) co_return collect_records(batch);
+  co_return co_await fetch_records(batch);
+}
+
+// Takes the results of the local reads, and removes the sources that have failed. Returns whether to try others.
+bool RecordFetcher::end_attempt(CopyBatch& batch) const {
+  auto next_read = batch.reads.begin();
+  size_t local_bytes = 0;
+  for (CopyItem& item : batch.items) {
+    if (!item.needs_fetch()) continue;
+    ZoneRecordRead* read = is_local(item.sources.back()) ? &*next_read++ : nullptr;
+    if (read != nullptr && read->presence == Presence::kPresent) {
+      item.record = read->get_record();
+      local_bytes += read->fields.payload_length;
+      batch.buffers.push_back(std::move(read->bytes));
+    } else {
       ZS_PROBE("target.copy_source_failed");
       item.sources.pop_back();
     }
   }
+  batch.reads.clear();
+  context_.metrics.count_copied_bytes(kind_, /*is_local=*/true, local_bytes);
+  return std::ranges::any_of(batch.items, &CopyItem::needs_fetch);
 }
 
 Result<std::string> RecordFetcher::resolve_address(uint32_t target_id) {
@@ -44,70 +98,48 @@ Result<std::string> RecordFetcher::resolve_address(uint32_t target_id) {
   return make_error(ErrorCode::kUnreachable, "target_id={} is not in the cluster map", target_id);
 }
 
-int RecordFetcher::get_source_cost(const pb::Replica& source) const {
-  if (source.target_id() == context_.target_id) return 0;
-  return is_responsive(source.target_id()) ? 1 : 2;
-}
-
 bool RecordFetcher::is_responsive(uint32_t target_id) const {
   const TargetInfo* target = view_.find_target(target_id);
   return target != nullptr && target->is_up && !failed_target_ids_.contains(target_id);
 }
 
-Task<> RecordFetcher::fetch_from_drives(std::vector<CopyItem*> items) {
-  std::vector<ZoneRecordRead> reads;
-  reads.reserve(items.size());
-  for (const CopyItem* item : items) {
-    const pb::Replica& source = *item->sources.back().replica;
-    reads.push_back(
-        directory_.prepare_read(source.drive_id(), source.replica_id(), item->sources.back().record_number));
-  }
-  if (!co_await read_verified_records(reads, IoPriority::kBackground)) co_return;
-  for (size_t index = 0; index < reads.size(); ++index) {
-    if (reads[index].presence != pb::PRESENCE_PRESENT) continue;
-    context_.metrics.count_copied_bytes(kind_, /*is_local=*/true, reads[index].record.payload.size());
-    items[index]->record = std::move(reads[index].record);
-  }
-}
-
-Task<> RecordFetcher::fetch_from_peer(uint32_t target_id, std::vector<CopyItem*> items) {
-  pb::ReadExtentsRequest request;
-  request.set_is_background(true);
-  request.set_include_metadata(true);
-  for (const CopyItem* item : items) {
-    pb::ReadExtentsRequest::Extent& extent = *request.add_extents();
-    extent.set_replica_id(item->sources.back().replica->replica_id());
-    extent.set_drive_id(item->sources.back().replica->drive_id());
-    extent.set_first_record_number(item->sources.back().record_number);
-    extent.set_record_count(1);
-  }
-  const int record_count = request.extents_size();
+Task<> RecordFetcher::fetch_from_peer(CopyBatch& batch, uint32_t target_id, std::vector<CopyItem*> items) {
+  ReadExtentsRequest request{.is_background = true, .includes_metadata = true};
+  for (const CopyItem* item : items)
+    request.add_record(item->sources.back().replica, item->sources.back().record_number);
   auto reply = co_await call_target(target_id, kReadExtents, std::move(request));
-  if (!reply || reply->message.records_size() != record_count || reply->message.presences_size() != record_count) {
+  std::vector<ZoneRecord> records;
+  if (!reply || !parse_records(reply->message.records, reply->payload, records) || records.size() != items.size())
     co_return;
+  for (size_t index = 0; index < items.size(); ++index) {
+    if (reply->message.presences[index] == Presence::kPresent) items[index]->record = std::move(records[index]);
   }
-  for (int index = 0; index < record_count; ++index) {
-    if (reply->message.presences(index) != pb::PRESENCE_PRESENT) continue;
-    Result<ZoneRecord> record = take_record(reply->message.records(index), reply->payload);
-    if (!record) {
-      co_await report_corruption(*items[index]);
-      continue;
-    }
-    record->metadata_storage = Buffer::copy_from(record->metadata);
-    record->metadata = record->metadata_storage.view();
-    context_.metrics.count_copied_bytes(kind_, /*is_local=*/false, record->payload.size());
-    items[index]->record = *std::move(record);
-  }
+  context_.metrics.count_copied_bytes(kind_, /*is_local=*/false, reply->payload.size());
+  batch.replies.push_back(*std::move(reply));
 }
 
-Task<> RecordFetcher::report_corruption(const CopyItem& item) {
-  const pb::Replica& source = *item.sources.back().replica;
-  if (failed_target_ids_.contains(source.target_id())) co_return;
+Task<bool> RecordFetcher::reject_corrupt_records(CopyBatch& batch) {
+  bool has_rejected = false;
+  for (CopyItem& item : batch.items) {
+    if (!item.record || item.record->has_intact_payload()) continue;
+    ZS_PROBE("target.copy_source_corrupt");
+    co_await report_corruption(item.sources.back());
+    item.record.reset();
+    item.sources.pop_back();
+    has_rejected = true;
+  }
+  co_return has_rejected;
+}
+
+Task<> RecordFetcher::report_corruption(CopySource source) {
+  const ReplicaName& replica = source.replica;
+  if (failed_target_ids_.contains(replica.target_id)) co_return;
   pb::VerifyRecordRequest request;
-  *request.mutable_replica() = source;
-  request.set_record_number(item.sources.back().record_number);
-  const auto reply = co_await call_target(source.target_id(), kVerifyRecord, std::move(request));
-  if (!reply) log_debug("cannot report damage of replica_id={:016x}: {}", source.replica_id(), reply.error().message);
+  request.mutable_replica()->set_replica_id(replica.replica_id);
+  request.mutable_replica()->set_drive_id(replica.drive_id);
+  request.set_record_number(source.record_number);
+  const auto reply = co_await call_target(replica.target_id, kVerifyRecord, std::move(request));
+  if (!reply) log_debug("cannot report damage of replica_id={:016x}: {}", replica.replica_id, reply.error().message);
 }
 
 }  // namespace zonestore

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -21,13 +22,44 @@ enum class MissingRecordAction : uint8_t {
   kWriteEmpty,  // The record is dead. Without its number, the copy would look short or rolled back.
 };
 
+struct CopySource {
+  ReplicaName replica;
+  uint32_t record_number = 0;
+};
+
 // One record that a copy operation writes.
 struct CopyItem {
+  bool needs_fetch() const { return !record && !sources.empty(); }
+
   // The copies that may exist. Each failed attempt removes one, so the last one supplied `record`.
-  boost::container::small_vector<RecordCopy, kReplicaCount> sources;
+  boost::container::small_vector<CopySource, kReplicaCount> sources;
   uint32_t destination_record_number = 0;
   MissingRecordAction if_missing = MissingRecordAction::kFail;
-  std::optional<ZoneRecord> record;  // The output, with verified checksums.
+  std::optional<ZoneRecord> record;  // The output. Its payload is verified when it is written.
+};
+
+// The records that are fetched and written together. A worker reuses one for all its batches.
+struct CopyBatch {
+  void reserve(size_t record_count) {
+    items.reserve(record_count);
+    reads.reserve(record_count);
+    buffers.reserve(record_count);
+    records.reserve(record_count);
+  }
+  void clear() {
+    items.clear();
+    buffers.clear();
+    replies.clear();
+    records.clear();
+  }
+
+  int worker_index = 0;  // Workers with an even and an odd index prefer different peers.
+  std::vector<CopyItem> items;
+  std::vector<ZoneRecordRead> reads;  // Those of the current attempt that go to this target's drives.
+  // The memory that the items' records refer to.
+  std::vector<Buffer> buffers;
+  std::vector<WithPayload<ReadExtentsResponse>> replies;
+  std::vector<ZoneRecord> records;  // What is written.
 };
 
 // Reads records for one copy operation from this target's drives or from its peers.
@@ -38,8 +70,11 @@ class RecordFetcher {
       : context_(context), directory_(directory), transport_(transport), view_(view), kind_(kind) {}
 
   // Tries the sources of each record, a local one first, until one supplies it. Sends one request per target and round.
-  // Workers with an even and an odd `worker_index` prefer different peers.
-  Task<> fetch_records(std::span<CopyItem> items, int worker_index);
+  // Sets `batch.records`. Errors: kUnavailable, if no source supplies a record that is required.
+  ReadyOrTask<Result<void>> fetch_records(CopyBatch& batch);
+  // Removes the records whose payload is corrupt, along with their sources, and has those sources verify them.
+  // Returns whether there was any.
+  Task<bool> reject_corrupt_records(CopyBatch& batch);
 
   // Sends `request` to a target, which may be this one.
   template <typename Request, typename Response>
@@ -57,13 +92,17 @@ class RecordFetcher {
   void mark_unresponsive(uint32_t target_id) { failed_target_ids_.insert(target_id); }
 
  private:
+  using ItemsByTarget = std::map<uint32_t, std::vector<CopyItem*>>;
+
   static constexpr Duration kPeerTimeout = 3s;
 
   Result<std::string> resolve_address(uint32_t target_id);
-  int get_source_cost(const pb::Replica& source) const;
-  Task<> fetch_from_drives(std::vector<CopyItem*> items);
-  Task<> fetch_from_peer(uint32_t target_id, std::vector<CopyItem*> items);
-  Task<> report_corruption(const CopyItem& item);
+  bool is_local(const CopySource& source) const { return source.replica.target_id == context_.target_id; }
+  void select_source(CopyItem& item, int worker_index) const;
+  Task<Result<void>> await_attempt(CopyBatch& batch, ReadyOrTask<Result<void>> local_reads, ItemsByTarget remote_items);
+  bool end_attempt(CopyBatch& batch) const;
+  Task<> fetch_from_peer(CopyBatch& batch, uint32_t target_id, std::vector<CopyItem*> items);
+  Task<> report_corruption(CopySource source);
 
   TargetContext& context_;
   ReplicaDirectory& directory_;

@@ -139,7 +139,8 @@ CopyItem RepairPlan::make_item(size_t index) const {
   for (const Source& source : sources_) {
     if (source.state == Source::State::kUnreachable ||
         std::ranges::binary_search(source.record_numbers, record_number)) {
-      item.sources.push_back(locate_copy(*backing_extents_, *source.replica, record_number));
+      const RecordCopy copy = locate_copy(*backing_extents_, *source.replica, record_number);
+      item.sources.push_back({*copy.replica, copy.record_number});
     } else if (source.state == Source::State::kComplete) {
       item.if_missing = MissingRecordAction::kSkip;
     } else if (source.state == Source::State::kTornTail) {

@@ -64,15 +64,15 @@ ReplicaDirectory::Entry ReplicaDirectory::search_replica(uint64_t replica_id) co
   return {};
 }
 
-Result<ReplicaDirectory::Entry> ReplicaDirectory::find_writable_replica(const pb::Replica& name,
+Result<ReplicaDirectory::Entry> ReplicaDirectory::find_writable_replica(const ReplicaName& name,
                                                                         uint64_t root_sequence) const {
   const auto reject = [&](std::string_view reason) {
     ZS_PROBE("target.append_fenced");
     context_.metrics.fenced_appends.Increment();
-    return make_error(ErrorCode::kFenced, "replica_id={:016x} on target={} {}", name.replica_id(), context_.config.name,
+    return make_error(ErrorCode::kFenced, "replica_id={:016x} on target={} {}", name.replica_id, context_.config.name,
                       reason);
   };
-  if (name.boot_id() != context_.boot_id) return reject("was sealed by a restart");
+  if (name.boot_id != context_.boot_id) return reject("was sealed by a restart");
   Entry entry = find_replica(name);
   if (!entry.replica) return reject("is not on a healthy drive");
   if (entry.replica->is_sealed || entry.replica->header.is_repair_copy()) return reject("is sealed");
@@ -85,7 +85,7 @@ ZoneRecordRead ReplicaDirectory::prepare_read(uint64_t drive_id, uint64_t replic
   if (replica && replica->zone) return {.zone = replica->zone, .record_number = record_number};
   const bool is_absent =
       drive != nullptr && drive->get_replica_loss(replica_id, /*boot_id=*/0) == pb::REPLICA_LOSS_NONE;
-  return {.record_number = record_number, .presence = is_absent ? pb::PRESENCE_ABSENT : pb::PRESENCE_UNKNOWN};
+  return {.record_number = record_number, .presence = is_absent ? Presence::kAbsent : Presence::kUnknown};
 }
 
 pb::Replica ReplicaDirectory::make_replica_name(const Entry& entry) const {

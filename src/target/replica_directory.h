@@ -32,12 +32,12 @@ class ReplicaDirectory {
   pb::TargetSpace get_space() const;
 
   Entry find_replica(uint64_t drive_id, uint64_t replica_id) const;
-  Entry find_replica(const pb::Replica& name) const { return find_replica(name.drive_id(), name.replica_id()); }
+  Entry find_replica(const ReplicaName& name) const { return find_replica(name.drive_id, name.replica_id); }
   // Searches every drive, in any state.
   Entry search_replica(uint64_t replica_id) const;
   // The fence: returns the replica only if this boot allocated it under `name`, and it is neither sealed nor a repair
   // copy. Records `root_sequence` for the zone header. Errors: kFenced.
-  Result<Entry> find_writable_replica(const pb::Replica& name, uint64_t root_sequence) const;
+  Result<Entry> find_writable_replica(const ReplicaName& name, uint64_t root_sequence) const;
   // Returns the input for read_records(). If the replica has no zone, the presence is already final.
   ZoneRecordRead prepare_read(uint64_t drive_id, uint64_t replica_id, uint32_t record_number) const;
   pb::Replica make_replica_name(const Entry& entry) const;

@@ -49,7 +49,7 @@ struct ReplicaIndex::State {
   boost::icl::interval_map<std::string, GroupSet, boost::icl::partial_absorber, std::less, boost::icl::inplace_plus,
                            boost::icl::inter_section, BoundedInterval>
       groups_by_key;
-  absl::btree_map<std::pair<uint64_t, ReplicaKey>, const IntervalGroup*> groups_by_segment;
+  absl::btree_map<std::pair<uint64_t, ReplicaKey>, IntervalGroup*> groups_by_segment;
 };
 
 ReplicaIndex::ReplicaIndex() : state_(std::make_unique<State>()) {}
@@ -83,6 +83,13 @@ void ReplicaIndex::erase_replica(uint64_t drive_id, const pb::ReplicaHeader& hea
   if (!group.replicas.empty()) return;
   state_->groups_by_key.subtract({make_bounded_interval(group.interval), {&group}});
   state_->groups.erase(bounds);
+}
+
+void ReplicaIndex::change_root_sequence(uint64_t drive_id, const pb::ReplicaHeader& header, uint64_t root_sequence) {
+  const ReplicaKey key{header.replica_id(), drive_id};
+  auto& root_sequences = state_->groups_by_segment.at(std::pair(header.segment_id(), key))->root_sequences;
+  root_sequences.erase(root_sequences.find(header.root_sequence()));
+  root_sequences.insert(root_sequence);
 }
 
 void ReplicaIndex::visit_replicas(const pb::ReportZonesRequest& request, const Visitor& visit_replica) const {

@@ -20,6 +20,8 @@ class ReplicaIndex {
   void insert_replica(uint64_t drive_id, const pb::ReplicaHeader& header, bool is_of_this_boot);
   // Requires: the arguments are those of an earlier insert_replica().
   void erase_replica(uint64_t drive_id, const pb::ReplicaHeader& header, bool is_of_this_boot);
+  // Call it before `header` changes. Requires: the replica is indexed, and is not a repair copy.
+  void change_root_sequence(uint64_t drive_id, const pb::ReplicaHeader& header, uint64_t root_sequence);
 
   // Visits the replicas that match `request`, in replica_id order.
   void visit_replicas(const pb::ReportZonesRequest& request, const Visitor& visit_replica) const;

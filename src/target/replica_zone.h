@@ -1,14 +1,15 @@
 #pragma once
 
-#include <boost/container/flat_set.hpp>
+#include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 #include <memory>
 #include <optional>
 #include <span>
 
+#include "format/record_run.h"
 #include "format/zone_footer.h"
+#include "runtime/ready_or_task.h"
 #include "target/drive_scheduler.h"
-#include "target/zone_record.h"
 
 namespace zonestore {
 
@@ -28,10 +29,10 @@ class ReplicaZone {
   const ZoneFormat& get_format() const { return format_; }
 
   // Returns once every record is durable. A record that is stored or in flight is not written again.
-  // Errors: kZoneFull and kInvalidArgument (a record number has other content), which change nothing stored; kIoError.
-  // Requires: the zone is from this boot, write_footer() was not called, the payload checksums are verified, and
-  // `kind` is the same in every call.
-  Task<Result<void>> write_records(std::span<ZoneRecord> records, WriteKind kind);
+  // Errors: kZoneFull and kCorruption (a payload does not match its CRC), which store nothing; kInvalidArgument (the
+  // record numbers do not ascend, or one has other content); kIoError.
+  // Requires: the zone is from this boot, write_footer() was not called, and `kind` is the same in every call.
+  ReadyOrTask<Result<void>> write_records(std::span<const ZoneRecord> records, WriteKind kind);
   // Does nothing if the zone has a footer. Requires: no write is in flight.
   Task<Result<void>> write_footer();
 
@@ -55,6 +56,10 @@ class ReplicaZone {
   // Returns no value if the lookup needs find_record(), which may read from the drive.
   std::optional<RecordSpan> find_cached_record(uint32_t record_number);
   Task<Result<RecordSpan>> find_record(uint32_t record_number, IoPriority priority);
+  // Returns an empty buffer if the read needs read_bytes().
+  Buffer try_read_inline(RecordSpan span, IoPriority priority) {
+    return is_removed_ ? Buffer() : scheduler_.try_read_inline(zone_id_, span.offset, span.length, priority);
+  }
   // A media error marks the replica as damaged.
   Task<Result<Buffer>> read_bytes(uint64_t offset, size_t length, IoPriority priority);
 
@@ -72,18 +77,23 @@ class ReplicaZone {
   void mark_removed() { is_removed_ = true; }
 
  private:
-  using Offsets = boost::container::small_vector<uint64_t, 1>;
-  struct Batch : ListHook {
-    boost::container::small_vector<std::pair<const ZoneRecord*, AppendBuilder::Position>, 8> records;
+  struct Run {
+    std::span<const ZoneRecord> records;
+    Buffer bytes;
+    uint64_t offset = 0;  // Set once it is written.
   };
+  using Runs = boost::container::small_vector<Run, 1>;
 
-  Result<void> reserve_capacity(std::span<const ZoneRecord> records, RecordLayout layout);
+  Result<uint64_t> compute_used_capacity(std::span<const ZoneRecord> records, WriteKind kind) const;
+  Result<void> encode_runs(std::span<const ZoneRecord> records, WriteKind kind, Runs& runs);
+  Task<Result<void>> write_runs(Runs runs, uint32_t first_write_index, WriteKind kind);
+  Task<Result<void>> write_run(Run& run, WriteKind kind);
+  void add_to_summary(std::span<const ZoneRecord> records, uint64_t offset);
+  Task<Result<void>> write_with_duplicates(std::span<const ZoneRecord> records, WriteKind kind);
   bool has_record(uint32_t record_number) const;
   bool is_in_flight(uint32_t record_number) const;
   uint32_t get_durable_count() const;
-  Task<Result<Offsets>> write_appends(std::vector<BufferChain> appends, WriteKind kind);
-  Task<Result<Offsets>> write_packed_run(std::vector<BufferChain> appends, WriteKind kind);
-  Task<Result<void>> verify_duplicates(std::span<const ZoneRecord> records);
+  size_t get_max_append_bytes() const;
 
   Result<void> check_not_removed() const;
   ZoneReadFunction make_read_function(IoPriority priority);
@@ -110,10 +120,10 @@ class ReplicaZone {
   Semaphore append_units_;
   uint64_t used_capacity_bytes_ = 0;
   uint32_t next_write_index_ = 0;
-  boost::container::flat_set<uint32_t>
-      unsettled_write_indexes_;  // The first of each batch that is in flight or has failed.
+  // The records of each batch in flight, by first write index. A failed batch stays, without records.
+  boost::container::flat_map<uint32_t, std::span<const ZoneRecord>> unsettled_batches_;
   uint32_t submitted_record_limit_ = 0;
-  IntrusiveList<Batch> in_flight_batches_;
+  uint64_t submitted_end_offset_;  // The write pointer once every encoded run is written.
   Condition batch_ended_;
 };
 

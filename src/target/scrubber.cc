@@ -49,7 +49,7 @@ Task<Result<void>> scrub_zone(ScrubPacer& pacer, std::shared_ptr<ReplicaZone> zo
       next_record_number = entry->first + 1;
     }
     ZS_CO_TRY(co_await read_verified_records(reads, IoPriority::kBackground));
-    if (reads.front().presence != pb::PRESENCE_PRESENT) break;  // The replica is damaged or was reset.
+    if (reads.front().presence != Presence::kPresent) break;  // The replica is damaged or was reset.
     reads.clear();
     co_await pacer.record_read(size);
   }

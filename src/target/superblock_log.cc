@@ -1,7 +1,7 @@
 #include "target/superblock_log.h"
 
 #include "base/probe.h"
-#include "format/record_envelope.h"
+#include "format/record_run.h"
 
 namespace zonestore {
 namespace {
@@ -10,12 +10,8 @@ namespace {
 constexpr uint32_t kCopyCount = 2;
 
 BufferChain encode_copy(const pb::Superblock& superblock, const ZoneFormat& format, uint32_t copy_index) {
-  const std::string message = superblock.SerializeAsString();
-  const RecordFields fields{.record_number = static_cast<uint32_t>(superblock.write_count() * kCopyCount) + copy_index,
-                            .metadata_length = static_cast<uint32_t>(message.size())};
-  AppendBuilder builder(format, /*durable_count=*/0);
-  builder.add_record(fields, message, {}, /*write_index=*/0);
-  return builder.take_appends().front();
+  const RecordFields fields{.record_number = static_cast<uint32_t>(superblock.write_count() * kCopyCount) + copy_index};
+  return encode_single_record(fields, superblock.SerializeAsString(), /*payload=*/{}, format);
 }
 
 }  // namespace

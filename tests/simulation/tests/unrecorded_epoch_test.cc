@@ -47,12 +47,12 @@ class UnrecordedEpochTest : public RebuildTest {
         header.set_creator_epoch(1000);
         const auto allocated = co_await call_rpc(transport, address, kAllocateZone, allocation, 5s);
         if (!allocated) break;
-        pb::AppendRecordsRequest append;
-        *append.mutable_replica() = allocated->message.allocations(0).replica();
-        append.add_records();
+        const pb::Replica& replica = allocated->message.allocations(0).replica();
+        AppendRecordsRequest append{.replica = replica};
+        append.records.add_record({});
         EXPECT_TRUE(co_await call_rpc(transport, address, kAppendRecords, append, 5s));
         pb::SealSegmentRequest seal;
-        *seal.add_replicas() = append.replica();
+        *seal.add_replicas() = replica;
         EXPECT_TRUE(co_await call_rpc(transport, address, kSealSegment, seal, 5s));
       }
     }

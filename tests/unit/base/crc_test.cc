@@ -27,6 +27,18 @@ TEST(CrcTest, Crc64AndCrc32cMatchBoostAtEveryLengthAndAlignment) {
   }
 }
 
+TEST(CrcTest, CopyMatchesSeparateCrcAtEveryLengthAndAlignment) {
+  const std::string bytes = make_random_bytes(10'000);
+  for (size_t length = 0; length < 9'000; ++length) {
+    const std::string_view part = std::string_view(bytes).substr(length % 61, length);
+    const std::string margin(length % 67, 'x');
+    std::string destination = margin + std::string(length, 'y') + margin;
+    ASSERT_EQ(copy_with_crc32c(part, &destination[margin.size()], length), compute_crc32c(part, length))
+        << "length=" << length;
+    ASSERT_TRUE(destination == margin + std::string(part) + margin) << "length=" << length;
+  }
+}
+
 TEST(CrcTest, ContinuedAndCombinedCrcsEqualCrcOfConcatenation) {
   const std::string bytes = make_random_bytes(70'000);
   for (const CrcAlgorithm algorithm : {CrcAlgorithm::kCrc32, CrcAlgorithm::kCrc32c, CrcAlgorithm::kCrc64Nvme}) {

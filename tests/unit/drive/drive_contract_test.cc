@@ -19,6 +19,21 @@ TEST_P(DriveContractTest, ReadsConcurrentAppendsAtTheirAssignedOffsets) {
   EXPECT_EQ(drive->get_zone_info(3).write_pointer, 136 * geometry.block_size);
 }
 
+TEST_P(DriveContractTest, StoresItsOwnBuffersWhetherOrNotTheExpectedOffsetHolds) {
+  std::string expected;
+  for (size_t index = 0; expected.size() < geometry.zone_capacity_bytes; ++index) {
+    const size_t size =
+        std::min((1 + (index * 37 % (kGuaranteedAppendSize / geometry.block_size))) * geometry.block_size,
+                 geometry.zone_capacity_bytes - expected.size());
+    std::ranges::fill_n(drive->allocate_append_buffer(0, expected.size(), size).mutable_data(), 512, 'x');
+    Buffer data = drive->allocate_append_buffer(0, expected.size() + (index % 3 == 1 ? geometry.block_size : 0), size);
+    make_random_bytes(size, index).copy(data.mutable_data(), size);
+    expected += data.view();
+    ASSERT_EQ(loop.run_task(drive->append_to_zone(0, std::move(data))).value(), expected.size() - size);
+  }
+  EXPECT_TRUE(read_bytes(0, 0, expected.size()) == expected);
+}
+
 TEST_P(DriveContractTest, RejectsInvalidCommands) {
   EXPECT_TRUE(has_error(append_bytes(0, ""), ErrorCode::kInvalidArgument));
   EXPECT_TRUE(has_error(append_bytes(0, "unaligned"), ErrorCode::kInvalidArgument));

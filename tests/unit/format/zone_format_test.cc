@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/crc.h"
+#include "format/record_run.h"
 #include "format/zone_header.h"
 #include "format/zone_scanner.h"
 #include "support/manual_runtime.h"
@@ -32,25 +33,24 @@ class ZoneFormatTest : public testing::TestWithParam<uint32_t> {
   }
 
   static std::string encode_record(const ZoneFormat& other_format, uint32_t record_number) {
-    AppendBuilder builder(other_format, 0);
-    builder.add_record(make_fields(record_number, ""), "meta", {}, record_number);
-    return builder.take_appends().front().to_string();
+    const RunFields run{.first_write_index = record_number};
+    return std::string(encode_single_record(make_fields(record_number, ""), "meta", "", other_format, run).view());
   }
 
   // Appends one batch, whose envelopes state that all earlier batches are durable.
   void append_batch(const std::vector<std::string>& payloads) {
-    AppendBuilder builder(format, summary.get_record_limit(), RecordLayout::kPacked);
-    for (const std::string& payload : payloads) {
+    const RunFields run{.first_write_index = summary.get_record_limit(), .durable_count = summary.get_record_limit()};
+    std::vector<ZoneRecord> records;
+    for (uint32_t offset = zone.size(); const std::string& payload : payloads) {
       const RecordFields fields = make_fields(summary.get_record_limit(), payload);
-      const auto position = builder.add_record(fields, "meta", Buffer::copy_from(payload), fields.record_number);
-      const size_t offset = zone.size() + (position.append_index * kMaxRecordSize) + position.offset;
-      summary.records[fields.record_number] = {fields, static_cast<uint32_t>(offset), "meta"};
+      records.push_back({fields, "meta", {payload}});
+      summary.add_record({fields, offset, "meta"});
+      offset += fields.get_record_size();
     }
-    for (const BufferChain& append : builder.take_appends()) {
-      EXPECT_LE(append.size(), kMaxRecordSize);
-      EXPECT_EQ(append.size() % format.block_size, 0);
-      zone += append.to_string();
-    }
+    const size_t start = zone.size();
+    zone.resize(start + get_run_size(records, format.block_size), 'x');
+    EXPECT_EQ(zone.size() % format.block_size, 0);
+    EXPECT_TRUE(encode_run(records, format, run, &zone[start]));
   }
 
   FooterInfo append_footer(const ZoneFormat& footer_format, uint64_t zone_capacity) {

@@ -11,7 +11,7 @@ namespace zonestore {
 struct FakeTarget {
   struct Replica {
     pb::ReportZonesResponse::Entry entry;
-    std::map<uint32_t, WithPayload<pb::RecordHeader>> records;
+    std::map<uint32_t, WithPayload<RecordFields>> records;
   };
 
   explicit FakeTarget(RpcTransport& transport) : dispatcher(transport) {
@@ -44,24 +44,26 @@ struct FakeTarget {
     return {response};
   }
 
-  WithPayload<pb::AppendRecordsResponse> append_records(WithPayload<pb::AppendRecordsRequest> request) {
-    for (const pb::RecordHeader& header : request.message.records()) {
-      replicas.at(request.message.replica().replica_id()).records[header.record_number()] = {
-          header, request.payload.take_prefix(header.payload_length())};
+  WithPayload<SpaceResponse> append_records(WithPayload<AppendRecordsRequest> request) {
+    for (const auto [fields, metadata] : request.message.records) {
+      replicas.at(request.message.replica.replica_id).records[fields.record_number] = {
+          fields, request.payload.take_prefix(fields.payload_length)};
     }
-    return {};
+    SpaceResponse response;
+    response.space.set_free_zone_count(UINT32_MAX);
+    return {response};
   }
 
-  WithPayload<pb::ReadExtentsResponse> read_extents(const WithPayload<pb::ReadExtentsRequest>& request) const {
-    WithPayload<pb::ReadExtentsResponse> reply;
-    for (const auto& extent : request.message.extents()) {
-      const auto replica = replicas.find(extent.replica_id());
-      for (uint32_t index = 0; index < extent.record_count(); ++index) {
-        pb::RecordHeader& header = *reply.message.add_records();
-        reply.message.add_presences(replica == replicas.end() ? pb::PRESENCE_ABSENT : pb::PRESENCE_PRESENT);
-        if (replica == replicas.end()) continue;
-        const auto& record = replica->second.records.at(extent.first_record_number() + index);
-        header = record.message;
+  WithPayload<ReadExtentsResponse> read_extents(const WithPayload<ReadExtentsRequest>& request) const {
+    WithPayload<ReadExtentsResponse> reply;
+    for (const auto& extent : request.message.extents) {
+      const auto replica = replicas.find(extent.replica_id);
+      for (uint32_t index = 0; index < extent.record_count; ++index) {
+        const bool is_absent = replica == replicas.end();
+        reply.message.presences.push_back(is_absent ? Presence::kAbsent : Presence::kPresent);
+        const auto record =
+            is_absent ? WithPayload<RecordFields>() : replica->second.records.at(extent.first_record_number + index);
+        reply.message.records.add_record(record.message);
         reply.payload.append(record.payload);
       }
     }

@@ -11,6 +11,14 @@ using AppendTest = TargetFixture;
 using FencingTest = TargetFixture;
 using ReportTest = TargetFixture;
 
+void set_last_record_field(RecordList& records, uint32_t RecordFields::* field, uint32_t value) {
+  const RecordList original = std::exchange(records, {});
+  for (auto [fields, metadata] : original) {
+    if (records.size() + 1 == original.size()) fields.*field = value;
+    records.add_record(fields, metadata);
+  }
+}
+
 TEST_F(AppendTest, FlushesRecordsBeforeTheReply) {
   const pb::Replica replica = create_replica(0);
   std::vector<uint32_t> record_numbers(60);
@@ -31,7 +39,7 @@ TEST_F(AppendTest, StoresConcurrentDuplicatesOnce) {
 
 TEST_F(AppendTest, RejectsOtherContentForAStoredRecordNumber) {
   auto [request, payload] = make_append(create_replica(0, {0}), {1});
-  request.mutable_records(0)->set_record_number(0);
+  set_last_record_field(request.records, &RecordFields::record_number, 0);
   EXPECT_THAT(call_target(0, kAppendRecords, request, payload), fails_with(ErrorCode::kInvalidArgument));
 }
 
@@ -39,9 +47,16 @@ TEST_F(AppendTest, StoresNothingOfAMalformedRequest) {
   const pb::Replica replica = create_replica(0);
   auto [request, payload] = make_append(replica, {0, 1});
   EXPECT_THAT(call_target(0, kAppendRecords, request, payload.slice(0, 4000)), fails_with(ErrorCode::kInvalidArgument));
-  request.mutable_records(1)->set_payload_crc32c(1);
+  set_last_record_field(request.records, &RecordFields::payload_crc32c, 1);
   EXPECT_THAT(call_target(0, kAppendRecords, request, payload), fails_with(ErrorCode::kCorruption));
+  EXPECT_THAT(append_records(replica, {1, 1}), fails_with(ErrorCode::kInvalidArgument));
   EXPECT_EQ(read_presences(replica, 2), "AA");
+  // The rejected requests have consumed no write index, which a scan would take for damage.
+  ASSERT_THAT(append_records(replica, {0}), is_successful());
+  ASSERT_THAT(append_records(replica, {1}), is_successful());
+  start_target(0);
+  EXPECT_FALSE(seal_replica(replica).value().damaged());
+  EXPECT_EQ(read_presences(replica, 3), "PPA");
 }
 
 TEST_F(AppendTest, KeepsRoomForTheFooterInAFullReplica) {
@@ -152,7 +167,7 @@ TEST_F(ReportTest, RecoversIntervalsRootSequencesAndRecordLimits) {
   pb::ReplicaHeader header = make_header();
   *header.mutable_interval() = make_interval(std::string(1032, 'c'), std::string(1032, 'f'));
   auto [append, payload] = make_append(allocate_replica(0, header).value(), {4});
-  append.set_root_sequence(17);
+  append.root_sequence = 17;
   ASSERT_THAT(call_target(0, kAppendRecords, append, payload), is_successful());
   start_target(0);
   runtime.run_for(1s);

@@ -10,15 +10,12 @@ using Fault = MemoryNetwork::Fault;
 // Target 0 is the destination of every copy.
 class CopyTest : public TargetFixture {
  public:
-  pb::CopyRecordsRequest make_gc_request(const std::vector<pb::Replica>& sources,
-                                         const std::vector<uint32_t>& record_numbers) {
-    pb::CopyRecordsRequest request;
-    *request.mutable_destination() = allocate_replica(0, make_header(pb::SEGMENT_KIND_SURVIVOR)).value();
-    request.add_sources()->mutable_replicas()->Add(sources.begin(), sources.end());
-    for (const uint32_t record_number : record_numbers) {
-      request.add_source_indexes(0);
-      request.add_source_record_numbers(record_number);
-    }
+  CopyRecordsRequest make_gc_request(const std::vector<pb::Replica>& sources,
+                                     const std::vector<uint32_t>& record_numbers) {
+    gc_destination = allocate_replica(0, make_header(pb::SEGMENT_KIND_SURVIVOR)).value();
+    CopyRecordsRequest request{.destination = gc_destination};
+    const CopyRecordsRequest::Source source = request.add_source(sources);
+    for (const uint32_t record_number : record_numbers) request.records.push_back({source, record_number});
     return request;
   }
 
@@ -37,6 +34,8 @@ class CopyTest : public TargetFixture {
     EXPECT_THAT(call_target(0, kCopyReplica, request), is_successful());
     EXPECT_EQ(read_presences(request.destination(), 4), "PPPA");
   }
+
+  pb::Replica gc_destination;
 };
 
 TEST_F(CopyTest, RenumbersRecordsFromALocalSourceWithoutUsingTheNetwork) {
@@ -51,8 +50,8 @@ TEST_F(CopyTest, RenumbersRecordsFromALocalSourceWithoutUsingTheNetwork) {
   ASSERT_THAT(call_target(0, kCopyRecords, request), is_successful());
   ASSERT_THAT(call_target(0, kCopyRecords, request), is_successful());
   network.select_fault = nullptr;
-  EXPECT_EQ(read_presences(request.destination(), 71), std::string(70, 'P') + "A");
-  EXPECT_EQ(seal_replica(request.destination()).value().records(0).metadata(), "74");
+  EXPECT_EQ(read_presences(gc_destination, 71), std::string(70, 'P') + "A");
+  EXPECT_EQ(seal_replica(gc_destination).value().records(0).metadata(), "74");
 }
 
 TEST_F(CopyTest, TakesDamagedRecordsFromOtherReplicasAndReportsThem) {
@@ -63,14 +62,34 @@ TEST_F(CopyTest, TakesDamagedRecordsFromOtherReplicasAndReportsThem) {
   corrupt_payload(sources[0], 1);
   const auto request = make_gc_request(sources, {0, 1});
   ASSERT_THAT(call_target(0, kCopyRecords, request), is_successful());
-  EXPECT_EQ(read_presences(request.destination(), 2), "PP");
+  EXPECT_EQ(read_presences(gc_destination, 2), "PP");
   EXPECT_TRUE(report_zones(1).entries(0).damaged() || report_zones(2).entries(0).damaged());
+}
+
+class InlineCopyTest : public CopyTest {
+ public:
+  InlineCopyTest() { uses_memory_drives = true; }
+};
+
+TEST_F(InlineCopyTest, AppendsCopiesAndReadsRecords) {
+  std::vector<uint32_t> record_numbers(70);
+  std::iota(record_numbers.begin(), record_numbers.end(), 0);
+  const pb::Replica source = create_replica(0, {0, 1});
+  const BufferChain other_payload = make_append(source, {3}).payload;
+  EXPECT_THAT(call_target(0, kAppendRecords, make_append(source, {2}).message, other_payload),
+              fails_with(ErrorCode::kCorruption));
+  EXPECT_EQ(read_presences(source, 3), "PPA");
+  ASSERT_THAT(append_records(source, record_numbers), is_successful());
+  ASSERT_THAT(call_target(0, kCopyRecords, make_gc_request({source}, record_numbers)), is_successful());
+  ASSERT_THAT(reset_replica(source), is_successful());
+  EXPECT_EQ(read_presences(gc_destination, 71), std::string(70, 'P') + "A");
+  EXPECT_EQ(list_records(gc_destination), record_numbers);
 }
 
 TEST_F(CopyTest, FailsForAMissingRecordOrAnInvalidSourceIndex) {
   auto request = make_gc_request({create_replica(1, {0})}, {0, 1});
   EXPECT_THAT(call_target(0, kCopyRecords, request), fails_with(ErrorCode::kUnavailable));
-  request.set_source_indexes(1, 1);
+  request.records[1].source.first_index = 1;
   EXPECT_THAT(call_target(0, kCopyRecords, request), fails_with(ErrorCode::kInvalidArgument));
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/crc.h"
 #include "cluster/node_id.h"
+#include "drive/memory_drive.h"
 #include "support/random_bytes.h"
 
 namespace zonestore {
@@ -28,7 +29,9 @@ void TargetFixture::start_controller() {
 void TargetFixture::launch_target(size_t index) {
   targets.at(index).reset();
   std::vector<std::unique_ptr<ZonedDrive>> drives;
-  for (SimulatedMedia& drive_media : media.at(index)) drives.push_back(drive_media.open_drive(runtime));
+  for (SimulatedMedia& drive_media : media.at(index))
+    drives.push_back(uses_memory_drives ? create_memory_drive("drive", geometry).value()
+                                        : drive_media.open_drive(runtime));
   config.name = config.failure_domain = get_target_name(index);
   targets.at(index) = std::make_unique<TargetNode>(
       NodeEnvironment{runtime, network.get_transport(config.name), coordinator}, config, std::move(drives));
@@ -63,10 +66,10 @@ Result<pb::Replica> TargetFixture::allocate_replica(size_t index, const pb::Repl
   return response.allocations(0).replica();
 }
 
-WithPayload<pb::AppendRecordsRequest> TargetFixture::make_append(const pb::Replica& replica,
-                                                                 const std::vector<uint32_t>& record_numbers) {
-  WithPayload<pb::AppendRecordsRequest> request;
-  *request.message.mutable_replica() = replica;
+WithPayload<AppendRecordsRequest> TargetFixture::make_append(const pb::Replica& replica,
+                                                             const std::vector<uint32_t>& record_numbers) {
+  WithPayload<AppendRecordsRequest> request;
+  request.message.replica = replica;
   for (const uint32_t number : record_numbers) {
     const std::string payload = make_random_bytes(kPayloadSize, number);
     const RecordFields fields{.lsn = number + 1,
@@ -74,7 +77,7 @@ WithPayload<pb::AppendRecordsRequest> TargetFixture::make_append(const pb::Repli
                               .record_number = number,
                               .payload_length = kPayloadSize,
                               .payload_crc32c = compute_crc32c(payload)};
-    *request.message.add_records() = make_record_header(fields, std::to_string(number));
+    request.message.records.add_record(fields, std::to_string(number));
     request.payload.append(Buffer::copy_from(payload));
   }
   return request;
@@ -110,18 +113,14 @@ std::vector<uint32_t> TargetFixture::list_records(const pb::Replica& replica) {
 }
 
 std::string TargetFixture::read_presences(const pb::Replica& replica, uint32_t record_count) {
-  pb::ReadExtentsRequest request;
-  pb::ReadExtentsRequest::Extent& extent = *request.add_extents();
-  extent.set_replica_id(replica.replica_id());
-  extent.set_drive_id(replica.drive_id());
-  extent.set_record_count(record_count);
+  const ReadExtentsRequest request{.extents = {{replica.replica_id(), replica.drive_id(), 0, record_count}}};
   auto [response, payload] = runtime.run_task(start_call(get_target_index(replica), kReadExtents, request)).value();
   std::string presences;
-  for (int index = 0; index < response.presences_size(); ++index) {
-    presences += std::string_view("PAU").at(response.presences(index));
+  for (const auto [fields, metadata] : response.records) {
+    presences += std::string_view("PAU").at(std::to_underlying(response.presences[presences.size()]));
     if (presences.back() != 'P') continue;
-    const std::string expected = make_random_bytes(kPayloadSize, response.records(index).content_tag());
-    EXPECT_TRUE(payload.take_prefix(kPayloadSize).to_string() == expected) << "record_number=" << index;
+    const std::string expected = make_random_bytes(kPayloadSize, fields.content_tag);
+    EXPECT_TRUE(payload.take_prefix(kPayloadSize).to_string() == expected) << "record_number=" << fields.record_number;
   }
   EXPECT_TRUE(payload.empty());
   return presences;

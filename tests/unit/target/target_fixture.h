@@ -65,8 +65,8 @@ class TargetFixture : public testing::Test {
   Result<pb::Replica> allocate_replica(size_t index, const pb::ReplicaHeader& header,
                                        pb::AllocateZoneRequest request = {});
   // The content of a record follows from its number.
-  static WithPayload<pb::AppendRecordsRequest> make_append(const pb::Replica& replica,
-                                                           const std::vector<uint32_t>& record_numbers);
+  static WithPayload<AppendRecordsRequest> make_append(const pb::Replica& replica,
+                                                       const std::vector<uint32_t>& record_numbers);
   Task<Result<void>> start_append(pb::Replica replica, std::vector<uint32_t> record_numbers);
   Result<void> append_records(const pb::Replica& replica, const std::vector<uint32_t>& record_numbers) {
     return runtime.run_task(start_append(replica, record_numbers));
@@ -86,7 +86,8 @@ class TargetFixture : public testing::Test {
   ZoneLocation locate_zone(const pb::Replica& replica);
   void corrupt_payload(const pb::Replica& replica, uint32_t record_number);
 
-  // A constructor may change the first three.
+  // A constructor may change the first four.
+  bool uses_memory_drives = false;  // In place of `media`. Their commands complete inline.
   DriveGeometry geometry{.zone_count = 24, .zone_capacity_bytes = 256 << 10};
   size_t drive_count = 1;
   TargetConfig config;
