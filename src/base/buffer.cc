@@ -39,56 +39,62 @@ void Buffer::remove_prefix(size_t length) {
   data_ = empty() ? nullptr : std::shared_ptr<char[]>(std::move(data_), remainder);
 }
 
-BufferChain& BufferChain::operator=(BufferChain&& other) noexcept {
-  buffers_ = std::move(other.buffers_);
-  other.buffers_.clear();
-  first_index_ = std::exchange(other.first_index_, 0);
-  size_ = std::exchange(other.size_, 0);
-  return *this;
-}
+void BufferChain::ListDeleter::operator()(List* list) const { delete list; }
+
+BufferChain::BufferChain(const BufferChain& other)
+    : only_buffer_(other.only_buffer_), list_(other.list_ ? new List(*other.list_) : nullptr) {}
 
 void BufferChain::append(Buffer buffer) {
   if (buffer.empty()) return;
-  constexpr size_t kInitialCapacity = 4;
-  buffers_.reserve(kInitialCapacity);
-  size_ += buffer.size();
-  buffers_.push_back(std::move(buffer));
+  if (empty()) {
+    only_buffer_ = std::move(buffer);
+    return;
+  }
+  if (!list_) {
+    list_.reset(new List);
+    list_->size = only_buffer_.size();
+    list_->buffers.push_back(std::move(only_buffer_));
+  }
+  list_->size += buffer.size();
+  list_->buffers.push_back(std::move(buffer));
 }
 
 void BufferChain::append(BufferChain chain) {
   if (empty()) {
     *this = std::move(chain);
-    return;
-  }
-  for (size_t index = chain.first_index_; index < chain.buffers_.size(); ++index) {
-    append(std::move(chain.buffers_[index]));
+  } else if (!chain.list_) {
+    append(std::move(chain.only_buffer_));
+  } else {
+    for (Buffer& buffer : chain.list_->buffers) append(std::move(buffer));
   }
 }
 
 Buffer BufferChain::take_first_buffer(size_t max_length) {
-  Buffer& first = buffers_[first_index_];
+  Buffer& first = get_first_buffer();
   Buffer prefix = first.take_prefix(std::min(max_length, first.size()));
-  size_ -= prefix.size();
-  if (first.empty()) skip_first_buffer();
+  account_for_removal(prefix.size());
   return prefix;
 }
 
 void BufferChain::remove_from_first_buffer(size_t length) {
-  Buffer& first = buffers_[first_index_];
-  first.remove_prefix(length);
-  size_ -= length;
-  if (first.empty()) skip_first_buffer();
+  get_first_buffer().remove_prefix(length);
+  account_for_removal(length);
 }
 
-void BufferChain::skip_first_buffer() {
-  if (++first_index_ * 2 < buffers_.size()) return;
-  buffers_.erase(buffers_.begin(), begin());
-  first_index_ = 0;
+void BufferChain::account_for_removal(size_t length) {
+  if (!list_) return;
+  list_->size -= length;
+  if (list_->size == 0) {
+    list_.reset();
+  } else if (get_first_buffer().empty() && ++list_->first_index * 2 >= list_->buffers.capacity()) {
+    const auto first = list_->buffers.begin();
+    list_->buffers.erase(first, first + static_cast<ptrdiff_t>(std::exchange(list_->first_index, 0)));
+  }
 }
 
 BufferChain BufferChain::take_prefix(size_t length) {
-  ZS_CHECK(length <= size_, "length={} size={}", length, size_);
-  if (length == size_) return std::move(*this);
+  ZS_CHECK(length <= size(), "length={} size={}", length, size());
+  if (length == size()) return std::move(*this);
   BufferChain prefix;
   while (prefix.size() < length) prefix.append(take_first_buffer(length - prefix.size()));
   return prefix;
@@ -103,7 +109,7 @@ Buffer BufferChain::take_flat_prefix(size_t length) {
 }
 
 void BufferChain::remove_prefix(size_t length) {
-  ZS_CHECK(length <= size_, "length={} size={}", length, size_);
+  ZS_CHECK(length <= size(), "length={} size={}", length, size());
   while (length > 0) {
     const size_t removed_bytes = std::min(length, begin()->size());
     remove_from_first_buffer(removed_bytes);
@@ -112,7 +118,7 @@ void BufferChain::remove_prefix(size_t length) {
 }
 
 void BufferChain::move_prefix_to(char* destination, size_t length) {
-  ZS_CHECK(length <= size_, "length={} size={}", length, size_);
+  ZS_CHECK(length <= size(), "length={} size={}", length, size());
   while (length > 0) {
     const size_t copied_bytes = begin()->view().copy(destination, length);
     remove_from_first_buffer(copied_bytes);
@@ -133,13 +139,13 @@ void BufferChain::copy_to(char* destination) const {
 
 Buffer BufferChain::flatten() const {
   if (end() - begin() == 1) return *begin();
-  Buffer buffer = Buffer::allocate(size_);
+  Buffer buffer = Buffer::allocate(size());
   copy_to(buffer.mutable_data());
   return buffer;
 }
 
 std::string BufferChain::to_string() const {
-  std::string bytes(size_, '\0');
+  std::string bytes(size(), '\0');
   copy_to(bytes.data());
   return bytes;
 }

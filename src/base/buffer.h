@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstddef>
 #include <memory>
 #include <string>
@@ -53,23 +54,22 @@ class Buffer {
 class BufferChain {
  public:
   BufferChain() = default;
-  BufferChain(Buffer buffer) { append(std::move(buffer)); }  // NOLINT(google-explicit-constructor)
-  BufferChain(const BufferChain&) = default;
-  BufferChain& operator=(const BufferChain&) = default;
-  BufferChain(BufferChain&& other) noexcept
-      : buffers_(std::move(other.buffers_)),
-        first_index_(std::exchange(other.first_index_, 0)),
-        size_(std::exchange(other.size_, 0)) {}
-  BufferChain& operator=(BufferChain&& other) noexcept;
+  BufferChain(Buffer buffer) : only_buffer_(std::move(buffer)) {}  // NOLINT(google-explicit-constructor)
+  BufferChain(const BufferChain& other);
+  BufferChain& operator=(const BufferChain& other) { return *this = BufferChain(other); }
+  BufferChain(BufferChain&&) noexcept = default;
+  BufferChain& operator=(BufferChain&&) noexcept = default;
   ~BufferChain() = default;
 
   void append(Buffer buffer);
   void append(BufferChain chain);
 
-  size_t size() const { return size_; }
-  bool empty() const { return size_ == 0; }
-  auto begin() const { return buffers_.begin() + static_cast<ptrdiff_t>(first_index_); }
-  auto end() const { return buffers_.end(); }
+  size_t size() const { return list_ ? list_->size : only_buffer_.size(); }
+  bool empty() const { return !list_ && only_buffer_.empty(); }
+  const Buffer* begin() const { return list_ ? &list_->buffers[list_->first_index] : &only_buffer_; }
+  const Buffer* end() const {
+    return list_ ? list_->buffers.data() + list_->buffers.size() : &only_buffer_ + (only_buffer_.empty() ? 0 : 1);
+  }
 
   // Removes and returns the first `length` bytes, in time proportional to the buffers removed.
   BufferChain take_prefix(size_t length);
@@ -86,14 +86,24 @@ class BufferChain {
   std::string to_string() const;
 
  private:
+  struct List {
+    size_t size = 0;  // Never 0.
+    size_t first_index = 0;
+    boost::container::small_vector<Buffer, 6> buffers;
+  };
+  struct ListDeleter {
+    void operator()(List* list) const;
+  };
+
+  Buffer& get_first_buffer() { return list_ ? list_->buffers[list_->first_index] : only_buffer_; }
   // Removes and returns at most `max_length` bytes of the first buffer.
   Buffer take_first_buffer(size_t max_length);
   void remove_from_first_buffer(size_t length);
-  void skip_first_buffer();
+  void account_for_removal(size_t length);
 
-  std::vector<Buffer> buffers_;  // No inline storage: a chain is moved far more often than it is built.
-  size_t first_index_ = 0;
-  size_t size_ = 0;
+  // Most chains have one buffer, and are moved far more often than they are built. Only one of these is used.
+  Buffer only_buffer_;
+  std::unique_ptr<List, ListDeleter> list_;
 };
 
 }  // namespace zonestore

@@ -133,7 +133,7 @@ Task<Result<void>> ClientConnection::write_requests(Stream& stream) {
     }
     has_unanswered_frame_ |= expects_answer;
     if (unsent_calls_.empty()) next_write_time_ = loop_.get_time() + options_.keepalive_interval;
-    ZS_CO_TRY(co_await write_batch(stream, batch.take_bytes(), last_call_id));
+    if (!batch.try_write(stream)) ZS_CO_TRY(co_await write_batch(stream, batch.take_bytes(), last_call_id));
   }
 }
 

@@ -69,18 +69,30 @@ void FrameBatch::add_frame(Frame&& frame) {
       .payload_bytes = static_cast<uint32_t>(frame.message.payload.size()),
       .header_crc = compute_crc32c(frame.message.header.view())};
   prefix.prefix_crc = compute_prefix_crc(prefix);
-  trailing_bytes_.append(view_bytes(prefix)).append(frame.message.header.view());
+  trailing_bytes_.append(view_bytes(prefix));
+  if (trailing_bytes_.size() + frame.message.header.size() <= kMaxTrailingBytes) {
+    trailing_bytes_.append(frame.message.header.view());
+  } else {
+    flush_trailing_bytes();
+    bytes_.append(std::move(frame.message.header));
+  }
   if (frame.message.payload.empty()) return;
   flush_trailing_bytes();
   bytes_.append(std::move(frame.message.payload));
 }
 
+bool FrameBatch::try_write(Stream& stream) {
+  if (bytes_.empty()) trailing_bytes_.erase(0, stream.try_write(trailing_bytes_));
+  return get_size() == 0;
+}
+
 BufferChain FrameBatch::take_bytes() {
-  if (!trailing_bytes_.empty()) flush_trailing_bytes();
+  flush_trailing_bytes();
   return std::exchange(bytes_, {});
 }
 
 void FrameBatch::flush_trailing_bytes() {
+  if (trailing_bytes_.empty()) return;
   bytes_.append(Buffer::copy_from(trailing_bytes_));
   trailing_bytes_.clear();
 }

@@ -45,12 +45,17 @@ Result<RpcMessage> parse_reply_frame(Frame&& frame);
 class FrameBatch {
  public:
   void add_frame(Frame&& frame);
-  bool is_full() const { return bytes_.size() + trailing_bytes_.size() >= kTargetBytes; }
+  size_t get_size() const { return bytes_.size() + trailing_bytes_.size(); }
+  bool is_full() const { return get_size() >= kTargetBytes; }
+  // Writes frames without payloads, as far as that needs no wait. Returns whether the batch is then empty.
+  bool try_write(Stream& stream);
   BufferChain take_bytes();
 
  private:
   // A frame in a batch can no longer be withdrawn when its call times out.
   static constexpr size_t kTargetBytes = size_t{1} << 20;
+  // Bounds the memory that an idle connection keeps.
+  static constexpr size_t kMaxTrailingBytes = 4096;
 
   void flush_trailing_bytes();
 

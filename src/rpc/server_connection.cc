@@ -2,8 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <deque>
-
 #include "rpc/handshake.h"
 #include "rpc/peer_clock.h"
 #include "rpc/zero_copy_sender.h"
@@ -25,15 +23,15 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
   void send_reply(uint64_t call_id, Result<RpcMessage>&& reply) override {
     if (is_closed_) return;
     --running_call_count_;
-    if (queued_bytes_ > kReplyDropFactor * options_.max_queued_bytes) {
-      reply = make_error(ErrorCode::kUnknownOutcome, "reply dropped: queued_bytes={} are unread", queued_bytes_);
+    if (batch_.get_size() > kReplyDropFactor * options_.max_queued_bytes) {
+      reply = make_error(ErrorCode::kUnknownOutcome, "reply dropped: queued_bytes={} are unread", batch_.get_size());
     }
     enqueue_frame(make_reply_frame(call_id, std::move(reply)));
   }
 
   Task<Result<void>> read_requests(Stream& stream, FrameDecoder& decoder, RequestCallback on_request) {
     while (true) {
-      while (queued_bytes_ > options_.max_queued_bytes || running_call_count_ > options_.max_concurrent_calls) {
+      while (batch_.get_size() > options_.max_queued_bytes || running_call_count_ > options_.max_concurrent_calls) {
         co_await batch_written_.wait();
       }
       ZS_CO_ASSIGN(std::optional<Frame> frame, decoder.take_frame(kMaxRpcMessageBytes));
@@ -59,14 +57,9 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
   }
 
   Task<Result<void>> write_replies(Stream& stream) {
-    FrameBatch batch;
     while (true) {
-      if (queue_.empty()) co_await frame_enqueued_.wait();
-      for (; !queue_.empty() && !batch.is_full(); queue_.pop_front()) {
-        queued_bytes_ -= queue_.front().get_size();
-        batch.add_frame(std::move(queue_.front()));
-      }
-      ZS_CO_TRY(co_await write_batch(stream, batch));
+      if (batch_.get_size() == 0) co_await frame_enqueued_.wait();
+      if (!batch_.try_write(stream)) ZS_CO_TRY(co_await write_batch(stream));
       batch_written_.notify_all();
     }
   }
@@ -75,13 +68,14 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
   Task<Result<void>> send_unsolicited_pongs(const FrameDecoder& decoder) {
     while (true) {
       co_await loop_.sleep_for(options_.silence_timeout / kPongsPerSilenceTimeout);
-      if (queue_.empty() && (running_call_count_ > 0 || decoder.has_input())) enqueue_frame({.type = FrameType::kPong});
+      if (batch_.get_size() == 0 && (running_call_count_ > 0 || decoder.has_input()))
+        enqueue_frame({.type = FrameType::kPong});
     }
   }
 
   void close() {
     is_closed_ = true;
-    queue_.clear();
+    batch_ = {};
   }
 
   Task<> drain_stream(std::unique_ptr<Stream> stream) {
@@ -89,17 +83,16 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
   }
 
  private:
-  Task<Result<void>> write_batch(Stream& stream, FrameBatch& batch) {
-    BufferChain bytes = batch.take_bytes();
+  Task<Result<void>> write_batch(Stream& stream) {
+    BufferChain bytes = batch_.take_bytes();
     if (!sender_.accepts_batch(bytes)) return stream.write_all(std::move(bytes), options_.stall_timeout);
-    batch.add_frame({.type = FrameType::kReceipt, .call_id = ++last_receipt_id_});
-    bytes.append(batch.take_bytes());
+    batch_.add_frame({.type = FrameType::kReceipt, .call_id = ++last_receipt_id_});
+    bytes.append(batch_.take_bytes());
     return sender_.write_batch(stream, std::move(bytes), last_receipt_id_);
   }
 
-  void enqueue_frame(Frame frame) {
-    queued_bytes_ += frame.get_size();
-    queue_.push_back(std::move(frame));
+  void enqueue_frame(Frame&& frame) {
+    batch_.add_frame(std::move(frame));
     loop_.notify_at_flush(frame_enqueued_);
   }
 
@@ -108,8 +101,7 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
   ZeroCopySender sender_;
   PeerClock client_clock_;
   uint64_t last_receipt_id_ = 0;
-  std::deque<Frame> queue_;
-  size_t queued_bytes_ = 0;
+  FrameBatch batch_;
   size_t running_call_count_ = 0;
   bool is_closed_ = false;
   Condition frame_enqueued_;

@@ -16,12 +16,45 @@ class TlsContext;
 // being written, so the interface suits both readiness and completion I/O. Destruction closes it.
 class Stream {
  public:
+  class [[nodiscard]] ReadAwaiter {
+   public:
+    ReadAwaiter(Stream& stream, TimePoint deadline) : stream_(stream), deadline_(deadline) {}
+
+    bool await_ready() { return stream_.try_read(deadline_, result_); }
+    void await_suspend(std::coroutine_handle<> handle) {
+      handle_ = handle;
+      timer_.waiter.callback = Callback::bind_method<&ReadAwaiter::retry_read>(*this);
+      stream_.notify_when_readable(timer_, deadline_);
+    }
+    Result<Buffer> await_resume() { return std::move(result_); }
+
+   private:
+    void retry_read() {
+      timer_.cancel();
+      if (await_ready()) {
+        handle_.resume();
+      } else {
+        stream_.notify_when_readable(timer_, deadline_);
+      }
+    }
+
+    Stream& stream_;
+    TimePoint deadline_;
+    std::coroutine_handle<> handle_;
+    Timer timer_;
+    Result<Buffer> result_;
+  };
+
   virtual ~Stream() = default;
 
   // Returns the next bytes, or an empty buffer at the end of the stream. A large result is a slice of a shared block
   // of 272 KiB: copy bytes that will be kept for long. Cancellation and kTimeout lose no bytes.
   // Errors: kTimeout, kConnectionLost.
-  virtual Task<Result<Buffer>> read_some(TimePoint deadline) = 0;
+  ReadAwaiter read_some(TimePoint deadline) { return {*this, deadline}; }
+  // Sets the result of read_some(), or returns false if that needs a wait.
+  virtual bool try_read(TimePoint deadline, Result<Buffer>& result) = 0;
+  // Schedules the waiter of `timer` when try_read() should be repeated.
+  virtual void notify_when_readable(Timer& timer, TimePoint deadline) = 0;
 
   // After an error or a cancellation an unknown prefix has been written.
   // Errors: kTimeout (the peer accepted nothing for `stall_timeout`), kConnectionLost.

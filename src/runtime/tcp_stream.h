@@ -17,7 +17,8 @@ class TcpStream final : public Stream {
   static Task<Result<std::unique_ptr<Stream>>> connect(EventLoop& loop, SocketAddress address, TimePoint deadline,
                                                        StreamPriority priority);
 
-  Task<Result<Buffer>> read_some(TimePoint deadline) override;
+  bool try_read(TimePoint deadline, Result<Buffer>& result) override;
+  void notify_when_readable(Timer& timer, TimePoint deadline) override;
   Task<Result<void>> write_all(BufferChain bytes, Duration stall_timeout) override {
     return write_bytes(std::move(bytes), stall_timeout, /*by_reference=*/false);
   }

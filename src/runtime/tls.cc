@@ -79,15 +79,19 @@ class TlsStream final : public Stream {
     co_return {};
   }
 
-  Task<Result<Buffer>> read_some(TimePoint deadline) override {
+  bool try_read(TimePoint deadline, Result<Buffer>& result) override {
     while (true) {
-      ZS_CO_ASSIGN(Buffer plaintext, decrypt_input());
-      if (!plaintext.empty() || (SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0) co_return plaintext;
-      ZS_CO_ASSIGN(Buffer ciphertext, co_await transport_->read_some(deadline));
+      result = decrypt_input();
+      if (!result || !result->empty() || (SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0) return true;
+      if (!transport_->try_read(deadline, result)) return false;
       // Many clients omit close_notify. HTTP and RPC framing detect truncation.
-      if (ciphertext.empty()) co_return ciphertext;
-      input_.append(std::move(ciphertext));
+      if (!result || result->empty()) return true;
+      input_.append(std::exchange(*result, {}));
     }
+  }
+
+  void notify_when_readable(Timer& timer, TimePoint deadline) override {
+    transport_->notify_when_readable(timer, deadline);
   }
 
   Task<Result<void>> write_all(BufferChain bytes, Duration stall_timeout) override {

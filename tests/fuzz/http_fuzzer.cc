@@ -11,11 +11,12 @@ class InputStream final : public Stream {
  public:
   InputStream(std::string_view input, size_t read_size) : input_(input), read_size_(read_size) {}
 
-  Task<Result<Buffer>> read_some(TimePoint /*deadline*/) override {
-    const Buffer bytes = Buffer::copy_from(input_.substr(0, read_size_));
-    input_.remove_prefix(bytes.size());
-    co_return bytes;
+  bool try_read(TimePoint /*deadline*/, Result<Buffer>& result) override {
+    result = Buffer::copy_from(input_.substr(0, read_size_));
+    input_.remove_prefix(result->size());
+    return true;
   }
+  void notify_when_readable(Timer& /*timer*/, TimePoint /*deadline*/) override {}
   Task<Result<void>> write_all(BufferChain /*bytes*/, Duration /*stall_timeout*/) override { co_return {}; }
   Task<> shutdown_write() override { co_return; }
   std::string get_peer_address() const override { return {}; }

@@ -33,6 +33,10 @@ class LoopbackTest : public testing::Test {
     return result ? Error() : result.error();
   }
 
+  static Task<Result<Buffer>> read_some(Stream& stream, TimePoint deadline) {
+    co_return co_await stream.read_some(deadline);
+  }
+
   void run_for(Duration duration) {
     const auto sleep = [&]() -> Task<> { co_await loop.sleep_for(duration); };
     loop.run_task(sleep());
@@ -78,7 +82,7 @@ class LoopbackTest : public testing::Test {
   std::string read_text(Stream& stream, std::string_view suffix = {}) {
     std::string text;
     while (suffix.empty() || !text.ends_with(suffix)) {
-      const Buffer bytes = await_value(stream.read_some(get_deadline()));
+      const Buffer bytes = await_value(read_some(stream, get_deadline()));
       if (bytes.empty()) break;
       text += bytes.view();
     }

@@ -95,7 +95,7 @@ class TransportTest : public LoopbackTest {
   Frame read_frame(Stream& stream) {
     while (true) {
       if (auto frame = require_value(decoder.take_frame(kMaxRpcMessageBytes))) return *std::move(frame);
-      ZS_CHECK(decoder.add_input(await_value(stream.read_some(get_deadline()))).has_value());
+      ZS_CHECK(decoder.add_input(await_value(read_some(stream, get_deadline()))).has_value());
     }
   }
 

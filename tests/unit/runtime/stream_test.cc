@@ -82,7 +82,7 @@ TEST_F(StreamTest, ReportsEndOfStreamThatSharesAnEdgeWithData) {
 
 TEST_F(StreamTest, TimesOutOnInactivePeer) {
   const auto client = open_stream(address);
-  EXPECT_EQ(await_error(client->read_some(loop.get_time() + 5ms)).code, ErrorCode::kTimeout);
+  EXPECT_EQ(await_error(read_some(*client, loop.get_time() + 5ms)).code, ErrorCode::kTimeout);
   const Buffer bytes = Buffer::copy_from(std::string(size_t{64} << 20, 'x'));
   EXPECT_EQ(await_error(client->write_all(bytes, 20ms)).code, ErrorCode::kTimeout);
 }
