@@ -16,7 +16,7 @@ using Json = nlohmann::json;
 constexpr Duration kRetryDelay = 50ms;
 constexpr size_t kMaxQuotedBodySize = 200;
 // All roots of a large cluster have megabytes, which would exceed the attempt timeout and stall the caller's thread.
-constexpr int kMaxPageEntryCount = 64;
+constexpr int kMaxPageEntryCount = 32;
 
 // The gateway omits fields with default values, and encodes 64-bit integers as strings and bytes as base64.
 const Json& get_field(const Json& object, const char* name) {

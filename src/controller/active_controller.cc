@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kMaxPlannedChangeDuration = 3s;  // A longer one degrades the health.
 constexpr Duration kPollInterval = 500ms;
+constexpr size_t kMaxImmediateDeltaSize = 64;  // In map entries.
 constexpr uint32_t kMaxResignationDoublings = 10;
 // The watermarks of drives that a target no longer reports are kept up to this count, in case the drives return.
 constexpr size_t kMaxAbsentWatermarkCount = 32;
@@ -62,6 +63,7 @@ Task<Result<void>> ActiveController::create_cluster() {
 
 Task<uint32_t> ActiveController::manage_cluster() {
   scope_.spawn(poll_coordinator());
+  scope_.spawn(record_usage());
   scope_.spawn(registry_.persist_watermarks());
   scope_.spawn(registry_.persist_loss_states());
   scope_.spawn(settle_drive_replacements(state_));
@@ -83,7 +85,7 @@ Task<uint32_t> ActiveController::manage_cluster() {
     detector_.check_members(elapsed);
     publish_targets(state_);
     assigner_.assign_ranges();
-    co_await runtime.yield();  // Each of these steps visits every member or range.
+    co_await runtime.wait_for_step();  // Each of these steps visits every member or range.
     update_summary();
   }
   ZS_PROBE("controller.resigned");
@@ -118,9 +120,18 @@ Task<> ActiveController::poll_coordinator() {
   }
 }
 
+Task<> ActiveController::record_usage() {
+  constexpr Duration kIntervalPerRange = 500us;
+  Runtime& runtime = state_.environment.runtime;
+  while (true) {
+    co_await runtime.sleep_for(std::max(kTickInterval, kIntervalPerRange * std::ssize(state_.ranges)));
+    co_await runtime.wait_for_step();
+    state_.usage.record_usage(collect_usage(state_));
+  }
+}
+
 void ActiveController::update_summary() {
   summary_ = summarize_cluster(state_);
-  state_.usage.record_usage(collect_usage(state_));
   if (summary_.is_fully_replicated()) last_replicated_ = {state_.uptime, summary_.map_version, state_.failover_count};
   if (summary_.under_replicated_segments > 0) last_replicated_.reset();
   space_ = make_cluster_space(state_, summary_);
@@ -137,6 +148,7 @@ Task<Result<pb::AdministerNodeResponse>> ActiveController::administer_node(pb::A
 }
 
 Task<Result<pb::ClusterStatus>> ActiveController::get_status(pb::GetClusterStatusRequest /*request*/) {
+  co_await state_.environment.runtime.wait_for_step();
   publish_targets(state_);  // Otherwise reports that predate a failure would count as current until the next tick.
   const bool was_recently_replicated = last_replicated_ &&
                                        state_.uptime - last_replicated_->uptime < kMaxPlannedChangeDuration &&
@@ -159,6 +171,8 @@ Task<Result<pb::HeartbeatResponse>> ActiveController::handle_heartbeat(pb::Heart
     if (find_sender(request) == nullptr) co_await runtime.sleep_for(kPollInterval);  // Limits the reads of etcd.
   }
 
+  // After a restart of the controller or of all gateways, hundreds of threads need the whole map at once.
+  if (state_.map.estimate_delta_size(request.map_version()) > kMaxImmediateDeltaSize) co_await runtime.wait_for_step();
   if (has_ended_) co_return make_error(ErrorCode::kNotOwner, "controller term={} has ended", state_.term);
   if (const Member* member = find_sender(request)) co_return make_response(*member, request);
   if (state_.halt_reason.empty()) {

@@ -38,6 +38,7 @@ class ActiveController {
 
   Task<Result<void>> create_cluster();
   Task<> poll_coordinator();
+  Task<> record_usage();
   bool should_resign();
   void update_summary();
   Member* find_sender(const pb::HeartbeatRequest& request);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cluster/placeable_space.h"
-#include "controller/cluster_summary.h"
 #include "protocol/keys.h"
 
 namespace zonestore {
@@ -26,9 +25,8 @@ constexpr int kUrgentMergeFactor = 15;
 
 }  // namespace
 
-BalancePlanner::BalancePlanner(const ClusterState& state, bool may_add_ranges)
+BalancePlanner::BalancePlanner(const ClusterState& state, const ClusterSummary& summary, bool may_add_ranges)
     : state_(state), config_(state.config.balancer), model_(state), range_count_(state.ranges.size()) {
-  const ClusterSummary summary = summarize_cluster(state);
   const size_t thread_count = model_.get_threads().size();
   size_t limit = summary.zone_count / kRequiredFailureDomainCount / std::max(config_.min_segments_per_range, 1U);
   if (config_.active_segments_per_range > 0) {
@@ -54,7 +52,8 @@ BalancePlanner::BalancePlanner(const ClusterState& state, bool may_add_ranges)
 
 void BalancePlanner::plan_evacuations() {
   for (const auto& [range_id, range] : state_.ranges) {
-    if (!is_changeable(range_id) || can_own_ranges(state_, *state_.find_owner(range))) continue;
+    const Member* member = state_.find_owner(range);
+    if (member == nullptr || can_own_ranges(state_, *member) || !is_changeable(range_id)) continue;
     if (const std::optional<MemberId> owner = model_.choose_owner(range, {})) add_move(range, *owner);
   }
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "controller/cluster_state.h"
+#include "controller/cluster_summary.h"
 #include "controller/key_partition.h"
 #include "controller/load_model.h"
 #include "controller/range_assigner.h"
@@ -13,7 +14,7 @@ namespace zonestore {
 // Plans one round of changes on a LoadModel. No range is part of two changes.
 class BalancePlanner {
  public:
-  BalancePlanner(const ClusterState& state, bool may_add_ranges);
+  BalancePlanner(const ClusterState& state, const ClusterSummary& summary, bool may_add_ranges);
 
   const LoadModel& get_model() const { return model_; }
   const std::vector<RangeChange>& get_changes() const { return changes_; }

@@ -25,11 +25,15 @@ constexpr double kColdLoadRatio = 0.1;
 }  // namespace
 
 Task<> Balancer::balance_ranges() {
+  Runtime& runtime = state_.environment.runtime;
   TaskScope changes;
   while (true) {
-    co_await state_.environment.runtime.sleep_for(config_.interval);
-    BalancePlanner planner(state_, /*may_add_ranges=*/state_.uptime >= split_retry_time_);
-    if (!can_change_ranges(planner.get_model())) continue;
+    co_await runtime.sleep_for(config_.interval);
+    co_await runtime.wait_for_step();  // Each step visits every range.
+    const ClusterSummary summary = summarize_cluster(state_);
+    co_await runtime.wait_for_step();
+    BalancePlanner planner(state_, summary, /*may_add_ranges=*/state_.uptime >= split_retry_time_);
+    if (!can_change_ranges(planner.get_model(), summary)) continue;
     planner.plan_evacuations();
     if (changes.empty() && planner.get_changes().empty() && state_.uptime >= retry_time_ && !has_undecided_failures()) {
       co_await plan_round(&planner);
@@ -57,10 +61,10 @@ bool Balancer::may_repartition(bool has_spare_capacity) const {
 }
 
 // Closing a range writes a checkpoint, and so does opening one. Those have reserved zones, in three failure domains.
-bool Balancer::can_change_ranges(const LoadModel& model) const {
+bool Balancer::can_change_ranges(const LoadModel& model, const ClusterSummary& summary) const {
   return state_.halt_reason.empty() && !model.get_threads().empty() &&
          can_own_ranges(state_, state_.members.at(model.get_threads().begin()->first)) &&
-         compute_placeable_space(summarize_cluster(state_).domain_capacity_bytes) > 0;
+         compute_placeable_space(summary.domain_capacity_bytes) > 0;
 }
 
 Task<> Balancer::plan_round(BalancePlanner* planner) {
@@ -83,10 +87,10 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
   if (is_rate_limited(optional_rate_limit_time_, config_.optional_rebalance_period))
     std::erase_if(overloads, [](const Overload& overload) { return overload.has_spare_capacity; });
   if (!is_rate_limited(rate_limit_time_, config_.rebalance_period)) co_await plan_load_changes(planner, overloads);
-  co_await state_.environment.runtime.yield();  // Each step visits every range.
+  co_await state_.environment.runtime.wait_for_step();
   planner->plan_size_splits();
   planner->plan_merges(/*keeps_range_per_thread=*/overloads.empty());
-  co_await state_.environment.runtime.yield();
+  co_await state_.environment.runtime.wait_for_step();
   if (planner->get_changes().empty()) planner->plan_memory_move();
 }
 
@@ -95,6 +99,7 @@ Task<> Balancer::plan_load_changes(BalancePlanner* planner, std::vector<Overload
   bool has_optional_change = false;
   for (const auto& [source, cause, has_spare_capacity] : overloads) {
     if (cause != Overload::Cause::kSevere && planner->get_changed_range_count() >= kMaxChangedRangeCount) continue;
+    co_await state_.environment.runtime.wait_for_step();
     const size_t change_count = planner->get_changes().size();
     planner->reserve_growth(source);
     const auto is_overloaded = [&] { return overload_detector_.is_overloaded(planner->get_model(), source); };

@@ -22,7 +22,7 @@ class Balancer {
   bool has_undecided_failures() const;
   bool has_space_backlog() const;
   bool may_repartition(bool has_spare_capacity) const;
-  bool can_change_ranges(const LoadModel& model) const;
+  bool can_change_ranges(const LoadModel& model, const ClusterSummary& summary) const;
   Task<> plan_round(BalancePlanner* planner);
   Task<> plan_load_changes(BalancePlanner* planner, std::vector<Overload> overloads);
   Task<> plan_repartition(BalancePlanner* planner, MemberId source);

@@ -18,6 +18,7 @@ constexpr Duration kMinMeasuredTime = 300ms;
 constexpr size_t kRootsPerStep = 64;
 
 void remove_members(ClusterState& state, uint32_t node_id) {
+  for (const Member* member : state.list_members(node_id)) state.member_index.erase({node_id, member->id.thread_index});
   std::erase_if(state.members, [&](const auto& member) { return member.first.node_id == node_id; });
   std::erase_if(state.member_ids, [&](const auto& entry) { return entry.second.node_id == node_id; });
   state.assignment_needed.notify_all();
@@ -104,7 +105,8 @@ void ClusterState::install_node(uint32_t node_id, pb::NodeRecord record, int64_t
   node.has_unsaved_watermarks = has_unsaved_watermarks;
   for (MemberId id{.node_id = node_id}; const std::string& address : record.addresses()) {
     if (!address.empty()) {
-      members.try_emplace(id, Member{.id = id, .role = record.role(), .boot_id = record.boot_id(), .address = address});
+      const Member member{.id = id, .role = record.role(), .boot_id = record.boot_id(), .address = address};
+      member_index[{node_id, id.thread_index}] = &members.try_emplace(id, member).first->second;
     }
     ++id.thread_index;
   }
@@ -158,8 +160,9 @@ Task<Result<void>> ClusterState::load_roots() {
 }
 
 const Member* ClusterState::find_owner(const RangeEntry& range) const {
-  const Member* member = find_value(members, range.get_owner_id());
-  return member != nullptr && member->boot_id == range.root.owner().boot_id() ? member : nullptr;
+  const pb::RangeOwner& owner = range.root.owner();
+  const auto entry = member_index.find({owner.node_id(), owner.thread_index()});
+  return entry != member_index.end() && entry->second->boot_id == owner.boot_id() ? entry->second : nullptr;
 }
 
 const Member* ClusterState::find_member(const std::string& address) const {

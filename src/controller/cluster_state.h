@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <compare>
 #include <map>
 #include <optional>
@@ -177,6 +178,8 @@ struct ClusterState {
   UsageEstimator usage;
   std::map<uint32_t, NodeEntry> nodes;
   std::map<MemberId, Member> members;
+  // The same members by node id and thread index, for the loops that look up the owner of every range.
+  boost::unordered_flat_map<std::pair<uint32_t, uint32_t>, const Member*> member_index;
   std::map<std::string, MemberId> member_ids;  // By address. The last member heard from it wins.
   std::map<uint64_t, RangeEntry> ranges;
   std::map<std::string, uint64_t> range_ids;  // By start key.

@@ -70,11 +70,13 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
 
 UsageMap collect_usage(const ClusterState& state) {
   UsageMap usage;
+  usage.reserve(state.range_ids.size());
   for (const auto& [start_key, range_id] : state.range_ids) {
     const RangeEntry& range = state.ranges.at(range_id);
-    usage[start_key] = {.live_bytes = range.report.live_bytes(),
-                        .object_count = range.report.object_count(),
-                        .is_exact = has_counted_segments(range) && state.is_serving(range)};
+    usage.emplace_hint(usage.end(), start_key,
+                       RangeUsage{.live_bytes = range.report.live_bytes(),
+                                  .object_count = range.report.object_count(),
+                                  .is_exact = has_counted_segments(range) && state.is_serving(range)});
   }
   return usage;
 }

@@ -12,6 +12,7 @@ Task<> settle_drive_replacements(ClusterState& state) {
   Coordinator& coordinator = state.environment.coordinator;
   while (true) {
     co_await state.environment.runtime.sleep_for(kTickInterval);
+    co_await state.environment.runtime.wait_for_step();
     const uint64_t start_count = state.target_start_count;
     if (start_count == state.settled_target_start_count || !summarize_cluster(state).is_fully_replicated()) continue;
     Result<DriveReplacements> replacements = co_await DriveReplacements::read_record(coordinator);

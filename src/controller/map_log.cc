@@ -40,6 +40,11 @@ pb::MapDelta MapLog::make_delta(const pb::MapVersion& known, pb::NodeRole role) 
   return delta;
 }
 
+size_t MapLog::estimate_delta_size(const pb::MapVersion& known) const {
+  if (!is_at_least(known, removal_version_)) return entries_.size();
+  return std::min(entries_.size(), version_.version() - known.version());
+}
+
 bool MapLog::has_urgent_change(const pb::MapVersion& known, pb::NodeRole role) const {
   return !is_at_least(known, role == pb::NODE_ROLE_TARGET ? topology_version_ : urgent_version_);
 }

@@ -24,6 +24,8 @@ class MapLog {
   void remove_target(uint32_t target_id);
 
   pb::MapDelta make_delta(const pb::MapVersion& known, pb::NodeRole role) const;
+  // An upper bound on the entries of that delta.
+  size_t estimate_delta_size(const pb::MapVersion& known) const;
   // Free space alone is not urgent.
   bool has_urgent_change(const pb::MapVersion& known, pb::NodeRole role) const;
   Condition& get_change_condition(pb::NodeRole role) {

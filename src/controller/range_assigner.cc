@@ -133,6 +133,7 @@ void RangeAssigner::assign_ranges() {
   if (std::exchange(is_running_passes_, true)) return;
   scope_.spawn([this]() -> Task<> {
     while (std::exchange(is_pass_requested_, false)) {
+      co_await state_.environment.runtime.wait_for_step();
       run_assignment_pass();
       co_await state_.environment.runtime.sleep_for(kPassIntervalPerRange * std::ssize(state_.ranges));
     }

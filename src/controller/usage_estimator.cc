@@ -13,9 +13,13 @@ bool is_exact(UsageMap::const_iterator begin, UsageMap::const_iterator end) {
 void visit_common_intervals(auto& reported, const UsageMap& remembered, const auto& visit) {
   auto remembered_begin = remembered.begin();
   for (auto begin = reported.begin(); begin != reported.end();) {
-    const auto end = std::find_if(std::next(begin), reported.end(),
-                                  [&](const auto& entry) { return remembered.contains(entry.first); });
-    const auto remembered_end = end == reported.end() ? remembered.end() : remembered.find(end->first);
+    auto end = std::next(begin);
+    auto remembered_end = remembered_begin;
+    for (; end != reported.end(); ++end) {
+      while (remembered_end != remembered.end() && remembered_end->first < end->first) ++remembered_end;
+      if (remembered_end != remembered.end() && remembered_end->first == end->first) break;
+    }
+    if (end == reported.end()) remembered_end = remembered.end();
     visit(begin, end, remembered_begin, remembered_end);
     begin = end;
     remembered_begin = remembered_end;
@@ -26,9 +30,10 @@ void visit_common_intervals(auto& reported, const UsageMap& remembered, const au
 
 void UsageEstimator::record_usage(const UsageMap& reported) {
   UsageMap updated;
+  updated.reserve(reported.size());
   visit_common_intervals(reported, exact_usage_, [&](auto begin, auto end, auto old_begin, auto old_end) {
     const bool keeps_old = !is_exact(begin, end) && is_exact(old_begin, old_end);
-    updated.insert(keeps_old ? old_begin : begin, keeps_old ? old_end : end);
+    std::copy(keeps_old ? old_begin : begin, keeps_old ? old_end : end, std::inserter(updated, updated.end()));
   });
   exact_usage_ = std::move(updated);
 }

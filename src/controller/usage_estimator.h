@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <cstdint>
-#include <map>
 #include <string>
 
 namespace zonestore {
@@ -14,7 +14,7 @@ struct RangeUsage {
 };
 
 // By the start key of each range.
-using UsageMap = std::map<std::string, RangeUsage>;
+using UsageMap = boost::container::flat_map<std::string, RangeUsage>;
 
 // Keeps the status steady during splits, moves and failovers.
 class UsageEstimator {
