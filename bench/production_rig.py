@@ -17,19 +17,30 @@ from support.cluster import JsonObject
 
 
 def measure_steady_state(rig: RigCluster) -> JsonObject:
+    def read_totals() -> list[float]:
+        return [
+            rig.sum_target_metric("zonestore_copy_bytes_total"),
+            rig.sum_target_metric("zonestore_drive_written_bytes_total", kind="log"),
+            rig.sum_target_metric("zonestore_target_free_zones"),
+        ]
+
     initial_seconds = rig.read_cpu_seconds()
-    initial_bytes = rig.sum_target_metric("zonestore_copy_bytes_total")
+    initial_totals = read_totals()
     start_time = time.monotonic()
     with rig.run_main_job(rig.arguments.duration) as result:
         pass
     elapsed = time.monotonic() - start_time
-    copied_bytes = rig.sum_target_metric("zonestore_copy_bytes_total") - initial_bytes
+    copied_bytes, log_bytes, free_zone_change = (
+        (total - initial) / len(rig.targets) for total, initial in zip(read_totals(), initial_totals, strict=True)
+    )
     return result | {
         "cores": {
             name: round((seconds - initial_seconds[name]) / elapsed, 2)
             for name, seconds in rig.read_cpu_seconds().items()
         },
-        "gc_mb_per_s_per_target": round(copied_bytes / elapsed / 1e6 / len(rig.targets)),
+        "gc_mb_per_s_per_target": round(copied_bytes / elapsed / 1e6),
+        "log_mb_per_s_per_target": round(log_bytes / elapsed / 1e6),
+        "free_zone_change_per_target": round(free_zone_change),
         "resident_mib": {name: rig.read_resident_bytes(name) >> 20 for name in (rig.gateways[0], rig.targets[0])},
         "index_mib": sum(entry["index_bytes"] for entry in rig.get_status()["ranges"]) >> 20,
     }
@@ -60,19 +71,42 @@ def measure_failover(rig: RigCluster) -> JsonObject:
     return result | {"failed_range_count": owners.count(victim)}
 
 
+def time_restart(rig: RigCluster, names: list[str]) -> JsonObject:
+    start_time = time.monotonic()
+    rig.start_nodes(names)
+    with rig.run_traffic("--append-rate=100"):
+        serving_s = time.monotonic() - start_time
+    rig.wait_for_nodes(names)
+    rig.wait_until_healthy()
+    return {"serving_s": round(serving_s, 1), "healthy_s": round(time.monotonic() - start_time, 1)}
+
+
+def measure_gateway_restart(rig: RigCluster) -> JsonObject:
+    rig.stop_nodes(rig.gateways)
+    return time_restart(rig, rig.gateways)
+
+
 def measure_power_cut(rig: RigCluster) -> JsonObject:
     """Kills every gateway and target."""
     rig.stop_nodes(rig.gateways + rig.targets)
     rig.reopen_aged_zones()
-    start_time = time.monotonic()
-    rig.start_nodes(rig.gateways + rig.targets)
-    with rig.run_traffic("--append-rate=100"):
-        serving_s = time.monotonic() - start_time
-    rig.wait_until_healthy()
+    return time_restart(rig, rig.gateways + rig.targets) | {"read_mb_per_target": rig.count_read_megabytes()}
+
+
+def measure_scrub(rig: RigCluster) -> JsonObject:
+    """Measures the rate under load, and then kills a target. Requires a --duration in which a zone is scrubbed."""
+    arguments = rig.arguments
+    with rig.run_main_job(arguments.duration):
+        initial_bytes = rig.sum_target_metric("zonestore_scrubbed_bytes_total")
+        start_time = time.monotonic()
+    scrubbed_bytes = rig.sum_target_metric("zonestore_scrubbed_bytes_total") - initial_bytes
+    rate = scrubbed_bytes / (time.monotonic() - start_time) / len(rig.targets) / arguments.drives
+    rig.stop_nodes(rig.targets[:1])
     return {
-        "serving_s": round(serving_s, 1),
-        "healthy_s": round(time.monotonic() - start_time, 1),
-        "read_mb_per_target": rig.count_read_megabytes(),
+        "mb_per_s_per_drive": round(rate / 1e6, 1),
+        "pass_days": round(arguments.zones * arguments.zone_size / rate / 86_400, 2),
+        **time_restart(rig, rig.targets[:1]),
+        "resumed_drive_count": rig.read_log(rig.targets[0]).count("resumes after replica_id"),
     }
 
 
@@ -128,7 +162,9 @@ SCENARIOS: dict[str, Callable[[RigCluster], JsonObject]] = {
     "cold-reads": measure_cold_reads,
     "steady": measure_steady_state,
     "failover": measure_failover,
+    "gateway-restart": measure_gateway_restart,
     "power-cut": measure_power_cut,
+    "scrub": measure_scrub,
     "rebuild": measure_rebuild,
     "reboot": measure_reboot,
     "repair": measure_repair,
@@ -137,7 +173,7 @@ SCENARIOS: dict[str, Callable[[RigCluster], JsonObject]] = {
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS)[:-3])
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS)[:-4])
     parser.add_argument("--duration", type=float, default=30, help="seconds of the steady state")
     parser.add_argument("--load", type=float, default=1, help="a multiple of production's load per target")
     parser.add_argument("--gateways", type=int, default=2)

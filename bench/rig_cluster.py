@@ -19,7 +19,7 @@ from support.ports import reserve_port_block
 from support.process import BINARY, run_command, wait_until
 
 PROGRAM = BINARY.with_name("production_rig")
-ITERATION_PATTERN = re.compile(r"long iteration: thread=(?!synthetic).* monotonic_s=([\d.]+) cpu_ms=([\d.]+)")
+ITERATION_PATTERN = re.compile(r"long iteration: thread=(?!synthetic).* monotonic_s=([\d.]+) cpu_ms=([\d.]+) page_faults=(\d+)")
 MAX_ITERATION_MS = 5
 TIMEOUT_S = 600
 LOADER_COUNT = 8
@@ -255,17 +255,22 @@ class RigCluster:
 
     def summarize_iterations(self, start_time: float) -> JsonObject:
         """Covers the event loop iterations since `start_time`. A role is omitted if none took 2 ms."""
-        durations_ms = defaultdict(list)
+        iterations = defaultdict(list)
         for name in self.metrics_addresses:
-            for end_time, cpu_ms in ITERATION_PATTERN.findall((self.directory / f"{name}.log").read_text()):
+            for end_time, cpu_ms, fault_count in ITERATION_PATTERN.findall(self.read_log(name)):
                 if float(end_time) >= start_time:
-                    durations_ms[name.partition("-")[0]].append(float(cpu_ms))
+                    iterations[name.partition("-")[0]].append((float(cpu_ms), int(fault_count)))
         return {
-            "longest_iteration_ms": {role: max(values) for role, values in durations_ms.items()},
-            "long_iteration_count": {
-                role: sum(value > MAX_ITERATION_MS for value in values) for role, values in durations_ms.items()
-            },
+            f"{role}_iterations": {
+                "longest_ms": max(values)[0],
+                "longest_without_page_fault_ms": max((cpu_ms for cpu_ms, count in values if count == 0), default=None),
+                "long_count": sum(cpu_ms > MAX_ITERATION_MS for cpu_ms, _ in values),
+            }
+            for role, values in iterations.items()
         }
+
+    def read_log(self, name: str) -> str:
+        return (self.directory / f"{name}.log").read_text()
 
 
 def copy_data(source_directory: Path, destination_directory: Path) -> None:

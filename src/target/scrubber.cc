@@ -59,6 +59,10 @@ Task<Result<void>> scrub_zone(ScrubPacer& pacer, std::shared_ptr<ReplicaZone> zo
 // Scrubs the replicas after the stored position, in the order of their ids.
 Task<> finish_pass(TargetContext& context, DriveStore& store) {
   pb::Superblock& superblock = store.get_superblock_log().get_next_superblock();
+  if (superblock.scrubbed_replica_id() != 0) {
+    log_info("the scrub of drive={} resumes after replica_id={:016x}", store.get_name(),
+             superblock.scrubbed_replica_id());
+  }
   ScrubPacer pacer(context, store.get_geometry());
   TimePoint position_time = context.runtime.get_time();
   for (uint64_t replica_id = superblock.scrubbed_replica_id(); store.is_healthy();) {
