@@ -104,9 +104,10 @@ FooterEncoder::FooterEncoder(const ZoneSummary& summary, const ZoneFormat& forma
 }
 
 BufferChain FooterEncoder::encode_next_append() {
+  constexpr size_t kMaxPagesPerAppend = 8;  // Each takes about 100 us to encode.
   BufferChain append;
   while (footer_.has_offset_pages && uint64_t{page_index_} * kRecordsPerOffsetPage < footer_.record_limit &&
-         append.size() < kMaxRecordSize) {
+         append.size() < kMaxPagesPerAppend * kOffsetPageSize) {
     append.append(encode_offset_page(make_next_page(), format_));
   }
   if (!append.empty()) return append;

@@ -3,13 +3,14 @@
 #include <boost/container/flat_set.hpp>
 
 #include "protocol/backing_extents.h"
-#include "segment/summary_reader.h"
+#include "runtime/steps.h"
 
 namespace zonestore {
 namespace {
 
 constexpr Duration kSummaryTimeout = 5s;
 constexpr size_t kLookupsPerStep = 64;
+constexpr uint32_t kRecordsPerPage = 512;  // The pages of all victims of a group may arrive together.
 
 // The replicas that are likely to answer quickly are first. A range orders the targets in one way, so that the requests
 // for a group of victims share a message.
@@ -36,15 +37,9 @@ Task<Result<SurvivorList>> list_survivors(const MaintenanceContext& context, con
   const auto is_complete = [&] {
     return survivors.size() >= context.range.get_index().get_segment_usage(segment_id).record_count;
   };
-  for (const pb::Replica* replica : list_summary_sources(context, segment)) {
-    if (is_complete()) break;
-    pb::ReadSummaryRequest request;
-    *request.mutable_replica() = *replica;
-    const auto summary =
-        co_await context.targets.supervise_call(*replica, fetch_summary(context.targets, request, kSummaryTimeout));
-    if (!summary) continue;
-    if (std::cmp_greater(summary->records_size(), kLookupsPerStep)) co_await context.runtime.wait_for_step();
-    for (const pb::RecordHeader& record : summary->records()) {
+  const auto add_survivors = [&](const pb::ReadSummaryResponse& page) -> Task<Result<void>> {
+    if (std::cmp_greater(page.records_size(), kLookupsPerStep)) co_await context.runtime.wait_for_step();
+    for (const pb::RecordHeader& record : page.records()) {
       if (!record_numbers.insert(record.record_number()).second || record.payload_length() == 0) continue;
       ZS_CO_ASSIGN(std::optional<LiveChunk> chunk, context.range.find_live_chunk(segment_id, record));
       if (chunk && !survivors.empty() && chunk->key == survivors.back().chunk.key) {
@@ -55,11 +50,24 @@ Task<Result<SurvivorList>> list_survivors(const MaintenanceContext& context, con
       }
       if (record_numbers.size() % kLookupsPerStep == 0) co_await context.runtime.wait_for_step();
     }
+    co_return {};
+  };
+  for (const pb::Replica* replica : list_summary_sources(context, segment)) {
+    if (is_complete()) break;
+    pb::ReadSummaryRequest request;
+    *request.mutable_replica() = *replica;
+    request.set_max_record_count(kRecordsPerPage);
+    while (const auto page =
+               co_await context.targets.call_responsive_target(*replica, kReadSummary, request, kSummaryTimeout)) {
+      ZS_CO_TRY(co_await add_survivors(page->message));
+      if (!page->message.has_next_record_number()) break;
+      request.set_first_record_number(page->message.next_record_number());
+    }
   }
   if (survivors.empty() && !is_complete())
     co_return make_error(ErrorCode::kUnavailable, "no summary lists a live chunk");
   if (survivors.size() > kLookupsPerStep) co_await context.runtime.wait_for_step();
-  std::sort(survivors.begin(), survivors.end());
+  co_await sort_in_steps(context.runtime, std::span(survivors));
   const size_t listed_count = record_numbers.index_of(record_numbers.lower_bound(segment.record_limit()));
   co_return SurvivorList{std::move(survivors), listed_count == segment.record_limit()};
 }

@@ -174,13 +174,13 @@ Result<void> ReadExtentsResponse::decode(Buffer bytes) {
 }
 
 Buffer CopyRecordsRequest::encode() const {
-  return encode_fields(destination, root_sequence, first_record_number, source_replicas, records);
+  return encode_fields(destination, root_sequence, first_record_number, freed_percent, source_replicas, records);
 }
 
 Result<void> CopyRecordsRequest::decode(Buffer bytes) {
   ZS_TRY(FieldDecoder(std::move(bytes))
-             .load_fields("CopyRecordsRequest", destination, root_sequence, first_record_number, source_replicas,
-                          records));
+             .load_fields("CopyRecordsRequest", destination, root_sequence, first_record_number, freed_percent,
+                          source_replicas, records));
   for (const auto& [source, record_number] : records) {
     if (uint64_t{source.first_index} + source.replica_count <= source_replicas.size()) continue;
     return make_error(ErrorCode::kInvalidArgument,

@@ -156,6 +156,8 @@ struct CopyRecordsRequest {
   ReplicaName destination;
   uint64_t root_sequence = 0;
   uint32_t first_record_number = 0;
+  // The space that the copy will free, in percent of its size, by which the target paces it. 0 if it is urgent.
+  uint32_t freed_percent = 0;
   std::vector<ReplicaName> source_replicas;
   std::vector<Record> records;  // Element i becomes first_record_number + i.
 };

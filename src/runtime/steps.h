@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <iterator>
+#include <span>
 
 #include "runtime/runtime.h"
 #include "runtime/task.h"
@@ -14,6 +16,20 @@ Task<> destroy_in_steps(Runtime& runtime, Container elements, size_t elements_pe
     if (elements.size() % elements_per_step == 0) co_await runtime.wait_for_step();
     elements.erase(std::prev(elements.end()));
   }
+}
+
+// Each step of background work sorts a few hundred elements, or takes linear time to partition more.
+template <typename Element>
+Task<> sort_in_steps(Runtime& runtime, std::span<Element> elements) {
+  constexpr size_t kMaxSortedCount = 512;
+  while (elements.size() > kMaxSortedCount) {
+    const std::span lower = elements.first(elements.size() / 2);
+    std::nth_element(elements.begin(), elements.begin() + std::ssize(lower), elements.end());
+    co_await runtime.wait_for_step();
+    co_await sort_in_steps(runtime, lower);
+    elements = elements.subspan(lower.size());
+  }
+  std::sort(elements.begin(), elements.end());
 }
 
 }  // namespace zonestore

@@ -1,6 +1,7 @@
 #include "target/copy_pacer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace zonestore {
 namespace {
@@ -24,6 +25,21 @@ Duration CopyPacer::charge_batch(TimePoint now, pb::CopyPriority priority, Durat
     idle_time = is_own ? charged_time : std::max(idle_time, std::min(charged_time, now + kMaxYieldDuration));
   }
   return pause;
+}
+
+Duration CollectionPacer::charge_batch(TimePoint now, Batch batch, uint64_t total_log_bytes, double concurrency) {
+  constexpr uint64_t kFreedPercentOfLog = 125;
+  constexpr uint64_t kBurstBytes = uint64_t{64} << 20;  // It covers the concurrent groups of small zones.
+  constexpr double kConcurrencyFactor = 0.125;
+  const uint64_t log_bytes = total_log_bytes - std::exchange(total_log_bytes_, total_log_bytes);
+  excess_bytes_ -= std::min(excess_bytes_, log_bytes * kFreedPercentOfLog / 100);
+  if (excess_bytes_ < kBurstBytes) {
+    excess_bytes_ += batch.freed_bytes;
+    return {};
+  }
+  const auto charge = std::chrono::ceil<Duration>(batch.duration / (concurrency * kConcurrencyFactor));
+  idle_time_ = std::min(std::max(idle_time_, now - batch.duration) + charge, now + kMaxYieldDuration);
+  return std::max(idle_time_, now) - now;
 }
 
 }  // namespace zonestore

@@ -39,6 +39,7 @@ Task<Result<SpaceResponse>> CopyService::copy_records(const CopyRecordsRequest& 
   destination.replica->last_append_time = context_.runtime.get_time();
   CopyJob job = make_job(destination);
   job.item_count = request.records.size();
+  job.freed_percent = request.freed_percent;
   job.make_item = [&](size_t index) {
     const auto& [source, record_number] = request.records[index];
     CopyItem item{.destination_record_number = static_cast<uint32_t>(request.first_record_number + index)};
@@ -134,6 +135,7 @@ Task<Result<void>> CopyService::copy_batches(CopyJob& job, int worker_index) {
     if (!permit) permit = co_await drive->get_copy_batch_slots().acquire();
     co_await wait_for_turn();
     TaskScope pauses;
+    const TimePoint start_time = context_.runtime.get_time();
     TimePoint write_time;
     Result<void> written;
     do {
@@ -153,12 +155,17 @@ Task<Result<void>> CopyService::copy_batches(CopyJob& job, int worker_index) {
     const uint64_t size = get_run_size(batch.records, /*block_size=*/1) + 1;
     batch_record_count = std::clamp(kBatchBytes * batch.items.size() / size, kMinPackedRunLength, kMaxBatchRecordCount);
     batch.clear();
-    if (!job.priority) continue;
     permit.reset();
     const TimePoint now = context_.runtime.get_time();
-    co_await context_.runtime.sleep_for(
-        write_pacer_.charge_batch(now, *job.priority, now - write_time, get_batch_concurrency()));
-    co_await pauses.join_tasks();
+    if (job.priority) {
+      co_await context_.runtime.sleep_for(
+          write_pacer_.charge_batch(now, *job.priority, now - write_time, get_batch_concurrency()));
+      co_await pauses.join_tasks();
+    } else if (job.freed_percent > 0) {
+      const Duration pause = collection_pacer_.charge_batch(now, {size * job.freed_percent / 100, now - start_time},
+                                                            context_.log_bytes, get_batch_concurrency());
+      if (pause > 0s) co_await context_.runtime.sleep_for(pause);
+    }
   }
   co_return {};
 }

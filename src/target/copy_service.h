@@ -8,7 +8,7 @@
 
 namespace zonestore {
 
-// The handlers of CopyRecords (GC) and CopyReplica (repair). The gateways pace the former, and the targets the latter.
+// The handlers of CopyRecords (GC) and CopyReplica (repair).
 class CopyService {
  public:
   CopyService(TargetContext& context, ReplicaDirectory& directory, RpcTransport& transport, ClusterView& view)
@@ -25,6 +25,7 @@ class CopyService {
     size_t item_count = 0;
     std::function<CopyItem(size_t)> make_item;
     std::optional<pb::CopyPriority> priority;  // Of a CopyReplica.
+    uint32_t freed_percent = 0;                // Of a CopyRecords.
     size_t next_index = 0;
     Result<void> status;
     int worker_count = 0;
@@ -53,6 +54,7 @@ class CopyService {
   int replica_copy_count_ = 0;
   CopyPacer read_pacer_;
   CopyPacer write_pacer_;
+  CollectionPacer collection_pacer_;
 };
 
 }  // namespace zonestore

@@ -54,6 +54,7 @@ Task<Result<uint64_t>> DriveScheduler::append_to_zone(ZoneId zone_id, BufferChai
   release_bytes(priority, size);
   ++change_count_;
   if (offset) context_.metrics.count_written_bytes(kind, size);
+  if (kind == WriteKind::kLog) context_.log_bytes += size;
   co_return offset;
 }
 

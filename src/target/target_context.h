@@ -46,6 +46,7 @@ struct TargetContext {
   TargetConfig config;
   uint64_t boot_id = 0;
   uint32_t target_id = 0;
+  uint64_t log_bytes = 0;  // Written to log replicas since the start.
   std::function<pb::TargetSpace()> get_space;
   TargetMetrics metrics;
   ReplicaIndex replica_index;

@@ -54,5 +54,36 @@ TEST_F(CopyPacerTest, RepairYieldsToLastCopiesAndResumesAtOnce) {
   EXPECT_NEAR(measure_concurrency(pb::COPY_PRIORITY_REPAIR), kConcurrency, 0.1);
 }
 
+// Returns the megabytes per second that 24 workers free, with batches that free 1 MB in 1 ms.
+double measure_collection_rate(uint64_t log_megabytes_per_second) {
+  ManualRuntime runtime;
+  CollectionPacer pacer;
+  const TimePoint start_time = runtime.get_time();
+  double batch_count = 0;
+  TaskScope workers;
+  for (int index = 0; index < 24; ++index) {
+    workers.spawn([&]() -> Task<> {
+      for (;; ++batch_count) {
+        co_await runtime.sleep_for(1ms);
+        const uint64_t log_bytes = (runtime.get_time() - start_time) / 1us * log_megabytes_per_second;
+        co_await runtime.sleep_for(
+            pacer.charge_batch(runtime.get_time(), {1'000'000, 1ms}, log_bytes, /*concurrency=*/2));
+      }
+    });
+  }
+  runtime.run_for(20s);
+  return batch_count / 20;
+}
+
+TEST(CollectionPacerTest, FreesSpaceSomewhatFasterThanTheLogConsumesIt) {
+  EXPECT_NEAR(measure_collection_rate(0), 250, 10);
+  EXPECT_NEAR(measure_collection_rate(400), 250 + 500, 10);
+  EXPECT_NEAR(measure_collection_rate(4000), 250 + 5000, 10);
+}
+
+TEST(CollectionPacerTest, DoesNotDelayCopiesThatFreeLessThanTheLogConsumes) {
+  EXPECT_NEAR(measure_collection_rate(24'000), 24'000, 10);
+}
+
 }  // namespace
 }  // namespace zonestore
