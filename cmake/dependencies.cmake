@@ -11,7 +11,7 @@ find_package(Threads REQUIRED)
 find_library(PROMETHEUS_LIBRARY prometheus-cpp-core REQUIRED)
 find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
 find_library(MIMALLOC_LIBRARY mimalloc REQUIRED)
-pkg_check_modules(SYSTEM_LIBRARIES REQUIRED IMPORTED_TARGET libisal liburing libxxhash pugixml)
+pkg_check_modules(SYSTEM_LIBRARIES REQUIRED IMPORTED_TARGET libisal liburing libutf8proc libxxhash pugixml)
 
 add_library(zonestore_dependencies INTERFACE)
 target_include_directories(zonestore_dependencies INTERFACE ${PROJECT_SOURCE_DIR}/src)

@@ -35,9 +35,9 @@ install_packages() {
 install_build_packages() {
   install_packages ccache clang-19 cmake etcd-client etcd-server libabsl-dev libboost1.81-dev libclang-rt-19-dev \
     libcli11-dev libfmt-dev libgmock-dev libgtest-dev libipsec-mb-dev libisal-dev libmimalloc-dev libnvme-dev \
-    libprotobuf-dev libpugixml-dev libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libxxhash-dev lld-19 \
-    llvm-19 mold ninja-build nlohmann-json3-dev openssl patch pkg-config prometheus-cpp-dev protobuf-compiler \
-    zlib1g-dev
+    libprotobuf-dev libpugixml-dev libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libutf8proc-dev \
+    libxxhash-dev lld-19 llvm-19 mold ninja-build nlohmann-json3-dev openssl patch pkg-config prometheus-cpp-dev \
+    protobuf-compiler zlib1g-dev
 }
 
 # Usage: build_targets PRESET TARGET...

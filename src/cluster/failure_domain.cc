@@ -1,30 +1,31 @@
 #include "cluster/failure_domain.h"
 
 #include <absl/strings/ascii.h>
+#include <utf8proc.h>
 
-#include <algorithm>
-#include <boost/locale/encoding_utf.hpp>
-#include <locale>
-#include <string_view>
+#include <cstdlib>
+#include <memory>
 
 namespace zonestore {
+namespace {
+
+utf8proc_int32_t replace_separator(utf8proc_int32_t code_point, void*) {
+  return utf8proc_category_string(code_point)[0] == 'Z' ? ' ' : code_point;
+}
+
+}  // namespace
 
 std::string normalize_failure_domain(const std::string& name) {
-  // Minimal images have no locale files.
-  if (std::ranges::all_of(name, absl::ascii_isascii)) {
-    std::string normalized = absl::AsciiStrToLower(name);
-    std::erase_if(normalized, absl::ascii_isspace);
-    return normalized;
-  }
-  // No-break and zero-width spaces, which isspace() excludes.
-  constexpr std::wstring_view kOtherSpaces = L"\u00a0\u2007\u200b\u202f\u2060\ufeff";
-  static const std::locale kUnicodeLocale("C.UTF-8");
-  std::wstring normalized;
-  for (const wchar_t character : boost::locale::conv::utf_to_utf<wchar_t>(name)) {
-    if (std::isspace(character, kUnicodeLocale) || kOtherSpaces.contains(character)) continue;
-    normalized.push_back(std::tolower(character, kUnicodeLocale));
-  }
-  return boost::locale::conv::utf_to_utf<char>(normalized);
+  // NOLINTNEXTLINE(clang-analyzer-optin.core.EnumCastOutOfRange): the options are bit flags.
+  const auto options =
+      static_cast<utf8proc_option_t>(UTF8PROC_COMPOSE | UTF8PROC_COMPAT | UTF8PROC_CASEFOLD | UTF8PROC_IGNORE);
+  utf8proc_uint8_t* output = nullptr;
+  const utf8proc_ssize_t size = utf8proc_map_custom(reinterpret_cast<const utf8proc_uint8_t*>(name.data()),
+                                                    std::ssize(name), &output, options, replace_separator, nullptr);
+  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> output_owner(output, &std::free);
+  std::string normalized = size < 0 ? name : std::string(output, output + size);
+  std::erase_if(normalized, absl::ascii_isspace);
+  return normalized;
 }
 
 }  // namespace zonestore
