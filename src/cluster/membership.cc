@@ -14,6 +14,8 @@ constexpr Duration kMinReportInterval = 150ms;
 // Spreads the reports of a failure that every gateway observes. It adds to the failover time.
 constexpr Duration kMaxUrgentHeartbeatDelay = 200ms;
 constexpr Duration kWarningInterval = 10s;
+constexpr std::chrono::milliseconds kMaxClockSkew = 5min;
+constexpr uint64_t kSkewWarningReadingCount = 10;  // The first readings after a pause of a process are old.
 
 }  // namespace
 
@@ -22,7 +24,9 @@ Membership::Membership(NodeEnvironment environment, MembershipConfig config)
       config_(std::move(config)),
       locator_(environment),
       peer_monitor_(environment, [this] { schedule_early_heartbeat(kMaxUrgentHeartbeatDelay); }),
-      map_relay_(environment.transport) {}
+      map_relay_(environment.transport) {
+  environment_.runtime.reference_time.require_reading();
+}
 
 void Membership::register_handlers(RpcDispatcher& dispatcher) {
   dispatcher.register_handler(kProbeNode, [this](pb::ProbeNodeRequest request) -> Task<Result<pb::ProbeNodeResponse>> {
@@ -170,6 +174,7 @@ pb::HeartbeatRequest Membership::make_heartbeat() {
   request.set_thread_index(config_.thread_index);
   request.set_sequence(++heartbeat_sequence_);
   request.set_incarnation(incarnation_);
+  request.set_unix_time_ms(environment_.runtime.get_unix_time_ms());
   request.set_is_departing(is_departing_);
   request.set_coordinator_revision(coordinator_revision_);
   request.set_round_trip_us(std::min(std::exchange(round_trip_time_, {}), kHeartbeatTimeout) / 1us);
@@ -199,8 +204,19 @@ void Membership::apply_response(const pb::HeartbeatResponse& response) {
   pb::Directives directives = response.directives();
   if (!directives.has_space() && directives_.has_space()) *directives.mutable_space() = directives_.space();
   directives_ = std::move(directives);
+  if (directives_.unix_time_ms() != 0) record_reference_time(directives_.unix_time_ms());
   if (apply_directives_) apply_directives_(directives_);
   response_received_.notify_all();
+}
+
+void Membership::record_reference_time(int64_t unix_time_ms) {
+  Runtime& runtime = environment_.runtime;
+  runtime.reference_time.record_reading(unix_time_ms, runtime.get_time());
+  const auto skew = (runtime.get_unix_time_ms() - unix_time_ms) * 1ms;
+  skewed_reading_count_ = std::chrono::abs(skew) > kMaxClockSkew ? skewed_reading_count_ + 1 : 0;
+  if (skewed_reading_count_ != kSkewWarningReadingCount) return;
+  ZS_PROBE("host.clock_skewed");
+  log_warning("the clock differs from the median of the targets' clocks by skew={}s", skew / 1s);
 }
 
 void Membership::log_failure(const Error& error) {

@@ -86,6 +86,7 @@ class Membership final : public ClusterView {
   void handle_map_update(const pb::UpdateMapRequest& request);
   pb::HeartbeatRequest make_heartbeat();
   void apply_response(const pb::HeartbeatResponse& response);
+  void record_reference_time(int64_t unix_time_ms);
   void log_failure(const Error& error);
 
   NodeEnvironment environment_;
@@ -103,6 +104,7 @@ class Membership final : public ClusterView {
   uint64_t incarnation_ = 0;
   TimePoint contact_time_;
   uint64_t heartbeat_sequence_ = 0;
+  uint64_t skewed_reading_count_ = 0;  // Consecutive.
   Duration interval_extension_{};
   Duration round_trip_time_{};
   TimePoint last_heartbeat_time_;

@@ -163,6 +163,7 @@ Task<Result<pb::HeartbeatResponse>> ActiveController::handle_heartbeat(pb::Heart
   if (Member* member = find_sender(request)) {
     if (request.sequence() > member->heartbeat_sequence) {
       member->heartbeat_sequence = request.sequence();
+      member->unix_time_ms = request.unix_time_ms();
       detector_.record_heartbeat(*member, request);
       if (request.has_report()) record_report(*member, request);
     }
@@ -236,7 +237,7 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
 
 pb::Directives ActiveController::make_directives(const Member& member) const {
   pb::Directives directives;
-  directives.set_unix_time_ms(state_.environment.runtime.get_unix_time_ms());
+  directives.set_unix_time_ms(summary_.reference_time_ms);
   const NodeEntry& node = state_.nodes.at(member.id.node_id);
   for (const pb::DriveReport& drive : node.drives) {
     if (node.is_drive_draining(drive.drive_id())) directives.add_draining_drive_ids(drive.drive_id());

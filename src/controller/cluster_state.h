@@ -50,6 +50,7 @@ struct Member {
   double load_penalty = 0;  // Added to the load of a slow gateway thread, as a multiple of the mean load.
 
   uint64_t incarnation = 0;  // From the last heartbeat of a gateway thread.
+  int64_t unix_time_ms = 0;  // From the last heartbeat.
   uint64_t heartbeat_sequence = 0;
   uint64_t report_count = 0;
   bool is_departing = false;

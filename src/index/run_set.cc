@@ -163,7 +163,7 @@ void RunSet::schedule_size_merge(size_t min_index) {
 
 RunSet::EntryCounts RunSet::count_entries(uint64_t live_count) const {
   const EntrySummary total = get_summary();
-  const int64_t expiry_cutoff_ms = runtime_.get_unix_time_ms() - kDeletionRetentionMs;
+  const int64_t expiry_cutoff_ms = runtime_.get_min_unix_time_ms() - kDeletionRetentionMs;
   uint64_t expired_count = 0;
   for (const auto& run : runs_) {
     for (const TablePointer& table : run->get_tables()) {

@@ -72,7 +72,7 @@ class TableBuilder {
   Runtime& runtime_;
   MergeInput input_;
   IndexOptions options_;
-  int64_t expiry_cutoff_ms_ = runtime_.get_unix_time_ms() - kDeletionRetentionMs;
+  int64_t expiry_cutoff_ms_ = runtime_.get_min_unix_time_ms() - kDeletionRetentionMs;
   MissingBlocks missing_;
   Table table_;
   BlockBuilder block_builder_;

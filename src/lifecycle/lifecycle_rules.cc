@@ -3,15 +3,11 @@
 #include <algorithm>
 #include <set>
 
-#include "base/log.h"
-#include "base/probe.h"
 #include "cluster/coordinator_keys.h"
 #include "protocol/object_attributes.h"
 
 namespace zonestore {
 namespace {
-
-constexpr std::chrono::milliseconds kMaxClockSkew = 5min;
 
 bool is_older_than(int64_t time_ms, uint32_t day_count, LifecycleTime time) {
   return time.now_ms - time_ms >= int64_t{day_count} * (time.day_length / 1ms);
@@ -100,19 +96,6 @@ Task<Result<void>> LifecycleRuleCache::load_buckets() {
   }
   buckets_ = std::make_shared<const LifecycleBuckets>(std::move(buckets));
   co_return {};
-}
-
-void LifecycleRuleCache::record_controller_time(int64_t unix_time_ms) {
-  controller_time_ms_ = unix_time_ms;
-  const auto skew = (runtime_.get_unix_time_ms() - unix_time_ms) * 1ms;
-  skewed_sample_count_ = std::chrono::abs(skew) > kMaxClockSkew ? skewed_sample_count_ + 1 : 0;
-  if (skewed_sample_count_ != 2) return;  // One sample may have waited in a paused process.
-  ZS_PROBE("host.clock_skewed");
-  log_warning("the clock differs from the controller's by skew={}s, so object dates may be wrong", skew / 1s);
-}
-
-int64_t LifecycleRuleCache::get_confirmed_time_ms() const {
-  return std::min(runtime_.get_unix_time_ms(), controller_time_ms_);
 }
 
 Task<Result<std::set<uint64_t>>> LifecycleRuleCache::read_bucket_ids() {

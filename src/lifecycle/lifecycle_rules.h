@@ -43,10 +43,6 @@ class LifecycleRuleCache {
   // Returns the ids of all buckets, from a read that starts after the call.
   Task<Result<std::set<uint64_t>>> read_bucket_ids();
 
-  void record_controller_time(int64_t unix_time_ms);
-  // The time at which the rules are evaluated. Two clocks have reached it, so one that is ahead deletes nothing early.
-  int64_t get_confirmed_time_ms() const;
-
  private:
   Task<Result<void>> load_buckets();
 
@@ -57,8 +53,6 @@ class LifecycleRuleCache {
   std::shared_ptr<const LifecycleBuckets> buckets_;
   CatalogRevision revision_;  // No newer than `buckets_`.
   TimePoint expiry_time_;
-  int64_t controller_time_ms_ = 0;
-  uint64_t skewed_sample_count_ = 0;  // Consecutive.
 };
 
 }  // namespace zonestore

@@ -26,7 +26,7 @@ class LifecycleWorker {
   };
   using BodyProgressMap = std::map<std::pair<std::string, StreamId>, BodyProgress>;
 
-  LifecycleTime get_time() const { return {rules_.get_confirmed_time_ms(), config_.day_length}; }
+  LifecycleTime get_time() const { return {runtime_.get_min_unix_time_ms(), config_.day_length}; }
   Task<> repeat_pass(Task<Result<void>> (LifecycleWorker::*run_pass)());
   Task<Result<void>> expire_objects();
   Task<Result<void>> expire_interval(uint64_t bucket_id, pb::KeyInterval interval);

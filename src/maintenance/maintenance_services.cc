@@ -35,7 +35,6 @@ void MaintenanceServices::fill_report(pb::NodeReport& report) const {
 }
 
 void MaintenanceServices::apply_directives(const pb::Directives& directives) {
-  lifecycle_rules_.record_controller_time(directives.unix_time_ms());
   if (directives.has_space()) space_.set_cluster_space(directives.space());
   // A new cluster soon has a range on every thread.
   const pb::ClusterSpace& cluster = space_.get_cluster_space();

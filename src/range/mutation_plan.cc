@@ -23,6 +23,7 @@ class MutationPlanner {
       : index_(context.index),
         lsn_(context.first_lsn),
         now_ms_(context.now_ms),
+        min_now_ms_(context.min_now_ms),
         uncommitted_version_(context.uncommitted_version),
         key_(key),
         payload_(payload),
@@ -37,7 +38,7 @@ class MutationPlanner {
     if (current_) {
       has_held_trip_ = current_->is_appended() || current_->replaces_trip();
     } else {
-      has_held_trip_ = state.deleted_ms && std::chrono::milliseconds(now_ms_ - *state.deleted_ms) < 24h;
+      has_held_trip_ = state.deleted_ms && std::chrono::milliseconds(min_now_ms_ - *state.deleted_ms) < 24h;
     }
     if (has_held_trip_) append_stamp_ = current_ ? current_->append_stamp() : state.deleted_append_stamp;
     if (uncommitted_version_ != 0) current_.emplace().set_version(uncommitted_version_);
@@ -337,6 +338,7 @@ class MutationPlanner {
   ObjectIndex& index_;
   const uint64_t lsn_;
   const int64_t now_ms_;
+  const int64_t min_now_ms_;
   const uint64_t uncommitted_version_;
   const std::string& key_;
   const BufferChain& payload_;

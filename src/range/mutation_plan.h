@@ -21,6 +21,7 @@ struct MutationContext {
   uint64_t first_lsn = 0;  // The LSN that the first record will get.
   int64_t now_ms = 0;
   uint64_t uncommitted_version = 0;  // If not 0, the request is an unconditional PUT and replaces this version.
+  int64_t min_now_ms = now_ms;       // A lower bound on the time, whereas `now_ms` is an upper bound.
 };
 
 // Validates a mutation of one key against the committed state. It is a lookup in the sense of

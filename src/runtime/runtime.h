@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "runtime/reference_time.h"
 #include "runtime/scheduler.h"
 
 namespace zonestore {
@@ -84,6 +85,12 @@ class Runtime {
   // Background work awaits it before each step of about 100 us. Steps run in FIFO order after the ready
   // tasks, and only for a bounded time per iteration, however many tasks wait.
   SleepAwaiter wait_for_step() { return {*this, TimePoint(), /*is_step=*/true}; }
+
+  // Bounds on the true Unix time that hold if either get_unix_time_ms() or the reference time is right.
+  int64_t get_min_unix_time_ms() const { return reference_time.get_lower_bound_ms(get_unix_time_ms()); }
+  int64_t get_max_unix_time_ms() const { return reference_time.get_upper_bound_ms(get_unix_time_ms(), get_time()); }
+
+  ReferenceTime reference_time;
 };
 
 }  // namespace zonestore

@@ -25,7 +25,7 @@ Task<Result<pb::SynchronizeKeysResponse>> synchronize_records(KeyRegistry regist
 
 Task<> run_key_recorder(Runtime& runtime, RpcDispatcher& dispatcher, KeyRegistry registry, SystemRecords& records) {
   const auto synchronize = [registry, &runtime, &records](const pb::SynchronizeKeysRequest&) {
-    return synchronize_records(registry, records, runtime.get_unix_time_ms());
+    return synchronize_records(registry, records, runtime.get_min_unix_time_ms());
   };
   dispatcher.register_handler(kSynchronizeKeys, synchronize);
   int64_t synchronized_revision = 0;

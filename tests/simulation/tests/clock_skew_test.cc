@@ -3,26 +3,76 @@
 namespace zonestore::simulation {
 namespace {
 
-using ClockSkewTest = ScenarioTest;
+constexpr Duration kDayLength = 60s;
+// A write that is dated by the reference time is early by the age of the heartbeats that carried it.
+constexpr Duration kMinExpiryAge = kDayLength - 1s;
 
-TEST_F(ClockSkewTest, ObjectExpiresOnlyIfOwnerAndControllerAgree) {
-  const auto advance_clocks = [&](Role role, Duration offset) {
-    for (Node* node : cluster.get_nodes(role)) node->process.set_wall_clock_offset(offset);
-    simulator.run_for(20s);
-    return run_task(client.get_object(trip, {}, {})).outcome;
-  };
-  ASSERT_TRUE(run_task(client.enable_expiry(kMainBucket)));
-  const uint64_t id = client.allocate_id();
-  Request request{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 100)};
-  request.tags = {.id = id, .matches_expiry_rule = true};
-  ASSERT_EQ(run_task(client.execute_request(trip, request)).outcome, Outcome::kSucceeded);
+// One host has a wrong wall clock. It runs the range's owner, the controller and a target.
+class ClockSkewTest : public ScenarioTest, public testing::WithParamInterface<size_t> {
+ protected:
+  ClockSkewTest()
+      : ScenarioTest({.target_count = 3,
+                      .failure_domain_count = 3,
+                      .gateway{.maintenance{.lifecycle{.interval = 1s, .day_length = kDayLength}}}}) {
+    min_expiry_age = kMinExpiryAge;
+    EXPECT_TRUE(run_task(client.enable_expiry(kMainBucket)));
+  }
 
-  EXPECT_EQ(advance_clocks(Role::kController, 48h), Outcome::kSucceeded);
-  advance_clocks(Role::kController, 0h);
-  EXPECT_EQ(advance_clocks(Role::kGateway, 48h), Outcome::kSucceeded);
-  EXPECT_EQ(advance_clocks(Role::kController, 48h), Outcome::kNotFound);
-  expected_violation = testing::HasSubstr("read -> not_found");  // In simulated time, no day has passed.
+  void set_clock_offset(Duration offset) {
+    for (Node& node : cluster.get_nodes()) {
+      if (node.role != Role::kTarget || node.failure_domain == GetParam()) node.process.set_wall_clock_offset(offset);
+    }
+  }
+
+  void put_expiring_object() {
+    const uint64_t id = client.allocate_id();
+    Request request{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 100)};
+    request.tags = {.id = id, .matches_expiry_rule = true};
+    run_task(retry_until_definite("put an object", 10s, [&] { return client.execute_request(trip, request); }));
+  }
+
+  void expect_expiry_after_one_day() {
+    simulator.run_for(kMinExpiryAge);
+    EXPECT_EQ(run_task(client.get_object(trip)).outcome, Outcome::kSucceeded);
+    simulator.run_for(5s);
+    EXPECT_EQ(run_task(client.get_object(trip)).outcome, Outcome::kNotFound);
+  }
+};
+
+TEST_P(ClockSkewTest, ClockThatIsAheadExpiresNothingEarly) {
+  put_expiring_object();
+  set_clock_offset(48h);
+  expect_expiry_after_one_day();
 }
+
+TEST_P(ClockSkewTest, ClockThatJumpsBackDoesNotBackdateTheNextWrite) {
+  set_clock_offset(-48h);
+  put_expiring_object();
+  set_clock_offset(0h);
+  expect_expiry_after_one_day();
+}
+
+TEST_P(ClockSkewTest, ClockThatIsBehindAfterAPowerLossDoesNotBackdateTheFirstWrite) {
+  for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
+  set_clock_offset(-48h);
+  for (Node& node : cluster.get_nodes()) node.process.start_process();
+  put_expiring_object();
+  set_clock_offset(0h);
+  expect_expiry_after_one_day();
+}
+
+TEST_P(ClockSkewTest, ClockThatIsBehindDoesNotBackdateAWriteWithoutAController) {
+  Process& controller = cluster.get_nodes(Role::kController).front()->process;
+  controller.crash_process();
+  set_clock_offset(-48h);
+  simulator.run_for(2 * kDayLength);
+  put_expiring_object();
+  set_clock_offset(0h);
+  controller.start_process();
+  expect_expiry_after_one_day();
+}
+
+INSTANTIATE_TEST_SUITE_P(, ClockSkewTest, testing::Values(0, 1, 2));
 
 }  // namespace
 }  // namespace zonestore::simulation

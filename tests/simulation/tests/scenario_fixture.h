@@ -21,7 +21,7 @@ class ScenarioTest : public testing::Test, public TestHarness {
   }
 
   void TearDown() override {
-    check_history();
+    check_history(min_expiry_age);
     EXPECT_THAT(simulator.get_violation().value_or(""), expected_violation);
   }
 
@@ -98,6 +98,7 @@ class ScenarioTest : public testing::Test, public TestHarness {
 
   const ObjectName trip{kMainBucket, "trip"};
   uint64_t trip_size = 0;
+  std::optional<Duration> min_expiry_age;
   testing::Matcher<std::string> expected_violation = testing::IsEmpty();
 };
 

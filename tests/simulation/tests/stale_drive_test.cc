@@ -60,7 +60,7 @@ TEST_F(StaleDriveTest, RecoveryEndsSoonAfterTheErasure) {
   // Recovery's rewrite gets no overflow zone on this target, so it takes a second attempt.
   Node& full_target = *cluster.get_nodes(Role::kTarget).front();
   full_target.process.crash_process();
-  disable_empty_zones(full_target, /*kept_count=*/6);
+  disable_empty_zones(full_target, /*kept_count=*/3);
   full_target.process.start_process();
   simulator.run_for(3s);
   append_chunks(2);
