@@ -71,6 +71,7 @@ Task<> RepairPlan::read_source(RecordFetcher& fetcher, Source& source, const Bac
   pb::ReadSummaryRequest request;
   *request.mutable_replica() = *source.replica;
   request.set_seal(true);
+  request.set_max_record_count(kRecordsPerStep);
   Source::State state = Source::State::kComplete;
   for (bool has_next_page = true; has_next_page;) {
     const auto reply = co_await fetcher.call_target(source.replica->target_id(), kReadSummary, request);
