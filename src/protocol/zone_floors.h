@@ -54,4 +54,7 @@ inline Result<void> check_target_size(uint64_t zone_count) {
 // The free zones that a reservation leaves on its drive, whose superblock log moves from zone to zone.
 inline uint32_t get_drive_floor(pb::ZoneClass zone_class) { return zone_class == pb::ZONE_CLASS_DATA ? 1 : 0; }
 
+// See pb::TargetSpace::full_drive_mask.
+inline uint64_t get_drive_bit(uint64_t drive_id) { return uint64_t{1} << (drive_id % 64); }
+
 }  // namespace zonestore

@@ -53,13 +53,16 @@ bool LogSegmentPool::can_reserve_zones(const WritableSegment& standby, pb::ZoneC
 // Placement reacts to free zones only a batch of standbys later, which is too late for targets near their floors.
 double LogSegmentPool::rank_standby(const WritableSegment& standby) const {
   constexpr double kSufficientFreeFraction = 0.05;
+  constexpr double kSpareRank = -1;
+  constexpr double kFullDriveRank = -2;
   double free_fraction = kSufficientFreeFraction;
   for (const pb::Replica& replica : standby.segment.replicas()) {
+    if (services_.targets.may_have_full_drive(replica)) return kFullDriveRank;
     const TargetInfo& target = *services_.view.find_target(replica.target_id());
     free_fraction = std::min(
         free_fraction, services_.targets.get_usable_zone_count(target) / std::max<double>(1, target.total_zone_count));
   }
-  return table_.get_state(standby.get_id()) == SegmentState::kSpare ? -1 : free_fraction;
+  return table_.get_state(standby.get_id()) == SegmentState::kSpare ? kSpareRank : free_fraction;
 }
 
 std::shared_ptr<WritableSegment> LogSegmentPool::take_standby(pb::ZoneClass zone_class) {

@@ -14,8 +14,7 @@ namespace {
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kMaxSpaceAge = 50ms;
 constexpr Duration kReservationTimeout = 2s;
-// Zones are reserved ahead of the claims, so that writes do not wait for a round trip.
-constexpr Duration kLookaheadDuration = 10ms;
+constexpr Duration kMaxLookaheadDuration = 100ms;
 constexpr uint64_t kMaxIdleLookaheadBytes = uint64_t{32} << 20;
 // Other ranges' GC usually supplies a zone for a payload, which avoids an unknown outcome.
 constexpr Duration kOverflowTimeout = 2s;
@@ -69,11 +68,13 @@ uint64_t LogSpace::get_unclaimed_bytes() const {
   return std::max(count_free_bytes({}, /*includes_pending=*/true), get_claimed_bytes()) - get_claimed_bytes();
 }
 
+// Zones are reserved so far ahead of the claims that writes wait only for a reservation that has to be hedged.
 uint64_t LogSpace::get_lookahead_bytes() const {
   const uint64_t zone_bytes = services_.targets.get_zone_capacity_bytes();
+  const double zone_count =
+      pool_.get_fill_rate() * to_seconds(std::min(services_.targets.get_hedge_delay(), kMaxLookaheadDuration));
   return std::min(zone_bytes / 2, kMaxIdleLookaheadBytes) +
-         static_cast<uint64_t>(pool_.get_fill_rate() * to_seconds(kLookaheadDuration) *
-                               static_cast<double>(zone_bytes));
+         static_cast<uint64_t>(zone_count * static_cast<double>(zone_bytes));
 }
 
 Semaphore::Permit LogSpace::take_bytes(WriteSize size) {

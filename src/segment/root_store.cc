@@ -67,6 +67,7 @@ Task<Result<void>> RootStore::update_root(std::function<void(pb::RangeRoot&)> mo
   }
   root_ = std::move(updated);
   revision_ = *revision;
+  ZS_PROBE("root.updated");
   callbacks_.on_updated();
   co_return {};
 }

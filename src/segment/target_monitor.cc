@@ -182,6 +182,11 @@ bool TargetMonitor::has_zone(uint32_t target_id, pb::ZoneClass zone_class) const
   return target != nullptr && get_usable_zone_count(*target) > get_zone_floor(*target, zone_class);
 }
 
+bool TargetMonitor::may_have_full_drive(const pb::Replica& replica) const {
+  const pb::TargetSpace* space = find_recent_space(replica.target_id());
+  return space != nullptr && (space->full_drive_mask() & get_drive_bit(replica.drive_id())) != 0;
+}
+
 bool TargetMonitor::has_responsive_domains(absl::FunctionRef<bool(uint32_t)> is_eligible) const {
   boost::container::static_vector<std::string_view, kReplicaCount> domains;
   for (const auto& [target_id, target] : view_.get_targets()) {

@@ -138,6 +138,8 @@ class TargetMonitor {
   pb::ZoneRequest make_zone_request(uint32_t target_id, pb::ZoneClass zone_class) const;
   // The rest predicts the targets' answers from their last replies, in order to avoid requests that they would refuse.
   bool has_zone(uint32_t target_id, pb::ZoneClass zone_class) const;
+  // False positives are possible, so it is only for ranking.
+  bool may_have_full_drive(const pb::Replica& replica) const;
   // Whether three failure domains have a responsive target, outside `excluded_target_ids`, with a zone for that class.
   bool can_place_segment(pb::ZoneClass zone_class, std::span<const uint32_t> excluded_target_ids = {}) const;
   // Whether three failure domains are responsive, but fewer have a zone for that class.

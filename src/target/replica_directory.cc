@@ -35,6 +35,8 @@ pb::TargetSpace ReplicaDirectory::get_space() const {
     if (space.total_zone_count() == 0 || latency_ms < space.write_latency_ms()) space.set_write_latency_ms(latency_ms);
     space.set_free_zone_count(space.free_zone_count() + count_free_zones(*drive));
     space.set_total_zone_count(space.total_zone_count() + drive->get_total_zone_count());
+    if (count_free_zones(*drive) <= get_drive_floor(pb::ZONE_CLASS_DATA))
+      space.set_full_drive_mask(space.full_drive_mask() | get_drive_bit(drive->get_drive_id()));
   }
   const Duration slow_latency =
       std::max<Duration>(kSlowWriteLatency, kSlowLatencyRatio * 1ms * space.write_latency_ms());
