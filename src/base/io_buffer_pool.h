@@ -8,6 +8,9 @@
 
 namespace zonestore {
 
+// Covers one drive's commands in flight, and its read results that wait to be sent or copied.
+inline constexpr size_t kDriveBufferPoolBytes = size_t{32} << 20;
+
 // Allocates buffers for direct I/O from transparent huge pages. Such a buffer is physically contiguous, so the kernel
 // pins it in one step and the device receives one scatter-gather segment instead of one per page.
 // Buffers may outlive the pool.

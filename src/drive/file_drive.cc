@@ -24,8 +24,6 @@ constexpr size_t kMinUncopiedAppendBytes = 4 * kDriveFilePageSize;
 // with zeroes, which spares the next writes that cost. A busy disk has long writes, so it loses no bandwidth.
 constexpr size_t kMaxExtendedWriteBytes = size_t{80} << 10;
 constexpr size_t kExtensionFactor = 8;
-// Covers the commands in flight and the read results that wait to be sent or copied.
-constexpr size_t kBufferPoolBytes = size_t{32} << 20;
 static_assert(IoBufferPool::kPageSize == kDriveFilePageSize);
 
 // Every command is durable when it completes. An append usually takes one write, because the end marker in that write
@@ -283,7 +281,7 @@ Result<std::unique_ptr<ZonedDrive>> open_file_drive(EventLoop& event_loop, const
                                                     const DriveGeometry& geometry) {
   ZS_ASSIGN(DriveFile opened, open_drive_file(path, geometry));
   ZS_ASSIGN(auto file, AsyncFile::create(event_loop, std::move(opened.descriptor), path.string()));
-  ZS_ASSIGN(IoBufferPool buffer_pool, IoBufferPool::create(kBufferPoolBytes));
+  ZS_ASSIGN(IoBufferPool buffer_pool, IoBufferPool::create(kDriveBufferPoolBytes));
   return std::make_unique<FileDrive>(path.string(), std::move(opened), std::move(file), std::move(buffer_pool));
 }
 

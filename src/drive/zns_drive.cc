@@ -16,7 +16,6 @@
 namespace zonestore {
 namespace {
 
-constexpr size_t kBufferPoolBytes = size_t{32} << 20;
 constexpr uint64_t kExclusiveUnitCount = UINT32_MAX;
 // Removes the Do Not Retry, More and Command Retry Delay bits.
 constexpr int kStatusCodeMask = 0x7FF;
@@ -167,7 +166,7 @@ Result<std::unique_ptr<ZonedDrive>> open_zns_drive(EventLoop& event_loop, const 
   if (!device)
     return make_error(device.error().code, "cannot open ZNS drive path={}: {}", path.string(), device.error().message);
   ZS_ASSIGN(auto ring, IoRing::create(event_loop, IORING_SETUP_SQE128 | IORING_SETUP_CQE32, path.string()));
-  ZS_ASSIGN(IoBufferPool buffer_pool, IoBufferPool::create(kBufferPoolBytes));
+  ZS_ASSIGN(IoBufferPool buffer_pool, IoBufferPool::create(kDriveBufferPoolBytes));
   return std::make_unique<ZnsDrive>(path.string(), *std::move(device), std::move(ring), std::move(buffer_pool));
 }
 

@@ -116,11 +116,10 @@ class RangeReplay {
   // The new root fixes the end of the log, so it must not include a partly stored record that recovery cannot rewrite.
   Task<Result<std::vector<RecoveredRecord>>> plan_readable_tail(std::vector<SealedSegment> segments) {
     while (true) {
-      ZS_CO_ASSIGN(std::vector<RecoveredRecord> records,
-                   co_await plan_recovery(services_.runtime, range_.root, segments));
+      ZS_CO_ASSIGN(RecoveryPlan plan, co_await plan_recovery(services_.runtime, range_.root, segments));
       bool is_readable = true;
       uint64_t lsn = range_.root.checkpoint_lsn();
-      for (const RecoveredRecord& record : records) {
+      for (const RecoveredRecord& record : plan.records) {
         if (++lsn <= range_.root.committed_lsn() || record.rewrite_sources.empty()) continue;
         const Result<void> checked = co_await check_record_is_readable(services_, inventory_, record.location);
         if (checked) continue;
@@ -129,7 +128,7 @@ class RangeReplay {
         remove_record(segments, record.location);
         is_readable = false;
       }
-      if (is_readable) co_return records;
+      if (is_readable) co_return std::move(plan.records);
     }
   }
 

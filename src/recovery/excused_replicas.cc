@@ -66,18 +66,6 @@ Task<Result<void>> verify_replica(SegmentServices& services, RootStore& root_sto
   co_return co_await store_outcome(root_store, replica.replica_id(), committed_lsn);
 }
 
-bool is_epoch_start(std::span<const SealedSegment> segments, uint64_t lsn) {
-  const auto matches = [lsn](const pb::RecordHeader& header) {
-    pb::LogRecord record;
-    return header.lsn() == lsn && record.ParseFromString(header.metadata()) && record.has_epoch_start();
-  };
-  return std::ranges::any_of(segments, [&](const SealedSegment& sealed) {
-    return std::ranges::any_of(sealed.summaries, [&](const auto& summary) {
-      return !sealed.listing.has_last_lsn() && summary && std::ranges::any_of(summary->records(), matches);
-    });
-  });
-}
-
 }  // namespace
 
 void add_excused_replicas(pb::RangeRoot& root, std::span<const pb::ExcusedReplica> replicas) {
@@ -92,8 +80,6 @@ void add_excused_replicas(pb::RangeRoot& root, std::span<const pb::ExcusedReplic
 }
 
 std::vector<pb::ExcusedReplica> list_excused_replicas(std::span<const SealedSegment> segments, uint64_t last_lsn) {
-  // Recovery drops a final epoch start even if it has committed, which loses no write.
-  if (is_epoch_start(segments, last_lsn + 1)) ++last_lsn;
   std::vector<pb::ExcusedReplica> replicas;
   for (const SealedSegment& sealed : segments) {
     if (sealed.listing.has_last_lsn() || std::ranges::any_of(sealed.summaries, is_running_witness)) continue;

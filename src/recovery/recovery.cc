@@ -83,11 +83,11 @@ Task<Result<Recovery::Tail>> Recovery::try_recover_tail(TaskScope& checkpoint_sc
   ZS_PROBE("recovery.sealed");
   // Version 0.1.0 stored records in the root if it had no zones for their rewrite.
   segments.insert(segments.begin(), make_inline_segment(root_store_.get_root()));
-  Tail tail;
-  ZS_CO_ASSIGN(tail.records, co_await plan_recovery(services_.runtime, root_store_.get_root(), segments));
+  ZS_CO_ASSIGN(RecoveryPlan plan, co_await plan_recovery(services_.runtime, root_store_.get_root(), segments));
   segments.erase(segments.begin());
-  tail.excused_replicas =
-      list_excused_replicas(segments, root_store_.get_root().checkpoint_lsn() + tail.records.size());
+  Tail tail{.records = std::move(plan.records)};
+  const uint64_t last_lsn = root_store_.get_root().checkpoint_lsn() + tail.records.size();
+  tail.excused_replicas = list_excused_replicas(segments, plan.has_dropped_epoch_start ? last_lsn + 1 : last_lsn);
   tail.sealed_segments = std::move(segments);
   const Result<void> rewritten = co_await rewrite_tail(tail, checkpoint_scope);
   if (rewritten) co_return tail;

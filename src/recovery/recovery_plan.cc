@@ -161,10 +161,11 @@ SealedSegment make_inline_segment(const pb::RangeRoot& root) {
   return segment;
 }
 
-Task<Result<std::vector<RecoveredRecord>>> plan_recovery(Runtime& runtime, const pb::RangeRoot& root,
-                                                         std::span<const SealedSegment> segments) {
+Task<Result<RecoveryPlan>> plan_recovery(Runtime& runtime, const pb::RangeRoot& root,
+                                         std::span<const SealedSegment> segments) {
   const std::vector<RecordCopy> copies = co_await list_copies(runtime, root.checkpoint_lsn(), segments);
-  std::vector<RecoveredRecord> records;
+  RecoveryPlan plan;
+  std::vector<RecoveredRecord>& records = plan.records;
   if (!copies.empty()) records.reserve(std::min(copies.size(), copies.back().lsn - root.checkpoint_lsn()));
   std::vector<std::span<const RecordCopy>> record_copies;
   uint64_t replicated_lsn = 0;
@@ -192,6 +193,7 @@ Task<Result<std::vector<RecoveredRecord>>> plan_recovery(Runtime& runtime, const
     const bool is_last_epoch_start = index + 1 == records.size() && records[index].record.has_epoch_start();
     if (!is_last_epoch_start && !is_provably_uncommitted(record_copies[index], segments)) continue;
     ZS_PROBE("recovery.uncommitted_records_dropped");
+    plan.has_dropped_epoch_start = records[index].record.has_epoch_start();
     records.resize(index);
   }
   while (!records.empty() && records.back().record.continues()) {
@@ -207,7 +209,7 @@ Task<Result<std::vector<RecoveredRecord>>> plan_recovery(Runtime& runtime, const
     choose_location(records[index], record_copies[index], record_copies[index].front().lsn <= replicated_lsn, segments,
                     root.recovered_epoch());
   }
-  co_return records;
+  co_return plan;
 }
 
 // A second complete copy of a record does not supersede the first: a manifest that was never installed may refer to

@@ -28,11 +28,17 @@ struct RecoveredRecord {
   bool is_rewritten = false;  // `location` is a copy that was made after the last epoch that served.
 };
 
+struct RecoveryPlan {
+  std::vector<RecoveredRecord> records;
+  // The next record was an epoch start. It may have committed, but it has no effects.
+  bool has_dropped_epoch_start = false;
+};
+
 // Returns the log after root.checkpoint_lsn: the gap-free prefix of the union of the summaries, in whole groups.
 // Errors: kCorruption if it ends below an LSN that the root or any record reports as committed.
 // The arguments must outlive the task.
-Task<Result<std::vector<RecoveredRecord>>> plan_recovery(Runtime& runtime, const pb::RangeRoot& root,
-                                                         std::span<const SealedSegment> segments);
+Task<Result<RecoveryPlan>> plan_recovery(Runtime& runtime, const pb::RangeRoot& root,
+                                         std::span<const SealedSegment> segments);
 
 // Whether neither a later recovery nor a rebuild of etcd needs `segment` for any of `records`, which is the result of
 // plan_recovery() for `root`, and may be partly rewritten.

@@ -20,7 +20,8 @@ const Reply kEmpty = std::vector<StoredRecord>();
 
 Result<std::vector<RecoveredRecord>> plan_recovery(const pb::RangeRoot& root, std::span<const SealedSegment> segments) {
   ManualRuntime runtime;
-  return runtime.run_task(zonestore::plan_recovery(runtime, root, segments));
+  ZS_ASSIGN(RecoveryPlan plan, runtime.run_task(zonestore::plan_recovery(runtime, root, segments)));
+  return std::move(plan.records);
 }
 
 Reply make_reply(std::initializer_list<StoredRecord> records) { return records; }
