@@ -7,17 +7,16 @@
 
 namespace zonestore {
 
-CheckpointStore::CheckpointStore(SegmentServices& services, SegmentAllocator& allocator,
-                                 std::function<CommittedState&()> get_state)
+CheckpointStore::CheckpointStore(SegmentServices& services, SegmentAllocator& allocator, CommittedState& state)
     : services_(services),
       allocator_(allocator),
-      get_state_(std::move(get_state)),
+      state_(state),
       writer_(services, allocator, std::bind_front(&CheckpointStore::put_segment, this)),
       merge_writer_(services, allocator, std::bind_front(&CheckpointStore::put_segment, this)) {
   merge_writer_.set_zone_class(pb::ZONE_CLASS_LOG);
 }
 
-void CheckpointStore::put_segment(const pb::Segment& segment) { get_state_().get_segment_table().put_segment(segment); }
+void CheckpointStore::put_segment(const pb::Segment& segment) { state_.get_segment_table().put_segment(segment); }
 
 Task<Result<std::vector<RecordLocation>>> CheckpointStore::write_blocks(std::vector<Buffer> blocks) {
   std::vector<RecordData> records;
@@ -33,7 +32,7 @@ Task<Result<std::vector<BufferChain>>> CheckpointStore::read_blocks(std::vector<
   for (const RecordLocation& location : locations) {
     const auto [entry, is_new] = segment_indexes.try_emplace(location.segment_id, batch.segments.size());
     if (is_new) {
-      ZS_CO_ASSIGN(const pb::Segment* segment, get_state_().find_segment(location.segment_id));
+      ZS_CO_ASSIGN(const pb::Segment* segment, state_.find_segment(location.segment_id));
       batch.segments.push_back(*segment);
     }
     batch.records.push_back(
@@ -44,9 +43,9 @@ Task<Result<std::vector<BufferChain>>> CheckpointStore::read_blocks(std::vector<
 
 Task<Result<pb::ManifestReference>> CheckpointStore::write_manifest(pb::Manifest manifest, pb::ManifestPart part,
                                                                     std::vector<SegmentId> omitted_ids) {
-  get_state_().save_closed_buckets(manifest);
-  BufferChain bytes = co_await encode_manifest(services_.runtime, std::move(manifest), get_state_().get_segments(),
-                                               std::move(omitted_ids));
+  state_.save_closed_buckets(manifest);
+  BufferChain bytes =
+      co_await encode_manifest(services_.runtime, std::move(manifest), state_.get_segments(), std::move(omitted_ids));
   part.set_manifest_id(services_.runtime.generate_random());
   part.set_part_count((bytes.size() + kMaxRecordPayloadSize - 1) / kMaxRecordPayloadSize);
   std::vector<RecordData> records;
@@ -60,7 +59,7 @@ Task<Result<pb::ManifestReference>> CheckpointStore::write_manifest(pb::Manifest
   pb::ManifestReference reference;
   for (const RecordLocation& location : locations) {
     if (reference.segments().empty() || reference.segments().rbegin()->segment_id() != location.segment_id) {
-      ZS_CO_ASSIGN(const pb::Segment* segment, get_state_().find_segment(location.segment_id));
+      ZS_CO_ASSIGN(const pb::Segment* segment, state_.find_segment(location.segment_id));
       *reference.add_segments() = *segment;
     }
     pb::RecordAddress& address = *reference.add_records();
@@ -84,11 +83,26 @@ Task<Result<pb::Manifest>> CheckpointStore::read_manifest(pb::ManifestReference 
   co_return co_await decode_manifest(services_.runtime, std::move(bytes));
 }
 
+Task<Result<void>> CheckpointStore::load_checkpoint(pb::RangeRoot root) {
+  SegmentTable& table = state_.get_segment_table();
+  std::vector<IndexSource> sources;
+  for (const pb::ManifestReference& reference : root.manifests()) {
+    ZS_CO_ASSIGN(pb::Manifest manifest, co_await read_manifest(reference));
+    state_.load_tables(manifest, reference.interval());
+    for (const SegmentId segment_id : manifest.index_segment_ids())
+      table.set_state(segment_id, std::max(table.get_state(segment_id), SegmentState::kIndex));
+    for (const pb::Segment& segment : reference.segments())
+      table.set_state(segment.segment_id(), SegmentState::kManifest);
+    sources.push_back({.state = manifest.index_state(), .interval = reference.interval()});
+  }
+  co_return co_await state_.get_index().open_runs(std::move(sources));
+}
+
 std::vector<std::pair<uint64_t, SegmentId>> CheckpointStore::list_closed_segments() const {
   std::vector<std::pair<uint64_t, SegmentId>> segments;
-  for (const auto& [segment_id, segment] : get_state_().get_segments()) {
+  for (const auto& [segment_id, segment] : state_.get_segments()) {
     if (segment.kind() != pb::SEGMENT_KIND_CHECKPOINT || allocator_.is_pinned(segment_id)) continue;
-    const SegmentUsage usage = get_state_().get_index().get_segment_usage(segment_id);
+    const SegmentUsage usage = state_.get_index().get_segment_usage(segment_id);
     const uint64_t mean_bytes = usage.payload_bytes / std::max<uint64_t>(usage.record_count, 1);
     segments.emplace_back(usage.record_count * get_record_footprint(0, mean_bytes, segment.block_size()), segment_id);
   }
@@ -97,8 +111,8 @@ std::vector<std::pair<uint64_t, SegmentId>> CheckpointStore::list_closed_segment
 }
 
 void CheckpointStore::discard_segment(SegmentId segment_id) {
-  allocator_.discard_segment(get_state_().get_segments().at(segment_id));
-  get_state_().get_segment_table().remove_segment(segment_id);
+  allocator_.discard_segment(state_.get_segments().at(segment_id));
+  state_.get_segment_table().remove_segment(segment_id);
 }
 
 }  // namespace zonestore

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <functional>
-#include <map>
-
 #include "index/object_index.h"
 #include "protocol/log.pb.h"
 #include "segment/segment_services.h"
@@ -15,8 +12,8 @@ class CommittedState;
 // Stores a range's index blocks and manifests in checkpoint segments, which it adds to the segment table.
 class CheckpointStore : public BlockStore {
  public:
-  // `get_state` is first called after construction, because the state's index is built on this store.
-  CheckpointStore(SegmentServices& services, SegmentAllocator& allocator, std::function<CommittedState&()> get_state);
+  // `state` is first used after construction, because its index is built on this store.
+  CheckpointStore(SegmentServices& services, SegmentAllocator& allocator, CommittedState& state);
 
   Task<Result<std::vector<RecordLocation>>> write_blocks(std::vector<Buffer> blocks) override;
   Task<Result<std::vector<BufferChain>>> read_blocks(std::vector<RecordLocation> locations,
@@ -27,6 +24,8 @@ class CheckpointStore : public BlockStore {
   Task<Result<pb::ManifestReference>> write_manifest(pb::Manifest manifest, pb::ManifestPart part,
                                                      std::vector<SegmentId> omitted_ids = {});
   Task<Result<pb::Manifest>> read_manifest(pb::ManifestReference reference);
+  // Loads the root's manifests and the block directories of their runs into the state. After an error, call it again.
+  Task<Result<void>> load_checkpoint(pb::RangeRoot root);
 
   void retire_segment(SegmentId segment_id) {
     writer_.retire_segment(segment_id);
@@ -51,7 +50,7 @@ class CheckpointStore : public BlockStore {
 
   SegmentServices& services_;
   SegmentAllocator& allocator_;
-  std::function<CommittedState&()> get_state_;
+  CommittedState& state_;
   SegmentWriter writer_;
   SegmentWriter merge_writer_;
   bool is_merging_ = false;

@@ -28,21 +28,6 @@ Checkpointer::Checkpointer(SegmentServices& services, const RangeConfig& config,
       log_space_(log_space),
       log_(log) {}
 
-Task<Result<void>> Checkpointer::load_checkpoint() {
-  const auto references = root_store_.get_root().manifests();
-  std::vector<IndexSource> sources;
-  for (const pb::ManifestReference& reference : references) {
-    ZS_CO_ASSIGN(pb::Manifest manifest, co_await store_.read_manifest(reference));
-    state_.load_tables(manifest, reference.interval());
-    for (const SegmentId segment_id : manifest.index_segment_ids())
-      table_.set_state(segment_id, std::max(table_.get_state(segment_id), SegmentState::kIndex));
-    for (const pb::Segment& segment : reference.segments())
-      table_.set_state(segment.segment_id(), SegmentState::kManifest);
-    sources.push_back({.state = manifest.index_state(), .interval = reference.interval()});
-  }
-  co_return co_await state_.get_index().open_runs(std::move(sources));
-}
-
 Task<> Checkpointer::write_due_checkpoints() {
   Runtime& runtime = services_.runtime;
   while (true) {
@@ -90,10 +75,7 @@ Task<Result<void>> Checkpointer::write_checkpoint(bool is_final) {
   if (!result) {
     // The root of a later owner may contain this checkpoint.
     if (!co_await log_.confirm_ownership()) co_return result;
-    for (const SegmentId segment_id : table_.list_checkpoint_segments()) {
-      if (table_.get_state(segment_id) == SegmentState::kUninstalled)
-        table_.set_state(segment_id, SegmentState::kClosed);
-    }
+    table_.abandon_checkpoint();
   }
   compactor_.discard_unreferenced_segments();
   co_return result;
@@ -155,21 +137,12 @@ Task<Result<void>> Checkpointer::write_and_install_checkpoint(bool is_final, boo
   }));
   ZS_PROBE("checkpoint.installed");
   checkpointed_index_bytes_ = index_bytes;
-  mark_installed_segments(reference, checkpoint.segment_ids);
+  table_.install_checkpoint(reference, checkpoint.segment_ids);
   for (const SegmentId segment_id : removed_ids) pool_.remove_unlisted_segment(segment_id);
   log_space_.retry_reservations();
   compactor_.notify_run_added();
   checkpoint_installed_.notify_all();
   co_return {};
-}
-
-void Checkpointer::mark_installed_segments(const pb::ManifestReference& reference,
-                                           std::span<const SegmentId> index_segment_ids) {
-  for (const SegmentId segment_id : table_.list_checkpoint_segments()) {
-    if (std::ranges::count(reference.segments(), segment_id, &pb::Segment::segment_id) > 0) continue;
-    const bool holds_blocks = std::ranges::binary_search(index_segment_ids, segment_id);
-    table_.set_state(segment_id, holds_blocks ? SegmentState::kIndex : SegmentState::kClosed);
-  }
 }
 
 void Checkpointer::request_checkpoint() {

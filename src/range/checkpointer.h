@@ -6,7 +6,7 @@
 
 namespace zonestore {
 
-// Loads a range's checkpoint, and writes new ones that bound the log's tail.
+// Writes the checkpoints that bound the tail of a range's log.
 //
 // A checkpoint that gets no zone of ZONE_CLASS_OVERFLOW borrows. If it then succeeds, it has also compacted the index,
 // which frees earlier segments. If it fails, it resets its own.
@@ -15,9 +15,6 @@ class Checkpointer {
   Checkpointer(SegmentServices& services, const RangeConfig& config, RootStore& root_store, CheckpointStore& store,
                IndexCompactor& compactor, CommittedState& state, LogSegmentPool& pool, LogSpace& log_space,
                RangeLog& log);
-
-  // Reads the root's manifests and the block directories of their runs. After an error, call it again.
-  Task<Result<void>> load_checkpoint();
 
   // Runs until it is cancelled.
   Task<> write_due_checkpoints();
@@ -48,7 +45,6 @@ class Checkpointer {
   void remove_unreferenced_shared_segments();
   Task<Result<void>> write_and_install_checkpoint(bool is_final, bool compacts_index);
   Task<Result<IndexCheckpoint>> write_index(bool compacts_index);
-  void mark_installed_segments(const pb::ManifestReference& reference, std::span<const SegmentId> index_segment_ids);
 
   SegmentServices& services_;
   const RangeConfig& config_;

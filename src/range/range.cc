@@ -42,7 +42,7 @@ struct Range::Components {
                        assigned_revision,
                        {.on_updated = [this] { allocator.set_root_sequence(root_store.get_root().sequence()); },
                         .on_ownership_lost = [this](std::string_view reason) { range.stop(reason); }}};
-  CheckpointStore checkpoint_store{services, allocator, [this]() -> CommittedState& { return state; }};
+  CheckpointStore checkpoint_store{services, allocator, state};
   CommittedState state{runtime, checkpoint_store, assigned_root.interval(), config.index};
   KeyLocks locks{};
   LogSegmentPool pool{services, allocator, state.get_segment_table()};
@@ -120,8 +120,8 @@ Task<> Range::run() {
 
 // Rebuilds the state from the checkpoint and the tail, and starts the log after it.
 Task<Result<void>> Range::recover_state(TaskScope* scope) {
-  ZS_CO_ASSIGN(Recovery::Tail tail,
-               co_await parts_->recovery.recover_tail([this] { return parts_->checkpointer.load_checkpoint(); }));
+  ZS_CO_ASSIGN(Recovery::Tail tail, co_await parts_->recovery.recover_tail(
+                                        [this] { return parts_->checkpoint_store.load_checkpoint(get_root()); }));
   const StandbySupplier::Batch standbys = co_await parts_->supplier.allocate_batch();
   ZS_CO_TRY(co_await parts_->recovery.install_root(tail, standbys.segments));
   for (const pb::LogSegment& listing : get_root().log_segments()) {

@@ -83,13 +83,15 @@ bool SegmentTable::is_in_root(SegmentId segment_id) const {
   return state != SegmentState::kClosed && state != SegmentState::kUninstalled && state != SegmentState::kIndex;
 }
 
-std::vector<SegmentId> SegmentTable::list_checkpoint_segments() const {
-  std::vector<SegmentId> segment_ids;
-  for (const auto& [segment_id, state] : states_) {
-    if (state >= SegmentState::kUninstalled) segment_ids.push_back(segment_id);
-  }
-  std::ranges::sort(segment_ids);
-  return segment_ids;
+void SegmentTable::install_checkpoint(const pb::ManifestReference& manifest,
+                                      std::span<const SegmentId> index_segment_ids) {
+  erase_if(states_, [](const auto& entry) { return entry.second >= SegmentState::kUninstalled; });
+  for (const SegmentId segment_id : index_segment_ids) set_state(segment_id, SegmentState::kIndex);
+  for (const pb::Segment& segment : manifest.segments()) set_state(segment.segment_id(), SegmentState::kManifest);
+}
+
+void SegmentTable::abandon_checkpoint() {
+  erase_if(states_, [](const auto& entry) { return entry.second == SegmentState::kUninstalled; });
 }
 
 }  // namespace zonestore

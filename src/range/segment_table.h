@@ -2,8 +2,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <span>
 #include <utility>
-#include <vector>
 
 #include "base/result.h"
 #include "format/record_limits.h"
@@ -53,8 +53,10 @@ class SegmentTable {
   // Requires: the transition is valid.
   void set_state(SegmentId segment_id, SegmentState state);
   bool is_in_root(SegmentId segment_id) const;
-  // Returns the segments in the three checkpoint states, in ascending order.
-  std::vector<SegmentId> list_checkpoint_segments() const;
+  // The root now names only `manifest`, whose blocks are in `index_segment_ids`.
+  void install_checkpoint(const pb::ManifestReference& manifest, std::span<const SegmentId> index_segment_ids);
+  // Closes the segments that only an uninstalled manifest refers to.
+  void abandon_checkpoint();
 
  private:
   std::map<SegmentId, pb::Segment> segments_;

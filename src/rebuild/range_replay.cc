@@ -13,8 +13,8 @@ namespace {
 class VerifyingStore : public CheckpointStore {
  public:
   VerifyingStore(SegmentServices& services, const ZoneInventory& inventory, SegmentAllocator& allocator,
-                 std::function<CommittedState&()> get_state)
-      : CheckpointStore(services, allocator, std::move(get_state)), services_(services), inventory_(inventory) {}
+                 CommittedState& state)
+      : CheckpointStore(services, allocator, state), services_(services), inventory_(inventory) {}
 
   Task<Result<std::vector<BufferChain>>> read_blocks(std::vector<RecordLocation> locations,
                                                      bool is_background) override {
@@ -48,7 +48,7 @@ class RangeReplay {
         found_(found),
         range_{.root = found.root},
         allocator_(services, /*range_id=*/0, /*epoch=*/0, found.root.interval()),
-        store_(services, inventory, allocator_, [this]() -> CommittedState& { return state_; }),
+        store_(services, inventory, allocator_, state_),
         state_(services.runtime, store_, found.root.interval(), {}) {}
 
   Task<Result<RebuiltRange>> replay_range() {

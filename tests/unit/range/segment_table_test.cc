@@ -9,7 +9,7 @@ using enum SegmentState;
 
 TEST(SegmentTableTest, LogSegmentIsInTheRootUntilItIsClosed) {
   SegmentTable table;
-  for (const SegmentState state : {kStandby, kReserving, kOpen, kRetired, kDisposable}) {
+  for (const SegmentState state : {kStandby, kReserving, kOpen, kFull, kRetired, kDisposable}) {
     table.set_state(1, state);
     EXPECT_TRUE(table.is_in_root(1));
   }
@@ -23,8 +23,23 @@ TEST(SegmentTableTest, OnlyTheManifestOfACheckpointIsInTheRoot) {
   table.set_state(2, kIndex);
   table.set_state(1, kManifest);
   table.set_state(4, kStandby);
-  EXPECT_EQ(table.list_checkpoint_segments(), (std::vector<SegmentId>{1, 2, 3}));
   for (const SegmentId segment_id : {1, 2, 3}) EXPECT_EQ(table.is_in_root(segment_id), segment_id == 1);
+}
+
+TEST(SegmentTableTest, InstalledCheckpointClosesOnlyTheCheckpointSegmentsThatItOmits) {
+  SegmentTable table;
+  table.set_state(1, kManifest);
+  table.set_state(2, kUninstalled);
+  table.set_state(3, kUninstalled);
+  table.set_state(4, kSpare);
+  pb::ManifestReference manifest;
+  manifest.add_segments()->set_segment_id(3);
+  table.install_checkpoint(manifest, std::vector<SegmentId>{2, 3});
+  table.set_state(5, kUninstalled);
+  table.abandon_checkpoint();
+  SegmentId segment_id = 0;
+  for (const SegmentState state : {kClosed, kIndex, kManifest, kSpare, kClosed})
+    EXPECT_EQ(table.get_state(++segment_id), state);
 }
 
 TEST(SegmentTableDeathTest, SegmentOpensOnlyThroughAReservation) {
