@@ -32,7 +32,7 @@ Task<> LogSpace::reserve_zones() {
   TaskScope scope;
   while (true) {
     grant_claims();
-    while (needs_data_segment() && !start_promotion(scope) && start_reservation(scope, pb::ZONE_CLASS_DATA)) {
+    while (needs_data_segment() && start_reservation(scope, pb::ZONE_CLASS_DATA)) {
     }
     is_lookahead_due_ = is_additional_segment_due_ = false;
     if (request_) serve_request(scope, *request_);
@@ -204,62 +204,19 @@ bool LogSpace::start_reservation(TaskScope& scope, pb::ZoneClass zone_class) {
   return segment != nullptr;
 }
 
+// Any refusal or error retires the segment, which returns the other reservations.
 Task<> LogSpace::open_segment(std::shared_ptr<WritableSegment> segment) {
-  SegmentTable& table = state_.get_segment_table();
-  if (!co_await request_zones(segment, segment->zone_class)) {
-    ZS_PROBE("log.reservation_failed");
-    pool_.retire_segment(segment->get_id());
-  } else if (table.get_state(segment->get_id()) == SegmentState::kReserving) {
-    ZS_PROBE("log.zones_reserved");
-    table.set_state(segment->get_id(), SegmentState::kOpen);
-    block_size_ = std::max(block_size_, segment->segment.block_size());
-    stall_start_time_.reset();
-    callbacks_.on_segment_opened();
-  }
-  demand_changed_.notify_all();
-}
-
-// A segment of a lower class becomes one for data once its targets are back at that floor, which ends a loan without
-// a checkpoint. Returns whether such a promotion is in progress.
-bool LogSpace::start_promotion(TaskScope& scope) {
-  const auto is_at_floor = [&](const pb::Replica& replica) {
-    const TargetInfo& target = *services_.view.find_target(replica.target_id());
-    return services_.targets.get_usable_zone_count(target) >=
-           services_.targets.get_zone_floor(target, pb::ZONE_CLASS_DATA);
-  };
-  for (const auto& segment : pool_.get_active_segments()) {
-    if (segment->zone_class == pb::ZONE_CLASS_DATA || !pool_.is_open(*segment) || !pool_.is_healthy(*segment) ||
-        !std::ranges::all_of(segment->segment.replicas(), is_at_floor)) {
-      continue;
-    }
-    if (std::exchange(is_promoting_, true)) return true;
-    scope.spawn([this, segment]() -> Task<> {
-      if (co_await request_zones(segment, pb::ZONE_CLASS_DATA) && pool_.is_open(*segment)) {
-        ZS_PROBE("log.segment_promoted");
-        segment->zone_class = pb::ZONE_CLASS_DATA;
-      }
-      is_promoting_ = false;
-      demand_changed_.notify_all();
-    });
-    return true;
-  }
-  return false;
-}
-
-// Returns whether all three targets granted the request. Any other error than a refusal retires the segment.
-Task<bool> LogSpace::request_zones(std::shared_ptr<WritableSegment> segment, pb::ZoneClass zone_class) {
   TargetMonitor& targets = services_.targets;
+  SegmentTable& table = state_.get_segment_table();
   std::vector<uint32_t> pending_target_ids;
-  bool has_failed = false;
   Condition reply_arrived;
   const auto request_zone = [&](const pb::Replica* replica) -> Task<> {
     pb::ReserveZoneRequest request;
     *request.mutable_replica() = *replica;
-    *request.mutable_zone() = targets.make_zone_request(replica->target_id(), zone_class);
+    *request.mutable_zone() = targets.make_zone_request(replica->target_id(), segment->zone_class);
     const auto reply = co_await targets.call_target(replica->target_id(), kReserveZone, request, kReservationTimeout);
     if (has_error(reply, ErrorCode::kFenced)) pool_.retire_fenced_standbys(*replica);
-    if (!reply && !has_error(reply, ErrorCode::kNoSpace)) pool_.retire_segment(segment->get_id());
-    has_failed |= !reply;
+    if (!reply) pool_.retire_segment(segment->get_id());
     std::erase(pending_target_ids, replica->target_id());
     reply_arrived.notify_all();
   };
@@ -274,8 +231,18 @@ Task<bool> LogSpace::request_zones(std::shared_ptr<WritableSegment> segment, pb:
     for (const uint32_t target_id : pending_target_ids) targets.suspect_target(target_id);
     demand_changed_.notify_all();
   });
-  while (!has_failed && !pending_target_ids.empty()) co_await reply_arrived.wait();
-  co_return !has_failed;
+  const auto is_reserving = [&] { return table.get_state(segment->get_id()) == SegmentState::kReserving; };
+  while (is_reserving() && !pending_target_ids.empty()) co_await reply_arrived.wait();
+  demand_changed_.notify_all();
+  if (!is_reserving()) {
+    ZS_PROBE("log.reservation_failed");
+    co_return;
+  }
+  ZS_PROBE("log.zones_reserved");
+  table.set_state(segment->get_id(), SegmentState::kOpen);
+  block_size_ = std::max(block_size_, segment->segment.block_size());
+  stall_start_time_.reset();
+  callbacks_.on_segment_opened();
 }
 
 Duration LogSpace::get_stall_duration() const {

@@ -80,9 +80,7 @@ class LogSpace final : public ReservedSpace {
   void serve_request(TaskScope& scope, SegmentRequest& request);
   bool may_borrow(uint64_t committed_lsn);
   bool start_reservation(TaskScope& scope, pb::ZoneClass zone_class);
-  bool start_promotion(TaskScope& scope);
   Task<> open_segment(std::shared_ptr<WritableSegment> segment);
-  Task<bool> request_zones(std::shared_ptr<WritableSegment> segment, pb::ZoneClass zone_class);
 
   SegmentServices& services_;
   LogSegmentPool& pool_;
@@ -97,7 +95,6 @@ class LogSpace final : public ReservedSpace {
   uint32_t block_size_ = 512;  // The largest of any opened segment.
   bool is_lookahead_due_ = false;
   bool is_additional_segment_due_ = false;
-  bool is_promoting_ = false;
   Condition demand_changed_;
 };
 

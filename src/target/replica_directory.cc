@@ -130,7 +130,7 @@ Result<ReplicaDirectory::Entry> ReplicaDirectory::allocate_replica(const pb::Rep
     return make_error(ErrorCode::kFenced, "replica_id={:016x} was sealed or reset", replica_id);
   }
   ZS_ASSIGN(DriveStore* const drive, choose_drive(is_standby));
-  if (!is_standby) ZS_TRY(check_floor(*drive, zone, /*needed_count=*/1));
+  if (!is_standby) ZS_TRY(check_floor(*drive, zone));
   drive->add_replica(header);
   entry = {drive, drive->find_replica(replica_id)};
   if (!is_standby) drive->reserve_zone(*entry.replica);
@@ -138,8 +138,9 @@ Result<ReplicaDirectory::Entry> ReplicaDirectory::allocate_replica(const pb::Rep
 }
 
 Result<void> ReplicaDirectory::reserve_zone(const Entry& entry, const pb::ZoneRequest& zone) const {
-  ZS_TRY(check_floor(*entry.drive, zone, /*needed_count=*/entry.replica->is_standby ? 1 : 0));
-  if (entry.replica->is_standby) entry.drive->reserve_zone(*entry.replica);
+  if (!entry.replica->is_standby) return {};
+  ZS_TRY(check_floor(*entry.drive, zone));
+  entry.drive->reserve_zone(*entry.replica);
   return {};
 }
 
@@ -148,12 +149,10 @@ uint32_t ReplicaDirectory::count_free_zones(const DriveStore& drive) const {
 }
 
 // The only rule by which a target refuses a zone.
-Result<void> ReplicaDirectory::check_floor(const DriveStore& drive, const pb::ZoneRequest& zone,
-                                           uint32_t needed_count) const {
+Result<void> ReplicaDirectory::check_floor(const DriveStore& drive, const pb::ZoneRequest& zone) const {
   const uint32_t free_count = get_space().free_zone_count();
-  if (free_count >= uint64_t{zone.floor()} + needed_count &&
-      (needed_count == 0 || count_free_zones(drive) > get_drive_floor(zone.zone_class()))) {
-    if (needed_count > 0) record_grant(zone.zone_class());
+  if (free_count > zone.floor() && count_free_zones(drive) > get_drive_floor(zone.zone_class())) {
+    record_grant(zone.zone_class());
     return {};
   }
   ZS_PROBE("target.no_space");

@@ -59,7 +59,7 @@ class ReplicaDirectory {
  private:
   Result<DriveStore*> choose_drive(bool is_standby) const;
   uint32_t count_free_zones(const DriveStore& drive) const;
-  Result<void> check_floor(const DriveStore& drive, const pb::ZoneRequest& zone, uint32_t needed_count) const;
+  Result<void> check_floor(const DriveStore& drive, const pb::ZoneRequest& zone) const;
 
   TargetContext& context_;
   std::vector<uint64_t> draining_drive_ids_;
