@@ -18,7 +18,6 @@
 namespace zonestore {
 namespace {
 
-constexpr Duration kReleaseCommitTimeout = 300ms;
 constexpr Duration kCopyVerificationInterval = 1s;
 constexpr uint64_t kMaxActiveRequestCount = 8192;
 constexpr uint64_t kMaxActivePayloadBytes = uint64_t{128} << 20;
@@ -323,15 +322,10 @@ Task<Result<void>> Range::commit_release(std::vector<SegmentId> segment_ids) {
     if (writes.back().record.released_segments_size() == kMaxIdsPerRecord) writes.emplace_back();
     writes.back().record.add_released_segments(segment_id);
   }
-  if (parts_->log.get_stall_duration() < kReleaseCommitTimeout &&
-      !parts_->services.targets.lacks_zones(pb::ZONE_CLASS_LOG)) {
-    const Result<void> committed = co_await run_with_timeout(parts_->runtime, kReleaseCommitTimeout,
-                                                             parts_->log.commit_records(std::move(writes)));
-    if (!has_error(committed, ErrorCode::kTimeout)) co_return committed;
-  }
-  // The log may be waiting for the very zones that this release frees. The records that made the segments dead are
-  // committed, so a later owner that misses the release finds them dead too.
-  ZS_PROBE("gc.released_without_log");
+  // The records that made the segments dead are committed, so a later owner that misses the release finds them dead
+  // too. The release therefore waits only for the barrier, which shares the record's round unless the log lacks a zone.
+  if (!segment_ids.empty() && !parts_->services.targets.lacks_zones(pb::ZONE_CLASS_LOG))
+    ZS_CO_TRY(parts_->log.submit_records(writes));
   ZS_CO_TRY(co_await parts_->log.confirm_ownership());
   for (const SegmentId segment_id : segment_ids) parts_->state.get_segment_table().remove_segment(segment_id);
   co_return {};
