@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kReportTimeout = 2s;
 // For a target that this epoch has not reconciled since it started.
-constexpr Duration kUrgentInterval = 100ms;
+constexpr Duration kFirstReportInterval = 100ms;
 constexpr Duration kIntervalPerSegment = 20us;
 constexpr size_t kEntriesPerStep = 256;
 constexpr int kConcurrentRequestCount = 8;
@@ -22,17 +22,24 @@ struct ExpectedReplica {
 }  // namespace
 
 Task<> ZoneReconciler::run() {
-  Runtime& runtime = context_.runtime;
-  TaskScope workers;
-  for (int index = 0; index < kConcurrentRequestCount; ++index) workers.spawn(serve_requests());
-  TimePoint next_time;
+  TaskScope scope;
+  for (int index = 0; index < kConcurrentRequestCount; ++index) scope.spawn(serve_requests());
+  scope.spawn(request_reports_in_rotation(kFirstReportInterval, /*skips_reconciled=*/true));
+  co_await request_reports_in_rotation(context_.config.zone_report_interval, /*skips_reconciled=*/false);
+}
+
+Task<> ZoneReconciler::request_reports_in_rotation(Duration interval, bool skips_reconciled) {
+  // Ranges that start together must not start with the same target.
+  uint64_t position = context_.runtime.generate_random();
   while (true) {
-    co_await runtime.sleep_for(context_.scale_interval(kUrgentInterval, kIntervalPerSegment));
+    co_await context_.runtime.sleep_for(context_.scale_interval(interval, kIntervalPerSegment));
     if (!context_.range.get_index().has_exact_usage()) continue;
-    const auto choice = choose_target();
-    if (!choice || (!choice->second && runtime.get_time() < next_time)) continue;
-    if (!choice->second) next_time = runtime.get_time() + context_.config.zone_report_interval;
-    std::ignore = co_await reconcile_target(choice->first);
+    std::vector<uint32_t> target_ids;
+    for (const auto& [target_id, target] : context_.view.get_targets()) {
+      if (target.is_up && (!skips_reconciled || targets_[target_id].reconciled_boot_id != target.boot_id))
+        target_ids.push_back(target_id);
+    }
+    if (!target_ids.empty()) request_report(target_ids[position++ % target_ids.size()]);
   }
 }
 
@@ -56,19 +63,9 @@ bool ZoneReconciler::is_verified(const pb::Segment& segment, const pb::Replica& 
 }
 
 void ZoneReconciler::request_report(uint32_t target_id) {
-  if (std::exchange(get_state(target_id).is_requested, true)) return;
+  if (std::exchange(targets_[target_id].is_requested, true)) return;
   requested_ids_.push_back(target_id);
   report_requested_.notify_all();
-}
-
-ZoneReconciler::TargetState& ZoneReconciler::get_state(uint32_t target_id) {
-  const auto [entry, is_new] = targets_.try_emplace(target_id);
-  // Ranges that start together must not ask the targets in the same order.
-  if (is_new) {
-    entry->second.attempt_time = context_.runtime.get_time() - context_.config.zone_report_interval -
-                                 Duration(context_.runtime.generate_random() % 1'000'000);
-  }
-  return entry->second;
 }
 
 Task<> ZoneReconciler::serve_requests() {
@@ -77,32 +74,16 @@ Task<> ZoneReconciler::serve_requests() {
     const uint32_t target_id = requested_ids_.front();
     requested_ids_.pop_front();
     std::ignore = co_await reconcile_target(target_id);
-    get_state(target_id).is_requested = false;
+    targets_[target_id].is_requested = false;
   }
-}
-
-std::optional<std::pair<uint32_t, bool>> ZoneReconciler::choose_target() {
-  const TimePoint retry_time = context_.runtime.get_time() - context_.config.zone_report_interval;
-  std::optional<std::tuple<bool, TimePoint, uint32_t>> best;
-  for (const auto& [target_id, target] : context_.view.get_targets()) {
-    const TargetState& state = get_state(target_id);
-    const bool is_urgent =
-        state.boot_id == target.boot_id ? !state.has_collected_orphans : state.attempt_time <= retry_time;
-    const std::tuple rank{!is_urgent, state.attempt_time, target_id};
-    if (target.is_up && (!best || rank < *best)) best = rank;
-  }
-  if (!best) return std::nullopt;
-  return std::pair(std::get<uint32_t>(*best), !std::get<bool>(*best));
 }
 
 Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
-  TargetState& state = get_state(target_id);
-  const Semaphore::Permit permit = co_await state.report_mutex.acquire();
+  TargetState& state = targets_[target_id];
   const TargetInfo* target = context_.view.find_target(target_id);
   if (target == nullptr || !target->is_up) co_return {};
   const uint64_t boot_id = target->boot_id;
   const bool has_exact_usage = context_.range.get_index().has_exact_usage();
-  state.attempt_time = context_.runtime.get_time();
   // Only what the table lists before the request must be in the report.
   boost::unordered_flat_map<uint64_t, ExpectedReplica> expected;
   co_await context_.scan_segments([&](const pb::Segment& segment) {
@@ -141,7 +122,7 @@ Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
     ++version_;
   }
   state.boot_id = boot_id;
-  state.has_collected_orphans = has_exact_usage;
+  if (has_exact_usage) state.reconciled_boot_id = boot_id;
   state.defective_replica_ids = std::move(defective_ids);
   state.record_limits = std::move(record_limits);
 
@@ -159,7 +140,7 @@ Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
 Task<Result<void>> ZoneReconciler::reset_orphans(std::vector<pb::ReportZonesResponse::Entry> orphans) {
   if (orphans.empty()) co_return {};
   ZS_PROBE("orphans.found");
-  // The commit proves that the table of any later epoch derives from the table that does not list the orphans.
+  // The barrier proves that the table of any later epoch derives from the table that does not list the orphans.
   ZS_CO_TRY(co_await context_.range.commit_release({}));
   std::vector<pb::Replica> replicas;
   for (const auto& orphan : orphans) {

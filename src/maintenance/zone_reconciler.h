@@ -35,10 +35,8 @@ class ZoneReconciler {
 
  private:
   struct TargetState {
-    TimePoint attempt_time;
-    bool is_requested = false;
-    Semaphore report_mutex{1};           // An older report must not replace a newer one.
-    bool has_collected_orphans = false;  // In a report of `boot_id` that arrived after the index was loaded.
+    bool is_requested = false;  // Until its report is processed, so that an older one cannot replace a newer one.
+    std::optional<uint64_t> reconciled_boot_id;  // Of the last report that was searched for orphans.
     // Of the last report.
     std::optional<uint64_t> boot_id;
     std::set<uint64_t> defective_replica_ids;
@@ -46,10 +44,8 @@ class ZoneReconciler {
         record_limits;  // Of the undamaged replicas from earlier boots, by id.
   };
 
-  TargetState& get_state(uint32_t target_id);
+  Task<> request_reports_in_rotation(Duration interval, bool skips_reconciled);
   Task<> serve_requests();
-  // Returns the target that is next in the rotation, and whether it is ahead of its turn.
-  std::optional<std::pair<uint32_t, bool>> choose_target();
   Task<Result<void>> reconcile_target(uint32_t target_id);
   Task<Result<void>> reset_orphans(std::vector<pb::ReportZonesResponse::Entry> orphans);
   bool is_orphan(const pb::ReplicaHeader& header) const;
