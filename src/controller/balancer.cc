@@ -18,8 +18,6 @@ constexpr int kBurstRoundCount = 5;
 constexpr Duration kSampleTimeout = 300ms;
 constexpr int kAscendingKeyRoundsPerPeriod = 4;
 constexpr Duration kSplitRetryDelay = 20s;
-// The writes that an outage has delayed may wait for zones for this long, and their retries look like an overload.
-constexpr Duration kTransientBacklogDuration = 12s;
 constexpr double kColdLoadRatio = 0.1;
 
 }  // namespace
@@ -55,9 +53,10 @@ bool Balancer::has_space_backlog() const {
   });
 }
 
-bool Balancer::may_repartition(bool has_spare_capacity) const {
-  if (!has_space_backlog()) return true;
-  return !has_spare_capacity && state_.uptime - last_backlog_free_time_ >= kTransientBacklogDuration;
+// A repartition adds processors and no zones. While writes wait for zones, a high request count is thus not enough.
+bool Balancer::may_repartition(MemberId source) const {
+  const Member* member = find_value(state_.members, source);
+  return member != nullptr && (member->utilization == pb::THREAD_UTILIZATION_HIGH || !has_space_backlog());
 }
 
 // Closing a range writes a checkpoint, and so does opening one. Those have reserved zones, in three failure domains.
@@ -78,8 +77,6 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
   std::vector<Overload> overloads = overload_detector_.find_overloads(model);
   if (has_space_backlog()) {
     std::erase_if(overloads, [](const Overload& overload) { return overload.cause != Overload::Cause::kSevere; });
-  } else {
-    last_backlog_free_time_ = state_.uptime;
   }
   const auto is_rate_limited = [&](Duration rate_limit_time, Duration period) {
     return rate_limit_time > state_.uptime + (kBurstRoundCount - 1) * period;
@@ -104,7 +101,7 @@ Task<> Balancer::plan_load_changes(BalancePlanner* planner, std::vector<Overload
     planner->reserve_growth(source);
     const auto is_overloaded = [&] { return overload_detector_.is_overloaded(planner->get_model(), source); };
     while (is_overloaded() && planner->plan_load_move(source)) continue;
-    if (is_overloaded() && planner->get_changes().size() == change_count && may_repartition(has_spare_capacity))
+    if (is_overloaded() && planner->get_changes().size() == change_count && may_repartition(source))
       co_await plan_repartition(planner, source);
     overload_detector_.record_attempt(source);
     if (planner->get_changes().size() == change_count) continue;

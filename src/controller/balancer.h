@@ -21,7 +21,7 @@ class Balancer {
  private:
   bool has_undecided_failures() const;
   bool has_space_backlog() const;
-  bool may_repartition(bool has_spare_capacity) const;
+  bool may_repartition(MemberId source) const;
   bool can_change_ranges(const LoadModel& model, const ClusterSummary& summary) const;
   Task<> plan_round(BalancePlanner* planner);
   Task<> plan_load_changes(BalancePlanner* planner, std::vector<Overload> overloads);
@@ -35,8 +35,7 @@ class Balancer {
   OverloadDetector overload_detector_{state_};
   Duration retry_time_{};        // Set by a change that failed.
   Duration split_retry_time_{};  // Set by an owner that had no zones for more ranges.
-  Duration last_backlog_free_time_{};
-  Duration rate_limit_time_{};  // Each round advances it by rebalance_period.
+  Duration rate_limit_time_{};   // Each round advances it by rebalance_period.
   Duration optional_rate_limit_time_{};
 };
 

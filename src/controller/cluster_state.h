@@ -56,7 +56,7 @@ struct Member {
   bool is_departing = false;
   std::vector<std::string> unresponsive_addresses;
   std::vector<std::string> backlogged_addresses;
-  bool has_spare_capacity = false;
+  pb::ThreadUtilization utilization = pb::THREAD_UTILIZATION_UNKNOWN;
   pb::GcSummary gc;
   pb::MapVersion reported_version;  // The map whose topology its last report reflects.
 };

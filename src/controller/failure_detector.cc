@@ -56,7 +56,7 @@ void FailureDetector::record_heartbeat(Member& member, const pb::HeartbeatReques
   member.accuser_count = 0;
   member.incarnation = request.incarnation();
   member.is_departing = request.is_departing();
-  if (request.has_report()) member.has_spare_capacity = request.report().has_spare_capacity();
+  if (request.has_report()) member.utilization = request.report().utilization();
   record_round_trip(member, request.round_trip_us());
   if (member.liveness == Liveness::kUnknown) member.liveness = Liveness::kUp;
   if (member.liveness == Liveness::kDown) start_probe(member, /*requests_heartbeat=*/false);

@@ -64,7 +64,7 @@ std::vector<Overload> OverloadDetector::find_overloads(const LoadModel& model) {
   std::vector<Overload> overloads;
   for (const auto& [id, usage] : model.get_threads()) {
     const std::optional<Overload::Cause> cause = classify_thread(model, id, elapsed);
-    const bool has_spare_capacity = state_.members.at(id).has_spare_capacity;
+    const bool has_spare_capacity = state_.members.at(id).utilization == pb::THREAD_UTILIZATION_LOW;
     if (cause != Overload::Cause::kSevere && growing_threads.contains(id) && is_overloaded(model, id)) {
       overloads.push_back({id, Overload::Cause::kAscendingKeys, has_spare_capacity});
     } else if (cause) {
@@ -108,7 +108,8 @@ std::optional<Overload::Cause> OverloadDetector::classify_thread(const LoadModel
   if (thread.has_new_penalty) return Overload::Cause::kSaturation;
   const double required_seconds =
       to_seconds(config_.overload_duration) * std::exp2(recent_round_count_ - kUndelayedRoundCount);
-  const int duration_factor = state_.members.at(id).has_spare_capacity ? kSpareCapacityDurationFactor : 1;
+  const int duration_factor =
+      state_.members.at(id).utilization == pb::THREAD_UTILIZATION_LOW ? kSpareCapacityDurationFactor : 1;
   if (thread.overload_duration < duration_factor * config_.overload_duration ||
       thread.evidence_seconds < required_seconds)
     return std::nullopt;

@@ -51,9 +51,10 @@ struct GatewayNode::Components {
     for (const std::string& address : ranges.take_backlogged_addresses()) report.add_backlogged_addresses(address);
     if (config.read_thread_cpu_time) {
       constexpr double kMaxSpareUtilization = 0.6;  // Above it, queueing shows in the latency.
-      report.set_has_spare_capacity(utilization.add_sample(runtime.get_time(), config.read_thread_cpu_time()) <
-                                        kMaxSpareUtilization &&
-                                    !host.is_congested(runtime.get_time()));
+      const bool has_spare_capacity =
+          utilization.add_sample(runtime.get_time(), config.read_thread_cpu_time()) < kMaxSpareUtilization &&
+          !host.is_congested(runtime.get_time());
+      report.set_utilization(has_spare_capacity ? pb::THREAD_UTILIZATION_LOW : pb::THREAD_UTILIZATION_HIGH);
     }
     return report;
   }

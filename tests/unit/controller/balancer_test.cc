@@ -179,7 +179,7 @@ TEST_P(BalancerTest, RebalancesAfterGatewayLeavesAndReturns) {
 }
 
 TEST_P(BalancerTest, StopsFollowingAscendingKeysWhileThreadsHaveSpareCapacity) {
-  workload_.has_spare_capacity = true;
+  workload_.utilization = pb::THREAD_UTILIZATION_LOW;
   set_uniform_load("");
   ASSERT_TRUE(wait_until_balanced());
   int first_index = 0;
@@ -194,12 +194,12 @@ TEST_P(BalancerTest, StopsFollowingAscendingKeysWhileThreadsHaveSpareCapacity) {
   };
   count_changes();
   EXPECT_LE(count_changes(), 4);  // Cold ranges still merge.
-  workload_.has_spare_capacity = false;
+  workload_.utilization = pb::THREAD_UTILIZATION_HIGH;
   EXPECT_GT(count_changes(), 10);
 }
 
 TEST_P(BalancerTest, RebalancesWithoutFreeZonesAfterThreeGatewaysReturn) {
-  workload_.has_spare_capacity = true;
+  workload_.utilization = pb::THREAD_UTILIZATION_LOW;
   set_uniform_load("");
   runtime_.run_for(30s);
   workload_.has_zones_for_more_ranges = false;
@@ -211,6 +211,19 @@ TEST_P(BalancerTest, RebalancesWithoutFreeZonesAfterThreeGatewaysReturn) {
   runtime_.run_for(30s);
   for (const char* name : names) start_gateway(name);
   EXPECT_TRUE(wait_until_balanced());
+}
+
+TEST_P(BalancerTest, RepartitionsDuringASpaceBacklogOnlyForABusyThread) {
+  workload_.has_space_backlog = true;
+  runtime_.run_for(2s);
+  set_uniform_load("");
+  for (const auto utilization : {pb::THREAD_UTILIZATION_UNKNOWN, pb::THREAD_UTILIZATION_LOW}) {
+    workload_.utilization = utilization;
+    runtime_.run_for(30s);
+    EXPECT_EQ(get_status().planned_change_count(), 0);
+  }
+  workload_.utilization = pb::THREAD_UTILIZATION_HIGH;
+  EXPECT_TRUE(wait_until([&] { return read_roots().size() > 1; }, 3s));
 }
 
 TEST_P(BalancerTest, SplitsLargeIndexesAndMergesAfterDeletion) {

@@ -27,7 +27,8 @@ struct FakeWorkload {
   std::optional<uint64_t> topology_version;
   pb::GcSummary gc;
   std::vector<std::string> backlogged_addresses;
-  bool has_spare_capacity = false;
+  pb::ThreadUtilization utilization = pb::THREAD_UTILIZATION_UNKNOWN;
+  bool has_space_backlog = false;
   bool has_zones_for_more_ranges = true;
   Duration root_update_interval = 1h;
 };
