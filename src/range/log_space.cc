@@ -96,6 +96,7 @@ Task<Result<Semaphore::Permit>> LogSpace::claim_space(WriteSize size, TimePoint 
   const TimePoint start_time = runtime.get_time();
   const auto waiter = waiters_.emplace(waiters_.end());
   waiter->size = size;
+  ZS_PROBE("log.claim_delayed");
   const absl::Cleanup leave_queue = [&] {
     waiters_.erase(waiter);
     demand_changed_.notify_all();

@@ -1,5 +1,6 @@
 #include <map>
 
+#include "protocol/zone_floors.h"
 #include "unit/target/target_fixture.h"
 
 namespace zonestore {
@@ -72,8 +73,15 @@ TEST_F(SpaceTest, ReservedZoneOutlastsAFullTarget) {
   ASSERT_THAT(reserve_zone(reserved, 22), is_successful());
   EXPECT_EQ(reserve_zone(reserved, 22).value().space().free_zone_count(), 22);
   ASSERT_EQ(fill_target(), 0);
-  EXPECT_THAT(reserve_zone(reserved, 1), fails_with(ErrorCode::kNoSpace));
+  EXPECT_THAT(reserve_zone(reserved, 1), is_successful());
   EXPECT_THAT(append_records(reserved, {0}), is_successful());
+}
+
+TEST_F(SpaceTest, ReplyMarksADriveWithoutAZoneForData) {
+  const pb::Replica replica = create_standby();
+  EXPECT_EQ(reserve_zone(replica, 0).value().space().full_drive_mask(), 0);
+  ASSERT_EQ(fill_target(0, pb::ZONE_CLASS_DATA), 1);
+  EXPECT_EQ(reserve_zone(replica, 0).value().space().full_drive_mask(), get_drive_bit(replica.drive_id()));
 }
 
 TEST_F(SpaceTest, StandbyServesOnlyBarriers) {
