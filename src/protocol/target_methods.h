@@ -17,6 +17,10 @@ inline constexpr uint64_t kDriveFailedDetail = 2;    // It has failed, or an unu
 // The Error::detail of a copy whose reachable sources lack a record.
 inline constexpr uint64_t kRecordMissingDetail = 3;
 
+inline std::unexpected<Error> make_record_missing_error(ErrorCode code, std::string message) {
+  return std::unexpected(Error{code, std::move(message), kRecordMissingDetail});
+}
+
 // The limits of one ReadExtents. A larger request fails with kTooLarge.
 inline constexpr uint64_t kMaxReadRecordCount = 65536;
 inline constexpr uint64_t kMaxReadExtentsBytes = uint64_t{64} << 20;

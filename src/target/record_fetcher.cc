@@ -16,10 +16,9 @@ Result<void> collect_records(CopyBatch& batch) {
       batch.records.emplace_back(item.record.value_or(ZoneRecord())).fields.record_number =
           item.destination_record_number;
     } else if (item.if_missing == MissingRecordAction::kFail) {
-      return std::unexpected(
-          Error{ErrorCode::kUnavailable,
-                fmt::format("no source supplies destination record_number={}", item.destination_record_number),
-                kRecordMissingDetail});
+      return make_record_missing_error(
+          ErrorCode::kUnavailable,
+          fmt::format("no source supplies destination record_number={}", item.destination_record_number));
     }
   }
   return {};

@@ -120,14 +120,12 @@ Result<void> RepairPlan::merge_sources() {
   const auto count_below_limit = std::ranges::lower_bound(record_numbers_, record_limit_) - record_numbers_.begin();
   if (record_limit_ > 0 && count_below_limit == record_limit_) return {};
   if (has_source(Source::State::kUnreachable) || !has_source(Source::State::kIncomplete)) {
-    return std::unexpected(Error{ErrorCode::kUnavailable,
-                                 fmt::format("no reachable source is complete up to record_limit={}", record_limit_),
-                                 kRecordMissingDetail});
+    return make_record_missing_error(
+        ErrorCode::kUnavailable, fmt::format("no reachable source is complete up to record_limit={}", record_limit_));
   }
   if (is_short(record_numbers_, record_limit_)) {
-    return std::unexpected(Error{ErrorCode::kCorruption,
-                                 fmt::format("every source ends below record_limit={}", record_limit_),
-                                 kRecordMissingDetail});
+    return make_record_missing_error(ErrorCode::kCorruption,
+                                     fmt::format("every source ends below record_limit={}", record_limit_));
   }
   return {};
 }
