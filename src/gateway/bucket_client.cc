@@ -3,21 +3,34 @@
 #include "protocol/keys.h"
 
 namespace zonestore {
+namespace {
 
-Task<Result<pb::RangeResponse>> BucketClient::send_request(std::string_view object_key, pb::RangeRequest& request,
-                                                           const BufferChain& payload) {
+void set_index_key(pb::RangeRequest& request, const pb::Bucket& bucket, std::string_view object_key) {
+  request.set_key(make_index_key(bucket.bucket_id(), object_key));
+  request.set_bucket_generation(bucket.generation());
+}
+
+void set_index_key(WriteRequest& request, const pb::Bucket& bucket, std::string_view object_key) {
+  request.key = make_index_key(bucket.bucket_id(), object_key);
+  request.bucket_generation = bucket.generation();
+}
+
+}  // namespace
+
+template <typename Response, typename Request>
+Task<Result<Response>> BucketClient::send_to_bucket(std::string_view object_key, Request& request, bool is_read) {
   if (!bucket_) {
     ZS_CO_ASSIGN(bucket_, co_await catalog_->load_bucket(name_, /*is_hint=*/true));
   }
   while (true) {
     const BucketCatalog::BucketPointer bucket = bucket_;
-    request.set_key(make_index_key(bucket->bucket_id(), object_key));
-    request.set_bucket_generation(bucket->generation());
-    if (!request.has_read() && !catalog_->is_recorded(*bucket)) ZS_CO_TRY(co_await catalog_->ensure_recorded(bucket));
-    Result<pb::RangeResponse> response = co_await ranges_->send_request(request, payload, caller_);
+    set_index_key(request, *bucket, object_key);
+    if (!is_read && !catalog_->is_recorded(*bucket)) ZS_CO_TRY(co_await catalog_->ensure_recorded(bucket));
+    Result<Response> response;
+    if (Result<void> status = co_await ranges_->send_call({request, *response}, caller_); !status)
+      response = std::unexpected(std::move(status).error());
     // An object proves that its bucket is recorded, so reading one does not depend on the bucket's first range.
-    if (request.has_read() && has_error(response, ErrorCode::kNoSuchKey))
-      ZS_CO_TRY(co_await catalog_->ensure_recorded(bucket));
+    if (is_read && has_error(response, ErrorCode::kNoSuchKey)) ZS_CO_TRY(co_await catalog_->ensure_recorded(bucket));
     is_bound_ |= response.has_value();
     if (!has_error(response, ErrorCode::kBucketClosed)) co_return response;
 
@@ -27,6 +40,14 @@ Task<Result<pb::RangeResponse>> BucketClient::send_request(std::string_view obje
     }
     bucket_ = current;
   }
+}
+
+Task<Result<pb::RangeResponse>> BucketClient::send_request(std::string_view object_key, pb::RangeRequest& request) {
+  return send_to_bucket<pb::RangeResponse>(object_key, request, request.has_read());
+}
+
+Task<Result<WriteResponse>> BucketClient::send_request(std::string_view object_key, WriteRequest& request) {
+  return send_to_bucket<WriteResponse>(object_key, request, /*is_read=*/false);
 }
 
 Task<Result<void>> BucketClient::admit_body(std::string_view object_key) {

@@ -16,13 +16,16 @@ class BucketClient {
         name_(std::move(name)),
         bucket_(catalog.find_cached_bucket(name_)) {}
 
-  // Sets the key and the bucket generation of `request`.
-  Task<Result<pb::RangeResponse>> send_request(std::string_view object_key, pb::RangeRequest& request,
-                                               const BufferChain& payload = {});
+  // Both set the key and the bucket generation of `request`.
+  Task<Result<pb::RangeResponse>> send_request(std::string_view object_key, pb::RangeRequest& request);
+  Task<Result<WriteResponse>> send_request(std::string_view object_key, WriteRequest& request);
   // See RangeClient::admit_body().
   Task<Result<void>> admit_body(std::string_view object_key);
 
  private:
+  template <typename Response, typename Request>
+  Task<Result<Response>> send_to_bucket(std::string_view object_key, Request& request, bool is_read);
+
   BucketCatalog* catalog_;
   RangeClient* ranges_;
   const Caller* caller_;

@@ -76,7 +76,7 @@ Task<Result<void>> BucketManager::send_to_all_ranges(BucketCatalog::BucketPointe
   request.set_key(make_index_key(bucket->bucket_id(), ""));
   request.set_bucket_generation(bucket->generation());
   while (true) {
-    ZS_CO_ASSIGN(const pb::RangeResponse response, co_await ranges_.send_request(request, {}));
+    ZS_CO_ASSIGN(const pb::RangeResponse response, co_await ranges_.send_request(request));
     if (!response.has_next_key()) co_return {};
     request.set_key(response.next_key());
   }

@@ -18,7 +18,7 @@ Task<Result<void>> forget_removed_buckets(Coordinator& coordinator, RangeClient&
     pb::RangeRequest request;
     request.set_key(tombstone.value);
     request.set_forget_bucket(true);
-    ZS_CO_TRY(co_await ranges.send_request(request, {}));
+    ZS_CO_TRY(co_await ranges.send_request(request));
     ZS_CO_TRY(co_await coordinator.commit_transaction({.writes = {{.key = tombstone.key}}}));
   }
   co_return {};
@@ -66,7 +66,7 @@ pb::RangeRequest make_definition_request(const pb::Bucket& bucket) {
 Task<Result<std::optional<uint64_t>>> read_logged_version(RangeClient& ranges, const pb::Bucket& bucket) {
   pb::RangeRequest request = make_definition_request(bucket);
   request.mutable_read();
-  const Result<pb::RangeResponse> response = co_await ranges.send_request(request, {});
+  const Result<pb::RangeResponse> response = co_await ranges.send_request(request);
   if (has_error(response, ErrorCode::kNoSuchKey)) co_return std::nullopt;
   ZS_CO_TRY(response);
   pb::Bucket logged;
@@ -80,7 +80,7 @@ Task<Result<std::optional<uint64_t>>> read_logged_version(RangeClient& ranges, c
 Task<Result<void>> log_definition(RangeClient& ranges, const pb::Bucket& bucket) {
   pb::RangeRequest request = make_definition_request(bucket);
   *request.mutable_record_bucket() = bucket;
-  ZS_CO_TRY(co_await ranges.send_request(request, {}));
+  ZS_CO_TRY(co_await ranges.send_request(request));
   co_return {};
 }
 

@@ -39,12 +39,12 @@ pb::ObjectPlacement::Segment locate_record(const ClusterView& view, const pb::Se
 
 }  // namespace
 
-Task<Result<pb::ObjectInfo>> GatewayService::write_object(ObjectName name, pb::WriteOperation write, BodySource& body) {
-  ObjectWriter writer(reads_, make_client(std::move(name.bucket), name.caller), std::move(name.key), std::move(write),
-                      body);
-  Result<pb::ObjectInfo> object = co_await writer.write_object();
-  if (has_error(object, ErrorCode::kObjectChanged)) object.error().code = ErrorCode::kUnavailable;
-  co_return object;
+Task<Result<WriteResponse>> GatewayService::write_object(const ObjectName& name, WriteRequest& write,
+                                                         BodySource& body) {
+  ObjectWriter writer(reads_, make_client(name.bucket, name.caller), name.key, write, body);
+  Result<WriteResponse> response = co_await writer.write_object();
+  if (has_error(response, ErrorCode::kObjectChanged)) response.error().code = ErrorCode::kUnavailable;
+  co_return response;
 }
 
 Task<Result<pb::ObjectInfo>> GatewayService::head_object(ObjectName name) {

@@ -32,7 +32,7 @@ class GatewayService final : public ObjectService {
     return buckets_.update_bucket(std::move(name), std::move(modify), caller);
   }
 
-  Task<Result<pb::ObjectInfo>> write_object(ObjectName name, pb::WriteOperation write, BodySource& body) override;
+  Task<Result<WriteResponse>> write_object(const ObjectName& name, WriteRequest& write, BodySource& body) override;
   Task<Result<pb::ObjectInfo>> head_object(ObjectName name) override;
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectName name, ByteRange range) override;
   Task<Result<std::vector<uint64_t>>> list_object_parts(ObjectName name, uint64_t version) override;

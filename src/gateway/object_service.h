@@ -11,15 +11,10 @@
 #include "base/result.h"
 #include "gateway/caller.h"
 #include "protocol/list_entries.h"
-#include "protocol/range.pb.h"
+#include "protocol/range_call.h"
 #include "runtime/ready_or_task.h"
 
 namespace zonestore {
-
-struct BodyDigests {
-  std::string md5;  // Required, except for an append.
-  pb::Checksum checksum;
-};
 
 // A request body.
 class BodySource {
@@ -99,9 +94,9 @@ class ObjectService {
   virtual Task<Result<void>> update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify,
                                            const Caller* caller) = 0;
 
-  // PUT, APPEND or UploadPart. The caller sets all of `write` but its body and digests. A retried append returns the
-  // object as of the original append. Only a final append may be empty. `body` may be left partly read.
-  virtual Task<Result<pb::ObjectInfo>> write_object(ObjectName name, pb::WriteOperation write, BodySource& body) = 0;
+  // PUT, APPEND or UploadPart. The caller sets all of `write` but its key, body and digests. A retried append returns
+  // the object as of the original append. Only a final append may be empty. `body` may be left partly read.
+  virtual Task<Result<WriteResponse>> write_object(const ObjectName& name, WriteRequest& write, BodySource& body) = 0;
   virtual Task<Result<pb::ObjectInfo>> head_object(ObjectName name) = 0;
   virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectName name, ByteRange range) = 0;
   // Returns the sizes of the `part_count` parts that a multipart upload made the version from. Errors: kObjectChanged.

@@ -8,27 +8,28 @@ namespace zonestore {
 // is staged piece by piece, and a last request makes it visible.
 class ObjectWriter {
  public:
-  ObjectWriter(ReadServices services, BucketClient client, std::string key, pb::WriteOperation write, BodySource& body);
+  ObjectWriter(const ReadServices& services, BucketClient client, const std::string& key, WriteRequest& write,
+               BodySource& body)
+      : services_(services), client_(std::move(client)), key_(key), write_(write), body_(body) {}
 
   // See ObjectService::write_object().
-  Task<Result<pb::ObjectInfo>> write_object();
+  Task<Result<WriteResponse>> write_object();
 
  private:
-  Task<Result<pb::ObjectInfo>> write_large_body();
-  Task<Result<pb::ObjectInfo>> write_staged_body(pb::StreamId upload);
-  Task<Result<pb::RangeResponse>> send_piece(pb::RangeRequest& request, const BufferChain& payload);
-  Task<Result<pb::ObjectInfo>> commit_body(size_t last_size);
-  Task<Result<pb::ObjectInfo>> resolve_possible_retry(pb::ObjectInfo object);
-  Task<Result<pb::ObjectInfo>> close_object(pb::ObjectInfo object);
-  std::unexpected<Error> make_offset_error(ErrorCode code, const pb::ObjectInfo& object, std::string_view reason) const;
+  Task<Result<WriteResponse>> write_large_body();
+  Task<Result<WriteResponse>> write_staged_body(StreamId upload);
+  Task<Result<WriteResponse>> send_piece(WriteRequest& request);
+  Task<Result<WriteResponse>> commit_body(size_t last_size);
+  Task<Result<WriteResponse>> resolve_possible_retry(WriteResponse response);
+  Task<Result<WriteResponse>> close_object(WriteResponse retry);
+  std::unexpected<Error> make_offset_error(ErrorCode code, const ObjectFields& object, std::string_view reason) const;
   Task<Result<BufferChain>> read_body(size_t length);
 
-  ReadServices services_;
+  const ReadServices& services_;
   BucketClient client_;
-  std::string key_;
-  pb::RangeRequest commit_request_;
+  const std::string& key_;
+  WriteRequest& write_;  // The last request.
   BodySource& body_;
-  BufferChain last_payload_;
   bool is_body_finished_ = false;
 };
 

@@ -25,8 +25,8 @@ class RangeClient {
 
   // Follows the range to a new owner. A mutation is sent again only if it provably did not execute.
   // Errors: kFenced (see Incarnation), kOverloaded (it queued too long for a working owner), and those of the request.
-  Task<Result<pb::RangeResponse>> send_request(const pb::RangeRequest& request, const BufferChain& payload,
-                                               const Caller* caller = nullptr);
+  Task<Result<void>> send_call(RangeCall call, const Caller* caller);
+  Task<Result<pb::RangeResponse>> send_request(const pb::RangeRequest& request);
   // Waits for a turn among the writes to the owner of `key`, unless that owner is failing. Errors: kOverloaded.
   Task<Result<void>> admit_body(std::string key, const Caller* caller);
 
@@ -36,7 +36,7 @@ class RangeClient {
   std::set<std::string> take_backlogged_addresses() { return std::exchange(backlogged_addresses_, {}); }
 
  private:
-  using Reply = Result<WithPayload<ForwardedResponse>>;
+  using Reply = Result<ResponseStamp>;
 
   struct Lane {
     CreditQueue queue;
@@ -59,6 +59,7 @@ class RangeClient {
     Lane& lane;
     CreditQueue::Ticket ticket;
     MutationFence::PendingMutation pending{};
+    RequestStamp stamp{};
     TimePoint send_time{};
     bool has_moved = false;
   };
@@ -66,10 +67,11 @@ class RangeClient {
   Attempt start_attempt(std::string_view key, uint64_t payload_bytes, const Caller* caller);
   // Errors: kOverloaded, only if `may_refuse`; kUnavailable if the key's owner changes or `deadline` passes.
   Task<Result<void>> wait_for_credit(Attempt& attempt, TimePoint deadline, absl::FunctionRef<bool()> may_refuse);
-  Result<void> stamp_request(Attempt& attempt, ForwardedRequest& forwarded);
+  Result<void> stamp_request(Attempt& attempt, const RangeCall& call);
+  void forward_call(const Attempt& attempt, const RangeCall& call, RpcCall& rpc) const;
   // Returns whether the reply may still come.
   bool report_late_reply(Attempt& attempt);
-  void record_reply(Attempt& attempt, const RequestStamp& stamp, const Reply& reply);
+  void record_reply(Attempt& attempt, const Reply& reply);
 
   const std::string& find_owner_address(std::string_view key) const;
   bool exceeds_guaranteed_request_count() const;

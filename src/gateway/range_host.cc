@@ -1,7 +1,7 @@
 #include "gateway/range_host.h"
 
+#include "base/log.h"
 #include "gateway/chunk_checksums.h"
-#include "gateway/mutation_fence.h"
 #include "maintenance/maintenance_services.h"
 #include "maintenance/range_maintenance.h"
 #include "protocol/keys.h"
@@ -15,6 +15,12 @@ constexpr Duration kRecoveryWaitTimeout = 80ms;
 Task<Result<void>> wait_until_recovered(std::shared_ptr<Range> range) {
   co_await range->wait_for_state(pb::RANGE_STATE_SERVING);
   co_return {};
+}
+
+Result<RangeCall> decode_verified_call(RpcMessage message, ReceivedRequest& received) {
+  ZS_ASSIGN(const RangeCall call, received.decode_call(std::move(message)));
+  if (call.write != nullptr) ZS_TRY(verify_chunk_checksums(*call.write));
+  return call;
 }
 
 }  // namespace
@@ -31,9 +37,10 @@ RangeHost::RangeHost(SegmentServices& segments, Coordinator& coordinator, Member
 }
 
 void RangeHost::register_handlers(RpcDispatcher& dispatcher) {
-  dispatcher.register_handler(kExecuteRequest, [this](const ForwardedRequest& forwarded, BufferChain payload) {
-    return execute_request(forwarded, std::move(payload));
-  });
+  dispatcher.register_handler(kExecuteRequest,
+                              [this](EncodedHeader header, BufferChain payload, RpcResponder responder) {
+                                receive_request({std::move(header.bytes), std::move(payload)}, std::move(responder));
+                              });
   dispatcher.register_handler(kOpenRange, [this](pb::OpenRangeRequest request) -> Task<Result<pb::OpenRangeResponse>> {
     ZS_CO_TRY(open_range(request));
     co_return {};
@@ -57,29 +64,62 @@ void RangeHost::register_handlers(RpcDispatcher& dispatcher) {
                               });
 }
 
-Task<Result<WithPayload<ForwardedResponse>>> RangeHost::execute_request(const ForwardedRequest& forwarded,
-                                                                        BufferChain payload) {
-  const pb::RangeRequest& request = forwarded.get_request();
-  const TimePoint send_time =
-      segments_.runtime.get_time() - std::max(fence_.compute_age(forwarded.stamp).value_or(0s), Duration());
-  if (forwarded.borrowed_request == nullptr) ZS_CO_TRY(verify_chunk_checksums(request, payload));
-  const std::shared_ptr<Range> range = find_range_of_key(request.key());
-  if (!range) co_return make_error(ErrorCode::kNotOwner, "it is being assigned to a gateway");
-  if (range->get_state() == pb::RANGE_STATE_RECOVERING &&
-      !co_await run_with_timeout(segments_.runtime, kRecoveryWaitTimeout, wait_until_recovered(range))) {
-    co_return make_error(ErrorCode::kNotOwner, "it is failing over: {}", range->make_report().stall_reason());
+void RangeHost::receive_request(RpcMessage message, RpcResponder responder) {
+  auto request = std::make_unique<ForwardedRequest>(*this, std::move(responder));
+  ReceivedRequest& received = request->received;
+  Result<RangeCall> call = decode_verified_call(std::move(message), received);
+  if (!call) {
+    request->responder.send_reply(std::unexpected(std::move(call).error()));
+    return;
   }
-  MutationFence::Guard guard(fence_, forwarded);
-  WithPayload<ForwardedResponse> reply;
-  ZS_CO_ASSIGN(reply.message.response, co_await range->execute_request(request, payload, &guard));
+  HostedRequest& hosted = request->hosted.emplace(fence_, received.stamp, received.sender_address, *call);
+  hosted.operation.set_callback(Callback::bind_method<&ForwardedRequest::send_reply>(*request));
+  forwarded_requests_.push_back(*request.release());
+  start_request(hosted);
+}
 
+void RangeHost::ForwardedRequest::send_reply() {
+  const std::unique_ptr<ForwardedRequest> owned(this);
+  ZS_CHECK(hosted.has_value());
+  Result<ResponseStamp> stamp = host.finish_request(*hosted);
+  if (stamp) {
+    responder.send_reply(RpcMessage{encode_forwarded_response(*stamp, hosted->operation.get_call()), {}});
+  } else {
+    responder.send_reply(std::unexpected(std::move(stamp).error()));
+  }
+}
+
+void RangeHost::start_request(HostedRequest& request) {
+  request.send_time =
+      segments_.runtime.get_time() - std::max(fence_.compute_age(request.guard.get_stamp()).value_or(0s), Duration());
+  request.range = find_range_of_key(request.operation.get_call().get_key());
+  if (!request.range) {
+    request.operation.finish(make_error(ErrorCode::kNotOwner, "it is being assigned to a gateway"));
+  } else if (request.range->get_state() == pb::RANGE_STATE_RECOVERING) {
+    request.operation.start_task(start_after_recovery(request));
+  } else {
+    request.range->start_operation(request.operation);
+  }
+}
+
+Task<> RangeHost::start_after_recovery(HostedRequest& request) {
+  if (co_await run_with_timeout(segments_.runtime, kRecoveryWaitTimeout, wait_until_recovered(request.range))) {
+    request.range->start_operation(request.operation);
+  } else {
+    request.operation.finish(
+        make_error(ErrorCode::kNotOwner, "it is failing over: {}", request.range->make_report().stall_reason()));
+  }
+}
+
+Result<ResponseStamp> RangeHost::finish_request(HostedRequest& request) {
+  ZS_TRY(std::move(request.operation.get_status()));
   const ClockReading now = fence_.read_clock();
-  CreditIssuer& credits = payload.empty() ? metadata_credits_ : payload_credits_;
+  const size_t payload_size = request.operation.get_call().get_payload_size();
+  CreditIssuer& credits = payload_size == 0 ? metadata_credits_ : payload_credits_;
   // Writes that wait for space must queue here, where a retry keeps the position of its first attempt.
-  const Duration latency = now.time - send_time - (reply.message.response.space_wait_ms() * 1ms);
-  credits.record_response(now.time, get_request_cost(payload.size()), latency);
-  reply.message.stamp = {now, credits.issue_credit(now.time, forwarded.stamp.incarnation)};
-  co_return reply;
+  const Duration latency = now.time - request.send_time - request.operation.get_space_wait();
+  credits.record_response(now.time, get_request_cost(payload_size), latency);
+  return ResponseStamp{now, credits.issue_credit(now.time, request.guard.get_stamp().incarnation)};
 }
 
 void RangeHost::fill_report(pb::NodeReport& report) const {

@@ -6,25 +6,41 @@
 
 #include "cluster/membership.h"
 #include "gateway/credit_issuer.h"
+#include "gateway/mutation_fence.h"
 #include "protocol/forwarding.h"
 #include "range/range.h"
+#include "range/range_operation.h"
 #include "segment/segment_services.h"
 
 namespace zonestore {
 
 class MaintenanceServices;
-class MutationFence;
 class RangeMaintenance;
+
+// A request that this thread executes as the owner of its key.
+struct HostedRequest {
+  HostedRequest(MutationFence& fence, const RequestStamp& stamp, const std::string& sender_address,
+                const RangeCall& call)
+      : guard(fence, stamp, sender_address), operation(call, &guard) {}
+
+  MutationFence::Guard guard;
+  TimePoint send_time;
+  std::shared_ptr<Range> range;
+  RangeOperation operation;
+};
 
 // Runs the ranges that the controller has assigned to one gateway thread.
 class RangeHost {
  public:
   RangeHost(SegmentServices& segments, Coordinator& coordinator, Membership& membership,
             MaintenanceServices& maintenance, MutationFence& fence, const RangeConfig& config);
+  ~RangeHost() { forwarded_requests_.clear_and_dispose(std::default_delete<ForwardedRequest>()); }
 
   void register_handlers(RpcDispatcher& dispatcher);
   // Waits briefly for a range that is recovering. Errors: kNotOwner, and those of the request.
-  Task<Result<WithPayload<ForwardedResponse>>> execute_request(const ForwardedRequest& forwarded, BufferChain payload);
+  void start_request(HostedRequest& request);
+  // Call it once, when the request's operation has ended.
+  Result<ResponseStamp> finish_request(HostedRequest& request);
   void fill_report(pb::NodeReport& report) const;
   bool is_congested(TimePoint now) const {
     return payload_credits_.is_congested(now) || metadata_credits_.is_congested(now);
@@ -36,6 +52,20 @@ class RangeHost {
     RangeMaintenance* maintenance = nullptr;
   };
 
+  // A request of another thread, from its arrival to its reply.
+  struct ForwardedRequest : ListHook {
+    ForwardedRequest(RangeHost& owner, RpcResponder reply_route) : host(owner), responder(std::move(reply_route)) {}
+    // Deletes this object.
+    void send_reply();
+
+    RangeHost& host;
+    RpcResponder responder;
+    ReceivedRequest received;
+    std::optional<HostedRequest> hosted;
+  };
+
+  void receive_request(RpcMessage message, RpcResponder responder);
+  Task<> start_after_recovery(HostedRequest& request);
   Result<void> open_range(const pb::OpenRangeRequest& request);
   Task<> run_range(std::list<HostedRange>::iterator hosted);
   Task<> stop_superseded_ranges();
@@ -54,6 +84,7 @@ class RangeHost {
   std::list<HostedRange> ranges_;
   // By range id. Recovery assumes that no epoch is opened twice.
   std::map<uint64_t, uint64_t> highest_opened_epochs_;
+  IntrusiveList<ForwardedRequest> forwarded_requests_;  // Owns them.
   TaskScope scope_;
 };
 

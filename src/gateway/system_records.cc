@@ -23,7 +23,7 @@ Task<Result<std::set<std::string>>> SystemRecords::list_records() {
   request.mutable_list()->set_max_count(kPageEntryCount);
   std::set<std::string> names;
   while (true) {
-    ZS_CO_ASSIGN(pb::RangeResponse response, co_await ranges_.send_request(request, {}));
+    ZS_CO_ASSIGN(pb::RangeResponse response, co_await ranges_.send_request(request));
     ListEntries entries;
     entries.add_entries(std::move(*response.mutable_entries()));
     for (const pb::ListEntry& entry : entries) names.insert(entry.key());
@@ -33,16 +33,18 @@ Task<Result<std::set<std::string>>> SystemRecords::list_records() {
 }
 
 Task<Result<void>> SystemRecords::add_record(std::string name) {
-  pb::RangeRequest request = make_request(name);
-  request.mutable_write();
-  ZS_CO_TRY(co_await ranges_.send_request(request, {}));
-  co_return {};
+  const pb::RangeRequest request = make_request(name);
+  WriteRequest write;
+  write.key = request.key();
+  write.bucket_generation = request.bucket_generation();
+  WriteResponse response;
+  co_return co_await ranges_.send_call({write, response}, /*caller=*/nullptr);
 }
 
 Task<Result<void>> SystemRecords::remove_record(std::string name) {
   pb::RangeRequest request = make_request(name);
   request.mutable_delete_object();
-  ZS_CO_TRY(co_await ranges_.send_request(request, {}));
+  ZS_CO_TRY(co_await ranges_.send_request(request));
   co_return {};
 }
 

@@ -56,39 +56,38 @@ void fold_object_values(EntryValue& newer, const EntryValue& older) {
   newer.type = ValueType::kObject;
 }
 
-EntryValue make_object_value(ValueType type, const pb::ObjectInfo& object) {
-  const pb::Checksum& checksum = object.checksum();
+EntryValue make_object_value(ValueType type, const ObjectFields& object, std::string_view attributes) {
+  const Checksum& checksum = object.checksum;
   return {.type = type,
-          .version = object.version(),
-          .size = object.size(),
-          .time_ms = object.modified_ms(),
-          .flags = (object.is_appended() ? kIsAppended : 0) | (object.is_final() ? kIsFinal : 0) |
-                   (object.has_checksum() ? kHasChecksum : 0) | (checksum.is_composite() ? kIsComposite : 0) |
-                   ((static_cast<uint64_t>(checksum.algorithm()) & kAlgorithmMask) << kAlgorithmShift) |
-                   (uint64_t{object.part_count()} << kPartCountShift) | (object.replaces_trip() ? kReplacesTrip : 0) |
-                   (object.append_stamp() != 0 ? kHasAppendStamp : 0),
-          .append_stamp = object.append_stamp(),
-          .md5 = object.md5(),
-          .checksum = checksum.value(),
-          .data = type == ValueType::kObject ? std::string_view(object.attributes()) : std::string_view()};
+          .version = object.version,
+          .size = object.size,
+          .time_ms = object.modified_ms,
+          .flags = (object.is_appended ? kIsAppended : 0) | (object.is_final ? kIsFinal : 0) |
+                   (checksum.has_algorithm() ? kHasChecksum : 0) | (checksum.is_composite ? kIsComposite : 0) |
+                   (uint64_t{checksum.algorithm_number} << kAlgorithmShift) |
+                   (uint64_t{object.part_count} << kPartCountShift) | (object.replaces_trip ? kReplacesTrip : 0) |
+                   (object.append_stamp != 0 ? kHasAppendStamp : 0),
+          .append_stamp = object.append_stamp,
+          .md5 = object.md5.view(),
+          .checksum = checksum.value.view(),
+          .data = attributes};
 }
 
-void fill_object_info(const EntryValue& value, pb::ObjectInfo& object) {
-  object.set_version(value.version);
-  object.set_size(value.size);
-  object.set_modified_ms(value.time_ms);
-  object.set_part_count(static_cast<uint32_t>(value.flags >> kPartCountShift));
-  object.set_is_appended((value.flags & kIsAppended) != 0);
-  object.set_is_final((value.flags & kIsFinal) != 0);
-  object.set_replaces_trip((value.flags & kReplacesTrip) != 0);
-  object.set_append_stamp(value.append_stamp);
-  if (!value.md5.empty()) object.set_md5(value.md5.data(), value.md5.size());
-  if (!value.data.empty()) object.set_attributes(value.data.data(), value.data.size());
-  if ((value.flags & kHasChecksum) == 0) return;
-  pb::Checksum& checksum = *object.mutable_checksum();
-  checksum.set_algorithm(static_cast<pb::ChecksumAlgorithm>((value.flags >> kAlgorithmShift) & kAlgorithmMask));
-  checksum.set_is_composite((value.flags & kIsComposite) != 0);
-  if (!value.checksum.empty()) checksum.set_value(value.checksum.data(), value.checksum.size());
+ObjectFields get_object_fields(const EntryValue& value) {
+  ObjectFields object;
+  object.version = value.version;
+  object.size = value.size;
+  object.modified_ms = value.time_ms;
+  object.append_stamp = value.append_stamp;
+  object.part_count = static_cast<uint32_t>(value.flags >> kPartCountShift);
+  object.is_appended = (value.flags & kIsAppended) != 0;
+  object.is_final = (value.flags & kIsFinal) != 0;
+  object.replaces_trip = (value.flags & kReplacesTrip) != 0;
+  object.checksum = {static_cast<pb::ChecksumAlgorithm>((value.flags >> kAlgorithmShift) & kAlgorithmMask),
+                     value.checksum};
+  object.checksum.is_composite = (value.flags & kIsComposite) != 0;
+  object.md5 = Md5Digest(value.md5);
+  return object;
 }
 
 }  // namespace zonestore::lsm

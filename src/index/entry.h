@@ -108,8 +108,8 @@ bool is_tombstone(const EntryValue& value);
 // Completes the partial value `newer` from the next older value of the same object.
 void fold_object_values(EntryValue& newer, const EntryValue& older);
 
-// The result refers to the strings of `object`.
-EntryValue make_object_value(ValueType type, const pb::ObjectInfo& object);
-void fill_object_info(const EntryValue& value, pb::ObjectInfo& object);
+// The result refers to `object` and `attributes`.
+EntryValue make_object_value(ValueType type, const ObjectFields& object, std::string_view attributes);
+ObjectFields get_object_fields(const EntryValue& value);
 
 }  // namespace zonestore::lsm

@@ -152,7 +152,7 @@ void Lookup::scan_objects(const pb::KeyInterval& interval,
       continue;
     }
     object.Clear();
-    fill_object_info(entry->value, object);
+    get_object_fields(entry->value).fill_message(entry->value.data, object);
     if (!visit(entry->key.name, object)) return;
   }
 }

@@ -101,11 +101,11 @@ Task<Result<void>> ObjectIndex::load_all_blocks() {
 }
 
 void ObjectIndex::put_object(std::string_view key, const pb::ObjectInfo& object) {
-  implementation_->replace_object(key, lsm::make_object_value(ValueType::kObject, object));
+  implementation_->replace_object(key, lsm::make_object_value(ValueType::kObject, object, object.attributes()));
 }
 
-void ObjectIndex::update_object(std::string_view key, const pb::ObjectInfo& object) {
-  implementation_->memtable->put_value({.name = key}, lsm::make_object_value(ValueType::kObjectFields, object));
+void ObjectIndex::update_object(std::string_view key, const ObjectFields& object) {
+  implementation_->memtable->put_value({.name = key}, lsm::make_object_value(ValueType::kObjectFields, object, {}));
 }
 
 void ObjectIndex::set_attributes(std::string_view key, std::string_view attributes) {
@@ -122,13 +122,18 @@ void ObjectIndex::remove_object(std::string_view key, std::optional<int64_t> del
   implementation_->replace_object(key, value);
 }
 
-void ObjectIndex::put_chunk(std::string_view key, StreamId id, uint64_t offset, RecordLocation location) {
+void ObjectIndex::put_chunk(std::string_view key, StreamId id, uint64_t offset, RecordLocation location,
+                            const RecordLocation* earlier_location) {
   Implementation& state = *implementation_;
   const EntryKey chunk_key = make_entry_key(key, id, EntryKind::kChunk, offset);
   lsm::ChunkSearchResult previous;
   if (state.live.is_counted(chunk_key)) {
-    previous.is_after_last_chunk = state.memtable->is_after_last_chunk(chunk_key);
-    if (!previous.is_after_last_chunk) previous = state.begin_lookup().find_chunk(chunk_key);
+    if (earlier_location != nullptr && state.live.contains_chunk(*earlier_location)) {
+      previous.location = *earlier_location;
+    } else {
+      previous.is_after_last_chunk = state.memtable->is_after_last_chunk(chunk_key);
+      if (!previous.is_after_last_chunk) previous = state.begin_lookup().find_chunk(chunk_key);
+    }
     if (previous.location) state.live.remove_chunk(*previous.location);
     state.live.add_chunk(location);
   }
@@ -164,14 +169,19 @@ Task<Result<void>> ObjectIndex::load_missing_blocks() {
 }
 
 Result<std::optional<pb::ObjectInfo>> ObjectIndex::find_object(std::string_view key) {
-  ZS_ASSIGN(KeyState && state, find_key(key));
-  return std::move(state.object);
+  ZS_ASSIGN(const KeyState& state, find_key(key));
+  std::optional<pb::ObjectInfo> object;
+  if (state.object) state.object->fill_message(state.attributes, object.emplace());
+  return object;
 }
 
 Result<KeyState> ObjectIndex::find_key(std::string_view key) {
   const std::optional<EntryValue> value = implementation_->find_object_value(key);
   auto state = implementation_->finish_lookup<KeyState>({});
-  if (value && value->type == ValueType::kObject) lsm::fill_object_info(*value, state->object.emplace());
+  if (value && value->type == ValueType::kObject) {
+    state->object = lsm::get_object_fields(*value);
+    state->attributes = value->data;
+  }
   if (value && value->type == ValueType::kDeletion && value->flags != 0) {
     state->deleted_ms = value->time_ms;
     state->deleted_append_stamp = value->append_stamp;

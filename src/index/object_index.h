@@ -11,7 +11,7 @@
 #include "base/buffer.h"
 #include "base/result.h"
 #include "format/record_limits.h"
-#include "protocol/object.pb.h"
+#include "protocol/object_fields.h"
 #include "protocol/segment.pb.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
@@ -26,14 +26,6 @@ class BlockStore {
   // The blocks are verified against their checksums. They may be slices of larger receive buffers.
   virtual Task<Result<std::vector<BufferChain>>> read_blocks(std::vector<RecordLocation> locations,
                                                              bool is_background) = 0;
-};
-
-// See pb::StreamId.
-struct StreamId {
-  uint64_t version = 0;
-  uint64_t stream = 0;
-
-  auto operator<=>(const StreamId&) const = default;
 };
 
 // A chunk of an object's content, with links resolved.
@@ -51,9 +43,10 @@ struct StreamLink {
   uint64_t length = 0;
 };
 
-// At most one member is set.
+// At most one of `object` and `deleted_ms` is set.
 struct KeyState {
-  std::optional<pb::ObjectInfo> object;
+  std::optional<ObjectFields> object;
+  std::string_view attributes;  // Valid until the caller suspends or changes the index.
   std::optional<int64_t> deleted_ms;
   uint64_t deleted_append_stamp = 0;
 };
@@ -106,12 +99,14 @@ class ObjectIndex {
   // Replaces the object. The chunks of the previous version stay until drop_stream().
   void put_object(std::string_view key, const pb::ObjectInfo& object);
   // Replaces every field of an existing object but `attributes`. The version is unchanged.
-  void update_object(std::string_view key, const pb::ObjectInfo& object);
+  void update_object(std::string_view key, const ObjectFields& object);
   void set_attributes(std::string_view key, std::string_view attributes);
   // With `deleted_ms`, find_key() reports it and `append_stamp` for at least 24 hours or until the next put_object().
   void remove_object(std::string_view key, std::optional<int64_t> deleted_ms, uint64_t append_stamp = 0);
   // Adds a chunk, or changes the location of the chunk at `offset`. It may precede the put_object() of its version.
-  void put_chunk(std::string_view key, StreamId id, uint64_t offset, RecordLocation location);
+  // `earlier_location`, if not null, is one that the chunk has had. If it is still live, it saves a search.
+  void put_chunk(std::string_view key, StreamId id, uint64_t offset, RecordLocation location,
+                 const RecordLocation* earlier_location = nullptr);
   void put_link(std::string_view key, uint64_t version, StreamLink link);
   void put_upload(std::string_view key, const pb::UploadInfo& upload);
   // Removes the upload entry and keeps its chunks.

@@ -145,7 +145,7 @@ Task<> LifecycleWorker::execute_requests(std::vector<pb::RangeRequest> requests,
   TaskScope scope;
   for (const pb::RangeRequest& request : requests) {
     scope.spawn([this, &request, &bucket_name]() -> Task<> {
-      if (!co_await range_.execute_request(request, {})) co_return;
+      if (!co_await range_.execute_request(request)) co_return;
       if (request.has_delete_object()) {
         ZS_PROBE("lifecycle.object_expired");
         const pb::ObjectInfo& object = request.delete_object().if_unchanged();

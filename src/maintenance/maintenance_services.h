@@ -26,8 +26,8 @@ class MaintenanceServices final : public WriteAdmission {
   void fill_report(pb::NodeReport& report) const;
   void apply_directives(const pb::Directives& directives);
 
-  Task<Result<Semaphore::Permit>> admit_write(std::string_view key, WriteSize size, bool is_staged,
-                                              ReservedSpace& space) override {
+  ReadyOrTask<Result<Semaphore::Permit>> admit_write(std::string_view key, WriteSize size, bool is_staged,
+                                                     ReservedSpace& space) override {
     return throttle_.admit_write({key, size, is_staged, space, ranges_.size()});
   }
   Result<void> admit_ranges(uint32_t added_count) { return space_.admit_ranges(added_count); }

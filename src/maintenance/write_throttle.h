@@ -23,7 +23,7 @@ class WriteThrottle {
   WriteThrottle(SegmentServices& services, SpaceMonitor& space) : services_(services), space_(space) {}
 
   // See WriteAdmission::admit_write().
-  Task<Result<Semaphore::Permit>> admit_write(Write write);
+  ReadyOrTask<Result<Semaphore::Permit>> admit_write(Write write);
   // True for a few seconds after a write has failed with kNoSpace.
   bool has_reported_no_space() const { return services_.runtime.get_time() < no_space_end_time_; }
   // The same after a write has waited for a quarter of its limit.
@@ -42,6 +42,8 @@ class WriteThrottle {
   Task<Result<Semaphore::Permit>> wait_for_space(const Write& write, Wait wait);
   // Returns the current rate limit in bytes per second. `share` is this thread's fraction of `headroom_bytes`.
   double refill_tokens(double share, double headroom_bytes);
+  Task<Result<Semaphore::Permit>> wait_for_admission(Write write, bool is_paced);
+  void record_admission(const Write& write);
   void spend_tokens(WriteSize size);
   void measure_rate(bool is_throttled);
   bool has_recent_no_space() const;

@@ -1,10 +1,12 @@
 #include "protocol/checksum.h"
 
+#include <boost/endian/arithmetic.hpp>
+
 namespace zonestore {
 
-uint64_t get_crc_value(const pb::Checksum& checksum) {
+uint64_t get_crc_value(const Checksum& checksum) {
   uint64_t crc = 0;
-  for (const char byte : checksum.value()) crc = (crc << 8) | static_cast<uint8_t>(byte);
+  for (const char byte : checksum.value.view()) crc = (crc << 8) | static_cast<uint8_t>(byte);
   return crc;
 }
 
@@ -15,19 +17,18 @@ std::optional<CrcAlgorithm> get_crc_algorithm(pb::ChecksumAlgorithm algorithm) {
   return std::nullopt;
 }
 
-pb::Checksum make_crc_checksum(pb::ChecksumAlgorithm algorithm, uint64_t crc) {
-  pb::Checksum checksum;
-  checksum.set_algorithm(algorithm);
-  for (int shift = algorithm == pb::CHECKSUM_CRC64NVME ? 56 : 24; shift >= 0; shift -= 8) {
-    checksum.mutable_value()->push_back(static_cast<char>(crc >> shift));
-  }
-  return checksum;
+Checksum make_crc_checksum(pb::ChecksumAlgorithm algorithm, uint64_t crc) {
+  const boost::endian::big_uint64_t big_endian = crc;
+  const std::string_view bytes(reinterpret_cast<const char*>(big_endian.data()), sizeof(crc));
+  if (algorithm == pb::CHECKSUM_CRC64NVME) return {algorithm, bytes};
+  return {algorithm, bytes.substr(sizeof(uint32_t))};
 }
 
-pb::Checksum combine_checksums(const pb::Checksum& first, const pb::Checksum& second, uint64_t second_size) {
-  const std::optional<CrcAlgorithm> algorithm = get_crc_algorithm(first.algorithm());
-  if (!algorithm || first.algorithm() != second.algorithm() || first.is_composite() || second.is_composite()) return {};
-  return make_crc_checksum(first.algorithm(),
+Checksum combine_checksums(const Checksum& first, const Checksum& second, uint64_t second_size) {
+  const std::optional<CrcAlgorithm> algorithm = get_crc_algorithm(first.get_algorithm());
+  if (!algorithm || first.get_algorithm() != second.get_algorithm() || first.is_composite || second.is_composite)
+    return {};
+  return make_crc_checksum(first.get_algorithm(),
                            combine_crcs(*algorithm, get_crc_value(first), get_crc_value(second), second_size));
 }
 

@@ -3,15 +3,15 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/object.pb.h"
+#include "protocol/object_fields.h"
 
 namespace zonestore {
 
 // Returns the ETag without quotes: the MD5, MD5-PARTCOUNT for a multipart object, and for an appended object a value
 // with a `-` that follows from the version and the size.
-std::string format_etag(const pb::ObjectInfo& object);
+std::string format_etag(const ObjectFields& object);
 
 // Returns whether `etag` is the ETag that this version of the object has, or had at an earlier size.
-bool matches_current_or_earlier_etag(const pb::ObjectInfo& object, std::string_view etag);
+bool matches_current_or_earlier_etag(const ObjectFields& object, std::string_view etag);
 
 }  // namespace zonestore

@@ -2,7 +2,7 @@
 // only integers are sent as they are in memory.
 #pragma once
 
-#include "protocol/range.pb.h"
+#include "protocol/range_call.h"
 #include "rpc/rpc.h"
 
 namespace zonestore {
@@ -14,6 +14,9 @@ struct ClockReading {
 
 // Identifies one attempt of a request. See MutationFence.
 struct RequestStamp {
+  Buffer encode() const;
+  Result<void> decode(const Buffer& header);
+
   uint64_t incarnation = 0;  // Of the sender.
   uint64_t sequence = 0;     // 0 unless it is a mutation that a client can observe.
   ClockReading owner_clock;  // The sender last checked the client no earlier than this.
@@ -24,31 +27,46 @@ struct ResponseStamp {
   uint64_t credit_bytes = 0;  // See CreditIssuer.
 };
 
-struct ForwardedRequest {
-  const pb::RangeRequest& get_request() const {
-    return borrowed_request != nullptr ? *borrowed_request : parsed_request;
+// An RPC header that the functions below encode and decode.
+struct EncodedHeader {
+  Buffer encode() const { return bytes; }
+  Result<void> decode(Buffer header) {
+    bytes = std::move(header);
+    return {};
   }
 
-  Buffer encode() const;
-  Result<void> decode(const Buffer& header);
-
-  RequestStamp stamp;
-  std::string sender_address;                          // Empty if the sender is the owner, or the sequence is 0.
-  const pb::RangeRequest* borrowed_request = nullptr;  // At the sender.
-  pb::RangeRequest parsed_request;                     // At the receiver.
+  Buffer bytes;
 };
 
-struct ForwardedResponse {
-  Buffer encode() const;
-  Result<void> decode(const Buffer& header);
+// `sender_address` is needed only if the stamp has a sequence.
+Buffer encode_forwarded_request(const RequestStamp& stamp, std::string_view sender_address, const RangeCall& call);
+Buffer encode_forwarded_response(const ResponseStamp& stamp, const RangeCall& call);
+// Fills in the response of `call`.
+Result<ResponseStamp> decode_forwarded_response(const Buffer& header, const RangeCall& call);
 
-  ResponseStamp stamp;
-  pb::RangeResponse response;
+// Holds a forwarded request and its response at the owner.
+class ReceivedRequest {
+ public:
+  // The result refers to this object. Call it once.
+  Result<RangeCall> decode_call(RpcMessage message);
+
+  RequestStamp stamp;
+  std::string sender_address;
+
+ private:
+  struct Messages {
+    pb::RangeRequest request;
+    pb::RangeResponse response;
+  };
+
+  WriteRequest write_;
+  WriteResponse write_response_;
+  std::unique_ptr<Messages> messages_;  // Null for a write.
 };
 
 // kNotOwner means that the request did not execute.
-inline constexpr RpcMethod<ForwardedRequest, ForwardedResponse> kExecuteRequest{200, RpcLane::kAppend, false};
-// From an owner to the sender of a mutation. It has only the stamp, with the owner's current time. Errors: kFenced.
-inline constexpr RpcMethod<ForwardedRequest, ForwardedResponse> kConfirmMutation{220, RpcLane::kControl};
+inline constexpr RpcMethod<EncodedHeader, EncodedHeader> kExecuteRequest{200, RpcLane::kAppend, false};
+// From an owner to the sender of a mutation. The stamp has the owner's current time. Errors: kFenced.
+inline constexpr RpcMethod<RequestStamp, EncodedHeader> kConfirmMutation{220, RpcLane::kControl};
 
 }  // namespace zonestore

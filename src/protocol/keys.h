@@ -1,5 +1,6 @@
 #pragma once
 
+#include <xxhash.h>
 #include <boost/endian/conversion.hpp>
 #include <cstdint>
 #include <string>
@@ -14,10 +15,16 @@ inline constexpr size_t kBucketIdSize = sizeof(uint64_t);
 // No bucket has this id. The settings_version of its definition is the version of the whole bucket catalog.
 inline constexpr uint64_t kCatalogBucketId = 0;
 
+struct KeyHash {
+  using is_avalanching = void;  // NOLINT(readability-identifier-naming): Boost then uses the hash as it is.
+  size_t operator()(std::string_view key) const { return XXH3_64bits(key.data(), key.size()); }
+};
+
 inline std::string make_index_key(uint64_t bucket_id, std::string_view object_key) {
-  std::string key(kBucketIdSize, '\0');
+  std::string key(kBucketIdSize + object_key.size(), '\0');
   boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(key.data()), bucket_id);
-  return key.append(object_key);
+  object_key.copy(key.data() + kBucketIdSize, object_key.size());
+  return key;
 }
 
 inline uint64_t get_bucket_id(std::string_view index_key) {

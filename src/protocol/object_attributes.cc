@@ -14,10 +14,11 @@ bool has_legal_hold(const pb::ObjectAttributes& attributes) {
   return attributes.is_held() || std::ranges::count(attributes.tags(), kHoldTagName, &pb::NameValue::name) > 0;
 }
 
-bool has_legal_hold(const std::string& serialized_attributes) {
+bool has_legal_hold(std::string_view serialized_attributes) {
   if (serialized_attributes.empty()) return false;
   pb::ObjectAttributes attributes;
-  return !attributes.ParseFromString(serialized_attributes) || has_legal_hold(attributes);
+  return !attributes.ParseFromArray(serialized_attributes.data(), static_cast<int>(serialized_attributes.size())) ||
+         has_legal_hold(attributes);
 }
 
 void set_legal_hold(pb::ObjectAttributes& attributes, bool is_held) {

@@ -16,7 +16,7 @@ Result<pb::ObjectAttributes> decode_object_attributes(const pb::ObjectInfo& obje
 // An object under a legal hold can be appended to, but not deleted, overwritten or expired.
 bool has_legal_hold(const pb::ObjectAttributes& attributes);
 // Malformed attributes count as held, so that corruption cannot cause a deletion.
-bool has_legal_hold(const std::string& serialized_attributes);
+bool has_legal_hold(std::string_view serialized_attributes);
 // Lifting the hold also removes the tag kHoldTagName.
 void set_legal_hold(pb::ObjectAttributes& attributes, bool is_held);
 

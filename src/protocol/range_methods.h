@@ -5,7 +5,7 @@
 
 namespace zonestore {
 
-// The largest payload of one RangeRequest.
+// The largest payload of one WriteRequest.
 inline constexpr size_t kMaxRequestPayloadSize = size_t{1152} * 1024;
 
 inline constexpr RpcMethod<pb::OpenRangeRequest, pb::OpenRangeResponse> kOpenRange{201, RpcLane::kControl};

@@ -10,8 +10,9 @@ namespace {
 constexpr size_t kMaxRecordMoveBytes = size_t{48} * 1024;
 constexpr size_t kMaxEncodedMoveSize = 64;  // Without the key.
 
-bool drops_chunk(const pb::LogRecord& record, const LiveChunk& chunk) {
-  return record.key() == chunk.key && std::ranges::any_of(record.drop_streams(), [&](const pb::StreamId& id) {
+bool drops_chunk(const LogRecord& record, const LiveChunk& chunk) {
+  return record.key == chunk.key &&
+         std::ranges::any_of(record.get_message().drop_streams(), [&](const pb::StreamId& id) {
            return id.version() == chunk.id.version && (id.stream() == 0 || id.stream() == chunk.id.stream);
          });
 }
@@ -22,25 +23,22 @@ Result<std::optional<LiveChunk>> identify_live_chunk(ObjectIndex& index, Segment
                                                      const pb::RecordHeader& record) {
   const RecordLocation location{segment_id, record.record_number(), record.payload_length()};
   if (!index.is_chunk_live(location)) return std::nullopt;
-  pb::LogRecord metadata;
-  if (!metadata.ParseFromString(record.metadata()) || !metadata.has_chunk()) {
+  std::optional<LiveChunk> chunk = decode_logged_chunk(record.metadata());
+  if (!chunk) {
     return make_error(ErrorCode::kCorruption, "record_number={} of segment={:016x} is not a chunk",
                       record.record_number(), segment_id);
   }
-  return LiveChunk{.key = std::move(*metadata.mutable_key()),
-                   .id = to_stream_id(metadata.chunk().id()),
-                   .offset = metadata.chunk().offset(),
-                   .location = location};
+  chunk->location = location;
+  return chunk;
 }
 
-Result<std::vector<LogWrite>> plan_chunk_moves(ObjectIndex& index, std::span<const pb::LogRecord* const> pending_drops,
+Result<std::vector<LogWrite>> plan_chunk_moves(ObjectIndex& index, std::span<const LogRecord* const> pending_drops,
                                                const pb::Segment& destination, uint32_t first_record_number,
-                                               std::span<const LiveChunk> chunks) {
+                                               std::vector<LiveChunk> chunks) {
   std::vector<LogWrite> writes(1);
   size_t record_bytes = 0;
-  pb::ChunkMoves* moves = nullptr;
   for (size_t chunk_index = 0; chunk_index < chunks.size(); ++chunk_index) {
-    const LiveChunk& chunk = chunks[chunk_index];
+    LiveChunk& chunk = chunks[chunk_index];
     if (!index.is_chunk_live(chunk.location) ||
         std::ranges::any_of(pending_drops, [&](const auto* record) { return drops_chunk(*record, chunk); })) {
       ZS_PROBE("gc.chunk_changed_during_copy");
@@ -49,20 +47,15 @@ Result<std::vector<LogWrite>> plan_chunk_moves(ObjectIndex& index, std::span<con
     if (record_bytes >= kMaxRecordMoveBytes) {
       writes.emplace_back();
       record_bytes = 0;
-      moves = nullptr;
     }
-    if (moves == nullptr || to_stream_id(moves->id()) != chunk.id || moves->key() != chunk.key) {
-      moves = writes.back().record.add_moves();
-      moves->set_key(chunk.key);
-      *moves->mutable_id() = make_stream_id(chunk.id.version, chunk.id.stream);
-      record_bytes += chunk.key.size();
-    }
-    moves->add_offsets(chunk.offset);
-    moves->add_record_numbers(first_record_number + chunk_index);
-    moves->add_lengths(chunk.location.length);
+    std::vector<ChunkMove>& moves = writes.back().record.moves;
+    if (moves.empty()) moves.reserve(std::min(chunks.size() - chunk_index, kMaxRecordMoveBytes / kMaxEncodedMoveSize));
+    ChunkMove move{std::move(chunk), static_cast<uint32_t>(first_record_number + chunk_index)};
+    if (moves.empty() || !is_same_stream(moves.back(), move)) record_bytes += move.chunk.key.size();
+    moves.push_back(std::move(move));
     record_bytes += kMaxEncodedMoveSize;
   }
-  for (LogWrite& write : writes) *write.record.add_put_segments() = destination;
+  for (LogWrite& write : writes) *write.record.get_or_create_message().add_put_segments() = destination;
   return writes;
 }
 

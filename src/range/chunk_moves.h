@@ -14,8 +14,8 @@ Result<std::optional<LiveChunk>> identify_live_chunk(ObjectIndex& index, Segment
 
 // Returns at least one record. Together they move each of `chunks` that is still at its location, and that none of
 // `pending_drops` will remove, to its copy in `destination`.
-Result<std::vector<LogWrite>> plan_chunk_moves(ObjectIndex& index, std::span<const pb::LogRecord* const> pending_drops,
+Result<std::vector<LogWrite>> plan_chunk_moves(ObjectIndex& index, std::span<const LogRecord* const> pending_drops,
                                                const pb::Segment& destination, uint32_t first_record_number,
-                                               std::span<const LiveChunk> chunks);
+                                               std::vector<LiveChunk> chunks);
 
 }  // namespace zonestore

@@ -4,23 +4,23 @@
 
 namespace zonestore {
 
-void CommittedState::apply_record(const pb::LogRecord& record, RecordLocation location) {
+void CommittedState::apply_effects(const LogRecord& record, const pb::LogRecord* message, RecordLocation location) {
   table_.add_record(location);
-  if (!record.key().empty()) apply_object_effects(record, location);
-  for (const pb::Segment& segment : record.put_segments()) table_.put_segment(segment);
-  for (const pb::ChunkMoves& moves : record.moves()) {
-    for (int index = 0; index < moves.offsets_size(); ++index) {
-      index_.put_chunk(moves.key(), to_stream_id(moves.id()), moves.offsets(index),
-                       {record.put_segments(0).segment_id(), moves.record_numbers(index), moves.lengths(index)});
-    }
+  if (record.chunk) index_.put_chunk(record.key, record.chunk->id, record.chunk->offset, location);
+  if (record.updated_object) index_.update_object(record.key, *record.updated_object);
+  if (message == nullptr) return;
+  if (!record.key.empty()) apply_object_effects(record.key, *message);
+  for (const pb::Segment& segment : message->put_segments()) table_.put_segment(segment);
+  for (const auto& [chunk, record_number] : record.moves) {
+    index_.put_chunk(chunk.key, chunk.id, chunk.offset,
+                     {message->put_segments(0).segment_id(), record_number, chunk.location.length},
+                     chunk.location.segment_id == 0 ? nullptr : &chunk.location);
   }
-  for (const SegmentId segment_id : record.released_segments()) table_.remove_segment(segment_id);
-  if (record.has_closed_bucket()) close_bucket(record.closed_bucket());
+  for (const SegmentId segment_id : message->released_segments()) table_.remove_segment(segment_id);
+  if (message->has_closed_bucket()) close_bucket(message->closed_bucket());
 }
 
-void CommittedState::apply_object_effects(const pb::LogRecord& record, RecordLocation location) {
-  const std::string& key = record.key();
-  if (record.has_chunk()) index_.put_chunk(key, to_stream_id(record.chunk().id()), record.chunk().offset(), location);
+void CommittedState::apply_object_effects(std::string_view key, const pb::LogRecord& record) {
   if (record.has_put_upload()) index_.put_upload(key, record.put_upload());
   if (record.has_remove_upload()) index_.remove_upload(key, to_stream_id(record.remove_upload()));
 
@@ -34,7 +34,6 @@ void CommittedState::apply_object_effects(const pb::LogRecord& record, RecordLoc
 
   for (const pb::StreamId& id : record.drop_streams()) index_.drop_stream(key, to_stream_id(id));
   if (record.has_put_object()) index_.put_object(key, record.put_object());
-  if (record.has_update_object()) index_.update_object(key, record.update_object());
   if (record.has_set_attributes()) index_.set_attributes(key, record.set_attributes());
   if (record.has_remove_object()) {
     index_.remove_object(key, record.remove_object() == 0 ? std::nullopt : std::optional(record.remove_object()),

@@ -5,19 +5,10 @@
 
 #include "index/object_index.h"
 #include "protocol/keys.h"
-#include "protocol/log.pb.h"
+#include "range/log_record.h"
 #include "range/segment_table.h"
 
 namespace zonestore {
-
-inline StreamId to_stream_id(const pb::StreamId& id) { return {.version = id.version(), .stream = id.stream()}; }
-
-inline pb::StreamId make_stream_id(uint64_t version, uint64_t stream = 0) {
-  pb::StreamId id;
-  id.set_version(version);
-  id.set_stream(stream);
-  return id;
-}
 
 // Among the ranges that share a segment, only the primary repairs, collects or resets it.
 inline bool is_primary_range(const pb::RangeRoot& root, const pb::Segment& segment) {
@@ -31,9 +22,16 @@ class CommittedState {
       : index_(runtime, store, interval, options) {}
 
   // Changes to the segment table and the closed buckets are idempotent, so a manifest may be ahead of its LSN in them.
-  void apply_record(const pb::LogRecord& record, RecordLocation location);
+  void apply_record(const LogRecord& record, RecordLocation location) {
+    apply_effects(record, record.message.get(), location);
+  }
+  void apply_record(const pb::LogRecord& stored, RecordLocation location) {
+    apply_effects(LogRecord::extract_members(stored), &stored, location);
+  }
 
   ObjectIndex& get_index() { return index_; }
+  // See ObjectIndex::load_missing_blocks(). Errors: kUnavailable.
+  Task<Result<void>> load_missing_blocks();
   // Returns the result of `lookup()`, loading the index blocks that it needs first.
   template <typename Lookup>
   Task<std::invoke_result_t<Lookup>> read_index(Lookup lookup) {
@@ -61,8 +59,8 @@ class CommittedState {
   void save_closed_buckets(pb::Manifest& manifest) const;
 
  private:
-  void apply_object_effects(const pb::LogRecord& record, RecordLocation location);
-  Task<Result<void>> load_missing_blocks();
+  void apply_effects(const LogRecord& record, const pb::LogRecord* message, RecordLocation location);
+  void apply_object_effects(std::string_view key, const pb::LogRecord& record);
 
   ObjectIndex index_;
   SegmentTable table_;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <string>
-#include <unordered_map>
+#include <vector>
 
+#include "protocol/keys.h"
 #include "runtime/sync.h"
 
 namespace zonestore {
@@ -19,46 +21,54 @@ struct PipelinedPut {
 class KeyLocks {
   struct Entry {
     Semaphore semaphore{1};
-    const std::string* key = nullptr;
     size_t user_count = 0;
     PipelinedPut pipelined_put;
+    std::string key;
   };
-  using Entries = std::unordered_map<std::string, Entry>;
 
   struct UserReleaser {
     void operator()(Entry* entry) const {
-      if (--entry->user_count == 0) entries->erase(entries->find(*entry->key));
+      if (--entry->user_count > 0) return;
+      const auto position = locks->entries_.find(entry->key);
+      locks->spare_entries_.push_back(std::move(position->second));
+      locks->entries_.erase(position);
     }
-    Entries* entries;
+    KeyLocks* locks;
   };
 
  public:
-  // Destruction unlocks the key.
+  // Destruction unlocks the key. Without a permit, it only keeps the key's PipelinedPut.
   struct Lock {
     std::unique_ptr<Entry, UserReleaser> user;
     Semaphore::Permit permit;
 
     Lock() = default;
     Lock(Lock&&) = default;
-    Lock& operator=(Lock&&) = delete;
+    Lock& operator=(Lock&& other) noexcept {
+      permit = std::move(other.permit);  // The previous permit refers to the previous entry.
+      user = std::move(other.user);
+      return *this;
+    }
     ~Lock() = default;
 
-    // Returns a reference that keeps the key's PipelinedPut, but does not lock the key.
-    Lock retain_entry() const {
-      ++user->user_count;
-      Lock reference;
-      reference.user = {user.get(), user.get_deleter()};
-      return reference;
-    }
+    void release() { *this = {}; }
   };
 
   // The result has no permit if the key is locked. Then pass it to wait_for_lock().
   Lock try_lock_key(const std::string& key) {
-    auto& [stored_key, entry] = *entries_.try_emplace(key).first;
-    entry.key = &stored_key;
+    if (spare_entries_.empty()) spare_entries_.push_back(std::make_unique<Entry>());
+    std::unique_ptr<Entry>& spare = spare_entries_.back();
+    spare->key = key;
+    spare->pipelined_put = {};
+    const auto [position, is_new] = entries_.try_emplace(spare->key);
+    if (is_new) {
+      position->second = std::move(spare);
+      spare_entries_.pop_back();
+    }
+    Entry& entry = *position->second;
     ++entry.user_count;
     Lock lock;
-    lock.user = {&entry, {&entries_}};
+    lock.user = {&entry, {this}};
     lock.permit = entry.semaphore.try_acquire();
     return lock;
   }
@@ -72,7 +82,8 @@ class KeyLocks {
   }
 
  private:
-  Entries entries_;
+  boost::unordered_flat_map<std::string_view, std::unique_ptr<Entry>, KeyHash> entries_;
+  std::vector<std::unique_ptr<Entry>> spare_entries_;  // At most as many as were ever in use at once.
 };
 
 }  // namespace zonestore

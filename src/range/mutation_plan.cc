@@ -19,32 +19,27 @@ constexpr int64_t kUploadRefreshIntervalMs = 10'000;
 
 class MutationPlanner {
  public:
-  MutationPlanner(MutationContext context, const std::string& key, const BufferChain& payload, MutationPlan& plan)
+  MutationPlanner(const MutationContext& context, const RangeCall& call, MutationPlan& plan)
       : index_(context.index),
         lsn_(context.first_lsn),
         now_ms_(context.now_ms),
         min_now_ms_(context.min_now_ms),
         uncommitted_version_(context.uncommitted_version),
-        key_(key),
-        payload_(payload),
+        key_(call.get_key()),
         plan_(plan) {}
 
-  Result<void> plan_request(const pb::RangeRequest& request) {
-    if (request.has_stage_body()) return plan_stage(request.stage_body());
-    if (request.has_create_multipart()) return plan_create_multipart(request.create_multipart());
+  Result<void> plan_write(const WriteRequest& write, WriteResponse& response) {
+    response = {};
+    if (write.step == WriteStep::kStageBody) return plan_stage(write);
+    ZS_TRY(load_key_state());
+    return write.step == WriteStep::kBeginBody ? plan_begin(write, response) : plan_commit(write, response);
+  }
+
+  Result<void> plan_request(const pb::RangeRequest& request, pb::RangeResponse& response) {
+    if (request.has_create_multipart()) return plan_create_multipart(request.create_multipart(), response);
     if (request.has_abort_upload()) return plan_abort(request.abort_upload());
-    ZS_ASSIGN(KeyState && state, index_.find_key(key_));
-    current_ = std::move(state.object);
-    if (current_) {
-      has_held_trip_ = current_->is_appended() || current_->replaces_trip();
-    } else {
-      has_held_trip_ = state.deleted_ms && std::chrono::milliseconds(min_now_ms_ - *state.deleted_ms) < 24h;
-    }
-    if (has_held_trip_) append_stamp_ = current_ ? current_->append_stamp() : state.deleted_append_stamp;
-    if (uncommitted_version_ != 0) current_.emplace().set_version(uncommitted_version_);
-    if (request.has_write()) return plan_write(request.write());
-    if (request.has_begin_body()) return plan_begin(request.begin_body());
-    if (request.has_complete_multipart()) return plan_complete_multipart(request.complete_multipart());
+    ZS_TRY(load_key_state());
+    if (request.has_complete_multipart()) return plan_complete_multipart(request.complete_multipart(), response);
     if (request.has_delete_object()) return plan_delete(request.delete_object());
     if (request.has_set_tags() || request.has_set_legal_hold()) return plan_attribute_change(request);
     if (request.has_record_bucket()) return plan_record_bucket(request.record_bucket());
@@ -53,77 +48,98 @@ class MutationPlanner {
   }
 
  private:
-  pb::LogRecord& add_record() {
-    pb::LogRecord& record = plan_.writes.emplace_back().record;
-    record.set_key(key_);
-    return record;
-  }
-
-  bool is_current_final() const { return current_ && current_->is_final(); }
-
-  pb::LogRecord& get_last_record() { return plan_.writes.empty() ? add_record() : plan_.writes.back().record; }
-
-  Result<void> add_chunks(const pb::BodyChunks& body, const pb::StreamId& id, uint64_t offset) {
-    if (static_cast<size_t>(body.crc32cs_size()) !=
-        (payload_.size() + kMaxRecordPayloadSize - 1) / kMaxRecordPayloadSize) {
-      return make_error(ErrorCode::kInvalidArgument, "{} checksums for a payload of size={}", body.crc32cs_size(),
-                        payload_.size());
+  Result<void> load_key_state() {
+    ZS_ASSIGN(state_, index_.find_key(key_));
+    if (current_) {
+      has_held_trip_ = current_->is_appended || current_->replaces_trip;
+    } else {
+      has_held_trip_ = state_.deleted_ms && std::chrono::milliseconds(min_now_ms_ - *state_.deleted_ms) < 24h;
     }
-    BufferChain remainder = payload_;
-    for (const uint32_t crc : body.crc32cs()) {
-      pb::ChunkId& chunk = *add_record().mutable_chunk();
-      *chunk.mutable_id() = id;
-      chunk.set_offset(offset);
-      LogWrite& write = plan_.writes.back();
-      write.payload = remainder.take_prefix(std::min(remainder.size(), kMaxRecordPayloadSize));
-      write.payload_crc32c = crc;
-      offset += write.payload.size();
+    if (has_held_trip_) append_stamp_ = current_ ? current_->append_stamp : state_.deleted_append_stamp;
+    if (uncommitted_version_ != 0) {
+      state_.object.emplace().version = uncommitted_version_;
+      state_.attributes = {};
     }
     return {};
   }
 
-  // Returns false if the request may be the retry of an append, which takes precedence over every condition.
-  Result<bool> check_target(const pb::WriteTarget& target) {
-    if (target.multipart_id() != 0) {
-      ZS_TRY(find_multipart_upload(index_, key_, target.multipart_id()));
-      return true;
+  LogRecord& add_record() {
+    LogRecord& record = plan_.writes.emplace_back().record;
+    record.key = key_;
+    return record;
+  }
+
+  LogRecord& get_last_record() { return plan_.writes.empty() ? add_record() : plan_.writes.back().record; }
+  pb::LogRecord& get_last_message() { return get_last_record().get_or_create_message(); }
+
+  bool is_current_final() const { return current_ && current_->is_final; }
+
+  Result<void> add_chunks(const WriteRequest& write, StreamId id, uint64_t offset) {
+    if (write.chunk_count != (write.payload.size() + kMaxRecordPayloadSize - 1) / kMaxRecordPayloadSize) {
+      return make_error(ErrorCode::kInvalidArgument, "{} checksums for a payload of size={}", write.chunk_count,
+                        write.payload.size());
     }
-    if (target.has_append_offset() && current_ && target.append_offset() < current_->size()) {
-      *plan_.response.mutable_object() = *current_;
-      plan_.response.set_is_possible_retry(true);
-      if (target.append_offset() == 0) record_signing_time(*current_, target.signed_s());
-      return false;
+    BufferChain remainder = write.payload;
+    for (const uint32_t crc : write.get_chunk_crc32cs()) {
+      add_record().chunk = {id, offset};
+      LogWrite& added = plan_.writes.back();
+      added.payload = remainder.take_prefix(std::min(remainder.size(), kMaxRecordPayloadSize));
+      added.payload_crc32c = crc;
+      offset += added.payload.size();
     }
-    ZS_TRY(check_conditions(target.conditions(), current_));
-    ZS_TRY(target.has_append_offset() ? check_append_offset(target.append_offset(), current_)
-                                      : check_no_legal_hold(current_));
-    if (!current_ && has_held_trip_ && target.conditions().forbid_recreation()) {
+    return {};
+  }
+
+  void return_unchanged_object(const WriteRequest& write, const ObjectFields& current, WriteResponse& response) const {
+    response.object = current;
+    response.lacks_requested_hold = has_legal_hold(write.attributes) && !has_legal_hold(state_.attributes);
+  }
+
+  // Sets `is_possible_retry` if the request may be the retry of an append, which takes precedence over every condition.
+  Result<void> check_target(const WriteRequest& write, WriteResponse& response) {
+    if (write.multipart_id != 0) {
+      ZS_TRY(find_multipart_upload(index_, key_, write.multipart_id));
+      return {};
+    }
+    if (write.is_append && current_ && write.append_offset < current_->size) {
+      return_unchanged_object(write, *current_, response);
+      response.is_possible_retry = true;
+      if (write.append_offset == 0) record_signing_time(*current_, write.signed_s);
+      return {};
+    }
+    if (!write.conditions.empty()) {
+      pb::WriteConditions conditions;
+      if (!conditions.ParseFromString(write.conditions))
+        return make_error(ErrorCode::kInvalidArgument, "the conditions of the write are malformed");
+      ZS_TRY(check_conditions(conditions, state_));
+    }
+    ZS_TRY(write.is_append ? check_append_offset(write.append_offset, current_) : check_no_legal_hold(state_));
+    if (!current_ && has_held_trip_ && write.forbids_recreation) {
       return make_error(ErrorCode::kPermissionDenied,
                         "an append-only credential cannot recreate a trip that was deleted in the last day");
     }
-    return true;
+    return {};
   }
 
   // An earlier retry of a first append may still be delayed, and no later append may follow.
-  void record_signing_time(pb::ObjectInfo object, uint32_t signed_s) {
-    object.set_append_stamp(raise_signing_time(append_stamp_, signed_s));
-    object.clear_attributes();
-    if (object.append_stamp() != append_stamp_) *add_record().mutable_update_object() = std::move(object);
+  void record_signing_time(ObjectFields object, uint32_t signed_s) {
+    object.append_stamp = raise_signing_time(append_stamp_, signed_s);
+    if (object.append_stamp != append_stamp_) add_record().updated_object = object;
   }
 
   // A recreated bucket may be in a range with lower LSNs. An offset from its random id keeps the upload ids and ETags
   // of the deleted bucket from matching its own.
   uint64_t make_version() const { return (get_bucket_id(key_) >> (64 - kVersionOffsetBitCount)) + lsn_; }
 
-  // Returns the stream in which a new body for `target` is stored.
-  pb::StreamId choose_stream(const pb::WriteTarget& target) const {
-    if (target.multipart_id() != 0) return make_stream_id(target.multipart_id(), lsn_);
-    if (target.has_append_offset() && current_) return make_stream_id(current_->version(), lsn_);
-    return make_stream_id(make_version());
+  // Returns the stream in which a new body for `write` is stored.
+  StreamId choose_stream(const WriteRequest& write) const {
+    if (write.multipart_id != 0) return {write.multipart_id, lsn_};
+    if (write.is_append && current_) return {current_->version, lsn_};
+    return {.version = make_version()};
   }
 
-  Result<pb::UploadInfo> find_staged_body(const pb::StreamId& id) {
-    ZS_ASSIGN(std::optional<pb::UploadInfo> upload, index_.find_upload(key_, to_stream_id(id)));
+  Result<pb::UploadInfo> find_staged_body(StreamId id) {
+    ZS_ASSIGN(std::optional<pb::UploadInfo> upload, index_.find_upload(key_, id));
     if (!upload || upload->kind() != pb::UPLOAD_KIND_BODY) {
       ZS_PROBE("write.staged_body_missing");
       return make_error(ErrorCode::kObjectChanged,
@@ -132,137 +148,136 @@ class MutationPlanner {
     return *std::move(upload);
   }
 
-  pb::UploadInfo& put_upload(pb::UploadKind kind, const pb::StreamId& id) {
-    pb::UploadInfo& upload = *get_last_record().mutable_put_upload();
-    *upload.mutable_id() = id;
+  pb::UploadInfo& put_upload(pb::UploadKind kind, StreamId id) {
+    pb::UploadInfo& upload = *get_last_message().mutable_put_upload();
+    *upload.mutable_id() = make_stream_id(id.version, id.stream);
     upload.set_kind(kind);
     upload.set_created_ms(now_ms_);
-    *plan_.response.mutable_upload() = upload;
     return upload;
   }
 
-  // Makes the response's object the key's new version.
-  void put_object() {
-    plan_.response.mutable_object()->set_modified_ms(now_ms_);
-    plan_.response.mutable_object()->set_replaces_trip(has_held_trip_);
-    plan_.response.mutable_object()->set_append_stamp(append_stamp_);
-    pb::LogRecord& record = get_last_record();
-    *record.mutable_put_object() = plan_.response.object();
-    if (current_) *record.add_drop_streams() = make_stream_id(current_->version());
+  // Completes `object`, and makes it the key's new version.
+  const pb::ObjectInfo& put_object(ObjectFields& object, std::string_view attributes) {
+    object.modified_ms = now_ms_;
+    object.replaces_trip = has_held_trip_;
+    object.append_stamp = append_stamp_;
+    pb::LogRecord& message = get_last_message();
+    object.fill_message(attributes, *message.mutable_put_object());
+    if (current_) *message.add_drop_streams() = make_stream_id(current_->version);
+    return message.put_object();
   }
 
-  Result<void> plan_begin(const pb::WriteTarget& target) {
-    ZS_ASSIGN(const bool is_new, check_target(target));
-    if (is_new) put_upload(pb::UPLOAD_KIND_BODY, choose_stream(target));
+  Result<void> plan_begin(const WriteRequest& write, WriteResponse& response) {
+    ZS_TRY(check_target(write, response));
+    if (response.is_possible_retry) return {};
+    response.upload = choose_stream(write);
+    put_upload(pb::UPLOAD_KIND_BODY, response.upload);
     return {};
   }
 
-  Result<void> plan_stage(const pb::BodyChunks& body) {
-    ZS_ASSIGN(const pb::UploadInfo upload, find_staged_body(body.upload()));
-    ZS_TRY(add_chunks(body, body.upload(), body.offset()));
+  Result<void> plan_stage(const WriteRequest& write) {
+    ZS_ASSIGN(const pb::UploadInfo upload, find_staged_body(write.upload));
+    ZS_TRY(add_chunks(write, write.upload, write.body_offset));
     if (std::abs(now_ms_ - upload.created_ms()) > kUploadRefreshIntervalMs)
-      put_upload(pb::UPLOAD_KIND_BODY, body.upload());
+      put_upload(pb::UPLOAD_KIND_BODY, write.upload);
     return {};
   }
 
-  Result<void> plan_write(const pb::WriteOperation& write) {
-    const pb::WriteTarget& target = write.target();
-    const pb::BodyChunks& body = write.body();
-    const uint64_t length = body.offset() + payload_.size();
-    if (length == 0 && write.is_final() && current_ && current_->is_final() &&
-        target.append_offset() == current_->size()) {
-      *plan_.response.mutable_object() = *current_;
+  Result<void> plan_commit(const WriteRequest& write, WriteResponse& response) {
+    const uint64_t length = write.body_offset + write.payload.size();
+    if (length == 0 && write.is_final && current_ && current_->is_final && write.append_offset == current_->size) {
+      return_unchanged_object(write, *current_, response);
       return {};
     }
-    ZS_ASSIGN(const bool is_new, check_target(target));
-    if (!is_new) return {};
+    ZS_TRY(check_target(write, response));
+    if (response.is_possible_retry) return {};
     plan_.matches_deleted_trip = !current_ && matches_append_stamp(append_stamp_, write);
     append_stamp_ = advance_append_stamp(append_stamp_, write);
 
-    pb::StreamId id = choose_stream(target);
-    if (body.has_upload()) {
-      ZS_TRY(find_staged_body(body.upload()));
-      if ((id.stream() == 0) != (body.upload().stream() == 0)) {
+    StreamId id = choose_stream(write);
+    if (write.continues_body()) {
+      ZS_TRY(find_staged_body(write.upload));
+      if ((id.stream == 0) != (write.upload.stream == 0)) {
         return make_error(ErrorCode::kObjectChanged,
                           "the object was created while the request body was being received");
       }
-      id = body.upload();
+      id = write.upload;
     }
-    if (target.has_append_offset() && current_) return plan_append(write, *current_, length);
+    if (write.is_append && current_) return plan_append(write, *current_, length, response.object);
+    return plan_new_stream(write, id, length, response.object);
+  }
 
-    ZS_TRY(add_chunks(body, id, body.offset()));
-    pb::ObjectInfo& object = *plan_.response.mutable_object();
-    object.set_version(id.version());
-    object.set_size(length);
-    if (!target.has_append_offset()) object.set_md5(write.md5());
-    if (write.checksum().algorithm() != pb::CHECKSUM_NONE) *object.mutable_checksum() = write.checksum();
-    if (target.multipart_id() != 0) {
-      object.set_modified_ms(now_ms_);
+  // Makes the body a new version or a part.
+  Result<void> plan_new_stream(const WriteRequest& write, StreamId id, uint64_t length, ObjectFields& object) {
+    ZS_TRY(add_chunks(write, id, write.body_offset));
+    object.version = id.version;
+    object.size = length;
+    if (!write.is_append) object.md5 = write.digests.md5;
+    object.checksum = write.digests.checksum;
+    if (write.multipart_id != 0) {
+      object.modified_ms = now_ms_;
       pb::UploadInfo& part = put_upload(pb::UPLOAD_KIND_PART, id);
-      part.set_part_number(target.part_number());
+      part.set_part_number(write.part_number);
       part.set_size(length);
-      part.set_md5(write.md5());
-      *part.mutable_checksum() = write.checksum();
+      part.mutable_md5()->assign(write.digests.md5.view());
+      write.digests.checksum.fill_message(*part.mutable_checksum());
       part.set_commit_lsn(lsn_);
-      part.set_is_self_copy(write.is_self_copy());
+      part.set_is_self_copy(write.is_self_copy);
       return {};
     }
-    object.set_is_appended(target.has_append_offset());
-    object.set_is_final(write.is_final() || (write.is_self_copy() && is_current_final()));
-    object.set_attributes(write.attributes());
-    put_object();
-    if (body.has_upload()) *get_last_record().mutable_remove_upload() = id;
+    object.is_appended = write.is_append;
+    object.is_final = write.is_final || (write.is_self_copy && is_current_final());
+    put_object(object, write.attributes);
+    if (write.continues_body()) *get_last_message().mutable_remove_upload() = make_stream_id(id.version, id.stream);
     return {};
   }
 
-  Result<void> plan_append(const pb::WriteOperation& write, const pb::ObjectInfo& current, uint64_t length) {
-    const pb::BodyChunks& body = write.body();
-    if (body.has_upload()) {
-      ZS_TRY(add_chunks(body, body.upload(), body.offset()));
-      add_link(body.upload(), current.size(), length);
+  Result<void> plan_append(const WriteRequest& write, const ObjectFields& current, uint64_t length,
+                           ObjectFields& object) {
+    if (write.continues_body()) {
+      ZS_TRY(add_chunks(write, write.upload, write.body_offset));
+      add_link(write.upload, current.size, length);
     } else {
-      ZS_TRY(add_chunks(body, make_stream_id(current.version()), current.size()));
+      ZS_TRY(add_chunks(write, {.version = current.version}, current.size));
     }
-    pb::ObjectInfo& object = *plan_.response.mutable_object();
     object = current;
-    object.clear_attributes();
-    object.set_size(current.size() + length);
-    object.set_modified_ms(std::max(now_ms_, current.modified_ms()));
-    object.set_is_appended(current.is_appended() || length > 0);  // Closing alone keeps the ETag.
-    object.set_append_stamp(append_stamp_);
-    object.set_is_final(write.is_final());
-    if (length > 0) *object.mutable_checksum() = append_checksum(current, write.checksum(), length);
-    *get_last_record().mutable_update_object() = object;
-    if (!has_legal_hold(write.attributes())) return {};
-    ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(current));
+    object.size += length;
+    object.modified_ms = std::max(now_ms_, current.modified_ms);
+    object.is_appended = current.is_appended || length > 0;  // Closing alone keeps the ETag.
+    object.append_stamp = append_stamp_;
+    object.is_final = write.is_final;
+    if (length > 0) object.checksum = append_checksum(current, write.digests.checksum, length);
+    get_last_record().updated_object = object;
+    if (!has_legal_hold(write.attributes)) return {};
+    ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(current.to_message(state_.attributes)));
     set_legal_hold(attributes, true);
-    object.set_attributes(attributes.SerializeAsString());
-    get_last_record().set_set_attributes(object.attributes());
+    get_last_message().set_set_attributes(attributes.SerializeAsString());
     return {};
   }
 
-  void add_link(const pb::StreamId& id, uint64_t object_offset, uint64_t length) {
-    if (get_last_record().links().streams_size() == kMaxStreamsPerRecord) add_record();
-    pb::StreamLinks& links = *get_last_record().mutable_links();
+  void add_link(StreamId id, uint64_t object_offset, uint64_t length) {
+    if (get_last_message().links().streams_size() == kMaxStreamsPerRecord) add_record();
+    pb::StreamLinks& links = *get_last_message().mutable_links();
     if (links.streams().empty()) links.set_first_offset(object_offset);
-    links.set_version(id.version());
-    links.add_streams(id.stream());
+    links.set_version(id.version);
+    links.add_streams(id.stream);
     links.add_lengths(length);
   }
 
-  Result<void> plan_create_multipart(const pb::UploadInfo& requested) {
-    pb::UploadInfo& upload = put_upload(pb::UPLOAD_KIND_MULTIPART, make_stream_id(make_version()));
+  Result<void> plan_create_multipart(const pb::UploadInfo& requested, pb::RangeResponse& response) {
+    pb::UploadInfo& upload = put_upload(pb::UPLOAD_KIND_MULTIPART, {.version = make_version()});
     upload.set_attributes(requested.attributes());
     *upload.mutable_checksum() = requested.checksum();
+    *response.mutable_upload()->mutable_id() = upload.id();
     return {};
   }
 
-  Result<void> plan_complete_multipart(const pb::CompleteMultipartOperation& operation) {
+  Result<void> plan_complete_multipart(const pb::CompleteMultipartOperation& operation, pb::RangeResponse& response) {
     ZS_ASSIGN(const std::vector<pb::UploadInfo> uploads,
               list_multipart_entries(index_, key_, operation.multipart_id()));
-    ZS_TRY(check_conditions(operation.conditions(), current_));
-    ZS_TRY(check_no_legal_hold(current_));
-    pb::ObjectInfo& object = *plan_.response.mutable_object();
+    ZS_TRY(check_conditions(operation.conditions(), state_));
+    ZS_TRY(check_no_legal_hold(state_));
+    ObjectFields object;
     const std::vector<pb::UploadInfo> parts = select_current_parts(uploads);
     std::set<uint64_t> kept_streams = {0};
     uint64_t size = 0;
@@ -273,25 +288,25 @@ class MutationPlanner {
         return make_error(ErrorCode::kInvalidPart, "part_number={} is missing, repeated, or has another ETag",
                           requested.part_number());
       }
-      if (part->is_self_copy()) object.set_is_final(is_current_final());
+      if (part->is_self_copy()) object.is_final = is_current_final();
       if (part->size() == 0) continue;
-      add_link(part->id(), size, part->size());
+      add_link(to_stream_id(part->id()), size, part->size());
       kept_streams.insert(part->id().stream());
       size += part->size();
     }
     for (const pb::UploadInfo& upload : uploads) {
       if (kept_streams.contains(upload.id().stream())) continue;
-      if (get_last_record().drop_streams_size() == kMaxStreamsPerRecord) add_record();
-      *get_last_record().add_drop_streams() = upload.id();
+      if (get_last_message().drop_streams_size() == kMaxStreamsPerRecord) add_record();
+      *get_last_message().add_drop_streams() = upload.id();
     }
-    object.set_version(operation.multipart_id());
-    object.set_size(size);
-    object.set_md5(operation.md5());
-    object.set_part_count(operation.parts_size());
-    *object.mutable_checksum() = operation.checksum();
-    object.set_attributes(uploads.front().attributes() + operation.extra_attributes().SerializeAsString());
-    put_object();
-    *get_last_record().mutable_remove_upload() = uploads.front().id();
+    object.version = operation.multipart_id();
+    object.size = size;
+    object.md5 = Md5Digest(operation.md5());
+    object.part_count = operation.parts_size();
+    object.checksum = operation.checksum();
+    *response.mutable_object() =
+        put_object(object, uploads.front().attributes() + operation.extra_attributes().SerializeAsString());
+    *get_last_message().mutable_remove_upload() = uploads.front().id();
     return {};
   }
 
@@ -300,38 +315,38 @@ class MutationPlanner {
     if (!upload || upload->kind() != requested.kind()) {
       return make_error(ErrorCode::kNoSuchUpload, "the upload does not exist, or was completed or aborted");
     }
-    *add_record().add_drop_streams() = requested.id();
+    *get_last_message().add_drop_streams() = requested.id();
     return {};
   }
 
   Result<void> plan_delete(const pb::WriteConditions& conditions) {
     if (!current_) return {};
-    ZS_TRY(check_conditions(conditions, current_));
-    ZS_TRY(check_no_legal_hold(current_));
-    pb::LogRecord& record = add_record();
+    ZS_TRY(check_conditions(conditions, state_));
+    ZS_TRY(check_no_legal_hold(state_));
+    pb::LogRecord& record = get_last_message();
     record.set_remove_object(has_held_trip_ ? now_ms_ : 0);
     record.set_removed_append_stamp(append_stamp_);
-    *record.add_drop_streams() = make_stream_id(current_->version());
+    *record.add_drop_streams() = make_stream_id(current_->version);
     return {};
   }
 
   Result<void> plan_attribute_change(const pb::RangeRequest& request) {
     if (!current_) return make_error(ErrorCode::kNoSuchKey, "the key does not exist");
-    ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(*current_));
+    ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(current_->to_message(state_.attributes)));
     set_legal_hold(attributes, request.has_set_legal_hold() ? request.set_legal_hold() : has_legal_hold(attributes));
     if (request.has_set_tags()) *attributes.mutable_tags() = request.set_tags().tags();
-    add_record().set_set_attributes(attributes.SerializeAsString());
+    get_last_message().set_set_attributes(attributes.SerializeAsString());
     return {};
   }
 
   Result<void> plan_record_bucket(const pb::Bucket& bucket) {
     pb::Bucket stored;
-    if (current_ && stored.ParseFromString(current_->attributes()) &&
+    if (current_ && stored.ParseFromString(std::string(state_.attributes)) &&
         stored.settings_version() >= bucket.settings_version())
       return {};
-    plan_.response.mutable_object()->set_version(make_version());
-    plan_.response.mutable_object()->set_attributes(bucket.SerializeAsString());
-    put_object();
+    ObjectFields object;
+    object.version = make_version();
+    put_object(object, bucket.SerializeAsString());
     return {};
   }
 
@@ -341,9 +356,9 @@ class MutationPlanner {
   const int64_t min_now_ms_;
   const uint64_t uncommitted_version_;
   const std::string& key_;
-  const BufferChain& payload_;
   MutationPlan& plan_;
-  std::optional<pb::ObjectInfo> current_;
+  KeyState state_;
+  const std::optional<ObjectFields>& current_ = state_.object;
   // The key has a trip or an object that replaced one, or had either in the last day. No PUT changes it.
   bool has_held_trip_ = false;
   uint64_t append_stamp_ = 0;  // No PUT changes it either.
@@ -351,11 +366,10 @@ class MutationPlanner {
 
 }  // namespace
 
-Result<MutationPlan> plan_mutation(MutationContext context, const pb::RangeRequest& request,
-                                   const BufferChain& payload) {
-  Result<MutationPlan> plan;
-  ZS_TRY(MutationPlanner(context, request.key(), payload, *plan).plan_request(request));
-  return plan;
+Result<void> plan_mutation(const MutationContext& context, const RangeCall& call, MutationPlan& plan) {
+  MutationPlanner planner(context, call, plan);
+  return call.write != nullptr ? planner.plan_write(*call.write, *call.write_response)
+                               : planner.plan_request(*call.request, *call.response);
 }
 
 }  // namespace zonestore

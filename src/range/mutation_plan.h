@@ -3,16 +3,14 @@
 #include <boost/container/small_vector.hpp>
 
 #include "index/object_index.h"
-#include "protocol/range.pb.h"
+#include "protocol/range_call.h"
 #include "range/range_log.h"
 
 namespace zonestore {
 
-// The records that carry out a request, and its answer once they have committed. A request that changes nothing has
-// no records.
+// The records that carry out a request. A request that changes nothing has none.
 struct MutationPlan {
   boost::container::small_vector<LogWrite, 1> writes;
-  pb::RangeResponse response;
   bool matches_deleted_trip = false;  // The request may be a delayed copy of its first append.
 };
 
@@ -24,9 +22,9 @@ struct MutationContext {
   int64_t min_now_ms = now_ms;       // A lower bound on the time, whereas `now_ms` is an upper bound.
 };
 
-// Validates a mutation of one key against the committed state. It is a lookup in the sense of
-// CommittedState::read_index(). Requires: the caller holds the key's lock.
-Result<MutationPlan> plan_mutation(MutationContext context, const pb::RangeRequest& request,
-                                   const BufferChain& payload);
+// Validates a mutation of one key against the committed state. Fills in the empty `plan`, and the response that `call`
+// gets once the records have committed. It is a lookup in the sense of CommittedState::read_index().
+// Requires: the caller holds the key's lock.
+Result<void> plan_mutation(const MutationContext& context, const RangeCall& call, MutationPlan& plan);
 
 }  // namespace zonestore

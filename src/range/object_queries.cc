@@ -157,11 +157,6 @@ std::pair<uint64_t, uint64_t> clamp_read_range(const pb::ReadOperation& read, ui
   return {std::min(read.start_offset(), end), end};
 }
 
-bool is_query(const pb::RangeRequest& request) {
-  return request.has_read() || request.has_list() || request.has_list_parts_of_upload() ||
-         request.has_list_parts_of_version();
-}
-
 Result<pb::RangeResponse> answer_query(CommittedState& state, const pb::KeyInterval& interval,
                                        const pb::RangeRequest& request) {
   if (request.has_read()) return read_object(state, request.key(), request.read());

@@ -1,7 +1,5 @@
 #include "range/range.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 
 #include "base/log.h"
@@ -19,8 +17,6 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kCopyVerificationInterval = 1s;
-constexpr uint64_t kMaxActiveRequestCount = 8192;
-constexpr uint64_t kMaxActivePayloadBytes = uint64_t{128} << 20;
 
 }  // namespace
 
@@ -69,8 +65,6 @@ struct Range::Components {
   pb::RangeState phase = pb::RANGE_STATE_RECOVERING;
   bool is_close_requested = false;
   Condition phase_changed{};
-  uint64_t active_request_count = 0;
-  uint64_t active_payload_bytes = 0;
   uint64_t request_count = 0;
   uint64_t written_bytes = 0;
   KeySampler key_sampler{};
@@ -211,29 +205,28 @@ void Range::stop(std::string_view reason) {
   parts_->log.stop();
 }
 
-Task<Result<pb::RangeResponse>> Range::execute_request(const pb::RangeRequest& request, const BufferChain& payload,
-                                                       MutationGuard* guard) {
-  if (parts_->phase != pb::RANGE_STATE_SERVING || !contains_key(get_root().interval(), request.key())) {
-    co_return make_error(ErrorCode::kNotOwner, "the key's range is moving to another owner");
+void Range::start_operation(RangeOperation& operation) {
+  const std::string& key = operation.get_call().get_key();
+  if (parts_->phase != pb::RANGE_STATE_SERVING || !contains_key(get_root().interval(), key)) {
+    operation.finish(make_error(ErrorCode::kNotOwner, "the key's range is moving to another owner"));
+  } else if (Result<void> accepted = parts_->executor.accept_operation(operation); !accepted) {
+    operation.finish(std::move(accepted));
+  } else {
+    ++parts_->request_count;
+    parts_->written_bytes += operation.get_call().get_payload_size();
+    parts_->key_sampler.observe_key(parts_->runtime, key);
+    parts_->checkpointer.check_tail_bounds();
+    parts_->executor.start_operation(operation);
   }
-  if (request.key().size() < kBucketIdSize)
-    co_return make_error(ErrorCode::kInvalidArgument, "the index key has no bucket id");
-  if (parts_->active_request_count >= kMaxActiveRequestCount ||
-      (!payload.empty() && parts_->active_payload_bytes >= kMaxActivePayloadBytes)) {
-    co_return make_error(ErrorCode::kOverloaded, "the key's range has {} requests in progress",
-                         parts_->active_request_count);
-  }
-  ++parts_->request_count;
-  parts_->written_bytes += payload.size();
-  parts_->key_sampler.observe_key(parts_->runtime, request.key());
-  ++parts_->active_request_count;
-  parts_->active_payload_bytes += payload.size();
-  const absl::Cleanup end_request = [&] {
-    --parts_->active_request_count;
-    parts_->active_payload_bytes -= payload.size();
-  };
-  parts_->checkpointer.check_tail_bounds();
-  co_return co_await parts_->executor.execute_request(request, payload, guard);
+}
+
+Task<Result<pb::RangeResponse>> Range::execute_request(const pb::RangeRequest& request) {
+  pb::RangeResponse response;
+  RangeOperation operation({request, response});
+  start_operation(operation);
+  co_await operation;
+  ZS_CO_TRY(operation.get_status());
+  co_return response;
 }
 
 pb::RangeState Range::get_state() const { return parts_->phase; }
@@ -299,7 +292,7 @@ Result<std::optional<LiveChunk>> Range::find_live_chunk(SegmentId segment_id, co
 Task<Result<void>> Range::commit_moves(pb::Segment destination, uint32_t first_record_number,
                                        std::vector<LiveChunk> chunks) {
   ZS_CO_ASSIGN(std::vector<LogWrite> writes, plan_chunk_moves(get_index(), parts_->log.list_pending_drops(),
-                                                              destination, first_record_number, chunks));
+                                                              destination, first_record_number, std::move(chunks)));
   writes.back().pin = parts_->allocator.pin_segment(destination.segment_id());
   co_return co_await parts_->log.commit_records(std::move(writes));
 }
@@ -308,7 +301,7 @@ Task<Result<void>> Range::commit_segments(std::vector<pb::Segment> segments) {
   std::vector<LogWrite> writes(std::max<size_t>(segments.size(), 1));
   for (size_t index = 0; index < segments.size(); ++index) {
     writes[index].pin = parts_->allocator.pin_segment(segments[index].segment_id());
-    *writes[index].record.add_put_segments() = std::move(segments[index]);
+    *writes[index].record.get_or_create_message().add_put_segments() = std::move(segments[index]);
   }
   co_return co_await parts_->log.commit_records(std::move(writes));
 }
@@ -319,8 +312,8 @@ Task<Result<void>> Range::commit_release(std::vector<SegmentId> segment_ids) {
   for (const SegmentId segment_id : segment_ids) {
     if (is_referenced(segment_id))
       co_return make_error(ErrorCode::kConflict, "segment={:016x} is still referenced", segment_id);
-    if (writes.back().record.released_segments_size() == kMaxIdsPerRecord) writes.emplace_back();
-    writes.back().record.add_released_segments(segment_id);
+    if (writes.back().record.get_message().released_segments_size() == kMaxIdsPerRecord) writes.emplace_back();
+    writes.back().record.get_or_create_message().add_released_segments(segment_id);
   }
   // The records that made the segments dead are committed, so a later owner that misses the release finds them dead
   // too. The release therefore waits only for the barrier, which shares the record's round unless the log lacks a zone.

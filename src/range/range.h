@@ -10,24 +10,16 @@
 #include "index/object_index.h"
 #include "protocol/range.pb.h"
 #include "protocol/target.pb.h"
+#include "range/log_record.h"
 #include "range/range_config.h"
 #include "range/write_admission.h"
 
 namespace zonestore {
 
-class MutationGuard;
+class RangeOperation;
 class SegmentAllocator;
 class TaskScope;
 struct SegmentServices;
-
-struct LiveChunk {
-  std::string key;
-  StreamId id;
-  uint64_t offset = 0;
-  RecordLocation location;
-
-  auto operator<=>(const LiveChunk&) const = default;
-};
 
 // One range during one epoch, on its owner's thread. It must outlive the tasks that its methods return. Any of those
 // tasks may be cancelled. A commit fails with kNotOwner (no effect) or kUnknownOutcome only if the range is stopping.
@@ -47,8 +39,9 @@ class Range {
   Task<Result<pb::CloseRangeResponse>> close();
   void stop(std::string_view reason);
 
-  Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload,
-                                                  MutationGuard* guard = nullptr);
+  // `operation` ends after this returns.
+  void start_operation(RangeOperation& operation);
+  Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request);
 
   pb::RangeState get_state() const;
   // The last root known to be stored.

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <boost/container/small_vector.hpp>
 
 #include "protocol/target.pb.h"
 #include "range/key_locks.h"
@@ -14,11 +15,12 @@
 #include "range/range_config.h"
 #include "range/round_pacer.h"
 #include "runtime/task_scope.h"
+#include "segment/target_monitor.h"
 
 namespace zonestore {
 
 struct LogWrite {
-  pb::LogRecord record;
+  LogRecord record;  // Its key must be valid until it is submitted.
   BufferChain payload;
   uint32_t payload_crc32c = 0;
   SegmentPin pin;                 // Of a segment that the record refers to. It is held until the commit.
@@ -52,10 +54,13 @@ class RangeLog {
     return entries_.empty() ? index_bytes_ : entries_.front().preceding_index_bytes;
   }
 
-  // Assigns consecutive LSNs to `writes`, which commit together or not at all, and returns the last. `lock` is held
-  // until then. Errors: kTooLarge; kNotOwner, after reject_new_records().
-  Result<uint64_t> submit_records(std::span<LogWrite> writes, KeyLocks::Lock lock = {});
-  // Errors: kUnknownOutcome.
+  // Assigns consecutive LSNs to `writes`, which commit together or not at all, and returns the last.
+  // Errors: kTooLarge; kNotOwner, after reject_new_records().
+  Result<uint64_t> submit_records(std::span<LogWrite> writes);
+  // Releases `lock` and schedules `waiter` when the record that was just submitted commits, or the log stops.
+  void attach_to_last_record(KeyLocks::Lock lock, Waiter& waiter);
+  // Requires: the record has committed, or the log has stopped. Errors: kUnknownOutcome.
+  Result<void> check_commit(uint64_t lsn) const;
   Task<Result<void>> wait_for_commit(uint64_t lsn);
   Task<Result<void>> commit_records(std::vector<LogWrite> writes);
   void reject_new_records() { is_accepting_ = false; }
@@ -64,20 +69,19 @@ class RangeLog {
   Task<Result<void>> confirm_ownership();
 
   // Returns the uncommitted records that drop streams. They are valid until the caller suspends.
-  std::vector<const pb::LogRecord*> list_pending_drops() const;
+  std::vector<const LogRecord*> list_pending_drops() const;
   // How long the log has had uncommitted records without committing any.
   Duration get_stall_duration() const;
   std::string get_stall_reason() const { return space_.get_stall_reason(); }
 
  private:
-  struct Entry {
-    pb::LogRecord record;
+  struct Entry : LogWrite {
+    explicit Entry(LogWrite&& write) : LogWrite(std::move(write)) {}
+
     RecordFields fields;
     std::string metadata;
-    BufferChain payload;
-    std::optional<KeyLocks::Lock> lock;
-    SegmentPin pin;
-    Semaphore::Permit space_claim;
+    KeyLocks::Lock lock;
+    bool continues = false;                    // It commits only together with the next entry.
     std::optional<SegmentId> sent_segment_id;  // Of its latest round, unless that round failed or is slow.
     std::optional<RecordLocation> durable_location;
     AgeClass age_class = AgeClass::kAny;
@@ -86,27 +90,33 @@ class RangeLog {
   };
 
   struct Round {
+    Round(RangeLog& owner, std::shared_ptr<WritableSegment> destination, TimePoint now) : log(owner), segment(std::move(destination)), start_time(now) {}
+    template <int kReplicaIndex>
+    void receive_reply() { log.handle_reply(*this, kReplicaIndex); }
+
+    RangeLog& log;
     uint64_t round_id = 0;
     std::shared_ptr<WritableSegment> segment;
     uint32_t first_record_number = 0;
-    std::vector<uint64_t> lsns;
+    boost::container::small_vector<uint64_t, 16> lsns;
     uint64_t byte_count = 0;
     uint64_t request_count = 0;
     TimePoint start_time;
     std::array<bool, kReplicaCount> has_reply{};
     bool has_failed = false;
+    std::array<TargetMonitor::Call<SpaceResponse>, kReplicaCount> calls;
   };
 
   Entry* find_entry(uint64_t lsn) { return lsn <= committed_lsn_ ? nullptr : &entries_[lsn - committed_lsn_ - 1]; }
-  AgeClass classify_chunk(const pb::LogRecord& record);
+  Entry& add_entry(LogWrite& write, bool continues);
   void request_round(uint64_t payload_bytes);
   bool has_unsent_records();
   bool is_round_due(bool has_records) const;
   std::shared_ptr<WritableSegment> select_segment(const Entry& first_entry);
   bool start_round(TaskScope& scope);
-  bool add_unsent_records(Round& round, AppendRecordsRequest& request, BufferChain& payload);
-  Task<> await_replica(std::list<Round>::iterator round, int replica_index,
-                       Task<Result<WithPayload<SpaceResponse>>> call);
+  bool add_unsent_records(Round& round, BufferChain& payload);
+  void send_round(Round& round, const BufferChain& payload);
+  void handle_reply(Round& round, int replica_index);
   void complete_round(const Round& round);
   void commit_durable_prefix();
   void resend_records(const WritableSegment& segment);
@@ -131,6 +141,7 @@ class RangeLog {
   uint64_t next_send_lsn_ = 1;  // Every lower LSN is durable or in a timely round.
   std::deque<Entry> entries_;   // From committed_lsn_ + 1.
   std::list<Round> rounds_;
+  AppendRecordsRequest request_;  // Of the round that is being started.
   TimePoint last_commit_time_;
   AgeClassifier age_classifier_;
   Condition work_arrived_;

@@ -37,7 +37,7 @@ Result<void> RebuildGuard::start_epoch(std::span<const RecoveredRecord> tail) {
     const bool may_hold_chunks = segment.kind() != pb::SEGMENT_KIND_CHECKPOINT && segment.record_limit() > 0;
     if (may_be_destination || (retains_all_chunks && may_hold_chunks)) retained_ids_.insert(segment_id);
   }
-  LogWrite epoch_start{.record = make_epoch_start_record(root)};
+  LogWrite epoch_start{.record = {.message = std::make_unique<pb::LogRecord>(make_epoch_start_record(root))}};
   ZS_ASSIGN(first_lsn_, log_.submit_records({&epoch_start, 1}));
   return {};
 }

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "protocol/range.pb.h"
+#include "protocol/range_call.h"
 #include "runtime/runtime.h"
 
 // Keeps a delayed copy of a trip's first append from recreating the trip after its deletion.
@@ -16,18 +16,18 @@ namespace zonestore {
 inline constexpr Duration kReplayRefusalDelay = 1s;
 
 // Returns the key's stamp after the append `write`.
-uint64_t advance_append_stamp(uint64_t stamp, const pb::WriteOperation& write);
+uint64_t advance_append_stamp(uint64_t stamp, const WriteFields& write);
 // Returns `stamp` with a signing time of at least `signed_s`, unless it is 0.
 uint64_t raise_signing_time(uint64_t stamp, uint32_t signed_s);
 // Whether `write` is a first append with the stamp's bytes that was signed no later than the stamp.
-bool matches_append_stamp(uint64_t stamp, const pb::WriteOperation& write);
+bool matches_append_stamp(uint64_t stamp, const WriteFields& write);
 
 // Recognizes a deliberate recreation by a client whose clock is behind that of the trip's writer: unlike the sender of
 // a delayed copy, it reacts to the refusal.
 class ReplayGuard {
  public:
-  // Returns true if `target` is a newly signed attempt of a call that was just refused. Otherwise records its refusal.
-  bool admit_attempt(const pb::WriteTarget& target, TimePoint now);
+  // Returns true if `write` is a newly signed attempt of a call that was just refused. Otherwise records its refusal.
+  bool admit_attempt(const WriteFields& write, TimePoint now);
 
  private:
   struct Refusal {

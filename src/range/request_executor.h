@@ -1,9 +1,8 @@
 #pragma once
 
 #include "range/checkpointer.h"
-#include "range/key_locks.h"
-#include "range/mutation_guard.h"
 #include "range/mutation_plan.h"
+#include "range/range_operation.h"
 #include "range/rebuild_guard.h"
 #include "range/replay_guard.h"
 #include "range/write_admission.h"
@@ -18,16 +17,35 @@ class RequestExecutor {
                   KeyLocks& locks, ReservedSpace& space, Checkpointer& checkpointer, RangeLog& log,
                   const RebuildGuard& rebuild_guard);
 
-  Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request, const BufferChain& payload,
-                                                  MutationGuard* guard);
+  // Counts `operation` against the range's limits until it is destroyed. Errors: kOverloaded, kInvalidArgument.
+  Result<void> accept_operation(RangeOperation& operation);
+  // Requires: accept_operation() has succeeded.
+  void start_operation(RangeOperation& operation);
 
  private:
-  // Passes the read barrier, unless `answer` is an error that says nothing about the range's objects.
-  Task<Result<pb::RangeResponse>> confirm_answer(Result<pb::RangeResponse> answer);
-  Result<void> check_bucket_is_open(const pb::RangeRequest& request) const;
-  Task<Result<pb::RangeResponse>> execute_query(const pb::RangeRequest& request);
-  Task<Result<pb::RangeResponse>> execute_mutation(const pb::RangeRequest& request, const BufferChain& payload,
-                                                   MutationGuard* guard);
+  friend class RangeOperation;
+
+  // The steps of a mutation, in order. Each receives the result of the wait before it, and calls the next one. So a
+  // mutation that needs no wait reaches the log within start_operation(), and has no coroutine.
+  void claim_space(RangeOperation& operation, Result<void> backlog_status);
+  void confirm_sender(RangeOperation& operation, Result<Semaphore::Permit> admission);
+  void lock_key(RangeOperation& operation, Result<void> confirmation);
+  void plan_records(RangeOperation& operation, Result<void> wait_status);
+  void submit_records(RangeOperation& operation, MutationPlan& plan);
+  template <auto kNextStep, typename T>
+  void continue_after(RangeOperation& operation, ReadyOrTask<T> wait);
+
+  Task<Result<void>> wait_for_key(RangeOperation& operation);
+  // Returns the key's last pipelined PUT if it has not committed, or else null.
+  const PipelinedPut* find_uncommitted_put(const RangeOperation& operation) const;
+  // Removes the records of a refused replay, and those that a retry can do without.
+  void revise_write_plan(RangeOperation& operation, MutationPlan& plan);
+  // Passes the read barrier, unless `status` is an error that says nothing about the range's objects.
+  Task<> confirm_answer(RangeOperation& operation, Result<void> status);
+  Result<void> check_bucket_is_open(const RangeCall& call) const;
+  // Like a step of a mutation.
+  void execute_query(RangeOperation& operation, Result<void> wait_status);
+  Task<> execute_bucket_request(RangeOperation& operation);
   Task<Result<pb::RangeResponse>> close_bucket(const pb::RangeRequest& request);
   Task<Result<pb::RangeResponse>> forget_bucket(const pb::RangeRequest& request);
   // Fails with kBucketNotEmpty at the first object. Returns the end of the keys that it has checked, which precedes
@@ -45,6 +63,8 @@ class RequestExecutor {
   RangeLog& log_;
   const RebuildGuard& rebuild_guard_;
   ReplayGuard replay_guard_;
+  uint64_t active_request_count_ = 0;
+  uint64_t active_payload_bytes_ = 0;
 };
 
 }  // namespace zonestore

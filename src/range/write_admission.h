@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "runtime/ready_or_task.h"
 #include "runtime/runtime.h"
 #include "runtime/sync.h"
 
@@ -34,8 +35,8 @@ class WriteAdmission {
   // Paces the write, and returns its claim on `space`. Waits for about a second, or for two if the write is part of a
   // staged body. A retry with the same `key` keeps its position in the queue.
   // Errors: kNoSpace (the cluster is full), kOverloaded (GC is behind), kUnavailable.
-  virtual Task<Result<Semaphore::Permit>> admit_write(std::string_view key, WriteSize size, bool is_staged,
-                                                      ReservedSpace& space) = 0;
+  virtual ReadyOrTask<Result<Semaphore::Permit>> admit_write(std::string_view key, WriteSize size, bool is_staged,
+                                                             ReservedSpace& space) = 0;
 };
 
 }  // namespace zonestore

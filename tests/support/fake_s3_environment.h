@@ -37,10 +37,10 @@ class EmptyObjectService : public ObjectService {
   Task<Result<void>> update_bucket(std::string, std::function<void(pb::BucketSettings&)>, const Caller*) override {
     return NoSuchBucket();
   }
-  Task<Result<pb::ObjectInfo>> write_object(ObjectName, pb::WriteOperation, BodySource& body) override {
+  Task<Result<WriteResponse>> write_object(const ObjectName&, WriteRequest&, BodySource& body) override {
     ZS_CO_TRY(co_await body.read_bytes(body.get_size()));
     ZS_CO_TRY(co_await body.finish_body());
-    co_return co_await head_object({});
+    co_return std::unexpected((co_await head_object({})).error());
   }
   Task<Result<pb::ObjectInfo>> head_object(ObjectName) override { return NoSuchBucket(); }
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectName, ByteRange) override { return NoSuchBucket(); }

@@ -42,9 +42,9 @@ Result<pb::ChecksumAlgorithm> parse_checksum_algorithm(std::string_view name) {
   return make_error(code, "checksum algorithm {} is not CRC32, CRC32C, CRC64NVME, SHA1 or SHA256", name);
 }
 
-std::string format_checksum(const pb::Checksum& checksum, uint32_t part_count) {
-  std::string text = encode_base64(checksum.value());
-  if (checksum.is_composite()) text += fmt::format("-{}", part_count);
+std::string format_checksum(const Checksum& checksum, uint32_t part_count) {
+  std::string text = encode_base64(checksum.value.view());
+  if (checksum.is_composite) text += fmt::format("-{}", part_count);
   return text;
 }
 
@@ -76,9 +76,8 @@ std::optional<Task<>> BodyHasher::add_bytes(const BufferChain& bytes, Md5Batcher
 
 BodyDigests BodyHasher::finish_digests() {
   BodyDigests digests;
-  if (md5_) digests.md5 = md5_->finish_digest();
-  digests.checksum.set_algorithm(algorithm_);
-  if (sha_) digests.checksum.set_value(finish_digest(sha_.get()));
+  if (md5_) digests.md5 = Md5Digest(md5_->finish_digest());
+  if (sha_) digests.checksum = {algorithm_, finish_digest(sha_.get())};
   if (crc_algorithm_) digests.checksum = make_crc_checksum(algorithm_, crc_);
   return digests;
 }

@@ -44,9 +44,9 @@ inline constexpr std::string_view kChecksumHeaderPrefix = "x-amz-checksum-";
 // An empty `name` is CHECKSUM_NONE. Errors: NotImplemented, InvalidRequest.
 Result<pb::ChecksumAlgorithm> parse_checksum_algorithm(std::string_view name);
 // Returns the base64 value, followed by -`part_count` for a composite checksum.
-std::string format_checksum(const pb::Checksum& checksum, uint32_t part_count = 0);
-inline std::string_view get_checksum_type(const pb::Checksum& checksum) {
-  return checksum.is_composite() ? "COMPOSITE" : "FULL_OBJECT";
+std::string format_checksum(const Checksum& checksum, uint32_t part_count = 0);
+inline std::string_view get_checksum_type(const Checksum& checksum) {
+  return checksum.is_composite ? "COMPOSITE" : "FULL_OBJECT";
 }
 
 // Computes the MD5 and one checksum of a stream. Either is optional.

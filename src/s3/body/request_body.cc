@@ -29,10 +29,10 @@ std::unexpected<Error> translate_read_error(const Error& error) {
                     error.message);
 }
 
-Result<std::string> parse_content_md5(std::string_view text) {
+Result<Md5Digest> parse_content_md5(std::string_view text) {
   constexpr size_t kMd5Size = 16;
-  std::string md5 = decode_base64(text).value_or("");
-  if (md5.size() == kMd5Size) return md5;
+  const std::string md5 = decode_base64(text).value_or("");
+  if (md5.size() == kMd5Size) return Md5Digest(md5);
   return make_error(S3Error::kInvalidDigest, "Content-MD5={} is invalid", text);
 }
 
@@ -40,19 +40,19 @@ Result<void> compare_digests(const BodyDigests& sent, const BodyDigests& compute
   if (!sent.md5.empty() && sent.md5 != computed.md5) {
     return make_error(S3Error::kBadDigest, "Content-MD5 does not match the body");
   }
-  if (sent.checksum.algorithm() == pb::CHECKSUM_NONE || sent.checksum.value() == computed.checksum.value()) return {};
+  if (sent.checksum.get_algorithm() == pb::CHECKSUM_NONE || sent.checksum.value == computed.checksum.value) return {};
   return make_error(S3Error::kBadDigest, "{} does not match the body",
-                    get_checksum_definition(sent.checksum.algorithm()).header_name);
+                    get_checksum_definition(sent.checksum.get_algorithm()).header_name);
 }
 
-Result<pb::Checksum> parse_checksum_header(const S3Request& request) {
-  pb::Checksum checksum;
+Result<Checksum> parse_checksum_header(const S3Request& request) {
+  Checksum checksum;
   for (auto [name, value] : request.get_headers()) {
     if (!name.starts_with(kChecksumHeaderPrefix)) continue;
     const std::string_view algorithm_name = name.substr(kChecksumHeaderPrefix.size());
     if (algorithm_name == "algorithm" || algorithm_name == "type" || algorithm_name == "mode") continue;
     ZS_ASSIGN(const pb::ChecksumAlgorithm algorithm, parse_checksum_algorithm(algorithm_name));
-    if (checksum.algorithm() != pb::CHECKSUM_NONE || algorithm == pb::CHECKSUM_NONE) {
+    if (checksum.get_algorithm() != pb::CHECKSUM_NONE || algorithm == pb::CHECKSUM_NONE) {
       return make_error(S3Error::kInvalidRequest, "Expecting a single x-amz-checksum- header");
     }
     // A composite checksum ends in -PARTCOUNT.
@@ -61,8 +61,7 @@ Result<pb::Checksum> parse_checksum_header(const S3Request& request) {
       return make_error(S3Error::kBadDigest, "{} is not the base64 encoding of {} bytes", name,
                         get_checksum_definition(algorithm).size);
     }
-    checksum.set_algorithm(algorithm);
-    checksum.set_value(*bytes);
+    checksum = {algorithm, *bytes};
   }
   return checksum;
 }
@@ -94,14 +93,14 @@ Result<void> RequestBody::parse_digest_headers(const Options& options) {
     ZS_ASSIGN(digests_.checksum, parse_checksum_header(request_));
   }
   if (const auto trailer = request_.find_header("x-amz-trailer")) {
-    if (!decoder_ || !digests_.checksum.value().empty() ||
+    if (!decoder_ || !digests_.checksum.value.empty() ||
         !equals_ignoring_case(trailer->substr(0, kChecksumHeaderPrefix.size()), kChecksumHeaderPrefix)) {
       return make_error(S3Error::kInvalidRequest, "x-amz-trailer must name the only checksum of a streaming payload");
     }
     ZS_ASSIGN(const auto algorithm, parse_checksum_algorithm(trailer->substr(kChecksumHeaderPrefix.size())));
-    digests_.checksum.set_algorithm(algorithm);
+    digests_.checksum = {algorithm, {}};
   }
-  const pb::ChecksumAlgorithm sent_algorithm = digests_.checksum.algorithm();
+  const pb::ChecksumAlgorithm sent_algorithm = digests_.checksum.get_algorithm();
   hasher_ = BodyHasher(options.needs_md5 || !digests_.md5.empty(),
                        sent_algorithm == pb::CHECKSUM_NONE ? options.default_algorithm : sent_algorithm);
   return {};
@@ -207,11 +206,13 @@ Result<BodyDigests> RequestBody::verify_body() {
       !equals_ignoring_case(encode_hex(payload_hash_->finish_digest().view()), request_.authentication.payload_hash)) {
     return make_error(S3Error::kXAmzContentSHA256Mismatch, "x-amz-content-sha256 does not match the body");
   }
-  if (digests_.checksum.algorithm() != pb::CHECKSUM_NONE && digests_.checksum.value().empty()) {
-    const std::string_view name = get_checksum_definition(digests_.checksum.algorithm()).header_name;
+  if (digests_.checksum.get_algorithm() != pb::CHECKSUM_NONE && digests_.checksum.value.empty()) {
+    const std::string_view name = get_checksum_definition(digests_.checksum.get_algorithm()).header_name;
     const auto trailer = decoder_->find_trailer(name).and_then(decode_base64);
     if (!trailer) return make_error(S3Error::kMalformedTrailerError, "the trailer {} is missing or malformed", name);
-    digests_.checksum.set_value(*trailer);
+    // A longer value stays empty, which matches no checksum.
+    if (trailer->size() <= get_checksum_definition(digests_.checksum.get_algorithm()).size)
+      digests_.checksum.value = ChecksumValue(*trailer);
   }
   BodyDigests computed = hasher_.finish_digests();
   ZS_TRY(compare_digests(digests_, computed));

@@ -62,11 +62,11 @@ class RequestBody final : public BodySource {
 
 // Converts an error of HttpExchange::read_body().
 std::unexpected<Error> translate_read_error(const Error& error);
-Result<std::string> parse_content_md5(std::string_view text);
+Result<Md5Digest> parse_content_md5(std::string_view text);
 // Errors: BadDigest if the client sent a digest that differs.
 Result<void> compare_digests(const BodyDigests& sent, const BodyDigests& computed);
 // Returns the value of the request's x-amz-checksum-ALGORITHM header, or CHECKSUM_NONE.
-Result<pb::Checksum> parse_checksum_header(const S3Request& request);
+Result<Checksum> parse_checksum_header(const S3Request& request);
 
 // Returns the whole verified body of a request that sends XML.
 Task<Result<std::string>> read_document(S3Request& request, uint64_t max_size = kMaxConfigurationSize,

@@ -36,7 +36,7 @@ Task<Result<void>> FormBody::open_body() {
     ZS_CO_ASSIGN(sent_digests_.md5, parse_content_md5(*text));
   }
   ZS_CO_ASSIGN(sent_digests_.checksum, parse_checksum_header(request_));
-  hasher_ = BodyHasher(/*needs_md5=*/true, sent_digests_.checksum.algorithm());
+  hasher_ = BodyHasher(/*needs_md5=*/true, sent_digests_.checksum.get_algorithm());
   ZS_CO_TRY(request_.ticket.reserve_body(request_.http.content_length.value_or(kMaxBodySize)));
   co_return co_await read_ahead();
 }

@@ -77,6 +77,13 @@ void add_write_conditions(const S3Request& request, pb::WriteConditions& conditi
   add_etags(request.find_header("if-none-match"), *conditions.mutable_if_none_match());
 }
 
+std::string serialize_write_conditions(const S3Request& request) {
+  if (!request.find_header("if-match") && !request.find_header("if-none-match")) return {};
+  pb::WriteConditions conditions;
+  add_write_conditions(request, conditions);
+  return conditions.SerializeAsString();
+}
+
 std::optional<ByteRange> parse_range(std::string_view header) {
   if (!equals_ignoring_case(take_token(header, '='), "bytes") || !header.contains('-')) return std::nullopt;
   const std::string_view first_text = take_token(header, '-');

@@ -26,6 +26,8 @@ bool matches_if_range(std::string_view validator, const pb::ObjectInfo& object);
 
 // Adds the request's If-Match and If-None-Match to `conditions`.
 void add_write_conditions(const S3Request& request, pb::WriteConditions& conditions);
+// Returns the same conditions, for WriteRequest.
+std::string serialize_write_conditions(const S3Request& request);
 
 // Returns nothing for a malformed header or several ranges, which S3 ignores.
 std::optional<ByteRange> parse_range(std::string_view header);

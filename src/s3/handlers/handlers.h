@@ -76,7 +76,7 @@ Task<Result<void>> list_parts(S3Request& request);
 std::string format_upload_id(uint64_t multipart_id);
 void add_upload_elements(const pb::UploadInfo& upload, XmlWriter& xml);
 // Parses the parameters uploadId and partNumber.
-Result<pb::WriteTarget> parse_part_target(const S3Request& request);
+Result<WriteRequest> parse_part_target(const S3Request& request);
 Result<uint32_t> parse_part_number(const S3Request& request);
 
 }  // namespace zonestore::s3_handlers

@@ -65,7 +65,7 @@ Result<void> parse_part_list(pugi::xml_node root, pb::CompleteMultipartOperation
     hasher.add_bytes(part.md5());
   }
   if (operation.parts().empty()) return make_error(S3Error::kMalformedXML, "the request lists no Part");
-  operation.set_md5(hasher.finish_digests().md5);
+  operation.mutable_md5()->assign(hasher.finish_digests().md5.view());
   return {};
 }
 
@@ -99,34 +99,34 @@ Result<PartList> find_listed_parts(pugi::xml_node root, const pb::CompleteMultip
 }
 
 // Returns an empty checksum unless every part has one of the algorithm that `checksum` names.
-pb::Checksum combine_part_checksums(pb::Checksum checksum, const PartList& parts) {
-  const auto has_algorithm = [&](const auto* part) { return part->checksum().algorithm() == checksum.algorithm(); };
-  if (checksum.algorithm() == pb::CHECKSUM_NONE || !std::ranges::all_of(parts, has_algorithm)) return {};
-  if (checksum.is_composite() || !get_crc_algorithm(checksum.algorithm())) {
-    BodyHasher hasher(/*needs_md5=*/false, checksum.algorithm());
+Checksum combine_part_checksums(Checksum checksum, const PartList& parts) {
+  const auto has_algorithm = [&](const auto* part) { return part->checksum().algorithm() == checksum.get_algorithm(); };
+  if (checksum.get_algorithm() == pb::CHECKSUM_NONE || !std::ranges::all_of(parts, has_algorithm)) return {};
+  if (checksum.is_composite || !get_crc_algorithm(checksum.get_algorithm())) {
+    BodyHasher hasher(/*needs_md5=*/false, checksum.get_algorithm());
     for (const pb::UploadInfo* part : parts) hasher.add_bytes(part->checksum().value());
     checksum = hasher.finish_digests().checksum;
-    checksum.set_is_composite(true);
+    checksum.is_composite = true;
   } else {
-    checksum = make_crc_checksum(checksum.algorithm(), 0);
+    checksum = make_crc_checksum(checksum.get_algorithm(), 0);
     for (const pb::UploadInfo* part : parts) checksum = combine_checksums(checksum, part->checksum(), part->size());
   }
   return checksum;
 }
 
 // Returns the object's checksum, after comparing it and the object's size with the request's headers.
-Result<pb::Checksum> verify_object(const S3Request& request, pb::Checksum checksum_type, const PartList& parts) {
+Result<Checksum> verify_object(const S3Request& request, Checksum checksum_type, const PartList& parts) {
   uint64_t size = 0;
   for (const pb::UploadInfo* part : parts) size += part->size();
   if (const auto text = request.find_header("x-amz-mp-object-size"); text && parse_integer<uint64_t>(*text) != size) {
     return make_error(S3Error::kInvalidRequest, "x-amz-mp-object-size={} is not the parts' {} bytes", *text, size);
   }
-  ZS_ASSIGN(const pb::Checksum expected, parse_checksum_header(request));
-  if (checksum_type.algorithm() == pb::CHECKSUM_NONE) checksum_type.set_algorithm(expected.algorithm());
-  pb::Checksum checksum = combine_part_checksums(std::move(checksum_type), parts);
-  if (!expected.value().empty() && expected.value() != checksum.value()) {
+  ZS_ASSIGN(const Checksum expected, parse_checksum_header(request));
+  if (!checksum_type.has_algorithm()) checksum_type.algorithm_number = expected.algorithm_number;
+  const Checksum checksum = combine_part_checksums(checksum_type, parts);
+  if (!expected.value.empty() && expected.value != checksum.value) {
     return make_error(S3Error::kBadDigest, "{} does not match the checksums of the parts",
-                      get_checksum_definition(expected.algorithm()).header_name);
+                      get_checksum_definition(expected.get_algorithm()).header_name);
   }
   return checksum;
 }
@@ -135,7 +135,8 @@ Task<Result<pb::ObjectInfo>> commit_upload(S3Request& request, pugi::xml_node ro
                                            pb::CompleteMultipartOperation operation) {
   ZS_CO_ASSIGN(const auto uploads, co_await request.objects.list_parts(request.name, operation.multipart_id()));
   ZS_CO_ASSIGN(const PartList parts, find_listed_parts(root, operation, std::span(uploads).subspan(1)));
-  ZS_CO_ASSIGN(*operation.mutable_checksum(), verify_object(request, uploads.front().checksum(), parts));
+  ZS_CO_ASSIGN(const Checksum checksum, verify_object(request, uploads.front().checksum(), parts));
+  checksum.fill_message(*operation.mutable_checksum());
   if (operation.checksum().algorithm() != pb::CHECKSUM_NONE) {
     pb::ObjectAttributes& attributes = *operation.mutable_extra_attributes();
     for (const pb::UploadInfo* part : parts) attributes.add_part_checksums(part->checksum().value());
@@ -162,13 +163,13 @@ Result<uint32_t> parse_part_number(const S3Request& request) {
   return make_error(S3Error::kInvalidArgument, "partNumber={} is not from 1 to {}", number, kMaxPartNumber);
 }
 
-Result<pb::WriteTarget> parse_part_target(const S3Request& request) {
+Result<WriteRequest> parse_part_target(const S3Request& request) {
   ZS_ASSIGN(const uint32_t part_number, parse_part_number(request));
   ZS_ASSIGN(const uint64_t multipart_id, parse_upload_id(request));
-  pb::WriteTarget target;
-  target.set_multipart_id(multipart_id);
-  target.set_part_number(part_number);
-  return target;
+  WriteRequest write;
+  write.multipart_id = multipart_id;
+  write.part_number = part_number;
+  return write;
 }
 
 Task<Result<void>> create_multipart_upload(S3Request& request) {

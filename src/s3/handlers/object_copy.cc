@@ -28,7 +28,7 @@ class CopyBody final : public BodySource {
 
   ReadyOrTask<Result<BodyDigests>> finish_body() override {
     digests_ = hasher_.finish_digests();
-    if (has_source_md5()) digests_.md5 = reader_.get_object().md5();
+    if (has_source_md5()) digests_.md5 = Md5Digest(reader_.get_object().md5());
     co_return digests_;
   }
 
@@ -90,8 +90,8 @@ Result<bool> parse_directive(const S3Request& request, std::string_view header_n
   return make_error(S3Error::kInvalidArgument, "{}={} is not COPY or REPLACE", header_name, directive);
 }
 
-Result<pb::WriteOperation> make_copy_operation(const S3Request& request, const ObjectName& source_name,
-                                               const pb::ObjectInfo& source) {
+Result<WriteRequest> make_copy_operation(const S3Request& request, const ObjectName& source_name,
+                                         const pb::ObjectInfo& source) {
   ZS_ASSIGN(const bool replaces_metadata, parse_directive(request, "x-amz-metadata-directive"));
   ZS_ASSIGN(const bool replaces_tags, parse_directive(request, "x-amz-tagging-directive"));
   ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(source));
@@ -101,12 +101,12 @@ Result<pb::WriteOperation> make_copy_operation(const S3Request& request, const O
   if (replaces_metadata) *attributes.mutable_headers() = replacement.headers();
   if (replaces_tags) *attributes.mutable_tags() = replacement.tags();
 
-  pb::WriteOperation write;
-  write.set_attributes(attributes.SerializeAsString());
-  pb::WriteConditions& conditions = *write.mutable_target()->mutable_conditions();
+  WriteRequest write;
+  write.attributes = attributes.SerializeAsString();
+  pb::WriteConditions conditions;
   add_write_conditions(request, conditions);
-  write.set_is_self_copy(source_name == request.name);
-  if (write.is_self_copy()) {
+  write.is_self_copy = source_name == request.name;
+  if (write.is_self_copy) {
     if (!replaces_metadata && !request.find_header("x-amz-storage-class") &&
         !request.find_header("x-amz-checksum-algorithm")) {
       return make_error(S3Error::kInvalidRequest,
@@ -115,6 +115,7 @@ Result<pb::WriteOperation> make_copy_operation(const S3Request& request, const O
     // Replacing metadata must not discard an append that is acknowledged during the copy.
     *conditions.mutable_if_unchanged() = source;
   }
+  write.conditions = conditions.SerializeAsString();
   return write;
 }
 
@@ -132,9 +133,10 @@ Task<Result<void>> copy_object(S3Request& request) {
   ZS_CO_ASSIGN(const auto algorithm,
                parse_checksum_algorithm(request.find_header("x-amz-checksum-algorithm").value_or("")));
   ZS_CO_ASSIGN(const auto reader, co_await open_copy_source(request, source_name, {}));
-  ZS_CO_ASSIGN(pb::WriteOperation write, make_copy_operation(request, source_name, reader->get_object()));
+  ZS_CO_ASSIGN(WriteRequest write, make_copy_operation(request, source_name, reader->get_object()));
   CopyBody body(*reader, algorithm == pb::CHECKSUM_NONE ? reader->get_object().checksum().algorithm() : algorithm);
-  ZS_CO_ASSIGN(const auto object, co_await request.objects.write_object(request.name, std::move(write), body));
+  ZS_CO_ASSIGN(const auto& response, co_await request.objects.write_object(request.name, write, body));
+  const pb::ObjectInfo object = response.object.to_message(write.attributes);
   request.log_access("CopySource", source_name, 200);
   XmlWriter xml("CopyObjectResult");
   xml.add_time("LastModified", object.modified_ms());
@@ -145,23 +147,22 @@ Task<Result<void>> copy_object(S3Request& request) {
 }
 
 Task<Result<void>> upload_part_copy(S3Request& request) {
-  pb::WriteOperation write;
-  ZS_CO_ASSIGN(*write.mutable_target(), parse_part_target(request));
+  ZS_CO_ASSIGN(WriteRequest write, parse_part_target(request));
   ZS_CO_ASSIGN(const ObjectName source_name, parse_copy_source(request));
-  write.set_is_self_copy(source_name == request.name);
+  write.is_self_copy = source_name == request.name;
   ZS_CO_ASSIGN(const std::optional<ByteRange> range, parse_copy_range(request));
-  ZS_CO_ASSIGN(const auto upload, co_await request.objects.get_multipart(request.name, write.target().multipart_id()));
+  ZS_CO_ASSIGN(const auto upload, co_await request.objects.get_multipart(request.name, write.multipart_id));
   ZS_CO_ASSIGN(const auto reader, co_await open_copy_source(request, source_name, range.value_or(ByteRange())));
   if (range && range->end_offset > reader->get_object().size()) {
     co_return make_error(S3Error::kInvalidRange, "x-amz-copy-source-range is outside the source's {} bytes",
                          reader->get_object().size());
   }
   CopyBody body(*reader, upload.checksum().algorithm());
-  ZS_CO_TRY(co_await request.objects.write_object(request.name, std::move(write), body));
+  ZS_CO_TRY(co_await request.objects.write_object(request.name, write, body));
   request.log_access("CopySource", source_name, 200);
   XmlWriter xml("CopyPartResult");
   xml.add_time("LastModified", request.context.runtime.get_unix_time_ms());
-  xml.add_text("ETag", quote_etag(encode_hex(body.get_digests().md5)));
+  xml.add_text("ETag", quote_etag(encode_hex(body.get_digests().md5.view())));
   add_checksum_element(body.get_digests().checksum, xml);
   co_return co_await request.send_xml(xml.finish_document());
 }

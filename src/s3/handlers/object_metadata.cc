@@ -157,9 +157,10 @@ Result<TagList> parse_tagging_document(std::string_view text, size_t max_count) 
   return tags;
 }
 
-void add_checksum_header(const pb::Checksum& checksum, HttpHeaders& headers, uint32_t part_count) {
-  if (checksum.value().empty()) return;
-  headers.add_header(get_checksum_definition(checksum.algorithm()).header_name, format_checksum(checksum, part_count));
+void add_checksum_header(const Checksum& checksum, HttpHeaders& headers, uint32_t part_count) {
+  if (checksum.value.empty()) return;
+  headers.add_trusted_header(get_checksum_definition(checksum.get_algorithm()).header_name,
+                             format_checksum(checksum, part_count));
 }
 
 void add_object_checksum_headers(const pb::ObjectInfo& object, HttpHeaders& headers) {
@@ -168,9 +169,9 @@ void add_object_checksum_headers(const pb::ObjectInfo& object, HttpHeaders& head
   headers.add_header("x-amz-checksum-type", get_checksum_type(object.checksum()));
 }
 
-void add_checksum_element(const pb::Checksum& checksum, XmlWriter& xml, uint32_t part_count) {
-  if (checksum.value().empty()) return;
-  xml.add_text(get_checksum_definition(checksum.algorithm()).element_name, format_checksum(checksum, part_count));
+void add_checksum_element(const Checksum& checksum, XmlWriter& xml, uint32_t part_count) {
+  if (checksum.value.empty()) return;
+  xml.add_text(get_checksum_definition(checksum.get_algorithm()).element_name, format_checksum(checksum, part_count));
 }
 
 void add_object_checksum_elements(const pb::ObjectInfo& object, XmlWriter& xml) {

@@ -21,9 +21,9 @@ Result<void> validate_tags(TagList& tags, size_t max_count);
 Result<TagList> parse_tagging_document(std::string_view text, size_t max_count);
 
 // These add nothing for an empty checksum.
-void add_checksum_header(const pb::Checksum& checksum, HttpHeaders& headers, uint32_t part_count = 0);
+void add_checksum_header(const Checksum& checksum, HttpHeaders& headers, uint32_t part_count = 0);
 void add_object_checksum_headers(const pb::ObjectInfo& object, HttpHeaders& headers);
-void add_checksum_element(const pb::Checksum& checksum, XmlWriter& xml, uint32_t part_count = 0);
+void add_checksum_element(const Checksum& checksum, XmlWriter& xml, uint32_t part_count = 0);
 void add_object_checksum_elements(const pb::ObjectInfo& object, XmlWriter& xml);
 
 }  // namespace zonestore

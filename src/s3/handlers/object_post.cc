@@ -7,7 +7,7 @@
 namespace zonestore::s3_handlers {
 namespace {
 
-Result<pb::WriteOperation> make_write_operation(const S3Request& request) {
+Result<WriteRequest> make_write_operation(const S3Request& request) {
   if (request.http.find_header(kLegalHoldHeader)) {
     return make_error(S3Error::kInvalidRequest, "{} must be a field of the form, not a header", kLegalHoldHeader);
   }
@@ -15,9 +15,9 @@ Result<pb::WriteOperation> make_write_operation(const S3Request& request) {
   if (const auto tagging = request.find_header("tagging")) {
     ZS_ASSIGN(*attributes.mutable_tags(), parse_tagging_document(*tagging, kMaxObjectTagCount));
   }
-  pb::WriteOperation write;
-  write.set_attributes(attributes.SerializeAsString());
-  add_write_conditions(request, *write.mutable_target()->mutable_conditions());
+  WriteRequest write;
+  write.attributes = attributes.SerializeAsString();
+  write.conditions = serialize_write_conditions(request);
   return write;
 }
 
@@ -61,11 +61,11 @@ ReadyOrTask<Result<void>> send_result(S3Request& request, const pb::ObjectInfo& 
 Task<Result<void>> post_object(S3Request& request) {
   ZS_CO_ASSIGN(const FileSizeLimits limits,
                check_form_policy(request.get_form(), request.context.runtime.get_unix_time_ms() / 1000));
-  ZS_CO_ASSIGN(pb::WriteOperation write, make_write_operation(request));
+  ZS_CO_ASSIGN(WriteRequest write, make_write_operation(request));
   FormBody body(request, limits);
   ZS_CO_TRY(co_await body.open_body());
-  ZS_CO_ASSIGN(const auto& object, co_await request.objects.write_object(request.name, std::move(write), body));
-  co_return co_await send_result(request, object);
+  ZS_CO_ASSIGN(const auto& response, co_await request.objects.write_object(request.name, write, body));
+  co_return co_await send_result(request, response.object.to_message(write.attributes));
 }
 
 }  // namespace zonestore::s3_handlers

@@ -44,7 +44,7 @@ class Client {
 
   // These take the kPut request that the upload amounts to.
   Task<Result<uint64_t>> create_multipart(ObjectName name, Request request);
-  Task<Result<pb::ObjectInfo>> upload_part(ObjectName name, uint64_t multipart_id, uint32_t part_number, Buffer part);
+  Task<Result<WriteResponse>> upload_part(ObjectName name, uint64_t multipart_id, uint32_t part_number, Buffer part);
   Task<Response> complete_multipart(ObjectName name, uint64_t multipart_id, Request request);
   Task<Result<void>> abort_multipart(ObjectName name, uint64_t multipart_id);
   Task<Result<ListPage>> list_multipart_uploads(std::string bucket);

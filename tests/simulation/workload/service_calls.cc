@@ -35,7 +35,7 @@ class MemoryBody : public BodySource {
 
   ReadyOrTask<Result<BodyDigests>> finish_body() override {
     if (options_.has_bad_digest) co_return make_error(ErrorCode::kBadDigest, "the body does not match its checksum");
-    co_return BodyDigests{.md5 = digest_};
+    co_return BodyDigests{.md5 = Md5Digest(digest_)};
   }
 
  private:
@@ -72,24 +72,25 @@ pb::WriteConditions encode_conditions(const Request& request) {
 }
 
 // A retried append describes the object as of the original append, so only the version is current.
-Result<Response> observe_write(const Request& request, const pb::ObjectInfo& object) {
-  if (object.size() != request.append_offset + request.body.size()) {
-    return make_error(ErrorCode::kInternal, "the response to the write has size={}", object.size());
+Result<Response> observe_write(const Request& request, const ObjectFields& object) {
+  if (object.size != request.append_offset + request.body.size()) {
+    return make_error(ErrorCode::kInternal, "the response to the write has size={}", object.size);
   }
-  return Response{.outcome = Outcome::kSucceeded, .observation = {.version = object.version()}};
+  return Response{.outcome = Outcome::kSucceeded, .observation = {.version = object.version}};
 }
 
 Task<Result<Response>> serve_write(GatewayThread thread, ObjectName name, Request request, CallOptions options) {
   const bool is_append = request.kind == RequestKind::kAppend;
-  pb::WriteOperation write;
-  if (is_append) write.mutable_target()->set_append_offset(request.append_offset);
-  if (request.if_absent || request.if_match) *write.mutable_target()->mutable_conditions() = encode_conditions(request);
-  write.set_attributes(encode_attributes(request));
-  write.set_is_final(request.is_final);
+  WriteRequest write;
+  write.is_append = is_append;
+  if (is_append) write.append_offset = request.append_offset;
+  write.conditions = encode_conditions(request).SerializeAsString();
+  write.attributes = encode_attributes(request);
+  write.is_final = request.is_final;
   MemoryBody body(thread.runtime, request.body, is_append ? "" : make_digest(request.writer_id), options);
-  ZS_CO_ASSIGN(const pb::ObjectInfo object, co_await thread.service.write_object(name, std::move(write), body));
+  ZS_CO_ASSIGN(const WriteResponse response, co_await thread.service.write_object(name, write, body));
   if (options.has_bad_digest) co_return make_error(ErrorCode::kInternal, "a body with a bad digest was accepted");
-  co_return observe_write(request, object);
+  co_return observe_write(request, response.object);
 }
 
 }  // namespace
@@ -166,13 +167,13 @@ Task<Result<Response>> serve_get(GatewayThread thread, ObjectName name, ByteRang
   co_return response;
 }
 
-Task<Result<pb::ObjectInfo>> serve_upload_part(GatewayThread thread, ObjectName name, uint64_t multipart_id,
-                                               uint32_t part_number, Buffer part) {
-  pb::WriteOperation write;
-  write.mutable_target()->set_multipart_id(multipart_id);
-  write.mutable_target()->set_part_number(part_number);
+Task<Result<WriteResponse>> serve_upload_part(GatewayThread thread, ObjectName name, uint64_t multipart_id,
+                                              uint32_t part_number, Buffer part) {
+  WriteRequest write;
+  write.multipart_id = multipart_id;
+  write.part_number = part_number;
   MemoryBody body(thread.runtime, part, make_part_digest(part));
-  co_return co_await thread.service.write_object(name, std::move(write), body);
+  co_return co_await thread.service.write_object(name, write, body);
 }
 
 Task<Result<Response>> serve_complete_multipart(GatewayThread thread, ObjectName name, uint64_t multipart_id,

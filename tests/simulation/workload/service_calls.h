@@ -14,8 +14,8 @@ Observation observe_object(const pb::ObjectInfo& object, bool has_attributes);
 
 Task<Result<Response>> serve_request(GatewayThread thread, ObjectName name, Request request, CallOptions options);
 Task<Result<Response>> serve_get(GatewayThread thread, ObjectName name, ByteRange range, CallOptions options);
-Task<Result<pb::ObjectInfo>> serve_upload_part(GatewayThread thread, ObjectName name, uint64_t multipart_id,
-                                               uint32_t part_number, Buffer part);
+Task<Result<WriteResponse>> serve_upload_part(GatewayThread thread, ObjectName name, uint64_t multipart_id,
+                                              uint32_t part_number, Buffer part);
 Task<Result<Response>> serve_complete_multipart(GatewayThread thread, ObjectName name, uint64_t multipart_id,
                                                 Request request);
 Task<Result<Response>> serve_bucket_request(GatewayThread thread, ObjectName name, RequestKind kind);

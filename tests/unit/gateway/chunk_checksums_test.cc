@@ -9,15 +9,17 @@ namespace {
 
 TEST(ChunkChecksumsTest, RejectsAPayloadThatChangedInTransit) {
   std::string bytes(kMaxRecordPayloadSize + 10, 'a');
-  pb::RangeRequest request;
-  add_chunk_checksums(Buffer::copy_from(bytes), *request.mutable_write()->mutable_body());
+  WriteRequest write;
+  write.payload = Buffer::copy_from(bytes);
+  add_chunk_checksums(write);
 
-  BufferChain received = Buffer::copy_from(bytes.substr(0, 7));
-  received.append(Buffer::copy_from(bytes.substr(7)));
-  EXPECT_TRUE(verify_chunk_checksums(request, received).has_value());
+  write.payload = Buffer::copy_from(bytes.substr(0, 7));
+  write.payload.append(Buffer::copy_from(bytes.substr(7)));
+  EXPECT_TRUE(verify_chunk_checksums(write).has_value());
 
   bytes.back() = 'b';
-  EXPECT_TRUE(has_error(verify_chunk_checksums(request, Buffer::copy_from(bytes)), ErrorCode::kUnavailable));
+  write.payload = Buffer::copy_from(bytes);
+  EXPECT_TRUE(has_error(verify_chunk_checksums(write), ErrorCode::kUnavailable));
 }
 
 }  // namespace

@@ -42,7 +42,7 @@ pb::ObjectInfo RandomMutator::draw_object(uint64_t version) {
   object.set_append_stamp(object.is_appended() ? ~object.size() : 0);
   object.set_attributes(draw_attributes());
   if (draw_below(2) == 0) {
-    object.mutable_checksum()->set_algorithm(static_cast<pb::ChecksumAlgorithm>(draw_below(6)));
+    object.mutable_checksum()->set_algorithm(static_cast<pb::ChecksumAlgorithm>(1 + draw_below(5)));
     object.mutable_checksum()->set_value(std::string(draw_below(9) * 4, static_cast<char>(~lsn_)));
     object.mutable_checksum()->set_is_composite(draw_below(2) == 0);
   }

@@ -55,7 +55,10 @@ class WriteThrottleTest : public testing::Test, protected SegmentServicesFixture
   }
 
   Result<Semaphore::Permit> admit_write() {
-    return runtime.run_task(throttle.admit_write({"key", {65536}, /*is_staged=*/false, reserved, /*range_count=*/1}));
+    const auto admit = [&]() -> Task<Result<Semaphore::Permit>> {
+      co_return co_await throttle.admit_write({"key", {65536}, /*is_staged=*/false, reserved, /*range_count=*/1});
+    };
+    return runtime.run_task(admit());
   }
 
   size_t count_writes_in(Duration duration) {
