@@ -164,6 +164,7 @@ Task<Result<void>> BucketCatalog::ensure_recorded(BucketPointer bucket) {
   if (is_recorded(*bucket)) co_return {};
   const Result<void> recorded = co_await record_bucket(bucket);
   if (recorded || recorded.error().code == ErrorCode::kBucketClosed) co_return {};
+  if (has_error(recorded, ErrorCode::kOverloaded)) co_return recorded;
   co_return make_error(ErrorCode::kUnavailable, "cannot confirm that the drives record bucket {}: {}", bucket->name(),
                        recorded.error().message);
 }

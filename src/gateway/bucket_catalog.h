@@ -50,7 +50,7 @@ class BucketCatalog {
   // True if this thread knows that a definition of the bucket has been logged.
   bool is_recorded(const pb::Bucket& bucket) const;
   // Precedes every answer that shows the bucket to exist, because its creation may have been interrupted.
-  // Errors: kUnavailable.
+  // Errors: kUnavailable, kOverloaded.
   Task<Result<void>> ensure_recorded(BucketPointer bucket);
 
  private:

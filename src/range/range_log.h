@@ -1,12 +1,12 @@
 #pragma once
 
 #include <array>
+#include <boost/container/small_vector.hpp>
 #include <deque>
 #include <list>
 #include <memory>
 #include <optional>
 #include <span>
-#include <boost/container/small_vector.hpp>
 
 #include "protocol/target.pb.h"
 #include "range/key_locks.h"
@@ -90,9 +90,12 @@ class RangeLog {
   };
 
   struct Round {
-    Round(RangeLog& owner, std::shared_ptr<WritableSegment> destination, TimePoint now) : log(owner), segment(std::move(destination)), start_time(now) {}
+    Round(RangeLog& owner, std::shared_ptr<WritableSegment> destination, TimePoint now)
+        : log(owner), segment(std::move(destination)), start_time(now) {}
     template <int kReplicaIndex>
-    void receive_reply() { log.handle_reply(*this, kReplicaIndex); }
+    void receive_reply() {
+      log.handle_reply(*this, kReplicaIndex);
+    }
 
     RangeLog& log;
     uint64_t round_id = 0;

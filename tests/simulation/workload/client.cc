@@ -174,7 +174,7 @@ Task<Result<uint64_t>> Client::create_multipart(ObjectName name, Request request
 }
 
 Task<Result<WriteResponse>> Client::upload_part(ObjectName name, uint64_t multipart_id, uint32_t part_number,
-                                                 Buffer part) {
+                                                Buffer part) {
   return cluster_.call_gateway<WriteResponse>(
       [=, name = std::move(name), part = std::move(part)](GatewayThread thread) {
         return serve_upload_part(thread, name, multipart_id, part_number, part);
