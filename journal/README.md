@@ -41,6 +41,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [deferred-replicas.md](deferred-replicas.md) | GC without a down or slow target, and fair admission |
 | | [lost-capacity.md](lost-capacity.md) | Targets lost for good at high fill; the repair rate of large clusters |
 | | [verified-replicas.md](verified-replicas.md) | Health that counts only verified copies, and three repair stalls |
+| | [wall-clocks.md](wall-clocks.md) | Expiry that one wrong clock cannot advance |
 | | [repair-rate.md](repair-rate.md) | Admission and pacing of repair at the targets, the grace period and the scrub rate |
 | | [stalls-under-faults.md](stalls-under-faults.md) | GC and write admission during faults, even filling, few large zones, and hedges |
 | | [wait-tails-and-false-failovers.md](wait-tails-and-false-failovers.md) | Rare long waits with two failed targets, saturated links, and staggered heartbeats |

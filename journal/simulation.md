@@ -240,6 +240,22 @@ confirmed on its seed, with a trace that is equal up to the failure. All 26 plan
 | 11050803 | **Health was `ok` for a second with two copies.** GC's copy to a drive ended, the drive was replaced, and the moves committed after the range's scan | A copy that predates the last topology change counts as an unverified segment |
 | 11073307 | **An intact object got a final error.** A paused reader passed its deadline with one corrupt replica and, by inference, two that had been reset | Corruption is reported only if no replica is absent |
 | 11086299 | A false `writes_discarded`: the "lost" record was an epoch start, which recovery drops on purpose | The check skips it |
-| 11075529 | **Open.** Of four full targets, one was lost and one rolled back. The stale drive was erased only after the stalled range had been reassigned, 14 s after the faults, and deletes waited until then | None. It is the expected failure `simulation_known_stall` |
+| 11075529 | Of four full targets, one was lost and one rolled back. The stale drive was erased only after the stalled range had been reassigned, 14 s after the faults, and deletes waited until then | [Below](#stale-drives-that-were-erased-late-or-never) |
 
-11050803 and 11086299 have no directed test, only their seeds, whose schedules change with the code.
+## Stale drives that were erased late or never
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 11075529 | Both written replicas of two survivor segments were lost. Recovery accepted their deferred replicas as the one copy that an erasure needs, but a serving range did not | A serving range counts them too |
+| The same | After the erasure, each attempt of the recovery waited 3 s for an optional summary from the destroyed target, and the first was refused an overflow zone | The wait grows only for a target that may answer |
+| 20000234 | Two of three targets had two stale drives each, and a third at the overflow floor. One segment's last copy needed the stale drives' zones, and their erasure needed a second copy | After 60 s without progress, one verified copy suffices if its range has no zone for the repair |
+| The same | GC kept deferring replicas, and any change in the count of under-replicated segments restarted those 60 s. I inferred this from the code and did not test it alone on the seed | Only a new minimum is progress |
+
+20000234 was the 234th new seed at 3592856.
+
+## The cost of a seed
+
+The profile of 200 random seeds is flat: `memmove` leads with 4%, and no function of the checkers exceeds 0.5%. The directed full-cluster
+scenarios cost far more, because each fills its cluster through the real write path: 2 to 6 CPU seconds for a case of `ReserveExhaustionTest`,
+15 to 30 for `FullClusterTest`, and 25 to 55 for `HighFillFaultTest`, on a loaded machine. Allocation took 15 to 20% of those, since
+`simulation_test` lacked the product's allocator; it now links it.

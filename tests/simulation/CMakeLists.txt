@@ -7,7 +7,7 @@ add_executable(zonestore_simulator main.cc ${PROJECT_SOURCE_DIR}/src/allocator.c
 target_link_libraries(zonestore_simulator PRIVATE zonestore_simulation absl::failure_signal_handler)
 
 file(GLOB test_sources CONFIGURE_DEPENDS tests/*.cc)
-add_executable(simulation_test ${test_sources})
+add_executable(simulation_test ${test_sources} ${PROJECT_SOURCE_DIR}/src/allocator.cc)
 target_link_libraries(simulation_test PRIVATE zonestore_simulation zonestore_test_support)
 
 set(sample_seed_count 400)
@@ -20,7 +20,7 @@ include(GoogleTest)
 gtest_discover_tests(simulation_test TEST_PREFIX simulation_test. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
   NO_PRETTY_VALUES ${test_filter})
 add_test(NAME simulation_sample COMMAND zonestore_simulator --seeds 1:${sample_seed_count})
-add_test(NAME simulation_takeovers COMMAND zonestore_simulator --takeovers --seeds 1:${sample_seed_count} --seed 612)
+add_test(NAME simulation_takeovers COMMAND zonestore_simulator --takeovers --seeds 1:${sample_seed_count})
 math(EXPR new_seed_count "${sample_seed_count} / 10")
 add_test(NAME simulation_new_seeds COMMAND zonestore_simulator --new-seeds ${new_seed_count})
 add_test(NAME simulation_new_rebuild_seeds COMMAND zonestore_simulator --rebuilds --new-seeds ${new_seed_count})

@@ -39,11 +39,11 @@ double get_children_cpu_seconds() {
 
 }  // namespace
 
-PoolResult run_seed_pool(std::span<const uint64_t> seeds, size_t job_count, int cpu_limit_seconds,
-                         const std::function<bool(uint64_t)>& run_seed) {
+PoolResult run_seed_pool(size_t seed_count, size_t job_count, int cpu_limit_seconds,
+                         const std::function<bool(size_t)>& run_seed) {
   const SharedCounters next_index(1);
-  const SharedCounters has_passed(seeds.size());
-  const SharedCounters has_returned(seeds.size());
+  const SharedCounters has_passed(seed_count);
+  const SharedCounters has_returned(seed_count);
   const SharedCounters probe_counts(get_probe_counts().size());
 
   const auto start_worker = [&] {
@@ -51,10 +51,10 @@ PoolResult run_seed_pool(std::span<const uint64_t> seeds, size_t job_count, int 
     const pid_t pid = fork();
     ZS_CHECK(pid >= 0, "fork failed with errno={}", errno);
     if (pid > 0) return;
-    for (uint64_t index = next_index[0]++; index < seeds.size(); index = next_index[0]++) {
+    for (uint64_t index = next_index[0]++; index < seed_count; index = next_index[0]++) {
       const itimerval limit{.it_value = {.tv_sec = cpu_limit_seconds}};
       setitimer(ITIMER_PROF, &limit, nullptr);
-      has_passed[index] = run_seed(seeds[index]) ? 1 : 0;
+      has_passed[index] = run_seed(index) ? 1 : 0;
       has_returned[index] = 1;
       size_t probe_index = 0;
       for (auto& [name, count] : get_probe_counts()) probe_counts[probe_index++] += count.exchange(0);
@@ -64,15 +64,15 @@ PoolResult run_seed_pool(std::span<const uint64_t> seeds, size_t job_count, int 
   };
 
   const double start_cpu_seconds = get_children_cpu_seconds();
-  for (size_t index = 0; index < std::min(job_count, seeds.size()); ++index) start_worker();
+  for (size_t index = 0; index < std::min(job_count, seed_count); ++index) start_worker();
   while (wait(nullptr) > 0) {
-    if (next_index[0] < seeds.size()) start_worker();
+    if (next_index[0] < seed_count) start_worker();
   }
 
   PoolResult result{.cpu_seconds = get_children_cpu_seconds() - start_cpu_seconds};
-  for (size_t index = 0; index < seeds.size(); ++index) {
-    if (has_returned[index] == 0) result.aborted_seeds.push_back(seeds[index]);
-    if (has_passed[index] == 0) result.failed_seeds.push_back(seeds[index]);
+  for (size_t index = 0; index < seed_count; ++index) {
+    if (has_returned[index] == 0) result.aborted_indexes.push_back(index);
+    if (has_passed[index] == 0) result.failed_indexes.push_back(index);
   }
   size_t probe_index = 0;
   for (const auto& [name, count] : get_probe_counts()) result.probe_counts[name] = probe_counts[probe_index++];

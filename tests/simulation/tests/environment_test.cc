@@ -130,12 +130,12 @@ TEST_F(EnvironmentTest, FailedTransactionIsAppliedNowLateOrNever) {
 }
 
 TEST(SeedPoolTest, ReportsSeedsThatFailOrEndTheirProcess) {
-  const std::vector<uint64_t> seeds{1, 2, 3, 4, 5};
-  const PoolResult result = run_seed_pool(seeds, /*job_count=*/1, /*cpu_limit_seconds=*/60, [](uint64_t seed) {
-    if (seed == 2) std::_Exit(EXIT_SUCCESS);
-    return seed != 4;
-  });
-  EXPECT_EQ(result.failed_seeds, (std::vector<uint64_t>{2, 4}));
+  const PoolResult result =
+      run_seed_pool(/*seed_count=*/6, /*job_count=*/1, /*cpu_limit_seconds=*/60, [](size_t index) {
+        if (index == 2) std::_Exit(EXIT_SUCCESS);
+        return index != 4;
+      });
+  EXPECT_EQ(result.failed_indexes, (std::vector<size_t>{2, 4}));
 }
 
 }  // namespace

@@ -56,24 +56,22 @@ TEST_F(StaleDriveTest, DeferredReplicaCountsAsTheCopyThatPermitsErasure) {
   expect_deletion_within(10s);
 }
 
-TEST_F(StaleDriveTest, RecoveryEndsSoonAfterTheErasure) {
-  // Recovery's rewrite gets no overflow zone on this target, so it takes a second attempt.
-  Node& full_target = *cluster.get_nodes(Role::kTarget).front();
-  full_target.process.crash_process();
-  disable_empty_zones(full_target, /*kept_count=*/3);
-  full_target.process.start_process();
-  simulator.run_for(3s);
+// After the erasure, recovery may need several attempts, which must all fit in the 10 s of a failover.
+TEST_F(StaleDriveTest, RepeatedRecoveryAttemptsDoNotAwaitATargetThatIsDown) {
   append_chunks(2);
   const std::vector<Node*> holders = locate_trip();
   get_gateway(/*is_owner=*/true).process.crash_process();
   fail_targets(*holders[1], *holders[2]);
 
-  const auto is_stale = [&] {
-    return holders[2]->get_reported_state(holders[2]->drives.front()) == pb::DRIVE_STATE_STALE;
+  std::vector<Duration> attempt_times;
+  simulator.on_probe = [&](Process&, std::string_view name) {
+    if (name == "recovery.sealed") attempt_times.push_back(simulator.get_time());
   };
-  ASSERT_TRUE(simulator.run_until(is_stale, 1s));
-  ASSERT_TRUE(simulator.run_until(std::not_fn(is_stale), 8s));
-  expect_deletion_within(2s);
+  expect_deletion_within(10s);
+  simulator.on_probe = nullptr;
+  ASSERT_GE(attempt_times.size(), 3);
+  for (size_t index = 1; index < attempt_times.size(); ++index)
+    EXPECT_LT(attempt_times[index] - attempt_times[index - 1], 1s);
 }
 
 }  // namespace

@@ -1,9 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/checks/health_checker.h"
-#include "simulation/runner/test_harness.h"
-#include "simulation/tests/scenario_seed.h"
-#include "simulation/workload/workload.h"
+#include "simulation/tests/scenario_fixture.h"
 #include "target/target_node.h"
 
 namespace zonestore::simulation {
@@ -81,6 +79,44 @@ INSTANTIATE_TEST_SUITE_P(, UnverifiedReplicaTest, testing::Values(Shape{6, 100us
                          [](const auto& info) {
                            return fmt::format("{}Targets{}Us", info.param.target_count, info.param.mount_latency / 1us);
                          });
+
+class RunningCopyTest : public ScenarioTest {
+ protected:
+  RunningCopyTest() : ScenarioTest({.gateway{.maintenance{.gc_free_fraction = 8}}}) {}
+
+  std::string fetch_health() { return run_task(cluster.get_admin_client().get_status()).value().health(); }
+};
+
+// No segment table lists the copy's destination yet, so no scan would notice that the change destroyed a replica of it.
+TEST_F(RunningCopyTest, HealthIsNotOkWhileACopyPredatesATopologyChange) {
+  put_object(trip.key, 1000);
+  put_object("filler", 4 * kChunkSize);
+  const std::vector<Node*> holders = locate_trip();
+  Node& other_target = **std::ranges::find_if(cluster.get_nodes(Role::kTarget),
+                                              [&](Node* target) { return std::ranges::count(holders, target) == 0; });
+  ASSERT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
+  run_until_request(kCopyRecords.id);
+  for (Node* holder : holders) holder->drives.front().get_faults() = {.min_latency = 400ms, .max_latency = 400ms};
+  bool has_copy_ended = false;
+  simulator.on_probe = [&](Process&, std::string_view name) {
+    has_copy_ended |= name == "gc.survivors_copied" || name == "gc.evacuation_failed";
+  };
+  for (const bool is_draining : {true, false}) {
+    cluster.request_drain(other_target, is_draining);
+    simulator.run_for(100ms);
+  }
+
+  int sample_count = 0;
+  for (; !has_copy_ended && !HasFailure(); ++sample_count) {
+    EXPECT_NE(fetch_health(), "ok");
+    simulator.run_for(kPollInterval);
+  }
+  simulator.on_probe = nullptr;
+  EXPECT_GE(sample_count, 8);
+  for (Node* holder : holders) holder->drives.front().get_faults() = {};
+  simulator.run_for(30s);
+  EXPECT_EQ(fetch_health(), "ok");
+}
 
 }  // namespace
 }  // namespace zonestore::simulation

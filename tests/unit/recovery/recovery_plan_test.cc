@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "recovery/excused_replicas.h"
 #include "support/manual_runtime.h"
 
 namespace zonestore {
@@ -168,6 +169,20 @@ TEST(RecoveryPlanTest, DropsAnIncompleteGroup) {
 TEST(RecoveryPlanTest, RefusesAGapBelowACommittedLsn) {
   const std::vector segments = {make_segment(7, {make_reply({{1}, {3, 2}}), kEmpty, kEmpty})};
   EXPECT_TRUE(has_error(plan_recovery({}, segments), ErrorCode::kCorruption));
+}
+
+TEST(RecoveryPlanTest, ExcusedReplicaMayReportADroppedEpochStartAsCommitted) {
+  std::array segments{make_segment(1, {make_reply({{1}, {2}}), make_reply({{1}}), kSilent})};
+  pb::LogRecord record;
+  record.mutable_epoch_start();
+  for (auto& summary : segments[0].summaries) {
+    if (!summary) continue;
+    summary->set_restarted(true);
+    if (summary->records_size() == 2) summary->mutable_records(1)->set_metadata(record.SerializeAsString());
+  }
+  ASSERT_EQ(plan_recovery({}, segments).value().size(), 1);
+  EXPECT_THAT(list_excused_replicas(segments, /*last_lsn=*/1),
+              ElementsAre(testing::Property(&pb::ExcusedReplica::last_lsn, 2)));
 }
 
 }  // namespace
