@@ -96,6 +96,7 @@ struct SpaceCounts {
   uint32_t total_zone_count = 0;
   uint32_t write_latency_ms = 0;
   uint32_t slow_free_zone_count = 0;
+  uint64_t full_drive_mask = 0;
 };
 
 }  // namespace
@@ -134,7 +135,7 @@ Result<void> AppendRecordsRequest::decode(Buffer bytes) {
 
 Buffer SpaceResponse::encode() const {
   return encode_fields(SpaceCounts{space.free_zone_count(), space.total_zone_count(), space.write_latency_ms(),
-                                   space.slow_free_zone_count()},
+                                   space.slow_free_zone_count(), space.full_drive_mask()},
                        std::span(space.slow_drive_ids().data(), space.slow_drive_ids_size()));
 }
 
@@ -146,6 +147,7 @@ Result<void> SpaceResponse::decode(Buffer bytes) {
   space.set_total_zone_count(counts.total_zone_count);
   space.set_write_latency_ms(counts.write_latency_ms);
   space.set_slow_free_zone_count(counts.slow_free_zone_count);
+  space.set_full_drive_mask(counts.full_drive_mask);
   for (const uint64_t drive_id : slow_drive_ids) space.add_slow_drive_ids(drive_id);
   return {};
 }

@@ -15,6 +15,11 @@ constexpr size_t kMaxQueuedReadBytes = size_t{256} << 20;
 constexpr int kMaxAttemptCount = 4;
 constexpr int kRecentErrorSampleCount = 3;
 
+void count_written_bytes(TargetContext& context, WriteKind kind, size_t size) {
+  context.metrics.count_written_bytes(kind, size);
+  if (kind == WriteKind::kLog) context.log_bytes += size;
+}
+
 void count_read_bytes(const TargetMetrics& metrics, IoPriority priority, size_t length) {
   auto& counter = priority == IoPriority::kBackground ? metrics.background_read_bytes : metrics.foreground_read_bytes;
   counter.Increment(static_cast<double>(length));
@@ -53,8 +58,7 @@ Task<Result<uint64_t>> DriveScheduler::append_to_zone(ZoneId zone_id, BufferChai
   if (!drive_.has_volatile_write_cache()) observe_durable_write(start_time);
   release_bytes(priority, size);
   ++change_count_;
-  if (offset) context_.metrics.count_written_bytes(kind, size);
-  if (kind == WriteKind::kLog) context_.log_bytes += size;
+  if (offset) count_written_bytes(context_, kind, size);
   co_return offset;
 }
 
@@ -63,7 +67,7 @@ std::optional<uint64_t> DriveScheduler::try_append_inline(ZoneId zone_id, const 
   if (!offset) return offset;
   ++change_count_;
   ++completed_command_count_;
-  context_.metrics.count_written_bytes(kind, data.size());
+  count_written_bytes(context_, kind, data.size());
   return offset;
 }
 

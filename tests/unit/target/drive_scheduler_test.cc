@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "drive/memory_drive.h"
 #include "drive/simulated_drive.h"
 #include "support/manual_runtime.h"
 
@@ -60,6 +61,12 @@ TEST_F(DriveSchedulerTest, CallersThatArriveDuringAFlushShareTheNextOne) {
     scope.spawn([&]() -> Task<> { EXPECT_TRUE(co_await scheduler.flush_writes()); });
   runtime.run_task(scope.join_tasks());
   EXPECT_EQ(flush_count, 2);
+}
+
+TEST_F(DriveSchedulerTest, CountsTheLogBytesOfAnInlineAppend) {
+  const auto memory_drive = create_memory_drive("memory", {.zone_count = 8}).value();
+  EXPECT_EQ(DriveScheduler(context, *memory_drive).try_append_inline(0, data, WriteKind::kLog), 0);
+  EXPECT_EQ(context.log_bytes, data.size());
 }
 
 TEST(LruCacheTest, EvictsTheLeastRecentlyUsedValue) {

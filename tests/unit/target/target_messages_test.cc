@@ -40,6 +40,7 @@ TEST(TargetMessagesTest, SpaceResponseKeepsEveryField) {
   response.space.set_write_latency_ms(3);
   response.space.add_slow_drive_ids(4);
   response.space.set_slow_free_zone_count(5);
+  response.space.set_full_drive_mask(6);
   EXPECT_EQ(decode_copy(response).space.SerializeAsString(), response.space.SerializeAsString());
 }
 
