@@ -1,10 +1,12 @@
 // The programs of bench/production_rig.py. See docs/scale.md.
 #include <CLI/CLI.hpp>
+#include <set>
 
 #include "cli/cluster_connection.h"
 #include "cli/node_commands.h"
 #include "cli/node_process.h"
 #include "production_rig/aged_range.h"
+#include "production_rig/huge_page_prefault.h"
 #include "production_rig/rig_traffic.h"
 #include "production_rig/stub_members.h"
 #include "production_rig/synthetic_drive.h"
@@ -38,6 +40,7 @@ Result<void> print_traffic_result(EventLoop& loop, const Arguments& arguments, c
 Result<void> run_command(const Arguments& arguments) {
   Settings settings;
   ZS_TRY(load_settings_file(arguments.config_path, settings));
+  if (std::set<std::string>{"controller", "gateway", "target"}.contains(arguments.command)) enable_huge_page_prefault();
   if (arguments.command == "controller") return run_controller(settings);
   if (arguments.command == "gateway") return run_gateway(settings);
   const AgedDataset dataset(arguments.dataset);

@@ -128,6 +128,8 @@ class RigTraffic {
                                   {"served_bytes", totals.read_bytes}};
     if (const auto appends = statistics.operations.find("append"); appends != statistics.operations.end()) {
       const LatencyHistogram& histogram = appends->second.latency_histogram;
+      for (const TimelineInterval& interval : statistics.timeline)
+        result["longest_wait_by_second_ms"].push_back(interval.longest_wait_us * 1us / 1ms);
       result["append_count"] = histogram.get_count();
       for (const auto& [name, quantile] : {std::pair("p50_ms", 0.5), {"p99_ms", 0.99}, {"p999_ms", 0.999}})
         result[name] = histogram.get_quantile_us(quantile) * 1us / 1.0ms;

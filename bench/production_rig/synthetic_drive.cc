@@ -3,6 +3,7 @@
 #include <fstream>
 #include <map>
 
+#include "base/io_buffer_pool.h"
 #include "base/log.h"
 #include "drive/emulated_drive.h"
 #include "format/binary_layout.h"
@@ -22,6 +23,8 @@ constexpr Duration kAppendLatency = 20us;
 constexpr Duration kResetLatency = 16ms;
 constexpr double kReadBytesPerSecond = 3e9;
 constexpr double kWriteBytesPerSecond = 1.2e9;  // Finish also takes as long as writing the rest of the zone.
+
+constexpr size_t kBufferPoolBytes = size_t{32} << 20;  // As in the ZNS backend.
 
 // Zone 0 has the first superblock.
 constexpr ZoneId kFirstAgedZoneId = 1;
@@ -136,6 +139,10 @@ class SyntheticDrive final : public EmulatedDrive {
 
   const Media& get_media() const { return *media_; }
 
+  Buffer allocate_append_buffer(ZoneId /*zone_id*/, uint64_t /*expected_offset*/, size_t size) override {
+    return buffer_pool_.allocate_pages(size).slice(0, size);
+  }
+
   Task<Result<uint64_t>> append_to_zone(ZoneId zone_id, BufferChain data) override {
     ZS_CO_ASSIGN(const uint64_t offset, table_.reserve_append(zone_id, data.size()));
     const TimePoint end_time = reserve_transfer(data.size(), kWriteBytesPerSecond) + kAppendLatency;
@@ -206,6 +213,7 @@ class SyntheticDrive final : public EmulatedDrive {
   const std::shared_ptr<Enclosure> enclosure_;
   const std::shared_ptr<Media> media_;
   ZoneTable table_;
+  IoBufferPool buffer_pool_ = IoBufferPool::create(kBufferPoolBytes).value();
   TimePoint idle_time_;
 };
 
