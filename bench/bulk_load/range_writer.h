@@ -38,7 +38,7 @@ class RangeWriter {
   const pb::KeyInterval interval_;
   const uint64_t range_id_ = services_.runtime.generate_random();
   SegmentAllocator allocator_{services_, range_id_, kEpoch, interval_};
-  CheckpointStore store_{services_, allocator_, [this]() -> CommittedState& { return state_; }};
+  CheckpointStore store_{services_, allocator_, state_};
   CommittedState state_{services_.runtime, store_, interval_, {}};  // For its segment table.
 };
 
