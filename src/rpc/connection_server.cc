@@ -42,19 +42,22 @@ void ConnectionServer::add_connection(AcceptedSocket socket) {
   if (connection_count_ >= kMaxConnectionCount) return;
   ++connection_count_;
   if (threads_.empty()) {
-    scope_.spawn(serve_connection(loop_, std::move(socket), on_request_));
+    scope_.spawn(serve_connection(loop_, tls_throttle_, std::move(socket), on_request_));
     return;
   }
   threads_[accepted_count_++ % threads_.size()].spawn_task([this, owned = std::move(socket)](EventLoop& loop) mutable {
-    return serve_connection(loop, std::move(owned),
+    thread_local CpuThrottle tls_throttle(loop);
+    return serve_connection(loop, tls_throttle, std::move(owned),
                             std::bind_front(&ConnectionServer::forward_request, this, std::ref(loop)));
   });
 }
 
-Task<> ConnectionServer::serve_connection(EventLoop& loop, AcceptedSocket socket, RequestCallback on_request) {
+Task<> ConnectionServer::serve_connection(EventLoop& loop, CpuThrottle& tls_throttle, AcceptedSocket socket,
+                                          RequestCallback on_request) {
   std::unique_ptr<Stream> stream = socket.create_stream(loop);
   stream->prioritize_events();
-  const Result<void> result = co_await serve_rpc_connection(loop, options_, std::move(stream), std::move(on_request));
+  const Result<void> result =
+      co_await serve_rpc_connection(loop, options_, tls_throttle, std::move(stream), std::move(on_request));
   --connection_count_;
   if (!result.error().is_outcome_unknown() && loop.get_time() >= next_rejection_log_time_.load()) {
     next_rejection_log_time_ = loop.get_time() + kRejectionLogInterval;

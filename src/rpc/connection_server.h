@@ -5,6 +5,7 @@
 
 #include "rpc/in_process_endpoint.h"
 #include "rpc/tcp_transport.h"
+#include "runtime/cpu_throttle.h"
 #include "runtime/listener.h"
 #include "runtime/loop_thread.h"
 
@@ -21,10 +22,12 @@ class ConnectionServer {
   void add_connection(AcceptedSocket socket);
 
  private:
-  Task<> serve_connection(EventLoop& loop, AcceptedSocket socket, RequestCallback on_request);
+  Task<> serve_connection(EventLoop& loop, CpuThrottle& tls_throttle, AcceptedSocket socket,
+                          RequestCallback on_request);
   void forward_request(EventLoop& loop, Frame request, std::shared_ptr<ReplySink> connection);
 
   EventLoop& loop_;
+  CpuThrottle tls_throttle_{loop_};  // Every gateway thread connects at once to a target that has restarted.
   const TcpTransportOptions& options_;
   InProcessEndpoint& endpoint_;
   const RequestCallback on_request_;

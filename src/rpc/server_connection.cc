@@ -110,11 +110,11 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
 
 }  // namespace
 
-Task<Result<void>> serve_rpc_connection(EventLoop& loop, const TcpTransportOptions& options,
+Task<Result<void>> serve_rpc_connection(EventLoop& loop, const TcpTransportOptions& options, CpuThrottle& tls_throttle,
                                         std::unique_ptr<Stream> stream, RequestCallback on_request) {
   const TimePoint deadline = loop.get_time() + options.connect_timeout;
   if (options.tls) {
-    ZS_CO_ASSIGN(stream, co_await options.tls->accept_session(std::move(stream), deadline));
+    ZS_CO_ASSIGN(stream, co_await options.tls->accept_session(std::move(stream), deadline, &tls_throttle));
   }
   FrameDecoder decoder;
   ZS_CO_TRY(co_await authenticate_as_server(*stream, decoder, options, deadline));
