@@ -14,10 +14,12 @@ namespace {
 constexpr size_t kBlocksPerWrite = 8;
 // Parsing this many bytes of directories or blocks ends a step.
 constexpr size_t kParsedBytesPerStep = 16'384;
+// For the blocks that requests wait for. Hundreds of them may arrive together after a failover.
+constexpr size_t kForegroundBytesPerIteration = 250'000;
 
-bool is_step_complete(size_t& step_bytes, size_t parsed_bytes) {
+bool is_step_complete(size_t& step_bytes, size_t parsed_bytes, size_t max_bytes = kParsedBytesPerStep) {
   step_bytes += parsed_bytes;
-  if (step_bytes < kParsedBytesPerStep) return false;
+  if (step_bytes < max_bytes) return false;
   step_bytes = 0;
   return true;
 }
@@ -86,6 +88,8 @@ Task<Result<void>> TableStore::read_unclaimed_blocks(BlockList blocks, bool is_b
   size_t step_bytes = 0;
   for (size_t index = 0; index < claimed.size(); ++index) {
     if (is_background && is_step_complete(step_bytes, contents[index].size())) co_await runtime_.wait_for_step();
+    Semaphore::Permit turn;
+    if (!is_background) turn = co_await foreground_turn_.acquire();
     if (claimed[index]->is_resident()) continue;
     // A slice would keep the whole receive buffer in memory.
     Buffer bytes = Buffer::allocate(contents[index].size());
@@ -95,7 +99,8 @@ Task<Result<void>> TableStore::read_unclaimed_blocks(BlockList blocks, bool is_b
       co_return make_error(result.error().code, "{} (segment_id={:x} record_number={})", result.error().message,
                            location.segment_id, location.record_number);
     }
-    if (!is_background && is_step_complete(step_bytes, contents[index].size())) co_await runtime_.yield();
+    if (!is_background && is_step_complete(foreground_bytes_, contents[index].size(), kForegroundBytesPerIteration))
+      co_await runtime_.yield();
   }
   co_return {};
 }

@@ -32,6 +32,8 @@ class TableStore {
 
   Runtime& runtime_;
   BlockStore& store_;
+  Semaphore foreground_turn_{1};  // Held while a block is parsed, and during the yield that may follow.
+  size_t foreground_bytes_ = 0;   // Parsed since that yield.
   std::shared_ptr<BlockUsage> usage_ = std::make_shared<BlockUsage>();
 };
 
