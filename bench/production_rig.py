@@ -150,12 +150,14 @@ def measure_repair(rig: RigCluster) -> JsonObject:
     victim = rig.targets.pop(0)
     rig.stop_nodes([victim])
     rig.declare_lost(victim)
+    with rig.run_main_job(duration_s=2) as onset:  # The logs also leave the lost target.
+        pass
     with rig.run_main_job(rig.arguments.duration) as during:
         initial_bytes = count_repair_bytes(rig)
         start_time = time.monotonic()
     rate = (count_repair_bytes(rig) - initial_bytes) / (time.monotonic() - start_time)
     assert rig.get_status()["under_replicated_segments"] > 0, "the repair ended before the measurement"
-    return {"before": before, "during": during, "mb_per_s_per_source": round(rate / 2e6)}
+    return {"before": before, "onset": onset, "during": during, "mb_per_s_per_source": round(rate / 2e6)}
 
 
 SCENARIOS: dict[str, Callable[[RigCluster], JsonObject]] = {

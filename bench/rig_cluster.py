@@ -95,7 +95,7 @@ class RigCluster:
         )
         if name in self.targets:
             options["index"] = self.targets.index(name)
-        return [str(PROGRAM), command, self.get_config_flag(name), *format_flags(options)]
+        return [str(PROGRAM), command, self.get_config_flag(name), "--fixed-ranges", *format_flags(options)]
 
     def make_node_command(self, name: str) -> list[str]:
         if name != "etcd":

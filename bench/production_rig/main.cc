@@ -14,10 +14,14 @@
 namespace zonestore::bench {
 namespace {
 
+// Splits and merges would disturb the small control cluster, and so favour the large one in a comparison.
+constexpr BalancerConfig kFixedRanges{.min_thread_load = 1e9, .merge_index_bytes = 0, .required_segments_per_range = 1};
+
 struct Arguments {
   std::string command;
   std::string config_path;
   AgedDatasetOptions dataset;
+  bool has_fixed_ranges = false;
   uint32_t index = 0;
   uint32_t loader_count = 1;
   std::vector<std::string> endpoints;
@@ -41,7 +45,8 @@ Result<void> run_command(const Arguments& arguments) {
   Settings settings;
   ZS_TRY(load_settings_file(arguments.config_path, settings));
   if (std::set<std::string>{"controller", "gateway", "target"}.contains(arguments.command)) enable_huge_page_prefault();
-  if (arguments.command == "controller") return run_controller(settings);
+  if (arguments.command == "controller")
+    return run_controller_with_balancer(settings, arguments.has_fixed_ranges ? kFixedRanges : BalancerConfig());
   if (arguments.command == "gateway") return run_gateway(settings);
   const AgedDataset dataset(arguments.dataset);
   if (arguments.command == "target") {
@@ -84,6 +89,7 @@ int run_program(int argument_count, char** argument_values) {
   app.add_option("--vehicles-per-range", dataset.vehicles_per_range)->check(CLI::PositiveNumber);
   app.add_option("--chunks-per-trip", dataset.chunks_per_trip)->check(CLI::PositiveNumber);
   app.add_option("--index", arguments.index, "Of the target, loader or stub");
+  app.add_flag("--fixed-ranges", arguments.has_fixed_ranges, "The controller neither splits nor merges for load");
   app.add_option("--loaders", arguments.loader_count)->check(CLI::PositiveNumber);
   app.add_option("--endpoint", arguments.endpoints);
   app.add_option("--duration", arguments.traffic.duration_s, "In seconds");

@@ -10,7 +10,9 @@
 
 namespace zonestore {
 
-Result<void> run_controller(Settings settings) {
+Result<void> run_controller(Settings settings) { return run_controller_with_balancer(std::move(settings), {}); }
+
+Result<void> run_controller_with_balancer(Settings settings, const BalancerConfig& balancer) {
   initialize_node_process(settings, "controller", settings.controller);
   EventLoop loop;
   ZS_ASSIGN(const ClusterConnection connection, ClusterConnection::create(loop, settings, settings.controller));
@@ -19,7 +21,8 @@ Result<void> run_controller(Settings settings) {
   ControllerNode node(environment,
                       {.name = settings.controller.name,
                        .restart_grace_period = settings.restart_grace_seconds.transform(
-                           [](uint64_t seconds) { return Duration(seconds * 1s); })},
+                           [](uint64_t seconds) { return Duration(seconds * 1s); }),
+                       .balancer = balancer},
                       [&](pb::ClusterStatus& status) { monitor.add_problems(status); });
 
   const auto check_readiness = [&]() -> Task<Result<void>> {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/settings.h"
+#include "controller/controller_config.h"
 #include "drive/zoned_drive.h"
 #include "runtime/event_loop.h"
 
@@ -10,6 +11,9 @@ namespace zonestore {
 Result<void> run_gateway(Settings settings);
 Result<void> run_target(Settings settings);
 Result<void> run_controller(Settings settings);
+
+// Like run_controller(), with other thresholds than the default ones.
+Result<void> run_controller_with_balancer(Settings settings, const BalancerConfig& balancer);
 
 using DriveFactory = std::function<Result<std::vector<std::unique_ptr<ZonedDrive>>>(EventLoop&)>;
 // Like run_target(), with other drives than the configured ones.
