@@ -20,33 +20,55 @@ inline auto match_alphanumeric(ByteVector bytes) {
   return match_range(bytes | 0x20, 'a', 'z') | match_range(bytes, '0', '9');
 }
 
+inline ByteVector load_vector(const char* data, size_t size = sizeof(ByteVector)) {
+  ByteVector bytes{};
+  std::memcpy(&bytes, data, size);
+  return bytes;
+}
+
+// Returns the index of the first element for which a comparison holds, or the vector's size.
+inline size_t find_first_match(auto comparison) {
+  using BitVector = bool __attribute__((ext_vector_type(16)));
+  return std::countr_zero(std::bit_cast<uint16_t>(__builtin_convertvector(comparison, BitVector)));
+}
+
 // Returns the index of the first byte that `match` selects, or the size of `text`.
 template <typename Match>
 size_t find_first_byte(std::string_view text, Match match) {
-  using BitVector = bool __attribute__((ext_vector_type(16)));
   constexpr size_t kWidth = sizeof(ByteVector);
-  const auto find_in_vector = [&](const char* data, size_t size) -> size_t {
-    ByteVector bytes{};
-    std::memcpy(&bytes, data, size);
-    return std::countr_zero(std::bit_cast<uint16_t>(__builtin_convertvector(match(bytes), BitVector)));
-  };
   if (text.empty()) return 0;
-  if (text.size() < kWidth) return std::min(find_in_vector(text.data(), text.size()), text.size());
+  if (text.size() < kWidth)
+    return std::min(find_first_match(match(load_vector(text.data(), text.size()))), text.size());
   const size_t last_offset = text.size() - kWidth;
-  for (size_t offset = 0;; offset = std::min(offset + kWidth, last_offset)) {
-    const size_t index = find_in_vector(text.data() + offset, kWidth);
-    if (index < kWidth || offset == last_offset) return offset + index;
+  for (size_t offset = 0; offset < last_offset; offset += kWidth) {
+    if (const size_t index = find_first_match(match(load_vector(&text[offset]))); index < kWidth) return offset + index;
   }
+  return last_offset + find_first_match(match(load_vector(&text[last_offset])));
+}
+
+// Like std::string_view::find(), which is slow if the first byte of `pattern` is frequent. Requires: !pattern.empty().
+inline size_t find_substring(std::string_view text, std::string_view pattern, size_t offset) {
+  while (offset + pattern.size() + sizeof(ByteVector) <= text.size()) {
+    const size_t index =
+        find_first_match((load_vector(&text[offset]) == static_cast<uint8_t>(pattern.front())) &
+                         (load_vector(&text[offset + pattern.size() - 1]) == static_cast<uint8_t>(pattern.back())));
+    offset += index;
+    if (index == sizeof(ByteVector)) continue;
+    if (text.substr(offset).starts_with(pattern)) return offset;
+    ++offset;
+  }
+  return text.find(pattern, offset);
 }
 
 // Grows `output` once, and copies literals without a call. No part may refer to `output`.
 template <typename... Parts>
-[[gnu::always_inline]] inline void append_text(std::string& output, const Parts&... parts) {
+[[gnu::always_inline, gnu::flatten]] inline void append_text(std::string& output, const Parts&... parts) {
   size_t size = output.size();
-  output.resize_and_overwrite((size + ... + std::string_view(parts).size()), [&](char* data, size_t /*capacity*/) {
-    ((size += std::string_view(parts).copy(data + size, std::string_view::npos)), ...);
-    return size;
-  });
+  output.resize_and_overwrite((size + ... + std::string_view(parts).size()),
+                              [&](char* data, size_t /*capacity*/) __attribute__((always_inline)) {
+                                ((size += std::string_view(parts).copy(data + size, std::string_view::npos)), ...);
+                                return size;
+                              });
 }
 
 }  // namespace zonestore

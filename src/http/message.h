@@ -44,9 +44,9 @@ class HttpHeaders {
  public:
   HttpHeaders& add_header(std::string_view name, std::string_view value);
   HttpHeaders& add_header(std::string_view name, uint64_t value);
-  // Checks nothing, so no argument may come from a peer.
+  // Checks nothing, so no argument may come from a client.
   template <typename... Parts>
-  void add_trusted_header(std::string_view name, const Parts&... value_parts) {
+  [[gnu::always_inline]] void add_trusted_header(std::string_view name, const Parts&... value_parts) {
     if (text_.empty()) text_.reserve(kInitialCapacity);
     append_text(text_, name, ": ", value_parts..., "\r\n");
   }

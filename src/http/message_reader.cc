@@ -57,7 +57,7 @@ Result<Buffer> MessageReader::take_through(std::string_view delimiter, size_t ma
   const size_t previous_size = partial_text_.size();
   std::string_view text = input_.view().substr(0, max_bytes - previous_size);
   if (previous_size > 0) text = partial_text_.append(text);
-  const size_t index = text.find(delimiter, previous_size - std::min(previous_size, delimiter.size()));
+  const size_t index = find_substring(text, delimiter, previous_size - std::min(previous_size, delimiter.size()));
   if (index == std::string_view::npos) {
     if (text.size() == max_bytes) {
       return make_error(ErrorCode::kTooLarge, "HTTP headers exceed max_header_bytes={}", limits_.max_header_bytes);

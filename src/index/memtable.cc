@@ -89,18 +89,28 @@ class Memtable::MemtableCursor final : public Cursor {
 };
 
 void Memtable::put_value(const EntryKey& key, EntryValue value) {
-  std::unique_ptr<OwnedValue>& owned = get_or_create_slot(get_or_create_entries(key), key.position).owned;
+  OwnedValue& owned = get_or_create_value(key, value.type);
+  if (value.is_partial()) fold_object_values(value, owned.value);
+  memory_bytes_ += value.data.size() - owned.data.size();
+  copy_string(value.md5, owned.md5);
+  copy_string(value.checksum, owned.checksum);
+  copy_string(value.data, owned.data);
+  owned.value = value;
+}
+
+// A new value has `type`, so folding it changes nothing.
+Memtable::OwnedValue& Memtable::get_or_create_value(const EntryKey& key, ValueType type) {
+  KeyEntries& entries = get_or_create_entries(key);
+  const bool is_object = key.position.kind == EntryKind::kObject;
+  if (is_object && entries.object != nullptr) return *entries.object;
+  std::unique_ptr<OwnedValue>& owned = get_or_create_slot(entries, key.position).owned;
   if (!owned) {
     owned = std::make_unique<OwnedValue>();
+    owned->value.type = type;
     memory_bytes_ += sizeof(OwnedValue);
-  } else if (value.is_partial()) {
-    fold_object_values(value, owned->value);
   }
-  memory_bytes_ += value.data.size() - owned->data.size();
-  copy_string(value.md5, owned->md5);
-  copy_string(value.checksum, owned->checksum);
-  copy_string(value.data, owned->data);
-  owned->value = value;
+  if (is_object) entries.object = owned.get();
+  return *owned;
 }
 
 void Memtable::put_chunk(const EntryKey& key, RecordLocation location, bool is_last) {
@@ -118,9 +128,7 @@ bool Memtable::is_after_last_chunk(const EntryKey& key) {
 
 const EntryValue* Memtable::find_object_value(std::string_view name) {
   const KeyEntries* entries = find_content_entries(name);
-  if (entries == nullptr) return nullptr;
-  const auto& [position, slot] = *entries->slots.begin();
-  return position.kind == EntryKind::kObject ? &slot.owned->value : nullptr;
+  return entries == nullptr || entries->object == nullptr ? nullptr : &entries->object->value;
 }
 
 void Memtable::discard_entries(size_t entry_count) {

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "index/layer.h"
+#include "protocol/keys.h"
 
 namespace zonestore::lsm {
 
@@ -52,7 +53,8 @@ class Memtable final : public Layer {
 
   struct KeyEntries {
     std::string name;
-    SlotMap slots;  // Never empty.
+    OwnedValue* object = nullptr;  // Of the first slot, if that is the object's. It saves a descent of the tree.
+    SlotMap slots;                 // Never empty.
     std::optional<Position> last_chunk;
   };
 
@@ -60,11 +62,12 @@ class Memtable final : public Layer {
 
   KeyEntries* find_content_entries(std::string_view name) const;
   KeyEntries& get_or_create_entries(const EntryKey& key);
+  OwnedValue& get_or_create_value(const EntryKey& key, ValueType type);
   Slot& get_or_create_slot(KeyEntries& entries, const Position& position);
 
   std::array<KeyMap, kSectionCount> sections_;
   // The content section again, because each comparison in a tree search is a cache miss.
-  boost::unordered_flat_map<std::string_view, KeyEntries*, std::hash<std::string_view>> content_by_name_;
+  boost::unordered_flat_map<std::string_view, KeyEntries*, KeyHash> content_by_name_;
   mutable KeyEntries* recent_entries_ = nullptr;  // In the content section. Consecutive calls usually name one key.
   uint64_t memory_bytes_ = 0;
 };

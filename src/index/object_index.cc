@@ -73,6 +73,12 @@ struct ObjectIndex::Implementation {
   lsm::MissingBlocks missing;  // Of the latest lookup.
   // A key with no object entry below `memtable`. It saves put_object() the search that find_object() just made.
   std::optional<std::string> absent_key;
+  // Direct-mapped. GC meets a closed trip in many victims, and a search of the runs decodes about 16 entries of each.
+  struct FinalVersion {
+    uint64_t hash = 0;
+    int64_t modified_ms = 0;
+  };
+  std::array<FinalVersion, 4096> final_versions{};
   lsm::LiveCounter live;
   // LiveCounter::get_entry_count() at the latest freeze, and at the freeze of the newest run.
   std::optional<uint64_t> frozen_live_count;
@@ -187,6 +193,16 @@ Result<KeyState> ObjectIndex::find_key(std::string_view key) {
     state->deleted_append_stamp = value->append_stamp;
   }
   return state;
+}
+
+Result<int64_t> ObjectIndex::estimate_modified_ms(std::string_view key, uint64_t version) {
+  const uint64_t hash = KeyHash()(key) + version;
+  auto& cached = implementation_->final_versions[hash % implementation_->final_versions.size()];
+  if (cached.hash == hash) return cached.modified_ms;
+  ZS_ASSIGN(const KeyState& state, find_key(key));
+  if (!state.object) return INT64_MAX;
+  if (state.object->is_final && state.object->version == version) cached = {hash, state.object->modified_ms};
+  return state.object->modified_ms;
 }
 
 Result<std::optional<pb::UploadInfo>> ObjectIndex::find_upload(std::string_view key, StreamId id) {

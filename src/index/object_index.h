@@ -121,6 +121,9 @@ class ObjectIndex {
   Task<Result<void>> load_missing_blocks();
   Result<std::optional<pb::ObjectInfo>> find_object(std::string_view key);
   Result<KeyState> find_key(std::string_view key);
+  // Returns the modification time of the key's object, or INT64_MAX if there is none. Once `version` has been found
+  // final, its time may be returned without a search, even after its deletion.
+  Result<int64_t> estimate_modified_ms(std::string_view key, uint64_t version);
   Result<std::optional<pb::UploadInfo>> find_upload(std::string_view key, StreamId id);
   Result<std::optional<RecordLocation>> find_chunk(std::string_view key, StreamId id, uint64_t offset);
   // Returns the first `max_count` chunks that overlap [start_offset, end_offset), in order.

@@ -45,8 +45,9 @@ Task<Result<SurvivorList>> list_survivors(const MaintenanceContext& context, con
       if (chunk && !survivors.empty() && chunk->key == survivors.back().chunk.key) {
         survivors.push_back({*std::move(chunk), record.metadata().size(), survivors.back().modified_ms});
       } else if (chunk) {
-        ZS_CO_ASSIGN(const auto object, context.range.get_index().find_object(chunk->key));
-        survivors.push_back({*std::move(chunk), record.metadata().size(), object ? object->modified_ms() : INT64_MAX});
+        ZS_CO_ASSIGN(const int64_t modified_ms,
+                     context.range.get_index().estimate_modified_ms(chunk->key, chunk->id.version));
+        survivors.push_back({*std::move(chunk), record.metadata().size(), modified_ms});
       }
       if (record_numbers.size() % kLookupsPerStep == 0) co_await context.runtime.wait_for_step();
     }

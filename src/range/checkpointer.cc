@@ -180,8 +180,9 @@ bool Checkpointer::holds_last_zones() const {
 }
 
 bool Checkpointer::has_index_backlog() const {
-  if (!services_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW)) return false;
-  return has_large_memtable() || compactor_.has_garbage() || (holds_last_zones() && !fits_in_open_segment());
+  // Every mutation asks, and only the last condition visits the targets.
+  return (has_large_memtable() || compactor_.has_garbage() || (holds_last_zones() && !fits_in_open_segment())) &&
+         services_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW);
 }
 
 Task<Result<void>> Checkpointer::wait_for_index_backlog() {

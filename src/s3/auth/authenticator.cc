@@ -134,7 +134,8 @@ std::string_view get_removed_header_value(std::string_view name) {
 Result<Sha256Digest> hash_canonical_request(const S3Request& request, const SignatureFields& fields) {
   // Each signed name is compared with each header, before the signature is verified.
   if (request.http.headers.size() > kMaxHeaderCount ||
-      std::cmp_greater_equal(std::ranges::count(fields.signed_headers, ';'), kMaxHeaderCount)) {
+      (fields.signed_headers.size() >= kMaxHeaderCount &&
+       std::cmp_greater_equal(std::ranges::count(fields.signed_headers, ';'), kMaxHeaderCount))) {
     return make_error(S3Error::kRequestHeaderSectionTooLarge, "a request has at most {} headers", kMaxHeaderCount);
   }
   // Otherwise the holder of a presigned PUT could turn it into a copy or an append.

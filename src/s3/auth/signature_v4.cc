@@ -65,8 +65,9 @@ Sha256Digest SigningContext::sign_digest(const Sha256Digest& digest, std::string
                                          std::string_view extra_lines) const {
   std::string text;
   text.reserve(kTypicalStringToSignSize);
-  append_text(text, kSignatureAlgorithm, algorithm_suffix, "\n", amz_time, "\n", scope, "\n", extra_lines);
-  append_hex(text, digest.view());
+  const auto digits = encode_hex_array(digest.bytes);
+  append_text(text, kSignatureAlgorithm, algorithm_suffix, "\n", amz_time, "\n", scope, "\n", extra_lines,
+              std::string_view(digits.data(), digits.size()));
   return signing_key->sign_message(text);
 }
 

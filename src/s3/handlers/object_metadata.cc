@@ -1,7 +1,6 @@
 #include "s3/handlers/object_metadata.h"
 
 #include <algorithm>
-#include <array>
 
 #include "s3/body/checksum.h"
 #include "s3/limits.h"
@@ -16,9 +15,8 @@ constexpr size_t kMaxTagKeyLength = 128;
 constexpr size_t kMaxTagValueLength = 256;
 
 bool is_representation_header(std::string_view name) {
-  constexpr std::array<std::string_view, 6> kNames = {"cache-control",    "content-disposition", "content-encoding",
-                                                      "content-language", "content-type",        "expires"};
-  return std::ranges::find(kNames, name) != kNames.end();
+  return name == "cache-control" || name == "content-disposition" || name == "content-encoding" ||
+         name == "content-language" || name == "content-type" || name == "expires";
 }
 
 std::string remove_aws_chunked(std::string_view encodings) {

@@ -57,6 +57,20 @@ struct ObjectIndexTest : testing::Test {
   std::unique_ptr<ObjectIndex> index;
 };
 
+TEST_F(ObjectIndexTest, EstimatedModificationTimeFollowsAppendsAndNewVersions) {
+  const std::string key = make_key(0);
+  EXPECT_EQ(index->estimate_modified_ms(key, 1), INT64_MAX);
+  pb::ObjectInfo object;
+  for (const auto& [version, is_final] : {std::pair(1, false), {1, false}, {1, true}, {2, true}}) {
+    object.set_version(version);
+    object.set_is_final(is_final);
+    object.set_modified_ms(object.modified_ms() + 1000);
+    index->put_object(key, object);
+    EXPECT_EQ(index->estimate_modified_ms(key, version), object.modified_ms());
+    EXPECT_EQ(index->estimate_modified_ms(key, version), object.modified_ms());
+  }
+}
+
 TEST_F(ObjectIndexTest, OpensInOneReadAndSharesOneReadAmongColdLookups) {
   for (uint32_t run = 0; run < 4; ++run) {
     put_objects(run, 8000, 4);

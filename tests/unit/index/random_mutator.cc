@@ -113,8 +113,10 @@ void RandomMutator::mutate_stream() {
     finish_upload(id);
   } else if (!stream.chunks.empty()) {
     auto& [offset, location] = draw_element(stream.chunks);
+    // A live, a dead or no earlier location.
+    const RecordLocation earlier = draw_below(2) == 0 ? location : draw_location(location.length);
     if (draw_below(4) != 0) location = draw_location(location.length);  // Otherwise it is a replayed copy.
-    index_.put_chunk(key_, id, offset, location);
+    index_.put_chunk(key_, id, offset, location, draw_below(3) == 0 ? nullptr : &earlier);
   }
 }
 
