@@ -50,6 +50,14 @@ Task<Result<WriteResponse>> BucketClient::send_request(std::string_view object_k
   return send_to_bucket<WriteResponse>(object_key, request, /*is_read=*/false);
 }
 
+ReadyOrTask<Result<void>> BucketClient::try_send_write(std::string_view object_key, WriteRequest& request,
+                                                       WriteResponse& response) {
+  if (!bucket_ || !catalog_->is_recorded(*bucket_))
+    return make_error(ErrorCode::kBucketClosed, "bucket {} is not known to be open", name_);
+  set_index_key(request, *bucket_, object_key);
+  return ranges_->send_call({request, response}, caller_);
+}
+
 Task<Result<void>> BucketClient::admit_body(std::string_view object_key) {
   if (!bucket_) co_return {};
   co_return co_await ranges_->admit_body(make_index_key(bucket_->bucket_id(), object_key), caller_);

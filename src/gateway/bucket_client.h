@@ -2,6 +2,7 @@
 
 #include "gateway/bucket_catalog.h"
 #include "gateway/range_client.h"
+#include "runtime/ready_or_task.h"
 
 namespace zonestore {
 
@@ -19,6 +20,10 @@ class BucketClient {
   // Both set the key and the bucket generation of `request`.
   Task<Result<pb::RangeResponse>> send_request(std::string_view object_key, pb::RangeRequest& request);
   Task<Result<WriteResponse>> send_request(std::string_view object_key, WriteRequest& request);
+  // The first attempt of send_request(), without its coroutine. After kBucketClosed, which a bucket that is not cached
+  // or recorded also causes, call send_request(). After a success, call bind_to_bucket().
+  ReadyOrTask<Result<void>> try_send_write(std::string_view object_key, WriteRequest& request, WriteResponse& response);
+  void bind_to_bucket() { is_bound_ = true; }
   // See RangeClient::admit_body().
   Task<Result<void>> admit_body(std::string_view object_key);
 

@@ -42,10 +42,7 @@ pb::ObjectPlacement::Segment locate_record(const ClusterView& view, const pb::Se
 
 Task<Result<WriteResponse>> GatewayService::write_object(const ObjectName& name, WriteRequest& write,
                                                          BodySource& body) {
-  ObjectWriter writer(reads_, make_client(name.bucket, name.caller), name.key, write, body);
-  Result<WriteResponse> response = co_await writer.write_object();
-  if (has_error(response, ErrorCode::kObjectChanged)) response.error().code = ErrorCode::kUnavailable;
-  co_return response;
+  return ObjectWriter(reads_, make_client(name.bucket, name.caller), name.key, write, body).write_object();
 }
 
 Task<Result<pb::ObjectInfo>> GatewayService::head_object(ObjectName name) {

@@ -21,37 +21,59 @@ std::unexpected<Error> make_staging_error(const Error& error) {
 
 }  // namespace
 
-Task<Result<WriteResponse>> ObjectWriter::write_object() {
-  return body_.get_size() > kMaxUnadmittedBodySize ? write_large_body() : commit_body(body_.get_size());
+Task<Result<WriteResponse>> ObjectWriter::write_object(this ObjectWriter self) {
+  WriteRequest& write = self.write_;
+  Result<WriteResponse> response;
+  if (self.body_.get_size() > kMaxUnadmittedBodySize) response = co_await self.start_large_body();
+  const auto can_continue = [&] { return response && !response->is_possible_retry && !response->is_possible_replay; };
+  const auto store_value = [&](auto result, auto& destination) {
+    if (result) {
+      destination = *std::move(result);
+    } else {
+      response = std::unexpected(std::move(result).error());
+    }
+  };
+  if (const uint64_t last_size = self.body_.get_size() - write.body_offset; can_continue() && last_size > 0)
+    store_value(co_await self.body_.read_bytes(last_size), write.payload);
+  if (can_continue()) store_value(co_await self.body_.finish_body(), write.digests);
+  if (can_continue()) {
+    self.is_body_finished_ = true;
+    add_chunk_checksums(write);
+    if (write.continues_body()) {
+      response = co_await self.send_piece(write);
+    } else if (Result<void> status = co_await self.client_.try_send_write(self.key_, write, *response)) {
+      self.client_.bind_to_bucket();
+    } else if (has_error(status, ErrorCode::kBucketClosed)) {
+      response = co_await self.client_.send_request(self.key_, write);
+    } else {
+      response = std::unexpected(std::move(status).error());
+    }
+  }
+  if (!can_continue()) response = co_await self.resolve_outcome(std::move(response));
+  co_return response;
 }
 
-Task<Result<WriteResponse>> ObjectWriter::write_large_body() {
+Task<Result<WriteResponse>> ObjectWriter::start_large_body() {
   ZS_CO_TRY(co_await client_.admit_body(key_));
-  if (body_.get_size() <= kMaxRequestPayloadSize) co_return co_await commit_body(body_.get_size());
+  if (body_.get_size() <= kMaxRequestPayloadSize) co_return {};
 
   WriteRequest request = write_;
   request.step = WriteStep::kBeginBody;
   const Result<WriteResponse> begun = co_await client_.send_request(key_, request);
   if (!begun) co_return make_staging_error(begun.error());
-  if (begun->is_possible_retry) co_return co_await resolve_possible_retry(*begun);
-  Result<WriteResponse> object = co_await write_staged_body(begun->upload);
-  // If the range is unavailable, the staged body expires instead.
-  if (!object && !object.error().is_outcome_unknown() && object.error().code != ErrorCode::kUnavailable) {
-    pb::RangeRequest abort_request;
-    *abort_request.mutable_abort_upload()->mutable_id() = make_stream_id(begun->upload.version, begun->upload.stream);
-    abort_request.mutable_abort_upload()->set_kind(pb::UPLOAD_KIND_BODY);
-    co_await client_.send_request(key_, abort_request);
-  }
-  co_return object;
+  if (begun->is_possible_retry) co_return begun;
+  write_.upload = begun->upload;
+  ZS_CO_TRY(co_await stage_pieces());
+  co_return {};
 }
 
-Task<Result<WriteResponse>> ObjectWriter::write_staged_body(StreamId upload) {
+Task<Result<void>> ObjectWriter::stage_pieces() {
   Result<void> staging_result;
   Semaphore request_slots(kMaxStagingRequestCount);
   const auto stage_piece = [&](uint64_t offset, BufferChain payload, Semaphore::Permit) -> Task<> {
     WriteRequest request;
     request.step = WriteStep::kStageBody;
-    request.upload = upload;
+    request.upload = write_.upload;
     request.body_offset = offset;
     request.payload = std::move(payload);
     add_chunk_checksums(request);
@@ -70,9 +92,8 @@ Task<Result<WriteResponse>> ObjectWriter::write_staged_body(StreamId upload) {
   co_await scope.join_tasks();
   ZS_CO_TRY(staging_result);
 
-  write_.upload = upload;
   write_.body_offset = offset;
-  co_return co_await commit_body(body_.get_size() - offset);
+  co_return {};
 }
 
 // Repeats a refused piece of a staged body, because the client could only repeat the whole body.
@@ -91,24 +112,28 @@ Task<Result<WriteResponse>> ObjectWriter::send_piece(WriteRequest& request) {
   }
 }
 
-Task<Result<WriteResponse>> ObjectWriter::commit_body(size_t last_size) {
-  if (last_size > 0) {
-    ZS_CO_ASSIGN(write_.payload, co_await body_.read_bytes(last_size));
-  }
-  ZS_CO_ASSIGN(write_.digests, co_await body_.finish_body());
-  is_body_finished_ = true;
-  add_chunk_checksums(write_);
-  ZS_CO_ASSIGN(const WriteResponse& response,
-               co_await (write_.continues_body() ? send_piece(write_) : client_.send_request(key_, write_)));
-  if (response.is_possible_replay) {
+Task<Result<WriteResponse>> ObjectWriter::resolve_outcome(Result<WriteResponse> response) {
+  if (response && response->is_possible_replay) {
     co_await services_.runtime.sleep_for(kReplayRefusalDelay);
-    co_return make_error(ErrorCode::kObjectChanged,
-                         "the request may be a delayed copy of the deleted object's first append; sign it again");
+    response = make_error(ErrorCode::kObjectChanged,
+                          "the request may be a delayed copy of the deleted object's first append; sign it again");
+  } else if (response && write_.continues_body()) {
+    // The staged bytes are no longer available for comparison. The client's retry gets the definite answer.
+    response =
+        make_error(ErrorCode::kObjectChanged, "another append committed while the request body was being received");
+  } else if (response) {
+    response = co_await resolve_possible_retry(*response);
   }
-  if (!response.is_possible_retry) co_return response;
-  if (!write_.continues_body()) co_return co_await resolve_possible_retry(response);
-  // The staged bytes are no longer available for comparison. The client's retry gets the definite answer.
-  co_return make_error(ErrorCode::kObjectChanged, "another append committed while the request body was being received");
+  // If the range is unavailable, the staged body expires instead.
+  if (write_.continues_body() && !response.error().is_outcome_unknown() &&
+      !has_error(response, ErrorCode::kUnavailable)) {
+    pb::RangeRequest request;
+    *request.mutable_abort_upload()->mutable_id() = make_stream_id(write_.upload.version, write_.upload.stream);
+    request.mutable_abort_upload()->set_kind(pb::UPLOAD_KIND_BODY);
+    co_await client_.send_request(key_, request);
+  }
+  if (has_error(response, ErrorCode::kObjectChanged)) response.error().code = ErrorCode::kUnavailable;
+  co_return response;
 }
 
 // Compares the body with the bytes that the response's object has at the append's offset.

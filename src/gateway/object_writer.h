@@ -12,14 +12,16 @@ class ObjectWriter {
                BodySource& body)
       : services_(services), client_(std::move(client)), key_(key), write_(write), body_(body) {}
 
-  // See ObjectService::write_object().
-  Task<Result<WriteResponse>> write_object();
+  // See ObjectService::write_object(). The task owns the writer, and is the only coroutine that a small body needs.
+  Task<Result<WriteResponse>> write_object(this ObjectWriter self);
 
  private:
-  Task<Result<WriteResponse>> write_large_body();
-  Task<Result<WriteResponse>> write_staged_body(StreamId upload);
+  // Stages all but the last piece of a body that exceeds one request, unless the response is a possible retry.
+  Task<Result<WriteResponse>> start_large_body();
+  Task<Result<void>> stage_pieces();
   Task<Result<WriteResponse>> send_piece(WriteRequest& request);
-  Task<Result<WriteResponse>> commit_body(size_t last_size);
+  // Handles every response but a plain success.
+  Task<Result<WriteResponse>> resolve_outcome(Result<WriteResponse> response);
   Task<Result<WriteResponse>> resolve_possible_retry(WriteResponse response);
   Task<Result<WriteResponse>> close_object(WriteResponse retry);
   std::unexpected<Error> make_offset_error(ErrorCode code, const ObjectFields& object, std::string_view reason) const;

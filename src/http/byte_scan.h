@@ -26,10 +26,10 @@ inline ByteVector load_vector(const char* data, size_t size = sizeof(ByteVector)
   return bytes;
 }
 
-// Returns the index of the first element for which a comparison holds, or the vector's size.
-inline size_t find_first_match(auto comparison) {
+// Returns one bit per element.
+inline uint32_t to_bit_mask(auto comparison) {
   using BitVector = bool __attribute__((ext_vector_type(16)));
-  return std::countr_zero(std::bit_cast<uint16_t>(__builtin_convertvector(comparison, BitVector)));
+  return std::bit_cast<uint16_t>(__builtin_convertvector(comparison, BitVector));
 }
 
 // Returns the index of the first byte that `match` selects, or the size of `text`.
@@ -38,24 +38,23 @@ size_t find_first_byte(std::string_view text, Match match) {
   constexpr size_t kWidth = sizeof(ByteVector);
   if (text.empty()) return 0;
   if (text.size() < kWidth)
-    return std::min(find_first_match(match(load_vector(text.data(), text.size()))), text.size());
+    return std::countr_zero(to_bit_mask(match(load_vector(text.data(), text.size()))) | (1U << text.size()));
   const size_t last_offset = text.size() - kWidth;
   for (size_t offset = 0; offset < last_offset; offset += kWidth) {
-    if (const size_t index = find_first_match(match(load_vector(&text[offset]))); index < kWidth) return offset + index;
+    if (const uint32_t mask = to_bit_mask(match(load_vector(&text[offset])))) return offset + std::countr_zero(mask);
   }
-  return last_offset + find_first_match(match(load_vector(&text[last_offset])));
+  return last_offset + std::countr_zero(to_bit_mask(match(load_vector(&text[last_offset]))) | (1U << kWidth));
 }
 
 // Like std::string_view::find(), which is slow if the first byte of `pattern` is frequent. Requires: !pattern.empty().
 inline size_t find_substring(std::string_view text, std::string_view pattern, size_t offset) {
-  while (offset + pattern.size() + sizeof(ByteVector) <= text.size()) {
-    const size_t index =
-        find_first_match((load_vector(&text[offset]) == static_cast<uint8_t>(pattern.front())) &
-                         (load_vector(&text[offset + pattern.size() - 1]) == static_cast<uint8_t>(pattern.back())));
-    offset += index;
-    if (index == sizeof(ByteVector)) continue;
-    if (text.substr(offset).starts_with(pattern)) return offset;
-    ++offset;
+  const ByteVector first = static_cast<uint8_t>(pattern.front());
+  const ByteVector last = static_cast<uint8_t>(pattern.back());
+  const size_t end_offset = text.size() - std::min(text.size(), pattern.size() + sizeof(ByteVector));
+  for (; offset < end_offset; offset += sizeof(ByteVector)) {
+    if (to_bit_mask((load_vector(&text[offset]) == first) &
+                    (load_vector(&text[offset + pattern.size() - 1]) == last)) != 0)
+      break;
   }
   return text.find(pattern, offset);
 }

@@ -181,7 +181,7 @@ bool Checkpointer::holds_last_zones() const {
 
 bool Checkpointer::has_index_backlog() const {
   // Every mutation asks, and only the last condition visits the targets.
-  return (has_large_memtable() || compactor_.has_garbage() || (holds_last_zones() && !fits_in_open_segment())) &&
+  return (has_large_memtable() || compactor_.has_garbage() || (!fits_in_open_segment() && holds_last_zones())) &&
          services_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW);
 }
 
