@@ -5,7 +5,6 @@
 #include "gateway/object_writer.h"
 #include "protocol/backing_extents.h"
 #include "protocol/keys.h"
-#include "range/object_queries.h"
 
 namespace zonestore {
 namespace {
@@ -136,8 +135,7 @@ Task<Result<pb::ObjectPlacement>> GatewayService::locate_object(ObjectName name)
     const pb::ChunkPage& page = response.chunks();
     for (int index = 0; index < page.lengths_size(); ++index) {
       read.set_start_offset(read.start_offset() + page.lengths(index));
-      pb::Segment segment;
-      parse_page_segment(page, static_cast<int>(page.segment_indexes(index)), segment);
+      const pb::Segment& segment = page.segments(static_cast<int>(page.segment_indexes(index)));
       const pb::BackingExtent* extent = find_origin(segment.backing_extents(), page.record_numbers(index));
       if (located_ids.emplace(segment.segment_id(), extent == nullptr ? 0 : extent->source().drive_id()).second)
         *placement.add_segments() = locate_record(view_, segment, page.record_numbers(index));

@@ -2,7 +2,6 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "protocol/backing_extents.h"
 #include "protocol/list_entries.h"
@@ -25,39 +24,6 @@ Result<pb::ObjectInfo> find_version(ObjectIndex& index, const std::string& key, 
   return *std::move(object);
 }
 
-// Adds each segment, and each backing extent that a chunk needs, to a page once.
-class PageSegmentWriter {
- public:
-  PageSegmentWriter(const CommittedState& state, pb::ChunkPage& page) : state_(state), page_(page) {}
-
-  // Returns the segment index of `location`.
-  Result<uint32_t> add_location(RecordLocation location) {
-    const auto [entry, is_new] = indexes_.try_emplace(location.segment_id, page_.segment_ids_size());
-    if (is_new) {
-      ZS_ASSIGN(segments_.emplace_back(), state_.find_segment(location.segment_id));
-      fields_.Clear();
-      *fields_.mutable_replicas() = segments_.back()->replicas();
-      fields_.SerializeToString(page_.add_serialized_segments());
-      page_.add_segment_ids(location.segment_id);
-    }
-    const pb::BackingExtent* extent = find_origin(segments_[entry->second]->backing_extents(), location.record_number);
-    if (extent != nullptr && extents_.insert(extent).second) {
-      fields_.Clear();
-      *fields_.add_backing_extents() = *extent;
-      fields_.AppendToString(page_.mutable_serialized_segments(entry->second));
-    }
-    return entry->second;
-  }
-
- private:
-  const CommittedState& state_;
-  pb::ChunkPage& page_;
-  boost::unordered_flat_map<SegmentId, int> indexes_;
-  boost::container::small_vector<const pb::Segment*, 4> segments_;
-  boost::unordered_flat_set<const pb::BackingExtent*> extents_;
-  pb::Segment fields_;  // Reused, so that its replicas are allocated once.
-};
-
 Result<pb::RangeResponse> read_object(CommittedState& state, const std::string& key, const pb::ReadOperation& read) {
   pb::RangeResponse response;
   ZS_ASSIGN(*response.mutable_object(), find_version(state.get_index(), key, read.version()));
@@ -73,14 +39,27 @@ Result<pb::RangeResponse> read_object(CommittedState& state, const std::string& 
   pb::ChunkPage& page = *response.mutable_chunks();
   page.set_first_offset(chunks.front().object_offset);
   uint64_t offset = page.first_offset();
-  PageSegmentWriter segments(state, page);
+  boost::unordered_flat_map<SegmentId, uint32_t> segment_indexes;
+  boost::container::small_vector<const pb::Segment*, 4> segments;
   for (const ObjectChunk& chunk : chunks) {
     if (chunk.object_offset != offset)
       return make_error(ErrorCode::kCorruption, "the index has no chunk at offset={}", offset);
     offset += chunk.location.length;
-    ZS_ASSIGN(const uint32_t segment_index, segments.add_location(chunk.location));
+    const auto [entry, is_new] = segment_indexes.try_emplace(chunk.location.segment_id, page.segments_size());
+    if (is_new) {
+      ZS_ASSIGN(const pb::Segment* segment, state.find_segment(chunk.location.segment_id));
+      segments.push_back(segment);
+      pb::Segment& copy = *page.add_segments();
+      copy.set_segment_id(segment->segment_id());
+      *copy.mutable_replicas() = segment->replicas();
+    }
+    if (const pb::BackingExtent* extent =
+            find_origin(segments[entry->second]->backing_extents(), chunk.location.record_number)) {
+      BackingExtents& extents = *page.mutable_segments(static_cast<int>(entry->second))->mutable_backing_extents();
+      if (find_origin(extents, chunk.location.record_number) == nullptr) *extents.Add() = *extent;
+    }
     page.add_lengths(chunk.location.length);
-    page.add_segment_indexes(segment_index);
+    page.add_segment_indexes(entry->second);
     page.add_record_numbers(chunk.location.record_number);
     page.add_content_tags(compute_content_tag(key, version, chunk.stream, chunk.stream_offset));
   }
@@ -176,11 +155,6 @@ std::pair<uint64_t, uint64_t> clamp_read_range(const pb::ReadOperation& read, ui
   if (read.suffix_length() > 0) return {object_size - std::min(object_size, read.suffix_length()), object_size};
   const uint64_t end = std::min(object_size, read.end_offset());
   return {std::min(read.start_offset(), end), end};
-}
-
-void parse_page_segment(const pb::ChunkPage& page, int segment_index, pb::Segment& segment) {
-  if (!segment.ParseFromString(page.serialized_segments(segment_index))) segment.Clear();
-  segment.set_segment_id(page.segment_ids(segment_index));
 }
 
 Result<pb::RangeResponse> answer_query(CommittedState& state, const pb::KeyInterval& interval,

@@ -10,8 +10,6 @@ inline constexpr size_t kMaxSkippedKeyCount = 4096;
 
 // Returns the start and end offsets that `read` selects in an object.
 std::pair<uint64_t, uint64_t> clamp_read_range(const pb::ReadOperation& read, uint64_t object_size);
-// A malformed segment has no replicas, so reading from it fails.
-void parse_page_segment(const pb::ChunkPage& page, int segment_index, pb::Segment& segment);
 
 // Answers a request that changes nothing from the committed state. It is a lookup in the sense of
 // CommittedState::read_index(), and the answer is valid only once a read barrier has passed.
