@@ -75,6 +75,15 @@ TEST_F(ScenarioTest, RangeLeavesGatewayThatReachesNoTarget) {
   EXPECT_EQ(response.outcome, Outcome::kSucceeded);
 }
 
+TEST_F(ScenarioTest, OwnerThatReachesNoTargetAnswersHeadWithinOneSecond) {
+  append_chunks(1);
+  Node& owner = get_gateway(/*is_owner=*/true);
+  for (Node* target : cluster.get_nodes(Role::kTarget)) target->process.pause_process();
+  const Response response =
+      run_task(client.execute_request(trip, {.kind = RequestKind::kRead}, {.gateway = &owner, .timeout = 1s}));
+  EXPECT_EQ(response.outcome, Outcome::kSucceeded);
+}
+
 TEST_F(ScenarioTest, DrainedTargetHoldsNoNeededCopy) {
   append_chunks(10);
   Node& target = *locate_trip().front();

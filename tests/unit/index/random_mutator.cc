@@ -116,7 +116,8 @@ void RandomMutator::mutate_stream() {
     // A live, a dead or no earlier location.
     const RecordLocation earlier = draw_below(2) == 0 ? location : draw_location(location.length);
     if (draw_below(4) != 0) location = draw_location(location.length);  // Otherwise it is a replayed copy.
-    index_.put_chunk(key_, id, offset, location, draw_below(3) == 0 ? nullptr : &earlier);
+    const bool is_unique = earlier.record_number + 1 > 3;  // draw_location() repeats the other record numbers.
+    index_.put_chunk(key_, id, offset, location, is_unique ? &earlier : nullptr);
   }
 }
 
