@@ -1,16 +1,22 @@
 #!/usr/bin/env python3
 """Runs one machine's part of a benchmark cluster. Run each step on every machine with your own remote execution tool.
 
-The cluster uses plaintext, so it belongs on an isolated network.
+The cluster uses plaintext, so it belongs on an isolated network. machine_report.py evaluates the output directories.
 """
 
 import argparse
+import contextlib
+import fcntl
 import json
 import os
+import random
+import shutil
+import signal
 import subprocess
 import sys
 import time
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import asdict, dataclass, fields
 from pathlib import Path
 
@@ -21,15 +27,22 @@ from support.process import BINARY, REPOSITORY_ROOT
 
 SECRET_KEYS = ("cluster_secret", "access_key_id", "secret_access_key")
 PORTS = {"gateway": (7100, 7011), "target": (7002, 7012), "controller": (7003, 7013)}
+ROOFLINE_PORTS = {"sink": 7201, "read-sink": 7202, "relay": 7203, "read-relay": 7204, "forward": 7205}
+ROOFLINE_PHASES = {"appends": ["source"], "reads": ["read-source"], "both": ["source", "read-source"]}
+VEHICLES_PER_GATEWAY = 50_000
 
 
 @dataclass
 class Layout:
     host: str
+    etcd_hosts: list[str]
     controller_hosts: list[str]
     gateway_hosts: list[str]
     target_hosts: list[str]
     client_hosts: list[str]
+    drives: int
+    drive_mib: int
+    keepalive: bool
     config_path: str
     data_directory: str
     output_directory: str
@@ -37,6 +50,18 @@ class Layout:
 
     def list_local_roles(self) -> list[str]:
         return [role for role in PORTS if self.host in getattr(self, f"{role}_hosts")]
+
+    def list_peer_hosts(self) -> list[str]:
+        if self.host in self.client_hosts[1:]:
+            return self.gateway_hosts
+        clients = self.client_hosts if self.host in self.gateway_hosts else self.client_hosts[:1]
+        return sorted({*self.etcd_hosts, *self.controller_hosts, *self.gateway_hosts, *self.target_hosts, *clients})
+
+    def list_drive_paths(self) -> list[str]:
+        return [f"{self.data_directory}/drive-{index}" for index in range(self.drives)]
+
+    def get_state_path(self, name: str) -> Path:
+        return Path(self.config_path).with_name(name)
 
     def get_s3_environment(self) -> dict[str, str]:
         credentials = {f"AWS_{key.upper()}": self.secrets[key] for key in ("access_key_id", "secret_access_key")}
@@ -48,7 +73,7 @@ def format_urls(hosts: list[str], port: int, path: str = "") -> str:
 
 
 def format_config(layout: Layout, arguments: argparse.Namespace) -> str:
-    settings: JsonObject = {"etcd_endpoints": format_urls(layout.controller_hosts, 2379).split(",")}
+    settings: JsonObject = {"etcd_endpoints": format_urls(layout.etcd_hosts, 2379).split(",")}
     settings |= layout.secrets | {"allow_plaintext": ["cluster", "etcd", "s3"], "gateway.s3_listen": "0.0.0.0:9000"}
     for role in layout.list_local_roles():
         settings |= {
@@ -59,7 +84,7 @@ def format_config(layout: Layout, arguments: argparse.Namespace) -> str:
         }
     if layout.host in layout.target_hosts:
         settings["target.failure_domain"] = f"rack-{layout.target_hosts.index(layout.host) % arguments.failure_domains}"
-        settings["target.drives"] = [f"{layout.data_directory}/drive-{index}" for index in range(arguments.drives)]
+        settings |= {"target.drives": layout.list_drive_paths(), "target.drive_size": f"{layout.drive_mib}MiB"}
     return "\n".join([*(f"{key} = {json.dumps(value)}" for key, value in settings.items()), *arguments.settings, ""])
 
 
@@ -67,24 +92,67 @@ def configure_machine(arguments: argparse.Namespace) -> None:
     arguments.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     arguments.config_path = str(arguments.directory.resolve() / "zonestore.toml")
     arguments.secrets = {key: os.environ[f"ZONESTORE_{key.upper()}"] for key in SECRET_KEYS}
+    arguments.etcd_hosts = arguments.etcd_hosts or arguments.controller_hosts
     layout = Layout(**{field.name: getattr(arguments, field.name) for field in fields(Layout)})
     for directory in (layout.data_directory, layout.output_directory):
         Path(directory).mkdir(parents=True, exist_ok=True)
     Path(layout.config_path).write_text(format_config(layout, arguments))
     (arguments.directory / "layout.json").write_text(json.dumps(asdict(layout)))
+    start_monitor(layout)
+
+
+def sleep_until(unix_s: float) -> None:
+    time.sleep(max(unix_s - time.time(), 0))
 
 
 def start_daemon(layout: Layout, name: str, command: list[str]) -> None:
-    """The lock makes a second start of a running daemon do nothing."""
-    lock_path = Path(layout.config_path).with_name(f"{name}.lock")
-    with Path(layout.output_directory, f"{name}.log").open("a") as log:
-        subprocess.Popen(
-            ["flock", "--nonblock", "--no-fork", lock_path, *command], stdin=subprocess.DEVNULL, stdout=log, stderr=log
-        )
+    """Does nothing if the daemon is running. A daemon holds the lock of its pid file until it exits."""
+    with layout.get_state_path(f"{name}.pid").open("a") as pid_file, contextlib.suppress(BlockingIOError):
+        fcntl.flock(pid_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        with Path(layout.output_directory, f"{name}.log").open("a") as log:
+            process = subprocess.Popen(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                pass_fds=[pid_file.fileno()],
+                env=layout.get_s3_environment(),
+            )
+        pid_file.truncate(0)
+        pid_file.write(str(process.pid))
 
 
-def start_nodes(layout: Layout, _options: list[str]) -> None:
-    if layout.host in layout.controller_hosts:
+def signal_daemon(layout: Layout, name: str, signal_number: int) -> None:
+    path = layout.get_state_path(f"{name}.pid")
+    with path.open("a") as pid_file:
+        try:
+            fcntl.flock(pid_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            os.kill(int(path.read_text()), signal_number)
+
+
+def wait_for_daemon(layout: Layout, name: str) -> None:
+    with layout.get_state_path(f"{name}.pid").open("a") as pid_file:
+        fcntl.flock(pid_file, fcntl.LOCK_SH)
+
+
+def kill_daemon(layout: Layout, name: str) -> None:
+    signal_daemon(layout, name, signal.SIGKILL)
+    wait_for_daemon(layout, name)
+
+
+def start_monitor(layout: Layout) -> None:
+    command = [sys.executable, str(Path(__file__).with_name("machine_monitor.py"))]
+    roles = [role for role in (*PORTS, "etcd", "client") if layout.host in getattr(layout, f"{role}_hosts")]
+    command.append(f"--role={'+'.join(roles) or 'other'}")
+    command += ["--pid-files", *(str(layout.get_state_path(f"{role}.pid")) for role in roles)]
+    command += ["--keepalive-hosts", *(layout.list_peer_hosts() if layout.keepalive else [])]
+    start_daemon(layout, "usage", command)
+
+
+def start_nodes(layout: Layout) -> None:
+    start_monitor(layout)
+    if layout.host in layout.etcd_hosts:
         options = {
             "name": layout.host,
             "data-dir": f"{layout.data_directory}/etcd",
@@ -92,7 +160,7 @@ def start_nodes(layout: Layout, _options: list[str]) -> None:
             "listen-peer-urls": "http://0.0.0.0:2380",
             "advertise-client-urls": f"http://{layout.host}:2379",
             "initial-advertise-peer-urls": f"http://{layout.host}:2380",
-            "initial-cluster": ",".join(f"{host}=http://{host}:2380" for host in layout.controller_hosts),
+            "initial-cluster": ",".join(f"{host}=http://{host}:2380" for host in layout.etcd_hosts),
             "auto-compaction-retention": "1m",
             "pre-vote": "true",
         }
@@ -101,89 +169,208 @@ def start_nodes(layout: Layout, _options: list[str]) -> None:
         start_daemon(layout, role, [str(BINARY), role, "--config", layout.config_path])
 
 
-def run_load(layout: Layout, options: list[str]) -> None:
+def record_event(layout: Layout, name: str) -> None:
+    with Path(layout.output_directory, "events.log").open("a") as log:
+        print(json.dumps({"unix_s": time.time(), "name": name}), file=log)
+
+
+def boot_machine(layout: Layout, arguments: argparse.Namespace) -> None:
+    time.sleep(random.uniform(0, arguments.max_delay))
+    start_nodes(layout)
+    if arguments.max_delay > 0:
+        record_event(layout, "boot")
+
+
+def erase_machine(layout: Layout, _arguments: argparse.Namespace) -> None:
+    for name in (*PORTS, "etcd"):
+        kill_daemon(layout, name)
+    shutil.rmtree(f"{layout.data_directory}/etcd", ignore_errors=True)
+    for path in layout.list_drive_paths():
+        Path(path).unlink(missing_ok=True)
+
+
+def inject_fault(layout: Layout, arguments: argparse.Namespace) -> None:
+    sleep_until(arguments.start_at)
+    record_event(layout, arguments.name)
+    for role in layout.list_local_roles():
+        if arguments.step == "kill":
+            kill_daemon(layout, role)
+        else:
+            signal_daemon(layout, role, signal.SIGSTOP)
+    time.sleep(arguments.seconds)
+    for role in layout.list_local_roles():
+        signal_daemon(layout, role, signal.SIGCONT)
+    start_nodes(layout)
+
+
+def run_load(layout: Layout, name: str, options: list[str]) -> None:
     command = [str(BINARY), "bench", *options, f"--endpoints={format_urls(layout.gateway_hosts, 9000)}"]
     command += [
         f"--client-index={layout.client_hosts.index(layout.host)}",
         f"--client-count={len(layout.client_hosts)}",
+        f"--output={layout.output_directory}/{name}.json",
     ]
     if layout.host == layout.client_hosts[0]:
         command.append(f"--metrics-urls={format_urls(layout.target_hosts, PORTS['target'][1], '/metrics')}")
-    os.execve(BINARY, command, layout.get_s3_environment())
+    wait_for_daemon(layout, "client")
+    start_daemon(layout, "client", command)
+    wait_for_daemon(layout, "client")
 
 
-def run_audit(layout: Layout, options: list[str]) -> None:
-    command = [sys.executable, "-m", "audit", *options, f"--endpoints={format_urls(layout.gateway_hosts, 9000)}"]
+def run_main_job(layout: Layout, arguments: argparse.Namespace) -> None:
+    history_path = layout.get_state_path(f"{arguments.name}.history")
+    capacity_mib = len(layout.target_hosts) * layout.drives * layout.drive_mib
+    options = [f"--capacity={capacity_mib}MiB", f"--open-trips={capacity_mib // 20}", f"--history={history_path}"]
+    run_load(layout, arguments.name, ["fleet", *options, *arguments.options])
+    with Path(layout.output_directory, f"{arguments.name}.check").open("w") as output:
+        # The report has the waits, by fault, and counts a request without a response as an error.
+        subprocess.run([BINARY, "bench", "check", "--json", "--max-wait=0", history_path], stdout=output, check=True)
+
+
+def run_open_trips(layout: Layout, arguments: argparse.Namespace) -> None:
+    """A trip has 7 to 14 chunks, so about 90% of the vehicles have an open one."""
+    vehicle_count = VEHICLES_PER_GATEWAY * len(layout.gateway_hosts)
+    options = ["fleet", "--appends-only", "--routing=owner", "--warmup=0", "--open-share=0.9", "--no-audit"]
+    options += [f"--open-trips={vehicle_count}", f"--live-bytes={6 * vehicle_count * arguments.chunk_kib}KiB"]
+    run_load(layout, arguments.name, [*options, f"--chunk-size={arguments.chunk_kib}KiB", *arguments.options])
+
+
+def list_roofline_peers(layout: Layout, mode: str) -> list[str]:
+    """Rotates the list by this machine's index, so that all peers get equally many connections."""
+    hosts = layout.target_hosts if mode.endswith("sink") else layout.gateway_hosts
+    senders = layout.gateway_hosts if layout.host in layout.gateway_hosts else layout.client_hosts
+    offset = senders.index(layout.host) * len(hosts) // len(senders)
+    return [f"{host}:{ROOFLINE_PORTS[mode]}" for host in hosts[offset:] + hosts[:offset]]
+
+
+def run_roofline(layout: Layout, arguments: argparse.Namespace) -> None:
+    program = str(BINARY.with_name("roofline"))
+    os.environ.update(ROOFLINE_LISTEN_HOST="0.0.0.0", ROOFLINE_CONGESTION_CONTROL="cubic")
+    servers: dict[str, list[str]] = {"sink": [], "read-sink": []} if layout.host in layout.target_hosts else {}
+    if layout.host in layout.gateway_hosts:
+        next_hops = {"forward": "relay", "relay": "sink", "read-relay": "read-sink"}
+        servers |= {mode: list_roofline_peers(layout, next_hop) for mode, next_hop in next_hops.items()}
+    for mode, peers in servers.items():
+        start_daemon(layout, mode, [program, mode, str(ROOFLINE_PORTS[mode]), *peers])
+    period_s = arguments.seconds + 2
+    for index, (phase, modes) in enumerate(ROOFLINE_PHASES.items()):
+        sleep_until(arguments.start_at + index * period_s)
+        for mode in modes if layout.host in layout.client_hosts else []:
+            peers = list_roofline_peers(layout, "forward" if mode == "source" else "read-relay")
+            start_daemon(layout, f"roofline-{phase}-{mode}", [program, mode, "48", "4", str(arguments.seconds), *peers])
+    sleep_until(arguments.start_at + len(ROOFLINE_PHASES) * period_s)
+    for mode in servers:
+        kill_daemon(layout, mode)
+
+
+def run_audit(layout: Layout, arguments: argparse.Namespace) -> None:
+    command = [sys.executable, "-m", "audit", *arguments.options]
+    command.append(f"--endpoints={format_urls(layout.gateway_hosts, 9000)}")
     command.append(f"--locate-command={BINARY} locate --config {layout.config_path}")
     os.execve(sys.executable, command, layout.get_s3_environment() | {"PYTHONPATH": str(REPOSITORY_ROOT / "tests")})
 
 
-def format_status(status: JsonObject) -> str:
+def summarize_status(status: JsonObject) -> JsonObject:
     loads: Counter[str] = Counter()
     for entry in status["ranges"]:
         loads[entry["owner"]] += entry["load"]
-    return (
-        f"health={status['health']} fill={status['fill']:.3f} "
-        f"free={status['free_bytes'] / max(status['capacity_bytes'], 1):.3f} "
-        f"under_replicated={status['under_replicated_segments']} failovers={status['failover_count']} "
-        f"changes={status['planned_change_count']} ranges={len(status['ranges'])} owners={len(loads)} "
-        f"busiest_to_mean={max(loads.values(), default=0) * len(loads) / max(loads.total(), 1):.2f} "
-        f"problems={','.join(sorted({problem['code'] for problem in status['problems']}))}"
-    )
+    return {
+        "health": status["health"],
+        "fill": round(status["fill"], 3),
+        "free": round(status["free_bytes"] / max(status["capacity_bytes"], 1), 3),
+        "under_replicated": status["under_replicated_segments"],
+        "term": status["controller_term"],
+        "failovers": status["failover_count"],
+        "changes": status["planned_change_count"],
+        "nodes_up": sum(node["state"] == "up" for node in status["nodes"]),
+        "objects": sum(entry["object_count"] for entry in status["ranges"]),
+        "ranges": len(status["ranges"]),
+        "owners": len(loads),
+        "busiest_to_mean": round(max(loads.values(), default=0) * len(loads) / max(loads.total(), 1), 2),
+        "problems": sorted({problem["code"] for problem in status["problems"]}),
+    }
 
 
-def watch_status(layout: Layout, options: list[str]) -> None:
-    deadline = time.monotonic() + float(options[0] if options else 1)
-    while time.monotonic() < deadline:
-        command = [str(BINARY), "status", "--json", "--config", layout.config_path]
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
-        summary = format_status(json.loads(result.stdout)) if result.stdout else result.stderr.strip()
-        print(f"{time.time():.0f} {summary}", flush=True)
+def fetch_status(layout: Layout) -> JsonObject:
+    command = [str(BINARY), "status", "--json", "--config", layout.config_path]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    if not result.stdout:
+        return {"health": "unknown", "problems": [result.stderr.strip()]}
+    return summarize_status(json.loads(result.stdout))
+
+
+def watch_status(layout: Layout, arguments: argparse.Namespace) -> None:
+    deadline = time.monotonic() + arguments.seconds
+    with Path(layout.output_directory, "status.log").open("a") as log:
+        while time.monotonic() < deadline:
+            print(json.dumps(fetch_status(layout) | {"unix_s": round(time.time(), 1)}), file=log, flush=True)
+            time.sleep(1)
+
+
+def wait_until_healthy(layout: Layout, arguments: argparse.Namespace) -> None:
+    deadline = time.monotonic() + arguments.seconds
+    node_count = len(layout.gateway_hosts) + len(layout.target_hosts)
+    while (status := fetch_status(layout))["health"] != "ok" or status["nodes_up"] < node_count:
+        if time.monotonic() > deadline:
+            sys.exit(f"node_count={node_count} nodes are not healthy after seconds={arguments.seconds}: {status}")
         time.sleep(1)
 
 
-def print_timeline(_layout: Layout, options: list[str]) -> None:
-    report = json.loads(Path(options[0]).read_text())
-    interval_s = report["timeline_interval_s"]
-    for phase in report["phases"]:
-        for index, interval in enumerate(phase["timeline"] if phase["name"] == "measure" else []):
-            print(
-                f"{phase['start_unix_s'] + index * interval_s:.0f} rate={interval['count'] / interval_s:.0f} "
-                f"longest_wait_s={interval['longest_wait_us'] / 1e6:.2f} retries={interval['retry_count']} "
-                f"errors={interval['error_count']}"
-            )
-
-
-STEPS = {
-    "start": (start_nodes, "start those of this machine's nodes that are not running"),
-    "load": (run_load, "run this client's share of `zonestore bench OPTIONS`"),
-    "audit": (run_audit, "run `python3 -m audit OPTIONS` on the cluster"),
-    "watch": (watch_status, "print a line of status every second, for OPTIONS seconds"),
-    "timeline": (print_timeline, "print the timeline of the JSON report OPTIONS"),
+PARAMETERS: dict[str, JsonObject] = {
+    "name": {"help": "identifies the load or fault in the report"},
+    "options": {"nargs": argparse.REMAINDER},
+    "--seconds": {"type": int, "default": 8, "help": "the duration or timeout"},
+    "--start-at": {"type": float, "default": 0, "help": "Unix time"},
+    "--max-delay": {"type": float, "default": 0, "help": "first wait for a random time of up to this many seconds"},
+    "--chunk-kib": {"type": int, "default": 2},
+}
+STEPS: dict[str, tuple[Callable[[Layout, argparse.Namespace], None], str, str]] = {
+    "start": (boot_machine, "--max-delay", "start those of this machine's nodes that are not running"),
+    "erase": (erase_machine, "", "kill this machine's nodes and delete their data"),
+    "wait": (wait_until_healthy, "--seconds", "wait until every node is up and the health is ok"),
+    "watch": (watch_status, "--seconds", "record the status every second, on one machine that does not fail"),
+    "roofline": (run_roofline, "--start-at --seconds", "measure bare TCP over the hops of appends and reads"),
+    "main-job": (run_main_job, "name options", "run this client's share of `bench fleet`, and check its history"),
+    "open-trips": (run_open_trips, "--chunk-kib name options", "append to production's number of trips per gateway"),
+    "load": (
+        lambda layout, arguments: run_load(layout, arguments.name, arguments.options),
+        "name options",
+        "run this client's share of `zonestore bench OPTIONS`",
+    ),
+    "finish": (lambda layout, _: signal_daemon(layout, "client", signal.SIGINT), "", "skip to the load's final reads"),
+    "audit": (run_audit, "options", "run `python3 -m audit OPTIONS` on the cluster"),
+    "kill": (inject_fault, "--start-at --seconds name", "kill this machine's nodes, and start them again"),
+    "pause": (inject_fault, "--start-at --seconds name", "pause this machine's nodes, and resume them"),
+    "mark": (lambda layout, arguments: record_event(layout, arguments.name), "name", "record another fault's start"),
 }
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path, help="holds this machine's configuration")
+    parser.add_argument("directory", type=Path, help="holds this machine's configuration and histories")
     steps = parser.add_subparsers(dest="step", required=True)
     configure = steps.add_parser("configure", help="write the configuration, with the secrets in ZONESTORE_* variables")
     configure.add_argument("--host", required=True, help="this machine")
     for role in (*PORTS, "client"):
         configure.add_argument(f"--{role}-hosts", nargs="+", required=True)
+    configure.add_argument("--etcd-hosts", nargs="+", help="by default the controller hosts")
     configure.add_argument("--data-directory", required=True)
-    configure.add_argument("--output-directory", required=True, help="for logs")
+    configure.add_argument("--output-directory", required=True, help="for logs and reports")
     configure.add_argument("--failure-domains", type=int, default=8)
     configure.add_argument("--drives", type=int, default=12, help="per target")
+    configure.add_argument("--drive-mib", type=int, default=128)
+    configure.add_argument("--keepalive", action="store_true", help="for networks that close idle tunnels")
     configure.add_argument("--settings", nargs="*", default=[], help="lines of TOML, such as gateway.threads=2")
-    for name, (_, description) in STEPS.items():
-        steps.add_parser(name, help=description).add_argument("options", nargs=argparse.REMAINDER)
+    for name, (_, parameters, description) in STEPS.items():
+        step = steps.add_parser(name, help=description)
+        for parameter in parameters.split():
+            step.add_argument(parameter, **PARAMETERS[parameter])
     arguments = parser.parse_args()
     if arguments.step == "configure":
         configure_machine(arguments)
     else:
         layout = Layout(**json.loads((arguments.directory / "layout.json").read_text()))
-        STEPS[arguments.step][0](layout, arguments.options)
+        STEPS[arguments.step][0](layout, arguments)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,179 @@
+#!/usr/bin/env python3
+"""Evaluates a run of machines.py, from a directory that holds a copy of each machine's output directory."""
+
+import argparse
+import itertools
+import json
+import statistics
+import subprocess
+import sys
+from collections import Counter, defaultdict
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+
+from support.cluster import JsonObject
+from support.process import BINARY
+
+READS_PER_APPEND = 1.15
+MAX_WAIT_S = 10
+
+
+def load_records(directory: Path, file_name: str) -> list[list[JsonObject]]:
+    """Returns each machine's lines of JSON."""
+    return [list(map(json.loads, path.read_text().splitlines())) for path in sorted(directory.glob(f"*/{file_name}"))]
+
+
+def select_window(records: list[JsonObject], start_unix_s: float, end_unix_s: float) -> list[JsonObject]:
+    return [record for record in records if start_unix_s <= record["unix_s"] < end_unix_s]
+
+
+class Run:
+    def __init__(self, directory: Path, name: str) -> None:
+        self.report_paths = sorted(directory.glob(f"*/{name}.json"))
+        self.reports = list(itertools.chain(*load_records(directory, f"{name}.json")))
+        self.checks = list(itertools.chain(*load_records(directory, f"{name}.check")))
+        self.usages = load_records(directory, "usage.log")
+        self.intervals = [
+            interval | {"unix_s": phase["start_unix_s"] + (index + 0.5) * report["timeline_interval_s"]}
+            for report in self.reports
+            for phase in report["phases"]
+            for index, interval in enumerate(phase["timeline"])
+        ]
+        self.start_unix_s = min(interval["unix_s"] for interval in self.intervals)
+        self.end_unix_s = max(interval["unix_s"] for interval in self.intervals)
+        self.statuses, self.events = (
+            select_window(list(itertools.chain(*load_records(directory, log))), self.start_unix_s, self.end_unix_s)
+            for log in ("status.log", "events.log")
+        )
+        # Each controller term counts its failovers from zero.
+        for previous, status in itertools.pairwise(status for status in self.statuses if status.get("term")):
+            status["new_failovers"] = status["failovers"] - previous["failovers"] * (status["term"] == previous["term"])
+
+    def format_window(self, start_unix_s: float, end_unix_s: float) -> str:
+        """A wait belongs to the window in which it ends."""
+        intervals = select_window(self.intervals, start_unix_s, end_unix_s)
+        statuses = select_window(self.statuses, start_unix_s, end_unix_s)
+        totals: Counter[str] = Counter()
+        for interval in intervals:
+            totals.update(interval)
+        duration_s = end_unix_s - start_unix_s
+        return (
+            f"at={start_unix_s - self.start_unix_s:.0f}+{duration_s:.0f}s rate={totals['count'] / duration_s:.0f} "
+            f"read_mb_s={totals['read_bytes'] / duration_s / 1e6:.0f} "
+            f"longest_wait_s={max((interval['longest_wait_us'] for interval in intervals), default=0) / 1e6:.2f} "
+            f"retries={totals['retry_count']} errors={totals['error_count']} "
+            f"fill={max((status.get('fill', 0) for status in statuses), default=0)} "
+            f"failovers={sum(status.get('new_failovers', 0) for status in statuses)} "
+            f"health={dict(Counter(status['health'] for status in statuses))} "
+            f"problems={dict(Counter(problem for status in statuses for problem in status['problems']))}"
+        )
+
+    def print_usage(self, start_unix_s: float, end_unix_s: float, operation_rate: float) -> None:
+        rates: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+        for usage in self.usages:
+            samples = select_window(usage, start_unix_s, end_unix_s)
+            if len(samples) < 2:
+                continue
+            first, last = samples[0], samples[-1]
+            for name in sorted(first.keys() - {"role", "unix_s"}):
+                rates[last["role"]][name].append((last[name] - first[name]) / (last["unix_s"] - first["unix_s"]))
+        for role, counters in sorted(rates.items()):
+            figures = " ".join(
+                f"{name}={round(statistics.mean(row), 2):.5g}/{round(max(row), 2):.5g}"
+                for name, row in counters.items()
+            )
+            cpu_us = 1e6 * sum(counters["process_s"]) / operation_rate
+            print(f"    {role}: cpu_us_per_operation={cpu_us:.0f}; mean/max per second: {figures}")
+
+    def print_phases(self) -> None:
+        command = [BINARY, "bench", "merge", "--json", *self.report_paths]
+        merged = json.loads(subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, check=False).stdout)
+        print(f"generator_count={len(self.reports)} passed={merged['passed']}")
+        for index, phase in enumerate(merged["phases"]):
+            parts = [report["phases"][index] for report in self.reports]
+            starts = [part["start_unix_s"] for part in parts]
+            ends = [part["start_unix_s"] + part["duration_s"] for part in parts]
+            print(f"{phase['name']}: {self.format_window(min(starts), max(ends))}")
+            names = "offered_rate rate unsent_count violation_count write_amplification gc_network_share"
+            figures = " ".join(f"{name}={phase[name]:.6g}" for name in names.split() if phase[name] is not None)
+            print(f"    {figures} start_skew_s={max(starts) - min(starts):.1f} latency_ms={phase['latency_ms']}")
+            if phase["retry_causes"] or phase["messages"]:
+                print(f"    retry_causes={phase['retry_causes']} messages={phase['messages'][:3]}")
+            if phase["name"] == "measure" and phase["rate"] > 0:
+                self.print_usage(max(starts), min(ends), phase["rate"])
+
+    def print_faults(self) -> None:
+        times: dict[str, list[float]] = defaultdict(list)
+        for event in sorted(self.events, key=lambda event: event["unix_s"]):
+            times[event["name"]].append(event["unix_s"])
+        windows = itertools.pairwise([*(row[0] for row in times.values()), self.end_unix_s])
+        for (name, row), window in zip(times.items(), windows, strict=True):
+            print(f"{name} ({len(row)} events in {row[-1] - row[0]:.1f} s): {self.format_window(*window)}")
+            long_waits = [
+                interval["unix_s"]
+                for interval in select_window(self.intervals, *window)
+                if interval["longest_wait_us"] > MAX_WAIT_S * 1e6
+            ]
+            if long_waits:
+                print(f"    waits over {MAX_WAIT_S} s ended {max(long_waits) - row[-1]:.0f} s after the last event")
+            print_repair(select_window(self.statuses, *window), row[0])
+
+    def print_checks(self) -> None:
+        totals = {name: sum(check[name] for check in self.checks) for name in ("event_count", "violation_count")}
+        print(f"checked_history_count={len(self.checks)} {totals}")
+        if self.checks and len(self.checks) != len(self.reports):
+            print(f"INCOMPLETE: report_count={len(self.reports)} differs from checked_history_count")
+
+    def print_timeline(self, step_s: int) -> None:
+        for unix_s in range(int(self.start_unix_s), int(self.end_unix_s) + 1, step_s):
+            print(unix_s, self.format_window(unix_s, unix_s + step_s))
+
+
+def print_repair(statuses: list[JsonObject], fault_unix_s: float) -> None:
+    counts = {status["unix_s"] - fault_unix_s: status["under_replicated"] for status in statuses if status.get("term")}
+    peak_count = max(counts.values(), default=0)
+    if peak_count == 0:
+        return
+    figures = []
+    for percent in (5, 50, 90, 98, 100):
+        last_s = max(time_s for time_s, count in counts.items() if 100 * count > peak_count * (100 - percent))
+        figures.append(f"{percent}%: " + next((f"{time_s:.0f} s" for time_s in counts if time_s > last_s), "never"))
+    print(f"    of {peak_count} under-replicated segments, restored after the event: {', '.join(figures)}")
+
+
+def print_roofline(directory: Path) -> None:
+    def sum_rates(name: str) -> int:
+        return sum(int(path.read_text().split()[-2]) for path in directory.glob(f"*/roofline-{name}.log"))
+
+    rates = {
+        name: sum_rates(name) for name in ("appends-source", "reads-read-source", "both-source", "both-read-source")
+    }
+    # Closed loops cannot hold the main job's ratio, so reads are converted to appends by their separate rates.
+    read_cost = rates["appends-source"] / rates["reads-read-source"]
+    job_cost = 1 + READS_PER_APPEND * read_cost
+    concurrent_rate = rates["both-source"] + read_cost * rates["both-read-source"]
+    print(f"chunks per second: {rates}")
+    print(f"main job from the separate rates: {rates['appends-source'] / job_cost:.0f} appends/s")
+    print(f"main job from the concurrent rates: {concurrent_rate / job_cost:.0f} appends/s")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("name", help="the load's name, or roofline")
+    parser.add_argument("--timeline", type=int, metavar="SECONDS", help="print a timeline with this step instead")
+    arguments = parser.parse_args()
+    if arguments.name == "roofline":
+        print_roofline(arguments.directory)
+    elif arguments.timeline:
+        Run(arguments.directory, arguments.name).print_timeline(arguments.timeline)
+    else:
+        run = Run(arguments.directory, arguments.name)
+        run.print_checks()
+        run.print_faults()
+        run.print_phases()
+
+
+if __name__ == "__main__":
+    main()
