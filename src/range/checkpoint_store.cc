@@ -1,8 +1,8 @@
 #include "range/checkpoint_store.h"
 
 #include "base/log.h"
+#include "format/manifest_codec.h"
 #include "range/committed_state.h"
-#include "range/manifest_codec.h"
 #include "segment/record_reader.h"
 
 namespace zonestore {

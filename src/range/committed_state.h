@@ -3,9 +3,9 @@
 #include <map>
 #include <type_traits>
 
+#include "format/log_record.h"
 #include "index/object_index.h"
 #include "protocol/keys.h"
-#include "range/log_record.h"
 #include "range/segment_table.h"
 
 namespace zonestore {

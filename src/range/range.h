@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "cluster/coordinator.h"
+#include "format/log_record.h"
 #include "index/object_index.h"
 #include "protocol/range.pb.h"
 #include "protocol/target.pb.h"
-#include "range/log_record.h"
 #include "range/range_config.h"
 #include "range/write_admission.h"
 

@@ -1,4 +1,4 @@
-#include "range/manifest_codec.h"
+#include "format/manifest_codec.h"
 
 #include <gmock/gmock.h>
 

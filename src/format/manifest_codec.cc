@@ -1,4 +1,4 @@
-#include "range/manifest_codec.h"
+#include "format/manifest_codec.h"
 
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/wire_format_lite.h>

@@ -1,4 +1,4 @@
-#include "range/log_record.h"
+#include "format/log_record.h"
 
 #include <gtest/gtest.h>
 
