@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
+#include <limits>
 
 #include "base/log.h"
 #include "base/probe.h"
@@ -57,20 +57,25 @@ double LogSegmentPool::rank_standby(const WritableSegment& standby) const {
   constexpr double kFullDriveRank = -2;
   double free_fraction = kSufficientFreeFraction;
   for (const pb::Replica& replica : standby.segment.replicas()) {
-    if (services_.targets.may_have_full_drive(replica)) return kFullDriveRank;
-    const TargetInfo& target = *services_.view.find_target(replica.target_id());
-    free_fraction = std::min(
-        free_fraction, services_.targets.get_usable_zone_count(target) / std::max<double>(1, target.total_zone_count));
+    const TargetInfo* target = services_.view.find_target(replica.target_id());
+    if (target == nullptr || services_.targets.may_have_full_drive(replica)) return kFullDriveRank;
+    free_fraction = std::min(free_fraction, services_.targets.get_usable_zone_count(*target) /
+                                                std::max<double>(1, target->total_zone_count));
   }
   return table_.get_state(standby.get_id()) == SegmentState::kSpare ? kSpareRank : free_fraction;
 }
 
 std::shared_ptr<WritableSegment> LogSegmentPool::take_standby(pb::ZoneClass zone_class) {
   demand_changed_.notify_all();
-  auto eligible =
-      standbys_ | std::views::filter([&](const auto& standby) { return can_reserve_zones(*standby, zone_class); });
-  if (eligible.empty()) return nullptr;
-  std::shared_ptr segment = std::ranges::max(eligible, {}, [&](const auto& standby) { return rank_standby(*standby); });
+  std::shared_ptr<WritableSegment> segment;
+  double best_rank = -std::numeric_limits<double>::infinity();
+  for (const auto& standby : standbys_) {
+    const double rank = rank_standby(*standby);
+    if (rank <= best_rank || !can_reserve_zones(*standby, zone_class)) continue;
+    segment = standby;
+    best_rank = rank;
+  }
+  if (segment == nullptr) return nullptr;
   std::erase(standbys_, segment);
   active_.push_back(segment);
   table_.set_state(segment->get_id(), SegmentState::kReserving);
@@ -110,7 +115,6 @@ void LogSegmentPool::mark_slow(WritableSegment& segment) {
 
 void LogSegmentPool::mark_full(WritableSegment& segment) {
   table_.set_state(segment.get_id(), SegmentState::kFull);
-  demand_changed_.notify_all();
   if (active_.size() + standbys_.size() > 1) retire_segment(segment.get_id());
 }
 
@@ -130,7 +134,6 @@ void LogSegmentPool::retire_segment(SegmentId segment_id) {
   }
   if (segment.pending_round_count == 0) seal_retired_segment(segment);
   segments.erase(entry);
-  demand_changed_.notify_all();
 }
 
 void LogSegmentPool::retire_fenced_standbys(const pb::Replica& replica) {

@@ -91,7 +91,7 @@ class LogSegmentPool {
 
   // The segments that the log fills per second, averaged over about the last second.
   double get_fill_rate() const;
-  // Notified when a segment is taken or retired, or none is found.
+  // Notified when a standby is taken or none is found, a segment is slow, or one is retired unused.
   Condition& get_demand_condition() { return demand_changed_; }
 
  private:

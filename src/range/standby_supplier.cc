@@ -60,7 +60,6 @@ Task<> StandbySupplier::supply_standbys(std::function<void()> on_change) {
   TaskScope scope;
   scope.spawn(watch_topology());
   while (true) {
-    retire_failed_segments();
     retire_idle_segments();
     const Batch batch = co_await allocate_batch();
     retire_outdated_standbys(batch.segments.size());
@@ -125,13 +124,10 @@ Task<StandbySupplier::Batch> StandbySupplier::allocate_batch() {
   co_return batch;
 }
 
-// Adds segments to `batch` until no two targets hold a replica of every usable segment, if the cluster allows it.
+// Adds segments to `batch` until no two targets hold a replica of every usable standby, if the cluster allows it.
 Task<> StandbySupplier::allocate_spares(Batch& batch) {
   for (size_t count = 0; count < kMaxSpareCount; ++count) {
     std::vector<const pb::Segment*> segments;
-    for (const auto& active : pool_.get_active_segments()) {
-      if (pool_.is_healthy(*active)) segments.push_back(&active->segment);
-    }
     for (const auto& standby : pool_.get_standbys()) {
       if (pool_.can_reserve_zones(*standby, kBatchZoneClass)) segments.push_back(&standby->segment);
     }
@@ -153,15 +149,16 @@ void StandbySupplier::add_listed_batch(const Batch& batch) {
                        .listing_index = listed_count_++},
                       index < batch.regular_count ? SegmentState::kStandby : SegmentState::kSpare);
   }
+  retire_failed_segments();
 }
 
 // It runs beside supply_standbys(), which may be waiting for etcd.
 Task<> StandbySupplier::watch_topology() {
   while (true) {
-    const uint64_t version = services_.view.get_topology_version();
-    while (services_.view.get_topology_version() == version) co_await services_.view.get_change_condition().wait();
     retire_failed_segments();
     pool_.get_demand_condition().notify_all();
+    const uint64_t version = services_.view.get_topology_version();
+    while (services_.view.get_topology_version() == version) co_await services_.view.get_change_condition().wait();
   }
 }
 
