@@ -14,8 +14,6 @@ constexpr double kMinUrgentCopyCount = 4;
 constexpr double kMaxCopyCount = 16;
 constexpr Duration kMinRetryDelay = 200ms;
 constexpr Duration kMaxRetryDelay = 20s;
-// While every target throttles writes, a range takes a zone from them for a third copy only at this interval.
-constexpr Duration kThrottledRepairInterval = 5s;
 
 }  // namespace
 
@@ -127,16 +125,12 @@ Task<> SegmentRepairer::repair_segment(QueueEntry entry) {
 
 std::optional<Replacement> SegmentRepairer::choose_replacement(const pb::Segment& segment,
                                                                const ReplacementPlan& plan) {
-  const TimePoint now = context_.runtime.get_time();
-  const bool ignores_throttle =
-      plan.is_urgent() || now - placement_failure_time_.value_or(now) >= kThrottledRepairInterval;
   const bool outranks_ingest = plan.is_urgent() || context_.space.is_repair_small();
   const pb::ZoneClass zone_class = outranks_ingest ? pb::ZONE_CLASS_OVERFLOW : pb::ZONE_CLASS_DATA;
   // An empty target gets most attempts. Those that it refuses spread over the others, as far as those have space.
   const auto get_weight = [&](const TargetInfo& target) {
     const double free_zone_count = context_.targets.get_usable_zone_count(target);
-    const bool has_space = ignores_throttle ? context_.targets.has_zone(target.target_id, zone_class)
-                                            : context_.space.is_above_throttle(target.target_id);
+    const bool has_space = context_.targets.has_zone(target.target_id, zone_class);
     return has_space ? free_zone_count * free_zone_count / target.total_zone_count : 0;
   };
   for (const int index : plan.replaced_indexes) {
@@ -144,11 +138,9 @@ std::optional<Replacement> SegmentRepairer::choose_replacement(const pb::Segment
     const bool adds_zone = get_copy_state(context_.view, segment, segment.replicas(index)) != ReplicaState::kHealthy;
     if (adds_zone && !plan.is_urgent() && context_.space.lacks_repair_space()) continue;
     if (const std::optional<uint32_t> target_id = copier_.choose_destination(segment, index, get_weight)) {
-      placement_failure_time_.reset();
       return Replacement{index, *target_id, zone_class,
                          plan.is_urgent() ? pb::COPY_PRIORITY_LAST_COPY : pb::COPY_PRIORITY_REPAIR};
     }
-    if (!placement_failure_time_) placement_failure_time_ = now;
   }
   return std::nullopt;
 }

@@ -41,8 +41,7 @@ class SegmentRepairer {
   std::set<QueueEntry> queue_;
   std::map<SegmentId, Backoff> backoffs_;
   size_t running_count_ = 0;
-  TimePoint next_start_time_;                        // Under MaintenanceConfig::repair_bytes_per_second.
-  std::optional<TimePoint> placement_failure_time_;  // Of the first failure since the last success.
+  TimePoint next_start_time_;  // Under MaintenanceConfig::repair_bytes_per_second.
   Condition work_available_;
 };
 

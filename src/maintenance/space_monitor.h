@@ -14,7 +14,7 @@ namespace zonestore {
 // Free zone counts of one target, in ascending order.
 struct Watermarks {
   double reserve = 0;   // The floor of ZONE_CLASS_DATA.
-  double throttle = 0;  // Writes slow down sharply, and repair of segments with two copies waits.
+  double throttle = 0;  // Writes slow down sharply.
   double collect = 0;   // GC starts to copy.
 };
 
