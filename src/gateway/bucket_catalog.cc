@@ -5,7 +5,6 @@
 #include "gateway/catalog_guard.h"
 #include "gateway/range_client.h"
 #include "protocol/keys.h"
-#include "runtime/task_scope.h"
 
 namespace zonestore {
 namespace {
@@ -151,6 +150,7 @@ bool BucketCatalog::is_recorded(const pb::Bucket& bucket) const {
 }
 
 Task<Result<void>> BucketCatalog::record_bucket(BucketPointer bucket) {
+  ZS_PROBE("bucket.recording_started");
   const Result<void> response = co_await log_confirmed_definition(coordinator_, ranges_, *bucket);
   // A deletion records the bucket before it closes any range.
   if (!has_error(response, ErrorCode::kBucketClosed)) ZS_CO_TRY(response);
@@ -162,11 +162,33 @@ Task<Result<void>> BucketCatalog::record_bucket(BucketPointer bucket) {
 
 Task<Result<void>> BucketCatalog::ensure_recorded(BucketPointer bucket) {
   if (is_recorded(*bucket)) co_return {};
-  const Result<void> recorded = co_await record_bucket(bucket);
-  if (recorded || recorded.error().code == ErrorCode::kBucketClosed) co_return {};
+  const TimePoint deadline = runtime_.get_time() + kRequestHoldTimeout;
+  Result<void> recorded;
+  // A recording that preceded this call may fail long before the deadline.
+  for (bool has_started_recording = false; !has_started_recording;) {
+    std::shared_ptr<SharedRecording>& current = recordings_[{bucket->bucket_id(), bucket->generation()}];
+    has_started_recording = current == nullptr;
+    if (has_started_recording) {
+      current = std::make_shared<SharedRecording>();
+      scope_.spawn(run_shared_recording(bucket));
+    }
+    const std::shared_ptr<SharedRecording> recording = current;
+    co_await recording->ended.wait_until(runtime_, deadline);
+    recorded =
+        recording->result.value_or(make_error(ErrorCode::kUnavailable, "its first range or etcd is unavailable"));
+    if (recorded || recorded.error().code == ErrorCode::kBucketClosed) co_return {};
+    if (runtime_.get_time() >= deadline) break;
+  }
   if (has_error(recorded, ErrorCode::kOverloaded)) co_return recorded;
   co_return make_error(ErrorCode::kUnavailable, "cannot confirm that the drives record bucket {}: {}", bucket->name(),
                        recorded.error().message);
+}
+
+Task<> BucketCatalog::run_shared_recording(BucketPointer bucket) {
+  const auto recording = recordings_.find({bucket->bucket_id(), bucket->generation()});
+  recording->second->result = co_await record_bucket(bucket);
+  recording->second->ended.notify_all();
+  recordings_.erase(recording);
 }
 
 Task<Result<int64_t>> BucketCatalog::commit_change(CoordinatorTransaction transaction) {

@@ -10,6 +10,7 @@
 #include "cluster/coordinator.h"
 #include "protocol/object.pb.h"
 #include "range/key_locks.h"
+#include "runtime/task_scope.h"
 
 namespace zonestore {
 
@@ -50,7 +51,7 @@ class BucketCatalog {
   // True if this thread knows that a definition of the bucket has been logged.
   bool is_recorded(const pb::Bucket& bucket) const;
   // Precedes every answer that shows the bucket to exist, because its creation may have been interrupted.
-  // Errors: kUnavailable, kOverloaded.
+  // Concurrent calls share their requests. Errors: kUnavailable, kOverloaded.
   Task<Result<void>> ensure_recorded(BucketPointer bucket);
 
  private:
@@ -61,6 +62,13 @@ class BucketCatalog {
     uint64_t recorded_bucket_id = 0;  // Set by record_bucket().
   };
 
+  // A call of record_bucket() that any number of requests await.
+  struct SharedRecording {
+    std::optional<Result<void>> result;
+    Condition ended;
+  };
+
+  Task<> run_shared_recording(BucketPointer bucket);
   Task<Result<int64_t>> commit_change(CoordinatorTransaction transaction);
   Task<Result<std::vector<pb::Bucket>>> read_all_entries();
   Task<Result<Entry>> read_entry(std::string name);
@@ -82,6 +90,9 @@ class BucketCatalog {
   std::map<std::string, Entry, std::less<>> entries_;
   uint64_t read_count_ = 0;
   KeyLocks read_locks_;
+  // By bucket id and generation.
+  std::map<std::pair<uint64_t, uint64_t>, std::shared_ptr<SharedRecording>> recordings_;
+  TaskScope scope_;
 };
 
 }  // namespace zonestore

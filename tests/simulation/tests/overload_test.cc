@@ -47,6 +47,26 @@ TEST_F(OverloadTest, RefusesOnlyTheExcessAndDoesSoPromptly) {
   EXPECT_EQ(run_task(read_all_objects(60s)).size(), success_count + 1);
 }
 
+TEST_F(OverloadTest, ConcurrentWritesToANewBucketShareTheCheckOfItsDefinition) {
+  constexpr size_t kWritesPerGateway = 100;
+  run_task(create_bucket("second"));
+  size_t check_count = 0;
+  simulator.on_probe = [&](Process&, std::string_view name) {
+    check_count += name == "bucket.recording_started" ? 1 : 0;
+  };
+  std::vector<Task<Response>> writes;
+  for (size_t index = 0; index < 2 * kWritesPerGateway; ++index) {
+    writes.push_back(client.execute_request({"second", std::to_string(index)},
+                                            {.kind = RequestKind::kPut, .body = make_body(client.allocate_id(), 16)},
+                                            {.gateway = &get_gateway(/*is_owner=*/index % 2 == 0)}));
+  }
+  for (const Response& response : run_task(when_all(std::move(writes))))
+    EXPECT_EQ(response.outcome, Outcome::kSucceeded);
+  simulator.on_probe = nullptr;
+  EXPECT_GT(check_count, 0);
+  EXPECT_LT(check_count, 10);
+}
+
 // The late writes arrive behind a backlog of which most is refused.
 TEST_F(OverloadTest, ServesAnotherCredentialAndRefusesALargeBodyUnread) {
   // Each thread then knows the bucket, so the backlog forms at once.
