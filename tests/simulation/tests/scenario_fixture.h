@@ -16,7 +16,8 @@ class ScenarioTest : public testing::Test, public TestHarness {
  protected:
   static constexpr uint64_t kChunkSize = 65536;
 
-  explicit ScenarioTest(const ClusterConfig& config = {}) : TestHarness(7, config, get_scenario_trace_level()) {
+  explicit ScenarioTest(const ClusterConfig& config = {})
+      : TestHarness(get_scenario_seed(), config, get_scenario_trace_level()) {
     run_task(create_bucket(kMainBucket));
   }
 
