@@ -83,3 +83,14 @@ without a record now commits an empty one until the zones record the epoch.
 | A detached drive | Only scripted: it needs an operator for each drive |
 | A drive that loses flushed writes while its target keeps running | Outside the model: such a replica is believed |
 | Faults during the 10 s in which progress is checked, and during a rebuild of etcd other than its own interruption | The limit applies once faults stop, and a rebuild requires every target |
+
+## The grace period across controller terms
+
+On separate machines, two targets had been lost for 45 s while every gateway was down, so the roots still listed them. After a power
+cut, the new controller counted them as down, and all 27 ranges awaited them for another grace period: 22 s there, and up to 600 s in production.
+
+The node record now says that this boot has exceeded the grace period. A new boot clears that in its registration. The same boot, back
+from a pause, stays lost until etcd has been updated, for up to half a second. Otherwise it could take new records that the next term would not await.
+A grace period that has not ended still restarts with each term.
+
+The controller also reassigned 14 of those ranges at the moment their wait ended, because it had counted the wait as a stall. It now subtracts it.

@@ -144,6 +144,7 @@ void ClusterState::install_root(pb::RangeRoot root, int64_t revision) {
   const Member* owner = find_owner(range);
   range.confirmation_time = uptime;
   range.confirmation_report_count = owner == nullptr ? 0 : owner->report_count;
+  range.excused_stall = {};
   range.last_warm_time = uptime;
   range.meter = LoadMeter(range.meter.get_load());
 }

@@ -124,6 +124,7 @@ struct RangeEntry {
   // The uptime, and the owner's report_count, when the root last changed or the owner last listed the range.
   Duration confirmation_time{};
   uint64_t confirmation_report_count = 0;
+  Duration excused_stall{};  // The part of report.stalled_ms in which its recovery awaited absent replicas.
   LoadMeter meter;
   Duration last_warm_time{};
   uint32_t stall_count = 0;            // Consecutive epochs that ended in a stall.

@@ -177,9 +177,7 @@ bool FailureDetector::hears_most_nodes() const {
   std::set<uint32_t> expected_nodes;
   std::set<uint32_t> responsive_nodes;
   for (const auto& [id, member] : state_.members) {
-    if (member.is_departing ||
-        (member.liveness == Liveness::kDown && member.down_duration >= get_restart_grace_period(state_, id.node_id)))
-      continue;
+    if (member.is_departing || has_exceeded_grace_period(state_, member)) continue;
     expected_nodes.insert(id.node_id);
     if (!state_.is_overdue(member)) responsive_nodes.insert(id.node_id);
   }

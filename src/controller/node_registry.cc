@@ -149,6 +149,7 @@ Task<Result<void>> NodeRegistry::store_registration(uint32_t node_id, pb::Regist
                            request.name(), previous_address);
     }
     record.clear_addresses();
+    record.clear_has_exceeded_grace_period();
   }
   record.set_name(request.name());
   record.set_role(request.role());
@@ -263,9 +264,15 @@ Task<> NodeRegistry::persist_loss_states() {
         changed_nodes.emplace_back(node_id, node).second.record = *std::move(record);
         continue;
       }
+      if (!node.is_target()) continue;
+      if (const bool has_exceeded = has_exceeded_grace_period(state_, state_.members.at({.node_id = node_id}));
+          has_exceeded != node.record.has_exceeded_grace_period()) {
+        changed_nodes.emplace_back(node_id, node).second.record.set_has_exceeded_grace_period(has_exceeded);
+        continue;
+      }
       const bool was_evacuated = node.record.is_evacuated();
       const pb::TargetState next_state = was_evacuated ? pb::TARGET_STATE_UP : pb::TARGET_STATE_LOST;
-      if (!node.is_target() || get_target_state(state_, node_id) != next_state) continue;
+      if (get_target_state(state_, node_id) != next_state) continue;
       if (!is_cluster_evacuated) is_cluster_evacuated = summarize_cluster(state_).is_evacuated();
       if (was_evacuated || *is_cluster_evacuated)
         changed_nodes.emplace_back(node_id, node).second.record.set_is_evacuated(!was_evacuated);

@@ -19,8 +19,8 @@ class NodeRegistry {
   Task<Result<pb::AdministerNodeResponse>> administer_node(pb::AdministerNodeRequest request);
   // Runs until it is cancelled.
   Task<> persist_watermarks();
-  // Keeps NodeRecord.is_evacuated current, so that no range waits for such a target after a restart, and revokes the
-  // declared loss of a target or drive that has returned. Never ends.
+  // Keeps NodeRecord.has_exceeded_grace_period and is_evacuated current, so that no range waits for such a target after
+  // a restart, and revokes the declared loss of a target or drive that has returned. Never ends.
   Task<> persist_loss_states();
 
  private:

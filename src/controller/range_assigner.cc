@@ -79,6 +79,8 @@ void RangeAssigner::record_report(const Member& owner, const pb::RangeReport& re
     range->report.set_stall_reason(report.stall_reason());
     *range->report.mutable_awaited_replicas() = report.awaited_replicas();
   }
+  if (report.state() != pb::RANGE_STATE_RECOVERING) range->excused_stall = {};
+  if (awaits_absent_replicas(state_, *range)) range->excused_stall = report.stalled_ms() * 1ms;
   if (report.state() == pb::RANGE_STATE_STOPPED) {
     state_.assignment_needed.notify_all();
     return;
@@ -104,7 +106,7 @@ RangeAssigner::Failure RangeAssigner::detect_failure(const RangeEntry& range) co
   }
   const Duration timeout =
       state_.has_unreachable_target(*owner) ? state_.config.partitioned_stall_timeout : state_.config.stall_timeout;
-  const bool is_stalled = range.has_report() && range.report.stalled_ms() * 1ms >=
+  const bool is_stalled = range.has_report() && range.report.stalled_ms() * 1ms - range.excused_stall >=
                                                     timeout * (1 << std::min(range.stall_count, kMaxStallDoublings));
   return is_stalled && !awaits_absent_replicas(state_, range) ? Failure::kStalled : Failure::kNone;
 }

@@ -63,12 +63,20 @@ Duration get_restart_grace_period(const ClusterState& state, uint32_t node_id) {
   return std::clamp<Duration>(used_bytes / kNominalCopyBytesPerSecond * 1s, kProcessRestartTime, kServerRebootTime);
 }
 
+bool has_exceeded_grace_period(const ClusterState& state, const Member& member) {
+  if (member.liveness == Liveness::kUp) return false;
+  return state.nodes.at(member.id.node_id).record.has_exceeded_grace_period() ||
+         (member.liveness == Liveness::kDown &&
+          member.down_duration >= get_restart_grace_period(state, member.id.node_id));
+}
+
 pb::TargetState get_target_state(const ClusterState& state, uint32_t target_id) {
-  if (state.nodes.at(target_id).record.is_declared_lost()) return pb::TARGET_STATE_LOST;
+  // A target that has returned is not up before etcd says so, or the next controller would not await its new records.
+  const pb::NodeRecord& record = state.nodes.at(target_id).record;
+  if (record.is_declared_lost() || record.has_exceeded_grace_period()) return pb::TARGET_STATE_LOST;
   const Member& member = state.members.at({.node_id = target_id});
   if (member.liveness == Liveness::kDown) {
-    return member.down_duration >= get_restart_grace_period(state, target_id) ? pb::TARGET_STATE_LOST
-                                                                              : pb::TARGET_STATE_DOWN;
+    return has_exceeded_grace_period(state, member) ? pb::TARGET_STATE_LOST : pb::TARGET_STATE_DOWN;
   }
   if (member.report_count == 0) return pb::TARGET_STATE_UNKNOWN;
   return member.is_departing || member.is_partitioned ? pb::TARGET_STATE_DOWN : pb::TARGET_STATE_UP;

@@ -7,6 +7,8 @@ namespace zonestore {
 // Unless it is configured, a target is awaited for about as long as copying its data would take, from the time of a
 // process restart up to that of a server's reboot.
 Duration get_restart_grace_period(const ClusterState& state, uint32_t node_id);
+// Whether the member has been down for that long, in this term or an earlier one, and has not returned.
+bool has_exceeded_grace_period(const ClusterState& state, const Member& member);
 pb::TargetState get_target_state(const ClusterState& state, uint32_t target_id);
 // Returns whether the target's current process sends heartbeats and has reported its drives.
 bool is_target_reporting(const ClusterState& state, uint32_t target_id);

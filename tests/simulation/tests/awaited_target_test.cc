@@ -101,6 +101,39 @@ TEST_F(AwaitedTargetTest, OneAbsentTargetIsAwaitedForTheGracePeriod) {
   EXPECT_THAT(cluster.read_roots().at(0).excused_replicas(), IsEmpty());
 }
 
+TEST_F(AwaitedTargetTest, GracePeriodThatHasEndedDoesNotRestartAfterAPowerLoss) {
+  start_nodes_except({targets[2], &get_gateway(/*is_owner=*/true), &get_gateway(/*is_owner=*/false)});
+  simulator.run_for(2 * kGracePeriod);
+  for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
+  start_nodes_except({targets[2]});
+  expect_complete_trip();
+}
+
+TEST_F(AwaitedTargetTest, LostTargetThatHasReturnedGetsANewGracePeriod) {
+  start_nodes_except({&get_gateway(/*is_owner=*/true), &get_gateway(/*is_owner=*/false)});
+  simulator.run_for(5s);
+  targets[2]->process.pause_process();
+  simulator.run_for(2 * kGracePeriod);
+  targets[2]->process.resume_process();
+  simulator.run_for(2s);
+  for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
+  start_nodes_except({targets[2]});
+  simulator.run_for(kGracePeriod - 2s);
+  expect_wait_for({targets[2]});
+}
+
+TEST_F(AwaitedTargetTest, RangeIsNotReassignedWhenItsWaitEnds) {
+  start_nodes_except({targets[2]});
+  simulator.run_for(kGracePeriod - 2s);
+  const uint64_t epoch = cluster.read_roots().at(0).epoch();
+  // The rest of the recovery spans several reports.
+  for (Node* target : cluster.get_nodes(Role::kTarget)) {
+    for (SimulatedMedia& drive : target->drives) drive.get_faults() = {.min_latency = 100ms, .max_latency = 100ms};
+  }
+  expect_complete_trip();
+  EXPECT_EQ(cluster.read_roots().at(0).epoch(), epoch);
+}
+
 TEST_F(AwaitedTargetTest, DeclaringTargetsLostEndsTheWait) {
   destroy_target(*targets[1]);
   destroy_target(*targets[2]);
