@@ -1,7 +1,7 @@
 // Prints the write amplification of one range at production's geometry, over several turnovers. See docs/scale.md.
 //
 // It counts chunks, and stores no bytes. Footprints, age classes, victim scores and victim groups are the product's
-// code. Triples, the limit on open survivor segments and a constant share of free zones are modelled.
+// code. Triples and a constant share of free zones are modelled.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -34,7 +34,6 @@ struct Options {
   double fill = 0.85;
   double free_fraction = 0.016;  // At GC's typical pressure.
   size_t max_group_size = MaintenanceConfig().max_group_size;
-  size_t survivor_segment_count = 6;
   int turnover_count = 8;  // As many precede the measurement.
   uint64_t seed = 1;
 };
@@ -152,38 +151,30 @@ class RangeModel {
     live_count_ -= trip.chunk_count;
   }
 
-  // Returns the open survivor segment that victims on the triple fill next: its own, or at the limit the fullest one.
-  std::map<uint32_t, SegmentId>::iterator find_survivor_segment(uint32_t triple_index) {
-    const auto own = survivor_segment_ids_.find(triple_index);
-    if (own != survivor_segment_ids_.end() || survivor_segment_ids_.size() < options_.survivor_segment_count)
-      return own;
-    return std::ranges::max_element(survivor_segment_ids_, {},
-                                    [&](const auto& entry) { return segments_.at(entry.second).record_count; });
-  }
-
-  std::vector<Victim> choose_victims() {
+  // Returns the victims, and how many chunks their outputs hold.
+  std::pair<std::vector<Victim>, uint64_t> choose_victims() {
     std::vector<Victim> victims;
     for (const auto& [segment_id, segment] : segments_) {
       if (segment.is_open) continue;
       const SegmentUsage usage{.record_count = segment.live_count, .payload_bytes = segment.live_count * kChunkSize};
       const double utilization = estimate_utilization(layout_, usage, std::nullopt);
-      if (utilization == 0) return {{.segment_id = segment_id}};
+      if (utilization == 0) return {{Victim{.segment_id = segment_id}}, 0};
       const double score = compute_victim_score(MaintenanceConfig().victim_policy, utilization,
                                                 now_ms_ - static_cast<int64_t>(segment.data_time_ms));
       victims.push_back({segment_id, score, utilization, segment.record_count});
     }
-    const uint32_t triple_index = segments_.at(std::ranges::max(victims, {}, &Victim::score).segment_id).triple_index;
-    std::erase_if(victims,
-                  [&](const Victim& victim) { return segments_.at(victim.segment_id).triple_index != triple_index; });
     std::ranges::sort(victims, std::greater(), &Victim::score);
-    victims.resize(std::min(victims.size(), options_.max_group_size));
-    double free_fraction = 0;
-    if (const auto open = find_survivor_segment(triple_index); open != survivor_segment_ids_.end()) {
-      free_fraction = 1 - (static_cast<double>(segments_.at(open->second).record_count * survivor_footprint_) /
-                           static_cast<double>(layout_.capacity_bytes()));
+    std::map<uint32_t, std::vector<Victim>> groups;
+    for (const Victim& victim : victims) groups[segments_.at(victim.segment_id).triple_index].push_back(victim);
+    GroupPlan best;
+    for (const auto& [triple_index, group] : groups) {
+      const GroupPlan plan = plan_group(group, options_.max_group_size, INFINITY);
+      if (plan.score < best.score) continue;
+      best = plan;
+      victims = group;
     }
-    victims.resize(choose_group_size(victims, options_.free_fraction * options_.segment_count, free_fraction));
-    return victims;
+    victims.resize(best.victim_count);
+    return {victims, best.output_count * (layout_.capacity_bytes() / survivor_footprint_)};
   }
 
   void collect_group() {
@@ -197,26 +188,33 @@ class RangeModel {
     };
     std::vector<Survivors> survivors;
     uint32_t triple_index = 0;
-    for (const Victim& victim : choose_victims()) {
-      const Segment segment = std::move(segments_.extract(victim.segment_id).mapped());
+    auto [victims, free_count] = choose_victims();
+    for (const Victim& victim : victims) {
+      Segment& segment = segments_.at(victim.segment_id);
       triple_index = segment.triple_index;
       for (const size_t trip_id : segment.trip_ids) {
-        if (const auto entry = trips_[trip_id].chunk_counts.extract(victim.segment_id))
-          survivors.push_back({trips_[trip_id].modified_ms, trip_id, segment.data_time_ms, entry.mapped()});
+        const auto entry = trips_[trip_id].chunk_counts.find(victim.segment_id);
+        if (entry == trips_[trip_id].chunk_counts.end()) continue;
+        const auto count = static_cast<uint32_t>(std::min<uint64_t>(entry->second, free_count));
+        survivors.push_back({trips_[trip_id].modified_ms, trip_id, segment.data_time_ms, count});
+        free_count -= count;
+        segment.live_count -= count;
+        entry->second -= count;
+        if (entry->second == 0) trips_[trip_id].chunk_counts.erase(entry);
       }
+      if (segment.live_count == 0) segments_.erase(victim.segment_id);
     }
+    SegmentId output_id = 0;
     std::ranges::sort(survivors);
     for (auto [modified_ms, trip_id, data_time_ms, chunk_count] : survivors) {
       copied_count_ += chunk_count;
       while (chunk_count > 0) {
-        auto open = find_survivor_segment(triple_index);
-        if (open == survivor_segment_ids_.end())
-          open = survivor_segment_ids_.emplace(triple_index, open_segment(triple_index)).first;
-        const uint32_t written_count = write_chunks(open->second, trip_id, chunk_count, survivor_footprint_);
+        if (output_id == 0) output_id = open_segment(triple_index);
+        const uint32_t written_count = write_chunks(output_id, trip_id, chunk_count, survivor_footprint_);
         chunk_count -= written_count;
-        Segment& segment = segments_.at(open->second);
+        Segment& segment = segments_.at(output_id);
         segment.data_time_ms += (data_time_ms - segment.data_time_ms) * written_count / segment.record_count;
-        if (!segment.is_open) survivor_segment_ids_.erase(open);
+        if (!segment.is_open) output_id = 0;
       }
     }
   }
@@ -256,7 +254,6 @@ int main(int argc, char** argv) {
   app.add_option("--fill", options.fill)->check(CLI::Range(0.5, 0.92));
   app.add_option("--free-fraction", options.free_fraction)->check(CLI::Range(0.003, 0.05));
   app.add_option("--group-size", options.max_group_size)->check(CLI::PositiveNumber);
-  app.add_option("--survivor-segments", options.survivor_segment_count)->check(CLI::Range(1, 46));
   app.add_option("--turnovers", options.turnover_count)->check(CLI::PositiveNumber);
   app.add_option("--seed", options.seed);
   CLI11_PARSE(app, argc, argv);

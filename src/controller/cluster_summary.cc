@@ -118,7 +118,6 @@ pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSumm
   space.set_capacity_bytes(summary.capacity_bytes);
   space.set_free_bytes(summary.free_bytes);
   space.set_live_bytes(summary.live_bytes);
-  space.set_active_zone_limit(summary.active_zone_limit);
   space.set_missing_bytes(summary.missing_bytes);
   space.set_under_replicated_segments(summary.under_replicated_segments);
   space.set_range_count(state.ranges.size());

@@ -6,7 +6,6 @@
 #include <set>
 #include <vector>
 
-#include "maintenance/evacuation_pacer.h"
 #include "maintenance/maintenance_context.h"
 #include "maintenance/segment_releaser.h"
 #include "maintenance/shared_segments.h"
@@ -16,8 +15,8 @@
 
 namespace zonestore {
 
-// Frees the zones of one range. Dead segments are released as they are found. Other segments are evacuated only while
-// their targets are short of zones, and only if few victims anywhere in the cluster are better.
+// Frees the zones of one range. Dead segments are released as they are found. Others are evacuated in groups, at a
+// share of Headroom::victims_per_second that equals the range's share of the cluster's garbage.
 class GarbageCollector {
  public:
   // `evacuation_ended` is notified after each evacuation, successful or not.
@@ -32,48 +31,43 @@ class GarbageCollector {
   bool is_evacuating(SegmentId segment_id) const {
     return active_ids_.contains(segment_id) || std::ranges::count(requested_ids_, segment_id) > 0;
   }
-  // Gives three new copies to the live records whose backing replica is in segment `backing_id`, so that its zone
-  // becomes free.
+  // Gives three new copies to the live records whose backing replica is in segment `backing_id`, to free its zone.
   Task<> evacuate_backing_replica(SegmentId backing_id);
-  // Stops writing to the segment if it is an open survivor segment.
-  void close_segment(SegmentId segment_id) { writer_.close_output(segment_id); }
 
   // True if no range refers to the segment. Requires: this range is its primary.
   bool is_dead(const pb::Segment& segment) const;
   const pb::GcSummary& get_summary() const { return summary_; }
 
  private:
-  struct Candidate {
-    SegmentId segment_id = 0;
-    double score = 0;
-    double utilization = 0;
-    double priority = 0;  // The score, raised by the pressure on its targets at the time of the scan.
-    OutputKey key;
-    bool is_groupable = false;  // It may be evacuated together with other victims that have its key.
-  };
   // The victims of one evacuation.
   struct Group {
-    std::vector<SegmentId> segment_ids;
-    TargetTriple target_ids{};  // Of the survivors.
-    double zone_count = 0;
-    bool is_requested = false;  // Its survivors are copied even if that frees no space.
+    std::vector<pb::Segment> victims;
+    OutputKey key;
+    size_t output_count = 0;
+    double utilization = 0;
+    size_t requested_count = 0;  // The first victims, whose survivors are copied even if that frees no space.
   };
+  // Victims may form a group if they have the same key. A victim that must be evacuated alone adds its segment id.
+  using CandidateMap = std::map<std::pair<OutputKey, std::optional<SegmentId>>, std::vector<Victim>>;
   struct ScanResult;
 
-  void record_closed_segment(SegmentId segment_id, const SegmentLayout& layout);
   Task<> refresh_candidates();
   void evaluate_segment(const pb::Segment& segment, ScanResult& scan);
+  double get_live_fraction(const pb::Segment& segment, const PeerUsage& peers) const;
   double get_utilization(const pb::Segment& segment, const PeerUsage& peers) const;
-  size_t get_segment_budget() const;
-  void start_evacuations();
+  // Returns the time until the next group is due.
+  Duration start_evacuations();
+  void start_evacuation(Group group);
   bool is_groupable(const pb::Segment& segment) const;
   bool is_available(SegmentId segment_id) const;
-  std::optional<Candidate> choose_victim();
-  Group choose_group(const Candidate& leader);
+  void add_victim(Group& group, const pb::Segment& segment);
+  void fill_last_output(Group& group);
+  std::pair<CandidateMap::iterator, GroupPlan> find_best_group();
+  Group take_group(CandidateMap::iterator entry, const GroupPlan& plan);
   Group take_requested_group();
   Task<> collect_segments(Group group);
-  Task<Result<void>> evacuate_victims(std::vector<pb::Segment> victims, const Group& group);
-  Task<Result<void>> evacuate_chunks(std::vector<pb::Segment> victims, const Group& group);
+  Task<Result<void>> evacuate_victims(const Group& group);
+  Task<Result<void>> evacuate_chunks(const Group& group);
   Task<Result<void>> remove_backing_extents(pb::Segment segment, SegmentId backing_id);
   void measure_layout(const pb::Segment& victim, std::span<const Survivor> survivors);
 
@@ -83,16 +77,15 @@ class GarbageCollector {
   Condition& evacuation_ended_;
   TripleCounts triples_{context_};
   std::map<SegmentId, SegmentLayout> layouts_;
-  SurvivorWriter writer_;
-  EvacuationPacer pacer_;
 
   pb::GcSummary summary_;
-  std::vector<Candidate> candidates_;  // The best ones.
-  std::map<OutputKey, std::vector<Candidate>> group_candidates_;
+  double garbage_bytes_ = 0;
+  CandidateMap candidates_;  // In descending order of score.
   std::deque<SegmentId> requested_ids_;
   std::set<SegmentId> active_ids_;
-  size_t evacuation_count_ = 0;
-  double pending_zone_count_ = 0;               // What the running evacuations fill before they free their victims.
+  std::multiset<OutputKey> running_keys_;  // One per evacuation.
+  double victim_debt_ = 0;                 // The next group starts when it has fallen to 0.
+  TimePoint debt_time_;
   std::set<SegmentId> failed_ids_;              // Evacuated alone, so that an unreadable victim does not block others.
   std::map<SegmentId, TimePoint> retry_times_;  // Victims that are not chosen again before a time.
   uint64_t evicted_tail_garbage_ = 0;           // The dead records in the log's tail when it was last evicted.

@@ -18,10 +18,10 @@ enum class VictimPolicy : uint8_t {
 struct MaintenanceConfig {
   VictimPolicy victim_policy = VictimPolicy::kCostBenefit;
   // GC copies while a target has less than this fraction of its zones free above the level at which writes slow down.
-  double gc_free_fraction = 0.015;
-  size_t max_concurrent_evacuations = 8;  // Per range. Each needs more pressure than the previous one.
+  double gc_free_fraction = 0.008;
+  size_t max_concurrent_evacuations = 4;  // Per range.
   // One evacuation sorts the survivors of up to this many victims together.
-  size_t max_group_size = 8;
+  size_t max_group_size = 10;
   // The period of the scans of a range's segment table while nothing is urgent.
   Duration scan_interval = 1s;
 

@@ -37,17 +37,9 @@ std::optional<uint32_t> find_absent_target(const MaintenanceContext& context, co
   return has_free_zones ? std::nullopt : std::optional(target_id);
 }
 
-bool can_write_deferred_replica(const MaintenanceContext& context, const pb::Segment& segment) {
-  if (segment.backing_extents().empty()) return false;
-  // It may be on another target of the deferred one's failure domain.
-  const pb::Replica& source = segment.backing_extents(0).source();
-  return needs_replacement(context.view.get_replica_state(source)) ? !context.space.lacks_repair_space()
-                                                                   : context.space.accepts_copies(source.target_id());
-}
-
 OutputKey make_output_key(const MaintenanceContext& context, const pb::Segment& victim) {
   OutputKey key{get_target_triple(victim), find_absent_target(context, victim)};
-  // A survivor segment that ends at kMaxOriginBytes must have emptied more than one victim.
+  // A survivor segment that ends at kMaxBackingExtentBytes must have emptied more than one victim.
   if (key.deferred_target_id && victim.ByteSizeLong() + (victim.record_limit() / CHAR_BIT) > kMaxBackingExtentBytes / 3)
     key.deferred_target_id.reset();
   return key;

@@ -31,9 +31,6 @@ bool is_collectable(const MaintenanceContext& context, const pb::Replica& replic
 // Returns the one target of `segment` that GC has to work without, if the other two replicas are collectable.
 std::optional<uint32_t> find_absent_target(const MaintenanceContext& context, const pb::Segment& segment);
 
-// True if the segment has a deferred replica, and repair would write it once the segment is closed.
-bool can_write_deferred_replica(const MaintenanceContext& context, const pb::Segment& segment);
-
 OutputKey make_output_key(const MaintenanceContext& context, const pb::Segment& victim);
 
 // Survivors avoid targets whose pressures sum to this much more than those of their current ones. Repeated moves would

@@ -42,12 +42,11 @@ void SegmentRepairer::enqueue_segment(SegmentId segment_id) {
     if (!can_compact_backing_replicas(context_.view, *segment, plan)) queue_.emplace(plan.intact_count, segment_id);
     return;
   }
-  // GC closes a segment with a deferred replica once that can be written, and the log replaces its unused standbys.
+  // GC soon ends its use of a segment, and the log replaces its unused standbys.
   if (!plan.is_urgent() && (!segment->backing_extents().empty() || collector_.is_evacuating(segment_id))) return;
   if (segment->record_limit() == 0) return;
   ZS_PROBE("repair.segment_evicted");
-  collector_.close_segment(segment_id);
-  if (context_.is_in_use(segment_id)) context_.range.evict_segment(segment_id);
+  context_.range.evict_segment(segment_id);
 }
 
 // In a large cluster, few ranges have segments on any one target.

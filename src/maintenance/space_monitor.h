@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 
@@ -28,7 +29,8 @@ struct Headroom {
   double throttle_bytes = 0;  // The value of `bytes` when every target is at its throttle watermark.
   double collect_bytes = 0;   // The same for the collect watermark.
   bool needs_collection = false;
-  size_t gc_segment_count = 0;  // How many new segments each range may fill before it has freed one.
+  // GC's rate for all ranges together. It grows with the square of the targets' pressures.
+  double victims_per_second = 0;
 };
 
 // One gateway thread's estimate of the cluster's free space.
@@ -39,10 +41,6 @@ class SpaceMonitor {
   void set_cluster_space(pb::ClusterSpace space);
   const pb::ClusterSpace& get_cluster_space() const { return cluster_space_; }
   double get_live_fraction() const;
-  // The mean over the ranges of the space that GC could free.
-  double count_garbage_segments_per_range() const {
-    return get_garbage_fraction() * count_zones_per_range() / kReplicaCount;
-  }
   // True if waiting for GC is pointless: only deletes or more drives can provide space.
   bool is_cluster_full() const;
   // True if a complete repair leaves most of the space that is not live to ingest. It then runs at any fill.
@@ -57,10 +55,8 @@ class SpaceMonitor {
   Result<void> admit_ranges(uint32_t added_count);
 
   Watermarks get_watermarks(const TargetInfo& target) const;
-  // Rises from 0 at the target's collect watermark to 1 at its reserve. 0 if it accepts no writes.
+  // Rises from 0 at the target's collect watermark to 1 at its reserve, and is smoothed. 0 if it accepts no writes.
   double get_target_pressure(uint32_t target_id) { return get_target_space(target_id).pressure; }
-  // In [0, 1]: how much the segment's targets need its zones.
-  double get_segment_pressure(const pb::Segment& segment);
   // How many zones GC may fill on the target before it frees one. 0 if it accepts no writes.
   double count_spare_zones(uint32_t target_id) { return get_target_space(target_id).spare_zone_count; }
   // False if a copy to the target would fail, or would hold up GC.
@@ -68,6 +64,12 @@ class SpaceMonitor {
   bool is_above_throttle(uint32_t target_id) { return get_target_space(target_id).is_above_throttle; }
   // `is_late` means that the target took much longer than the others for the same copy.
   void record_copy(uint32_t target_id, bool is_late);
+  void record_evacuation(Duration duration) {
+    evacuation_durations_.at(evacuation_count_++ % evacuation_durations_.size()) = duration;
+  }
+  // The time unit of GC's and writes' pacing. It is the minimum of the recent samples, so a fault does not outlast
+  // them.
+  Duration get_evacuation_duration() const;
   // At most a few milliseconds old.
   const Headroom& get_headroom();
 
@@ -80,12 +82,13 @@ class SpaceMonitor {
   };
   struct TargetHistory {
     std::optional<TimePoint> suspicion_time;
-    int late_copy_count = 0;  // Consecutive ones.
+    std::optional<TimePoint> late_start_time;  // Every copy since then was late.
     TimePoint exclusion_end_time;
+    double mean_pressure = 0;
+    TimePoint sample_time;
   };
 
   double get_garbage_fraction() const;
-  double count_zones_per_range() const;
   TargetSpace get_target_space(uint32_t target_id);
   TargetSpace compute_target_space(const TargetInfo& target, const Watermarks& watermarks, double free_zone_count);
 
@@ -94,6 +97,8 @@ class SpaceMonitor {
   pb::ClusterSpace cluster_space_;
   bool can_collect_ = true;
   boost::unordered_flat_map<uint32_t, TargetHistory> histories_;
+  std::array<std::optional<Duration>, 4> evacuation_durations_;
+  size_t evacuation_count_ = 0;
   Headroom headroom_;
   boost::unordered_flat_map<uint32_t, TargetSpace> target_spaces_;  // Computed with headroom_.
   TimePoint headroom_expiry_time_;

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <functional>
 #include <map>
-#include <memory>
-#include <span>
 #include <vector>
 
 #include "maintenance/maintenance_context.h"
@@ -11,79 +8,58 @@
 #include "maintenance/segment_releaser.h"
 #include "maintenance/survivor_list.h"
 #include "maintenance/victim_score.h"
-#include "runtime/task_scope.h"
 
 namespace zonestore {
 
-struct RangeResources {
-  size_t segment_count = 0;
-  double garbage_segment_count = 0;
-  size_t active_segment_limit = 0;  // Its share of the drives' active zone slots.
-  size_t main_triple_count = 0;
-};
-
-// Returns how many survivor segments a range may keep open.
-size_t compute_output_limit(const RangeResources& resources);
-
-// Copies the live chunks of GC victims into survivor segments. An output is an open survivor segment on the targets of
-// its victims, so that each target copies from its own replica. Open segments are partly empty, so a range has few
-// outputs; without a free one, a victim first fills up the cheapest output over the network.
+// Copies the live chunks of one group of victims into new segments, its outputs. They are on the victims' targets, so
+// each target copies from its own replica. No output stays open: the copy ends when the last one is full, and what
+// remains of the last victim joins a later group.
 class SurvivorWriter {
  public:
-  using ClosedCallback = std::function<void(SegmentId, const SegmentLayout&)>;
+  SurvivorWriter(const MaintenanceContext& context, const SegmentReleaser& releaser, OutputKey key,
+                 std::map<SegmentId, SegmentLayout>& layouts)
+      : context_(context), releaser_(releaser), key_(key), layouts_(layouts) {}
 
-  SurvivorWriter(const MaintenanceContext& context, const SegmentReleaser& releaser, ClosedCallback on_segment_closed)
-      : context_(context), releaser_(releaser), on_segment_closed_(std::move(on_segment_closed)) {}
-
-  // Copies `survivors` in order, in small batches, and commits the moves of each batch. Calls may be concurrent.
-  // They go to `target_ids`. Once those have no zone of ZONE_CLASS_OVERFLOW, only the first victim is completed, in a
-  // borrowed segment.
-  Task<Result<void>> copy_survivors(std::vector<pb::Segment> victims, std::vector<Survivor> survivors,
-                                    TargetTriple target_ids, bool may_defer = true);
-
-  // False if collecting a victim with `key` now would exceed the share of GC bytes that may cross the network.
-  bool is_within_network_budget(const OutputKey& key) const;
-
-  // Returns the free fraction of the output that victims with `key` would fill first, or 0 if they would open one.
-  double get_free_fraction(const OutputKey& key) const;
-
-  void set_main_triple_count(size_t count) { main_triple_count_ = count; }
-
-  // Closes the outputs that are mostly dead or have lost the health of a replica, and keeps the others open.
-  void close_unusable_outputs();
-  void close_output(SegmentId segment_id);
+  // Allocates up to `output_count` segments of ZONE_CLASS_OVERFLOW. If it gets none, it borrows one.
+  Task<> allocate_outputs(size_t output_count);
+  // Victims are emptied in the order of these calls. Requires: `survivors` is sorted and not empty.
+  void add_victim(pb::Segment victim, std::vector<Survivor> survivors);
+  // Fills the outputs, commits the moves, and seals or resets each output. Also returns the errors of earlier calls.
+  Task<Result<void>> copy_survivors();
 
  private:
-  struct Output;
-  struct Batch;
-  struct Evacuation;
+  struct Source {
+    pb::Segment victim;
+    std::vector<Survivor> survivors;
+    SegmentPin pin;
+    size_t merged_count = 0;  // The prefix that is certain to fit, and is merged with those of the other sources.
+    size_t next_index = 0;
 
-  Result<void> update_plan(Evacuation& evacuation) const;
-  Result<void> pin_victims(Evacuation& evacuation) const;
+    bool is_empty() const { return next_index == survivors.size(); }
+  };
+  struct Output : AllocatedSegment {
+    uint64_t used_bytes = 0;
+    uint64_t payload_bytes = 0;
+  };
 
-  void finish_output(const Output& output) const;
-  void send_keepalive(Output& output);
-  bool has_suspected_target(const OutputKey& key) const;
-  size_t get_output_limit() const;
-
-  // Returns null if a new output may be opened.
-  std::shared_ptr<Output> find_output(const OutputKey& key) const;
-  Task<Result<std::shared_ptr<Output>>> open_output(OutputKey key);
-  Task<Result<void>> acquire_output(Evacuation* evacuation);
-  Batch prepare_batch(Evacuation& evacuation);
-  Task<Result<void>> copy_to_replicas(Batch* batch);
-  Task<Result<void>> copy_batch(Batch* batch, Evacuation* evacuation);
-  void account_survivor(Output& output, const pb::Segment& victim, const Survivor& survivor);
+  void set_merged_counts();
+  // Returns the source of the next survivor, or null if there is none or it does not fit in `output`.
+  Source* find_next_source(const Output& output);
+  uint32_t get_freed_percent() const;
+  CopyRecordsRequest prepare_batch(Output& output, std::vector<LiveChunk>& chunks);
+  void account_survivor(Output& output, const pb::Segment& victim, const Survivor& survivor) const;
+  Task<> copy_batch(const pb::Segment* destination, CopyRecordsRequest request);
+  Task<> commit_moves(pb::Segment destination, std::vector<LiveChunk> chunks);
+  Task<> fill_output(Output* output, Semaphore::Permit source_lock);
 
   const MaintenanceContext& context_;
   const SegmentReleaser& releaser_;
-  ClosedCallback on_segment_closed_;
-  std::map<OutputKey, std::shared_ptr<Output>> outputs_;
-  std::set<OutputKey> opening_keys_;
-  Condition output_opened_;
-  size_t main_triple_count_ = 0;
-  double network_budget_ = 0;  // In segments.
-  TaskScope keepalives_;
+  const OutputKey key_;
+  std::map<SegmentId, SegmentLayout>& layouts_;  // Receives those of the outputs.
+  std::vector<Source> sources_;
+  std::vector<Output> outputs_;
+  bool is_borrowed_ = false;  // The only output must empty a victim with one commit, or be reset.
+  Result<void> outcome_;
 };
 
 }  // namespace zonestore

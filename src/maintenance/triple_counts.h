@@ -17,7 +17,6 @@ class TripleCounts {
   // Replaces the main triples with those of the segments added since the last call.
   void finish_scan();
 
-  size_t get_main_triple_count() const { return main_triples_.size(); }
   OutputKey choose_destination(const pb::Segment& victim) const;
 
  private:

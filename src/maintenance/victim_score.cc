@@ -8,14 +8,10 @@ namespace {
 
 constexpr size_t kTypicalMetadataSize = 128;
 constexpr double kMinUtilization = 1.0 / 256;
-// For a victim with the cluster's mean score, and for any victim.
-constexpr double kTypicalPressure = 0.35;
-constexpr double kMaxRequiredPressure = 0.9;
-// A victim joins a group if its score is at most this far below that of the group's leader: a factor of three.
-constexpr double kGroupScoreRange = 1.6 * kScorePerDoubling;
-// A group prefers to end near the end of a survivor segment: leaving one empty costs as much as this many victims gain.
-constexpr double kOpenSpacePenalty = 6;
-constexpr double kUtilizationError = 0.04;
+// A victim joins a group if its score is at most this far below the second best: a factor of five. The best is often
+// the remainder of an earlier group.
+constexpr double kGroupScoreRange = 2.3 * kScorePerDoubling;
+constexpr double kUtilizationError = 0.03;  // Records die between a scan and the copy.
 // Bounds the memory of an evacuation, and allows eight zones of 1 GiB with chunks of 64 KiB.
 constexpr uint64_t kMaxGroupRecordCount = 140'000;
 
@@ -48,29 +44,25 @@ double compute_victim_score(VictimPolicy policy, double utilization, int64_t age
                     kMaxVictimScore);
 }
 
-double get_required_pressure(const pb::GcSummary& cluster, double score) {
-  if (cluster.segment_count() == 0) return kTypicalPressure;
-  const double mean_score = cluster.weighted_score() / static_cast<double>(cluster.segment_count());
-  return std::min(kTypicalPressure + ((mean_score - score) / kScorePerPressure), kMaxRequiredPressure);
-}
-
-size_t choose_group_size(std::span<const Victim> victims, double max_zone_count, double free_fraction) {
-  double zone_count = 0;
+GroupPlan plan_group(std::span<const Victim> victims, size_t max_victim_count, double max_output_count) {
+  GroupPlan plan;
+  GroupPlan prefix;
   uint64_t record_count = 0;
-  std::pair<double, size_t> best{-kOpenSpacePenalty, 1};  // A rating, and its victim count.
-  for (size_t count = 1; count <= victims.size(); ++count) {
-    const Victim& victim = victims[count - 1];
-    zone_count += victim.utilization;
+  for (const Victim& victim : victims.first(std::min(victims.size(), max_victim_count))) {
     record_count += victim.record_count;
-    if (count > 1 && (victim.score < victims.front().score - kGroupScoreRange || zone_count > max_zone_count ||
-                      record_count > kMaxGroupRecordCount)) {
+    const bool fills_output = prefix.output_count > 0;
+    if (prefix.victim_count >= 2 && record_count > kMaxGroupRecordCount) break;
+    if (fills_output && (victim.score < victims[1].score - kGroupScoreRange ||
+                         static_cast<double>(plan.output_count + 1) > max_output_count)) {
       break;
     }
-    const double end_position = zone_count + kUtilizationError - free_fraction;
-    const double rating = static_cast<double>(count) - (kOpenSpacePenalty * (std::ceil(end_position) - end_position));
-    best = std::max(best, {rating, count});
+    prefix.score += (victim.score - prefix.score) / static_cast<double>(++prefix.victim_count);
+    prefix.utilization += victim.utilization;
+    prefix.output_count = static_cast<size_t>(prefix.utilization * (1 - kUtilizationError));
+    if (!fills_output || prefix.output_count > plan.output_count) plan = prefix;
   }
-  return best.second;
+  if (plan.utilization > 0) plan.output_count = std::max<size_t>(plan.output_count, 1);
+  return plan;
 }
 
 }  // namespace zonestore

@@ -6,7 +6,6 @@
 
 #include "index/object_index.h"
 #include "maintenance/maintenance_config.h"
-#include "protocol/controller.pb.h"
 
 namespace zonestore {
 
@@ -26,23 +25,24 @@ double estimate_utilization(const pb::Segment& segment, SegmentUsage usage, cons
 // A higher score is a better victim. The scale is logarithmic.
 inline constexpr double kScorePerDoubling = 8;
 inline constexpr double kMaxVictimScore = 399;
-// How far the score of an acceptable victim falls while the pressure rises by 1.
-inline constexpr double kScorePerPressure = 2.5 * kScorePerDoubling;
 double compute_victim_score(VictimPolicy policy, double utilization, int64_t age_ms);
-
-// Returns the pressure, below 1, above which a victim is collected. It is lower the more the victim's score exceeds
-// that of the best victims of the cluster's other ranges, so the ranges with the most garbage do the most GC.
-double get_required_pressure(const pb::GcSummary& cluster, double score);
 
 struct Victim {
   SegmentId segment_id = 0;
   double score = 0;
-  double utilization = 0;
+  double utilization = 0;  // Of this range's records.
   uint32_t record_count = 0;
 };
 
-// Returns how many of the first `victims` one evacuation takes. Their survivors may fill `max_zone_count` zones,
-// beginning with `free_fraction` of an open one. Requires: after the first victim, scores descend.
-size_t choose_group_size(std::span<const Victim> victims, double max_zone_count, double free_fraction);
+struct GroupPlan {
+  size_t victim_count = 0;
+  size_t output_count = 0;
+  double utilization = 0;  // The sum over the victims.
+  double score = 0;        // Their mean.
+};
+
+// Plans the evacuation of the longest prefix of `victims` that fills whole outputs and has similar scores.
+// Requires: `victims` is not empty, and its scores descend.
+GroupPlan plan_group(std::span<const Victim> victims, size_t max_victim_count, double max_output_count);
 
 }  // namespace zonestore

@@ -8,8 +8,9 @@
 
 namespace zonestore {
 
-// Limits one gateway thread's write rate to its share of the headroom, so that the rate falls smoothly as the targets
-// approach their floors. Only latency and fairness depend on it: the targets enforce the floors.
+// Paces one gateway thread's writes: in the time of an evacuation, all threads together use at most half of the
+// headroom. The rate therefore falls smoothly to what GC frees. Only latency, fairness and the size of GC's groups
+// depend on it: the targets enforce the floors.
 class WriteThrottle {
  public:
   struct Write {
@@ -40,23 +41,16 @@ class WriteThrottle {
   Duration compute_delay(const Write& write, Duration age);
   Task<Result<void>> wait_in_queue(const Write& write, Wait wait);
   Task<Result<Semaphore::Permit>> wait_for_space(const Write& write, Wait wait);
-  // Returns the current rate limit in bytes per second. `share` is this thread's fraction of `headroom_bytes`.
-  double refill_tokens(double share, double headroom_bytes);
   Task<Result<Semaphore::Permit>> wait_for_admission(Write write, bool is_paced);
   void record_admission(const Write& write);
   void spend_tokens(WriteSize size);
-  void measure_rate(bool is_throttled);
   bool has_recent_no_space() const;
   bool is_out_of_space(Duration age) const;
   Error refuse_write(std::string_view key, Duration age);
 
   SegmentServices& services_;
   SpaceMonitor& space_;
-  double token_bytes_ = 0;                   // Negative after a write that was larger than the balance.
-  double horizon_s_ = 0;                     // All threads together take at least this long to use the headroom.
-  double unthrottled_bytes_per_second_ = 0;  // The recent peak above the throttle watermark.
-  double sample_bytes_ = 0;
-  TimePoint sample_start_time_ = services_.runtime.get_time();
+  double token_bytes_ = 0;  // Negative after a write that was larger than the balance.
   TimePoint refill_time_;
   TimePoint admission_time_ = TimePoint::min();  // Of the last write with a payload.
   TimePoint no_space_end_time_ = TimePoint::min();

@@ -6,8 +6,6 @@ namespace zonestore {
 
 inline void add_gc_summary(pb::GcSummary& total, const pb::GcSummary& summary) {
   total.set_reclaimable_bytes(total.reclaimable_bytes() + summary.reclaimable_bytes());
-  total.set_weighted_score(total.weighted_score() + summary.weighted_score());
-  total.set_segment_count(total.segment_count() + summary.segment_count());
   total.set_is_out_of_space(total.is_out_of_space() || summary.is_out_of_space());
   total.set_has_space_backlog(total.has_space_backlog() || summary.has_space_backlog());
 }

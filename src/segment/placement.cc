@@ -133,6 +133,8 @@ Result<TargetTriple> Placement::choose_targets(PlacementState& state, const Plac
     const Candidate* candidate = find_candidate(candidates, target_id);
     if (candidate != nullptr && chosen.size() < kReplicaCount && !contains_domain(chosen, candidate->domain_index)) {
       chosen.push_back(*candidate);
+    } else if (!hint.allows_substitutes && !targets_.is_suspected(target_id)) {
+      return make_error(ErrorCode::kNoSpace, "the preferred target_id={} has no zone", target_id);
     }
   }
   // A preferred target receives data that it already holds, which does not count toward its share.

@@ -54,6 +54,8 @@ struct PlacementHint {
   std::vector<uint32_t> preferred_targets;
   // One replica is deferred on this target, and the other two are outside its failure domain.
   std::optional<uint32_t> deferred_target_id;
+  // If false, a preferred target that is full or avoided causes kNoSpace.
+  bool allows_substitutes = true;
 };
 
 // What Placement remembers about one range.

@@ -84,8 +84,9 @@ Task<Result<AllocatedSegment>> SegmentAllocator::place_segment(pb::SegmentKind k
       const Result<TargetTriple> triple = services_.placement.choose_targets(placement_state_, hint);
       if (!triple) {
         cause = triple.error().message;
+        is_full = triple.error().code == ErrorCode::kNoSpace;
         // If only suspicions are in the way, a probe may clear them before the deadline.
-        if (services_.placement.count_writable_domains() < kReplicaCount) break;
+        if (is_full || services_.placement.count_writable_domains() < kReplicaCount) break;
       } else if (attempts.size() < kMaxAttemptCount) {
         start_attempt(attempts.emplace_back(), kind, *triple, hint, is_standby, progress);
       }

@@ -253,33 +253,24 @@ class DroppedMoveTest : public UnrecordedEpochTest {
   }
 };
 
-using IdleOutputTest = DroppedMoveTest;
-
-TEST_F(IdleOutputTest, OutlastsTheTargetsIdleTimeout) {
-  put_survivor("first");
-  run_until_probe("gc.moves_committed", [](Process&) {});
-  simulator.run_for(TargetConfig().idle_seal_timeout + 1min);
-  const auto& failure_count = get_probe_counts().at("gc.evacuation_failed");
-  const uint64_t previous_failure_count = failure_count;
-  put_survivor("second");
-  run_until_probe("gc.moves_committed", [](Process&) {});
-  EXPECT_EQ(failure_count, previous_failure_count);
-}
-
 TEST_F(DroppedMoveTest, KeepsDestinationThatTheTableListsAsEmpty) {
-  put_survivor("first");
-  run_until_probe("gc.moves_committed", [](Process&) {});
+  // These keys fill the first two copy batches of the destination.
+  std::vector<std::string> first_keys;
+  while (first_keys.size() < 64) put_object(first_keys.emplace_back(fmt::format("{:01000}", first_keys.size())), 1000);
   put_survivor("second");
   // It keeps the log segment that receives the move.
   put_object("third", kChunkSize);
 
-  // The destination loses its only chunk while the second one is being copied to it.
+  // Their chunks die while they are copied, so the first record lists the destination as empty.
   run_until_request(kCopyRecords.id);
   TaskScope scope;
-  start_task(scope, [&]() -> Task<> {
-    co_await client.execute_request({kMainBucket, "first"}, {.kind = RequestKind::kDelete},
-                                    {.gateway = &get_gateway(/*is_owner=*/true)});
-  });
+  for (const std::string& key : first_keys) {
+    start_task(scope, [&]() -> Task<> {
+      co_await client.execute_request({kMainBucket, key}, {.kind = RequestKind::kDelete},
+                                      {.gateway = &get_gateway(/*is_owner=*/true)});
+    });
+  }
+  run_until_probe("gc.moves_committed", [](Process&) {});
   run_until_probe("gc.survivors_copied", [&](Process&) { fail_appends(targets.first(1)); });
   simulator.run_for(10ms);
   fail_appends(targets);

@@ -34,14 +34,31 @@ TEST(VictimScoreTest, CheckpointSegmentFullOfPaddedBlocksIsFullyUtilized) {
   EXPECT_EQ(estimate_utilization(segment, {.record_count = 60, .payload_bytes = 18'000}, std::nullopt), 1);
 }
 
-TEST(VictimScoreTest, WorseVictimsNeedMorePressureButNeverAllOfIt) {
-  pb::GcSummary cluster;
-  cluster.set_weighted_score(100 * 50);
-  cluster.set_segment_count(50);
-  EXPECT_LT(get_required_pressure(cluster, 120), 0);
-  EXPECT_GT(get_required_pressure(cluster, 100), 0);
-  EXPECT_GT(get_required_pressure(cluster, 95), get_required_pressure(cluster, 100));
-  EXPECT_LT(get_required_pressure(cluster, 0), 1);
+std::vector<Victim> make_victims(size_t victim_count, double utilization) {
+  return std::vector(victim_count, Victim{.score = 100, .utilization = utilization, .record_count = 64});
+}
+
+TEST(GroupPlanTest, EndsWithTheVictimThatFillsTheLastOutput) {
+  const GroupPlan plan = plan_group(make_victims(20, 0.3), /*max_victim_count=*/10, INFINITY);
+  EXPECT_EQ(plan.output_count, 2);
+  EXPECT_EQ(plan.victim_count, 7);
+}
+
+TEST(GroupPlanTest, SpareZonesLimitTheOutputsToNoFewerThanOne) {
+  EXPECT_EQ(plan_group(make_victims(20, 0.8), 10, /*max_output_count=*/3.5).output_count, 3);
+  const GroupPlan plan = plan_group(make_victims(20, 0.8), 10, /*max_output_count=*/0);
+  EXPECT_EQ(plan.output_count, 1);
+  EXPECT_EQ(plan.victim_count, 2);
+}
+
+TEST(GroupPlanTest, MuchWorseVictimsOnlyFillTheFirstOutput) {
+  std::vector<Victim> victims = make_victims(10, 0.4);
+  for (Victim& victim : std::span(victims).subspan(2)) victim.score = 10;
+  EXPECT_EQ(plan_group(victims, 10, INFINITY).victim_count, 3);
+}
+
+TEST(GroupPlanTest, RecordsOfOtherRangesNeedNoOutput) {
+  EXPECT_EQ(plan_group(make_victims(3, 0), 10, INFINITY).output_count, 0);
 }
 
 }  // namespace

@@ -104,18 +104,55 @@ TEST_F(WriteThrottleTest, RateFallsOverTheWholeBandOfLargeTargets) {
     view.edit_target(target_id).total_zone_count = 94'000;
     view.edit_target(target_id).zone_capacity_bytes = uint64_t{1} << 30;
   }
-  constexpr size_t kIngestRate = 2000;
-  set_zones_above_reserve(1000);
-  for (size_t count = 0; count < 3 * kIngestRate; ++count) {
-    ASSERT_TRUE(admit_write());
-    runtime.run_for(Duration(1s) / kIngestRate);
-  }
-  // The throttle watermark is 470 zones above the floor.
+  // The 470 zones below the throttle watermark hold 940 segments, of which half may be used per evacuation.
+  constexpr double kRateAtWatermark = 470.0 * (1 << 30) / (65536 + 512) / 200;
+  for (int count = 0; count < 4; ++count) space.record_evacuation(200s);
   for (const uint32_t zone_count : {400, 235, 100, 25}) {
     set_zones_above_reserve(zone_count);
-    const double expected_rate = 2.0 * kIngestRate * zone_count / 470;
+    const double expected_rate = kRateAtWatermark * std::pow(zone_count / 470.0, 2);
     EXPECT_NEAR(count_writes_in(1s), expected_rate, 0.1 * expected_rate);
   }
+}
+
+TEST_F(WriteThrottleTest, SteadyPressureDoesNotLowerTheRateOverTime) {
+  set_zones_above_reserve(6);
+  const auto first_count = static_cast<double>(count_writes_in(500ms));
+  count_writes_in(3s);
+  EXPECT_NEAR(count_writes_in(500ms), first_count, 0.1 * first_count);
+}
+
+TEST_F(WriteThrottleTest, OneFastEvacuationRestoresBothRatesAfterAStall) {
+  set_zones_above_reserve(8);
+  for (int count = 0; count < 10; ++count) space.record_evacuation(2s);
+  const size_t slow_write_count = count_writes_in(1s);
+  const double slow_gc_rate = space.get_headroom().victims_per_second;
+  space.record_evacuation(20ms);
+  EXPECT_GT(count_writes_in(1s), 50 * slow_write_count);
+  EXPECT_GT(space.get_headroom().victims_per_second, 50 * slow_gc_rate);
+}
+
+TEST_F(WriteThrottleTest, GcRateFollowsLastingDeficitsMoreThanBriefOnes) {
+  set_zones_above_reserve(100);
+  EXPECT_EQ(space.get_headroom().victims_per_second, 0);
+  set_zones_above_reserve(8);
+  const double brief_rate = space.get_headroom().victims_per_second;
+  EXPECT_GT(brief_rate, 0);
+  runtime.run_for(1s);
+  EXPECT_GT(space.get_headroom().victims_per_second, 2 * brief_rate);
+}
+
+TEST_F(WriteThrottleTest, OnlyLastingLatenessThatDelaysWritesExcludesATarget) {
+  set_zones_above_reserve(2);
+  for (int count = 0; count < 100; ++count) space.record_copy(/*target_id=*/1, /*is_late=*/true);
+  runtime.run_for(3s);
+  EXPECT_TRUE(space.accepts_copies(1));
+  set_zones_above_reserve(10);
+  space.record_copy(1, /*is_late=*/true);
+  set_zones_above_reserve(2);
+  EXPECT_TRUE(space.accepts_copies(1));
+  space.record_copy(1, /*is_late=*/true);
+  runtime.run_for(10ms);
+  EXPECT_FALSE(space.accepts_copies(1));
 }
 
 TEST_F(WriteThrottleTest, RetryOfRefusedWritePrecedesNewerWrites) {
