@@ -31,13 +31,16 @@ Row = Callable[[Testbed], list[Figure]]
 
 PEAK_RATE_ROWS: dict[str, Row] = {
     **{f"tails-{name}": partial(latency_rows.measure_tails, deletion=name) for name in ("mixed", "expiry", "random")},
+    **{f"tails-{name}": partial(latency_rows.measure_tails, keys=name) for name in ("date", "ascending")},
     "repair": latency_rows.measure_repair,
     "overload": latency_rows.measure_overload,
     "burst": overload_rows.measure_burst,
+    "delete-burst": overload_rows.measure_delete_burst,
     "greedy-reader": overload_rows.measure_greedy_reader,
     "lone-reader": overload_rows.measure_lone_reader,
     "ascending-keys": overload_rows.measure_ascending_keys,
     "gateway-outage": overload_rows.measure_gateway_outage,
+    "lost-targets": overload_rows.measure_lost_targets,
     "failover": latency_rows.measure_failover,
 }
 ZONESTORE_ROWS: dict[str, Row] = {
@@ -92,7 +95,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--stored", action="store_true", help="print the stored results and measure nothing")
     add("--server-cores", type=int, default=min(16, len(cores) // 2), help="half of the cores, at most 16")
     add("--drive-mib", type=int, help="drive size: 1024, or less so that the drives fit in half of the memory")
-    add("--duration", type=float, default=4, help="seconds per measure phase (4); latency rows use twice that")
+    add("--duration", type=float, default=4, help="seconds per measure phase (4)")
     add("--timeout", type=float, default=300, help="seconds after which a run of the generator fails (300)")
     add("--peak-rate", type=float, help="appends/s, in place of the result of the row main")
     add("--rates", type=float, nargs="+", default=[], help="appends/s to measure, in place of the search for a peak")

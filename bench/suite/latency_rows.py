@@ -3,6 +3,7 @@
 import collections
 import itertools
 import signal
+import statistics
 import time
 
 from support.cluster import Cluster, JsonObject
@@ -18,6 +19,9 @@ HIGH_FILL = 0.85
 MAX_WRITE_AMPLIFICATION = {"expiry": 1.3, "mixed": 3.0}
 OVERLOAD_CONNECTION_COUNT = 8192
 TIMELINE_INTERVAL_S = 0.1
+TAIL_PHASE_COUNT = 5
+OPEN_TRIP_COUNT = 1024
+OPEN_SHARE = 1 / 6  # Of the live bytes at HIGH_FILL.
 
 
 def compare_latency(name: str, latency_ms: float, reference_ms: float, maximum: float) -> Figure:
@@ -30,29 +34,38 @@ def get_append_p99_ms(phases: list[JsonObject]) -> float:
     return next(float(us) / 1000 for (us, _), rank in zip(buckets, ranks, strict=True) if rank >= 0.99 * ranks[-1])
 
 
-def measure_tails(testbed: Testbed, deletion: str) -> list[Figure]:
-    """With `mixed` deletion, also measures the intermediate fills and a burst of deletes."""
-    is_mixed = deletion == "mixed"
-    fills = [LOW_FILL, *(testbed.intermediate_fills if is_mixed else []), HIGH_FILL]
-    options = {"deletion": deletion, "rate": LOAD_SHARE * testbed.peak_rate, "duration": 2 * testbed.duration_s}
-    reports = [
-        testbed.run_fleet_on_new_cluster(
-            fill=fill, burst_delete_share=0.05 if is_mixed and fill == HIGH_FILL else 0, **options
-        )
-        for fill in fills
-    ]
-    latencies = [report["summary"]["latency_ms"] for report in reports]
-    full = reports[-1]["summary"]
-    figures = [
-        compare_latency("p99, 85% / 30% full", latencies[-1]["p99"], latencies[0]["p99"], 1.5),
-        compare_latency("p99.9, 85% / 30% full", latencies[-1]["p999"], latencies[0]["p999"], 2),
-        Figure("write amplification", full["write_amplification"], maximum=MAX_WRITE_AMPLIFICATION.get(deletion)),
-        Figure("GC bytes over the network", 100 * (full["gc_network_share"] or 0), "%", maximum=10),
-    ]
-    if is_mixed:
-        [burst] = list_phases(reports[-1], "burst")
-        figures.append(compare_latency("p99, 5% deleted at once", burst["latency_ms"]["p99"], latencies[-1]["p99"], 2))
-        points = [[100 * fill, *map(latency.get, QUANTILES)] for fill, latency in zip(fills, latencies, strict=True)]
+def measure_phases_at_fill(testbed: Testbed, fill: float, **options: object) -> list[JsonObject]:
+    """Trips have the same length at every fill. Omits the first phase, which follows a saturating warm-up."""
+    report = testbed.run_fleet_on_new_cluster(
+        fill=fill,
+        rate=join_values([LOAD_SHARE * testbed.peak_rate] * (1 + TAIL_PHASE_COUNT)),
+        open_trips=testbed.scale_count(OPEN_TRIP_COUNT),
+        open_share=OPEN_SHARE * HIGH_FILL / fill,
+        **options,
+    )
+    return list_phases(report)[1:]
+
+
+def get_median_latency_ms(phases: list[JsonObject], quantile: str) -> float:
+    return float(statistics.median(phase["latency_ms"][quantile] for phase in phases))
+
+
+def measure_tails(testbed: Testbed, deletion: str = "mixed", keys: str = "vehicle") -> list[Figure]:
+    """Compares the worst of five phases at each fill. The main job's pattern also has the intermediate fills."""
+    is_main_job = (deletion, keys) == ("mixed", "vehicle")
+    fills = [LOW_FILL, *(testbed.intermediate_fills if is_main_job else []), HIGH_FILL]
+    phases = {fill: measure_phases_at_fill(testbed, fill, deletion=deletion, keys=keys) for fill in fills}
+    figures = []
+    for name, quantile, maximum in (("p99", "p99", 1.5), ("p99.9", "p999", 2)):
+        low_ms, high_ms = ([phase["latency_ms"][quantile] for phase in phases[fill]] for fill in (LOW_FILL, HIGH_FILL))
+        detail = " / ".join(" ".join(f"{value:.1f}" for value in values) for values in (high_ms, low_ms)) + " ms"
+        figures.append(Figure(f"{name}, 85% / 30% full", max(high_ms) / max(low_ms), "x", maximum, detail=detail))
+    amplification = statistics.mean(phase["write_amplification"] for phase in phases[HIGH_FILL])
+    network_share = statistics.mean(phase["gc_network_share"] or 0 for phase in phases[HIGH_FILL])
+    figures.append(Figure("write amplification", amplification, maximum=MAX_WRITE_AMPLIFICATION.get(deletion)))
+    figures.append(Figure("GC bytes over the network", 100 * network_share, "%", maximum=10))
+    if is_main_job:
+        points = [[100 * fill, *(get_median_latency_ms(phases[fill], name) for name in QUANTILES)] for fill in fills]
         testbed.write_series("latency-by-fill", ["fill_percent", *QUANTILE_COLUMNS], points)
     return figures
 

@@ -20,6 +20,9 @@ OUTAGE_S = 30
 RECOVERY_LIMIT_S = 30
 BURST_TRIP_COUNT = 4096
 MAX_BALANCED_LOAD_RATIO = 1.3
+MAX_WAIT_MS = 10_000
+LARGE_BODY_OPTIONS: JsonObject = {"min_object_size": "4MiB", "max_object_size": "4MiB", "put_ratio": 0.001}
+LARGE_BODY_OPTIONS |= {"get_ratio": 0.001, "attempt_timeout": 5}
 
 
 def measure_burst(testbed: Testbed) -> list[Figure]:
@@ -43,6 +46,14 @@ def measure_burst(testbed: Testbed) -> list[Figure]:
         Figure("goodput in the burst / peak", 100 * goodput_share, "%", detail=retry_detail),
         failovers,
     ]
+
+
+def measure_delete_burst(testbed: Testbed) -> list[Figure]:
+    """5% of the live bytes are deleted at the start of the last window."""
+    rates = join_values([LOAD_SHARE * testbed.peak_rate] * 2)
+    report = testbed.run_fleet_on_new_cluster(rate=rates, duration=WINDOW_S, burst_delete_share=0.05)
+    before, after = list_phases(report)[1:], list_phases(report, "burst")
+    return [compare_latency("p99, after / before", get_append_p99_ms(after), get_append_p99_ms(before), 2)]
 
 
 def measure_greedy_reader(testbed: Testbed) -> list[Figure]:
@@ -129,7 +140,26 @@ def measure_gateway_outage(testbed: Testbed) -> list[Figure]:
     detail = f"{goodput:,.0f} / {capacity:,.0f}/s, {rate:,.0f}/s offered"
     return [
         Figure("goodput / one gateway's capacity", 100 * goodput / capacity, "%", minimum=80, detail=detail),
-        Figure("longest wait", max(phase["longest_wait_ms"] for phase in phases), "ms", maximum=10_000),
+        Figure("longest wait", max(phase["longest_wait_ms"] for phase in phases), "ms", maximum=MAX_WAIT_MS),
         Figure("time until balanced", balance_s, "s", maximum=RECOVERY_LIMIT_S),
         Figure("time until the offered rate", slow_end_unix_s - end_unix_s, "s", maximum=RECOVERY_LIMIT_S),
+    ]
+
+
+def measure_lost_targets(testbed: Testbed) -> list[Figure]:
+    """Two targets are killed and drained. Three copies of the data fill the others to 91%."""
+    options = LARGE_BODY_OPTIONS | {"rate": LOAD_SHARE * testbed.peak_rate, "duration": 2 * OUTAGE_S}
+    with testbed.run_cluster() as cluster:
+        names = faults.list_names(cluster, "target")
+        with testbed.start_load(cluster, "fleet", fill=0.91 * (1 - 2 / len(names)), **options) as load:
+            load.wait_for_measure_phase()
+            faults.kill_nodes(cluster, names[:2])
+            for name in names[:2]:
+                cluster.run_command("drain", name)
+            [phase] = list_phases(load.wait_for_report())
+    waits_ms = {name: operation["latency_ms"]["max"] for name, operation in phase["operations"].items()}
+    detail = ", ".join(f"{name} {wait_ms:,.0f}" for name, wait_ms in waits_ms.items())
+    return [
+        Figure("longest wait", max(waits_ms.values()), "ms", maximum=MAX_WAIT_MS, detail=detail),
+        Figure("goodput / offered rate", 100 * phase["rate"] / phase["offered_rate"], "%"),
     ]
