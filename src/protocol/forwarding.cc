@@ -34,7 +34,7 @@ template <typename... Parts>
 template <typename Struct>
 bool take_struct(std::string_view& bytes, Struct& value) {
   if (bytes.size() < sizeof(value)) return false;
-  std::memcpy(&value, bytes.data(), sizeof(value));
+  bytes.copy(reinterpret_cast<char*>(&value), sizeof(value));
   bytes.remove_prefix(sizeof(value));
   return true;
 }
