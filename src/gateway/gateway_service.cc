@@ -136,7 +136,7 @@ Task<Result<pb::ObjectPlacement>> GatewayService::locate_object(ObjectName name)
     for (int index = 0; index < page.lengths_size(); ++index) {
       read.set_start_offset(read.start_offset() + page.lengths(index));
       const pb::Segment& segment = page.segments(static_cast<int>(page.segment_indexes(index)));
-      const pb::BackingExtent* extent = find_origin(segment.backing_extents(), page.record_numbers(index));
+      const pb::BackingExtent* extent = find_backing_extent(segment.backing_extents(), page.record_numbers(index));
       if (located_ids.emplace(segment.segment_id(), extent == nullptr ? 0 : extent->source().drive_id()).second)
         *placement.add_segments() = locate_record(view_, segment, page.record_numbers(index));
     }

@@ -25,7 +25,7 @@ bool can_extend(const pb::BackingExtent& extent, RecordCopy copy) {
 
 }  // namespace
 
-const pb::BackingExtent* find_origin(const BackingExtents& extents, uint32_t record_number) {
+const pb::BackingExtent* find_backing_extent(const BackingExtents& extents, uint32_t record_number) {
   const auto found = std::ranges::find_if(extents, [&](const pb::BackingExtent& extent) {
     return record_number >= extent.first_record_number() &&
            record_number - extent.first_record_number() < extent.record_count();
@@ -34,7 +34,7 @@ const pb::BackingExtent* find_origin(const BackingExtents& extents, uint32_t rec
 }
 
 RecordCopy locate_copy(const BackingExtents& extents, const pb::Replica& replica, uint32_t record_number) {
-  if (const pb::BackingExtent* extent = is_deferred(replica) ? find_origin(extents, record_number) : nullptr) {
+  if (const pb::BackingExtent* extent = is_deferred(replica) ? find_backing_extent(extents, record_number) : nullptr) {
     uint32_t rank = record_number - extent->first_record_number();
     uint32_t word_start = extent->first_source_record_number();
     for (uint64_t word : extent->source_bitmap()) {
@@ -59,9 +59,9 @@ void append_backing_record(pb::Segment& destination, const pb::Segment& victim, 
     const uint32_t next_record_number = extent == nullptr ? 0 : extent->first_record_number() + extent->record_count();
     extent = destination.add_backing_extents();
     extent->set_first_record_number(next_record_number);
-    extent->set_source_segment_id(copy.replica == &replica
-                                      ? victim.segment_id()
-                                      : find_origin(victim.backing_extents(), record_number)->source_segment_id());
+    extent->set_source_segment_id(
+        copy.replica == &replica ? victim.segment_id()
+                                 : find_backing_extent(victim.backing_extents(), record_number)->source_segment_id());
     *extent->mutable_source() = *copy.replica;
     extent->set_first_source_record_number(copy.record_number);
   }

@@ -18,7 +18,7 @@ struct RecordCopy {
 };
 
 // Returns null if no element of `extents` covers the record.
-const pb::BackingExtent* find_origin(const BackingExtents& extents, uint32_t record_number);
+const pb::BackingExtent* find_backing_extent(const BackingExtents& extents, uint32_t record_number);
 
 // Returns the copy that stands for the record in `replica`: that of its backing replica if `replica` is deferred.
 RecordCopy locate_copy(const BackingExtents& extents, const pb::Replica& replica, uint32_t record_number);

@@ -54,9 +54,9 @@ Result<pb::RangeResponse> read_object(CommittedState& state, const std::string& 
       *copy.mutable_replicas() = segment->replicas();
     }
     if (const pb::BackingExtent* extent =
-            find_origin(segments[entry->second]->backing_extents(), chunk.location.record_number)) {
+            find_backing_extent(segments[entry->second]->backing_extents(), chunk.location.record_number)) {
       BackingExtents& extents = *page.mutable_segments(static_cast<int>(entry->second))->mutable_backing_extents();
-      if (find_origin(extents, chunk.location.record_number) == nullptr) *extents.Add() = *extent;
+      if (find_backing_extent(extents, chunk.location.record_number) == nullptr) *extents.Add() = *extent;
     }
     page.add_lengths(chunk.location.length);
     page.add_segment_indexes(entry->second);

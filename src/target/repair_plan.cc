@@ -149,7 +149,7 @@ CopyItem RepairPlan::make_item(size_t index) const {
   if (torn_source_count >= 2) item.if_missing = MissingRecordAction::kSkip;
   // GC removes a backing extent only after it has moved that backing extent's live records.
   if (!backing_extents_->empty() && record_number < record_limit_ &&
-      find_origin(*backing_extents_, record_number) == nullptr)
+      find_backing_extent(*backing_extents_, record_number) == nullptr)
     item.if_missing = MissingRecordAction::kWriteEmpty;
   return item;
 }

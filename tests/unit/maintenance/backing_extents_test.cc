@@ -57,7 +57,7 @@ TEST(BackingExtentsTest, SecondMoveKeepsTheFirstBackingExtent) {
   move_records(second, first, {1, 3});
   EXPECT_THAT(locate_record(second, 0), testing::Pair(1, 12));
   EXPECT_THAT(locate_record(second, 1), testing::Pair(2, 22));
-  EXPECT_EQ(find_origin(second.backing_extents(), 1)->source_segment_id(), 2);
+  EXPECT_EQ(find_backing_extent(second.backing_extents(), 1)->source_segment_id(), 2);
 }
 
 TEST(BackingExtentsTest, RepairOrderFollowsChainOfSharedBackingReplicas) {
