@@ -47,24 +47,19 @@ TEST_F(OverloadTest, RefusesOnlyTheExcessAndDoesSoPromptly) {
   EXPECT_EQ(run_task(read_all_objects(60s)).size(), success_count + 1);
 }
 
-TEST_F(OverloadTest, ConcurrentWritesToANewBucketShareTheCheckOfItsDefinition) {
-  constexpr size_t kWritesPerGateway = 100;
-  run_task(create_bucket("second"));
+TEST_F(OverloadTest, WritesThroughARestartedGatewayShareOneCheckOfTheBucket) {
+  Process& gateway = get_gateway(/*is_owner=*/false).process;
+  gateway.crash_process();
+  gateway.start_process();
+  simulator.run_for(3s);
   size_t check_count = 0;
   simulator.on_probe = [&](Process&, std::string_view name) {
     check_count += name == "bucket.recording_started" ? 1 : 0;
   };
-  std::vector<Task<Response>> writes;
-  for (size_t index = 0; index < 2 * kWritesPerGateway; ++index) {
-    writes.push_back(client.execute_request({"second", std::to_string(index)},
-                                            {.kind = RequestKind::kPut, .body = make_body(client.allocate_id(), 16)},
-                                            {.gateway = &get_gateway(/*is_owner=*/index % 2 == 0)}));
-  }
-  for (const Response& response : run_task(when_all(std::move(writes))))
-    EXPECT_EQ(response.outcome, Outcome::kSucceeded);
+  put_objects(100);
   simulator.on_probe = nullptr;
-  EXPECT_GT(check_count, 0);
-  EXPECT_LT(check_count, 10);
+  EXPECT_EQ(success_count, 100);
+  EXPECT_EQ(check_count, 1);
 }
 
 // The late writes arrive behind a backlog of which most is refused.
