@@ -1,5 +1,7 @@
 #include "target/scrubber.h"
 
+#include <cmath>
+
 #include "base/log.h"
 #include "format/zone_header.h"
 #include "target/record_reader.h"
@@ -9,13 +11,17 @@ namespace {
 
 constexpr Duration kMaxFirstPassDelay = 3s;
 constexpr uint64_t kBatchBytes = uint64_t{512} << 10;
+constexpr double kMaxRateJitter = 0.1;
 constexpr Duration kPositionInterval = 1min;  // Storing the position costs a superblock write.
 
 // Spaces the starts of reads, so that their duration does not lower the rate.
 class ScrubPacer {
  public:
   ScrubPacer(TargetContext& context, const DriveGeometry& geometry)
-      : context_(context), bytes_per_second_(compute_scrub_rate(context.config, geometry)) {}
+      : context_(context), bytes_per_second_(compute_scrub_rate(context.config, geometry)) {
+    // At equal rates, all drives of a target would load the summaries of their next zones at the same time.
+    bytes_per_second_ *= 1 + (kMaxRateJitter * std::ldexp(context.runtime.generate_random(), -64));
+  }
 
   Task<> record_read(uint64_t size) {
     constexpr Duration kMaxLag = 100ms;
