@@ -38,10 +38,11 @@ def apply_patch(bug: PlantedBug, source_directory: Path, *options: str) -> None:
         sys.exit(f"{bug.patch_path} no longer applies: update its '-' and '+' lines to match the source")
 
 
-def build_simulator(source_directory: Path, job_count: int) -> Path:
+def build_simulator(source_directory: Path, job_count: int, cmake_options: list[str]) -> Path:
     # With these settings, ccache shares object files between the copies.
     environment = os.environ | {"CCACHE_BASEDIR": str(source_directory), "CCACHE_NOHASHDIR": "1"}
-    for arguments in (["-S."], ["--build", "--target=zonestore_simulator", f"--parallel={job_count}"]):
+    configure_arguments = ["-S.", "-DZONESTORE_PROFILE=off", *cmake_options]
+    for arguments in (configure_arguments, ["--build", "--target=zonestore_simulator", f"--parallel={job_count}"]):
         command = ["cmake", *arguments, "--preset=release"]
         result = subprocess.run(command, cwd=source_directory, env=environment, capture_output=True, text=True)
         if result.returncode != 0:
@@ -64,24 +65,25 @@ def find_detecting_seed(bug: PlantedBug, patched: Path, unpatched: Path, seed_li
     return None
 
 
-def detect_bugs(bugs: list[PlantedBug], scratch_directory: Path, job_count: int, seed_limit: int) -> int:
+def detect_bugs(bugs: list[PlantedBug], scratch_directory: Path, arguments: argparse.Namespace) -> int:
     """Prints one table row per bug, and returns the number of detected bugs."""
     ignore_outputs = shutil.ignore_patterns("build", ".git", "node_modules")
     unpatched_source = shutil.copytree(REPOSITORY, scratch_directory / "unpatched", ignore=ignore_outputs)
-    unpatched = build_simulator(unpatched_source, job_count)
+    unpatched = build_simulator(unpatched_source, arguments.jobs, arguments.cmake_option)
 
     def detect_bug(bug: PlantedBug) -> bool:
         name = bug.patch_path.stem
         source_directory = shutil.copytree(unpatched_source, scratch_directory / name, ignore=ignore_outputs)
         apply_patch(bug, source_directory)
-        detection = find_detecting_seed(bug, build_simulator(source_directory, 1), unpatched, seed_limit)
+        patched = build_simulator(source_directory, 1, arguments.cmake_option)
+        detection = find_detecting_seed(bug, patched, unpatched, arguments.seed_limit)
         shutil.rmtree(source_directory)
         seed, violation = detection or ("-", "NOT DETECTED")
         print(f"{name:<30} {' '.join(bug.simulator_options):<12} {seed:>5}  {violation:.100}\n", end="", flush=True)
         return detection is not None
 
     print(f"{'bug':<30} {'options':<12} {'seed':>5}  violation", flush=True)
-    with ThreadPoolExecutor(job_count) as executor:
+    with ThreadPoolExecutor(arguments.jobs) as executor:
         return sum(executor.map(detect_bug, bugs))
 
 
@@ -91,6 +93,7 @@ def main() -> int:
     parser.add_argument("--check", action="store_true", help="only check that the patches apply")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="parallel builds and searches")
     parser.add_argument("--seed-limit", type=int, default=2000, help="seeds to try for each bug")
+    parser.add_argument("--cmake-option", action="append", default=[], help="passed to CMake; may be repeated")
     arguments = parser.parse_args()
     bugs = [load_bug(path.resolve()) for path in arguments.patches or sorted(PATCH_DIRECTORY.glob("*.patch"))]
     for bug in bugs:
@@ -98,7 +101,7 @@ def main() -> int:
     if arguments.check:
         return 0
     with tempfile.TemporaryDirectory(prefix="planted-bugs-") as scratch_directory:
-        detected_count = detect_bugs(bugs, Path(scratch_directory), arguments.jobs, arguments.seed_limit)
+        detected_count = detect_bugs(bugs, Path(scratch_directory), arguments)
     print(f"{detected_count} of {len(bugs)} bugs detected")
     return 0 if detected_count == len(bugs) else 1
 
