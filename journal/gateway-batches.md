@@ -81,4 +81,4 @@ host pays for waking the client.
 | One request object per connection | A vehicle's would be cold at every append, and 15,000 would stay allocated. The allocator's LIFO stacks return the most recently used block instead |
 | Headers as views into the receive block | They are views into one copy of the head. A slow client would otherwise pin 272 KiB |
 | No coroutine at the sender | Five frames span the wait for the owner: HTTP, S3, the handler, the writer and the range client. The first three serve all 40 operations |
-| The barrier beside the data read | It needs a second reply per GET, and one send costs more than all user code of a read. It would gain only latency |
+| The barrier beside the data read | It needs a second reply per GET, and sends are the largest cost. It would gain only latency |
