@@ -52,7 +52,7 @@ bool LogSegmentPool::can_reserve_zones(const WritableSegment& standby, pb::ZoneC
 
 // Placement reacts to free zones only a batch of standbys later, which is too late for targets near their floors.
 double LogSegmentPool::rank_standby(const WritableSegment& standby) const {
-  constexpr double kSufficientFreeFraction = 0.05;
+  constexpr double kSufficientFreeFraction = 0.2;  // Above the level that GC keeps on a small target.
   constexpr double kSpareRank = -1;
   constexpr double kFullDriveRank = -2;
   double free_fraction = kSufficientFreeFraction;

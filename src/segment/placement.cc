@@ -37,6 +37,7 @@ constexpr size_t kMinInheritedSegmentCount = 24;  // Per triple.
 constexpr double kSurplusUnitFraction = 0.005;
 constexpr double kSurplusUnitFreeFraction = 0.1;
 constexpr double kSurplusUnitZoneCount = 8;
+constexpr double kMaxSurplusUnitCountFraction = 0.01;  // On a small target, that count would exceed all its garbage.
 // A target with more than this multiple of the mean free fraction gets a discount on its pass, so that ranges leave
 // their layers for the partners of a failed target.
 constexpr double kFreeRatioThreshold = 1.5;
@@ -313,8 +314,9 @@ Placement::Candidates Placement::choose_assigned_triple(const Candidates& candid
     const double capacity = candidate->total_zone_count;
     const double difference = candidate->free_surplus - *median;
     const double median_free_fraction = (candidate->free_zone_count / capacity) - difference;
-    const double surplus = difference / std::max({kSurplusUnitFraction, kSurplusUnitFreeFraction * median_free_fraction,
-                                                  kSurplusUnitZoneCount / capacity});
+    const double surplus =
+        difference / std::max({kSurplusUnitFraction, kSurplusUnitFreeFraction * median_free_fraction,
+                               std::min(kSurplusUnitZoneCount / capacity, kMaxSurplusUnitCountFraction)});
     // Only as many ranges favour a nearly empty target as have an assigned triple on an average one.
     const bool may_favour = std::ldexp(XXH32(&target_id, sizeof(target_id), state.layer_seed), -32) <
                             assignment_probability * (1 + correction);
@@ -330,9 +332,17 @@ Placement::Candidates Placement::choose_assigned_triple(const Candidates& candid
     }
     std::vector<TargetTriple> triples;
     const uint64_t offset = runtime_.generate_random();
-    for (uint64_t index = 0; index < kAssignmentLayerCount; ++index)
-      triples.push_back(
-          get_layer(state.layer_seed + ((offset + index) % kAssignmentLayerCount))[emptiest->member_index]);
+    // Overlapping triples fill small targets unevenly. So ranges share as few layers as the targets' size requires, and
+    // use the others for a target that those leave too empty, such as the partner of a failed one.
+    const bool is_too_empty = get_surplus(emptiest->target_id) > AssignedTriples::kReplacementSurplus;
+    const uint64_t layer_count =
+        is_too_empty ? layers_.size()
+                     : std::clamp<uint64_t>(static_cast<uint64_t>(emptiest->total_zone_count / kSegmentsPerAssignment),
+                                            1, layers_.size());
+    for (uint64_t index = 0; index < kAssignmentLayerCount; ++index) {
+      const uint64_t layer_seed = state.layer_seed + ((offset + index) % kAssignmentLayerCount);
+      triples.push_back(get_layer(layer_seed % layer_count)[emptiest->member_index]);
+    }
     return triples;
   };
   Candidates chosen;
