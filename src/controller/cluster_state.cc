@@ -200,7 +200,7 @@ bool ClusterState::is_silent(const Member& member, Duration extension) const {
 }
 
 bool ClusterState::is_overdue(const Member& member) const {
-  return is_silent(member, member.accusation_time > member.heartbeat_time ? Duration() : member.interval_extension);
+  return is_silent(member, member.peer_suspicion_time > member.heartbeat_time ? Duration() : member.interval_extension);
 }
 
 size_t ClusterState::count_overdue_nodes() const {

@@ -38,8 +38,8 @@ struct Member {
   Duration interval_extension{};  // From the last reply to its heartbeats.
   double round_trip_us = 0;       // A moving geometric mean over its heartbeats. 0 if unknown.
   // Since when peers have reported it as unresponsive.
-  std::optional<Duration> accusation_time;
-  size_t accuser_count = 0;    // The other nodes that have done so since its last heartbeat.
+  std::optional<Duration> peer_suspicion_time;
+  size_t reporter_count = 0;   // The other nodes that have done so since its last heartbeat.
   Duration resumption_time{};  // Of the last heartbeat that was overdue.
   Duration down_duration{};
   Duration next_probe_time{};
@@ -156,7 +156,7 @@ struct ClusterState {
   Duration get_interval_extension(pb::NodeRole role) const;
   // Returns whether the last heartbeat is clearly older than the base interval plus `extension`.
   bool is_silent(const Member& member, Duration extension) const;
-  // The interval extension does not apply to a member that has sent no heartbeat since its accusation_time.
+  // The interval extension does not apply to a member that has sent no heartbeat since its peer_suspicion_time.
   bool is_overdue(const Member& member) const;
   // Counts the nodes with a member that is overdue and not down.
   size_t count_overdue_nodes() const;

@@ -25,7 +25,7 @@ constexpr size_t kMaxOverdueNodeCount = 24;
 constexpr Duration kCongestionDuration = 10s;
 constexpr double kCongestedIntervalFactor = 2;
 constexpr size_t kWitnessCount = 4;
-constexpr size_t kRequiredAccuserCount = 2;
+constexpr size_t kRequiredReporterCount = 2;
 
 bool is_voter(const Member& member) {
   return member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_partitioned;
@@ -53,7 +53,7 @@ void FailureDetector::record_heartbeat(Member& member, const pb::HeartbeatReques
   }
   member.heartbeat_time = state_.uptime;
   member.interval_extension = compute_staggered_extension(member);
-  member.accuser_count = 0;
+  member.reporter_count = 0;
   member.incarnation = request.incarnation();
   member.is_departing = request.is_departing();
   if (request.has_report()) member.utilization = request.report().utilization();
@@ -67,8 +67,8 @@ void FailureDetector::record_heartbeat(Member& member, const pb::HeartbeatReques
     const Member* found = state_.find_member(address);
     if (found == nullptr || found->liveness == Liveness::kDown) continue;
     Member& peer = state_.members.at(found->id);
-    if (!peer.accusation_time) peer.accusation_time = state_.uptime;
-    ProbeBudget& budget = peer.role == pb::NODE_ROLE_GATEWAY ? accused_gateway_budget_ : general_budget_;
+    if (!peer.peer_suspicion_time) peer.peer_suspicion_time = state_.uptime;
+    ProbeBudget& budget = peer.role == pb::NODE_ROLE_GATEWAY ? suspected_gateway_budget_ : general_budget_;
     if (!peer.is_probing && state_.uptime >= peer.next_probe_time && budget.try_consume(state_.uptime)) {
       start_probe(peer, /*requests_heartbeat=*/true);
     }
@@ -79,13 +79,13 @@ void FailureDetector::check_members(Duration elapsed) {
   isolation_time_ = hears_most_nodes() ? Duration() : isolation_time_ + elapsed;
   update_heartbeat_interval();
   suspects_itself_ = isolation_time_ > Duration() && isolation_time_ - elapsed < get_isolation_timeout();
-  count_accusers();
+  count_reporters();
   probe_overdue_members();
   for (auto& [id, member] : state_.members) {
     if (member.liveness == Liveness::kDown) {
       if (!suspects_itself_) member.down_duration += elapsed;
     } else if (has_timed_out(member) &&
-               (state_.is_congested ? member.accuser_count >= kRequiredAccuserCount : !suspects_itself_)) {
+               (state_.is_congested ? member.reporter_count >= kRequiredReporterCount : !suspects_itself_)) {
       ZS_PROBE("controller.heartbeat_timeout");
       set_liveness(member, Liveness::kDown, "its heartbeats stopped");
       // The other threads are overdue unless they were heard recently.
@@ -145,28 +145,28 @@ Duration FailureDetector::compute_staggered_extension(const Member& member) cons
   return extension - std::clamp(std::chrono::round<Duration>(interval * phase_error), -max_step, max_step);
 }
 
-void FailureDetector::count_accusers() {
-  std::map<MemberId, std::set<uint32_t>> accusers;
+void FailureDetector::count_reporters() {
+  std::map<MemberId, std::set<uint32_t>> reporters;
   for (const auto& [id, member] : state_.members) {
     if (member.liveness != Liveness::kUp) continue;
     for (const std::string& address : member.unresponsive_addresses) {
       const Member* peer = state_.find_member(address);
       if (peer == nullptr) continue;
-      std::set<uint32_t>& node_ids = accusers[peer->id];
+      std::set<uint32_t>& node_ids = reporters[peer->id];
       if (id.node_id != peer->id.node_id && member.heartbeat_time > peer->heartbeat_time) node_ids.insert(id.node_id);
     }
   }
   for (auto& [id, member] : state_.members) {
-    const std::set<uint32_t>* node_ids = find_value(accusers, id);
-    member.accuser_count = node_ids == nullptr ? 0 : node_ids->size();
-    if (node_ids == nullptr) member.accusation_time.reset();
+    const std::set<uint32_t>* node_ids = find_value(reporters, id);
+    member.reporter_count = node_ids == nullptr ? 0 : node_ids->size();
+    if (node_ids == nullptr) member.peer_suspicion_time.reset();
   }
 }
 
 bool FailureDetector::has_timed_out(const Member& member) const {
   Duration timeout = member.role == pb::NODE_ROLE_TARGET ? state_.config.target_failure_timeout
                                                          : state_.config.gateway_failure_timeout;
-  const bool has_failed_probes = member.accuser_count > 0 && member.failed_probe_time > member.heartbeat_time;
+  const bool has_failed_probes = member.reporter_count > 0 && member.failed_probe_time > member.heartbeat_time;
   if (!has_failed_probes)
     timeout += 2 * std::max(member.interval_extension, state_.get_interval_extension(member.role));
   return state_.uptime - member.heartbeat_time.value_or(Duration()) >= timeout;
@@ -199,21 +199,21 @@ void FailureDetector::detect_partitioned_members() {
   suspect_addresses_.clear();
   const Duration grace_period = kPeerSuspicionGracePeriod + state_.get_interval_extension(pb::NODE_ROLE_GATEWAY);
   for (auto& [id, member] : state_.members) {
-    const std::set<uint32_t>* accusers = find_value(votes, id);
-    if (accusers == nullptr || member.liveness != Liveness::kUp) {
+    const std::set<uint32_t>* reporters = find_value(votes, id);
+    if (reporters == nullptr || member.liveness != Liveness::kUp) {
       member.is_partitioned = false;
       continue;
     }
     if (state_.is_overdue(member)) continue;  // The failure timeout decides.
     if (!member.is_partitioned && state_.uptime - member.resumption_time < grace_period) continue;
     if (suspect_addresses_.size() < kMaxSuspectCount) suspect_addresses_.push_back(member.address);
-    const size_t vote_count = std::ranges::count_if(*accusers, [&](uint32_t node) { return voters.contains(node); });
+    const size_t vote_count = std::ranges::count_if(*reporters, [&](uint32_t node) { return voters.contains(node); });
     const bool is_partitioned = 2 * vote_count > voters.size() - voters.count(id.node_id);
     if (is_partitioned && !member.is_partitioned) {
       ZS_PROBE("controller.member_partitioned");
       log_warning("address={} is unreachable from gateway_count={}", member.address, vote_count);
       revoke_incarnation(member);
-      voters.erase(id.node_id);  // Of two gateways that accuse each other, one remains.
+      voters.erase(id.node_id);  // Of two gateways that suspect each other, one remains.
     }
     member.is_partitioned = is_partitioned;
   }
@@ -260,7 +260,7 @@ Task<> FailureDetector::probe_member(MemberId id, uint64_t boot_id, std::string 
   member->is_probing = false;
   member->failed_probe_time = reply ? std::nullopt : std::optional(start_time);
   // On a congested link, a connection also fails by its timeout.
-  const bool is_conclusive = state_.is_congested ? member->accusation_time.has_value() : !suspects_itself_;
+  const bool is_conclusive = state_.is_congested ? member->peer_suspicion_time.has_value() : !suspects_itself_;
   if (has_error(reply, ErrorCode::kUnreachable) && is_conclusive) {
     ZS_PROBE("controller.connection_refused");
     if (member->liveness == Liveness::kDown) co_return;

@@ -40,7 +40,7 @@ class FailureDetector {
   void update_heartbeat_interval();
   Duration compute_staggered_extension(const Member& member) const;
   bool hears_most_nodes() const;
-  void count_accusers();
+  void count_reporters();
   bool has_timed_out(const Member& member) const;
   void detect_partitioned_members();
   void probe_overdue_members();
@@ -55,7 +55,7 @@ class FailureDetector {
   Duration isolation_time_{};
   Duration congestion_end_time_{};
   bool suspects_itself_ = false;  // If so, it declares no member down.
-  ProbeBudget accused_gateway_budget_;
+  ProbeBudget suspected_gateway_budget_;
   ProbeBudget general_budget_;
 };
 

@@ -12,13 +12,11 @@ namespace zonestore {
 // The ids of the segments that hold the backing replicas of each segment.
 using BackingGraph = std::map<SegmentId, std::set<SegmentId>>;
 
-// Returns the keys of `graph` in an order of repair that frees backing replicas as early as possible. A backing
-// replica's zone is free only once every segment that names it is repaired, and a target that returns has few other
-// zones.
+// Returns the keys of `graph` in an order of repair that frees backing replicas as early as possible. One is free only
+// once every segment that names it is repaired, and a target that returns has few other zones.
 std::vector<SegmentId> order_by_freed_zones(const BackingGraph& graph);
 
-// True if the data has three copies, and the target of the backing replicas can write the deferred replica from its own
-// zones.
+// True if the data has three copies, and one target can write the deferred replica from its own backing replicas.
 bool can_compact_backing_replicas(const ClusterView& view, const pb::Segment& segment, const ReplacementPlan& plan);
 
 // Frees the backing replicas on a target that has returned, by writing the deferred replicas that name them.

@@ -36,8 +36,7 @@ ReplacementPlan RedundancyMonitor::plan_segment(const pb::Segment& segment) cons
   ZS_CHECK(segment.replicas_size() == kReplicaCount, "segment_id={:016x}", segment.segment_id());
   std::array<ReplicaCondition, kReplicaCount> conditions;
   std::ranges::transform(segment.replicas(), conditions.begin(), [&](const pb::Replica& replica) {
-    // A deferred replica counts as defective: it is readable through its backing replicas, and its replacement frees
-    // them.
+    // A deferred replica counts as defective: its backing replicas are readable, and its replacement frees them.
     ReplicaCondition condition{.state = get_copy_state(context_.view, segment, replica),
                                .is_defective = is_deferred(replica) || reconciler_.is_defective(replica),
                                .is_verified = reconciler_.is_verified(segment, replica)};

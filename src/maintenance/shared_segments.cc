@@ -133,8 +133,7 @@ pb::PollSegmentsResponse SharedSegments::answer_poll(const pb::PollSegmentsReque
 }
 
 Task<> SharedSegments::adopt_replicas(std::vector<pb::Segment> segments) {
-  // GC may be passing a pinned victim's backing extents on to its survivors, so the table must name them until it has
-  // finished.
+  // The table must name a pinned victim's backing extents until GC has passed them on to its survivors.
   const SegmentAllocator& allocator = context_.range.get_allocator();
   std::erase_if(segments, [&](const pb::Segment& segment) { return allocator.is_pinned(segment.segment_id()); });
   if (segments.empty()) co_return;

@@ -17,11 +17,9 @@ class RebuildGuard {
   RebuildGuard(const RootStore& root_store, const CommittedState& state, RangeLog& log)
       : root_store_(root_store), state_(state), log_(log) {}
 
-  // Selects the segments to retain, and submits the epoch's first record. Requires: the log has just started after
-  // `tail`.
+  // Selects the segments to retain, and submits the epoch's first record. Requires: the log ends with `tail`.
   Result<void> start_epoch(std::span<const RecoveredRecord> tail);
-  // Ends the retention with an empty record if neither a checkpoint nor a request does. Requires: start_epoch() has
-  // run.
+  // Ends the retention with an empty record if neither a checkpoint nor a request does. Call start_epoch() first.
   Task<> record_epoch(Runtime& runtime);
 
   // Whether three copies of a manifest of this epoch, or of a first record that no later recovery drops, exist.

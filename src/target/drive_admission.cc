@@ -16,16 +16,17 @@ namespace {
 constexpr int kMaxListedDriveCount = 256;
 constexpr int kMaxBootIdCount = 16;
 
-enum class Verdict : uint8_t { kFailed, kEmpty, kCurrent, kAhead, kStale, kForeign, kWithheld };
+enum class Classification : uint8_t { kFailed, kEmpty, kCurrent, kAhead, kStale, kForeign, kWithheld };
 
 struct Candidate {
   DriveStore* store = nullptr;
   DriveInventory inventory;
-  Verdict verdict = Verdict::kFailed;
+  Classification classification = Classification::kFailed;
 
   bool is_accepted() const {
     return store->get_scheduler().get_status() &&
-           (verdict == Verdict::kEmpty || verdict == Verdict::kCurrent || verdict == Verdict::kAhead);
+           (classification == Classification::kEmpty || classification == Classification::kCurrent ||
+            classification == Classification::kAhead);
   }
 };
 
@@ -46,7 +47,7 @@ class DriveAdmission {
     }
     co_await run_on_drives(&DriveAdmission::load_inventory);
     ZS_CO_TRY(co_await detect_lost_coordinator());
-    for (Candidate& candidate : candidates_) apply_verdict(candidate, classify_drive(candidate));
+    for (Candidate& candidate : candidates_) apply_classification(candidate, classify_drive(candidate));
     ZS_CO_ASSIGN(mounted.replacements_revision, co_await register_replacements());
     ZS_CO_TRY(co_await admit_drives());
     mounted.is_halted = is_halted_;
@@ -57,7 +58,7 @@ class DriveAdmission {
   Task<Result<void>> reformat_drive(DriveStore& store) {
     ZS_CO_TRY(co_await read_record());
     if (is_halted_) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted");
-    candidates_.push_back({.store = &store, .verdict = Verdict::kEmpty});
+    candidates_.push_back({.store = &store, .classification = Classification::kEmpty});
     co_return co_await admit_drives();
   }
 
@@ -68,7 +69,7 @@ class DriveAdmission {
       if (store->get_state() == pb::DRIVE_STATE_WITHHELD) candidates_.push_back({.store = store.get()});
     }
     co_await run_on_drives(&DriveAdmission::load_inventory);
-    for (Candidate& candidate : candidates_) apply_verdict(candidate, classify_drive(candidate));
+    for (Candidate& candidate : candidates_) apply_classification(candidate, classify_drive(candidate));
     co_return co_await admit_drives();
   }
 
@@ -164,7 +165,8 @@ class DriveAdmission {
     }
     ZS_CO_TRY(co_await replacements.store_record(coordinator_));
     for (Candidate& candidate : candidates_) {
-      if (replacements.is_withheld(name) && is_replacement(candidate)) apply_verdict(candidate, Verdict::kWithheld);
+      if (replacements.is_withheld(name) && is_replacement(candidate))
+        apply_classification(candidate, Classification::kWithheld);
     }
     co_return replacements.get_revision();
   }
@@ -172,8 +174,10 @@ class DriveAdmission {
   // Whether an absent drive has served since this one last did. A file that an earlier start created under a mount
   // point is not empty.
   bool is_replacement(const Candidate& candidate) const {
-    if (candidate.verdict != Verdict::kEmpty && candidate.verdict != Verdict::kCurrent) return false;
-    const uint64_t generation = candidate.verdict == Verdict::kEmpty ? 0 : candidate.inventory.superblock.generation();
+    if (candidate.classification != Classification::kEmpty && candidate.classification != Classification::kCurrent)
+      return false;
+    const uint64_t generation =
+        candidate.classification == Classification::kEmpty ? 0 : candidate.inventory.superblock.generation();
     return std::ranges::any_of(record_.drives(), [&](const pb::DriveGenerations::Drive& listed) {
       return listed.generation() > generation && std::ranges::none_of(candidates_, [&](const Candidate& other) {
                return other.store->get_drive_id() == listed.drive_id();
@@ -190,32 +194,33 @@ class DriveAdmission {
     if (listed != record_.drives().end()) record_.mutable_drives()->erase(listed);
   }
 
-  Verdict classify_drive(const Candidate& candidate) const {
+  Classification classify_drive(const Candidate& candidate) const {
     const DriveInventory& inventory = candidate.inventory;
-    if (!candidate.store->get_scheduler().get_status()) return Verdict::kFailed;
-    if (inventory.has_foreign_content) return Verdict::kForeign;
-    if (!inventory.identity) return Verdict::kEmpty;
+    if (!candidate.store->get_scheduler().get_status()) return Classification::kFailed;
+    if (inventory.has_foreign_content) return Classification::kForeign;
+    if (!inventory.identity) return Classification::kEmpty;
 
     const pb::Superblock& superblock = inventory.superblock;
     const auto listed = find_listed_drive(inventory.identity->drive_id());
     const bool is_listed = listed != record_.drives().end();
-    if (inventory.identity->target_name() != context_.config.name || is_duplicate(candidate)) return Verdict::kForeign;
+    if (inventory.identity->target_name() != context_.config.name || is_duplicate(candidate))
+      return Classification::kForeign;
     if (inventory.identity->cluster_id() != node_.cluster_id && !is_listed) {
-      return is_coordinator_lost_ ? Verdict::kAhead : Verdict::kForeign;
+      return is_coordinator_lost_ ? Classification::kAhead : Classification::kForeign;
     }
     if (superblock.confirmed_generation() > record_.generation()) {
       // A rebuild does not restore this record. It stays outdated until the target's first start afterwards.
-      return entry_.revision < rebuild_revision_ ? Verdict::kCurrent : Verdict::kAhead;
+      return entry_.revision < rebuild_revision_ ? Classification::kCurrent : Classification::kAhead;
     }
     if (!is_listed) {
       const bool has_served = superblock.confirmed_generation() > 0 || !inventory.replica_zones.empty();
-      return has_served ? Verdict::kStale : Verdict::kEmpty;
+      return has_served ? Classification::kStale : Classification::kEmpty;
     }
     const auto report = node_.reported_drives.find(listed->drive_id());
     const bool is_behind_report =
         report != node_.reported_drives.end() && superblock.write_count() < report->second.write_count();
     const bool is_stale = listed->is_stale() || superblock.generation() < listed->generation() || is_behind_report;
-    return is_stale ? Verdict::kStale : Verdict::kCurrent;
+    return is_stale ? Classification::kStale : Classification::kCurrent;
   }
 
   // Of several copies of one drive, only the first with the highest write count is not a duplicate.
@@ -227,11 +232,11 @@ class DriveAdmission {
     });
   }
 
-  void apply_verdict(Candidate& candidate, Verdict verdict) {
-    candidate.verdict = verdict;
+  void apply_classification(Candidate& candidate, Classification classification) {
+    candidate.classification = classification;
     DriveStore& store = *candidate.store;
     const pb::DriveIdentity& identity = store.get_superblock_log().get_identity();
-    if (verdict == Verdict::kForeign) {
+    if (classification == Classification::kForeign) {
       ZS_PROBE("target.foreign_drive");
       if (identity.drive_id() != 0 && identity.target_name() != context_.config.name) {
         log_error(
@@ -245,21 +250,21 @@ class DriveAdmission {
             store.get_name(), identity.cluster_id());
       }
       store.refuse_drive(pb::DRIVE_STATE_FOREIGN);
-    } else if (verdict == Verdict::kWithheld) {
+    } else if (classification == Classification::kWithheld) {
       ZS_PROBE("target.drive_withheld");
       log_error(
           "drive={} is withheld, because targets in three failure domains lack their previous drives; mount the "
           "disks and restart, or run `zonestore admit {}`",
           store.get_name(), context_.config.name);
       store.refuse_drive(pb::DRIVE_STATE_WITHHELD);
-    } else if (verdict == Verdict::kStale) {
+    } else if (classification == Classification::kStale) {
       ZS_PROBE("target.stale_drive");
       log_warning("drive={} is stale at generation={} write_count={}; it is erased once no segment needs it",
                   store.get_name(), candidate.inventory.superblock.generation(),
                   candidate.inventory.superblock.write_count());
       store.refuse_drive(pb::DRIVE_STATE_STALE);
       list_drive(store).set_is_stale(true);
-    } else if (verdict == Verdict::kAhead) {
+    } else if (classification == Classification::kAhead) {
       ZS_PROBE("target.drive_ahead_of_coordinator");
       halt_reason_ = fmt::format(
           "etcd was lost or restored from a snapshot: drive={} of target={} has cluster_id={:016x} "
@@ -285,7 +290,7 @@ class DriveAdmission {
   std::map<uint64_t, uint64_t> list_missing_drives() const {
     std::set<uint64_t> identified_ids;
     for (const Candidate& candidate : candidates_) {
-      if (candidate.is_accepted() || candidate.verdict == Verdict::kStale)
+      if (candidate.is_accepted() || candidate.classification == Classification::kStale)
         identified_ids.insert(candidate.store->get_drive_id());
     }
     std::map<uint64_t, uint64_t> missing_drives;
@@ -320,7 +325,8 @@ class DriveAdmission {
 
   Task<Result<void>> store_generation(Candidate& candidate) {
     if (!candidate.is_accepted()) co_return {};
-    if (candidate.verdict == Verdict::kEmpty) ZS_CO_TRY(co_await candidate.store->format_drive(node_.cluster_id));
+    if (candidate.classification == Classification::kEmpty)
+      ZS_CO_TRY(co_await candidate.store->format_drive(node_.cluster_id));
     pb::Superblock& superblock = candidate.store->get_superblock_log().get_next_superblock();
     superblock.set_generation(record_.generation());
     if (superblock.unidentified_loss() != pb::REPLICA_LOSS_NONE) {
@@ -345,7 +351,7 @@ class DriveAdmission {
       written = co_await candidate.store->get_superblock_log().write_superblock();
       if (written) co_return {};
     }
-    if (candidate.verdict == Verdict::kEmpty) co_return written;
+    if (candidate.classification == Classification::kEmpty) co_return written;
     log_warning("cannot write the superblock of drive={}: {}", candidate.store->get_name(), written.error().message);
     co_return {};
   }
