@@ -6,11 +6,13 @@
 
 #include <csignal>
 #include <future>
+#include <latch>
 #include <set>
 #include <thread>
 
 #include "runtime/cpu_throttle.h"
 #include "runtime/when_any.h"
+#include "runtime/worker_pool.h"
 #include "support/loopback_test.h"
 
 namespace zonestore {
@@ -66,21 +68,25 @@ TEST_F(EventLoopTest, RunsBlockingFunctionOnAnotherThread) {
 
 TEST_F(EventLoopTest, BlockingFunctionMayOutliveItsLoop) {
   std::promise<void> may_return;
-  std::promise<void> exited;
-  const std::future<void> exit_future = exited.get_future();
-  auto block = [start = may_return.get_future(), owned = std::move(exited)]() mutable -> Result<void> {
+  std::promise<void> returned;
+  const std::future<void> return_future = returned.get_future();
+  std::atomic<bool> has_started = false;
+  auto block = [start = may_return.get_future(), owned = std::move(returned), &has_started]() mutable {
+    has_started = true;
     start.wait();
-    // ThreadSanitizer cannot see the synchronization inside set_value_at_thread_exit().
-    thread_local const absl::Cleanup on_exit = [promise = std::move(owned)]() mutable { promise.set_value(); };
-    return {};
+    owned.set_value();
   };
   {
     EventLoop other;
-    const auto result = other.run_task(run_with_timeout(other, 1ms, other.run_blocking(std::move(block))));
-    EXPECT_TRUE(has_error(result, ErrorCode::kTimeout));
+    TaskScope scope;
+    scope.spawn(other.run_blocking(std::move(block)));
+    const auto wait_for_start = [&]() -> Task<> {
+      while (!has_started) co_await other.sleep_for(1ms);
+    };
+    other.run_task(wait_for_start());
   }
   may_return.set_value();
-  EXPECT_EQ(exit_future.wait_for(kTestTimeout), std::future_status::ready);
+  EXPECT_EQ(return_future.wait_for(kTestTimeout), std::future_status::ready);
 }
 
 TEST_F(EventLoopTest, ReportsEveryWriteToUnreadEventfd) {
@@ -132,14 +138,34 @@ TEST_F(EventLoopTest, CpuThrottleRunsOneLongStepPerIterationAndSkipsExpiredSteps
   EXPECT_GE(require_value(queue_times[3]), 20ms);
 }
 
-TEST_F(EventLoopTest, BlockingCallRunsWithoutThread) {
+TEST(WorkerPoolTest, BoundsThreadCount) {
+  std::vector<std::thread::id> thread_ids(100);
+  std::latch posted(1);
+  {
+    WorkerPool pool(3);
+    for (std::thread::id& id : thread_ids) {
+      pool.post([&] {
+        posted.wait();
+        id = std::this_thread::get_id();
+      });
+    }
+    posted.count_down();
+  }
+  const std::set distinct_ids(thread_ids.begin(), thread_ids.end());
+  EXPECT_LE(distinct_ids.size(), 3);
+  EXPECT_FALSE(distinct_ids.contains({}));
+}
+
+TEST(WorkerPoolTest, RunsFunctionWithoutThread) {
   pthread_attr_t original;
   pthread_attr_t unsatisfiable;
   pthread_getattr_default_np(&original);
   pthread_attr_init(&unsatisfiable);
   pthread_attr_setstacksize(&unsatisfiable, size_t{1} << 60);
   ASSERT_EQ(pthread_setattr_default_np(&unsatisfiable), 0);
-  EXPECT_EQ(loop.run_task(loop.run_blocking([] { return std::this_thread::get_id(); })), std::this_thread::get_id());
+  std::thread::id id;
+  WorkerPool(1).post([&] { id = std::this_thread::get_id(); });
+  EXPECT_EQ(id, std::this_thread::get_id());
   pthread_setattr_default_np(&original);
 }
 
