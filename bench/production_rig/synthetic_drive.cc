@@ -42,6 +42,7 @@ struct Enclosure {
   ContentPool pool{AgedDataset::kChunkBytes, AgedDataset::kChunkBytes};
   ContentCompressor compressor{pool};
   LoopThread thread{"synthetic-drive"};
+  LoopThread generator_thread{"synthetic-aged"};  // Generating a footer takes long, and must not delay appends.
 };
 
 // The contents of one drive. A zone with a file, even an empty one, is no longer aged. Appends to an aged zone
@@ -87,6 +88,13 @@ class Media {
     if (bytes.size() < length)
       bytes.append(get_file(get_file_id(zone_id)).read_bytes(offset + bytes.size() - aged_size, length - bytes.size()));
     return bytes.flatten();
+  }
+
+  std::vector<bool> list_full_aged_zones() const {
+    std::vector<bool> flags(options_.geometry.zone_count);
+    for (ZoneId zone_id = 0; zone_id < flags.size(); ++zone_id)
+      flags[zone_id] = get_aged_size(zone_id) == options_.geometry.zone_capacity_bytes;
+    return flags;
   }
 
   AgedZone make_aged_zone(ZoneId zone_id) const {
@@ -155,8 +163,13 @@ class SyntheticDrive final : public EmulatedDrive {
 
   Task<Result<Buffer>> read_from_zone(ZoneId zone_id, uint64_t offset, size_t length) override {
     ZS_CO_TRY(table_.check_read(zone_id, offset, length));
-    co_return co_await run_command(reserve_transfer(length, kReadBytesPerSecond) + kReadLatency,
-                                   [=](Media& media) { return media.read_bytes(zone_id, offset, length); });
+    const TimePoint end_time = reserve_transfer(length, kReadBytesPerSecond) + kReadLatency;
+    const auto generate_bytes = [=](const Media& media) {
+      return media.make_aged_zone(zone_id).generate_bytes(offset, length);
+    };
+    if (is_full_aged_zone_[zone_id])
+      co_return co_await run_command(end_time, generate_bytes, &Enclosure::generator_thread);
+    co_return co_await run_command(end_time, [=](Media& media) { return media.read_bytes(zone_id, offset, length); });
   }
 
   bool has_volatile_write_cache() const override { return false; }
@@ -173,6 +186,7 @@ class SyntheticDrive final : public EmulatedDrive {
   }
 
   Task<Result<void>> reset_zone(ZoneId zone_id) override {
+    is_full_aged_zone_[zone_id] = false;
     co_await run_command(loop_.get_time() + kResetLatency, [=](Media& media) {
       media.reset_zone(zone_id);
       return Buffer();
@@ -194,17 +208,18 @@ class SyntheticDrive final : public EmulatedDrive {
   }
 
   template <typename Command>
-  Task<Buffer> run_command(TimePoint end_time, Command command) {
+  Task<Buffer> run_command(TimePoint end_time, Command command, LoopThread Enclosure::* thread = &Enclosure::thread) {
     const auto completion = std::make_shared<Completion>();
-    enclosure_->thread.spawn_task([end_time, completion, media = media_, owned = std::move(command),
-                                   queue = loop_.get_post_queue()](EventLoop& device_loop) -> Task<> {
-      Buffer bytes = owned(*media);
-      if (end_time > std::chrono::steady_clock::now()) co_await device_loop.sleep_until(end_time);
-      queue->post([completion, result = std::move(bytes)] {
-        completion->bytes = result;
-        completion->completed.notify_all();
-      });
-    });
+    ((*enclosure_).*thread)
+        .spawn_task([end_time, completion, media = media_, owned = std::move(command),
+                     queue = loop_.get_post_queue()](EventLoop& device_loop) -> Task<> {
+          Buffer bytes = owned(*media);
+          if (end_time > std::chrono::steady_clock::now()) co_await device_loop.sleep_until(end_time);
+          queue->post([completion, result = std::move(bytes)] {
+            completion->bytes = result;
+            completion->completed.notify_all();
+          });
+        });
     co_await completion->completed.wait();
     co_return std::move(completion->bytes);
   }
@@ -213,6 +228,7 @@ class SyntheticDrive final : public EmulatedDrive {
   const std::shared_ptr<Enclosure> enclosure_;
   const std::shared_ptr<Media> media_;
   ZoneTable table_;
+  std::vector<bool> is_full_aged_zone_ = media_->list_full_aged_zones();
   IoBufferPool buffer_pool_ = IoBufferPool::create(kBufferPoolBytes).value();
   TimePoint idle_time_;
 };
