@@ -6,7 +6,7 @@
 namespace zonestore {
 namespace {
 
-constexpr Duration kMaxEvacuationWait = 1s;
+constexpr Duration kMaxEvacuationWait = kPollTimeout * 3 / 4;  // The copy of a large zone takes much longer.
 
 }  // namespace
 

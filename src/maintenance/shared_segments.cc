@@ -6,7 +6,6 @@ namespace zonestore {
 namespace {
 
 // An answer needs no I/O. While a poll waits for a silent owner, it holds an evacuation slot or delays all other polls.
-constexpr Duration kPollTimeout = 400ms;
 constexpr Duration kUrgentPollInterval = 200ms;
 constexpr Duration kPollIntervalPerSegment = 1ms;
 constexpr size_t kMaxPollSegmentCount = 256;

@@ -9,6 +9,8 @@
 
 namespace zonestore {
 
+inline constexpr Duration kPollTimeout = 400ms;
+
 inline constexpr RpcMethod<pb::PollSegmentsRequest, pb::PollSegmentsResponse> kPollSegments{250, RpcLane::kBulk};
 
 // What the other ranges in a shared segment's key interval have answered.
