@@ -60,7 +60,8 @@ def main() -> None:
     directory = Path(tempfile.mkdtemp(prefix="controller-rig-"))
     print(f"logs: {directory}", file=sys.stderr)
     with reserve_port_block() as base_port:
-        cluster = StubCluster(directory, base_port, argparse.Namespace(gateways=0, triples=0, threads=1))
+        shape = argparse.Namespace(gateways=0, triples=0, threads=1, cluster_tls_file=None)
+        cluster = StubCluster(directory, base_port, shape)
         try:
             measure_phases(cluster)
         finally:

@@ -192,6 +192,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--ranges-per-triple", type=float, default=21.5, help="as in production; it sets their size")
     parser.add_argument("--vehicles-per-range", type=int, default=870)
     parser.add_argument("--chunks-per-trip", type=int, default=23_000)
+    parser.add_argument("--cluster-tls-file", type=Path, help="a self-signed certificate for 127.0.0.1, and its key")
     parser.add_argument("--image", type=Path, help="a directory that caches the aged cluster of these sizes")
     return parser.parse_args()
 

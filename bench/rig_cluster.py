@@ -55,6 +55,8 @@ class RigCluster:
             key: secrets.token_hex(16) for key in ("cluster_secret", "access_key_id", "secret_access_key")
         }
         common["etcd_endpoints"] = [self.etcd_url]
+        if pem_path := self.arguments.cluster_tls_file:
+            common |= {f"cluster_{name}_file": str(pem_path) for name in ("certificate", "private_key", "ca")}
         for name, metrics_address in self.metrics_addresses.items():
             table: JsonObject = {
                 "name": name,
