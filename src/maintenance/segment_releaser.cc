@@ -51,11 +51,13 @@ void SegmentReleaser::request_release(SegmentId segment_id) {
 
 void SegmentReleaser::reset_replicas(std::span<const pb::Replica> replicas) const {
   if (is_blocked()) return;
+  std::map<uint32_t, pb::ResetZoneRequest> requests;
   for (const pb::Replica& replica : replicas) {
     // Orphan collection finds it again once it has been read.
     if (is_excused_replica(context_.range.get_root(), replica.replica_id())) continue;
-    context_.targets.reset_replica(replica);
+    *requests[replica.target_id()].add_replicas() = replica;
   }
+  for (const auto& [target_id, request] : requests) context_.targets.notify_target(target_id, kResetZone, request);
   thread_local auto& reset_counter = get_counter("zonestore_gc_reset_replicas_total", "Replicas that GC has reset.");
   reset_counter.Increment(static_cast<double>(replicas.size()));
 }

@@ -52,7 +52,7 @@ Task<Result<AllocatedSegment>> SegmentAllocator::place_segment(pb::SegmentKind k
     for (const Attempt& attempt : attempts) {
       if (&attempt == kept || is_standby) continue;
       discard_segment(attempt.allocated.segment);
-      for (const auto& [target_id, replica] : attempt.pending_replicas) services_.targets.reset_replica(replica);
+      for (const auto& [target_id, replica] : attempt.pending_replicas) discard_replica(replica);
     }
   };
   while (true) {
@@ -112,11 +112,21 @@ SegmentPin SegmentAllocator::pin_segment(SegmentId segment_id) {
 }
 
 void SegmentAllocator::seal_segment(const pb::Segment& segment) {
-  for (const pb::Replica& replica : segment.replicas()) services_.targets.seal_replica(replica);
+  for (const pb::Replica& replica : segment.replicas()) {
+    pb::SealSegmentRequest request;
+    *request.add_replicas() = replica;
+    services_.targets.notify_target(replica.target_id(), kSealSegment, request);
+  }
 }
 
 void SegmentAllocator::discard_segment(const pb::Segment& segment) {
-  for (const pb::Replica& replica : segment.replicas()) services_.targets.reset_replica(replica);
+  for (const pb::Replica& replica : segment.replicas()) discard_replica(replica);
+}
+
+void SegmentAllocator::discard_replica(const pb::Replica& replica) {
+  pb::ResetZoneRequest request;
+  *request.add_replicas() = replica;
+  services_.targets.notify_target(replica.target_id(), kResetZone, request);
 }
 
 void SegmentAllocator::start_attempt(Attempt& attempt, pb::SegmentKind kind, const TargetTriple& triple,

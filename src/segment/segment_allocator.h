@@ -65,6 +65,7 @@ class SegmentAllocator {
                      bool is_standby, Condition& progress);
   pb::AllocateZoneRequest make_request(const pb::Segment& segment, uint32_t target_id, pb::ZoneClass zone_class) const;
   Task<Result<Allocation>> allocate_replica(pb::AllocateZoneRequest request);
+  void discard_replica(const pb::Replica& replica);
 
   SegmentServices& services_;
   uint64_t range_id_;

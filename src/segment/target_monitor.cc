@@ -254,28 +254,7 @@ Result<void> TargetMonitor::check_urgent_call(uint32_t target_id, TimePoint star
   return make_error(ErrorCode::kTimeout, "target_id={} has not answered a probe", target_id);
 }
 
-TargetMonitor::DeferredNotifications& TargetMonitor::defer_notification(uint32_t target_id, Duration max_delay) {
-  const auto [entry, is_new] = deferred_notifications_.try_emplace(target_id, this, target_id);
-  DeferredNotifications& deferred = entry->second;
-  if (const TimePoint deadline = runtime_.get_time() + max_delay; is_new || deadline < deferred.timer.deadline) {
-    deferred.timer.cancel();
-    deferred.timer.deadline = deadline;
-    deferred.timer.waiter.callback = Callback::bind_method<&DeferredNotifications::send>(deferred);
-    runtime_.add_timer(deferred.timer);
-  }
-  return deferred;
-}
-
-void TargetMonitor::send_deferred_notifications(uint32_t target_id) {
-  const auto entry = deferred_notifications_.extract(target_id);
-  if (entry.empty()) return;
-  if (!entry.mapped().seals.replicas().empty()) notify_target(target_id, kSealSegment, entry.mapped().seals);
-  if (!entry.mapped().resets.replicas().empty()) notify_target(target_id, kResetZone, entry.mapped().resets);
-}
-
 void TargetMonitor::send_request(RpcCall& call, uint32_t target_id, const CallOptions& options, RpcMessage&& request) {
-  // They precede the request, which may need the zones and slots that they free.
-  if (options.lane == kResetZone.lane) send_deferred_notifications(target_id);
   if (const TargetInfo* target = view_.find_target(target_id)) {
     transport_.start_call(call, target->address, options, std::move(request));
     return;

@@ -101,15 +101,7 @@ class TargetMonitor {
   template <typename Request, typename Response>
   void notify_target(uint32_t target_id, RpcMethod<Request, Response> method, const Request& request) {
     const auto discard_reply = [](Task<Result<WithPayload<Response>>> call) -> Task<> { co_await call; };
-    scope_.start_task(discard_reply(call_target(target_id, method, request, kNotificationTimeout)));
-  }
-
-  // These two are like notify_target(), but wait briefly for the next request with which they can share a packet.
-  void seal_replica(const pb::Replica& replica) {
-    *defer_notification(replica.target_id(), kMaxSealDelay).seals.add_replicas() = replica;
-  }
-  void reset_replica(const pb::Replica& replica) {
-    *defer_notification(replica.target_id(), kMaxResetDelay).resets.add_replicas() = replica;
+    scope_.spawn(discard_reply(call_target(target_id, method, request, kNotificationTimeout)));
   }
 
   // How long a request without drive I/O waits before its caller suspects the target and tries others.
@@ -158,9 +150,6 @@ class TargetMonitor {
 
  private:
   static constexpr Duration kNotificationTimeout = 2s;
-  // A reset frees a zone, for which writes may be waiting. A seal frees only an active zone slot.
-  static constexpr Duration kMaxResetDelay = 5ms;
-  static constexpr Duration kMaxSealDelay = 50ms;
   static constexpr Duration kSupervisionInterval = 50ms;
   static constexpr Duration kUrgentSupervisionInterval = 10ms;
 
@@ -172,16 +161,6 @@ class TargetMonitor {
     TimePoint space_request_time;
     std::optional<TimePoint> space_time;
     pb::TargetSpace space;
-  };
-
-  struct DeferredNotifications {
-    void send() { monitor->send_deferred_notifications(target_id); }
-
-    TargetMonitor* monitor = nullptr;
-    uint32_t target_id = 0;
-    pb::SealSegmentRequest seals;
-    pb::ResetZoneRequest resets;
-    Timer timer;
   };
 
   template <typename Response>
@@ -211,8 +190,6 @@ class TargetMonitor {
   Result<void> check_responsiveness(const pb::Replica& replica, TimePoint start_time);
   Result<void> check_urgent_call(uint32_t target_id, TimePoint start_time);
   const pb::TargetSpace* find_recent_space(uint32_t target_id) const;
-  DeferredNotifications& defer_notification(uint32_t target_id, Duration max_delay);
-  void send_deferred_notifications(uint32_t target_id);
   void send_request(RpcCall& call, uint32_t target_id, const CallOptions& options, RpcMessage&& request);
   void record_outcome(uint32_t target_id, const Result<RpcMessage>& reply);
   Task<> probe_target(uint32_t target_id);
@@ -222,7 +199,6 @@ class TargetMonitor {
   ClusterView& view_;
   CallTable unsent_calls_{runtime_};  // Ends the calls to unknown targets.
   std::unordered_map<uint32_t, TargetState> states_;
-  std::map<uint32_t, DeferredNotifications> deferred_notifications_;  // By target id.
   Duration mean_supervised_duration_{};
   Duration mean_round_trip_{};  // Of allocations and probes.
   uint32_t range_count_ = 1;

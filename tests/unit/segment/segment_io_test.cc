@@ -118,7 +118,6 @@ TEST_F(SegmentIoTest, ConcurrentWritesRollOverAndSealFullSegments) {
   writes.push_back(write_records(30));
   for (const RecordBatch& batch : runtime.run_task(when_all(std::move(writes)))) expect_readable(batch);
   EXPECT_EQ(segments.size(), 5);
-  runtime.run_for(100ms);
   EXPECT_EQ(destinations[kSealSegment.id].size(), 4 * kReplicaCount);
   EXPECT_EQ(std::ranges::count_if(segments, [&](const auto& entry) { return allocator.is_pinned(entry.first); }), 1);
 }

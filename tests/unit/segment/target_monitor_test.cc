@@ -38,31 +38,6 @@ TEST_F(TargetMonitorTest, SlowTargetThatAnswersProbesIsSuspectedUntilItRecovers)
   EXPECT_FALSE(monitor.is_suspected(1));
 }
 
-TEST_F(TargetMonitorTest, SealsAndResetsPrecedeTheNextRequestOrFollowATimeout) {
-  add_targets(3);
-  std::vector<uint16_t> method_ids;
-  network.select_fault = [&](const std::string&, const std::string&, uint16_t method_id) {
-    method_ids.push_back(method_id);
-    return MemoryNetwork::Fault::kNone;
-  };
-  const RpcDispatcher dispatcher(network.get_transport("target-1"));
-  pb::Replica replica;
-  replica.set_target_id(1);
-  monitor.seal_replica(replica);
-  monitor.reset_replica(replica);
-  monitor.reset_replica(replica);
-  runtime.run_for(1ms);
-  EXPECT_TRUE(method_ids.empty());
-  monitor.notify_target(1, kAppendRecords, {});
-  runtime.run_for(1s);
-  EXPECT_EQ(std::exchange(method_ids, {}), std::vector({kSealSegment.id, kResetZone.id, kAppendRecords.id}));
-
-  monitor.seal_replica(replica);
-  monitor.reset_replica(replica);
-  runtime.run_for(10ms);
-  EXPECT_EQ(method_ids, std::vector({kSealSegment.id, kResetZone.id}));
-}
-
 TEST_F(TargetMonitorTest, SlowTargetIsUsedIfItIsTheThirdFailureDomain) {
   add_targets(3);
   monitor.record_space(1, make_space(500));
