@@ -19,16 +19,21 @@ struct Watermarks {
   double collect = 0;   // GC starts to copy.
 };
 
+// Writes slow down as far as needed to keep the mean pressure below this.
+inline constexpr double kOverloadPressure = 0.55;
+
 // The space for new segments, each of which needs three failure domains.
 struct Headroom {
   // Rises from 0 at the collect watermarks to 1 at the reserves.
   double get_pressure() const { return std::max(0.0, 1 - (bytes / std::max(1.0, collect_bytes))); }
+  bool is_low() const { return get_pressure() >= kOverloadPressure; }
 
   size_t domain_count = 0;
   double bytes = 0;           // Above the reserves, counting one replica.
   double throttle_bytes = 0;  // The value of `bytes` when every target is at its throttle watermark.
   double collect_bytes = 0;   // The same for the collect watermark.
   bool needs_collection = false;
+  double mean_pressure = 0;  // Over the duration of some tens of evacuations.
   // GC's rate for all ranges together. It grows with the square of the targets' pressures.
   double victims_per_second = 0;
 };
@@ -85,12 +90,12 @@ class SpaceMonitor {
     std::optional<TimePoint> late_start_time;  // Every copy since then was late.
     TimePoint exclusion_end_time;
     double mean_pressure = 0;
-    TimePoint sample_time;
   };
 
   double get_garbage_fraction() const;
   TargetSpace get_target_space(uint32_t target_id);
-  TargetSpace compute_target_space(const TargetInfo& target, const Watermarks& watermarks, double free_zone_count);
+  TargetSpace compute_target_space(const TargetInfo& target, const Watermarks& watermarks, double free_zone_count,
+                                   double sample_weight);
 
   SegmentServices& services_;
   const MaintenanceConfig& config_;
@@ -101,7 +106,7 @@ class SpaceMonitor {
   size_t evacuation_count_ = 0;
   Headroom headroom_;
   boost::unordered_flat_map<uint32_t, TargetSpace> target_spaces_;  // Computed with headroom_.
-  TimePoint headroom_expiry_time_;
+  TimePoint headroom_time_ = services_.runtime.get_time() - 1h;
   TimePoint space_seen_time_ = services_.runtime.get_time();  // When the cluster last had headroom or garbage.
 };
 

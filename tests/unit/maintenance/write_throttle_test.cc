@@ -104,9 +104,11 @@ TEST_F(WriteThrottleTest, RateFallsOverTheWholeBandOfLargeTargets) {
     view.edit_target(target_id).total_zone_count = 94'000;
     view.edit_target(target_id).zone_capacity_bytes = uint64_t{1} << 30;
   }
-  // The 470 zones below the throttle watermark hold 940 segments, of which half may be used per evacuation.
-  constexpr double kRateAtWatermark = 470.0 * (1 << 30) / (65536 + 512) / 200;
-  for (int count = 0; count < 4; ++count) space.record_evacuation(200s);
+  // The 470 zones below the throttle watermark hold 940 segments, of which 5% may be used per evacuation.
+  constexpr double kRateAtWatermark = 47.0 * (1 << 30) / (65536 + 512) / 20;
+  for (int count = 0; count < 4; ++count) space.record_evacuation(20s);
+  set_zones_above_reserve(400);
+  runtime.run_for(1h);
   for (const uint32_t zone_count : {400, 235, 100, 25}) {
     set_zones_above_reserve(zone_count);
     const double expected_rate = kRateAtWatermark * std::pow(zone_count / 470.0, 2);
@@ -114,15 +116,19 @@ TEST_F(WriteThrottleTest, RateFallsOverTheWholeBandOfLargeTargets) {
   }
 }
 
-TEST_F(WriteThrottleTest, SteadyPressureDoesNotLowerTheRateOverTime) {
-  set_zones_above_reserve(6);
-  const auto first_count = static_cast<double>(count_writes_in(500ms));
-  count_writes_in(3s);
-  EXPECT_NEAR(count_writes_in(500ms), first_count, 0.1 * first_count);
+TEST_F(WriteThrottleTest, OnlyLastingHighPressureLowersTheRate) {
+  for (const auto& [zone_count, expected_ratio] : {std::pair(18, 1.0), std::pair(8, 0.1)}) {
+    set_zones_above_reserve(zone_count);
+    count_writes_in(20ms);
+    const auto first_count = static_cast<double>(count_writes_in(20ms));
+    count_writes_in(3s);
+    EXPECT_NEAR(static_cast<double>(count_writes_in(20ms)) / first_count, expected_ratio, 0.1);
+  }
 }
 
 TEST_F(WriteThrottleTest, OneFastEvacuationRestoresBothRatesAfterAStall) {
   set_zones_above_reserve(8);
+  count_writes_in(3s);
   for (int count = 0; count < 10; ++count) space.record_evacuation(2s);
   const size_t slow_write_count = count_writes_in(1s);
   const double slow_gc_rate = space.get_headroom().victims_per_second;
@@ -142,16 +148,17 @@ TEST_F(WriteThrottleTest, GcRateFollowsLastingDeficitsMoreThanBriefOnes) {
 }
 
 TEST_F(WriteThrottleTest, OnlyLastingLatenessThatDelaysWritesExcludesATarget) {
-  set_zones_above_reserve(2);
-  for (int count = 0; count < 100; ++count) space.record_copy(/*target_id=*/1, /*is_late=*/true);
-  runtime.run_for(3s);
+  const auto record_late_copies = [&](uint32_t zone_count) {
+    set_zones_above_reserve(zone_count);
+    runtime.run_for(3s);
+    for (int count = 0; count < 100; ++count) space.record_copy(/*target_id=*/1, /*is_late=*/true);
+    runtime.run_for(10ms);
+  };
+  record_late_copies(/*zone_count=*/2);
   EXPECT_TRUE(space.accepts_copies(1));
-  set_zones_above_reserve(10);
-  space.record_copy(1, /*is_late=*/true);
-  set_zones_above_reserve(2);
+  record_late_copies(/*zone_count=*/12);
   EXPECT_TRUE(space.accepts_copies(1));
-  space.record_copy(1, /*is_late=*/true);
-  runtime.run_for(10ms);
+  record_late_copies(/*zone_count=*/2);
   EXPECT_FALSE(space.accepts_copies(1));
 }
 
