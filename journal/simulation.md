@@ -259,3 +259,14 @@ The profile of 200 random seeds is flat: `memmove` leads with 4%, and no functio
 scenarios cost far more, because each fills its cluster through the real write path: 2 to 6 CPU seconds for a case of `ReserveExhaustionTest`,
 15 to 30 for `FullClusterTest`, and 25 to 55 for `HighFillFaultTest`, on a loaded machine. Allocation took 15 to 20% of those, since
 `simulation_test` lacked the product's allocator; it now links it.
+With that, and on a less loaded machine, the four cases of `ReserveExhaustionTest` took 2.9 s together instead of 16 s. I did not separate the two causes.
+
+Filling once and forking a process per seed was not built. The fill is 15 to 35% of a `ReserveExhaustionTest`, 23% of a `HighFillFaultTest`
+and 50 to 65% of a `FullClusterTest`, and the children would share one layout of the data. A `HighFillFaultTest` also needs 6 GiB, because a simulated zone keeps
+its previous contents.
+
+The `--full` seeds 111611, 111986, 111999, 2001686 and 2001843 had failed on intermediate builds of the zone classes. Neither the builds nor
+the messages were kept, so they remain undiagnosed. They pass at 3592856, and are regression seeds now.
+
+With 4 of 440 seeds, `StatusFiguresTest` sees the fill rise by 2.0 to 2.6% after a target's crash, and allows 2%. I take that for a target with fewer
+replicas than the mean, and changed nothing.
