@@ -19,7 +19,9 @@ from support.ports import reserve_port_block
 from support.process import BINARY, run_command, wait_until
 
 PROGRAM = BINARY.with_name("production_rig")
-ITERATION_PATTERN = re.compile(r"long iteration: thread=(?!synthetic).* monotonic_s=([\d.]+) cpu_ms=([\d.]+) page_faults=(\d+)")
+ITERATION_PATTERN = re.compile(
+    r"long iteration: thread=(?!synthetic).* monotonic_s=([\d.]+) cpu_ms=([\d.]+) page_faults=(\d+)"
+)
 MAX_ITERATION_MS = 5
 TIMEOUT_S = 600
 LOADER_COUNT = 8
