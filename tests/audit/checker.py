@@ -10,6 +10,7 @@ from audit.history import MUTATIONS, Attempt, Request, Response
 from audit.linearizability import compute_documented_deadline, compute_retry_deadlines, find_impossible_attempt
 
 MAX_WAIT_S = 10.0
+MAX_BACKDATING_S = 3.0  # Last-Modified is truncated to seconds, and may be early by the delay of two heartbeats.
 REPLICA_COUNT = 3
 KEY_OPERATIONS = (*MUTATIONS, "get", "head")
 MODEL_ERRORS = {
@@ -115,6 +116,20 @@ def check_etags(history: list[Attempt]) -> Iterator[Violation]:
             yield Violation("etag", "the key has had other content with the same ETag", attempt)
 
 
+def check_dates(history: list[Attempt]) -> Iterator[Violation]:
+    """A backdated object would expire early. Requires a correct clock on the recording machine."""
+    puts = defaultdict(list)
+    for put in select_successes(history, "put"):
+        puts[put.request.key].append(put)
+    for read in history:
+        if read.response.modified_unix_s and any(
+            put.end_unix_s - (put.end_s - put.start_s) > read.response.modified_unix_s + MAX_BACKDATING_S
+            for put in puts[read.request.key]
+            if put.end_s < read.start_s
+        ):
+            yield Violation("date", "Last-Modified precedes the start of an acknowledged PUT", read)
+
+
 def check_placement(history: list[Attempt]) -> Iterator[Violation]:
     for attempt in select_successes(history, "locate"):
         for replicas in attempt.response.segments:
@@ -151,7 +166,7 @@ def check_availability(history: list[Attempt], outages: Sequence[Outage]) -> Ite
 def check_history(
     history: list[Attempt], outages: Sequence[Outage] = (), allows_delayed_requests: bool = False
 ) -> list[Violation]:
-    checks = (check_statuses, check_list_pages, check_etags, check_placement, check_read_back)
+    checks = (check_statuses, check_list_pages, check_etags, check_dates, check_placement, check_read_back)
     return [
         *check_linearizability(history, allows_delayed_requests),
         *(violation for check in checks for violation in check(history)),

@@ -51,6 +51,7 @@ class Response:
     etag: str = ""
     is_final: bool = False
     is_held: bool = False
+    modified_unix_s: float = 0  # GET and HEAD: Last-Modified.
     has_retry_after: bool = False
     body_length: int = 0
     body_crc32: int = 0

@@ -7,6 +7,7 @@ import http.client
 import time
 import zlib
 from dataclasses import dataclass, field
+from email.utils import parsedate_to_datetime
 from urllib.parse import quote, urlencode, urlsplit
 from xml.etree import ElementTree
 
@@ -121,6 +122,7 @@ def read_response(request: Request, reply: http.client.HTTPResponse) -> Response
         return response
 
     response.size = int(reply.getheader("content-range", reply.headers["content-length"]).rpartition("/")[2])
+    response.modified_unix_s = parsedate_to_datetime(reply.headers["last-modified"]).timestamp()
     expected_length = reply.length
     try:
         while block := reply.read(1 << 18):

@@ -164,6 +164,13 @@ def test_wait_counts_from_the_end_of_an_outage(outage, violation_count):
     assert len(checker.check_history(history, [checker.Outage(*outage)])) == violation_count
 
 
+@pytest.mark.parametrize(("read_start_s", "modified_unix_s", "violation_count"), [(6, 99, 0), (6, 96, 1), (4, 96, 0)])
+def test_object_is_not_dated_before_an_acknowledged_put(read_start_s, modified_unix_s, violation_count):
+    put = Attempt(*PUT_FIRST, start_s=0, end_s=5, end_unix_s=105)
+    read = Attempt(*make_get([FIRST], "a", modified_unix_s=modified_unix_s), start_s=read_start_s, end_s=7)
+    assert len(list(checker.check_dates([put, read]))) == violation_count
+
+
 def test_history_file_preserves_attempts(tmp_path):
     history = make_sequential_history([APPEND_SECOND, GET_FIRST])
     (tmp_path / "client.jsonl").write_text("\n".join(map(format_attempt, history)))
