@@ -13,7 +13,7 @@ namespace zonestore {
 // One run of a target process. One thread serves all its drives.
 //
 // Construction starts it: in the background it registers with the cluster, retrying for as long as etcd is unavailable,
-// mounts its drives and then serves protocol/target.proto. Destruction stops it at once, like a crash, which loses
+// mounts its drives and then serves target_methods.h. Destruction stops it at once, like a crash, which loses
 // nothing that was acknowledged.
 class TargetNode {
  public:

@@ -32,10 +32,10 @@ TEST(CrcTest, CopyMatchesSeparateCrcAtEveryLengthAndAlignment) {
   for (size_t length = 0; length < 9'000; ++length) {
     const std::string_view part = std::string_view(bytes).substr(length % 61, length);
     const std::string margin(length % 67, 'x');
-    std::string destination = margin + std::string(length, 'y') + margin;
+    std::string destination(length + (2 * margin.size()), 'x');
     ASSERT_EQ(copy_with_crc32c(part, &destination[margin.size()], length), compute_crc32c(part, length))
         << "length=" << length;
-    ASSERT_TRUE(destination == margin + std::string(part) + margin) << "length=" << length;
+    ASSERT_TRUE(destination == std::string(margin).append(part).append(margin)) << "length=" << length;
   }
 }
 
