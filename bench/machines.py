@@ -163,6 +163,7 @@ def start_nodes(layout: Layout) -> None:
             "initial-cluster": ",".join(f"{host}=http://{host}:2380" for host in layout.etcd_hosts),
             "auto-compaction-retention": "1m",
             "pre-vote": "true",
+            "logger": "zap",  # With its default logger, etcd 3.4.23 can panic after a stall.
         }
         start_daemon(layout, "etcd", ["etcd", *(f"--{name}={value}" for name, value in options.items())])
     for role in layout.list_local_roles():
