@@ -21,6 +21,9 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [full-cluster-deletes.md](full-cluster-deletes.md) | Deletes that need more space than the reserve has |
 | | [zone-exhaustion.md](zone-exhaustion.md) | Why faults used up the reserve, and the rule that each step returns its zones |
 | | [zone-classes.md](zone-classes.md) | Reservations in ordered classes, their model, and few large zones |
+| | [space-rules.md](space-rules.md) | Which rules reservations made unnecessary, and the module boundaries |
+| | [standby-supply.md](standby-supply.md) | Root updates and zone calls per append |
+| | [small-targets.md](small-targets.md) | Write amplification with many targets of 128 zones |
 | Requests | [io-layer.md](io-layer.md) | The event loop, sockets and TLS |
 | | [baseline.md](baseline.md) | The first figures, and the gain since the tag `baseline` |
 | | [hot-path.md](hot-path.md) | CPU per request, and the gain of each change |
