@@ -32,7 +32,7 @@ struct Options {
   uint32_t open_trip_count = 870;
   uint32_t min_trip_chunk_count = 15'259;  // Trips have 1 to 2 GB.
   double fill = 0.85;
-  double free_fraction = 0.016;  // At GC's typical pressure.
+  double free_fraction = 0.014;  // At GC's typical pressure.
   size_t max_group_size = MaintenanceConfig().max_group_size;
   int turnover_count = 8;  // As many precede the measurement.
   uint64_t seed = 1;
