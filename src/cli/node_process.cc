@@ -12,6 +12,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "cli/node_log.h"
+#include "runtime/listener.h"
 #include "runtime/task_scope.h"
 
 namespace zonestore {
@@ -93,7 +94,7 @@ uint64_t compute_connection_limit(const Settings& settings) {
   rlimit open_files{};
   getrlimit(RLIMIT_NOFILE, &open_files);
   const uint64_t thread_share = open_files.rlim_cur / 8 * 7 / settings.thread_count;
-  const uint64_t limit = thread_share - std::min(thread_share / 2, kMaxRefusedConnections);
+  const uint64_t limit = thread_share - std::min(thread_share / 2, kMaxRefusedConnections + kMaxUndeliveredConnections);
   if (limit >= settings.max_connections) return settings.max_connections;
   log_warning("max_connections={} is lowered to {} by the limit of {} open files", settings.max_connections, limit,
               open_files.rlim_cur);

@@ -14,7 +14,7 @@ namespace zonestore {
 namespace {
 
 constexpr int kBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
-constexpr int kMaxAcceptsPerIteration = 128;
+constexpr uint64_t kMaxAcceptsPerIteration = kMaxUndeliveredConnections / 2;  // Delivery takes an iteration.
 // The precision of AcceptedSocket::earliest_arrival_time.
 constexpr Duration kIdlePollInterval = 100ms;
 

@@ -9,6 +9,9 @@
 
 namespace zonestore {
 
+// The descriptors that a listener holds before its server can refuse them.
+inline constexpr uint64_t kMaxUndeliveredConnections = 96;
+
 struct AcceptedSocket {
   // Takes `socket`.
   std::unique_ptr<Stream> create_stream(EventLoop& loop);
