@@ -43,13 +43,14 @@ Task<Response> S3Client::execute_request(Request request) {
         co_await run_attempt(&request, &connection, &response, get_attempt_timeout(request, attempt_index));
     response.end_us = to_microseconds(loop_.get_time());
     response.wait_us = std::max(response.wait_us, response.end_us - response.last_progress_us);
-    if (result) {
-      if (is_pooled) balancer_.release_connection(std::move(pooled));
-      break;
-    }
-    record_failed_attempt(result.error(), connection.endpoint_index, response);
+    const size_t endpoint_index = connection.endpoint_index;
+    // Closing after each 503 would leave all local ports in TIME_WAIT within seconds of an overload.
+    if (is_pooled && (result || has_error(result, ErrorCode::kUnknownOutcome)))
+      balancer_.release_connection(std::move(pooled));
+    if (result) break;
+    record_failed_attempt(result.error(), endpoint_index, response);
     if (response.wait_us >= to_microseconds(from_seconds(options_.request_timeout_s))) break;
-    preferred_index = connection.endpoint_index + 1;
+    preferred_index = endpoint_index + 1;
     co_await loop_.sleep_for(std::min(kBackoffStep * attempt_index, kMaxBackoff));
   }
   recorder_.record_request(request.operation, response, request.scheduled_time.value_or(start), response.first_byte_us);

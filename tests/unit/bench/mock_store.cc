@@ -32,7 +32,8 @@ Task<> MockStore::handle_request(HttpExchange* exchange) {
   if (!body) co_return;
   Reply reply = execute_request(exchange->get_request(), body->to_string());
   const uint64_t fault = defect_ == Defect::kTransientErrors ? ++request_count_ % 50 : 0;
-  if (fault == 10) reply = {.status = 503};
+  if (peer_addresses_.emplace(exchange->get_peer_address()).second) ++connection_count_;
+  if (fault == 10 || (defect_ == Defect::kRefusesRequests && ++request_count_ % 5 == 0)) reply = {.status = 503};
   if (fault == 20) co_await loop_->sleep_for(1h);
   exchange->start_response(reply.status, reply.headers, reply.body.size());
   if (fault >= 30) reply.body.resize(reply.body.size() / 2);

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <future>
 #include <map>
+#include <set>
 #include <string>
 #include <thread>
 
@@ -9,7 +11,15 @@
 
 namespace zonestore::bench {
 
-enum class Defect : uint8_t { kNone, kTransientErrors, kCorruptsBytes, kIgnoresDelete, kLosesPut, kOmitsLastByte };
+enum class Defect : uint8_t {
+  kNone,
+  kTransientErrors,
+  kRefusesRequests,
+  kCorruptsBytes,
+  kIgnoresDelete,
+  kLosesPut,
+  kOmitsLastByte
+};
 
 // An in-memory S3 endpoint on its own thread, which implements the requests of the load generator.
 class MockStore {
@@ -19,6 +29,7 @@ class MockStore {
 
   const std::string& get_address() const { return address_; }
   uint64_t get_stored_bytes();
+  size_t get_connection_count() const { return connection_count_; }
 
  private:
   struct Reply {
@@ -36,6 +47,8 @@ class MockStore {
   const Defect defect_;
   std::map<std::string, std::string> objects_;
   uint64_t request_count_ = 0;
+  std::set<std::string> peer_addresses_;
+  std::atomic<size_t> connection_count_ = 0;
   EventLoop* loop_ = nullptr;
   std::promise<std::string> bound_address_;
   std::string address_;

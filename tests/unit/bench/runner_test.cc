@@ -84,6 +84,12 @@ TEST_F(RunnerTest, RetriesErrorsTimeoutsAndTruncatedResponses) {
               testing::ElementsAre(testing::Key("connection_lost"), testing::Key("http_503"), testing::Key("timeout")));
 }
 
+TEST_F(RunnerTest, RefusedRequestKeepsItsConnection) {
+  const Report report = run_fleet(Defect::kRefusesRequests);
+  EXPECT_EQ(get_messages(report) + get_history_violations(), "");
+  EXPECT_LT(2 * store_->get_connection_count(), report.phases.at(1).retry_causes.at("http_503"));
+}
+
 TEST_F(RunnerTest, GeneratorAndCheckerDetectDefects) {
   for (const auto& [defect, check] : {std::pair{Defect::kCorruptsBytes, "corrupt_response"},
                                       {Defect::kIgnoresDelete, "read_after_delete"},
