@@ -250,6 +250,7 @@ confirmed on its seed, with a trace that is equal up to the failure. All 26 plan
 | The same | After the erasure, each attempt of the recovery waited 3 s for an optional summary from the destroyed target, and the first was refused an overflow zone | The wait grows only for a target that may answer |
 | 20000234 | Two of three targets had two stale drives each, and a third at the overflow floor. One segment's last copy needed the stale drives' zones, and their erasure needed a second copy | After 60 s without progress, one verified copy suffices if its range has no zone for the repair |
 | The same | GC kept deferring replicas, and any change in the count of under-replicated segments restarted those 60 s. I inferred this from the code and did not test it alone on the seed | Only a new minimum is progress |
+| 23011373 | Similar, but a checkpoint freed one zone every 58 s, so repair made just enough progress to postpone the erasure | If repair has no zones, two verified copies suffice at once |
 
 20000234 was the 234th new seed at 3592856.
 

@@ -67,6 +67,7 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
     summary.unverified_segments += range.report.unverified_segments();
     summary.single_copy_segments += range.report.single_copy_segments();
     summary.no_intact_copy_segments += range.report.no_intact_copy_segments();
+    summary.lacks_repair_zones |= range.report.lacks_repair_zones();
     summary.has_repairable_single_copy |= range.report.single_copy_segments() > 0 && !range.report.lacks_repair_zones();
     summary.unreadable_segments += range.report.unreadable_segments();
     summary.draining_segments += range.report.draining_segments();

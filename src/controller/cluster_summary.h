@@ -44,6 +44,7 @@ struct ClusterSummary {
   uint64_t unverified_segments = 0;  // See pb::RangeReport for these three.
   uint64_t single_copy_segments = 0;
   uint64_t no_intact_copy_segments = 0;
+  bool lacks_repair_zones = false;          // In any range.
   bool has_repairable_single_copy = false;  // A range has single_copy_segments, and the zones to repair one.
   uint64_t unreadable_segments = 0;
   uint64_t draining_segments = 0;

@@ -28,6 +28,7 @@ bool StaleDrivePolicy::may_erase_drives() const {
 bool StaleDrivePolicy::has_sufficient_copies(const ClusterSummary& summary) const {
   if (summary.is_fully_replicated()) return true;
   if (!summary.has_verified_copies) return false;
+  if (summary.lacks_repair_zones && summary.is_fully_readable() && summary.single_copy_segments == 0) return true;
   if (compute_placeable_space(summary.domain_free_zone_counts) >= 1)
     return !summary.has_repairable_single_copy && state_.uptime - repair_progress_time_ >= kBlockedRepairTimeout;
   const bool needs_down_target =

@@ -7,6 +7,7 @@ namespace zonestore {
 // Decides when stale drives are erased. That takes evidence from every range that each segment has copies elsewhere:
 //
 //   Repair has ended                                  three verified copies
+//   The other drives have no zones for repair         two
 //   Repair makes no progress, as above its ceiling    two, or one if the other drives have no zone for a second
 //   Without those drives no segment can be placed     one
 //

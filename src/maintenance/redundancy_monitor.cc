@@ -19,7 +19,7 @@ Task<> RedundancyMonitor::run() {
     const std::multiset<uint64_t>& copy_versions = context_.copy_topology_versions;
     scan.report.set_unverified_segments(copy_versions.size() - copy_versions.count(scan.topology_version));
     co_await context_.scan_segments([&](const pb::Segment& segment) { scan_segment(segment, scan); });
-    if (scan.report.single_copy_segments() > 0)
+    if (scan.report.under_replicated_segments() > 0)
       scan.report.set_lacks_repair_zones(context_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW));
     last_scan_ = std::move(scan);
     scan_ended_.notify_all();

@@ -139,6 +139,14 @@ TEST_F(MembershipTest, ReleasesStaleDriveWhoseZonesTheRepairOfALastCopyNeeds) {
   EXPECT_TRUE(wait_until([&] { return directives.released_drive_ids_size() == 1; }, 5s));
 }
 
+TEST_F(MembershipTest, ReleasesStaleDriveAtOnceWithTwoCopiesIfRepairLacksZones) {
+  start_cluster({});
+  workload_ = {.under_replicated_segments = 5, .lacks_repair_zones = true};
+  targets_["target-1"]->report.mutable_drives(0)->set_state(pb::DRIVE_STATE_STALE);
+  const pb::Directives& directives = targets_["target-1"]->get_membership().get_directives();
+  EXPECT_TRUE(wait_until([&] { return directives.released_drive_ids_size() == 1; }, 5s));
+}
+
 TEST_F(MembershipTest, OnlyANewMinimumOfUnderReplicatedSegmentsPostponesTheReleaseOfAStaleDrive) {
   start_cluster({});
   targets_["target-1"]->report.mutable_drives(0)->set_state(pb::DRIVE_STATE_STALE);
