@@ -92,6 +92,9 @@ class FaultInjector {
   void insert_foreign_drive();
   void corrupt_zones();
   void disable_zone();
+  // Whether the operator has replaced a target of an earlier round while two others were damaged. One of the three may
+  // then be withheld.
+  bool has_replaced_third_target() const { return has_replaced_third_target_; }
 
  private:
   static constexpr size_t kMaxDamagedTargetCount = 2;
@@ -133,6 +136,7 @@ class FaultInjector {
   Node* silently_damaged_target_ = nullptr;
   std::map<SimulatedMedia*, SimulatedMedia::Snapshot> outage_images_;
   std::set<const SimulatedMedia*> foreign_drives_;
+  bool has_replaced_third_target_ = false;
   Node* lost_target_ = nullptr;
   int disabled_zone_count_ = 0;
   TaskScope operator_scope_;

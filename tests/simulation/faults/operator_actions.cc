@@ -43,6 +43,9 @@ Task<> FaultInjector::run_operator() {
     if (random_.draw_boolean(0.7)) {
       std::ignore = co_await cluster_.get_admin_client().declare_lost(name);
     } else {
+      std::set<Node*> emptied_targets(damaged_targets_.begin(), damaged_targets_.end());
+      emptied_targets.insert(lost_target_);
+      has_replaced_third_target_ = emptied_targets.size() >= kReplicaCount;
       simulator_.schedule_event(0s, [this, target = std::exchange(lost_target_, nullptr)] { start_node(*target); });
     }
   }

@@ -247,6 +247,7 @@ class RandomRun {
 
     // Repair stops at a fill ceiling, so it needs free space.
     begin_phase("repair");
+    if (injector_.has_replaced_third_target()) co_await admit_withheld_drives();
     // A body that completed after its key was read may occupy a quarter of the cluster.
     if (config_.workload.max_body_size > kMaxRecordPayloadSize)
       objects = co_await harness_.read_all_objects(kFailoverTimeout);
