@@ -102,10 +102,11 @@ def measure_scrub(rig: RigCluster) -> JsonObject:
     scrubbed_bytes = rig.sum_target_metric("zonestore_scrubbed_bytes_total") - initial_bytes
     rate = scrubbed_bytes / (time.monotonic() - start_time) / len(rig.targets) / arguments.drives
     rig.stop_nodes(rig.targets[:1])
-    return {
+    restart = time_restart(rig, rig.targets[:1])
+    time.sleep(5)  # The scrubbers start 3 s after the mount.
+    return restart | {
         "mb_per_s_per_drive": round(rate / 1e6, 1),
         "pass_days": round(arguments.zones * arguments.zone_size / rate / 86_400, 2),
-        **time_restart(rig, rig.targets[:1]),
         "resumed_drive_count": rig.read_log(rig.targets[0]).count("resumes after replica_id"),
     }
 
@@ -193,6 +194,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--vehicles-per-range", type=int, default=870)
     parser.add_argument("--chunks-per-trip", type=int, default=23_000)
     parser.add_argument("--cluster-tls-file", type=Path, help="a self-signed certificate for 127.0.0.1, and its key")
+    parser.add_argument("--start-at", type=float, default=0, help="Unix time; lets two rigs measure the same seconds")
     parser.add_argument("--image", type=Path, help="a directory that caches the aged cluster of these sizes")
     return parser.parse_args()
 
@@ -205,6 +207,7 @@ def main() -> None:
     with run_rig_cluster(directory, arguments) as rig:
         for name in arguments.scenarios:
             rig.wait_until_balanced()
+            time.sleep(max(0.0, arguments.start_at - time.time()))
             start_time = time.monotonic()
             result = SCENARIOS[name](rig)
             print(json.dumps({"scenario": name, **result, **rig.summarize_iterations(start_time)}), flush=True)
