@@ -94,7 +94,7 @@ def measure_power_cut(rig: RigCluster) -> JsonObject:
 
 
 def measure_scrub(rig: RigCluster) -> JsonObject:
-    """Measures the rate under load, and then kills a target. Requires a --duration in which a zone is scrubbed."""
+    """Measures the rate under load, and then kills a target. Requires a --duration of two zones: 130."""
     arguments = rig.arguments
     with rig.run_main_job(arguments.duration):
         initial_bytes = rig.sum_target_metric("zonestore_scrubbed_bytes_total")
