@@ -71,6 +71,22 @@ confirmation by peers. With requests in flight it takes 0.2 s.
 A range's first placement builds dozens of triple layers, and hashed each pair of targets twice. The controller's tick, balancer and status each visit
 every range and drive. Yields between those steps did not bring it near 5 ms. It is on no request's path.
 
+## The real controller
+
+The simulator's cold caches were blamed for those times. That was wrong: `bench/controller_rig.py`, which gives the real process stub members, was worse.
+
+| Longest iteration, and the count over 5 ms in 12 s | Before | Steps, a flat usage map and a hash index of members | A lower threshold for deferred replies, in two runs |
+| --- | --- | --- | --- |
+| Steady | 29 ms; 155 | 5.4 ms; 2 | 3.4, 3.6 ms; 0 |
+| One gateway fails | 22 ms; 129 | 12 ms; 1 | 6.0, 4.1 ms; 1, 0 |
+| A new controller | 95 ms; 126 | 14 ms; 5 | 6.1, 6.1 ms; 2, 1 |
+| All gateways restart | 20 ms; 199 | 23 ms; 163 | 18, 16 ms; 95, 122 |
+| A status request | 13 to 21 ms | 8 to 14 ms | 5 to 13 ms |
+
+The last column also has resident buffer pools. Each tick had rebuilt two maps of 2,304 keys, and a new controller encoded 64 complete maps per iteration.
+While all gateways restart the controller is saturated, and an iteration is the sum of 128 assignments and 64 replies. Fewer would lengthen the restart, so
+that was not tried. The status is one snapshot, because its health must agree with its lists.
+
 ## New seeds in CI
 
 A seed fixes a cluster's shape and fault mix, so fixed seeds never try new ones. Seeds from the date make a commit's result change by itself, and seeds from
