@@ -297,3 +297,38 @@ the loss of two other targets. The audit's histories passed 0.1.0's checker.
 
 TLS and proxies on separate machines; stopped clocks; zones of 1 GiB; and two undetected rollbacks beside a third replica that
 boots later than the restart grace period, which [can lose writes](witness-rule.md).
+
+## After the rewrite of the write path
+
+Another language model that wrote none of the product compared the table above with P1 to P4 and docs/promises.md. It found one new
+promise without a check: one wrong clock does not backdate a write. `date` now requires Last-Modified to be at most 3 s before the start of every PUT
+that was acknowledged before the read. To confirm that the checker can fail, 138 responses of a recorded history were replaced, one at a
+time, by wrong bytes, a 404 or an earlier response. It rejected all 138.
+
+### The same requests to the old and the new code
+
+A temporary script sent the same requests to dde1f14 and to the code before the rewrite, and made 41,000 comparisons. It varied keys,
+headers, offsets, conditions, checksums, `aws-chunked` trailers, retries, copies, uploads, bodies of up to 9 MiB, TCP segmentation and malformed heads.
+It then killed every gateway and target of the new code, and compared each object with its state before. About 8,000 comparisons showed only a 403, because
+the script's first version signed encoded keys wrongly. There was no crash and no wrong answer, and two differences:
+
+| Request | Before | Now |
+| --- | --- | --- |
+| A folded line after an empty header value | Accepted | 400 |
+| `Transfer-Encoding: gzip, chunked` and a second framing header | 400 | 501 |
+
+### Rehearsals in network namespaces
+
+One busy machine ran the twenty hosts, with drives of 320 MiB and 100 appends/s. No checker found a wrong answer.
+
+| Commit | Faults | Result |
+| --- | --- | --- |
+| dde1f14 | A short S | Unrelated programs exhausted the memory. During that stall two etcd members panicked, and nothing restarted them. The audit's history was not checked |
+| e6b8386 | The same | 30,049 audit attempts, which waited at most 2.6 s |
+| e6b8386 | R | 41,012 attempts and 9.3 s. `fleet` waited 12.5 s around a restart of all gateways. The machine was overloaded then: etcd had been unavailable before the first fault |
+
+etcd 3.4.23 had dereferenced a nil zap logger in `sendReadIndex`. `cluster up` already selected that logger, and docs/deployment.md and
+`bench/machines.py` now do. A lost majority alone did not reproduce the panic, so the fix rests on the stack trace.
+
+A wrong guess: the balancer starts changes while etcd has no majority, which seemed to stop reads. In a directed run those changes timed out, and all
+217,000 HEADs succeeded.
