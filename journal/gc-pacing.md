@@ -106,3 +106,28 @@ goodput fell to zero too. With the connection kept, it was 3,419/s against a clo
 
 Paced reads use batches of 256 KiB, which cost more messages per byte. With turns and batches of up to 1 MiB, the append p99 rose 1.7 and 12.7 times in two runs,
 against 2.3 times in one run without. That shows no gain, so it was dropped.
+
+## The suite's rows
+
+Eight server cores, 4 gateways of 2 threads, 12 targets of 768 zones of 2 MiB, no PGO, on a busy host. The peak was 14,470 appends/s. The rows ran before it was known,
+at 9,100/s, which is 63% of it and not 70%. Each ran once. Tails compare five phases of 3 s on one cluster per fill. All precede the rule that a second evacuation
+starts only when the first is overdue.
+
+| 85% / 30% full | p99, worst phases | p99, median phases | p99.9, worst phases | WA |
+| --- | --- | --- | --- | --- |
+| `tails-mixed` | 1.45 | 0.91 | 0.87 | 2.19 |
+| `tails-expiry` | 0.87 | 0.88 | 0.70 | 1.42 |
+| `tails-random` | 1.58 | 2.9 | 1.18 | 3.22 |
+| `tails-date` | 4.7 | 4.2 | 3.1 | 2.89 |
+| `tails-ascending` | 12.1 | 9.4 | 7.9 | 2.74 |
+
+With ascending keys the cluster did not reach the offered rate at 85%, and the balancer repartitioned all ranges every 4 s. The cause for `tails-date` was not examined.
+
+| Row | Result |
+| --- | --- |
+| `burst` | p99 rose 1.27 times |
+| `delete-burst` | 0.78 times |
+| `greedy-reader` | 7.3 times, and 2.3 in an earlier run |
+| `gateway-outage` | 88% of one gateway's capacity, which was 98% of the offered rate; balanced after 0.9 s |
+| `lost-targets` | 78% of the offered rate. The longest wait was 13.6 s from the scheduled time, and 1.2 s from the first attempt |
+| `4k-blocks` | WA 2.84 |
