@@ -85,9 +85,9 @@ Task<Result<Recovery::Tail>> Recovery::try_recover_tail(TaskScope& checkpoint_sc
   segments.insert(segments.begin(), make_inline_segment(root_store_.get_root()));
   ZS_CO_ASSIGN(RecoveryPlan plan, co_await plan_recovery(services_.runtime, root_store_.get_root(), segments));
   segments.erase(segments.begin());
+  const uint64_t last_lsn = plan.get_last_possibly_committed_lsn(root_store_.get_root().checkpoint_lsn());
   Tail tail{.records = std::move(plan.records)};
-  const uint64_t last_lsn = root_store_.get_root().checkpoint_lsn() + tail.records.size();
-  tail.excused_replicas = list_excused_replicas(segments, plan.has_dropped_epoch_start ? last_lsn + 1 : last_lsn);
+  tail.excused_replicas = list_excused_replicas(segments, last_lsn);
   tail.sealed_segments = std::move(segments);
   const Result<void> rewritten = co_await rewrite_tail(tail, checkpoint_scope);
   if (rewritten) co_return tail;

@@ -29,6 +29,10 @@ struct RecoveredRecord {
 };
 
 struct RecoveryPlan {
+  uint64_t get_last_possibly_committed_lsn(uint64_t checkpoint_lsn) const {
+    return checkpoint_lsn + records.size() + (has_dropped_epoch_start ? 1 : 0);
+  }
+
   std::vector<RecoveredRecord> records;
   // The next record was an epoch start. It may have committed, but it has no effects.
   bool has_dropped_epoch_start = false;

@@ -180,8 +180,10 @@ TEST(RecoveryPlanTest, ExcusedReplicaMayReportADroppedEpochStartAsCommitted) {
     summary->set_restarted(true);
     if (summary->records_size() == 2) summary->mutable_records(1)->set_metadata(record.SerializeAsString());
   }
-  ASSERT_EQ(plan_recovery({}, segments).value().size(), 1);
-  EXPECT_THAT(list_excused_replicas(segments, /*last_lsn=*/1),
+  ManualRuntime runtime;
+  const RecoveryPlan plan = runtime.run_task(zonestore::plan_recovery(runtime, {}, segments)).value();
+  ASSERT_EQ(plan.records.size(), 1);
+  EXPECT_THAT(list_excused_replicas(segments, plan.get_last_possibly_committed_lsn(/*checkpoint_lsn=*/0)),
               ElementsAre(testing::Property(&pb::ExcusedReplica::last_lsn, 2)));
 }
 
