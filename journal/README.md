@@ -15,6 +15,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | Storage | [zone-format.md](zone-format.md) | Torn writes, footers, superblocks and packed records |
 | | [zns-backend.md](zns-backend.md) | NVMe passthrough, and its test on QEMU |
 | | [drive-write-path.md](drive-write-path.md) | The cost of a write to a memory or file drive |
+| | [target-batches.md](target-batches.md) | Fixed-layout messages, the fused CRC and copy, and the limit of file drives |
 | | [index-layout.md](index-layout.md) | Index bytes and time per object |
 | | [placement.md](placement.md) | Bounded against random target triples |
 | | [garbage-collection.md](garbage-collection.md) | Write amplification and admission at 85% fill |
