@@ -26,14 +26,16 @@ void CreditIssuer::record_response(TimePoint now, uint64_t cost, Duration latenc
 uint64_t CreditIssuer::issue_credit(TimePoint now, uint64_t sender_id) {
   if (now - sender_period_start_time_ >= kCreditLifetime) {
     sender_period_start_time_ = now;
-    previous_sender_count_ = std::exchange(sender_count_, 0);
-    seen_senders_.reset();
+    previous_senders_ = std::exchange(senders_, {});
   }
-  if (auto is_seen = seen_senders_[sender_id % seen_senders_.size()]; !is_seen) {
-    is_seen = true;
-    ++sender_count_;
-  }
-  return window_bytes_ / std::max(sender_count_, previous_sender_count_);
+  uint64_t request_count = ++senders_.request_counts[sender_id];
+  ++senders_.total_request_count;
+  const auto& previous_counts = previous_senders_.request_counts;
+  if (const auto entry = previous_counts.find(sender_id); entry != previous_counts.end())
+    request_count += entry->second;
+  const uint64_t total_request_count = senders_.total_request_count + previous_senders_.total_request_count;
+  const uint64_t sender_count = std::max(senders_.request_counts.size(), previous_counts.size());
+  return std::max(window_bytes_ / sender_count, window_bytes_ * request_count / total_request_count);
 }
 
 void CreditIssuer::end_interval(TimePoint now) {

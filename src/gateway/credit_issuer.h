@@ -1,13 +1,13 @@
 #pragma once
 
 #include <algorithm>
-#include <bitset>
+#include <unordered_map>
 
 #include "runtime/recent_minimum.h"
 
 namespace zonestore {
 
-// The most that all senders together may have in flight to one owner thread.
+// The largest window of an owner thread. Its credits add up to less than twice its window.
 inline constexpr uint64_t kMaxWindowBytes = uint64_t{24} << 20;
 
 // Returns the credit that a request occupies.
@@ -16,8 +16,9 @@ constexpr uint64_t get_request_cost(uint64_t payload_bytes) { return std::max(pa
 // Decides how many bytes each sender may have in flight to this owner, so that a backlog waits at the senders. There it
 // costs the owner nothing, delays neither GC nor heartbeats, and can be refused with a known outcome.
 //
-// The recent senders share a window equally. While even the fastest request of an interval has queued, the window is
-// what the measured rate needs for a short queue. Otherwise it has room for bursts.
+// A sender's share of the window is its share of the recent requests, or an equal share if that is larger. While even
+// the fastest request of an interval has queued, the window is what the measured rate needs for a short queue.
+// Otherwise it has room for bursts.
 class CreditIssuer {
  public:
   // `latency` runs from the sender's send time, so it includes the queues of the link and the socket.
@@ -30,6 +31,11 @@ class CreditIssuer {
   static constexpr Duration kCreditLifetime = 1s;
 
  private:
+  struct SenderPeriod {
+    std::unordered_map<uint64_t, uint64_t> request_counts;  // By sender id.
+    uint64_t total_request_count = 0;
+  };
+
   void end_interval(TimePoint now);
 
   static constexpr uint64_t kInitialWindowBytes = kMaxWindowBytes / 4;
@@ -42,9 +48,8 @@ class CreditIssuer {
   TimePoint congestion_end_time_;
 
   TimePoint sender_period_start_time_;
-  std::bitset<4093> seen_senders_;
-  uint64_t sender_count_ = 0;
-  uint64_t previous_sender_count_ = 0;
+  SenderPeriod senders_;
+  SenderPeriod previous_senders_;
 };
 
 }  // namespace zonestore

@@ -67,6 +67,19 @@ TEST_F(CreditTest, GivesALoneSenderTheFullRateOfADistantOwner) {
   EXPECT_NEAR(served_counts_[0], 2000, 20);
 }
 
+TEST_F(CreditTest, GivesABusySenderTheFullRateBesideManyOccasionalSenders) {
+  base_latency_ = 10ms;
+  start_requests(0, 0, 1000);
+  scope_.spawn([this]() -> Task<> {
+    for (size_t request_index = 0;; ++request_index) {
+      issuer_.issue_credit(runtime_.get_time(), request_index % queues_.size());
+      co_await runtime_.sleep_for(5ms);
+    }
+  });
+  measure_one_second();
+  EXPECT_NEAR(served_counts_[0], 2000, 20);
+}
+
 TEST_F(CreditTest, ServesCredentialsEquallyWhateverTheirBacklogs) {
   start_requests(0, 0, 1000);
   start_requests(0, 1, 50);
