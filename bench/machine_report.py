@@ -77,7 +77,9 @@ class Run:
                 continue
             first, last = samples[0], samples[-1]
             for name in sorted(first.keys() - {"role", "unix_s"}):
-                rates[last["role"]][name].append((last[name] - first[name]) / (last["unix_s"] - first["unix_s"]))
+                # A restart resets the counters of a process.
+                increase = sum(max(later[name] - earlier[name], 0) for earlier, later in itertools.pairwise(samples))
+                rates[last["role"]][name].append(increase / (last["unix_s"] - first["unix_s"]))
         for role, counters in sorted(rates.items()):
             figures = " ".join(
                 f"{name}={round(statistics.mean(row), 2):.5g}/{round(max(row), 2):.5g}"
@@ -100,7 +102,7 @@ class Run:
             print(f"    {figures} start_skew_s={max(starts) - min(starts):.1f} latency_ms={phase['latency_ms']}")
             if phase["retry_causes"] or phase["messages"]:
                 print(f"    retry_causes={phase['retry_causes']} messages={phase['messages'][:3]}")
-            if phase["name"] == "measure" and phase["rate"] > 0:
+            if phase["name"] in ("warmup", "measure") and phase["rate"] > 0:
                 self.print_usage(max(starts), min(ends), phase["rate"])
 
     def print_faults(self) -> None:

@@ -30,6 +30,17 @@ PORTS = {"gateway": (7100, 7011), "target": (7002, 7012), "controller": (7003, 7
 ROOFLINE_PORTS = {"sink": 7201, "read-sink": 7202, "relay": 7203, "read-relay": 7204, "forward": 7205}
 ROOFLINE_PHASES = {"appends": ["source"], "reads": ["read-source"], "both": ["source", "read-source"]}
 VEHICLES_PER_GATEWAY = 50_000
+FAULT_INTERVAL_S = 20
+# The role, the signal, the number of machines (None for all) and the seconds until their restart or resumption.
+FAULTS = {
+    "kill-gateway": ("gateway", signal.SIGKILL, 1, 8),
+    "pause-gateway": ("gateway", signal.SIGSTOP, 1, 8),
+    "kill-8-gateways": ("gateway", signal.SIGKILL, 8, 8),
+    "pause-8-gateways": ("gateway", signal.SIGSTOP, 8, 8),
+    "restart-all-gateways": ("gateway", signal.SIGKILL, None, 0),
+    "kill-2-targets": ("target", signal.SIGKILL, 2, 8),
+    "pause-2-targets": ("target", signal.SIGSTOP, 2, 8),
+}
 
 
 @dataclass
@@ -190,18 +201,22 @@ def erase_machine(layout: Layout, _arguments: argparse.Namespace) -> None:
         Path(path).unlink(missing_ok=True)
 
 
-def inject_fault(layout: Layout, arguments: argparse.Namespace) -> None:
-    sleep_until(arguments.start_at)
-    record_event(layout, arguments.name)
-    for role in layout.list_local_roles():
-        if arguments.step == "kill":
-            kill_daemon(layout, role)
+def inject_faults(layout: Layout, arguments: argparse.Namespace) -> None:
+    for index, name in enumerate(arguments.faults):
+        role, signal_number, host_count, duration_s = FAULTS[name]
+        hosts = getattr(layout, f"{role}_hosts")
+        # Every machine draws the same victims.
+        if layout.host not in random.Random(index).sample(hosts, host_count or len(hosts)):
+            continue
+        sleep_until(arguments.start_at + index * FAULT_INTERVAL_S)
+        record_event(layout, name)
+        signal_daemon(layout, role, signal_number)
+        time.sleep(duration_s)
+        if signal_number == signal.SIGSTOP:
+            signal_daemon(layout, role, signal.SIGCONT)
         else:
-            signal_daemon(layout, role, signal.SIGSTOP)
-    time.sleep(arguments.seconds)
-    for role in layout.list_local_roles():
-        signal_daemon(layout, role, signal.SIGCONT)
-    start_nodes(layout)
+            wait_for_daemon(layout, role)
+            start_nodes(layout)
 
 
 def run_load(layout: Layout, name: str, options: list[str]) -> None:
@@ -222,6 +237,7 @@ def run_main_job(layout: Layout, arguments: argparse.Namespace) -> None:
     history_path = layout.get_state_path(f"{arguments.name}.history")
     capacity_mib = len(layout.target_hosts) * layout.drives * layout.drive_mib
     options = [f"--capacity={capacity_mib}MiB", f"--open-trips={capacity_mib // 20}", f"--history={history_path}"]
+    options += ["--attempt-timeout=2", "--request-timeout=150"]
     run_load(layout, arguments.name, ["fleet", *options, *arguments.options])
     with Path(layout.output_directory, f"{arguments.name}.check").open("w") as output:
         # The report has the waits, by fault, and counts a request without a response as an error.
@@ -233,7 +249,8 @@ def run_open_trips(layout: Layout, arguments: argparse.Namespace) -> None:
     vehicle_count = VEHICLES_PER_GATEWAY * len(layout.gateway_hosts)
     options = ["fleet", "--appends-only", "--routing=owner", "--warmup=0", "--open-share=0.9", "--no-audit"]
     options += [f"--open-trips={vehicle_count}", f"--live-bytes={6 * vehicle_count * arguments.chunk_kib}KiB"]
-    run_load(layout, arguments.name, [*options, f"--chunk-size={arguments.chunk_kib}KiB", *arguments.options])
+    options += [f"--chunk-size={arguments.chunk_kib}KiB", "--attempt-timeout=5"]
+    run_load(layout, arguments.name, [*options, *arguments.options])
 
 
 def list_roofline_peers(layout: Layout, mode: str) -> list[str]:
@@ -319,6 +336,7 @@ def wait_until_healthy(layout: Layout, arguments: argparse.Namespace) -> None:
 
 PARAMETERS: dict[str, JsonObject] = {
     "name": {"help": "identifies the load or fault in the report"},
+    "faults": {"nargs": "+", "choices": FAULTS},
     "options": {"nargs": argparse.REMAINDER},
     "--seconds": {"type": int, "default": 8, "help": "the duration or timeout"},
     "--start-at": {"type": float, "default": 0, "help": "Unix time"},
@@ -340,8 +358,7 @@ STEPS: dict[str, tuple[Callable[[Layout, argparse.Namespace], None], str, str]] 
     ),
     "finish": (lambda layout, _: signal_daemon(layout, "client", signal.SIGINT), "", "skip to the load's final reads"),
     "audit": (run_audit, "options", "run `python3 -m audit OPTIONS` on the cluster"),
-    "kill": (inject_fault, "--start-at --seconds name", "kill this machine's nodes, and start them again"),
-    "pause": (inject_fault, "--start-at --seconds name", "pause this machine's nodes, and resume them"),
+    "faults": (inject_faults, "--start-at faults", f"inject one fault every {FAULT_INTERVAL_S} s"),
     "mark": (lambda layout, arguments: record_event(layout, arguments.name), "name", "record another fault's start"),
 }
 

@@ -53,7 +53,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [wait-tails-and-false-failovers.md](wait-tails-and-false-failovers.md) | Rare long waits with two failed targets, saturated links, and staggered heartbeats |
 | | [late-mutations.md](late-mutations.md) | Fencing the requests that a paused or isolated gateway still holds |
 | | [production-shape.md](production-shape.md) | What failed with 48 gateways and 320 targets, and on 1,000 machines |
-| | [runs-on-machines.md](runs-on-machines.md) | Faults at 85% fill on 20 and 55 machines, and a regression at saturation |
+| | [runs-on-machines.md](runs-on-machines.md) | Faults at 85% fill on up to 420 machines, and two regressions |
 | | [production-geometry.md](production-geometry.md) | The rig with synthetic drives; lookups, restarts and stalls with 94,000 large zones |
 | | [stale-reads-and-replays.md](stale-reads-and-replays.md) | Stale etcd reads, and delayed copies of a first append |
 | | [figures-of-0.1.0.md](figures-of-0.1.0.md) | Throughput, peers, waits under faults, index costs and large clusters in that version |
