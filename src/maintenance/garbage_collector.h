@@ -85,7 +85,6 @@ class GarbageCollector {
   std::set<SegmentId> active_ids_;
   std::multiset<OutputKey> running_keys_;  // One per evacuation.
   double victim_debt_ = 0;                 // The next group starts when it has fallen to 0.
-  TimePoint overdue_time_;                 // Of the latest evacuation that no other range requested.
   TimePoint debt_time_;
   std::set<SegmentId> failed_ids_;              // Evacuated alone, so that an unreadable victim does not block others.
   std::map<SegmentId, TimePoint> retry_times_;  // Victims that are not chosen again before a time.
