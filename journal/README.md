@@ -37,6 +37,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [s3-front-end.md](s3-front-end.md) | Slow clients, credentials, conformance, form uploads and pipelined PUTs |
 | | [legal-hold.md](legal-hold.md) | Holds that survive tagging, and trips that stay closed |
 | | [gateway-cost.md](gateway-cost.md) | What the front end, reads and GC cost a gateway, and each attempt to lower it |
+| | [batched-data-path.md](batched-data-path.md) | The rebuilt RPC layer, the cost by part, and scheduling trials |
 | | [gateway-batches.md](gateway-batches.md) | Fixed-layout writes and log records, and requests without coroutines at the owner |
 | | [tls-cost.md](tls-cost.md) | Vector AES through an OpenSSL provider |
 | Testing | [simulation.md](simulation.md) | The simulator, and the bugs that it found |

@@ -5,6 +5,26 @@
 [Tuning](append-path.md) had left the main job's peak at 0.99 times 0.1.0's. Each part of the user code had looked too small to rebuild.
 This time all of them were rebuilt: RPC, [the gateway](gateway-batches.md), [the target](target-batches.md), the supply of standbys, and GC's pacing.
 
+## Where the time goes
+
+One `perf` profile of a closed loop each, on the same 16 cores of a Zen 5 machine, scaled to that run's µs per append. The prototype does only the main job's
+mandatory work in the same process layout: it has no real index, zone management or failure handling. "Before" had drives of 768 MiB, and so more GC.
+
+| Part | Before | After | Prototype |
+| --- | --- | --- | --- |
+| TCP, wake-ups and epoll | 150 | 120 | 98 |
+| Socket copies and page references | 82 | 83 | 61 |
+| Checksums and copies in user space | 83 | 53 | 35 |
+| RPC, the event loop, buffers and allocation | 33 | 17 | 2 |
+| Protobuf | 23 | 8 | 0 |
+| S3, the log, the index, GC and zones | 126 | 68 | 10 |
+| etcd | 23 | 6 | 0 |
+| **Total** | **520** | **355** | **206** |
+| Appends/s; write amplification | 23,000; 2.9 | 39,000; 2.3 | 47,000; 2.3 |
+
+Of the remaining gap of 149 µs, 81 are code that the prototype lacks or simplifies. No function of it exceeds 4 µs. The kernel has 44: the prototype pins its threads,
+which saves it 17 µs and lowers its rate by a tenth, and its zone calls share other messages. Its copies probably hit the cache more, because its drives are a twelfth of the size.
+
 ## RPC and streams
 
 | Change | Removed from each call |
@@ -15,8 +35,7 @@ This time all of them were rebuilt: RPC, [the gateway](gateway-batches.md), [the
 | A read is an awaiter that retries from a callback. Frames without payloads are written at once | Up to four frames, and a buffer |
 | A chain holds its only buffer inline | One allocation per chain |
 
-These were not timed singly. RPC, buffers and the event loop took 33 µs per append before, with PGO, and 22 µs after, without it.
-They should hold with real NICs and drives.
+These were not timed singly. They should hold with real NICs and drives.
 
 ## What did not help
 

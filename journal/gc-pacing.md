@@ -110,8 +110,8 @@ against 2.3 times in one run without. That shows no gain, so it was dropped.
 ## The suite's rows
 
 Eight server cores, 4 gateways of 2 threads, 12 targets of 768 zones of 2 MiB, no PGO, on a busy host. The peak was 14,470 appends/s. The rows ran before it was known,
-at 9,100/s, which is 63% of it and not 70%. Each ran once. Tails compare five phases of 3 s on one cluster per fill. All precede the rule that a second evacuation
-starts only when the first is overdue.
+at 9,100/s, which is 63% of it and not 70%. Each ran once. Tails compare five phases of 3 s on one cluster per fill.
+A later rule was added in "Try one evacuation per range unless it is overdue", failed `LostCapacityTest`, and was removed in "Return to two evacuations per range".
 
 | 85% / 30% full | p99, worst phases | p99, median phases | p99.9, worst phases | WA |
 | --- | --- | --- | --- | --- |
