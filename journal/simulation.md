@@ -271,3 +271,23 @@ the messages were kept, so they remain undiagnosed. They pass at 3592856, and ar
 
 With 4 of 440 seeds, `StatusFiguresTest` sees the fill rise by 2.0 to 2.6% after a target's crash, and allows 2%. I take that for a target with fewer
 replicas than the mean, and changed nothing.
+
+## New seeds after the rewrite of the data path
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| e6b8386 | 23,000,001 to 23,100,000 | 23011373 (above), 23027521 |
+| e6b8386 | 10,000 with `--takeovers`, from 23,200,001 | None |
+| d2487f3 | 10,000 with `--full`, from 23,100,001 | None |
+| d2487f3 | 10,000 of each `ZoneShortageTest` and of `FullClusterFailsOverAndAcceptsWritesAfterDelete` | No stall. With seed 15635, one test never reached the wait that it examines |
+| d2487f3 | 3,805 of each `ReserveExhaustionTest` | None |
+| d2487f3 | 20 of four `DeletesEveryObjectInABurst` cases | None |
+| a2328d9 | 23,300,001 to 23,320,000 | 23315771, 23319161 |
+
+All 26 planted bugs were detected at d2487f3. `HighFillFaultTest` passed one to three new seeds per fault, most at 33bda5d. `LostCapacityTest`,
+`FullClusterRepairTest` and `DeletesABucketOfAbandonedUploads` were not swept. No failure lost data or gave a wrong answer.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 23027521 | The simulated operator replaced a target of an earlier round while two others had wiped drives. It was withheld, as intended | In the test: the operator admits it in that case |
+| 23315771, 23319161 | A wiped target listed its new drive in etcd, and was destroyed before its first report. The controller rereads that list only after a first report, so the entry stayed | **Open** |
