@@ -14,6 +14,86 @@ backends. The cluster had 6 targets of 2 drives of 512 MiB, on a loaded machine.
 
 The test stages had passed separately on neighbouring commits, not as one run on the tag.
 
+## e6b8386 against 0.1.0 and the baseline
+
+The versions alternated in this order on a dedicated virtual machine with 32 EPYC cores (CPU family 25). All used the suite and generator of
+e6b8386, whose optimization profile was retrained first, and phases of 3 s. No request failed. The virtual CPUs waited 3 to 6 s per series,
+but 22 s in the third of `baseline` and 0.1.0.
+
+| Row | Servers | Peak, appends/s | µs | WA | Closed loop, appends/s | µs | WA | p50, p99 at 5,600/s, ms | p99 by searched rate, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `main` | `baseline` | 7,083 | 1,422 | 3.56 | 8,418 | 1,516 | 3.89 | 1.7, 282.6 | 8418: 37, 6734: 18, 7576: 29, 7155: 20, 7366: 27 |
+|  | 0.1.0 | 18,135 | 761 | 2.37 | 20,134 | 730 | 2.40 | 0.9, 6.3 | 20134: 44, 16107: 16, 18120: 21, 19127: 27, 18624: 36 |
+|  | e6b8386 | 20,069 | 592 | 2.25 | 26,291 | 526 | 2.34 | 0.8, 3.6 | 26291: 37, 21033: 26, 16826: 10, 18930: 15, 19981: 18 |
+|  | `baseline` | 11,455 | 1,162 | 3.89 | 13,420 | 1,060 | 3.70 | 1.0, 10.4 | 13420: 133, 10736: 24, 12078: 44, 11407: 23, 11742: 104 |
+|  | 0.1.0 | 21,363 | 669 | 2.38 | 21,286 | 696 | 2.62 | 0.8, 4.3 | 21286: 23, 26607: 348, 23946: 152, 22616: 55, 21951: 106 |
+|  | e6b8386 | 20,727 | 582 | 2.25 | 25,186 | 548 | 2.40 | 0.9, 3.8 | 25186: 41, 20149: 14, 22667: 26, 21408: 99, 20778: 16 |
+|  | `baseline` | 8,320 | 1,461 | 3.99 | 10,883 | 1,376 | 4.16 | 1.2, 5.0 | 10883: 166, 8706: 27, 6965: 8, 7836: 12, 8271: 24 |
+|  | 0.1.0 | 18,275 | 750 | 2.35 | 19,949 | 734 | 2.42 | 0.9, 3.9 | 19949: 438, 15959: 25, 17954: 25, 18951: 26, 18452: 21 |
+|  | e6b8386 | 21,694 | 560 | 2.32 | 23,569 | 578 | 2.41 | 0.9, 4.4 | 23569: 46, 18855: 25, 21212: 20, 22391: 29, 21801: 22 |
+| `production` | 0.1.0 | 10,362 | 1,175 | 3.97 | 13,355 | 1,091 | 3.94 | 1.3, 13.8 | 13355: 51, 10684: 21, 12020: 33, 11352: 27, 11018: 34 |
+|  | e6b8386 | 12,439 | 859 | 2.79 | 18,432 | 743 | 2.84 | 1.1, 10.2 | 18432: 65, 14746: 30, 11797: 24, 13271: 27, 12534: 23 |
+|  | 0.1.0 | 9,342 | 1,208 | 3.84 | 13,784 | 1,076 | 4.03 | 1.2, 11.5 | 13784: 100, 11027: 31, 8822: 18, 9925: 27, 9373: 23 |
+|  | e6b8386 | 11,795 | 903 | 2.89 | 17,568 | 788 | 2.81 | 1.2, 11.6 | 17568: 55, 14054: 28, 11244: 22, 12649: 32, 11946: 20 |
+|  | 0.1.0 | 9,710 | 1,242 | 3.76 | 14,782 | 1,009 | 3.85 | 1.2, 11.1 | 14782: 74, 11825: 36, 9460: 22, 10643: 33, 10052: 22 |
+|  | e6b8386 | 12,627 | 849 | 2.71 | 17,604 | 783 | 3.01 | 1.1, 10.8 | 17604: 46, 14083: 28, 11266: 22, 12675: 25, 13379: 30 |
+
+By the medians, the peak of `main` is 2.49 times that of `baseline` and 1.13 times that of 0.1.0, whose best run exceeds the median of e6b8386.
+The closed loops reach 2.31 and 1.25 times, and their ranges do not overlap. `baseline` varied most: the closed loops of its best series give 1.88 times.
+
+An earlier comparison of `main` at 35f0b1a had peaks of 23,054, 21,376 and 24,219/s at 550, 571 and 538 µs. 0.1.0 had 18,381, 20,022 and 19,345/s
+at 765, 712 and 737 µs.
+
+### Varied closed loops
+
+`closed-loop` with `--duration 2`, `--fleet warmup=1` and these further `--fleet` options:
+
+- Small chunks, on drives of 256 MiB: `chunk-size=16KiB keys=date deletion=random`.
+- Large chunks, on drives of 512 MiB: `chunk-size=256KiB keys=ascending deletion=expiry put-ratio=1 get-ratio=0.5 read-ratio=2 fast-share=0.1`.
+
+| Chunks | Servers | Appends/s | µs per append | WA | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Small | 0.1.0 | 5,771; 5,939; 10,999 | 812; 718; 832 | 5.08; 4.61; 5.94 | 54; 39; 80 |
+| | e6b8386 | 17,689; 19,034; 16,396 | 576; 584; 626 | 7.63; 7.65; 7.71 | 70; 51; 75 |
+| Large | 0.1.0 | 1,074; 1,080; 1,279 | 3,418; 3,364; 3,120 | 1.67; 1.57; 1.79 | 240; 238; 174 |
+| | e6b8386 | 3,694; 3,453; 3,352 | 2,377; 2,693; 2,661 | 2.17; 2.24; 2.21 | 59; 65; 68 |
+
+The rates tripled, but CPU per append fell only by 28% and 21%: 0.1.0 mostly used four of the 16 cores, probably because it throttled writes.
+**WA is 51% and 32% higher.** It was not compared at equal rates, or after a full warm-up.
+
+### Waits under faults
+
+The longest wait of each trial of `bench/failover.py` in ms, with a semicolon between series. Five clusters ran at once, each with its generator on
+six cores, with drives of 256 MiB and zones of 1 MiB.
+
+| Fault | e6b8386 | 0.1.0 |
+| --- | --- | --- |
+| `kill-target` | 11 16 17; 7 30 72; 10 10 9 | 17 10 16; 41 11 9; 141 54 11 |
+| `pause-target` | 82 62 62; 72 61 63; 26 68 61 | 61 61 62; 61 61 62; 61 82 61 |
+| `kill-two-targets` | 13 54 21; 16 23 14; 15 13 13 | 11 20 14; 24 11 28; 81 26 13 |
+| `pause-two-targets` | 61 63 61; 78 62 61; 73 62 61 | 61 62 61; 66 61 106; 106 71 61 |
+| `kill-gateway` | 55 33 28; 51 24 35; 29 31 27 | 37 29 45; 36 52 30; 68 63 49 |
+| `pause-gateway` | 1149 1342 1357; 1146 1149 1147; 1146 1332 1356 | 1147 1357 1148; 1147 1334 1341; 1147 1151 1151 |
+| `isolate-gateway` | 1160 1155; 1349 1170; 1211 1150 | 1123 1372; 1371 1358; 1495 1158 |
+| `kill-every-role` | 2967 3101; 2910 3001; 2905 3073 | 2592 2453; 2087 2086; 2400 2706 |
+| `pause-every-role` | 4835 6018; 7150 4864; 5976 4706 | 5207 5286; 4898 5042; 5638 4998 |
+
+**Every trial of `kill-every-role` is slower than every trial of 0.1.0,** by 0.56 s in the median. This comparison did not determine the cause.
+
+### Other rows, at 1f71645
+
+A separate comparison on the same CPU family, with `--duration 2` and `--drive-mib 256` (64 for `list`).
+
+| Row | Figure | 1f71645 | 0.1.0 |
+| --- | --- | --- | --- |
+| `lone-client` | Appends/s | 1822; 2000; 2258 | 1589; 1722; 2032 |
+| `trip-read` | GB/s | 2.05; 2.41; 2.49 | 2.26; 2.29; 2.14 |
+| `objects` | 4 KiB GET/s per core | 10577; 11636; 11310 | 8623; 9410; 9456 |
+|  | HEAD | 19050; 20632; 18871 | 16068; 17497; 17065 |
+|  | DELETE | 19525; 19868; 20047 | 15574; 15273; 17397 |
+|  | 4 KiB PUT | 12898; 13567; 13499 | 10848; 10050; 10705 |
+| `list` | Pages of 1,000 keys/s per core | 739; 809; 801 | 679; 721; 763 |
+
 ## The baseline against 6f313d6
 
 `bench/compare closed-loop` ran alternately, in this order, on a dedicated virtual machine with 32 EPYC cores (CPU family 25).
