@@ -217,3 +217,28 @@ Model-reviewed, by a model that wrote none of these changes. The verdicts come f
 | The power loss test replaces `IoRing` | The same tearing, plus interruptions and short reads |
 | `RepairStarvationTest` scales its timeout, and corrupts its sample after the drain has begun (8a8c53b) | It had stopped reaching a failed repair, which this review missed. It now asserts one |
 | Six planted bugs follow moved code | Their expected violations are unchanged |
+
+## Seventh review: 3592856 to 724f9ff
+
+Model-reviewed from the diffs, by a model that wrote none of these changes. `tests/fault` did not change, and no limit, checker or default seed
+was relaxed. Nothing had to be reverted.
+
+### The specification changed, or the test was wrong
+
+| Change | Reason |
+| --- | --- |
+| The simulated operator admits a target that it replaced while two others were damaged (4f1a567) | The test was wrong: the manual requires `admit` for empty drives in a third domain. It follows the reads with their 10 s limit. It is slightly wider than needed, because any damage counts, not only a wipe |
+| `ClockSkewTest` is replaced | The old test accepted an early expiry if the owner's and the controller's clocks were both ahead. The new cases forbid that, and backdated writes |
+| `KeepsDestinationThatTheTableListsAsEmpty` builds its state from three batches | Evacuations no longer share an output. The assertions are unchanged, and its author reports that it fails without the guard |
+| `IdleOutputTest` and the unit tests of the evacuation pacer and the output limit are deleted | Their code is gone |
+| The unit tests of the write throttle expect a new curve; a repeated `ReserveZone` succeeds on a full target | They follow the product, and are not fault tests |
+
+### As strict, or stricter
+
+| Change | Finding |
+| --- | --- |
+| The expected failure of seed 11075529 is a regression seed | Stricter. Takeover seed 612 moved there with its option |
+| The simulated network, the memory network and the workload use the new RPC and write interfaces | The same faults, timeouts and share of dropped expired requests |
+| Scenarios accept other seeds | The default is still 7 |
+| Fake gateways report an unknown utilization by default | It differs from the old default only during a space backlog, which no earlier test reported |
+| Twenty planted bugs follow moved code | Their expected violations are unchanged. [simulation.md](simulation.md) reports all 26 as detected at d2487f3 |

@@ -332,3 +332,40 @@ etcd 3.4.23 had dereferenced a nil zap logger in `sendReadIndex`. `cluster up` a
 
 A wrong guess: the balancer starts changes while etcd has no majority, which seemed to stop reads. In a directed run those changes timed out, and all
 217,000 HEADs succeeded.
+
+### Runs 35 to 37
+
+Three stores of d2487f3, built with the profile, ran side by side with the shape, fill and rate of runs 32 to 34. Each is a single run of 265 s.
+
+- **S**, six domains: clock offsets of +5, -7, +60 and -60 minutes; gateways paused for 2, 6 and 15 s; a gateway cut off from the servers, from
+  the client, and one-way from the targets; power loss on a gateway, two targets and a control machine; a domain cut off for 30 s; power loss on every
+  server. Two targets in different domains then booted with drives that were 7 s old, and the others 10 s later.
+- **R**, three domains: two targets paused; all gateways killed; power loss on every server, after which one domain booted first, with two such targets, and
+  the others 21 s and 36 s later; a control machine and a gateway killed.
+- **D**: gateways paused for 1 to 8 s; two targets killed; two targets destroyed and two gateways killed. Empty replacements started after 77 s and 128 s.
+
+Waits count from the last boot if every server was off.
+
+| Run | Schedule, and the fill at its main fault and end | Audit attempts | `fleet` requests | Wrong answers | Longest audit wait, and count over 10 s | The same for `fleet` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 35 | S, 89% and 95% | 126,831 | 230,461 | 0 | 3.2 s | **16.3 s, 42** |
+| 36 | R, 86% and 92% | 147,961 | 229,012 | 0 | 4.3 s | 4.6 s |
+| 37 | D, 85% and 89% | 95,112 | 227,644 | 0 | **60 s (timeout), 25** | **32 s (timeout), 1,639** |
+
+**Neither checker found lost data, a wrong answer or a backdated write.** `fleet` verified its 5.3 GB each time. Every audit key was read back, and
+again with two targets in different domains killed and all gateways restarted. In run 36, 932 requests of `fleet` timed out during the 43 s outage.
+
+**The 10 s of P4 are still missed for writes.** The audit's reads and deletes waited at most 3.1 s. In run 35 the long waits followed the
+total power loss, at 90 to 94% fill. No earlier fault made `fleet` wait over 2.8 s.
+
+**Run 37 is worse than run 34,** which had 53 long waits of up to 17.4 s. The first one ended within 18 s of the loss instead of after 70 s. The ten other targets
+were over 92% full within 30 s. Writes got 507 from 46 s to 85 s, and 242 of `fleet`'s timed out. Its long waits ended within 21 s of the first replacement, and health
+returned to `ok` without an operator. The live data exceeded the capacity of ten targets in both runs. Why this one filled sooner was not determined.
+
+**Run 35 ended with 425 under-replicated segments, and fails `placement` for 61 objects.** All were written before the power loss. One of the two rollbacks was detected.
+The other eleven targets then lacked the space for repair, and the two stale drives were still not erased when the observation ended, 116 s after their boot.
+The count had reached its last minimum about 40 s before, so the 60 s timeout for blocked repair had not elapsed. The immediate erasure of 15ea668 did not occur.
+In run 37 `placement` reported two objects while the destroyed targets were lost, and none after repair.
+
+The audit completed more requests than in runs 32 to 34, so it filled the stores further than intended. The limits under [Not checked](#not-checked) remain,
+and no commit after d2487f3 was audited.
