@@ -290,4 +290,4 @@ All 26 planted bugs were detected at d2487f3. `HighFillFaultTest` passed one to 
 | Seed | Cause | Fix |
 | --- | --- | --- |
 | 23027521 | The simulated operator replaced a target of an earlier round while two others had wiped drives. It was withheld, as intended | In the test: the operator admits it in that case |
-| 23315771, 23319161 | A wiped target listed its new drive in etcd, and was destroyed before its first report. The controller rereads that list only after a first report, so the entry stayed | **Open** |
+| 23315771, 23319161 | A wiped target listed its new drive in etcd, and was destroyed before its first report. The controller rereads that list only after a first report, so the entry stayed | It also rereads it when such a target is lost |

@@ -268,6 +268,8 @@ Task<> NodeRegistry::persist_loss_states() {
       if (const bool has_exceeded = has_exceeded_grace_period(state_, state_.members.at({.node_id = node_id}));
           has_exceeded != node.record.has_exceeded_grace_period()) {
         changed_nodes.emplace_back(node_id, node).second.record.set_has_exceeded_grace_period(has_exceeded);
+        // A boot that ended before its first report may have listed replaced drives.
+        if (has_exceeded && state_.members.at({.node_id = node_id}).report_count == 0) ++state_.target_start_count;
         continue;
       }
       const bool was_evacuated = node.record.is_evacuated();

@@ -84,6 +84,18 @@ TEST_F(ScenarioTest, OwnerThatReachesNoTargetAnswersHeadWithinOneSecond) {
   EXPECT_EQ(response.outcome, Outcome::kSucceeded);
 }
 
+TEST_F(ScenarioTest, ReplacementSettlesAlthoughItsTargetNeverReported) {
+  append_chunks(1);
+  simulator.run_for(5s);
+  Node& target = *locate_trip().front();
+  destroy_target(target);
+  target.process.start_process();
+  const auto is_listed = [&] { return !cluster.get_coordinator_store().read_key(kDriveReplacementsKey).value.empty(); };
+  ASSERT_TRUE(simulator.run_until(is_listed, 5s));
+  target.process.crash_process();
+  run_task(wait_for_settled_replacements(60s));
+}
+
 TEST_F(ScenarioTest, DrainedTargetHoldsNoNeededCopy) {
   append_chunks(10);
   Node& target = *locate_trip().front();
