@@ -94,6 +94,21 @@ A separate comparison on the same CPU family, with `--duration 2` and `--drive-m
 |  | 4 KiB PUT | 12898; 13567; 13499 | 10848; 10050; 10705 |
 | `list` | Pages of 1,000 keys/s per core | 739; 809; 801 | 679; 721; 763 |
 
+### The row `wide`, at a2328d9
+
+A separate comparison on the same CPU family, with the checked-in profile, `--duration 2` and `--drive-mib 256`. A target still has 128 zones,
+but of 1 MiB. The series reached its time limit before the third run of a2328d9.
+
+| Servers | Peak, appends/s | µs | WA | Closed loop, appends/s | µs | WA | p99 by searched rate, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 2,520 | 4,822 | 9.23 | 2,799 | 4,343 | 8.46 | 2799: 62, 2239: 7, 2519: 11, 2659: 336, 2589: 150 |
+| a2328d9 | 3,282 | 4,178 | 11.37 | 3,338 | 4,427 | 9.93 | 3338: 33, 2670: 11, 3004: 14, 3171: 17, 3254: 17 |
+| 0.1.0 | 2,214 | 4,947 | 10.11 | 2,157 | 5,113 | 9.45 | 2157: 81, 1726: 4, 1941: 6, 2049: 5, 2103: 6 |
+| a2328d9 | 3,767 | 3,625 | 11.06 | 4,052 | 3,533 | 10.49 | 4052: 88, 3242: 10, 3647: 15, 3850: 324, 3749: 23 |
+| 0.1.0 | 1,380 | 5,533 | 10.00 | 1,505 | 7,111 | 12.29 | 1505: 78, 1204: 3, 1355: 3, 1430: 4, 1468: 3 |
+
+The two complete pairs give 1.30 and 1.70 times the peak, and the medians 1.59.
+
 ## The baseline against 6f313d6
 
 `bench/compare closed-loop` ran alternately, in this order, on a dedicated virtual machine with 32 EPYC cores (CPU family 25).
