@@ -291,3 +291,11 @@ All 26 planted bugs were detected at d2487f3. `HighFillFaultTest` passed one to 
 | --- | --- | --- |
 | 23027521 | The simulated operator replaced a target of an earlier round while two others had wiped drives. It was withheld, as intended | In the test: the operator admits it in that case |
 | 23315771, 23319161 | A wiped target listed its new drive in etcd, and was destroyed before its first report. The controller rereads that list only after a first report, so the entry stayed | It also rereads it when such a target is lost |
+
+## New seeds at d061002
+
+100,000 seeds from 30,000,001 ran, with these failures. None is diagnosed. Seed 30013200 is the expected failure `simulation_known_stall`.
+
+```
+seed=30013200 FAILED at time=246.889396s: failed to restore three copies within 180s: health=degraded; 3 segments have fewer than three healthy replicas, and 0 have fewer than two verified ones; 1 segments have a replica that its target has not yet confirmed
+```
