@@ -40,10 +40,11 @@ struct WriteFields {
   WriteStep step = WriteStep::kCommit;
   bool is_append = false;
   bool is_final = false;
-  bool is_self_copy = false;        // The body was read from the same key. If that object is final, so is the copy.
-  bool forbids_recreation = false;  // kPermissionDenied if an appended object with this key was deleted within a day.
-  uint8_t chunk_count = 0;          // Chunks have kMaxRecordPayloadSize bytes; the last may be shorter.
-  std::array<char, 6> reserved{};
+  bool is_self_copy = false;         // The body was read from the same key. If that object is final, so is the copy.
+  bool forbids_recreation = false;   // kPermissionDenied if an appended object with this key was deleted within a day.
+  uint8_t chunk_count = 0;           // Chunks have kMaxRecordPayloadSize bytes; the last may be shorter.
+  bool includes_source_end = false;  // The body is a part, and was read up to the end of the same key's object.
+  std::array<char, 5> reserved{};
   BodyDigests digests;
   std::array<uint32_t, kMaxChunksPerRequest> chunk_crc32cs{};
 };

@@ -95,11 +95,19 @@ class MutationPlanner {
     response.lacks_requested_hold = has_legal_hold(write.attributes) && !has_legal_hold(state_.attributes);
   }
 
+  Result<void> check_write_conditions(const WriteRequest& write) const {
+    if (write.conditions.empty()) return {};
+    pb::WriteConditions conditions;
+    if (!conditions.ParseFromString(write.conditions))
+      return make_error(ErrorCode::kInvalidArgument, "the conditions of the write are malformed");
+    return check_conditions(conditions, state_);
+  }
+
   // Sets `is_possible_retry` if the request may be the retry of an append, which takes precedence over every condition.
   Result<void> check_target(const WriteRequest& write, WriteResponse& response) {
     if (write.multipart_id != 0) {
       ZS_TRY(find_multipart_upload(index_, key_, write.multipart_id));
-      return {};
+      return check_write_conditions(write);
     }
     if (write.is_append && current_ && write.append_offset < current_->size) {
       return_unchanged_object(write, *current_, response);
@@ -107,12 +115,7 @@ class MutationPlanner {
       if (write.append_offset == 0) record_signing_time(*current_, write.signed_s);
       return {};
     }
-    if (!write.conditions.empty()) {
-      pb::WriteConditions conditions;
-      if (!conditions.ParseFromString(write.conditions))
-        return make_error(ErrorCode::kInvalidArgument, "the conditions of the write are malformed");
-      ZS_TRY(check_conditions(conditions, state_));
-    }
+    ZS_TRY(check_write_conditions(write));
     ZS_TRY(write.is_append ? check_append_offset(write.append_offset, current_) : check_no_legal_hold(state_));
     if (!current_ && has_held_trip_ && write.forbids_recreation) {
       return make_error(ErrorCode::kPermissionDenied,
@@ -223,6 +226,10 @@ class MutationPlanner {
       write.digests.checksum.fill_message(*part.mutable_checksum());
       part.set_commit_lsn(lsn_);
       part.set_is_self_copy(write.is_self_copy);
+      part.set_includes_source_end(write.includes_source_end);
+      // The conditions of a self-copy have confirmed that the current object is its source.
+      if (write.is_self_copy && !write.conditions.empty() && current_)
+        part.set_source_fingerprint(compute_state_fingerprint(*current_, state_.attributes));
       return {};
     }
     object.is_appended = write.is_append;
@@ -251,7 +258,8 @@ class MutationPlanner {
     if (!has_legal_hold(write.attributes)) return {};
     ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(current.to_message(state_.attributes)));
     set_legal_hold(attributes, true);
-    get_last_message().set_set_attributes(attributes.SerializeAsString());
+    // A full chunk and the largest attributes do not fit in one record.
+    add_record().get_or_create_message().set_set_attributes(attributes.SerializeAsString());
     return {};
   }
 
@@ -279,6 +287,7 @@ class MutationPlanner {
     ZS_TRY(check_no_legal_hold(state_));
     ObjectFields object;
     const std::vector<pb::UploadInfo> parts = select_current_parts(uploads);
+    std::vector<const pb::UploadInfo*> listed_parts;
     std::set<uint64_t> kept_streams = {0};
     uint64_t size = 0;
     for (const pb::CompleteMultipartOperation::Part& requested : operation.parts()) {
@@ -288,12 +297,14 @@ class MutationPlanner {
         return make_error(ErrorCode::kInvalidPart, "part_number={} is missing, repeated, or has another ETag",
                           requested.part_number());
       }
+      listed_parts.push_back(&*part);
       if (part->is_self_copy()) object.is_final = is_current_final();
       if (part->size() == 0) continue;
       add_link(to_stream_id(part->id()), size, part->size());
       kept_streams.insert(part->id().stream());
       size += part->size();
     }
+    ZS_TRY(check_self_copied_parts(listed_parts, operation.conditions(), state_));
     for (const pb::UploadInfo& upload : uploads) {
       if (kept_streams.contains(upload.id().stream())) continue;
       if (get_last_message().drop_streams_size() == kMaxStreamsPerRecord) add_record();

@@ -1,6 +1,9 @@
 #include "range/write_rules.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
+#include <array>
 
 #include "protocol/checksum.h"
 #include "protocol/etag.h"
@@ -15,11 +18,16 @@ bool matches_any_etag(const google::protobuf::RepeatedPtrField<std::string>& eta
 }
 
 bool is_unchanged(const pb::ObjectInfo& expected, const ObjectFields& object, std::string_view attributes) {
-  return expected.version() == object.version && expected.size() == object.size &&
-         expected.modified_ms() == object.modified_ms && expected.attributes() == attributes;
+  return compute_state_fingerprint(expected, expected.attributes()) == compute_state_fingerprint(object, attributes);
 }
 
 }  // namespace
+
+uint64_t compute_state_fingerprint(const ObjectFields& object, std::string_view attributes) {
+  const std::array<uint64_t, 5> fields = {object.version, object.size, static_cast<uint64_t>(object.modified_ms),
+                                          object.is_final ? 1U : 0U, XXH3_64bits(attributes.data(), attributes.size())};
+  return XXH3_64bits(fields.data(), sizeof(fields));
+}
 
 Result<void> check_conditions(const pb::WriteConditions& conditions, const KeyState& state) {
   const std::optional<ObjectFields>& current = state.object;
@@ -29,6 +37,7 @@ Result<void> check_conditions(const pb::WriteConditions& conditions, const KeySt
   if (!current) {
     if (!conditions.if_match().empty())
       return make_error(ErrorCode::kNoSuchKey, "the key of an If-Match request does not exist");
+    if (conditions.has_if_unchanged()) return fail("unchanged");
     return {};
   }
   if (!conditions.if_match().empty() && !matches_any_etag(conditions.if_match(), *current)) return fail("If-Match");
@@ -38,6 +47,33 @@ Result<void> check_conditions(const pb::WriteConditions& conditions, const KeySt
     return fail("modification time");
   if (conditions.has_if_unchanged() && !is_unchanged(conditions.if_unchanged(), *current, state.attributes))
     return fail("unchanged");
+  return {};
+}
+
+Result<void> check_self_copied_parts(std::span<const pb::UploadInfo* const> parts,
+                                     const pb::WriteConditions& conditions, const KeyState& state) {
+  if (std::ranges::none_of(parts, &pb::UploadInfo::is_self_copy)) return {};
+  if (!state.object) return make_error(ErrorCode::kPreconditionFailed, "the object was deleted during its copy");
+  const ObjectFields& current = *state.object;
+  const uint64_t fingerprint = compute_state_fingerprint(current, state.attributes);
+  uint64_t size = 0;
+  for (const pb::UploadInfo* part : parts) {
+    if (part->is_self_copy() && part->source_fingerprint() != fingerprint) {
+      return make_error(ErrorCode::kPreconditionFailed, "the object changed after part_number={} was copied from it",
+                        part->part_number());
+    }
+    size += part->size();
+  }
+  if (current.is_final && size > current.size)
+    return make_error(ErrorCode::kObjectFinal, "the object is final at size={}", current.size);
+  // The client chose its ranges before it copied the first part, so an append in between changes no fingerprint.
+  const bool is_trip = current.is_appended || current.is_final || current.replaces_trip;
+  if (is_trip && std::ranges::none_of(parts, &pb::UploadInfo::includes_source_end) &&
+      std::ranges::count(conditions.if_match(), format_etag(current)) == 0) {
+    return make_error(ErrorCode::kPreconditionFailed,
+                      "the copied parts end before the trip's size={}; to truncate it, send its ETag in If-Match",
+                      current.size);
+  }
   return {};
 }
 

@@ -10,8 +10,16 @@
 
 namespace zonestore {
 
-// Errors: kPreconditionFailed; kNoSuchKey if a condition needs an object and there is none.
+// Identifies the version, size, modification time, closed state and attributes of an object. The value is stored.
+uint64_t compute_state_fingerprint(const ObjectFields& object, std::string_view attributes);
+
+// Errors: kPreconditionFailed; kNoSuchKey if `if_match` is set and there is no object.
 Result<void> check_conditions(const pb::WriteConditions& conditions, const KeyState& state);
+
+// Checks that completing an upload with `parts`, some of which may be copies of the key's own object, discards no
+// mutation that the client has not seen. Errors: kPreconditionFailed; kObjectFinal if it would extend a closed trip.
+Result<void> check_self_copied_parts(std::span<const pb::UploadInfo* const> parts,
+                                     const pb::WriteConditions& conditions, const KeyState& state);
 
 // Errors: kPermissionDenied, as the object must not be deleted or replaced.
 Result<void> check_no_legal_hold(const KeyState& state);

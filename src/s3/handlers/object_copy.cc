@@ -90,6 +90,14 @@ Result<bool> parse_directive(const S3Request& request, std::string_view header_n
   return make_error(S3Error::kInvalidArgument, "{}={} is not COPY or REPLACE", header_name, directive);
 }
 
+// A copy onto its own key must not undo a mutation that is acknowledged after `source` was read.
+void mark_self_copy(const pb::ObjectInfo& source, WriteRequest& write) {
+  write.is_self_copy = true;
+  pb::WriteConditions conditions;
+  *conditions.mutable_if_unchanged() = source;
+  write.conditions += conditions.SerializeAsString();  // Concatenated messages parse as their union.
+}
+
 Result<WriteRequest> make_copy_operation(const S3Request& request, const ObjectName& source_name,
                                          const pb::ObjectInfo& source) {
   ZS_ASSIGN(const bool replaces_metadata, parse_directive(request, "x-amz-metadata-directive"));
@@ -103,19 +111,15 @@ Result<WriteRequest> make_copy_operation(const S3Request& request, const ObjectN
 
   WriteRequest write;
   write.attributes = attributes.SerializeAsString();
-  pb::WriteConditions conditions;
-  add_write_conditions(request, conditions);
-  write.is_self_copy = source_name == request.name;
-  if (write.is_self_copy) {
+  write.conditions = serialize_write_conditions(request);
+  if (source_name == request.name) {
     if (!replaces_metadata && !request.find_header("x-amz-storage-class") &&
         !request.find_header("x-amz-checksum-algorithm")) {
       return make_error(S3Error::kInvalidRequest,
                         "copying an object to itself needs x-amz-metadata-directive: REPLACE");
     }
-    // Replacing metadata must not discard an append that is acknowledged during the copy.
-    *conditions.mutable_if_unchanged() = source;
+    mark_self_copy(source, write);
   }
-  write.conditions = conditions.SerializeAsString();
   return write;
 }
 
@@ -149,13 +153,16 @@ Task<Result<void>> copy_object(S3Request& request) {
 Task<Result<void>> upload_part_copy(S3Request& request) {
   ZS_CO_ASSIGN(WriteRequest write, parse_part_target(request));
   ZS_CO_ASSIGN(const ObjectName source_name, parse_copy_source(request));
-  write.is_self_copy = source_name == request.name;
   ZS_CO_ASSIGN(const std::optional<ByteRange> range, parse_copy_range(request));
   ZS_CO_ASSIGN(const auto upload, co_await request.objects.get_multipart(request.name, write.multipart_id));
   ZS_CO_ASSIGN(const auto reader, co_await open_copy_source(request, source_name, range.value_or(ByteRange())));
   if (range && range->end_offset > reader->get_object().size()) {
     co_return make_error(S3Error::kInvalidRange, "x-amz-copy-source-range is outside the source's {} bytes",
                          reader->get_object().size());
+  }
+  if (source_name == request.name) {
+    mark_self_copy(reader->get_object(), write);
+    write.includes_source_end = reader->get_end_offset() == reader->get_object().size();
   }
   CopyBody body(*reader, upload.checksum().algorithm());
   ZS_CO_TRY(co_await request.objects.write_object(request.name, write, body));
