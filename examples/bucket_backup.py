@@ -1,0 +1,195 @@
+#!/usr/bin/env python3
+"""Copies a ZoneStore bucket to any S3 store, or restores it, with metadata, tags, legal holds and the closed state.
+
+The backup of an object has the same key. It consists of one line of JSON with the object's state, and then its bytes.
+A backup is replaced only by a complete one, and is never deleted. A restore never changes an existing object.
+ZoneStore's endpoint and credentials come from the AWS_* environment variables. Each thread keeps one object in $TMPDIR.
+"""
+
+import argparse
+import hashlib
+import json
+import shutil
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, dataclass
+from typing import IO, Any
+from urllib.parse import quote, urlencode
+
+import boto3
+from boto3.exceptions import Boto3Error
+from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
+from urllib3.exceptions import HTTPError
+
+MIB = 1024 * 1024
+MAX_WRITE_SIZE = 5 * 1024 * MIB
+STORED_HEADERS = {
+    *("cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"),
+    *("x-amz-object-lock-legal-hold", "x-amz-website-redirect-location"),
+}
+FINAL_HEADER = "x-zonestore-final"
+# The user metadata of a backup: the SHA-256 of its first line.
+STATE_DIGEST_NAME = "zonestore-backup-state"
+
+
+@dataclass
+class ObjectState:
+    size: int
+    etag: str
+    is_closed: bool
+    headers: dict[str, str]
+    tags: dict[str, str]
+
+
+@dataclass
+class Bucket:
+    client: Any
+    name: str
+
+    def find_object(self, key: str) -> Any:
+        """Returns the response to a HEAD, or None if the key does not exist."""
+        try:
+            return self.client.head_object(Bucket=self.name, Key=key)
+        except ClientError as error:
+            if error.response["ResponseMetadata"]["HTTPStatusCode"] == 404:
+                return None
+            raise
+
+
+def add_headers_parameter(client: Any) -> None:
+    """Gives PutObject the parameter Headers, because boto3 refuses ZoneStore's header and non-ASCII metadata."""
+
+    def save_headers(params: dict[str, Any], context: dict[str, Any], **_: object) -> None:
+        context["added_headers"] = params.pop("Headers")
+
+    def add_headers(params: dict[str, Any], context: dict[str, Any], **_: object) -> None:
+        params["headers"].update(context["added_headers"])
+
+    client.meta.events.register("provide-client-params.s3.PutObject", save_headers)
+    client.meta.events.register("before-call.s3.PutObject", add_headers)
+
+
+def read_state(bucket: Bucket, key: str, head: Any) -> ObjectState:
+    headers = head["ResponseMetadata"]["HTTPHeaders"]
+    tags = bucket.client.get_object_tagging(Bucket=bucket.name, Key=key)["TagSet"] if head.get("TagCount") else []
+    return ObjectState(
+        size=head["ContentLength"],
+        etag=head["ETag"],
+        is_closed=FINAL_HEADER in headers,
+        headers={
+            name: value.encode("latin-1").decode(errors="backslashreplace")
+            for name, value in headers.items()
+            if name in STORED_HEADERS or name.startswith("x-amz-meta-")
+        },
+        tags={tag["Key"]: tag["Value"] for tag in tags},
+    )
+
+
+def get_state_digest(backup: Bucket, response: Any) -> str:
+    if STATE_DIGEST_NAME not in response["Metadata"]:
+        raise ValueError(f"the object in bucket {backup.name} was not written by this program")
+    return str(response["Metadata"][STATE_DIGEST_NAME])
+
+
+def back_up_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
+    """Returns whether it has written a backup."""
+    if (head := bucket.find_object(key)) is None:
+        return False
+    state = read_state(bucket, key, head)
+    state_line = json.dumps(asdict(state), sort_keys=True).encode() + b"\n"
+    digest = hashlib.sha256(state_line).hexdigest()
+    if (previous := backup.find_object(key)) is not None and get_state_digest(backup, previous) == digest:
+        return False
+    with tempfile.TemporaryFile() as file:
+        file.write(state_line)
+        if state.size > 0:
+            # In a ranged GET, an ETag keeps matching after later appends, but not after an overwrite.
+            conditions = {"Range": f"bytes=0-{state.size - 1}", "IfMatch": state.etag}
+            shutil.copyfileobj(bucket.client.get_object(Bucket=bucket.name, Key=key, **conditions)["Body"], file, MIB)
+        file.seek(0)
+        backup.client.upload_fileobj(file, backup.name, key, ExtraArgs={"Metadata": {STATE_DIGEST_NAME: digest}})
+    return True
+
+
+def copy_bytes(source: Any, destination: IO[bytes], byte_count: int) -> None:
+    while byte_count > 0:
+        if not (data := source.read(min(byte_count, MIB))):
+            raise ValueError(f"the backup lacks {byte_count} bytes")
+        byte_count -= destination.write(data)
+
+
+def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
+    """Returns whether it has written the object. Up to MAX_WRITE_SIZE, it does so with one atomic request."""
+    response = backup.client.get_object(Bucket=backup.name, Key=key)
+    with response["Body"] as body:
+        get_state_digest(backup, response)
+        state = ObjectState(**json.loads(body.readline()))
+        if (head := bucket.find_object(key)) is not None:
+            if head["ContentLength"] < state.size:
+                raise ValueError(f"it exists with {head['ContentLength']} of {state.size} bytes; delete it first")
+            return False
+        # An ETag without "-" is the MD5 of a single PUT, which another PUT reproduces.
+        is_appended = state.is_closed or ("-" in state.etag and state.size > 0)
+        headers = state.headers | {"If-None-Match": "*"}
+        if state.tags:
+            headers["x-amz-tagging"] = urlencode(state.tags, quote_via=quote)
+        for offset in range(0, max(state.size, 1), MAX_WRITE_SIZE):
+            length = min(state.size - offset, MAX_WRITE_SIZE)
+            if is_appended:
+                headers["x-amz-write-offset-bytes"] = str(offset)
+            if state.is_closed and offset + length == state.size:
+                headers[FINAL_HEADER] = "true"
+            with tempfile.TemporaryFile() as file:
+                copy_bytes(body, file, length)
+                file.seek(0)
+                bucket.client.put_object(Bucket=bucket.name, Key=key, Body=file, Headers=headers)
+            headers = {}
+    return True
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("command", choices=("backup", "restore"))
+    parser.add_argument("bucket", help="the bucket in ZoneStore")
+    parser.add_argument("backup_bucket", help="the bucket in the other store")
+    parser.add_argument("--backup-endpoint", required=True, help="the URL of the other store")
+    parser.add_argument("--backup-profile", help="the AWS profile with the other store's credentials")
+    parser.add_argument("--prefix", default="", help="copies only the keys that start with it")
+    parser.add_argument("--threads", type=int, default=4)
+    arguments = parser.parse_args()
+    if arguments.threads < 1:
+        parser.error(f"--threads={arguments.threads} is not positive")
+    is_backup = arguments.command == "backup"
+    # An upload of a backup has up to ten requests in progress.
+    config = Config(max_pool_connections=10 * arguments.threads, retries={"mode": "standard", "max_attempts": 10})
+
+    def copy_object(key: str) -> str:
+        try:
+            return "copied" if (back_up_object if is_backup else restore_object)(bucket, backup, key) else "skipped"
+        except (Boto3Error, BotoCoreError, ClientError, HTTPError, OSError, ValueError) as error:
+            print(f"cannot copy {key!r}: {error}", file=sys.stderr)
+            return "failed"
+
+    counts = dict.fromkeys(("copied", "skipped", "failed"), 0)
+    try:
+        bucket = Bucket(boto3.client("s3", config=config), arguments.bucket)
+        add_headers_parameter(bucket.client)
+        session = boto3.Session(profile_name=arguments.backup_profile)
+        backup_client = session.client("s3", endpoint_url=arguments.backup_endpoint, config=config)
+        backup = Bucket(backup_client, arguments.backup_bucket)
+        source = bucket if is_backup else backup
+        pages = source.client.get_paginator("list_objects_v2").paginate(Bucket=source.name, Prefix=arguments.prefix)
+        with ThreadPoolExecutor(arguments.threads) as executor:
+            for page in pages:
+                for outcome in executor.map(copy_object, [entry["Key"] for entry in page.get("Contents", [])]):
+                    counts[outcome] += 1
+    except (BotoCoreError, ClientError, ValueError) as error:
+        raise SystemExit(f"the {arguments.command} has failed: {error}") from error
+    print(", ".join(f"{count} {outcome}" for outcome, count in counts.items()))
+    raise SystemExit(1 if counts["failed"] else 0)
+
+
+if __name__ == "__main__":
+    main()

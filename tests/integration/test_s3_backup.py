@@ -1,0 +1,149 @@
+"""Runs the backup and restore commands of docs/runbook.md."""
+
+import hashlib
+import random
+import re
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from support.cluster import run_cluster
+from support.operations import SMALL_SHAPE, connect_client
+from support.process import REPOSITORY_ROOT
+from support.raw_http import RawClient
+from support.s3 import KIB, MIB, append_object, expect_error, list_keys, make_client_environment, read_object
+
+BUCKET = "trips"
+BACKUP_BUCKET = "trips-backup"
+TRIP = "vehicle-1/trip"
+LARGE_SHAPE = {"gateways": 1, "targets": 3, "drives": 1, "drive_size": "1536MiB", "backend": "memory"}
+
+
+def create_bucket(cluster, name):
+    client = connect_client(cluster)
+    client.create_bucket(Bucket=name)
+    return client
+
+
+@pytest.fixture
+def run_runbook_command(tmp_path):
+    section = (REPOSITORY_ROOT / "docs/runbook.md").read_text().split("## Backup")[1].split("\n## ")[0]
+    commands = dict(zip(("backup", "restore"), re.findall(r"```sh\n(.*?)```", section, re.DOTALL), strict=True))
+
+    def run(name, cluster, backup_cluster, expected_status=0):
+        profile = "".join(f"aws_{setting} = {value}\n" for setting, value in backup_cluster.credentials.items())
+        (tmp_path / "credentials").write_text(f"[backup]\n{profile}")
+        environment = make_client_environment(cluster.endpoints[0], cluster.credentials) | {
+            "AWS_SHARED_CREDENTIALS_FILE": str(tmp_path / "credentials"),
+            "BACKUP_URL": backup_cluster.endpoints[0],
+        }
+        options = {"cwd": REPOSITORY_ROOT, "env": environment, "capture_output": True, "text": True}
+        result = subprocess.run(["bash", "-c", commands[name]], **options, check=False)
+        assert result.returncode == expected_status, result.stderr
+        return (result.stderr + result.stdout).strip()
+
+    return run
+
+
+def describe_objects(client):
+    descriptions = {}
+    for key in list_keys(client, BUCKET):
+        response = client.get_object(Bucket=BUCKET, Key=key)
+        headers = response["ResponseMetadata"]["HTTPHeaders"]
+        for name in list(headers):
+            if name.startswith(("date", "last-modified", "x-amz-checksum-", "x-amz-request-id", "x-zonestore-owner")):
+                del headers[name]
+        if "-" in headers["etag"]:
+            del headers["etag"]
+        tags = client.get_object_tagging(Bucket=BUCKET, Key=key)["TagSet"]
+        descriptions[key] = (response["Body"].read(), headers, tags)
+    return descriptions
+
+
+def test_restore_reproduces_each_kind_of_object(start_cluster, run_runbook_command):
+    primary, backup, replacement = (start_cluster(**SMALL_SHAPE) for _ in range(3))
+    client = create_bucket(primary, BUCKET)
+    create_bucket(backup, BACKUP_BUCKET)
+    raw_client = RawClient(primary.endpoints[0], primary.credentials)
+    closing_headers = {"x-amz-write-offset-bytes": "0", "x-zonestore-final": "true", "x-amz-tagging": "reviewed=yes"}
+    for key, body in ("closed", b"first\nsecond"), ("closed-empty", b""):
+        assert raw_client.send_request("PUT", f"/{BUCKET}/{key}", headers=closing_headers, body=body).status == 200
+    client.put_object(Bucket=BUCKET, Key="held", Body=b"evidence", ObjectLockLegalHoldStatus="ON")
+    client.put_object(Bucket=BUCKET, Key="résumé/../ +%", Metadata={"camera": "rear"}, ContentEncoding="gzip")
+    append_object(client, BUCKET, TRIP, 0, b"open", ContentType="video/mp4")
+    assert run_runbook_command("backup", primary, backup) == "5 copied, 0 skipped, 0 failed"
+
+    client.put_object_tagging(Bucket=BUCKET, Key="held", Tagging={"TagSet": [{"Key": "é +", "Value": "a=b&c"}]})
+    client.put_object_legal_hold(Bucket=BUCKET, Key=TRIP, LegalHold={"Status": "ON"})
+    assert run_runbook_command("backup", primary, backup) == "2 copied, 3 skipped, 0 failed"
+
+    restored = create_bucket(replacement, BUCKET)
+    assert run_runbook_command("restore", replacement, backup) == "5 copied, 0 skipped, 0 failed"
+    assert describe_objects(restored) == describe_objects(client)
+    with expect_error(409, "ObjectNotAppendable"):
+        append_object(restored, BUCKET, "closed", 12, b"more")
+    with expect_error(403, "AccessDenied"):
+        restored.delete_object(Bucket=BUCKET, Key="held")
+
+    append_object(restored, BUCKET, TRIP, 4, b" again")
+    assert run_runbook_command("restore", replacement, backup) == "0 copied, 5 skipped, 0 failed"
+    assert read_object(restored, BUCKET, TRIP) == b"open again"
+
+
+def test_failed_backup_keeps_earlier_objects(start_cluster, run_runbook_command):
+    primary = start_cluster(**SMALL_SHAPE)
+    backup = start_cluster(**SMALL_SHAPE | {"drive_size": "64MiB"})
+    client = create_bucket(primary, BUCKET)
+    backup_client = create_bucket(backup, BACKUP_BUCKET)
+    append_object(client, BUCKET, TRIP, 0, b"start")
+    run_runbook_command("backup", primary, backup)
+
+    append_object(client, BUCKET, TRIP, 5, bytes(64 * MIB))
+    client.put_object(Bucket=BUCKET, Key="other", Body=b"from the bucket")
+    backup_client.put_object(Bucket=BACKUP_BUCKET, Key="other", Body=b"not a backup")
+    output = run_runbook_command("backup", primary, backup, expected_status=1)
+    assert "was not written by this program" in output
+    assert output.endswith("0 copied, 0 skipped, 2 failed")
+    assert read_object(backup_client, BACKUP_BUCKET, "other") == b"not a backup"
+    assert read_object(backup_client, BACKUP_BUCKET, TRIP).partition(b"\n")[2] == b"start"
+
+
+def test_growing_1_gib_trip_survives_the_loss_of_its_site(start_cluster, run_runbook_command, tmp_path):
+    backup = start_cluster(**LARGE_SHAPE)
+    create_bucket(backup, BACKUP_BUCKET)
+    digest, size, digests_by_size = hashlib.sha256(), 0, {}
+    is_backup_done = threading.Event()
+
+    def append_bytes(body):
+        nonlocal size
+        size = append_object(client, BUCKET, TRIP, size, body)["Size"]
+        digest.update(body)
+        digests_by_size[size] = digest.digest()
+
+    def append_until_backup_is_done():
+        while not is_backup_done.wait(0.05):
+            append_bytes(random.randbytes(KIB))
+
+    with run_cluster(tmp_path / "primary", **LARGE_SHAPE) as primary, ThreadPoolExecutor(1) as executor:
+        client = create_bucket(primary, BUCKET)
+        append_bytes(b"start")
+        run_runbook_command("backup", primary, backup)
+        filler = random.randbytes(16 * MIB)
+        while size < 1024 * MIB:
+            append_bytes(size.to_bytes(8) + filler)
+        appends = executor.submit(append_until_backup_is_done)
+        try:
+            run_runbook_command("backup", primary, backup)
+        finally:
+            is_backup_done.set()
+        appends.result()
+
+    replacement = start_cluster(**LARGE_SHAPE)
+    client = create_bucket(replacement, BUCKET)
+    run_runbook_command("restore", replacement, backup)
+    response = client.get_object(Bucket=BUCKET, Key=TRIP)
+    assert 1024 * MIB < response["ContentLength"] < size
+    with response["Body"] as body:
+        assert hashlib.file_digest(body, "sha256").digest() == digests_by_size[response["ContentLength"]]
+    append_object(client, BUCKET, TRIP, response["ContentLength"], b"resumed")
