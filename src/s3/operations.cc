@@ -103,6 +103,41 @@ Result<void> check_header_support(std::string_view name, std::string_view value)
   return {};
 }
 
+// Returns whether `operation` applies the header `name`, or nothing if that header does not restrict it.
+std::optional<bool> is_restriction_applied(std::string_view name, const Operation& operation) {
+  const auto is_operation = [&](std::initializer_list<std::string_view> names) {
+    return is_one_of(operation.name, names);
+  };
+  // Browsers add conditions to any read, and a complete response satisfies them.
+  if (operation.method == "GET" || operation.method == "HEAD" || operation.method == "OPTIONS") return std::nullopt;
+  if (name == "if-match" || name == "if-none-match") {
+    return is_operation(
+        {"AppendObject", "PutObject", "CopyObject", "PostObject", "CompleteMultipartUpload", "DeleteObject"});
+  }
+  if (name == "x-amz-if-match-size" || name == "x-amz-if-match-last-modified-time")
+    return is_operation({"DeleteObject"});
+  if (name == "x-amz-copy-source-range") return is_operation({"UploadPartCopy"});
+  if (is_one_of(name, {kCopySourceHeader, "x-amz-copy-source-if-match", "x-amz-copy-source-if-none-match",
+                       "x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since"})) {
+    return is_operation({"CopyObject", "UploadPartCopy"});
+  }
+  if (name.starts_with("if-") || name.starts_with("x-amz-if-") || name.starts_with("x-amz-copy-source-if-") ||
+      name == "range" || name == "content-range") {
+    return false;
+  }
+  return std::nullopt;
+}
+
+// A handler reads only the first header of a name.
+Result<void> check_restriction(const S3Request& request, const HttpHeader& header, const Operation& operation) {
+  const std::optional<bool> is_applied = is_restriction_applied(header.name, operation);
+  if (is_applied == false)
+    return make_error(S3Error::kNotImplemented, "the header {} is not implemented in {}", header.name, operation.name);
+  if ((is_applied || header.name.starts_with("if-")) && request.find_header(header.name) != header.value)
+    return make_error(S3Error::kInvalidArgument, "the header {} is repeated with another value", header.name);
+  return {};
+}
+
 }  // namespace
 
 Result<const Operation*> find_operation(const S3Request& request) {
@@ -143,6 +178,7 @@ Result<void> validate_request(const S3Request& request, const Operation& operati
                       "a bucket name has 3 to 63 lowercase letters, digits, dots and hyphens, and is a DNS name");
   }
   for (const auto& [name, value] : request.get_headers()) {
+    ZS_TRY(check_restriction(request, {.name = name, .value = value}, operation));
     if (!name.starts_with("x-")) continue;
     if ((name == kWriteOffsetHeader || name == kFinalHeader) && operation.handler != append_object) {
       return make_error(S3Error::kInvalidRequest, "{} is valid only in an append, not in {}", name, operation.name);
@@ -153,7 +189,8 @@ Result<void> validate_request(const S3Request& request, const Operation& operati
     }
     ZS_TRY(check_header_support(name, value));
   }
-  if (operation.method == "PUT" && operation.subresource.empty() && request.find_parameter("partNumber")) {
+  if ((operation.method == "PUT" || operation.method == "DELETE") && operation.subresource.empty() &&
+      request.find_parameter("partNumber")) {
     return make_error(S3Error::kInvalidArgument, "partNumber needs an uploadId");
   }
   return validate_version_id(request.find_parameter("versionId"));

@@ -14,6 +14,9 @@ namespace {
 constexpr int kMaxDepth = 8;
 // A CompleteMultipartUpload with 10,000 parts has 80,000 tags. The limit bounds the memory of the DOM.
 constexpr ptrdiff_t kMaxTagCount = 131072;
+// Holds the longest path of a valid request. An element name that an error quotes may have megabytes.
+constexpr size_t kMaxMessageSize = 2048;
+constexpr unsigned char kNoncharacterLeadByte = 0xef;  // Starts the three bytes of U+FFFE and of U+FFFF.
 
 bool needs_escape(unsigned char byte) { return byte < 0x20 || byte == '&' || byte == '<' || byte == '>'; }
 
@@ -55,6 +58,14 @@ void add_children(XmlWriter& xml, pugi::xml_node parent) {
 
 }  // namespace
 
+bool is_xml_text(std::string_view text) {
+  const auto is_forbidden = [](unsigned char byte) {
+    return byte < 0x20 && byte != '\t' && byte != '\n' && byte != '\r';
+  };
+  return is_valid_utf8(text) && std::ranges::none_of(text, is_forbidden) && !text.contains("\xef\xbf\xbe") &&
+         !text.contains("\xef\xbf\xbf");
+}
+
 XmlWriter::XmlWriter(std::string_view root_name, size_t expected_size) : root_name_(root_name) {
   output_.reserve(expected_size);
   (output_ += "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<") += root_name;
@@ -63,24 +74,30 @@ XmlWriter::XmlWriter(std::string_view root_name, size_t expected_size) : root_na
 }
 
 void XmlWriter::append_text(std::string_view text) {
+  const bool is_utf8 = is_valid_utf8(text);
+  const auto needs_check = [&](unsigned char byte) {
+    return needs_escape(byte) || (is_utf8 ? byte == kNoncharacterLeadByte : byte > 0x7f);
+  };
   while (true) {
-    const auto length = static_cast<size_t>(std::ranges::find_if(text, needs_escape) - text.begin());
+    const auto length = static_cast<size_t>(std::ranges::find_if(text, needs_check) - text.begin());
     output_ += text.substr(0, length);
     if (length == text.size()) return;
-    switch (text[length]) {
-      case '&':
-        output_ += "&amp;";
-        break;
-      case '<':
-        output_ += "&lt;";
-        break;
-      case '>':
-        output_ += "&gt;";
-        break;
-      default:
-        output_ += fmt::format("&#x{:x};", static_cast<int>(text[length]));
+    const std::string_view character = text.substr(length, is_utf8 && !needs_escape(text[length]) ? 3 : 1);
+    text.remove_prefix(length + character.size());
+    if (character == "&") {
+      output_ += "&amp;";
+    } else if (character == "<") {
+      output_ += "&lt;";
+    } else if (character == ">") {
+      output_ += "&gt;";
+    } else if (!is_xml_text(character)) {
+      output_ += "\uFFFD";
+      has_replaced_text_ = true;
+    } else if (character.size() == 1) {
+      output_ += fmt::format("&#x{:x};", static_cast<int>(character.front()));
+    } else {
+      output_ += character;
     }
-    text.remove_prefix(length + 1);
   }
 }
 
@@ -91,7 +108,7 @@ void XmlWriter::add_text(std::string_view name, std::string_view text) {
 }
 
 void XmlWriter::add_message(std::string_view name, std::string_view text) {
-  std::string message(text);
+  std::string message(text.substr(0, kMaxMessageSize));
   const bool is_utf8 = is_valid_utf8(message);
   std::ranges::replace_if(message, [&](unsigned char byte) { return byte < 0x20 || (byte > 0x7e && !is_utf8); }, '?');
   add_text(name, message);
@@ -129,11 +146,39 @@ Result<pugi::xml_node> parse_xml(pugi::xml_document& document, std::string_view 
   if (!parsed) return make_error(S3Error::kMalformedXML, "{} at offset={}", parsed.description(), parsed.offset);
   pugi::xml_node root = document.document_element();
   StructureCheck structure_check;
-  if (root.name() != root_name || !root.traverse(structure_check)) {
-    return make_error(S3Error::kMalformedXML, "expected a {} document of at most {} levels, without mixed content",
+  if (root.name() != root_name || !root.next_sibling().empty() || !root.traverse(structure_check)) {
+    return make_error(S3Error::kMalformedXML, "expected one {} document of at most {} levels, without mixed content",
                       root_name, kMaxDepth);
   }
   return root;
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): parse_xml() limits the depth.
+Result<void> check_structure(pugi::xml_node root, std::initializer_list<XmlContainer> containers) {
+  const auto* const container = std::ranges::find(containers, std::string_view(root.name()), &XmlContainer::name);
+  const bool is_container = container != containers.end();
+  for (const pugi::xml_node child : root.children()) {
+    if (child.type() != pugi::node_element) {
+      if (!is_container || std::string_view(child.value()).find_first_not_of(" \t\r\n") == std::string_view::npos)
+        continue;
+      return make_error(S3Error::kMalformedXML, "unexpected text in {}", root.name());
+    }
+    const std::string_view name = child.name();
+    const auto is_allowed = [&](std::string_view allowed) {
+      if (allowed.ends_with('*')) return name == allowed.substr(0, allowed.size() - 1);
+      return name == allowed && child.next_sibling(child.name()).empty();
+    };
+    if (!is_container || std::ranges::none_of(container->child_names, is_allowed))
+      return make_error(S3Error::kMalformedXML, "{} has an unexpected or repeated element {}", root.name(), name);
+    ZS_TRY(check_structure(child, containers));
+  }
+  return {};
+}
+
+Result<void> check_characters(pugi::xml_node root) {
+  const pugi::xml_node invalid = root.find_node([](pugi::xml_node node) { return !is_xml_text(node.value()); });
+  if (invalid.empty()) return {};
+  return make_error(S3Error::kMalformedXML, "{} has a character that XML 1.0 does not allow", invalid.parent().name());
 }
 
 std::string serialize_xml(pugi::xml_node root) {
@@ -145,15 +190,6 @@ std::string serialize_xml(pugi::xml_node root) {
 std::optional<std::string_view> find_child_text(pugi::xml_node parent, const char* name) {
   if (parent.child(name).empty()) return std::nullopt;
   return parent.child_value(name);
-}
-
-Result<void> check_child_names(pugi::xml_node parent, std::initializer_list<std::string_view> names) {
-  for (const pugi::xml_node child : parent.children()) {
-    if (child.type() == pugi::node_element && std::ranges::find(names, std::string_view(child.name())) == names.end()) {
-      return make_error(S3Error::kMalformedXML, "unexpected element {} in {}", child.name(), parent.name());
-    }
-  }
-  return {};
 }
 
 }  // namespace zonestore

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "s3/limits.h"
+#include "s3/xml.h"
 
 namespace zonestore {
 
@@ -37,11 +38,15 @@ Task<Result<void>> store_bucket_document(S3Request& request, std::string_view na
                        size, kMaxConfigurationSize);
 }
 
-Task<Result<void>> send_bucket_document(S3Request& request, std::string_view name, S3Error missing_error) {
+Task<Result<void>> send_bucket_document(S3Request& request, std::string_view name, std::string_view root_name,
+                                        S3Error missing_error) {
   ZS_CO_ASSIGN(const auto bucket, co_await request.objects.get_bucket(request.name.bucket));
   const auto document = find_bucket_document(*bucket, name);
   if (!document) co_return make_error(missing_error, "the bucket has no {} configuration", name);
-  co_return co_await request.send_xml(std::string(*document));
+  // A document that version 0.2.0 stored may have characters that XML 1.0 does not allow.
+  pugi::xml_document parsed;
+  ZS_CO_ASSIGN(const pugi::xml_node root, parse_xml(parsed, *document, root_name));
+  co_return co_await request.send_xml(serialize_xml(root));
 }
 
 }  // namespace zonestore

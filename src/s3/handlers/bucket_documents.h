@@ -16,6 +16,7 @@ Task<Result<void>> store_bucket_document(S3Request& request, std::string_view na
                                          std::function<void(pb::BucketSettings&)> modify_settings = {});
 
 // Responds with the current document, or returns `missing_error`.
-Task<Result<void>> send_bucket_document(S3Request& request, std::string_view name, S3Error missing_error);
+Task<Result<void>> send_bucket_document(S3Request& request, std::string_view name, std::string_view root_name,
+                                        S3Error missing_error);
 
 }  // namespace zonestore

@@ -56,9 +56,10 @@ Task<Result<void>> create_bucket(S3Request& request) {
   if (!text.empty()) {
     pugi::xml_document document;
     ZS_CO_ASSIGN(const pugi::xml_node root, parse_xml(document, text, "CreateBucketConfiguration"));
-    if (!check_child_names(root, {"LocationConstraint"})) {
+    if (!check_structure(root, {{"CreateBucketConfiguration", {"LocationConstraint"}}})) {
       co_return make_error(S3Error::kNotImplemented, "CreateBucketConfiguration supports only LocationConstraint");
     }
+    ZS_CO_TRY(check_characters(root));
     location = root.child_value("LocationConstraint");
   }
   // As in S3's us-east-1, creating one's own bucket again succeeds. rclone does so before uploads.

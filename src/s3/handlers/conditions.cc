@@ -56,9 +56,14 @@ Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const pb
     if (!matches_any_etag(*conditions.if_match, object, conditions.is_ranged)) {
       return make_error(S3Error::kPreconditionFailed, "If-Match does not name the ETag {}", format_etag(object));
     }
-  } else if (const auto time_s = conditions.if_unmodified_since.and_then(parse_http_time);
-             time_s && modified_s > *time_s) {
-    return make_error(S3Error::kPreconditionFailed, "the object was modified at {}", format_http_time(modified_s));
+  } else if (conditions.if_unmodified_since) {
+    const auto time_s = parse_http_time(*conditions.if_unmodified_since);
+    if (!time_s) {
+      return make_error(S3Error::kInvalidArgument, "If-Unmodified-Since={} is not an HTTP date",
+                        *conditions.if_unmodified_since);
+    }
+    if (modified_s > *time_s)
+      return make_error(S3Error::kPreconditionFailed, "the object was modified at {}", format_http_time(modified_s));
   }
   if (conditions.if_none_match) return !matches_any_etag(*conditions.if_none_match, object, false);
   const auto time_s = conditions.if_modified_since.and_then(parse_http_time);

@@ -14,8 +14,6 @@ constexpr std::string_view kRootName = "CORSConfiguration";
 constexpr ptrdiff_t kMaxRuleCount = 100;
 
 Result<void> validate_rule(pugi::xml_node rule) {
-  ZS_TRY(check_child_names(rule,
-                           {"ID", "AllowedOrigin", "AllowedMethod", "AllowedHeader", "ExposeHeader", "MaxAgeSeconds"}));
   if (rule.child("AllowedOrigin").empty() || rule.child("AllowedMethod").empty() ||
       !parse_integer<uint32_t>(find_child_text(rule, "MaxAgeSeconds").value_or("0"))) {
     return make_error(S3Error::kMalformedXML,
@@ -96,6 +94,11 @@ Task<Result<void>> put_bucket_cors(S3Request& request) {
   ZS_CO_ASSIGN(const std::string text, co_await read_document(request));
   pugi::xml_document document;
   ZS_CO_ASSIGN(const pugi::xml_node root, parse_xml(document, text, kRootName));
+  ZS_CO_TRY(check_structure(
+      root,
+      {{kRootName, {"CORSRule*"}},
+       {"CORSRule", {"ID", "AllowedOrigin*", "AllowedMethod*", "AllowedHeader*", "ExposeHeader*", "MaxAgeSeconds"}}}));
+  ZS_CO_TRY(check_characters(root));
   const auto rules = root.children("CORSRule");
   if (const ptrdiff_t count = std::distance(rules.begin(), rules.end()); count == 0 || count > kMaxRuleCount) {
     co_return make_error(S3Error::kMalformedXML, "expected 1 to {} CORSRule elements", kMaxRuleCount);
@@ -106,7 +109,7 @@ Task<Result<void>> put_bucket_cors(S3Request& request) {
 }
 
 Task<Result<void>> get_bucket_cors(S3Request& request) {
-  return send_bucket_document(request, kDocumentName, S3Error::kNoSuchCORSConfiguration);
+  return send_bucket_document(request, kDocumentName, kRootName, S3Error::kNoSuchCORSConfiguration);
 }
 
 Task<Result<void>> delete_bucket_cors(S3Request& request) {

@@ -10,6 +10,7 @@ Task<Result<void>> put_object_legal_hold(S3Request& request) {
   ZS_CO_ASSIGN(const std::string text, co_await read_document(request));
   pugi::xml_document document;
   ZS_CO_ASSIGN(const pugi::xml_node root, parse_xml(document, text, "LegalHold"));
+  ZS_CO_TRY(check_structure(root, {{"LegalHold", {"Status"}}}));
   const std::string_view status = root.child_value("Status");
   if (status != "ON" && status != "OFF") {
     co_return make_error(S3Error::kMalformedXML, "Status='{}' is not ON or OFF", status);

@@ -12,21 +12,24 @@ namespace zonestore::s3_handlers {
 namespace {
 
 constexpr std::string_view kDocumentName = "lifecycle";
+constexpr std::string_view kRootName = "LifecycleConfiguration";
 constexpr size_t kMaxRuleIdLength = 255;
 constexpr int64_t kSecondsPerDay = 86400;
 
-Result<void> check_distinct_children(pugi::xml_node parent, std::initializer_list<std::string_view> names) {
-  ZS_TRY(check_child_names(parent, names));
-  if (!trim_whitespace(parent.child_value()).empty()) {
-    return make_error(S3Error::kMalformedXML, "unexpected text in {}", parent.name());
-  }
-  for (const pugi::xml_node child : parent.children()) {
-    const std::string_view name = child.name();
-    if (name != "Tag" && !name.ends_with("Transition") && !child.next_sibling(child.name()).empty()) {
-      return make_error(S3Error::kMalformedXML, "{} is repeated in {}", name, parent.name());
-    }
-  }
-  return {};
+Result<void> check_configuration_structure(pugi::xml_node root) {
+  return check_structure(
+      root, {{kRootName, {"Rule*"}},
+             {"Rule",
+              {"ID", "Status", "Prefix", "Filter", "Expiration", "Transition*", "AbortIncompleteMultipartUpload",
+               "NoncurrentVersionExpiration", "NoncurrentVersionTransition*"}},
+             {"Filter", {"And", "Prefix", "Tag", "ObjectSizeGreaterThan", "ObjectSizeLessThan"}},
+             {"And", {"Prefix", "Tag*", "ObjectSizeGreaterThan", "ObjectSizeLessThan"}},
+             {"Tag", {"Key", "Value"}},
+             {"Expiration", {"Days", "Date", "ExpiredObjectDeleteMarker"}},
+             {"Transition", {"Days", "Date", "StorageClass"}},
+             {"AbortIncompleteMultipartUpload", {"DaysAfterInitiation"}},
+             {"NoncurrentVersionExpiration", {"NoncurrentDays", "NewerNoncurrentVersions"}},
+             {"NoncurrentVersionTransition", {"NoncurrentDays", "NewerNoncurrentVersions", "StorageClass"}}});
 }
 
 // Returns nothing if `element` is absent.
@@ -45,18 +48,12 @@ Result<int64_t> parse_midnight(std::string_view text) {
   return make_error(S3Error::kInvalidArgument, "Date={} is not midnight UTC in ISO 8601 format", text);
 }
 
-Result<void> parse_prefix(pugi::xml_node parent, pb::LifecycleRule& rule) {
-  rule.set_prefix(parent.child_value("Prefix"));
-  return check_child_names(parent.child("Prefix"), {});
-}
-
 Result<void> parse_filter(pugi::xml_node filter, pb::LifecycleRule& rule) {
   if (filter.first_child() != filter.last_child()) {
     return make_error(S3Error::kMalformedXML, "a Filter with several conditions needs And");
   }
   if (!filter.child("And").empty()) filter = filter.child("And");
-  ZS_TRY(check_distinct_children(filter, {"Prefix", "Tag", "ObjectSizeGreaterThan", "ObjectSizeLessThan"}));
-  ZS_TRY(parse_prefix(filter, rule));
+  rule.set_prefix(filter.child_value("Prefix"));
   for (const pugi::xml_node tag : filter.children("Tag")) ZS_TRY(parse_tag_element(tag, *rule.mutable_tags()));
   ZS_TRY(validate_tags(*rule.mutable_tags(), kMaxObjectTagCount));
   ZS_ASSIGN(const auto lower_bound, parse_number_element<int64_t>(filter.child("ObjectSizeGreaterThan"), 0));
@@ -68,7 +65,6 @@ Result<void> parse_filter(pugi::xml_node filter, pb::LifecycleRule& rule) {
 }
 
 Result<void> parse_expiration(pugi::xml_node expiration, pb::LifecycleRule& rule) {
-  ZS_TRY(check_distinct_children(expiration, {"Days", "Date", "ExpiredObjectDeleteMarker"}));
   if (expiration.first_child().empty() || expiration.first_child() != expiration.last_child()) {
     return make_error(S3Error::kMalformedXML, "Expiration needs one of Days, Date and ExpiredObjectDeleteMarker");
   }
@@ -104,9 +100,6 @@ Result<void> parse_rule_actions(pugi::xml_node element, pb::LifecycleRule& rule)
 }
 
 Result<pb::LifecycleRule> parse_rule(pugi::xml_node element) {
-  ZS_TRY(check_distinct_children(
-      element, {"ID", "Status", "Prefix", "Filter", "Expiration", "Transition", "AbortIncompleteMultipartUpload",
-                "NoncurrentVersionExpiration", "NoncurrentVersionTransition"}));
   const std::string_view status = element.child_value("Status");
   const bool has_prefix = !element.child("Prefix").empty();
   if ((status != "Enabled" && status != "Disabled") || has_prefix != element.child("Filter").empty()) {
@@ -118,7 +111,8 @@ Result<pb::LifecycleRule> parse_rule(pugi::xml_node element) {
     return make_error(S3Error::kInvalidArgument, "a rule ID has at most {} bytes", kMaxRuleIdLength);
   }
   rule.set_is_enabled(status == "Enabled");
-  ZS_TRY(has_prefix ? parse_prefix(element, rule) : parse_filter(element.child("Filter"), rule));
+  rule.set_prefix(element.child_value("Prefix"));
+  if (!has_prefix) ZS_TRY(parse_filter(element.child("Filter"), rule));
   ZS_TRY(parse_rule_actions(element, rule));
   return rule;
 }
@@ -134,8 +128,9 @@ std::optional<int64_t> get_expiration_time_s(const pb::LifecycleRule& rule, cons
 Task<Result<void>> put_bucket_lifecycle(S3Request& request) {
   ZS_CO_ASSIGN(const std::string text, co_await read_document(request));
   pugi::xml_document document;
-  ZS_CO_ASSIGN(const pugi::xml_node root, parse_xml(document, text, "LifecycleConfiguration"));
-  ZS_CO_TRY(check_child_names(root, {"Rule"}));
+  ZS_CO_ASSIGN(const pugi::xml_node root, parse_xml(document, text, kRootName));
+  ZS_CO_TRY(check_configuration_structure(root));
+  ZS_CO_TRY(check_characters(root));
   google::protobuf::RepeatedPtrField<pb::LifecycleRule> rules;
   std::set<std::string> ids;
   for (pugi::xml_node element : root.children("Rule")) {
@@ -154,7 +149,7 @@ Task<Result<void>> put_bucket_lifecycle(S3Request& request) {
 }
 
 Task<Result<void>> get_bucket_lifecycle(S3Request& request) {
-  return send_bucket_document(request, kDocumentName, S3Error::kNoSuchLifecycleConfiguration);
+  return send_bucket_document(request, kDocumentName, kRootName, S3Error::kNoSuchLifecycleConfiguration);
 }
 
 Task<Result<void>> delete_bucket_lifecycle(S3Request& request) {

@@ -98,7 +98,12 @@ class Listing {
       add_key("Prefix", prefix);
       xml.close_element("CommonPrefixes");
     }
-    return request_.send_listing(xml.finish_document());
+    if (xml.has_replaced_text()) {
+      co_return make_error(
+          S3Error::kInvalidArgument,
+          "a key or parameter has a character that XML 1.0 does not allow; list with encoding-type=url");
+    }
+    co_return co_await request_.send_listing(xml.finish_document());
   }
 
   XmlWriter xml;
@@ -140,9 +145,7 @@ class Listing {
 
 // Returns whether `text` is valid in XML and unchanged by URL decoding.
 bool is_safe_without_encoding(std::string_view text) {
-  return is_valid_utf8(text) && std::ranges::none_of(text, [](unsigned char byte) {
-           return byte == '%' || byte == '+' || (byte < 0x20 && byte != '\t' && byte != '\n' && byte != '\r');
-         });
+  return is_xml_text(text) && text.find_first_of("%+") == std::string_view::npos;
 }
 
 }  // namespace

@@ -149,7 +149,7 @@ Task<Result<pb::ObjectInfo>> commit_upload(S3Request& request, pugi::xml_node ro
 XmlWriter start_upload_result(const S3Request& request, std::string_view root_name) {
   XmlWriter xml(root_name);
   xml.add_text("Bucket", request.name.bucket);
-  xml.add_text("Key", request.name.key);
+  if (is_xml_text(request.name.key)) xml.add_text("Key", request.name.key);
   return xml;
 }
 
@@ -193,6 +193,10 @@ Task<Result<void>> complete_multipart_upload(S3Request& request) {
   ZS_CO_ASSIGN(const std::string text, co_await read_document(request, kMaxXmlBodySize, /*ignores_checksum=*/true));
   pugi::xml_document document;
   ZS_CO_ASSIGN(const pugi::xml_node root, parse_xml(document, text, "CompleteMultipartUpload"));
+  ZS_CO_TRY(check_structure(root, {{"CompleteMultipartUpload", {"Part*"}},
+                                   {"Part",
+                                    {"PartNumber", "ETag", "ChecksumCRC32", "ChecksumCRC32C", "ChecksumCRC64NVME",
+                                     "ChecksumSHA1", "ChecksumSHA256"}}}));
   pb::CompleteMultipartOperation operation;
   operation.set_multipart_id(multipart_id);
   remove_replaced_parts(root);

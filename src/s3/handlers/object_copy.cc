@@ -4,6 +4,7 @@
 #include "s3/handlers/handlers.h"
 #include "s3/handlers/object_metadata.h"
 #include "s3/limits.h"
+#include "s3/timestamp.h"
 
 namespace zonestore::s3_handlers {
 namespace {
@@ -73,6 +74,11 @@ Task<Result<std::unique_ptr<ObjectReader>>> open_copy_source(S3Request& request,
                                   .if_none_match = request.find_header("x-amz-copy-source-if-none-match"),
                                   .if_modified_since = request.find_header("x-amz-copy-source-if-modified-since"),
                                   .if_unmodified_since = request.find_header("x-amz-copy-source-if-unmodified-since")};
+  // A read may ignore a malformed date, whereas this condition protects the destination.
+  if (conditions.if_modified_since && !parse_http_time(*conditions.if_modified_since)) {
+    co_return make_error(S3Error::kInvalidArgument, "x-amz-copy-source-if-modified-since={} is not an HTTP date",
+                         *conditions.if_modified_since);
+  }
   ZS_CO_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, reader->get_object()));
   if (!is_modified) co_return make_error(S3Error::kPreconditionFailed, "the copy source is not modified");
   const uint64_t size = reader->get_end_offset() - reader->get_start_offset();

@@ -2,6 +2,7 @@
 #include "s3/body/request_body.h"
 #include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"
+#include "s3/limits.h"
 #include "s3/timestamp.h"
 #include "s3/xml.h"
 
@@ -9,6 +10,10 @@ namespace zonestore::s3_handlers {
 namespace {
 
 constexpr uint64_t kMaxConcurrentDeletes = 128;
+constexpr size_t kMaxConditionSize = 256;
+// The result of one key without the text that it quotes, and the most that escaping multiplies that text by.
+constexpr size_t kMaxResultMarkupSize = 320;
+constexpr size_t kMaxEscapedSizeFactor = 5;
 
 Result<void> add_size_and_time_conditions(std::optional<std::string_view> size, std::optional<std::string_view> time,
                                           pb::WriteConditions& conditions) {
@@ -46,6 +51,26 @@ Task<Result<void>> delete_listed_object(S3Request& request, pugi::xml_node eleme
   co_return co_await delete_if_present(request, std::move(name), std::move(conditions));
 }
 
+// Refuses text that the response and the access log must not quote. Returns an upper bound of the result's size.
+Result<size_t> check_listed_object(pugi::xml_node element, bool is_quiet) {
+  size_t text_size = 0;
+  for (const pugi::xml_node child : element.children()) {
+    const size_t size = std::string_view(child.child_value()).size();
+    if (child == element.child("Key")) {
+      if (size > kMaxKeyLength) ZS_TRY(validate_object_key(child.child_value()));
+    } else if (size > kMaxConditionSize) {
+      return make_error(S3Error::kInvalidArgument, "{} has {} bytes; the limit is {}", child.name(), size,
+                        kMaxConditionSize);
+    }
+    text_size += size;
+  }
+  if (!is_quiet && !check_characters(element)) {
+    return make_error(S3Error::kMalformedXML,
+                      "an Object has a character that XML 1.0 does not allow; set Quiet, or use DeleteObject");
+  }
+  return kMaxResultMarkupSize + (kMaxEscapedSizeFactor * text_size);
+}
+
 void add_delete_result(pugi::xml_node element, const Result<void>& result, XmlWriter& xml) {
   const std::string_view element_name = result ? "Deleted" : "Error";
   xml.open_element(element_name);
@@ -73,17 +98,26 @@ Task<Result<void>> delete_objects(S3Request& request) {
   ZS_CO_ASSIGN(const std::string text, co_await read_document(request, kMaxXmlBodySize));
   pugi::xml_document document;
   ZS_CO_ASSIGN(const pugi::xml_node root, parse_xml(document, text, "Delete"));
+  ZS_CO_TRY(check_structure(
+      root, {{"Delete", {"Object*", "Quiet"}}, {"Object", {"Key", "VersionId", "ETag", "Size", "LastModifiedTime"}}}));
   const std::vector<pugi::xml_node> elements(root.children("Object").begin(), root.children("Object").end());
   if (elements.empty() || elements.size() > kMaxPageEntryCount) {
     co_return make_error(S3Error::kMalformedXML, "expected 1 to {} Object elements", kMaxPageEntryCount);
   }
+  const bool is_quiet = root.child("Quiet").text().as_bool();
+  size_t max_response_size = 0;
+  for (const pugi::xml_node element : elements) {
+    ZS_CO_ASSIGN(const size_t result_size, check_listed_object(element, is_quiet));
+    max_response_size += result_size;
+  }
+  // A refusal for overload must have no effect, so the response is charged before the first deletion.
+  ZS_CO_TRY(request.ticket.reserve_body(std::max(text.size(), max_response_size)));
   Semaphore concurrency(kMaxConcurrentDeletes);
   std::vector<Task<Result<void>>> deletes;
   deletes.reserve(elements.size());
   for (const pugi::xml_node element : elements) deletes.push_back(delete_listed_object(request, element, concurrency));
   const std::vector<Result<void>> results = co_await when_all(std::move(deletes));
 
-  const bool is_quiet = root.child("Quiet").text().as_bool();
   XmlWriter xml("DeleteResult");
   for (size_t index = 0; index < results.size(); ++index) {
     const Result<void>& result = results[index];

@@ -49,7 +49,7 @@ size_t count_code_points(std::string_view utf8) {
 }
 
 bool is_valid_tag_text(std::string_view text, size_t max_length) {
-  return is_valid_utf8(text) && count_code_points(text) <= max_length &&
+  return is_xml_text(text) && count_code_points(text) <= max_length &&
          std::ranges::none_of(text, [](unsigned char byte) { return byte < 0x20; });
 }
 
@@ -148,7 +148,7 @@ Result<TagList> parse_tagging_document(std::string_view text, size_t max_count) 
   ZS_ASSIGN(const pugi::xml_node root, parse_xml(document, text, "Tagging"));
   const pugi::xml_node tag_set = root.child("TagSet");
   if (tag_set.empty()) return make_error(S3Error::kMalformedXML, "Tagging needs a TagSet");
-  ZS_TRY(check_child_names(tag_set, {"Tag"}));
+  ZS_TRY(check_structure(root, {{"Tagging", {"TagSet"}}, {"TagSet", {"Tag*"}}, {"Tag", {"Key", "Value"}}}));
   TagList tags;
   for (const pugi::xml_node tag : tag_set.children("Tag")) ZS_TRY(parse_tag_element(tag, tags));
   ZS_TRY(validate_tags(tags, max_count));

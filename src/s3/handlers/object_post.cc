@@ -51,7 +51,7 @@ ReadyOrTask<Result<void>> send_result(S3Request& request, const pb::ObjectInfo& 
   XmlWriter xml("PostResponse");
   xml.add_message("Location", location);
   xml.add_text("Bucket", request.name.bucket);
-  xml.add_text("Key", request.name.key);
+  if (is_xml_text(request.name.key)) xml.add_text("Key", request.name.key);
   xml.add_text("ETag", etag);
   return request.send_response(201, std::move(headers), xml.finish_document());
 }

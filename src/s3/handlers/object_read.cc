@@ -61,6 +61,13 @@ HttpHeaders make_object_headers(const S3Request& request, const pb::ObjectInfo& 
   return headers;
 }
 
+ReadConditions parse_read_conditions(const S3Request& request) {
+  return {.if_match = request.find_header("if-match"),
+          .if_none_match = request.find_header("if-none-match"),
+          .if_modified_since = request.find_header("if-modified-since"),
+          .if_unmodified_since = request.find_header("if-unmodified-since")};
+}
+
 struct ResponseHead {
   int status = 200;
   HttpHeaders headers;
@@ -71,11 +78,8 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
   if (selection.version != 0 && selection.version != object.version()) {
     return make_error(ErrorCode::kObjectChanged, "the object was replaced during the request");
   }
-  const ReadConditions conditions{.if_match = request.find_header("if-match"),
-                                  .if_none_match = request.find_header("if-none-match"),
-                                  .if_modified_since = request.find_header("if-modified-since"),
-                                  .if_unmodified_since = request.find_header("if-unmodified-since"),
-                                  .is_ranged = selection.range && request.http.method == "GET"};
+  ReadConditions conditions = parse_read_conditions(request);
+  conditions.is_ranged = selection.range && request.http.method == "GET";
   ZS_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, object));
   ZS_ASSIGN(const pb::ObjectAttributes& attributes, decode_object_attributes(object));
   ResponseHead head{.headers = make_object_headers(request, object), .content_length = object.size()};
@@ -83,7 +87,10 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
   add_attribute_headers(request, attributes, head.headers);
   if (!is_modified) return ResponseHead{.status = 304, .headers = std::move(head.headers)};
 
-  if (selection.range) {
+  if (selection.range && selection.version != 0 && selection.range->start_offset == selection.range->end_offset) {
+    head.status = 206;  // The last part may be empty, which Content-Range cannot express.
+    head.content_length = 0;
+  } else if (selection.range) {
     const std::optional<ByteRange> range = resolve_range(*selection.range, object.size());
     if (!range) {
       request.common_headers.add_header("Content-Range", fmt::format("bytes */{}", object.size()));
@@ -131,15 +138,16 @@ Task<Result<void>> stream_object(S3Request& request, ObjectReader& reader, Respo
 Task<Result<void>> send_object(S3Request& request, Selection selection) {
   std::unique_ptr<ObjectReader> reader;
   pb::ObjectInfo object_without_reader;
+  const auto validator = selection.range ? request.find_header("if-range") : std::nullopt;
   if (request.http.method == "GET") {
     ZS_CO_ASSIGN(reader, co_await request.objects.open_object(request.name, selection.range.value_or(ByteRange())));
-    const auto validator = selection.range ? request.find_header("if-range") : std::nullopt;
     if (validator && !matches_if_range(*validator, reader->get_object())) {
       selection = {};
       ZS_CO_ASSIGN(reader, co_await request.objects.open_object(request.name, {}));
     }
   } else {
     ZS_CO_ASSIGN(object_without_reader, co_await request.objects.head_object(request.name));
+    if (validator && !matches_if_range(*validator, object_without_reader)) selection = {};
   }
   const pb::ObjectInfo& object = reader ? reader->get_object() : object_without_reader;
   ZS_CO_ASSIGN(ResponseHead head, make_response_head(request, object, selection));
@@ -200,6 +208,8 @@ Task<Result<void>> get_object_attributes(S3Request& request) {
                          "x-amz-object-attributes must list Checksum, ETag, ObjectParts, ObjectSize or StorageClass");
   }
   ZS_CO_ASSIGN(const pb::ObjectInfo object, co_await request.objects.head_object(request.name));
+  ZS_CO_ASSIGN(const bool is_modified, evaluate_read_conditions(parse_read_conditions(request), object));
+  if (!is_modified) co_return co_await request.send_response(304, make_object_headers(request, object));
   XmlWriter xml("GetObjectAttributesResponse");
   if (names.contains("ETag")) xml.add_text("ETag", format_etag(object));
   if (names.contains("Checksum") && !object.checksum().value().empty()) {

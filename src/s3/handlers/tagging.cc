@@ -35,7 +35,7 @@ Task<Result<void>> put_bucket_tagging(S3Request& request) {
 }
 
 Task<Result<void>> get_bucket_tagging(S3Request& request) {
-  return send_bucket_document(request, kDocumentName, S3Error::kNoSuchTagSet);
+  return send_bucket_document(request, kDocumentName, "Tagging", S3Error::kNoSuchTagSet);
 }
 
 Task<Result<void>> delete_bucket_tagging(S3Request& request) {

@@ -60,7 +60,7 @@ TEST(RangeTest, ResolvesAgainstObjectSize) {
 }
 
 TEST(XmlTest, PreservesText) {
-  for (const std::string_view text : {"</Key>&amp;\"]]>", " ", "a\r\nb\t", "\x01"}) {
+  for (const std::string_view text : {"</Key>&amp;\"]]>", " ", "a\r\nb\t", "\x7f\uFF21\uFFFD"}) {
     XmlWriter xml("Delete");
     xml.add_text("Key", text);
     pugi::xml_document document;
