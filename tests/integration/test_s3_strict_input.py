@@ -137,3 +137,11 @@ def test_empty_last_part_can_be_read(s3, bucket):
     ]
     s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
     assert {number: read_object(s3, bucket, "key", PartNumber=number) for number in bodies} == bodies
+
+
+@pytest.mark.parametrize(("encoded_key", "key"), [("a+b", "a b"), ("a%20b", "a b"), ("a%2Bb", "a+b")])
+def test_plus_in_copy_source_is_a_space(s3, raw_client, bucket, encoded_key, key):
+    for name in ("a b", "a+b"):
+        s3.put_object(Bucket=bucket, Key=name, Body=name.encode())
+    raw_client.send_request("PUT", f"/{bucket}/copy", {"x-amz-copy-source": f"{bucket}/{encoded_key}"})
+    assert read_object(s3, bucket, "copy") == key.encode()

@@ -51,7 +51,7 @@ class CopyBody final : public BodySource {
 
 Result<ObjectName> parse_copy_source(const S3Request& request) {
   std::string_view header = request.find_header(kCopySourceHeader).value_or("");
-  const std::string decoded_path = decode_percent(take_token(header, '?'));
+  const std::string decoded_path = decode_percent(take_token(header, '?'), /*plus_is_space=*/true);
   for (const auto& [name, value] : parse_query(header)) {
     if (name != "versionId") return make_error(S3Error::kInvalidArgument, "x-amz-copy-source must be URL-encoded");
     ZS_TRY(validate_version_id(value));

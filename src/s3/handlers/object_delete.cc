@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "runtime/task_scope.h"
 #include "s3/body/request_body.h"
 #include "s3/handlers/conditions.h"
@@ -118,10 +120,19 @@ Task<Result<void>> delete_objects(S3Request& request) {
   for (const pugi::xml_node element : elements) deletes.push_back(delete_listed_object(request, element, concurrency));
   const std::vector<Result<void>> results = co_await when_all(std::move(deletes));
 
+  // A 404 must have no effect, and these deletions may be what let DeleteBucket succeed.
+  const auto is_refused = [](const Result<void>& result) {
+    return !result && get_http_status(to_s3_error(result.error())) < 500;
+  };
+  if (std::ranges::all_of(results, is_refused)) {
+    for (const Result<void>& result : results) {
+      if (has_error(result, ErrorCode::kNoSuchBucket)) co_return result;
+    }
+  }
+
   XmlWriter xml("DeleteResult");
   for (size_t index = 0; index < results.size(); ++index) {
     const Result<void>& result = results[index];
-    if (has_error(result, ErrorCode::kNoSuchBucket)) co_return result;
     request.log_access("DeleteObject", {.bucket = request.name.bucket, .key = elements[index].child_value("Key")},
                        result ? 204 : get_http_status(to_s3_error(result.error())));
     if (!result || !is_quiet) add_delete_result(elements[index], result, xml);
