@@ -9,6 +9,7 @@
 #include "cli/gateway_call.h"
 #include "cluster/admin_client.h"
 #include "s3/auth/key_recorder.h"
+#include "s3/auth/revocation_set.h"
 #include "s3/s3_request.h"
 #include "s3/timestamp.h"
 
@@ -27,9 +28,11 @@ Task<Result<KeyRegistry>> open_registry(NodeEnvironment environment, const Setti
 
 // `consequence` starts the error message.
 Task<Result<void>> synchronize_with_drives(NodeEnvironment environment, std::string consequence) {
-  const auto reply = co_await call_any_gateway(environment, kSynchronizeKeys, {});
-  if (!reply) co_return make_error(ErrorCode::kUnavailable, "{}: {}", consequence, reply.error().message);
-  co_return {};
+  while (true) {
+    const auto reply = co_await call_any_gateway(environment, kSynchronizeKeys, {});
+    if (!reply) co_return make_error(ErrorCode::kUnavailable, "{}: {}", consequence, reply.error().message);
+    if (!reply->is_in_progress()) co_return {};
+  }
 }
 
 Task<Result<void>> record_change_on_drives(NodeEnvironment environment) {
@@ -38,12 +41,12 @@ Task<Result<void>> record_change_on_drives(NodeEnvironment environment) {
                                  "to the drives, which it keeps trying");
 }
 
-Task<Result<KeySet>> read_synchronized_keys(NodeEnvironment environment, const Settings& settings) {
-  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
-  const Result<void> synchronized =
-      co_await synchronize_with_drives(environment, "cannot compare etcd with the drives");
-  if (!synchronized) log_warning("{}", synchronized.error().message);
-  co_return co_await registry.read_keys();
+void warn_on_error(const Result<void>& result) {
+  if (!result) log_warning("{}", result.error().message);
+}
+
+Task<> compare_with_drives(NodeEnvironment environment) {
+  warn_on_error(co_await synchronize_with_drives(environment, "cannot compare etcd with the drives"));
 }
 
 void print_credentials(bool as_json, const nlohmann::json& fields) {
@@ -69,20 +72,27 @@ void print_access_key(const AccessKey& key, bool as_json) {
 Task<Result<void>> add_access_key(NodeEnvironment environment, const Settings& settings, bool as_json) {
   ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
   ZS_CO_ASSIGN(const AccessKey key, co_await registry.add_key());
+  warn_on_error(co_await record_change_on_drives(environment));
   print_access_key(key, as_json);
   co_return {};
 }
 
 Task<Result<void>> list_access_keys(NodeEnvironment environment, const Settings& settings) {
-  ZS_CO_ASSIGN(const KeySet keys, co_await read_synchronized_keys(environment, settings));
+  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
+  co_await compare_with_drives(environment);
+  ZS_CO_ASSIGN(const KeySet keys, co_await registry.read_keys());
   for (const auto& [access_key_id, secret] : keys.secrets) fmt::print("{}\n", access_key_id);
   if (keys.undecryptable_ids.empty()) co_return {};
   co_return make_error(ErrorCode::kInvalidArgument, "{}", describe_undecryptable_key(*keys.undecryptable_ids.begin()));
 }
 
 Task<Result<void>> list_revocations(NodeEnvironment environment, const Settings& settings) {
-  ZS_CO_ASSIGN(const KeySet keys, co_await read_synchronized_keys(environment, settings));
-  for (const std::string& id : keys.revoked_ids) {
+  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
+  warn_on_error(co_await registry.clear_recorded_position());
+  co_await compare_with_drives(environment);
+  ZS_CO_ASSIGN(const std::vector<std::string> ids, co_await registry.list_revocations());
+  for (const std::string& id : ids) {
+    if (parse_cutoff_id(id) != 0) continue;
     const std::optional<int64_t> expiration_unix_s = parse_credential_expiration(id);
     std::string description = expiration_unix_s ? "credential expires=" : "key";
     if (expiration_unix_s) append_iso_time(description, *expiration_unix_s * 1000);
@@ -95,7 +105,9 @@ Task<Result<void>> enable_access_key(NodeEnvironment environment, const Settings
   ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
   ZS_CO_TRY(co_await synchronize_with_drives(
       environment, "the key stays disabled, because the revocations on the drives cannot be restored"));
-  co_return co_await registry.enable_key(std::move(access_key_id));
+  ZS_CO_TRY(co_await registry.enable_key(std::move(access_key_id)));
+  warn_on_error(co_await record_change_on_drives(environment));
+  co_return {};
 }
 
 Task<Result<void>> remove_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
@@ -132,8 +144,7 @@ Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings&
 
 Task<Result<void>> revoke_credential(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
   ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
-  ZS_CO_TRY(
-      co_await registry.revoke_credentials(std::move(access_key_id), environment.runtime.get_unix_time_ms() / 1000));
+  ZS_CO_TRY(co_await registry.revoke_credentials(std::move(access_key_id)));
   co_return co_await record_change_on_drives(environment);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -31,8 +32,8 @@ struct CoordinatorTransaction {
   std::vector<Write> writes;
 };
 
-// Linearizable compare-and-swap registers: etcd, or its simulation. One instance per thread. Every call ends within a
-// few seconds.
+// Linearizable compare-and-swap registers: etcd, or its simulation. One instance per thread. Every request ends
+// within a few seconds.
 class Coordinator {
  public:
   virtual ~Coordinator() = default;
@@ -40,6 +41,17 @@ class Coordinator {
   virtual Task<Result<CoordinatorEntry>> read_key(std::string key) = 0;
   // Returns one snapshot, in key order.
   virtual Task<Result<std::vector<CoordinatorEntry>>> read_prefix(std::string prefix) = 0;
+  // For a prefix with too many keys for read_prefix(). Passes the keys without `prefix`, in order and in pages. They
+  // are no snapshot, but include every key that exists throughout the call.
+  virtual Task<Result<void>> visit_key_suffixes(std::string prefix,
+                                                std::function<void(std::vector<std::string>)> visit_page) {
+    ZS_CO_ASSIGN(const std::vector<CoordinatorEntry> entries, co_await read_prefix(prefix));
+    std::vector<std::string> suffixes;
+    suffixes.reserve(entries.size());
+    for (const CoordinatorEntry& entry : entries) suffixes.push_back(entry.key.substr(prefix.size()));
+    visit_page(std::move(suffixes));
+    co_return {};
+  }
   // A cheaper read_key() whose result may be stale. Use it only to decide, periodically, whether to read again.
   virtual Task<Result<CoordinatorEntry>> poll_key(std::string key) { return read_key(std::move(key)); }
 

@@ -17,6 +17,9 @@ constexpr Duration kRetryDelay = 50ms;
 constexpr size_t kMaxQuotedBodySize = 200;
 // All roots of a large cluster have megabytes, which would exceed the attempt timeout and stall the caller's thread.
 constexpr int kMaxPageEntryCount = 32;
+// For each page, etcd also counts all remaining keys.
+constexpr int kMaxUnloggedPageKeyCount = 10000;
+constexpr int kMaxUnloggedPageAttemptCount = 3;
 
 // The gateway omits fields with default values, and encodes 64-bit integers as strings and bytes as base64.
 const Json& get_field(const Json& object, const char* name) {
@@ -55,6 +58,14 @@ Result<std::vector<CoordinatorEntry>> parse_entries(const Json& response) {
     ZS_ASSIGN(entry.revision, parse_revision(get_field(element, "mod_revision")));
   }
   return entries;
+}
+
+Result<EtcdPage> parse_page(const Json& response) {
+  EtcdPage page;
+  ZS_ASSIGN(page.entries, parse_entries(response));
+  ZS_ASSIGN(page.store_revision, parse_store_revision(response));
+  page.has_more = get_field(response, "more") == Json(true) && !page.entries.empty();
+  return page;
 }
 
 CoordinatorEntry take_single_entry(std::string key, std::vector<CoordinatorEntry> entries) {
@@ -115,7 +126,7 @@ Result<std::unique_ptr<EtcdCoordinator>> EtcdCoordinator::create(EventLoop& loop
 }
 
 Task<Result<CoordinatorEntry>> EtcdCoordinator::read_key(std::string key) {
-  ZS_CO_ASSIGN(Page page, co_await read_page(key, "", /*revision=*/0));
+  ZS_CO_ASSIGN(EtcdPage page, co_await read_page(key, "", /*revision=*/0));
   co_return take_single_entry(std::move(key), std::move(page.entries));
 }
 
@@ -128,9 +139,9 @@ Task<Result<CoordinatorEntry>> EtcdCoordinator::poll_key(std::string key) {
 
 Task<Result<std::vector<CoordinatorEntry>>> EtcdCoordinator::read_prefix(std::string prefix) {
   const std::string end = get_prefix_end(prefix);
-  ZS_CO_ASSIGN(Page snapshot, co_await read_page(prefix, end, /*revision=*/0));
+  ZS_CO_ASSIGN(EtcdPage snapshot, co_await read_page(prefix, end, /*revision=*/0));
   while (snapshot.has_more) {
-    ZS_CO_ASSIGN(Page page,
+    ZS_CO_ASSIGN(EtcdPage page,
                  co_await read_page(get_key_successor(snapshot.entries.back().key), end, snapshot.store_revision));
     std::ranges::move(page.entries, std::back_inserter(snapshot.entries));
     snapshot.has_more = page.has_more;
@@ -138,7 +149,41 @@ Task<Result<std::vector<CoordinatorEntry>>> EtcdCoordinator::read_prefix(std::st
   co_return std::move(snapshot.entries);
 }
 
-Task<Result<EtcdCoordinator::Page>> EtcdCoordinator::read_page(std::string start, std::string end, int64_t revision) {
+Task<Result<void>> EtcdCoordinator::visit_key_suffixes(std::string prefix,
+                                                       std::function<void(std::vector<std::string>)> visit_page) {
+  // Reading one key gives the current revision.
+  ZS_CO_ASSIGN(EtcdPage page, co_await read_page(prefix, "", /*revision=*/0));
+  std::string start = prefix;
+  do {
+    ZS_CO_ASSIGN(page, co_await read_unlogged_page(start, get_prefix_end(prefix), page.store_revision));
+    if (page.has_more) start = get_key_successor(page.entries.back().key);
+    std::vector<std::string> suffixes;
+    suffixes.reserve(page.entries.size());
+    for (const CoordinatorEntry& entry : page.entries) suffixes.push_back(entry.key.substr(prefix.size()));
+    visit_page(std::move(suffixes));
+  } while (page.has_more);
+  co_return {};
+}
+
+Task<Result<EtcdPage>> EtcdCoordinator::read_unlogged_page(std::string start, std::string end, int64_t min_revision) {
+  const Json request = {{"key", absl::Base64Escape(start)},
+                        {"range_end", absl::Base64Escape(end)},
+                        {"limit", std::to_string(kMaxUnloggedPageKeyCount)},
+                        {"keys_only", true}};
+  // A busy member must not make the caller start again from the first page.
+  Result<Reply> reply;
+  for (int attempt_count = 0; attempt_count < kMaxUnloggedPageAttemptCount; ++attempt_count) {
+    reply = co_await call_any_member({"/v3/kv/range", request.dump(), options_.call_timeout});
+    if (reply) break;
+  }
+  ZS_CO_TRY(reply);
+  ZS_CO_ASSIGN(EtcdPage page, parse_page(parse_json(reply->body)));
+  if (page.store_revision >= min_revision) co_return page;
+  co_return make_error(ErrorCode::kUnavailable, "etcd answered at revision={}, after revision={}", page.store_revision,
+                       min_revision);
+}
+
+Task<Result<EtcdPage>> EtcdCoordinator::read_page(std::string start, std::string end, int64_t revision) {
   const Json range = {{"key", absl::Base64Escape(start)},
                       {"range_end", absl::Base64Escape(end)},
                       {"limit", std::to_string(kMaxPageEntryCount)},
@@ -149,12 +194,7 @@ Task<Result<EtcdCoordinator::Page>> EtcdCoordinator::read_page(std::string start
   const Json response = parse_json(reply.body);
   const Json& results = get_field(response, "responses");
   if (results.empty()) co_return make_error(ErrorCode::kUnknownOutcome, "etcd response has no result of the read");
-  const Json& result = get_field(results.front(), "response_range");
-  Page page;
-  ZS_CO_ASSIGN(page.entries, parse_entries(result));
-  ZS_CO_ASSIGN(page.store_revision, parse_store_revision(result));
-  page.has_more = get_field(result, "more") == Json(true) && !page.entries.empty();
-  co_return page;
+  co_return parse_page(get_field(results.front(), "response_range"));
 }
 
 Task<Result<int64_t>> EtcdCoordinator::commit_transaction(CoordinatorTransaction transaction) {

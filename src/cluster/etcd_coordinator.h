@@ -16,10 +16,17 @@ struct EtcdOptions {
   Duration call_timeout = 5s;
 };
 
+// The response to one range request.
+struct EtcdPage {
+  std::vector<CoordinatorEntry> entries;
+  int64_t store_revision = 0;
+  bool has_more = false;
+};
+
 // A Coordinator on the JSON gateway of etcd 3.4.17 or later. It uses one member until that member fails.
 //
 // Before etcd 3.4.42, 3.5.28 and 3.6.9, a linearizable read can be stale after a member was paused (etcd issue 20418).
-// Therefore every call but poll_key() is a transaction that etcd orders in its Raft log.
+// Therefore every call but poll_key() starts with a transaction that etcd orders in its Raft log.
 class EtcdCoordinator final : public Coordinator {
  public:
   // Does not connect. Errors: kInvalidArgument.
@@ -27,6 +34,8 @@ class EtcdCoordinator final : public Coordinator {
 
   Task<Result<CoordinatorEntry>> read_key(std::string key) override;
   Task<Result<std::vector<CoordinatorEntry>>> read_prefix(std::string prefix) override;
+  Task<Result<void>> visit_key_suffixes(std::string prefix,
+                                        std::function<void(std::vector<std::string>)> visit_page) override;
   Task<Result<CoordinatorEntry>> poll_key(std::string key) override;
   Task<Result<int64_t>> commit_transaction(CoordinatorTransaction transaction) override;
 
@@ -45,18 +54,15 @@ class EtcdCoordinator final : public Coordinator {
     std::string body;
     bool follows_unknown_outcome = false;
   };
-  struct Page {
-    std::vector<CoordinatorEntry> entries;
-    int64_t store_revision = 0;
-    bool has_more = false;
-  };
 
   static constexpr uint64_t kMaxConcurrentCalls = 64;
 
   EtcdCoordinator(EventLoop& loop, EtcdOptions options) : loop_(loop), options_(std::move(options)) {}
 
   // Revision 0 is the current one.
-  Task<Result<Page>> read_page(std::string start, std::string end, int64_t revision);
+  Task<Result<EtcdPage>> read_page(std::string start, std::string end, int64_t revision);
+  // A large page, which does not delay etcd's writes. It reflects at least `min_revision`.
+  Task<Result<EtcdPage>> read_unlogged_page(std::string start, std::string end, int64_t min_revision);
   Task<Result<Reply>> call_any_member(Call call);
   Task<Result<std::string>> call_member(size_t member_index, HttpClientRequest request);
 

@@ -1,5 +1,6 @@
 #include "gateway/system_records.h"
 
+#include "gateway/catalog_guard.h"
 #include "gateway/range_client.h"
 #include "protocol/keys.h"
 #include "protocol/list_entries.h"
@@ -17,18 +18,24 @@ pb::RangeRequest make_request(std::string_view name) {
 
 }  // namespace
 
-Task<Result<std::set<std::string>>> SystemRecords::list_records() {
-  pb::RangeRequest request = make_request("");
-  request.mutable_list()->set_prefix_length(kBucketIdSize);
+Task<Result<std::vector<std::string>>> SystemRecords::list_records(std::string prefix) {
+  pb::RangeRequest request = make_request(prefix);
+  request.mutable_list()->set_prefix_length(kBucketIdSize + prefix.size());
   request.mutable_list()->set_max_count(kPageEntryCount);
-  std::set<std::string> names;
+  std::vector<std::string> suffixes;
   while (true) {
     ZS_CO_ASSIGN(pb::RangeResponse response, co_await ranges_.send_request(request));
     ListEntries entries;
     entries.add_entries(std::move(*response.mutable_entries()));
-    for (const pb::ListEntry& entry : entries) names.insert(entry.key());
-    if (!response.has_next_key()) co_return names;
-    request.set_key(response.next_key());
+    for (const pb::ListEntry& entry : entries) suffixes.push_back(entry.key().substr(prefix.size()));
+    // After a full page, `next_key` is absent or lies beyond keys that were not returned.
+    if (std::cmp_equal(entries.size(), kPageEntryCount)) {
+      request.set_key(get_key_successor(make_index_key(kCatalogBucketId, entries.get_last_entry().key())));
+    } else if (response.has_next_key()) {
+      request.set_key(response.next_key());
+    } else {
+      co_return suffixes;
+    }
   }
 }
 
@@ -46,6 +53,10 @@ Task<Result<void>> SystemRecords::remove_record(std::string name) {
   request.mutable_delete_object();
   ZS_CO_TRY(co_await ranges_.send_request(request));
   co_return {};
+}
+
+Task<Result<void>> SystemRecords::confirm_coordinator() {
+  return confirm_catalog_version(environment_.coordinator, ranges_);
 }
 
 bool SystemRecords::is_owned_locally() const {

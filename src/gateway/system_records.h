@@ -1,7 +1,7 @@
 #pragma once
 
-#include <set>
 #include <string>
+#include <vector>
 
 #include "cluster/cluster_view.h"
 #include "cluster/node_environment.h"
@@ -10,19 +10,32 @@ namespace zonestore {
 
 class RangeClient;
 
-// A set of names that survives the loss of etcd. Each is an empty object under kCatalogBucketId, which no S3 request
-// can address.
-class SystemRecords {
+// A set of names that survives the loss of etcd.
+class RecordStore {
+ public:
+  virtual ~RecordStore() = default;
+
+  // Returns the names that start with `prefix`, without it, in order.
+  virtual Task<Result<std::vector<std::string>>> list_records(std::string prefix) = 0;
+  virtual Task<Result<void>> add_record(std::string name) = 0;
+  virtual Task<Result<void>> remove_record(std::string name) = 0;
+  // See confirm_catalog_version().
+  virtual Task<Result<void>> confirm_coordinator() = 0;
+  // Whether this thread owns the first range. That selects one thread for periodic work, without mutual exclusion.
+  virtual bool is_owned_locally() const = 0;
+};
+
+// Each name is an empty object under kCatalogBucketId, which no S3 request can address.
+class SystemRecords final : public RecordStore {
  public:
   SystemRecords(NodeEnvironment environment, ClusterView& view, RangeClient& ranges)
       : environment_(environment), view_(view), ranges_(ranges) {}
 
-  Task<Result<std::set<std::string>>> list_records();
-  Task<Result<void>> add_record(std::string name);
-  Task<Result<void>> remove_record(std::string name);
-
-  // Whether this thread owns the first range. That selects one thread for periodic work, without mutual exclusion.
-  bool is_owned_locally() const;
+  Task<Result<std::vector<std::string>>> list_records(std::string prefix) override;
+  Task<Result<void>> add_record(std::string name) override;
+  Task<Result<void>> remove_record(std::string name) override;
+  Task<Result<void>> confirm_coordinator() override;
+  bool is_owned_locally() const override;
 
  private:
   NodeEnvironment environment_;

@@ -4,9 +4,9 @@
 #include <optional>
 #include <string>
 
-#include "cluster/coordinator.h"
 #include "gateway/object_service.h"
 #include "http/server.h"
+#include "s3/auth/key_cache.h"
 #include "s3/s3_config.h"
 
 namespace zonestore {
@@ -16,7 +16,7 @@ namespace zonestore {
 // For load balancers it also answers GET /_zonestore/health and /_zonestore/ready, without authentication.
 class S3Service {
  public:
-  static std::unique_ptr<S3Service> create(Runtime& runtime, Coordinator& coordinator, ObjectService& objects,
+  static std::unique_ptr<S3Service> create(Runtime& runtime, const KeyCache& keys, ObjectService& objects,
                                            S3Config config);
   virtual ~S3Service() = default;
 

@@ -5,10 +5,12 @@
 
 #include "gateway/object_service.h"
 #include "http/server.h"
+#include "s3/auth/key_loader.h"
 #include "s3/auth/request_signer.h"
 #include "s3/s3_service.h"
 #include "support/manual_runtime.h"
 #include "support/memory_coordinator.h"
+#include "support/memory_record_store.h"
 
 namespace zonestore {
 
@@ -126,12 +128,15 @@ struct FakeS3Environment {
 
   const AccessKey root_key{.access_key_id = kExampleKeyId, .secret_access_key = kExampleSecret};
   const Credentials root_credentials{.access_key_id = kExampleKeyId, .secret_access_key = kExampleSecret};
-  const S3Config config{
-      .access_keys = {root_key}, .cluster_secret = "cluster secret of the tests", .virtual_host_domain = "store.test"};
+  const S3Config config{.virtual_host_domain = "store.test"};
   ExampleRuntime runtime;
   MemoryCoordinator coordinator{runtime};
   EmptyObjectService objects;
-  std::unique_ptr<S3Service> service = S3Service::create(runtime, coordinator, objects, config);
+  KeyRegistry registry{coordinator, "cluster secret of the tests", {root_key}};
+  MemoryRecordStore records{runtime};
+  KeyCache keys;
+  KeyLoader key_loader{runtime, registry, records, keys};
+  std::unique_ptr<S3Service> service = S3Service::create(runtime, keys, objects, config);
 };
 
 }  // namespace zonestore

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "base/log.h"
+#include "s3/form/form_policy.h"
 #include "s3/limits.h"
 #include "s3/timestamp.h"
 
@@ -14,6 +14,7 @@ namespace {
 // A miss costs five HMACs, so the cache need not hold a whole fleet.
 constexpr size_t kCacheEntryCount = 4096;
 constexpr size_t kMaxCredentialLength = 256;
+constexpr Duration kKeyCheckInterval = 20ms;
 
 struct SignatureFields {
   std::string_view credential;
@@ -86,6 +87,7 @@ Result<void> check_signing_time(S3Request& request, const SignatureFields& field
   }
   Authentication& authentication = request.authentication;
   authentication.signed_s = *time_s;
+  if (fields.lifetime_s) authentication.expiration_unix_s = *time_s + *fields.lifetime_s + 1;
   if (!text) authentication.converted_date = format_amz_time(*time_s);
   authentication.amz_time = text.value_or(authentication.converted_date);
   return {};
@@ -177,62 +179,54 @@ std::unexpected<Error> make_signature_error(const S3Request& request, std::strin
                     "the signature does not match: check the secret key, and that proxies keep the Host header");
 }
 
-Result<void> check_expiration(const Identity& identity, int64_t now_s) {
-  if (!identity.scope || now_s < identity.scope->expiration_unix_s) return {};
-  return make_error(S3Error::kExpiredToken, "the credentials expired at {}",
-                    format_amz_time(identity.scope->expiration_unix_s));
+Result<void> check_expiration(const Identity& identity, const KeyCache& keys, int64_t now_s) {
+  if (!identity.scope) return {};
+  const int64_t expiration_unix_s = identity.scope->expiration_unix_s;
+  if (expiration_unix_s <= now_s) {
+    return make_error(S3Error::kExpiredToken, "the credentials expired at {}", format_amz_time(expiration_unix_s));
+  }
+  if (expiration_unix_s > keys.get_cutoff_unix_s()) return {};
+  return make_error(S3Error::kInvalidAccessKeyId,
+                    "the cluster has recorded that credentials valid until {} have expired",
+                    format_amz_time(expiration_unix_s));
 }
 
 }  // namespace
 
-Authenticator::Authenticator(Runtime& runtime, Coordinator& coordinator, const S3Config& config)
-    : runtime_(runtime),
-      registry_(coordinator, config.cluster_secret, config.access_keys, config.previous_cluster_secret),
-      cache_(kCacheEntryCount) {
-  tasks_.spawn(refresh_keys(config.key_refresh_interval));
-}
-
-Task<> Authenticator::wait_for_keys(Duration timeout) {
-  if (!keys_) co_await keys_loaded_.wait_for(runtime_, timeout);
-}
-
-Task<> Authenticator::refresh_keys(Duration interval) {
-  bool has_failed = false;
-  while (true) {
-    const Result<void> loaded = co_await load_changed_keys();
-    if (!loaded && !has_failed) log_warning("cannot refresh access keys and revocations: {}", loaded.error().message);
-    has_failed = !loaded;
-    co_await runtime_.sleep_for(keys_ ? interval : interval / 5);
+Result<void> check_authentication(const Authentication& authentication, const KeyCache& keys, int64_t now_s) {
+  const Identity& identity = *authentication.identity;
+  if (identity.key_version != keys.get_version()) {
+    ZS_TRY(keys.find_secret(authentication.access_key_id, identity.parent_key_id));
   }
+  ZS_TRY(check_expiration(identity, keys, now_s));
+  if (now_s < authentication.expiration_unix_s) return {};
+  return make_error(S3Error::kAccessDenied, "the presigned URL or form expired at {}, before the request ended",
+                    format_amz_time(authentication.expiration_unix_s));
 }
 
-Task<Result<void>> Authenticator::load_changed_keys() {
-  ZS_CO_ASSIGN(const int64_t revision, co_await registry_.poll_revision());
-  if (keys_ && revision == revision_) co_return {};
-  ZS_CO_ASSIGN(keys_, co_await registry_.read_keys());
-  revision_ = revision;
-  for (const std::string& id : keys_->undecryptable_ids) log_error("{}", describe_undecryptable_key(id));
-  std::ranges::fill(cache_, CacheEntry());
-  keys_loaded_.notify_all();
-  co_return {};
+Authenticator::Authenticator(Runtime& runtime, const KeyCache& keys)
+    : runtime_(runtime), keys_(keys), cache_(kCacheEntryCount) {}
+
+// Another thread may load the keys, so this polls.
+Task<> Authenticator::wait_for_keys(Duration timeout) {
+  const TimePoint deadline = runtime_.get_time() + timeout;
+  while (!keys_.is_loaded() && runtime_.get_time() < deadline) co_await runtime_.sleep_for(kKeyCheckInterval);
 }
 
 Result<std::shared_ptr<const Identity>> Authenticator::derive_identity(const Authentication& authentication,
                                                                        std::string_view session_token) const {
-  if (!keys_) return make_error(ErrorCode::kUnavailable, "the gateway has not loaded the access keys from etcd yet");
   const std::string_view id = authentication.access_key_id;
   const std::optional<SessionToken> token = parse_session_token(id, session_token);
   if (!session_token.empty() && !token) {
     return make_error(S3Error::kInvalidToken, "the session token is malformed, or access key id {} needs none", id);
   }
-  const auto key = keys_->secrets.find(token ? std::string_view(token->parent_key_id) : id);
-  if (key == keys_->secrets.end() || keys_->revoked_ids.contains(id)) {
-    return make_error(S3Error::kInvalidAccessKeyId, "access key id {} is unknown, revoked or lacks its session token",
-                      id);
-  }
-  const std::string secret = token ? derive_scoped_secret(key->second, id, session_token) : key->second;
+  const uint64_t key_version = keys_.get_version();
+  std::string parent_key_id = token ? token->parent_key_id : std::string(id);
+  ZS_ASSIGN(const std::string parent_secret, keys_.find_secret(id, parent_key_id));
+  const std::string secret = token ? derive_scoped_secret(parent_secret, id, session_token) : parent_secret;
   return std::make_shared<const Identity>(token.transform([](const SessionToken& value) { return value.scope; }),
-                                          derive_signing_key(secret, authentication.credential_scope));
+                                          derive_signing_key(secret, authentication.credential_scope),
+                                          std::move(parent_key_id), key_version);
 }
 
 Result<void> Authenticator::authenticate_request(S3Request& request) {
@@ -248,7 +242,7 @@ Result<void> Authenticator::authenticate_request(S3Request& request) {
   cache_key_.clear();
   append_text(cache_key_, fields.credential, "/", session_token);
   CacheEntry& cached = cache_[XXH3_64bits(cache_key_.data(), cache_key_.size()) % kCacheEntryCount];
-  const bool is_cached = cached.key == cache_key_;
+  const bool is_cached = cached.key == cache_key_ && cached.identity->key_version == keys_.get_version();
   ZS_ASSIGN(auto identity, is_cached ? cached.identity : derive_identity(authentication, session_token));
 
   ZS_ASSIGN(const Sha256Digest digest, hash_canonical_request(request, fields));
@@ -258,7 +252,7 @@ Result<void> Authenticator::authenticate_request(S3Request& request) {
   if (!matches_signature(context.sign_digest(digest), fields.signature)) {
     return make_signature_error(request, fields.signed_headers);
   }
-  ZS_TRY(check_expiration(*identity, now_s));
+  ZS_TRY(check_expiration(*identity, keys_, now_s));
   if (!is_cached) cached = {.key = cache_key_, .identity = identity};
   authentication.identity = std::move(identity);
   return {};
@@ -285,7 +279,8 @@ Result<void> Authenticator::authenticate_form(S3Request& request) const {
     return make_error(S3Error::kSignatureDoesNotMatch,
                       "x-amz-signature does not match the policy: check the secret key");
   }
-  ZS_TRY(check_expiration(*identity, runtime_.get_unix_time_ms() / 1000));
+  ZS_TRY(check_expiration(*identity, keys_, runtime_.get_unix_time_ms() / 1000));
+  authentication.expiration_unix_s = parse_policy_expiration(request.get_form()).value_or(0);
   authentication.identity = std::move(identity);
   return {};
 }

@@ -5,20 +5,17 @@
 #include <string>
 #include <vector>
 
-#include "runtime/task_scope.h"
-#include "s3/auth/key_registry.h"
+#include "s3/auth/key_cache.h"
 #include "s3/s3_request.h"
 
 namespace zonestore {
 
-// Verifies SigV4 signatures, in the Authorization header, a presigned URL or a form, against a copy of the KeyRegistry
-// that it refreshes in the background. While the coordinator is unreachable the last copy stays in use.
+// Verifies SigV4 signatures, in the Authorization header, a presigned URL or a form, against a KeyCache.
 class Authenticator {
  public:
-  Authenticator(Runtime& runtime, Coordinator& coordinator, const S3Config& config);
+  Authenticator(Runtime& runtime, const KeyCache& keys);
 
-  // Until the first copy is loaded revocations are unknown, so every request is refused.
-  bool has_loaded_keys() const { return keys_.has_value(); }
+  bool has_loaded_keys() const { return keys_.is_loaded(); }
   Task<> wait_for_keys(Duration timeout);
 
   // These set `request.authentication`.
@@ -32,19 +29,16 @@ class Authenticator {
     std::shared_ptr<const Identity> identity;
   };
 
-  Task<> refresh_keys(Duration interval);
-  Task<Result<void>> load_changed_keys();
   Result<std::shared_ptr<const Identity>> derive_identity(const Authentication& authentication,
                                                           std::string_view session_token) const;
 
   Runtime& runtime_;
-  KeyRegistry registry_;
-  std::optional<KeySet> keys_;
-  int64_t revision_ = 0;
-  Condition keys_loaded_;
+  const KeyCache& keys_;
   std::vector<CacheEntry> cache_;  // Direct-mapped. It holds only identities that have made a valid signature.
   std::string cache_key_;
-  TaskScope tasks_;
 };
+
+// Fails if the credentials of `authentication` have been revoked, or they or its presigned URL or form have expired.
+Result<void> check_authentication(const Authentication& authentication, const KeyCache& keys, int64_t now_s);
 
 }  // namespace zonestore

@@ -1,45 +1,161 @@
 #include "s3/auth/key_recorder.h"
 
+#include <algorithm>
+
 #include "base/log.h"
+#include "s3/auth/revocation_set.h"
 
 namespace zonestore {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
+constexpr Duration kMaxReplyDelay = 5s;
+constexpr Duration kPruningInterval = 6h;
+constexpr size_t kMaxConcurrentWrites = 64;
+// A cutoff stays this far behind the clocks, so that it invalidates no unexpired credentials if they are ahead.
+constexpr int64_t kCutoffMarginSeconds = 86400;
 
-Task<Result<pb::SynchronizeKeysResponse>> synchronize_records(KeyRegistry registry, SystemRecords& records,
-                                                              int64_t unix_time_ms) {
-  ZS_CO_ASSIGN(const std::set<std::string> drive_records, co_await records.list_records());
-  ZS_CO_ASSIGN(const std::set<std::string> merged_records,
-               co_await registry.merge_durable_records(drive_records, unix_time_ms / 1000));
-  for (const std::string& record : merged_records) {
-    if (!drive_records.contains(record)) ZS_CO_TRY(co_await records.add_record(record));
+using SortedIds = std::vector<std::string>;
+
+int64_t find_cutoff(const SortedIds& ids) {
+  int64_t cutoff_unix_s = 0;
+  for (const std::string& id : ids) cutoff_unix_s = std::max(cutoff_unix_s, parse_cutoff_id(id));
+  return cutoff_unix_s;
+}
+
+// Returns 0 if no revoked credentials expired before `unix_time_s`.
+int64_t find_last_expiration(const SortedIds& ids, int64_t unix_time_s) {
+  int64_t last_unix_s = 0;
+  for (const std::string& id : ids) {
+    const int64_t expiration_unix_s = parse_credential_expiration(id).value_or(0);
+    if (expiration_unix_s < unix_time_s) last_unix_s = std::max(last_unix_s, expiration_unix_s);
   }
-  for (const std::string& record : drive_records) {
-    if (!merged_records.contains(record)) ZS_CO_TRY(co_await records.remove_record(record));
-  }
-  co_return pb::SynchronizeKeysResponse();
+  return last_unix_s;
+}
+
+SortedIds extract_replaced_ids(SortedIds& ids, int64_t cutoff_unix_s) {
+  SortedIds replaced_ids;
+  std::erase_if(ids, [&](const std::string& id) {
+    const bool is_replaced = is_replaced_by_cutoff(id, cutoff_unix_s);
+    if (is_replaced) replaced_ids.push_back(id);
+    return is_replaced;
+  });
+  return replaced_ids;
+}
+
+SortedIds subtract_ids(const SortedIds& ids, const SortedIds& excluded_ids) {
+  SortedIds difference;
+  std::ranges::set_difference(ids, excluded_ids, std::back_inserter(difference));
+  return difference;
 }
 
 }  // namespace
 
-Task<> run_key_recorder(Runtime& runtime, RpcDispatcher& dispatcher, KeyRegistry registry, SystemRecords& records) {
-  const auto synchronize = [registry, &runtime, &records](const pb::SynchronizeKeysRequest&) {
-    return synchronize_records(registry, records, runtime.get_min_unix_time_ms());
-  };
-  dispatcher.register_handler(kSynchronizeKeys, synchronize);
-  int64_t synchronized_revision = 0;
-  bool has_failed = false;
-  while (true) {
-    co_await runtime.sleep_for(kPollInterval);
-    if (!records.is_owned_locally()) continue;
-    const Result<int64_t> revision = co_await registry.poll_revision();
-    if (!revision || *revision == synchronized_revision) continue;
-    const auto result = co_await synchronize({});
-    if (result) synchronized_revision = *revision;
-    if (!result && !has_failed) log_warning("cannot copy revocations to the drives: {}", result.error().message);
-    has_failed = !result;
+KeyRecorder::KeyRecorder(Runtime& runtime, KeyRegistry registry, RecordStore& records)
+    : runtime_(runtime), registry_(std::move(registry)), records_(records) {
+  tasks_.spawn(run_synchronizations());
+}
+
+Task<Result<pb::SynchronizeKeysResponse>> KeyRecorder::request_synchronization() {
+  const uint64_t request_number = ++request_count_;
+  requested_.notify_all();
+  const TimePoint deadline = runtime_.get_time() + kMaxReplyDelay;
+  while (answered_request_count_ < request_number && runtime_.get_time() < deadline) {
+    co_await answered_.wait_until(runtime_, deadline);
   }
+  pb::SynchronizeKeysResponse response;
+  response.set_is_in_progress(answered_request_count_ < request_number);
+  if (!response.is_in_progress()) ZS_CO_TRY(last_result_);
+  co_return response;
+}
+
+Task<> KeyRecorder::run_synchronizations() {
+  int64_t synchronized_revision = 0;
+  TimePoint pruning_time = runtime_.get_time() + kPruningInterval;
+  while (true) {
+    if (answered_request_count_ == request_count_) co_await requested_.wait_for(runtime_, kPollInterval);
+    const uint64_t request_count = request_count_;
+    const bool is_requested = request_count > answered_request_count_;
+    if (!is_requested && !records_.is_owned_locally()) continue;
+    const bool is_pruning_due = !is_requested && runtime_.get_time() >= pruning_time;
+    const int64_t revision = (co_await registry_.poll_revision()).value_or(synchronized_revision);
+    if (!is_requested && !is_pruning_due && revision == synchronized_revision) continue;
+
+    Result<void> result = co_await synchronize_records(is_pruning_due);
+    // Another thread has recorded concurrently.
+    while (has_error(result, ErrorCode::kConflict)) result = co_await synchronize_records(false);
+    if (result) synchronized_revision = revision;
+    if (is_pruning_due) pruning_time = runtime_.get_time() + kPruningInterval;
+    if (!result && last_result_) log_warning("cannot copy revocations to the drives: {}", result.error().message);
+    last_result_ = std::move(result);
+    answered_request_count_ = request_count;
+    answered_.notify_all();
+  }
+}
+
+Task<Result<void>> KeyRecorder::synchronize_records(bool compares_all_revocations) {
+  ZS_CO_ASSIGN(const RecordedPosition recorded, co_await registry_.read_recorded_position());
+  ZS_CO_ASSIGN(const KeyChangeLog log, co_await registry_.read_change_log());
+  // Otherwise the write of the position could conceal that etcd was restored.
+  ZS_CO_TRY(co_await records_.confirm_coordinator());
+  ZS_CO_TRY(co_await synchronize_secrets());
+  const KeyChanges changes = log.list_changes_since(recorded.position);
+  if (changes.has_gap || compares_all_revocations) {
+    ZS_CO_TRY(co_await synchronize_all_revocations());
+  } else {
+    ZS_CO_TRY(co_await apply_to_records(&RecordStore::add_record, changes.revoked_ids));
+  }
+  if (recorded.position == log.position) co_return {};
+  ZS_CO_TRY(co_await registry_.store_recorded_position(recorded, log.position));
+  co_return co_await records_.confirm_coordinator();
+}
+
+Task<Result<void>> KeyRecorder::synchronize_secrets() {
+  ZS_CO_ASSIGN(const std::vector<std::string> suffixes, co_await records_.list_records(kSecretPrefix));
+  std::set<std::string> drive_records;
+  for (const std::string& suffix : suffixes) drive_records.insert(kSecretPrefix + suffix);
+  ZS_CO_ASSIGN(const std::set<std::string> merged_records, co_await registry_.merge_secret_records(drive_records));
+  for (const std::string& record : merged_records) {
+    if (!drive_records.contains(record)) ZS_CO_TRY(co_await records_.add_record(record));
+  }
+  co_return {};
+}
+
+Task<Result<void>> KeyRecorder::synchronize_all_revocations() {
+  ZS_CO_ASSIGN(SortedIds drive_ids, co_await records_.list_records(kRevokedPrefix));
+  ZS_CO_ASSIGN(SortedIds stored_ids, co_await registry_.list_revocations());
+  const int64_t max_cutoff_unix_s = (runtime_.get_min_unix_time_ms() / 1000) - kCutoffMarginSeconds;
+  const int64_t stored_cutoff_unix_s = find_cutoff(stored_ids);
+  const int64_t cutoff_unix_s =
+      std::max({stored_cutoff_unix_s, find_cutoff(drive_ids), find_last_expiration(stored_ids, max_cutoff_unix_s),
+                find_last_expiration(drive_ids, max_cutoff_unix_s)});
+  if (cutoff_unix_s > stored_cutoff_unix_s) {
+    ZS_CO_TRY(co_await registry_.store_cutoff(cutoff_unix_s));
+    const std::string id = make_cutoff_id(cutoff_unix_s);
+    stored_ids.insert(std::ranges::lower_bound(stored_ids, id), id);
+  }
+  co_await runtime_.yield();
+  SortedIds replaced_drive_ids = extract_replaced_ids(drive_ids, cutoff_unix_s);
+  SortedIds replaced_stored_ids = extract_replaced_ids(stored_ids, cutoff_unix_s);
+  co_await runtime_.yield();
+  ZS_CO_TRY(co_await registry_.restore_revocations(subtract_ids(drive_ids, stored_ids)));
+  ZS_CO_TRY(co_await apply_to_records(&RecordStore::add_record, subtract_ids(stored_ids, drive_ids)));
+  // Both copies now have the cutoff.
+  ZS_CO_TRY(co_await apply_to_records(&RecordStore::remove_record, std::move(replaced_drive_ids)));
+  co_return co_await registry_.delete_replaced_revocations(std::move(replaced_stored_ids));
+}
+
+Task<Result<void>> KeyRecorder::apply_to_records(Task<Result<void>> (RecordStore::*operation)(std::string),
+                                                 std::vector<std::string> revoked_ids) {
+  while (!revoked_ids.empty()) {
+    std::vector<Task<Result<void>>> writes;
+    for (; !revoked_ids.empty() && writes.size() < kMaxConcurrentWrites; revoked_ids.pop_back()) {
+      writes.push_back((records_.*operation)(kRevokedPrefix + revoked_ids.back()));
+    }
+    const std::vector<Result<void>> results = co_await when_all(std::move(writes));
+    for (const Result<void>& result : results) ZS_CO_TRY(result);
+  }
+  co_return {};
 }
 
 }  // namespace zonestore

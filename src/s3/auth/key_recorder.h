@@ -2,20 +2,46 @@
 
 #include "gateway/system_records.h"
 #include "rpc/rpc.h"
+#include "runtime/task_scope.h"
 #include "s3/auth/key_registry.h"
 #include "s3/auth/session_token.pb.h"
 
 namespace zonestore {
 
-// Succeeds once etcd and the drives both hold every durable record that either held before the call.
+// Succeeds without `is_in_progress` once etcd and the drives both hold every durable record that either held before the
+// call, and the loss of those from etcd would halt the cluster.
 inline constexpr RpcMethod<pb::SynchronizeKeysRequest, pb::SynchronizeKeysResponse> kSynchronizeKeys{401,
                                                                                                      RpcLane::kBulk};
 
 // Keeps a copy of the KeyRegistry's durable records on the drives, and restores those that etcd has lost. Records never
-// change, and only expired ones are removed, so the union of both copies is right whichever is older.
+// change, and only those that a cutoff replaces are removed, so the union of both copies is right whichever is older.
 //
-// Answers kSynchronizeKeys. The returned task also synchronizes after each change that a command left unfinished, and
-// runs until it is cancelled. `records` must outlive `dispatcher`.
-Task<> run_key_recorder(Runtime& runtime, RpcDispatcher& dispatcher, KeyRegistry registry, SystemRecords& records);
+// On the thread that owns the first range, it also synchronizes after each change that a command left unfinished, and
+// periodically prunes expired revocations.
+class KeyRecorder {
+ public:
+  KeyRecorder(Runtime& runtime, KeyRegistry registry, RecordStore& records);
+
+  // Answers kSynchronizeKeys. It waits a few seconds at most, and the work continues afterwards.
+  Task<Result<pb::SynchronizeKeysResponse>> request_synchronization();
+
+ private:
+  Task<> run_synchronizations();
+  Task<Result<void>> synchronize_records(bool compares_all_revocations);
+  Task<Result<void>> synchronize_secrets();
+  Task<Result<void>> synchronize_all_revocations();
+  Task<Result<void>> apply_to_records(Task<Result<void>> (RecordStore::*operation)(std::string),
+                                      std::vector<std::string> revoked_ids);
+
+  Runtime& runtime_;
+  KeyRegistry registry_;
+  RecordStore& records_;
+  uint64_t request_count_ = 0;
+  uint64_t answered_request_count_ = 0;
+  Result<void> last_result_;
+  Condition requested_;
+  Condition answered_;
+  TaskScope tasks_;
+};
 
 }  // namespace zonestore

@@ -1,19 +1,15 @@
 #include "s3/auth/key_registry.h"
 
 #include "cluster/coordinator_keys.h"
+#include "s3/auth/revocation_set.h"
 #include "s3/text.h"
 
 namespace zonestore {
 namespace {
 
-constexpr const char* kRegistryPrefix = "/zonestore/access/";
 constexpr std::string_view kAddedPrefix = "/zonestore/access/added/";
-constexpr std::string_view kRevokedPrefix = "/zonestore/access/revoked/";
-// Followed by ACCESS_KEY_ID/CIPHERTEXT.
-constexpr std::string_view kSecretPrefix = "/zonestore/access/secrets/";
+constexpr const char* kRecordedPositionKey = "/zonestore/access/recorded-position";  // In decimal.
 constexpr size_t kMaxWriteCount = 100;
-// A revocation outlives its credentials by this much, in case a gateway's clock is behind.
-constexpr int64_t kRevocationMarginSeconds = 86400;
 
 std::string make_key(std::string_view prefix, std::string_view access_key_id) {
   return fmt::format("{}{}", prefix, access_key_id);
@@ -23,34 +19,24 @@ std::string make_secret_record(std::string_view cluster_secret, const AccessKey&
   return fmt::format("{}{}/{}", kSecretPrefix, key.access_key_id, encrypt_key_secret(cluster_secret, key));
 }
 
-bool is_expired_revocation(std::string_view record, int64_t unix_time_s) {
-  if (!record.starts_with(kRevokedPrefix)) return false;
-  const std::optional<int64_t> expiration_unix_s = parse_credential_expiration(record.substr(kRevokedPrefix.size()));
-  return expiration_unix_s && *expiration_unix_s + kRevocationMarginSeconds < unix_time_s;
-}
-
-std::set<std::string> list_durable_records(const std::vector<CoordinatorEntry>& entries) {
-  std::set<std::string> records;
-  for (const CoordinatorEntry& entry : entries) {
-    if (entry.key.starts_with(kRevokedPrefix) || entry.key.starts_with(kSecretPrefix)) records.insert(entry.key);
-  }
-  return records;
-}
-
-// Includes the keys that a rebuild has disabled.
-std::set<std::string> list_added_ids(const std::vector<CoordinatorEntry>& entries,
-                                     const std::set<std::string>& records) {
+// Includes removed keys, and those that a rebuild has disabled.
+std::set<std::string> list_added_ids(const std::vector<CoordinatorEntry>& added_entries,
+                                     const std::set<std::string>& secret_records) {
   std::set<std::string> ids;
-  for (const CoordinatorEntry& entry : entries) {
-    if (entry.key.starts_with(kAddedPrefix)) ids.insert(entry.key.substr(kAddedPrefix.size()));
-  }
-  for (std::string_view record : records) {
-    if (!record.starts_with(kSecretPrefix)) continue;
-    record.remove_prefix(kSecretPrefix.size());
+  for (const CoordinatorEntry& entry : added_entries) ids.insert(entry.key.substr(kAddedPrefix.size()));
+  for (std::string_view record : secret_records) {
+    record.remove_prefix(std::string_view(kSecretPrefix).size());
     ids.emplace(take_token(record, '/'));
   }
-  std::erase_if(ids, [&](const std::string& id) { return records.contains(make_key(kRevokedPrefix, id)); });
   return ids;
+}
+
+std::vector<CoordinatorTransaction::Write> make_revocation_writes(const std::vector<std::string>& ids,
+                                                                  const std::optional<std::string>& value) {
+  std::vector<CoordinatorTransaction::Write> writes;
+  writes.reserve(ids.size());
+  for (const std::string& id : ids) writes.push_back({make_key(kRevokedPrefix, id), value});
+  return writes;
 }
 
 }  // namespace
@@ -90,108 +76,188 @@ Task<Result<int64_t>> KeyRegistry::poll_revision() {
   co_return entry.revision;
 }
 
-Task<Result<KeySet>> KeyRegistry::read_keys() {
-  ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(kRegistryPrefix));
-  ZS_CO_ASSIGN(const CoordinatorEntry rebuild, co_await coordinator_.read_key(kRebuildKey));
-  const std::set<std::string> records = list_durable_records(entries);
+Task<Result<KeyChangeLog>> KeyRegistry::read_change_log() {
+  ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator_.read_key(kAccessRevisionKey));
+  co_return KeyChangeLog(entry);
+}
+
+Task<Result<int64_t>> KeyRegistry::read_rebuild_revision() {
+  ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator_.read_key(kRebuildKey));
+  co_return entry.revision;
+}
+
+Task<Result<bool>> KeyRegistry::is_revoked(std::string id) {
+  ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator_.read_key(make_key(kRevokedPrefix, id)));
+  co_return entry.revision != 0;
+}
+
+Task<Result<std::set<std::string>>> KeyRegistry::read_secret_records() {
+  ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(kSecretPrefix));
+  std::set<std::string> records;
+  for (const CoordinatorEntry& entry : entries) records.insert(entry.key);
+  co_return records;
+}
+
+Task<Result<KeySet>> KeyRegistry::read_enabled_keys() {
   KeySet keys;
+  ZS_CO_ASSIGN(keys.rebuild_revision, co_await read_rebuild_revision());
+  // In this order, a key that is added concurrently has its secret.
+  ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(std::string(kAddedPrefix)));
+  ZS_CO_ASSIGN(const std::set<std::string> records, co_await read_secret_records());
   for (const CoordinatorEntry& entry : entries) {
-    if (entry.key.starts_with(kRevokedPrefix)) keys.revoked_ids.insert(entry.key.substr(kRevokedPrefix.size()));
-    if (entry.key.starts_with(kAddedPrefix) && entry.revision > rebuild.revision) {
-      const std::string id = entry.key.substr(kAddedPrefix.size());
-      if (const std::optional<std::string> secret = find_added_secret(records, id)) {
-        keys.secrets[id] = *secret;
-      } else {
-        keys.undecryptable_ids.insert(id);
-      }
+    if (entry.revision <= keys.rebuild_revision) continue;
+    const std::string id = entry.key.substr(kAddedPrefix.size());
+    if (const std::optional<std::string> secret = find_added_secret(records, id)) {
+      keys.secrets[id] = *secret;
+    } else {
+      keys.undecryptable_ids.insert(id);
     }
   }
   for (const AccessKey& key : configured_keys_) {
     const bool is_enabled =
         keys.undecryptable_ids.erase(key.access_key_id) > 0 || keys.secrets.contains(key.access_key_id);
-    if (rebuild.revision == 0 || is_enabled) keys.secrets[key.access_key_id] = key.secret_access_key;
+    if (keys.rebuild_revision == 0 || is_enabled) keys.secrets[key.access_key_id] = key.secret_access_key;
   }
-  // A restored snapshot may still list a key whose removal has returned from the drives.
-  for (const std::string& id : keys.revoked_ids) keys.secrets.erase(id);
   co_return keys;
+}
+
+Task<Result<KeySet>> KeyRegistry::read_keys() {
+  ZS_CO_ASSIGN(KeySet keys, co_await read_enabled_keys());
+  for (auto key = keys.secrets.begin(); key != keys.secrets.end();) {
+    ZS_CO_ASSIGN(const bool is_removed, co_await is_revoked(key->first));
+    key = is_removed ? keys.secrets.erase(key) : std::next(key);
+  }
+  co_return keys;
+}
+
+Task<Result<void>> KeyRegistry::visit_revocations(std::function<void(std::vector<std::string>)> visit_page) {
+  return coordinator_.visit_key_suffixes(kRevokedPrefix, std::move(visit_page));
+}
+
+Task<Result<std::vector<std::string>>> KeyRegistry::list_revocations() {
+  std::vector<std::string> ids;
+  ZS_CO_TRY(co_await visit_revocations(
+      [&](std::vector<std::string> page) { std::ranges::move(page, std::back_inserter(ids)); }));
+  co_return ids;
 }
 
 Task<Result<AccessKey>> KeyRegistry::add_key() {
   AccessKey key = generate_access_key();
   key.secret_access_key = derive_stored_key_secret(cluster_secrets_.front(), key.access_key_id);
-  CoordinatorTransaction transaction{.writes = {{make_key(kAddedPrefix, key.access_key_id), "1"}}};
-  for (const std::string& secret : cluster_secrets_)
-    transaction.writes.push_back({make_secret_record(secret, key), "1"});
-  ZS_CO_TRY(co_await commit_change(std::move(transaction)));
+  Writes writes = {{make_key(kAddedPrefix, key.access_key_id), "1"}};
+  for (const std::string& secret : cluster_secrets_) writes.push_back({make_secret_record(secret, key), "1"});
+  ZS_CO_TRY(co_await commit_change(std::move(writes)));
   co_return key;
 }
 
 Task<Result<void>> KeyRegistry::enable_key(std::string access_key_id) {
   ZS_CO_TRY(validate_access_key({access_key_id, derive_stored_key_secret(cluster_secrets_.front(), access_key_id)}));
-  const Result<void> result =
-      co_await commit_change({.comparisons = {{.key = make_key(kRevokedPrefix, access_key_id)}},
-                              .writes = {{.key = make_key(kAddedPrefix, access_key_id), .value = "1"}}});
-  if (!has_error(result, ErrorCode::kConflict)) co_return result;
-  co_return make_error(ErrorCode::kInvalidArgument, "access_key_id={} was removed, which is final", access_key_id);
+  const auto check_not_removed = [&]() -> Task<Result<void>> {
+    ZS_CO_ASSIGN(const bool is_removed, co_await is_revoked(access_key_id));
+    if (!is_removed) co_return {};
+    co_return make_error(ErrorCode::kInvalidArgument, "access_key_id={} was removed, which is final", access_key_id);
+  };
+  co_return co_await commit_change({{make_key(kAddedPrefix, access_key_id), "1"}}, "", check_not_removed);
 }
 
 Task<Result<void>> KeyRegistry::remove_key(std::string access_key_id) {
-  ZS_CO_ASSIGN(const CoordinatorEntry current, co_await coordinator_.read_key(kAccessRevisionKey));
-  ZS_CO_ASSIGN(const KeySet keys, co_await read_keys());
-  if (!keys.secrets.contains(access_key_id) && !keys.undecryptable_ids.contains(access_key_id)) {
-    co_return make_error(ErrorCode::kNotFound, "access_key_id={} is not a valid access key", access_key_id);
-  }
-  if (keys.secrets.size() == keys.secrets.count(access_key_id)) {
+  const auto check_removable = [&]() -> Task<Result<void>> {
+    ZS_CO_ASSIGN(const KeySet keys, co_await read_keys());
+    if (!keys.secrets.contains(access_key_id) && !keys.undecryptable_ids.contains(access_key_id)) {
+      co_return make_error(ErrorCode::kNotFound, "access_key_id={} is not a valid access key", access_key_id);
+    }
+    if (keys.secrets.size() > keys.secrets.count(access_key_id)) co_return {};
     co_return make_error(ErrorCode::kInvalidArgument, "access_key_id={} is the only access key; add another first",
                          access_key_id);
-  }
+  };
   // The revocation also covers a copy of the key in any gateway's configuration file.
-  co_return co_await commit_change({.comparisons = {{.key = kAccessRevisionKey, .revision = current.revision}},
-                                    .writes = {{.key = make_key(kAddedPrefix, access_key_id)},
-                                               {.key = make_key(kRevokedPrefix, access_key_id), .value = "1"}}});
+  co_return co_await commit_change({{.key = make_key(kAddedPrefix, access_key_id)}}, access_key_id, check_removable);
 }
 
-Task<Result<void>> KeyRegistry::revoke_credentials(std::string access_key_id, int64_t unix_time_s) {
+Task<Result<void>> KeyRegistry::revoke_credentials(std::string access_key_id) {
   if (!is_issued_credential_id(access_key_id)) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "access_key_id={} is mistyped, or not the id of scoped credentials", access_key_id);
   }
-  ZS_CO_ASSIGN(const KeySet keys, co_await read_keys());
-  CoordinatorTransaction transaction{.writes = {{.key = make_key(kRevokedPrefix, access_key_id), .value = "1"}}};
-  for (const std::string& id : keys.revoked_ids) {
-    if (is_expired_revocation(make_key(kRevokedPrefix, id), unix_time_s) && id != access_key_id &&
-        transaction.writes.size() < kMaxWriteCount) {
-      transaction.writes.push_back({.key = make_key(kRevokedPrefix, id)});
-    }
-  }
-  co_return co_await commit_change(std::move(transaction));
+  co_return co_await commit_change({}, std::move(access_key_id));
 }
 
-Task<Result<std::set<std::string>>> KeyRegistry::merge_durable_records(std::set<std::string> records,
-                                                                       int64_t unix_time_s) {
-  ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(kRegistryPrefix));
-  const std::set<std::string> stored_records = list_durable_records(entries);
-  std::erase_if(records, [&](const std::string& record) { return is_expired_revocation(record, unix_time_s); });
+Task<Result<void>> KeyRegistry::clear_recorded_position() { return commit_in_batches({{.key = kRecordedPositionKey}}); }
+
+Task<Result<std::set<std::string>>> KeyRegistry::merge_secret_records(std::set<std::string> records) {
+  ZS_CO_ASSIGN(const auto added_entries, co_await coordinator_.read_prefix(std::string(kAddedPrefix)));
+  ZS_CO_ASSIGN(const std::set<std::string> stored_records, co_await read_secret_records());
   records.insert(stored_records.begin(), stored_records.end());
-  for (const std::string& id : list_added_ids(entries, records)) {
+  for (const std::string& id : list_added_ids(added_entries, records)) {
     const std::optional<std::string> secret = find_added_secret(records, id);
     if (!secret) continue;
     for (const std::string& cluster_secret : cluster_secrets_) {
-      records.insert(make_secret_record(cluster_secret, {id, *secret}));
+      std::string record = make_secret_record(cluster_secret, {id, *secret});
+      if (records.contains(record)) continue;
+      ZS_CO_ASSIGN(const bool is_removed, co_await is_revoked(id));
+      if (!is_removed) records.insert(std::move(record));
     }
   }
-  CoordinatorTransaction transaction;
+  Writes writes;
   for (const std::string& record : records) {
-    if (!stored_records.contains(record)) transaction.writes.push_back({record, "1"});
-    if (transaction.writes.size() == kMaxWriteCount) ZS_CO_TRY(co_await commit_change(std::exchange(transaction, {})));
+    if (!stored_records.contains(record)) writes.push_back({record, "1"});
+    if (writes.size() == kMaxWriteCount) ZS_CO_TRY(co_await commit_change(std::exchange(writes, {})));
   }
-  if (!transaction.writes.empty()) ZS_CO_TRY(co_await commit_change(std::move(transaction)));
+  if (!writes.empty()) ZS_CO_TRY(co_await commit_change(std::move(writes)));
   co_return records;
 }
 
-Task<Result<void>> KeyRegistry::commit_change(CoordinatorTransaction transaction) {
-  transaction.writes.push_back({.key = kAccessRevisionKey, .value = "1"});
-  ZS_CO_TRY(co_await coordinator_.commit_transaction(std::move(transaction)));
+Task<Result<void>> KeyRegistry::restore_revocations(std::vector<std::string> sorted_ids) {
+  if (sorted_ids.empty()) co_return {};
+  // Gateways reload once, after the last id. If this call is interrupted, the next one still finds that id missing.
+  const std::string last_key = make_key(kRevokedPrefix, sorted_ids.back());
+  sorted_ids.pop_back();
+  ZS_CO_TRY(co_await commit_in_batches(make_revocation_writes(sorted_ids, "1")));
+  co_return co_await commit_in_batches({{last_key, "1"}, {kAccessRevisionKey, KeyChangeLog::kUnloggedChange}});
+}
+
+Task<Result<void>> KeyRegistry::store_cutoff(int64_t expiration_unix_s) {
+  return commit_change({}, make_cutoff_id(expiration_unix_s));
+}
+
+Task<Result<void>> KeyRegistry::delete_replaced_revocations(std::vector<std::string> ids) {
+  return commit_in_batches(make_revocation_writes(ids, std::nullopt));
+}
+
+Task<Result<RecordedPosition>> KeyRegistry::read_recorded_position() {
+  ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator_.read_key(kRecordedPositionKey));
+  co_return RecordedPosition{.position = parse_integer<uint64_t>(entry.value), .revision = entry.revision};
+}
+
+Task<Result<void>> KeyRegistry::store_recorded_position(RecordedPosition previous, uint64_t position) {
+  ZS_CO_TRY(co_await coordinator_.commit_transaction(
+      {.comparisons = {{kRecordedPositionKey, previous.revision}, {kHaltKey, 0}},
+       .writes = {{kRecordedPositionKey, std::to_string(position)}, {kCatalogRevisionKey, "1"}}}));
+  co_return {};
+}
+
+Task<Result<void>> KeyRegistry::commit_change(Writes writes, std::string revoked_id,
+                                              std::function<Task<Result<void>>()> precondition) {
+  if (!revoked_id.empty()) writes.push_back({make_key(kRevokedPrefix, revoked_id), "1"});
+  while (true) {
+    ZS_CO_ASSIGN(const KeyChangeLog log, co_await read_change_log());
+    if (precondition) ZS_CO_TRY(co_await precondition());
+    CoordinatorTransaction transaction{.comparisons = {{kAccessRevisionKey, log.revision}}, .writes = writes};
+    transaction.writes.push_back({kAccessRevisionKey, log.encode_with_change(revoked_id)});
+    const Result<int64_t> revision = co_await coordinator_.commit_transaction(std::move(transaction));
+    if (has_error(revision, ErrorCode::kConflict)) continue;
+    ZS_CO_TRY(revision);
+    co_return {};
+  }
+}
+
+Task<Result<void>> KeyRegistry::commit_in_batches(Writes writes) {
+  CoordinatorTransaction transaction;
+  for (size_t index = 0; index < writes.size(); ++index) {
+    transaction.writes.push_back(std::move(writes[index]));
+    if (transaction.writes.size() < kMaxWriteCount && index + 1 < writes.size()) continue;
+    ZS_CO_TRY(co_await coordinator_.commit_transaction(std::exchange(transaction, {})));
+  }
   co_return {};
 }
 

@@ -1,20 +1,31 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "cluster/coordinator.h"
 #include "s3/auth/credentials.h"
+#include "s3/auth/key_cache.h"
+#include "s3/auth/key_change_log.h"
 
 namespace zonestore {
 
+// The durable records have these names both in etcd and on the drives.
+inline constexpr const char* kRevokedPrefix = "/zonestore/access/revoked/";  // Followed by a revocation's id.
+inline constexpr const char* kSecretPrefix = "/zonestore/access/secrets/";   // Followed by ACCESS_KEY_ID/CIPHERTEXT.
+
 struct KeySet {
-  std::map<std::string, std::string, std::less<>> secrets;  // Of the valid access keys, by id.
-  std::set<std::string, std::less<>> revoked_ids;           // Scoped credentials and removed keys.
-  std::set<std::string> undecryptable_ids;                  // Added keys that need another cluster secret.
+  KeySecrets secrets;
+  std::set<std::string> undecryptable_ids;  // Added keys that need another cluster secret.
+  int64_t rebuild_revision = 0;             // Of kRebuildKey.
+};
+
+// The position in the KeyChangeLog up to which etcd and the drives hold the same revocations.
+struct RecordedPosition {
+  std::optional<uint64_t> position;
+  int64_t revision = 0;
 };
 
 // Names the cause and the remedy for a member of KeySet::undecryptable_ids.
@@ -32,9 +43,17 @@ class KeyRegistry {
   KeyRegistry(Coordinator& coordinator, std::string cluster_secret, std::vector<AccessKey> configured_keys,
               std::string previous_cluster_secret = "");
 
-  // Returns a number that changes with every modification. It may be stale.
+  // Returns KeyChangeLog::revision. It may be stale.
   Task<Result<int64_t>> poll_revision();
+  Task<Result<KeyChangeLog>> read_change_log();
+  Task<Result<int64_t>> read_rebuild_revision();
+  // Returns the valid keys.
   Task<Result<KeySet>> read_keys();
+  // Like read_keys(), but the result may include removed keys.
+  Task<Result<KeySet>> read_enabled_keys();
+  // Both yield, in order, at least the ids of the revocations that exist throughout the call. See revocation_set.h.
+  Task<Result<void>> visit_revocations(std::function<void(std::vector<std::string>)> visit_page);
+  Task<Result<std::vector<std::string>>> list_revocations();
 
   Task<Result<AccessKey>> add_key();
   // Makes a configured or added key valid after a rebuild, with every derived credential that is not revoked.
@@ -43,16 +62,34 @@ class KeyRegistry {
   // Invalidates a configured or added key, and all credentials derived from it.
   // Errors: kNotFound; kInvalidArgument for the only valid key.
   Task<Result<void>> remove_key(std::string access_key_id);
-  // Invalidates one set of scoped credentials, and deletes revocations that expired before `unix_time_s`.
+  // Invalidates one set of scoped credentials.
   // Errors: kInvalidArgument if issue_credentials() cannot have returned `access_key_id`.
-  Task<Result<void>> revoke_credentials(std::string access_key_id, int64_t unix_time_s);
+  Task<Result<void>> revoke_credentials(std::string access_key_id);
+  // Makes the next synchronization compare all revocations.
+  Task<Result<void>> clear_recorded_position();
 
-  // Stores those `records` that have not expired by `unix_time_s`, and encrypts every key's secret under each cluster
-  // secret. Returns all durable records that the coordinator then has.
-  Task<Result<std::set<std::string>>> merge_durable_records(std::set<std::string> records, int64_t unix_time_s);
+  // The rest is for the KeyRecorder.
+
+  // Stores `records`, and encrypts every key's secret under each cluster secret. Returns all records with kSecretPrefix
+  // that the coordinator then has.
+  Task<Result<std::set<std::string>>> merge_secret_records(std::set<std::string> records);
+  Task<Result<void>> restore_revocations(std::vector<std::string> sorted_ids);
+  Task<Result<void>> store_cutoff(int64_t expiration_unix_s);
+  Task<Result<void>> delete_replaced_revocations(std::vector<std::string> ids);
+  Task<Result<RecordedPosition>> read_recorded_position();
+  // Also advances the catalog version, by which nodes detect an etcd that is older than the drives.
+  // Errors: kConflict if `previous` has changed or the cluster is halted.
+  Task<Result<void>> store_recorded_position(RecordedPosition previous, uint64_t position);
 
  private:
-  Task<Result<void>> commit_change(CoordinatorTransaction transaction);
+  using Writes = std::vector<CoordinatorTransaction::Write>;
+
+  // Also revokes `revoked_id`, unless it is empty. No other change commits between `precondition` and this one.
+  Task<Result<void>> commit_change(Writes writes, std::string revoked_id = "",
+                                   std::function<Task<Result<void>>()> precondition = {});
+  Task<Result<void>> commit_in_batches(Writes writes);
+  Task<Result<bool>> is_revoked(std::string id);
+  Task<Result<std::set<std::string>>> read_secret_records();
   // Returns nothing if `records` hold the secret only under other cluster secrets.
   std::optional<std::string> find_added_secret(const std::set<std::string>& records, std::string_view id) const;
 

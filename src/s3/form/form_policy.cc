@@ -95,6 +95,11 @@ bool needs_condition(std::string_view name) {
 
 }  // namespace
 
+std::optional<int64_t> parse_policy_expiration(const Form& form) {
+  const Result<Policy> policy = parse_policy(form.find_field("policy").value_or(""));
+  return policy ? std::optional(policy->expiration_unix_s) : std::nullopt;
+}
+
 Result<FileSizeLimits> check_form_policy(const Form& form, int64_t unix_time_s) {
   ZS_ASSIGN(const Policy policy, parse_policy(form.find_field("policy").value_or("")));
   if (unix_time_s >= policy.expiration_unix_s) {

@@ -15,5 +15,7 @@ struct FileSizeLimits {
 // Checks that the field `policy` has not expired, that the fields satisfy all its conditions, and that it has a
 // condition for each field. Errors: InvalidPolicyDocument, AccessDenied.
 Result<FileSizeLimits> check_form_policy(const Form& form, int64_t unix_time_s);
+// Returns nothing if the field `policy` is malformed.
+std::optional<int64_t> parse_policy_expiration(const Form& form);
 
 }  // namespace zonestore

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "s3/auth/key_registry.h"
+#include "s3/auth/key_recorder.h"
 #include "s3/xml.h"
 #include "support/fake_s3_environment.h"
 
@@ -29,8 +29,6 @@ class AuthenticationTest : public testing::Test, public FakeS3Environment {
                                         .expiration_unix_s = kExampleTimeSeconds + 600})
         .value();
   }
-
-  KeyRegistry registry_{coordinator, config.cluster_secret, config.access_keys};
 };
 
 TEST_F(AuthenticationTest, RejectsAnyChangeToSignedRequest) {
@@ -110,7 +108,7 @@ TEST_F(AuthenticationTest, FormIsRefusedOnceItsCredentialsExpireOrAreRevoked) {
   EXPECT_EQ(get_error_code(request), kAccepted);
   runtime.run_for(601s);
   EXPECT_EQ(get_error_code(request), "ExpiredToken");
-  ASSERT_TRUE(runtime.run_task(registry_.revoke_credentials(credentials.access_key_id, kExampleTimeSeconds)));
+  ASSERT_TRUE(runtime.run_task(registry.revoke_credentials(credentials.access_key_id)));
   runtime.run_for(2s);
   EXPECT_EQ(get_error_code(request), "InvalidAccessKeyId");
 }
@@ -119,18 +117,19 @@ TEST_F(AuthenticationTest, RevocationAffectsOneCredentialAndIsPrunedAfterExpirat
   const Credentials revoked = issue_scoped(kActionRead);
   const Credentials other = issue_scoped(kActionRead);
   EXPECT_EQ(send_signed(revoked), kAccepted);
-  ASSERT_TRUE(runtime.run_task(registry_.revoke_credentials(revoked.access_key_id, kExampleTimeSeconds)));
+  ASSERT_TRUE(runtime.run_task(registry.revoke_credentials(revoked.access_key_id)));
   runtime.run_for(2s);
   EXPECT_EQ(send_signed(revoked), "InvalidAccessKeyId");
   EXPECT_EQ(send_signed(other), kAccepted);
-  ASSERT_TRUE(runtime.run_task(registry_.revoke_credentials(other.access_key_id, kExampleTimeSeconds + 100000)));
-  EXPECT_FALSE(runtime.run_task(registry_.read_keys()).value().revoked_ids.contains(revoked.access_key_id));
+  const KeyRecorder recorder(runtime, registry, records);
+  runtime.run_for(31h);
+  EXPECT_EQ(std::ranges::count(runtime.run_task(registry.list_revocations()).value(), revoked.access_key_id), 0);
 }
 
 TEST_F(AuthenticationTest, RotationInvalidatesOldKeyAndItsCredentials) {
-  EXPECT_TRUE(has_error(runtime.run_task(registry_.remove_key(kExampleKeyId)), ErrorCode::kInvalidArgument));
-  const AccessKey added = runtime.run_task(registry_.add_key()).value();
-  ASSERT_TRUE(runtime.run_task(registry_.remove_key(kExampleKeyId)));
+  EXPECT_TRUE(has_error(runtime.run_task(registry.remove_key(kExampleKeyId)), ErrorCode::kInvalidArgument));
+  const AccessKey added = runtime.run_task(registry.add_key()).value();
+  ASSERT_TRUE(runtime.run_task(registry.remove_key(kExampleKeyId)));
   runtime.run_for(2s);
   EXPECT_EQ(send_signed({.access_key_id = added.access_key_id, .secret_access_key = added.secret_access_key}),
             kAccepted);
@@ -146,7 +145,9 @@ TEST_F(AuthenticationTest, CoordinatorOutageStopsOnlyGatewayWithoutKeys) {
   coordinator.set_available(false);
   runtime.run_for(10s);
   EXPECT_EQ(send_signed(root_credentials), kAccepted);
-  service = S3Service::create(runtime, coordinator, objects, config);
+  KeyCache new_keys;
+  const KeyLoader new_loader(runtime, registry, records, new_keys);
+  service = S3Service::create(runtime, new_keys, objects, config);
   EXPECT_EQ(send_signed(root_credentials), "SlowDown");
   EXPECT_TRUE(service->get_unready_reason());
 }

@@ -1,0 +1,35 @@
+#include "s3/auth/key_cache.h"
+
+#include <mutex>
+
+#include "s3/s3_error.h"
+
+namespace zonestore {
+
+Result<std::string> KeyCache::find_secret(std::string_view access_key_id, std::string_view parent_key_id) const {
+  const std::shared_lock lock(mutex_);
+  if (!is_loaded_)
+    return make_error(ErrorCode::kUnavailable, "the gateway has not loaded the access keys from etcd yet");
+  const auto key = secrets_.find(parent_key_id);
+  if (key == secrets_.end() || revocations_.contains_id(access_key_id) || revocations_.contains_id(parent_key_id)) {
+    return make_error(S3Error::kInvalidAccessKeyId, "access key id {} is unknown, revoked or lacks its session token",
+                      access_key_id);
+  }
+  return key->second;
+}
+
+void KeyCache::add_revocations(std::vector<std::string> ids) {
+  const std::scoped_lock lock(mutex_);
+  for (std::string& id : ids) revocations_.add_revocation(std::move(id));
+  cutoff_unix_s_ = revocations_.get_cutoff_unix_s();
+  ++version_;
+}
+
+void KeyCache::set_secrets(std::optional<KeySecrets> secrets) {
+  const std::scoped_lock lock(mutex_);
+  is_loaded_ = secrets.has_value();
+  secrets_ = std::move(secrets).value_or(KeySecrets());
+  ++version_;
+}
+
+}  // namespace zonestore

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <optional>
+#include <shared_mutex>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "s3/auth/revocation_set.h"
+
+namespace zonestore {
+
+// The secrets of access keys, by id.
+using KeySecrets = std::map<std::string, std::string, std::less<>>;
+
+// A gateway's copy of the KeyRegistry. One KeyLoader writes it, and every thread reads it. Thread-safe.
+class KeyCache {
+ public:
+  // Changes with every modification. It takes no lock.
+  uint64_t get_version() const { return version_; }
+  // Until then revocations are unknown, so every request is refused.
+  bool is_loaded() const { return is_loaded_; }
+  // See make_cutoff_id().
+  int64_t get_cutoff_unix_s() const { return cutoff_unix_s_; }
+
+  // Returns the secret of the access key `parent_key_id`, which is `access_key_id` or has issued it.
+  // Errors: kUnavailable unless is_loaded(); InvalidAccessKeyId if either id is revoked, or the key is unknown.
+  Result<std::string> find_secret(std::string_view access_key_id, std::string_view parent_key_id) const;
+
+  void add_revocations(std::vector<std::string> ids);
+  // Without a value, is_loaded() becomes false.
+  void set_secrets(std::optional<KeySecrets> secrets);
+
+ private:
+  mutable std::shared_mutex mutex_;
+  KeySecrets secrets_;
+  RevocationSet revocations_;
+  std::atomic<uint64_t> version_ = 1;
+  std::atomic<bool> is_loaded_ = false;
+  std::atomic<int64_t> cutoff_unix_s_ = 0;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,40 @@
+#include "s3/auth/revocation_set.h"
+
+#include <fmt/core.h>
+
+#include "s3/auth/credentials.h"
+#include "s3/text.h"
+
+namespace zonestore {
+namespace {
+
+// No access key id has a slash. A cutoff sorts after the ids that it replaces, so a listing that runs concurrently with
+// pruning returns one or the other.
+constexpr std::string_view kCutoffPrefix = "expired/";
+
+}  // namespace
+
+std::string make_cutoff_id(int64_t expiration_unix_s) {
+  return fmt::format("{}{:020}", kCutoffPrefix, expiration_unix_s);
+}
+
+int64_t parse_cutoff_id(std::string_view id) {
+  return id.starts_with(kCutoffPrefix) ? parse_integer<int64_t>(id.substr(kCutoffPrefix.size())).value_or(0) : 0;
+}
+
+bool is_replaced_by_cutoff(std::string_view id, int64_t cutoff_unix_s) {
+  if (id.starts_with(kCutoffPrefix)) return parse_cutoff_id(id) < cutoff_unix_s;
+  return parse_credential_expiration(id).value_or(INT64_MAX) <= cutoff_unix_s;
+}
+
+void RevocationSet::add_revocation(std::string id) {
+  const int64_t cutoff_unix_s = parse_cutoff_id(id);
+  if (cutoff_unix_s == 0) {
+    ids_.insert(std::move(id));
+  } else if (cutoff_unix_s > cutoff_unix_s_) {
+    cutoff_unix_s_ = cutoff_unix_s;
+    std::erase_if(ids_, [&](const std::string& other) { return is_replaced_by_cutoff(other, cutoff_unix_s); });
+  }
+}
+
+}  // namespace zonestore

@@ -1,0 +1,81 @@
+"""Revocations with real processes: many of them, a lost or restored etcd, and requests that are already open."""
+
+import base64
+import shutil
+import signal
+import time
+
+import pytest
+import requests
+from support.operations import list_problem_codes
+from support.process import wait_until
+from support.raw_http import RawClient
+from support.s3 import create_client
+
+BUCKET = "fleet"
+SHAPE = {"gateways": 2, "targets": 3, "drives": 1, "drive_size": "256MiB"}
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    started = start_cluster(**SHAPE)
+    create_client(started.endpoints[0], started.credentials).create_bucket(Bucket=BUCKET)
+    return started
+
+
+def get_status_code(cluster, credentials, gateway_index=0):
+    headers = {"X-Amz-Security-Token": credentials["session_token"]} if "session_token" in credentials else {}
+    return RawClient(cluster.endpoints[gateway_index], credentials).send_request("HEAD", f"/{BUCKET}", headers).status
+
+
+def wait_for_status_code(cluster, credentials, expected, gateway_index=0):
+    wait_until(lambda: get_status_code(cluster, credentials, gateway_index) == expected, f"the status is {expected}")
+
+
+def store_revocations(cluster, count):
+    """Writes revocations as version 0.2.0 did. They sort before those of Cluster.issue_credentials."""
+    expiration_unix_s = int(time.time()) + 600
+    keys = [f"/zonestore/access/revoked/ZT{expiration_unix_s:010X}{index:020X}" for index in range(count)]
+    keys.append("/zonestore/access/revision")
+    puts = [{"request_put": {"key": base64.b64encode(key.encode()).decode(), "value": "MQ=="}} for key in keys]
+    url = f"{cluster.list_nodes('etcd')[0]['client_url']}/v3/kv/txn"
+    for start in range(0, len(puts), 128):
+        requests.post(url, json={"success": puts[start : start + 128]}, timeout=60).raise_for_status()
+
+
+def test_many_revocations_survive_loss_of_etcd(cluster):
+    count = 10_500  # More than one page of etcd, and of the index.
+    added_key = cluster.run_json_command("key", "add")
+    revoked = cluster.issue_credentials(BUCKET, "vehicle/", "list")
+    store_revocations(cluster, count)
+    cluster.run_command("credential", "revoke", revoked["access_key_id"])
+    wait_for_status_code(cluster, revoked, 403)
+
+    for node in cluster.list_nodes():
+        cluster.signal_node(node["name"], signal.SIGKILL)
+    cluster.start(empty_etcd=True)
+    cluster.run_command("rebuild")
+    for key in (cluster.credentials, added_key):
+        cluster.run_command("key", "enable", key["access_key_id"])
+        wait_for_status_code(cluster, key, 200)
+    assert get_status_code(cluster, revoked) == 403
+    assert len(cluster.run_command("credential", "list-revoked").splitlines()) == count + 1
+
+
+def test_snapshot_that_lacks_only_a_key_removal_halts_the_cluster(cluster, tmp_path):
+    removed_key = cluster.run_json_command("key", "add")
+    etcd = cluster.list_nodes("etcd")[0]["name"]
+    etcd_data = cluster.directory / "data" / etcd / "member"
+    cluster.signal_node(etcd, signal.SIGTERM)
+    shutil.copytree(etcd_data, tmp_path / "snapshot")
+    cluster.start_node(etcd)
+    cluster.run_command("key", "remove", removed_key["access_key_id"])
+
+    for node in cluster.list_nodes():
+        cluster.signal_node(node["name"], signal.SIGKILL)
+    shutil.rmtree(etcd_data)
+    shutil.move(tmp_path / "snapshot", etcd_data)
+    with pytest.raises(AssertionError, match="the cluster is halted"):
+        cluster.start()
+    wait_until(lambda: "halted" in list_problem_codes(cluster), "the status shows the halt")
+    assert get_status_code(cluster, removed_key) == 503

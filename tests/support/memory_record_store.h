@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "gateway/system_records.h"
+
+namespace zonestore {
+
+// A RecordStore in memory, for unit tests.
+class MemoryRecordStore final : public RecordStore {
+ public:
+  explicit MemoryRecordStore(Runtime& runtime) : runtime_(runtime) {}
+
+  Task<Result<std::vector<std::string>>> list_records(std::string prefix) override {
+    ++list_counts[prefix];
+    std::vector<std::string> suffixes;
+    for (const std::string& name : names) {
+      if (name.starts_with(prefix)) suffixes.push_back(name.substr(prefix.size()));
+    }
+    co_return suffixes;
+  }
+
+  Task<Result<void>> add_record(std::string name) override {
+    co_await runtime_.sleep_for(1ms);
+    names.insert(std::move(name));
+    co_return {};
+  }
+
+  Task<Result<void>> remove_record(std::string name) override {
+    names.erase(name);
+    co_return {};
+  }
+
+  Task<Result<void>> confirm_coordinator() override {
+    if (is_halted) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted");
+    co_return {};
+  }
+
+  bool is_owned_locally() const override { return true; }
+
+  std::set<std::string> names;
+  std::map<std::string, int> list_counts;  // By prefix.
+  bool is_halted = false;
+
+ private:
+  Runtime& runtime_;
+};
+
+}  // namespace zonestore

@@ -1,0 +1,168 @@
+#include <gtest/gtest.h>
+
+#include "cluster/coordinator_keys.h"
+#include "s3/auth/key_recorder.h"
+#include "support/fake_s3_environment.h"
+
+namespace zonestore {
+namespace {
+
+class RevocationTest : public testing::Test, public FakeS3Environment {
+ protected:
+  RevocationTest() { runtime.run_for(1s); }
+
+  Credentials issue_scoped(int64_t lifetime_s = 3600) {
+    const int64_t expiration_unix_s = (runtime.get_unix_time_ms() / 1000) + lifetime_s;
+    return issue_credentials(root_key,
+                             {.bucket = "bucket", .actions = kActionRead, .expiration_unix_s = expiration_unix_s})
+        .value();
+  }
+
+  Credentials revoke_new_credentials(int64_t lifetime_s = 3600) {
+    Credentials credentials = issue_scoped(lifetime_s);
+    EXPECT_TRUE(runtime.run_task(registry.revoke_credentials(credentials.access_key_id)));
+    return credentials;
+  }
+
+  bool is_accepted(const Credentials& credentials) {
+    return send_request(sign_request({}, credentials)).contains("NoSuchBucket");
+  }
+
+  void write_unlogged_change(const std::string& key) {
+    ASSERT_TRUE(coordinator.get_state().commit_transaction({.writes = {{key, "1"}, {kAccessRevisionKey, "1"}}}));
+  }
+
+  void synchronize_records() {
+    while (runtime.run_task(recorder_.request_synchronization()).value().is_in_progress()) continue;
+  }
+
+  KeyRecorder recorder_{runtime, registry, records};
+};
+
+TEST_F(RevocationTest, NewRevocationReadsNoEarlierOne) {
+  revoke_new_credentials();
+  synchronize_records();
+  // A reader of all revocations would find this one, which no change has announced.
+  const Credentials marker = issue_scoped();
+  ASSERT_TRUE(coordinator.get_state().commit_transaction({.writes = {{kRevokedPrefix + marker.access_key_id, "1"}}}));
+  const int list_count = records.list_counts[kRevokedPrefix];
+  for (int index = 0; index < 300; ++index) {
+    const Credentials credentials = revoke_new_credentials();
+    runtime.run_for(600ms);
+    ASSERT_FALSE(is_accepted(credentials));
+    synchronize_records();
+    ASSERT_TRUE(records.names.contains(kRevokedPrefix + credentials.access_key_id));
+  }
+  EXPECT_TRUE(is_accepted(marker));
+  EXPECT_EQ(records.list_counts[kRevokedPrefix], list_count);
+}
+
+TEST_F(RevocationTest, BurstLongerThanTheChangeLogIsAppliedAndRecorded) {
+  std::vector<Credentials> revoked;
+  std::vector<Task<Result<void>>> commands;
+  for (int index = 0; index < 600; ++index) {
+    commands.push_back(registry.revoke_credentials(revoked.emplace_back(issue_scoped()).access_key_id));
+  }
+  for (const Result<void>& result : runtime.run_task(when_all(std::move(commands)))) ASSERT_TRUE(result);
+  runtime.run_for(2s);
+  for (const Credentials& credentials : revoked) ASSERT_FALSE(is_accepted(credentials));
+  EXPECT_EQ(records.names.size(), revoked.size());
+}
+
+TEST_F(RevocationTest, RevocationByAnEarlierVersionApplies) {
+  revoke_new_credentials();
+  const Credentials credentials = issue_scoped();
+  write_unlogged_change(kRevokedPrefix + credentials.access_key_id);
+  runtime.run_for(2s);
+  EXPECT_FALSE(is_accepted(credentials));
+  EXPECT_TRUE(records.names.contains(kRevokedPrefix + credentials.access_key_id));
+}
+
+TEST_F(RevocationTest, EmptyEtcdChangesNothingOnARunningGateway) {
+  const AccessKey added = runtime.run_task(registry.add_key()).value();
+  ASSERT_TRUE(runtime.run_task(registry.remove_key(kExampleKeyId)));
+  runtime.run_for(2s);
+  records.is_halted = true;
+  coordinator.get_state() = {};
+  for (int index = 0; index < 30; ++index) {
+    runtime.run_for(100ms);
+    ASSERT_FALSE(is_accepted(root_credentials));
+    ASSERT_TRUE(is_accepted({.access_key_id = added.access_key_id, .secret_access_key = added.secret_access_key}));
+  }
+}
+
+TEST_F(RevocationTest, GatewayLoadsNoKeyUntilTheDrivesConfirmEtcd) {
+  records.is_halted = true;
+  KeyCache new_keys;
+  const KeyLoader new_loader(runtime, registry, records, new_keys);
+  runtime.run_for(5s);
+  EXPECT_FALSE(new_keys.is_loaded());
+  EXPECT_EQ(new_loader.get_stale_reason(), "the cluster is halted");
+  records.is_halted = false;
+  runtime.run_for(1s);
+  EXPECT_TRUE(new_keys.is_loaded());
+  EXPECT_EQ(new_loader.get_stale_reason(), "");
+}
+
+TEST_F(RevocationTest, RevocationAppliesAndRebuildDisablesKeysWithoutTheDrives) {
+  records.is_halted = true;
+  const Credentials credentials = revoke_new_credentials();
+  runtime.run_for(1s);
+  EXPECT_FALSE(is_accepted(credentials));
+  EXPECT_TRUE(is_accepted(root_credentials));
+  write_unlogged_change(kRebuildKey);
+  runtime.run_for(1s);
+  EXPECT_FALSE(is_accepted(root_credentials));
+}
+
+TEST_F(RevocationTest, RestoredRevocationsPrecedeTheEnabledKey) {
+  std::vector<Credentials> revoked;
+  for (int index = 0; index < 250; ++index) {
+    records.names.insert(kRevokedPrefix + revoked.emplace_back(issue_scoped()).access_key_id);
+  }
+  write_unlogged_change(kRebuildKey);
+  synchronize_records();
+  ASSERT_TRUE(runtime.run_task(registry.enable_key(kExampleKeyId)));
+  runtime.run_for(1s);
+  EXPECT_TRUE(is_accepted(issue_scoped()));
+  for (const Credentials& credentials : revoked) ASSERT_FALSE(is_accepted(credentials));
+}
+
+TEST_F(RevocationTest, PrunedCredentialsStayInvalidWhenTheClockGoesBack) {
+  const Credentials pruned = revoke_new_credentials();
+  const Credentials valid = issue_scoped(int64_t{30} * 86400);
+  runtime.run_for(31h);
+  EXPECT_FALSE(records.names.contains(kRevokedPrefix + pruned.access_key_id));
+  EXPECT_EQ(coordinator.get_entry(kRevokedPrefix + pruned.access_key_id).revision, 0);
+
+  runtime.start_time += 31h;
+  EXPECT_FALSE(is_accepted(pruned));
+  KeyCache new_keys;
+  const KeyLoader new_loader(runtime, registry, records, new_keys);
+  service = S3Service::create(runtime, new_keys, objects, config);
+  EXPECT_FALSE(is_accepted(pruned));
+  EXPECT_TRUE(is_accepted(valid));
+}
+
+TEST_F(RevocationTest, OneClockThatIsAheadPrunesNothing) {
+  const Credentials revoked = revoke_new_credentials();
+  runtime.reference_time.record_reading(runtime.get_unix_time_ms(), runtime.get_time());
+  runtime.start_time -= 24h * 7;
+  ASSERT_TRUE(runtime.run_task(registry.clear_recorded_position()));
+  synchronize_records();
+  EXPECT_EQ(runtime.run_task(registry.list_revocations()).value(), std::vector{revoked.access_key_id});
+}
+
+TEST_F(RevocationTest, LoaderReportsKeysThatItCannotRefresh) {
+  coordinator.set_available(false);
+  runtime.run_for(5s);
+  EXPECT_EQ(key_loader.get_stale_reason(), "");
+  runtime.run_for(6s);
+  EXPECT_EQ(key_loader.get_stale_reason(), "the coordinator has no quorum");
+  coordinator.set_available(true);
+  runtime.run_for(1s);
+  EXPECT_EQ(key_loader.get_stale_reason(), "");
+}
+
+}  // namespace
+}  // namespace zonestore
