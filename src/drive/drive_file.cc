@@ -72,30 +72,31 @@ Result<void> write_page(int descriptor, uint64_t offset, const Buffer& page) {
 
 Result<void> write_header(const DriveFile& file, bool is_complete) {
   const int descriptor = file.descriptor.get();
-  const DriveGeometry& geometry = file.table.get_geometry();
-  FileHeader header{.zone_capacity_bytes = geometry.zone_capacity_bytes,
-                    .zone_count = geometry.zone_count,
-                    .block_size = geometry.block_size,
-                    .max_active_zone_count = geometry.max_active_zone_count,
-                    .marker_key = file.marker_key,
-                    .is_complete = is_complete ? 1U : 0U};
-  header.crc32c = compute_checksum(header);
-  Buffer page = allocate_zeroed_page();
-  std::memcpy(page.mutable_data(), &header, sizeof(header));
-  ZS_TRY(write_page(descriptor, 0, page));
+  ZS_TRY(write_page(descriptor, 0, encode_header_page(file.table.get_geometry(), file.marker_key, is_complete)));
   return check_system_call(fdatasync(descriptor) == 0, "fdatasync");
+}
+
+Result<FileHeader> read_header(int descriptor, uint64_t offset) {
+  ZS_ASSIGN(const Buffer page, read_pages(descriptor, offset));
+  FileHeader header;
+  std::memcpy(&header, page.data(), sizeof(header));
+  if (header.magic == kFileMagic && header.crc32c == compute_checksum(header)) return header;
+  return make_error(ErrorCode::kCorruption,
+                    "it is not a drive file, or its header is damaged and has no intact copy; its records may be "
+                    "intact, so keep it until the health is ok without it");
 }
 
 // Returns the marker key, or nothing if the file is empty or its creation was interrupted.
 Result<std::optional<uint64_t>> validate_header(int descriptor, const DriveGeometry& expected) {
-  if (lseek(descriptor, 0, SEEK_END) == 0) return std::nullopt;
-  ZS_ASSIGN(const Buffer page, read_pages(descriptor, 0));
-  FileHeader header;
-  std::memcpy(&header, page.data(), sizeof(header));
-  if (header.magic != kFileMagic || header.crc32c != compute_checksum(header)) {
-    return make_error(ErrorCode::kCorruption,
-                      "it is not a drive file, or its header is damaged; move it away to start with an empty drive");
+  const off_t file_size = lseek(descriptor, 0, SEEK_END);
+  if (file_size == 0) return std::nullopt;
+  Result<FileHeader> intact_header = read_header(descriptor, 0);
+  // In a file of any other size, that page may hold a client's data.
+  if (const uint64_t copy_offset = get_header_copy_offset(expected);
+      !intact_header && std::cmp_equal(file_size, copy_offset + kDriveFilePageSize)) {
+    if (const auto copy = read_header(descriptor, copy_offset); copy && copy->is_complete != 0) intact_header = copy;
   }
+  ZS_ASSIGN(const FileHeader header, intact_header);
   if (header.version != kFileVersion) {
     return make_error(ErrorCode::kNotImplemented, "it has version={}, expected {}; upgrade zonestore", header.version,
                       kFileVersion);
@@ -140,27 +141,37 @@ Result<void> initialize_file(DriveFile& file, const std::filesystem::path& path)
   return write_header(file, /*is_complete=*/true);
 }
 
-// A zone with a damaged entry is Full, which hides its write pointer and keeps its content readable.
-ZoneInfo decode_table_entry(const char* bytes, const DriveGeometry& geometry) {
+// Returns no value if the entry is damaged.
+std::optional<ZoneInfo> decode_table_entry(const char* bytes, const DriveGeometry& geometry) {
   TableEntry entry;
   std::memcpy(&entry, bytes, sizeof(entry));
   if (entry.crc32c != compute_checksum(entry) || entry.state > std::to_underlying(ZoneState::kOffline) ||
       entry.write_pointer > geometry.zone_capacity_bytes) {
-    return {ZoneState::kFull, geometry.zone_capacity_bytes};
+    return std::nullopt;
   }
-  return {static_cast<ZoneState>(entry.state), entry.write_pointer};
+  return ZoneInfo{static_cast<ZoneState>(entry.state), entry.write_pointer};
 }
 
-Result<void> load_table(int descriptor, ZoneTable& table) {
+// For a zone whose entry is damaged. A reset zeroes the first page. Any other zone is Full, which hides its write
+// pointer and keeps its content readable. So is zone 0, because the damage may extend from the table into it.
+ZoneInfo infer_zone_info(int descriptor, const DriveGeometry& geometry, ZoneId zone_id) {
+  const Result<Buffer> page = read_pages(descriptor, get_zone_file_offset(geometry, zone_id));
+  if (zone_id > 0 && page && page->view().find_first_not_of('\0') == std::string_view::npos) return {};
+  return {ZoneState::kFull, geometry.zone_capacity_bytes};
+}
+
+void load_table(int descriptor, ZoneTable& table) {
+  const DriveGeometry& geometry = table.get_geometry();
   Buffer page;
-  for (ZoneId zone_id = 0; zone_id < table.get_geometry().zone_count; ++zone_id) {
+  for (ZoneId zone_id = 0; zone_id < geometry.zone_count; ++zone_id) {
     const size_t entry_index = zone_id % kZonesPerTablePage;
     if (entry_index == 0) {
-      ZS_ASSIGN(page, read_pages(descriptor, get_table_page_offset(zone_id / kZonesPerTablePage)));
+      page =
+          read_pages(descriptor, get_table_page_offset(zone_id / kZonesPerTablePage)).value_or(allocate_zeroed_page());
     }
-    table.set_zone(zone_id, decode_table_entry(page.data() + (entry_index * sizeof(TableEntry)), table.get_geometry()));
+    const std::optional<ZoneInfo> zone = decode_table_entry(page.data() + (entry_index * sizeof(TableEntry)), geometry);
+    table.set_zone(zone_id, zone ? *zone : infer_zone_info(descriptor, geometry, zone_id));
   }
-  return {};
 }
 
 // Any marker lies at or above the end of the completed appends, because they overwrote every earlier one. If a torn
@@ -222,7 +233,13 @@ std::vector<uint64_t> find_initialized_bytes(int descriptor, const DriveGeometry
 Result<DriveFile> open_and_load(const std::filesystem::path& path, const DriveGeometry& geometry) {
   ZS_TRY(validate_geometry(geometry));
   const int descriptor = open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_CLOEXEC, 0600);
-  ZS_TRY(check_system_call(descriptor >= 0, "open with O_DIRECT"));
+  if (descriptor < 0) {
+    const int open_errno = errno;
+    // The directory may be a mount point without its disk.
+    const bool is_missing = access(path.c_str(), F_OK) != 0 && errno == ENOENT;
+    return make_error(is_missing ? ErrorCode::kNotFound : ErrorCode::kIoError, "open with O_DIRECT failed: {}",
+                      describe_errno(open_errno));
+  }
   DriveFile file{.descriptor = FileDescriptor(descriptor), .table = ZoneTable(geometry)};
   // A read would dirty the inode, which a durable write may then have to store. Only the file's owner may set this.
   fcntl(descriptor, F_SETFL, O_DIRECT | O_NOATIME);
@@ -231,11 +248,15 @@ Result<DriveFile> open_and_load(const std::filesystem::path& path, const DriveGe
   if (marker_key) {
     file.marker_key = *marker_key;
     ZS_TRY(allocate_file(descriptor, geometry));
-    ZS_TRY(load_table(descriptor, file.table));
+    load_table(descriptor, file.table);
     ZS_TRY(close_active_zones(file));
   } else {
     ZS_TRY(initialize_file(file, path));
   }
+  // ZonedDrive::repair_metadata() writes the copy, once the drive is known to belong to this target.
+  file.is_header_copy_allocated =
+      fallocate(descriptor, FALLOC_FL_KEEP_SIZE, static_cast<off_t>(get_header_copy_offset(geometry)),
+                kDriveFilePageSize) == 0;
   file.initialized_bytes = find_initialized_bytes(descriptor, geometry);
   return file;
 }
@@ -245,6 +266,19 @@ Result<DriveFile> open_and_load(const std::filesystem::path& path, const DriveGe
 Buffer allocate_zeroed_page() {
   Buffer page = Buffer::allocate_aligned(kDriveFilePageSize, kDriveFilePageSize);
   std::memset(page.mutable_data(), 0, page.size());
+  return page;
+}
+
+Buffer encode_header_page(const DriveGeometry& geometry, uint64_t marker_key, bool is_complete) {
+  FileHeader header{.zone_capacity_bytes = geometry.zone_capacity_bytes,
+                    .zone_count = geometry.zone_count,
+                    .block_size = geometry.block_size,
+                    .max_active_zone_count = geometry.max_active_zone_count,
+                    .marker_key = marker_key,
+                    .is_complete = is_complete ? 1U : 0U};
+  header.crc32c = compute_checksum(header);
+  Buffer page = allocate_zeroed_page();
+  std::memcpy(page.mutable_data(), &header, sizeof(header));
   return page;
 }
 

@@ -6,7 +6,8 @@
 #include "base/file_descriptor.h"
 #include "drive/zone_table.h"
 
-// The file behind a file drive: a header page, the zone table, then the zones. See docs/on-disk-format.md.
+// The file behind a file drive: a header page, the zone table, the zones, then a copy of the header page. See
+// docs/on-disk-format.md.
 namespace zonestore {
 
 inline constexpr size_t kDriveFilePageSize = 4096;
@@ -31,14 +32,21 @@ inline uint64_t get_zone_file_offset(const DriveGeometry& geometry, ZoneId zone_
   return get_table_page_offset(get_table_page_count(geometry)) + (zone_id * geometry.zone_capacity_bytes);
 }
 
-// Both pages are aligned for direct I/O.
+// Files of versions before 0.3.0 end here.
+inline uint64_t get_header_copy_offset(const DriveGeometry& geometry) {
+  return get_zone_file_offset(geometry, geometry.zone_count);
+}
+
+// These pages are aligned for direct I/O.
 Buffer allocate_zeroed_page();
+Buffer encode_header_page(const DriveGeometry& geometry, uint64_t marker_key, bool is_complete = true);
 Buffer encode_table_page(const ZoneTable& table, size_t page_index);
 
 struct DriveFile {
   FileDescriptor descriptor;  // Locked, and open for direct I/O.
   ZoneTable table;            // Every active zone is Closed, with an exact write pointer.
   uint64_t marker_key = 0;
+  bool is_header_copy_allocated = false;
   std::vector<uint64_t> initialized_bytes;  // Per zone, the length of the prefix that has ever been written.
   std::map<ZoneId, Buffer> partial_pages;   // Per active zone, the bytes from the last page boundary to its pointer.
 };

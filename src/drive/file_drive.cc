@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/io_buffer_pool.h"
+#include "base/log.h"
 #include "drive/async_file.h"
 #include "drive/drive_file.h"
 #include "drive/emulated_drive.h"
@@ -35,6 +36,7 @@ class FileDrive final : public EmulatedDrive {
         table_(opened.table),
         stored_table_(opened.table),
         marker_key_(opened.marker_key),
+        is_header_copy_allocated_(opened.is_header_copy_allocated),
         initialized_bytes_(std::move(opened.initialized_bytes)),
         file_(std::move(file)),
         buffer_pool_(std::move(buffer_pool)) {
@@ -91,6 +93,21 @@ class FileDrive final : public EmulatedDrive {
     ZS_CO_TRY(co_await store_zone_info(zone_id, {}));
     ZS_CO_TRY(co_await write_pages(get_zone_file_offset(get_geometry(), zone_id), allocate_zeroed_page()));
     co_return table_.reset_zone(zone_id);
+  }
+
+  Task<Result<void>> repair_metadata() override {
+    const Buffer header = encode_header_page(get_geometry(), marker_key_);
+    ZS_CO_TRY(co_await repair_page(0, header));
+    if (is_header_copy_allocated_) ZS_CO_TRY(co_await repair_page(get_header_copy_offset(get_geometry()), header));
+    for (size_t page_index = 0; page_index < get_table_page_count(get_geometry()); ++page_index) {
+      const Semaphore::Permit permit = co_await table_mutex_.acquire();
+      // A dirty page differs from the file without being damaged.
+      const bool is_dirty = dirty_page_indexes_.erase(page_index) > 0;
+      const uint64_t file_offset = get_table_page_offset(page_index);
+      const Buffer page = encode_table_page(stored_table_, page_index);
+      ZS_CO_TRY(co_await (is_dirty ? write_pages(file_offset, page) : repair_page(file_offset, page)));
+    }
+    co_return {};
   }
 
  private:
@@ -245,6 +262,16 @@ class FileDrive final : public EmulatedDrive {
     co_return co_await write_pages(get_table_page_offset(page_index), encode_table_page(stored_table_, page_index));
   }
 
+  // A read error is not logged, because the copy of the header is beyond the end of the file until it is written.
+  Task<Result<void>> repair_page(uint64_t file_offset, Buffer expected) {
+    const Buffer stored = allocate_zeroed_page();
+    if (co_await file_->read_bytes(file_offset, stored)) {
+      if (stored.view() == expected.view()) co_return {};
+      log_warning("rewriting the damaged header or zone table page at offset={} of drive={}", file_offset, get_name());
+    }
+    co_return co_await write_pages(file_offset, std::move(expected));
+  }
+
   Task<Result<void>> write_pages(uint64_t file_offset, BufferChain pages) {
     ZS_CO_TRY(write_status_);
     if (Result<void> written = co_await file_->write_durably(file_offset, std::move(pages)); !written) {
@@ -266,6 +293,7 @@ class FileDrive final : public EmulatedDrive {
   std::set<size_t> dirty_page_indexes_;
   Semaphore table_mutex_{1};
   uint64_t marker_key_;
+  bool is_header_copy_allocated_;
   std::vector<uint64_t> initialized_bytes_;
   // A failure is permanent, because it may be that of a cache flush, which the kernel reports only once.
   Result<void> write_status_;

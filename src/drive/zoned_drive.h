@@ -87,6 +87,9 @@ class ZonedDrive {
   virtual Task<Result<void>> finish_zone(ZoneId zone_id) = 0;
   // Makes the zone Empty. Requires: no append to it is in flight.
   virtual Task<Result<void>> reset_zone(ZoneId zone_id) = 0;
+
+  // Verifies what the drive stores outside its zones, and rewrites the parts that are damaged or missing.
+  virtual Task<Result<void>> repair_metadata() { co_return {}; }
 };
 
 }  // namespace zonestore

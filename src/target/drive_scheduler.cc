@@ -128,6 +128,10 @@ Task<Result<void>> DriveScheduler::manage_zone(Task<Result<void>> (ZonedDrive::*
   co_return result;
 }
 
+Task<Result<void>> DriveScheduler::repair_metadata() {
+  return run_command(1, [this] { return drive_.repair_metadata(); });
+}
+
 void DriveScheduler::observe_durable_write(TimePoint start_time) const {
   const Duration duration = context_.runtime.get_time() - start_time;
   // A memory drive's commands complete before the clock advances.
@@ -137,6 +141,7 @@ void DriveScheduler::observe_durable_write(TimePoint start_time) const {
 void DriveScheduler::fail_drive(const Error& cause) {
   if (!status_) return;
   ZS_PROBE("target.drive_failed");
+  is_failure_unconfirmed_ = cause.code == ErrorCode::kTimeout || cause.code == ErrorCode::kNotFound;
   status_ = make_error(ErrorCode::kIoError, "drive={} has failed: {}", drive_.get_name(), cause.message);
   log_error("{}", status_.error().message);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 
 #include "drive/zoned_drive.h"
 #include "runtime/sync.h"
@@ -37,12 +38,17 @@ class DriveScheduler {
   Task<Result<void>> flush_writes();
   Task<Result<void>> finish_zone(ZoneId zone_id) { return manage_zone(&ZonedDrive::finish_zone, zone_id); }
   Task<Result<void>> reset_zone(ZoneId zone_id) { return manage_zone(&ZonedDrive::reset_zone, zone_id); }
+  Task<Result<void>> repair_metadata();
 
   // Every later command fails, until the process restarts.
   void fail_drive(const Error& cause);
   const Result<void>& get_status() const { return status_; }
+  // Whether the drive counts as failed only because it was slow or is not attached, which is no evidence of a loss.
+  bool is_failure_unconfirmed() const { return is_failure_unconfirmed_; }
 
-  // Notified when a replica on the drive is found to be damaged.
+  // The replicas on the drive that were found to be damaged, and are not yet reset.
+  std::set<uint64_t>& get_damaged_replica_ids() { return damaged_replica_ids_; }
+  // Notified when one is added.
   Condition& get_damage_condition() { return damage_found_; }
   // Counts appends, resets and I/O errors.
   uint64_t get_change_count() const { return change_count_; }
@@ -89,6 +95,8 @@ class DriveScheduler {
   Condition flush_completed_;
 
   Result<void> status_;
+  bool is_failure_unconfirmed_ = false;
+  std::set<uint64_t> damaged_replica_ids_;
   Condition damage_found_;
   uint64_t change_count_ = 0;
   uint64_t completed_command_count_ = 0;

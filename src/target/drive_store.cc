@@ -61,6 +61,9 @@ Task<> DriveStore::start_serving(std::map<ZoneId, pb::ZoneHeader> replica_zones)
       zones.push_back(replica->zone);
     }
   }
+  for (const uint64_t replica_id : superblock_log_.get_superblock().damaged_replica_ids()) {
+    if (const auto replica = find_replica(replica_id)) replica->zone->mark_damaged("the superblock lists it");
+  }
   state_ = pb::DRIVE_STATE_HEALTHY;
   // The shortest scans come first, because new replicas wait for the slots that they free.
   for (const auto& [write_pointer, replica] : active_replicas) {
@@ -303,6 +306,7 @@ Task<Result<void>> DriveStore::reset_replica(std::shared_ptr<StoredReplica> repl
   }
   const Semaphore::Permit permit = co_await replica->zone_mutex.acquire();
   replica->zone->mark_removed();
+  scheduler_.get_damaged_replica_ids().erase(replica->header.replica_id());
   context_.metrics.zone_resets.Increment();
   ZS_PROBE("target.zone_reset");
   co_return co_await allocator_.release_zone(replica->zone->get_zone_id());
@@ -346,7 +350,11 @@ Task<> DriveStore::monitor_drive() {
 Task<> DriveStore::advance_write_count() {
   uint64_t stored_change_count = 0;
   while (is_healthy()) {
-    co_await context_.runtime.sleep_for(context_.config.superblock_interval);
+    // New damage is stored at once, also if it was found during the previous write.
+    if (!superblock_log_.update_damaged_replicas()) {
+      co_await scheduler_.get_damage_condition().wait_for(context_.runtime, context_.config.superblock_interval);
+      superblock_log_.update_damaged_replicas();
+    }
     if (scheduler_.get_change_count() == stored_change_count && !superblock_log_.has_unsaved_changes()) continue;
     if (co_await superblock_log_.write_superblock()) {
       stored_change_count = scheduler_.get_change_count();

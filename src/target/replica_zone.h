@@ -72,6 +72,7 @@ class ReplicaZone {
   bool has_recovered_gap() const {
     return summary_ ? summary_->has_recovered_gap : footer_ && footer_->has_recovered_gap;
   }
+  // The next superblock write makes the mark durable.
   void mark_damaged(std::string_view reason);
   // Call it before the zone is reset. Reads in flight and later reads fail.
   void mark_removed() { is_removed_ = true; }

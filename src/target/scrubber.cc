@@ -96,6 +96,10 @@ Task<> scrub_drive(TargetContext& context, DriveStore& store) {
   for (Duration delay = std::min(kMaxFirstPassDelay, context.config.scrub_interval);;
        delay = context.config.scrub_interval) {
     co_await store.get_scheduler().get_damage_condition().wait_for(context.runtime, delay);
+    if (store.is_healthy()) {
+      if (const Result<void> repaired = co_await store.get_scheduler().repair_metadata(); !repaired)
+        log_warning("cannot repair the metadata of drive={}: {}", store.get_name(), repaired.error().message);
+    }
     co_await finish_pass(context, store);
   }
 }

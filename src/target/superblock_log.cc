@@ -1,5 +1,8 @@
 #include "target/superblock_log.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/probe.h"
 #include "format/record_run.h"
 
@@ -8,6 +11,8 @@ namespace {
 
 // With one copy, a single damaged block would lower the write count and make the whole drive stale.
 constexpr uint32_t kCopyCount = 2;
+// It is the zone count of an 8 TiB drive with 1 GiB zones, and both copies fit in the smallest zone.
+constexpr size_t kMaxDamagedReplicaCount = 8192;
 
 BufferChain encode_copy(const pb::Superblock& superblock, const ZoneFormat& format, uint32_t copy_index) {
   const RecordFields fields{.record_number = static_cast<uint32_t>(superblock.write_count() * kCopyCount) + copy_index};
@@ -23,6 +28,23 @@ void SuperblockLog::load_inventory(const DriveInventory& inventory) {
   footer_hints_ = inventory.footer_hints;
   zone_id_ = inventory.superblock_zone_id;
   obsolete_zone_ids_ = inventory.obsolete_zone_ids;
+}
+
+bool SuperblockLog::update_damaged_replicas() {
+  const std::set<uint64_t>& damaged_ids = scheduler_.get_damaged_replica_ids();
+  const auto listed_ids = damaged_ids | std::views::take(kMaxDamagedReplicaCount);
+  const bool has_new_id = !std::ranges::includes(next_.damaged_replica_ids(), listed_ids);
+  next_.clear_damaged_replica_ids();
+  for (const uint64_t replica_id : listed_ids) next_.add_damaged_replica_ids(replica_id);
+  // After a restart, the scrubber then finds the unlisted ones first.
+  if (damaged_ids.size() > kMaxDamagedReplicaCount)
+    next_.set_scrubbed_replica_id(*next_.damaged_replica_ids().rbegin());
+  return has_new_id;
+}
+
+bool SuperblockLog::has_unsaved_changes() const {
+  return next_.scrubbed_replica_id() != stored_.scrubbed_replica_id() || footer_hints_.has_unstored_slices() ||
+         !std::ranges::equal(next_.damaged_replica_ids(), stored_.damaged_replica_ids());
 }
 
 Task<Result<void>> SuperblockLog::write_superblock() {

@@ -22,10 +22,11 @@ class SuperblockLog {
   // What the next write stores.
   pb::Superblock& get_next_superblock() { return next_; }
   FooterHints& get_footer_hints() { return footer_hints_; }
-  // Whether the scrub position or the footer hints have changed.
-  bool has_unsaved_changes() const {
-    return next_.scrubbed_replica_id() != stored_.scrubbed_replica_id() || footer_hints_.has_unstored_slices();
-  }
+  // Copies DriveScheduler::get_damaged_replica_ids() to the next superblock, and returns whether that added an id.
+  // Requires: no write is in flight.
+  bool update_damaged_replicas();
+  // Whether the scrub position, the damaged replicas or the footer hints have changed.
+  bool has_unsaved_changes() const;
 
   // Increments the write count. After an error the previous version remains valid. Calls must not overlap.
   Task<Result<void>> write_superblock();

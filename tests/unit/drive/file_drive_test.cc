@@ -175,6 +175,42 @@ TEST_F(FileDriveTest, RefusesADamagedHeader) {
   EXPECT_THAT(get_open_error(), HasSubstr("damaged"));
 }
 
+TEST_F(FileDriveTest, SurvivesAlternatingDamageToBothCopiesOfTheHeader) {
+  ASSERT_TRUE(append_bytes(0, page));
+  for (const uint64_t offset : {uint64_t{0}, get_header_copy_offset(geometry), uint64_t{0}}) {
+    ASSERT_TRUE(loop.run_task(drive->repair_metadata()));
+    overwrite_file(offset, page);
+    reopen_drive();
+    EXPECT_EQ(drive->get_zone_info(0).write_pointer, page.size());
+  }
+}
+
+TEST_F(FileDriveTest, TakesNoAppendedDataForTheCopyOfTheHeader) {
+  DriveGeometry smaller_geometry = geometry;
+  --smaller_geometry.zone_count;
+  ASSERT_TRUE(append_bytes(smaller_geometry.zone_count, encode_header_page(smaller_geometry, 1).view()));
+  overwrite_file(20, "x");
+  geometry = smaller_geometry;
+  EXPECT_THAT(get_open_error(), HasSubstr("damaged"));
+}
+
+TEST_F(FileDriveTest, KeepsFreeZonesFreeIfATablePageIsDamaged) {
+  for (ZoneId zone_id = 1; zone_id < 3; ++zone_id) ASSERT_TRUE(append_bytes(zone_id, page + page));
+  ASSERT_TRUE(reset_zone(2));
+  overwrite_file(get_table_page_offset(0), page);
+  reopen_drive();
+  for (ZoneId zone_id = 0; zone_id < geometry.zone_count; ++zone_id)
+    EXPECT_EQ(drive->get_zone_info(zone_id).state, zone_id < 2 ? ZoneState::kFull : ZoneState::kEmpty) << zone_id;
+}
+
+TEST_F(FileDriveTest, RepairsATablePageThatIsDamagedWhileItIsOpen) {
+  ASSERT_TRUE(append_bytes(1, page));
+  std::fstream(path, std::ios::in | std::ios::out | std::ios::binary).seekp(kDriveFilePageSize) << page;
+  ASSERT_TRUE(loop.run_task(drive->repair_metadata()));
+  reopen_drive();
+  EXPECT_EQ(drive->get_zone_info(1).write_pointer, page.size());
+}
+
 TEST_F(FileDriveTest, KeepsAZoneReadableIfItsTableEntryIsDamaged) {
   ASSERT_TRUE(append_bytes(0, page));
   ASSERT_TRUE(flush_writes());

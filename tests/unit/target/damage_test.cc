@@ -116,6 +116,28 @@ TEST_F(DamageTest, VerifyRecordMarksOnlyRealDamage) {
   }
 }
 
+TEST_F(DamageTest, ReportedDamageSurvivesRestartsUntilTheReplicaIsReset) {
+  pb::VerifyRecordRequest request;
+  *request.mutable_replica() = create_replica(0, {0});
+  ASSERT_THAT(seal_replica(request.replica()), is_successful());
+  runtime.run_for(1s);
+  corrupt_payload(request.replica(), 0);
+  ASSERT_THAT(call_target(0, kVerifyRecord, request), is_successful());
+  runtime.run_for(config.superblock_interval / 10);
+  for (int restart = 0; restart < 2; ++restart) {
+    start_target(0);
+    runtime.run_for(1500ms);  // The first scrub pass has not begun.
+    EXPECT_TRUE(report_zones(0).entries(0).damaged());
+  }
+
+  // The next replica takes the same zone.
+  ASSERT_THAT(reset_replica(request.replica()), is_successful());
+  create_replica(0, {0});
+  start_target(0);
+  runtime.run_for(1s);
+  EXPECT_FALSE(report_zones(0).entries(0).damaged());
+}
+
 TEST_F(DamageTest, ScrubberFindsDamageInPayloadsHeadersAndFooters) {
   std::vector<pb::Replica> replicas;
   while (replicas.size() < 4)
