@@ -116,10 +116,7 @@ void LogSealer::update_absences(SealedSegment& segment) const {
   for (int index = 0; index < kReplicaCount; ++index) {
     const pb::Replica& replica = segment.listing.segment().replicas(index);
     const auto reported = reported_absences_.find(replica.drive_id());
-    Absence absence = reported == reported_absences_.end() ? Absence::kSilent : reported->second;
-    const TargetInfo* target = view.find_target(replica.target_id());
-    if (target != nullptr && !target->is_up && view.get_replica_state(replica) == ReplicaState::kLost)
-      absence = std::max(absence, Absence::kFailed);
+    const Absence absence = reported == reported_absences_.end() ? Absence::kSilent : reported->second;
     segment.absences[index] = view.is_declared_lost(replica) ? Absence::kGone : absence;
   }
 }

@@ -14,8 +14,8 @@ namespace zonestore {
 
 // Why a replica has no summary.
 enum class Absence : uint8_t {
-  kSilent,  // It may be booting, slow, partitioned or detached, none of which is a loss.
-  kFailed,  // Its drive has failed, or its target has been down for the restart grace period. It may yet return.
+  kSilent,  // It may be booting, slow, partitioned or detached, none of which is a loss, however long it lasts.
+  kFailed,  // Its target answers that the drive returns errors. It may yet return.
   kGone,    // etcd records its drive as stale or replaced, or an operator has declared it lost.
 };
 
@@ -45,7 +45,7 @@ enum class WitnessStrength : uint8_t {
   kComplete,
 };
 
-// No passage of time makes a single restarted replica sufficient.
+// No passage of time makes restarted replicas sufficient.
 WitnessStrength get_witness_strength(const SealedSegment& segment);
 
 }  // namespace zonestore

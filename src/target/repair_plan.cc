@@ -26,10 +26,7 @@ Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fet
   RepairPlan plan;
   plan.backing_extents_ = &request.backing_extents();
   plan.record_limit_ = request.record_limit();
-  for (const pb::Replica& replica : request.sources()) {
-    plan.sources_.push_back(
-        {.replica = &replica, .is_lost = fetcher.get_view().get_replica_state(replica) == ReplicaState::kLost});
-  }
+  for (const pb::Replica& replica : request.sources()) plan.sources_.push_back({.replica = &replica});
   size_t pending_count = plan.sources_.size();
   size_t responsive_pending_count = 0;
   Condition source_ended;
@@ -109,13 +106,9 @@ Result<void> RepairPlan::merge_sources() {
   }
   if (has_source(Source::State::kComplete)) return {};
   // Records are stored in any order, so damage to the last one looks like a torn write and may leave a gap. So may a
-  // rollback. An unreachable source may hold the missing record, unless two others lack it and that source has failed.
-  const auto is_awaited = [](const Source& source) {
-    return source.state == Source::State::kUnreachable && !source.is_lost;
-  };
-  const auto torn_count = std::ranges::count(sources_, Source::State::kTornTail, &Source::state);
+  // rollback. An unreachable source may hold the missing record, however long it has been down.
   const bool may_lack_record = has_gap(record_numbers_) && has_source(Source::State::kUnreachable);
-  if (may_lack_record ? torn_count >= 2 && std::ranges::none_of(sources_, is_awaited) : torn_count >= 1) return {};
+  if (!may_lack_record && has_source(Source::State::kTornTail)) return {};
   ZS_PROBE("target.repair_without_complete_source");
   const auto count_below_limit = std::ranges::lower_bound(record_numbers_, record_limit_) - record_numbers_.begin();
   if (record_limit_ > 0 && count_below_limit == record_limit_) return {};
@@ -133,8 +126,7 @@ Result<void> RepairPlan::merge_sources() {
 CopyItem RepairPlan::make_item(size_t index) const {
   const uint32_t record_number = record_numbers_[index];
   CopyItem item{.destination_record_number = record_number};
-  // A committed record is on every replica. So one is uncommitted if a complete source lacks it, or two torn ones do.
-  int torn_source_count = 0;
+  // A committed record is on every replica. So one is uncommitted if a complete source lacks it.
   for (const Source& source : sources_) {
     if (source.state == Source::State::kUnreachable ||
         std::ranges::binary_search(source.record_numbers, record_number)) {
@@ -142,11 +134,8 @@ CopyItem RepairPlan::make_item(size_t index) const {
       item.sources.push_back({*copy.replica, copy.record_number});
     } else if (source.state == Source::State::kComplete) {
       item.if_missing = MissingRecordAction::kSkip;
-    } else if (source.state == Source::State::kTornTail) {
-      ++torn_source_count;
     }
   }
-  if (torn_source_count >= 2) item.if_missing = MissingRecordAction::kSkip;
   // GC removes a backing extent only after it has moved that backing extent's live records.
   if (!backing_extents_->empty() && record_number < record_limit_ &&
       find_backing_extent(*backing_extents_, record_number) == nullptr)

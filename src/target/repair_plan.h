@@ -23,7 +23,6 @@ class RepairPlan {
 
     const pb::Replica* replica = nullptr;
     State state = State::kUnreachable;
-    bool is_lost = false;                  // In the cluster map.
     std::vector<uint32_t> record_numbers;  // Ascending.
   };
 

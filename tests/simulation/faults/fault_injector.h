@@ -25,8 +25,7 @@ struct FaultConfig {
   Duration max_duration = 8s;
   // The n-th execution of a probe crashes or pauses its process with this probability divided by n.
   double probe_fault_probability = 0;
-  // Two targets may lose records without noticing. The restart grace period must then exceed every outage, because a
-  // target that outlasts it is a third failure.
+  // Two targets may lose records without noticing. A target that never returns would then be a third failure.
   bool has_two_silent_losses = false;
 
   bool has_type(std::string_view name) const;

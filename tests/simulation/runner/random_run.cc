@@ -39,8 +39,6 @@ RunConfig draw_run_config(uint64_t seed, RunFocus focus) {
                    .restores_coordinator = random.draw_boolean(0.04)};
   if (focus.fills_cluster) config.fill_fraction = random.draw_value({0.85, 1.0});
   config.cluster = draw_cluster_config(random, /*has_minimal_capacity=*/config.fill_fraction > 0);
-  if (config.faults.has_two_silent_losses)
-    config.cluster.controller.restart_grace_period = 2 * FaultInjector::kMaxBootDelay;
   config.workload = draw_workload_config(random, config.fault_duration);
   // With about one key per block, the directories would be larger than the index.
   IndexOptions& index = config.cluster.gateway.range.index;

@@ -20,16 +20,16 @@ class AwaitedTargetTest : public ScenarioTest {
                       .controller{.restart_grace_period = kGracePeriod}}) {
     append_chunks(1);
     targets = locate_trip();
-    for (SimulatedMedia& drive : targets[0]->drives) images.push_back(drive.take_snapshot());
+    for (Node* target : targets) {
+      for (SimulatedMedia& drive : target->drives) images.emplace(&drive, drive.take_snapshot());
+    }
     append_chunks(10);
     for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
   }
 
-  void roll_back_first_target() {
-    for (size_t index = 0; index < images.size(); ++index) {
-      SimulatedMedia& drive = targets[0]->drives[index];
-      durability.replace_drive(drive, [&] { drive.restore_snapshot(images[index]); });
-    }
+  void roll_back_target(size_t target_index) {
+    for (SimulatedMedia& drive : targets[target_index]->drives)
+      durability.replace_drive(drive, [&] { drive.restore_snapshot(images.at(&drive)); });
   }
 
   void start_nodes_except(std::initializer_list<Node*> absent_nodes) {
@@ -65,20 +65,23 @@ class AwaitedTargetTest : public ScenarioTest {
   }
 
   std::vector<Node*> targets;
-  std::vector<SimulatedMedia::Snapshot> images;
+  std::map<const SimulatedMedia*, SimulatedMedia::Snapshot> images;
 };
 
 TEST_F(AwaitedTargetTest, OneRestartedReplicaNeverSufficesBecauseTimeHasPassed) {
-  roll_back_first_target();
+  roll_back_target(0);
   start_nodes_except({targets[1], targets[2]});
   simulator.run_for(15 * kGracePeriod);
   expect_wait_for({targets[1], targets[2]});
   targets[1]->process.start_process();
+  simulator.run_for(kGracePeriod);
+  expect_wait_for({targets[2]});
+  targets[2]->process.start_process();
   expect_complete_trip();
 }
 
 TEST_F(AwaitedTargetTest, LateTargetIsAwaitedAfterARollbackAndAWipe) {
-  roll_back_first_target();
+  roll_back_target(0);
   destroy_target(*targets[1]);
   start_nodes_except({targets[2]});
   simulator.run_for(15 * kGracePeriod);
@@ -87,11 +90,22 @@ TEST_F(AwaitedTargetTest, LateTargetIsAwaitedAfterARollbackAndAWipe) {
   expect_complete_trip();
 }
 
-TEST_F(AwaitedTargetTest, OneAbsentTargetIsAwaitedForTheGracePeriod) {
-  roll_back_first_target();
+TEST_F(AwaitedTargetTest, TwoRestartedReplicasNeverSufficeBecauseTimeHasPassed) {
+  roll_back_target(0);
+  roll_back_target(1);
   start_nodes_except({targets[2]});
-  simulator.run_for(kGracePeriod - 2s);
+  simulator.run_for(15 * kGracePeriod);
   expect_wait_for({targets[2]});
+  targets[2]->process.start_process();
+  expect_complete_trip();
+}
+
+TEST_F(AwaitedTargetTest, OneAbsentTargetIsAwaitedUntilItIsDeclaredLost) {
+  roll_back_target(0);
+  start_nodes_except({targets[2]});
+  simulator.run_for(3 * kGracePeriod);
+  expect_wait_for({targets[2]});
+  ASSERT_TRUE(declare_lost(*targets[2]));
   expect_complete_trip();
 
   const uint64_t previous_count = get_probe_counts().at("recovery.excused_replica_verified");
@@ -106,6 +120,30 @@ TEST_F(AwaitedTargetTest, GracePeriodThatHasEndedDoesNotRestartAfterAPowerLoss) 
   simulator.run_for(2 * kGracePeriod);
   for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
   start_nodes_except({targets[2]});
+  simulator.run_for(kGracePeriod / 2);
+  EXPECT_THAT(list_remedies("target_lost"), testing::SizeIs(1));
+  expect_wait_for({targets[2]});
+  ASSERT_TRUE(declare_lost(*targets[2]));
+  expect_complete_trip();
+}
+
+TEST_F(AwaitedTargetTest, DriveThatIsTooSlowToMountIsAwaited) {
+  roll_back_target(0);
+  roll_back_target(1);
+  for (SimulatedMedia& drive : targets[2]->drives) drive.get_faults().is_paused = true;
+  start_nodes_except({});
+  simulator.run_for(4 * TargetConfig().drive_timeout);
+  expect_wait_for({targets[2]});
+  cluster.cut_power(*targets[2]);
+  for (SimulatedMedia& drive : targets[2]->drives) drive.get_faults() = {};
+  targets[2]->process.start_process();
+  expect_complete_trip();
+}
+
+TEST_F(AwaitedTargetTest, DrivesOfOneTargetThatReturnErrorsAreNotAwaited) {
+  roll_back_target(0);
+  for (SimulatedMedia& drive : targets[2]->drives) drive.get_faults().is_failed = true;
+  start_nodes_except({});
   expect_complete_trip();
 }
 
@@ -119,6 +157,7 @@ TEST_F(AwaitedTargetTest, LostTargetThatHasReturnedGetsANewGracePeriod) {
   for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
   start_nodes_except({targets[2]});
   simulator.run_for(kGracePeriod - 2s);
+  EXPECT_THAT(list_remedies("target_lost"), IsEmpty());
   expect_wait_for({targets[2]});
 }
 
@@ -130,6 +169,7 @@ TEST_F(AwaitedTargetTest, RangeIsNotReassignedWhenItsWaitEnds) {
   for (Node* target : cluster.get_nodes(Role::kTarget)) {
     for (SimulatedMedia& drive : target->drives) drive.get_faults() = {.min_latency = 100ms, .max_latency = 100ms};
   }
+  ASSERT_TRUE(declare_lost(*targets[2]));
   expect_complete_trip();
   EXPECT_EQ(cluster.read_roots().at(0).epoch(), epoch);
 }
@@ -158,7 +198,7 @@ TEST_F(AwaitedTargetTest, ReplacedDrivesAreNotAwaited) {
 }
 
 TEST_F(AwaitedTargetTest, DrivesThatFailAtStartAreAwaitedUntilTheyAreReseated) {
-  roll_back_first_target();
+  roll_back_target(0);
   for (Node* target : {targets[1], targets[2]}) {
     for (SimulatedMedia& drive : target->drives) drive.get_faults().is_failed = true;
   }
@@ -198,7 +238,7 @@ TEST_F(AwaitedTargetTest, DeclarationIsRefusedWhileServingAndEndsWithTheReturn) 
 }
 
 TEST_F(AwaitedTargetTest, MistakenDeclarationIsReportedAndItsRecordsAreKept) {
-  roll_back_first_target();
+  roll_back_target(0);
   start_nodes_except({targets[1], targets[2]});
   simulator.run_for(5s);
   ASSERT_TRUE(declare_lost(*targets[1]));

@@ -170,6 +170,26 @@ TEST_F(CopyTest, RepairRejectsTwoRestartedSourcesWithTheSameGap) {
   expect_repair_to_need_target_2(make_repair_request(sources, 3));
 }
 
+TEST_F(CopyTest, RepairAwaitsTheThirdSourceAlsoAfterItsRestartGracePeriod) {
+  const std::vector sources{create_replica(0, {0, 2}), create_replica(1, {0, 2}), create_replica(2, {0, 1, 2})};
+  start_target(0);
+  start_target(1);
+  targets[2].reset();
+  runtime.run_for(2min);
+  EXPECT_THAT(call_target(0, kCopyReplica, make_repair_request(sources, 3)), fails_with(ErrorCode::kUnavailable));
+}
+
+TEST_F(CopyTest, RepairDoesNotOmitARecordBecauseTwoRestartedSourcesLackIt) {
+  const std::vector sources{create_replica(0, {0, 2}), create_replica(1, {0, 2}), create_replica(2, {0, 1, 2})};
+  start_target(0);
+  start_target(1);
+  const auto request = make_repair_request(sources, 3);
+  network.select_fault = [](const std::string&, const std::string& destination, uint16_t method_id) {
+    return destination == "target-2" && method_id == kReadExtents.id ? Fault::kDropRequest : Fault::kNone;
+  };
+  EXPECT_THAT(call_target(0, kCopyReplica, request), fails_with(ErrorCode::kUnavailable));
+}
+
 TEST_F(CopyTest, ReportsAGapFoundAtRestartWithoutAScrub) {
   create_replica(0, {0, 2});
   EXPECT_FALSE(report_zones(0).entries(0).damaged());
