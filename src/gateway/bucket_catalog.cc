@@ -83,31 +83,23 @@ Task<Result<std::vector<pb::Bucket>>> BucketCatalog::read_all_entries() {
   co_return buckets;
 }
 
-Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::create_bucket(std::string name) {
+Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::create_bucket(std::string name, Precondition precondition) {
   pb::Bucket bucket;
-  bucket.set_name(name);
+  bucket.set_name(std::move(name));
   bucket.set_bucket_id(std::max(runtime_.generate_random(), kCatalogBucketId + 1));
   bucket.set_generation(1);
   bucket.set_created_ms(runtime_.get_unix_time_ms());
-  Result<BucketPointer> created = co_await store_bucket(std::move(bucket), /*revision=*/0);
-  if (!has_error(created, ErrorCode::kConflict)) co_return created;
-  const Result<BucketPointer> existing = co_await load_bucket(name);
-  if (!has_error(existing, ErrorCode::kNoSuchBucket)) ZS_CO_TRY(existing);
-  co_return make_error(ErrorCode::kAlreadyExists, "bucket {} already exists", name);
+  return store_bucket(std::move(bucket), /*revision=*/0, std::move(precondition));
 }
 
 Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::update_settings(
     std::string name, std::function<void(pb::BucketSettings&)> modify, Precondition precondition) {
-  Result<void> checked;
-  Result<BucketPointer> updated = co_await modify_bucket(std::move(name), [&](pb::Bucket& bucket) {
-    checked = precondition();
-    if (!checked) return false;
+  const auto modify_settings = [modify = std::move(modify)](pb::Bucket& bucket) {
     modify(*bucket.mutable_settings());
     bucket.set_settings_version(bucket.settings_version() + 1);
     return true;
-  });
-  ZS_CO_TRY(checked);
-  co_return updated;
+  };
+  return modify_bucket(std::move(name), modify_settings, std::move(precondition));
 }
 
 Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed, Precondition precondition) {
@@ -115,12 +107,13 @@ Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed, Preconditi
   if (entry.bucket->bucket_id() != closed->bucket_id() || entry.bucket->generation() != closed->generation()) {
     co_return make_error(ErrorCode::kConflict, "bucket {} was used while it was being deleted", closed->name());
   }
-  ZS_CO_TRY(precondition());
   const std::string key = make_bucket_key(closed->name());
   const std::string tombstone_key = fmt::format("{}{:016x}", kBucketTombstoneKeyPrefix, closed->bucket_id());
-  ZS_CO_TRY(co_await commit_change(
-      {.comparisons = {{key, entry.revision}},
-       .writes = {{key, std::nullopt}, {tombstone_key, make_index_key(closed->bucket_id(), "")}}}));
+  ZS_CO_TRY(co_await commit_change({.comparisons = {{key, entry.revision}},
+                                    .writes = {{key, std::nullopt},
+                                               {tombstone_key, make_index_key(closed->bucket_id(), "")},
+                                               {kBucketRemovalKey, "1"}}},
+                                   precondition));
   entries_.erase(closed->name());
   refreshed_revision_.reset();
   co_return {};
@@ -149,6 +142,13 @@ bool BucketCatalog::is_recorded(const pb::Bucket& bucket) const {
   return entry != entries_.end() && entry->second.recorded_bucket_id == bucket.bucket_id();
 }
 
+bool BucketCatalog::has_recorded_settings(const pb::Bucket& bucket) const {
+  const auto entry = entries_.find(bucket.name());
+  if (entry == entries_.end()) return false;
+  const auto [bucket_id, settings_version] = entry->second.recorded_settings;
+  return bucket_id == bucket.bucket_id() && settings_version >= bucket.settings_version();
+}
+
 Task<Result<void>> BucketCatalog::record_bucket(BucketPointer bucket) {
   ZS_PROBE("bucket.recording_started");
   const Result<void> response = co_await log_confirmed_definition(coordinator_, ranges_, *bucket);
@@ -156,6 +156,7 @@ Task<Result<void>> BucketCatalog::record_bucket(BucketPointer bucket) {
   if (!has_error(response, ErrorCode::kBucketClosed)) ZS_CO_TRY(response);
   if (const auto entry = entries_.find(bucket->name()); entry != entries_.end()) {
     entry->second.recorded_bucket_id = bucket->bucket_id();
+    if (response) entry->second.recorded_settings = {bucket->bucket_id(), bucket->settings_version()};
   }
   co_return response;
 }
@@ -191,10 +192,19 @@ Task<> BucketCatalog::run_shared_recording(BucketPointer bucket) {
   recordings_.erase(recording);
 }
 
-Task<Result<int64_t>> BucketCatalog::commit_change(CoordinatorTransaction transaction) {
+Task<Result<int64_t>> BucketCatalog::commit_change(CoordinatorTransaction transaction, Precondition precondition) {
+  const bool is_creation = transaction.comparisons.front().revision == 0;
   transaction.comparisons.push_back({kHaltKey, 0});
   transaction.writes.push_back({kCatalogRevisionKey, "1"});
   ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
+  // The bucket's key has revision 0 again after a later creation and deletion.
+  if (is_creation) {
+    const Result<CoordinatorEntry> removal = co_await coordinator_.read_key(kBucketRemovalKey);
+    if (!removal) co_return make_read_error(removal.error());
+    transaction.comparisons.push_back({kBucketRemovalKey, removal->revision});
+  }
+  if (precondition) ZS_CO_TRY(precondition());
+  ZS_PROBE("bucket.change_checked");
   const Result<int64_t> new_revision = co_await coordinator_.commit_transaction(std::move(transaction));
   if (!new_revision && new_revision.error().code != ErrorCode::kConflict)
     co_return make_write_error(new_revision.error());
@@ -228,21 +238,24 @@ Task<Result<BucketCatalog::Entry>> BucketCatalog::read_entry_in_turn(std::string
 }
 
 Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::modify_bucket(std::string name,
-                                                                        std::function<bool(pb::Bucket&)> modify) {
+                                                                        std::function<bool(pb::Bucket&)> modify,
+                                                                        Precondition precondition) {
   while (true) {
     ZS_CO_ASSIGN(const Entry entry, co_await read_entry(name));
     pb::Bucket bucket = *entry.bucket;
     if (!modify(bucket)) co_return entry.bucket;
-    Result<BucketPointer> stored = co_await store_bucket(std::move(bucket), entry.revision);
+    Result<BucketPointer> stored = co_await store_bucket(std::move(bucket), entry.revision, precondition);
     if (!has_error(stored, ErrorCode::kConflict)) co_return stored;
   }
 }
 
-Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::store_bucket(pb::Bucket bucket, int64_t revision) {
+Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::store_bucket(pb::Bucket bucket, int64_t revision,
+                                                                       Precondition precondition) {
   const uint64_t read_number = ++read_count_;
   CoordinatorEntry stored{.key = make_bucket_key(bucket.name()), .value = bucket.SerializeAsString()};
-  ZS_CO_ASSIGN(stored.revision, co_await commit_change(
-                                    {.comparisons = {{stored.key, revision}}, .writes = {{stored.key, stored.value}}}));
+  ZS_CO_ASSIGN(stored.revision,
+               co_await commit_change({.comparisons = {{stored.key, revision}}, .writes = {{stored.key, stored.value}}},
+                                      std::move(precondition)));
   ZS_CO_ASSIGN(const Entry entry, cache_entry(stored, read_number));
   co_return entry.bucket;
 }
@@ -255,6 +268,7 @@ Result<BucketCatalog::Entry> BucketCatalog::cache_entry(const CoordinatorEntry& 
   Entry entry{.bucket = bucket, .revision = stored.revision, .read_number = read_number};
   if (Entry& cached = entries_[bucket->name()]; cached.read_number < read_number) {
     entry.recorded_bucket_id = cached.recorded_bucket_id;
+    entry.recorded_settings = cached.recorded_settings;
     cached = entry;
   }
   return entry;

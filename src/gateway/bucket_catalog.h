@@ -21,7 +21,8 @@ class RangeClient;
 class BucketCatalog {
  public:
   using BucketPointer = std::shared_ptr<const pb::Bucket>;
-  // Evaluated between the read and the compare-and-swap of a change. Its error cancels the change.
+  // Evaluated immediately before the compare-and-swap of a change. Its error cancels the change. Every change of the
+  // bucket after the evaluation makes that compare-and-swap fail, however long it is delayed.
   using Precondition = std::function<Result<void>()>;
 
   BucketCatalog(Runtime& runtime, Coordinator& coordinator, RangeClient& ranges)
@@ -38,7 +39,8 @@ class BucketCatalog {
   // Updates the cache if a bucket has changed since the last call.
   Task<Result<void>> refresh_cache();
 
-  Task<Result<BucketPointer>> create_bucket(std::string name);
+  // Errors: kConflict if the bucket exists, or if any bucket was removed during the call.
+  Task<Result<BucketPointer>> create_bucket(std::string name, Precondition precondition);
   Task<Result<BucketPointer>> update_settings(std::string name, std::function<void(pb::BucketSettings&)> modify,
                                               Precondition precondition);
   // Requires: every range has closed `closed`. Errors: kConflict if a request has reopened it.
@@ -50,6 +52,8 @@ class BucketCatalog {
   Task<Result<void>> record_bucket(BucketPointer bucket);
   // True if this thread knows that a definition of the bucket has been logged.
   bool is_recorded(const pb::Bucket& bucket) const;
+  // The same for a definition with these or later settings.
+  bool has_recorded_settings(const pb::Bucket& bucket) const;
   // Precedes every answer that shows the bucket to exist, because its creation may have been interrupted.
   // Concurrent calls share their requests. Errors: kUnavailable, kOverloaded.
   Task<Result<void>> ensure_recorded(BucketPointer bucket);
@@ -58,8 +62,9 @@ class BucketCatalog {
   struct Entry {
     BucketPointer bucket;
     int64_t revision = 0;
-    uint64_t read_number = 0;         // Of the read that produced it.
-    uint64_t recorded_bucket_id = 0;  // Set by record_bucket().
+    uint64_t read_number = 0;                         // Of the read that produced it.
+    uint64_t recorded_bucket_id = 0;                  // Set by record_bucket().
+    std::pair<uint64_t, uint64_t> recorded_settings;  // The bucket id and the settings_version.
   };
 
   // A call of record_bucket() that any number of requests await.
@@ -69,13 +74,15 @@ class BucketCatalog {
   };
 
   Task<> run_shared_recording(BucketPointer bucket);
-  Task<Result<int64_t>> commit_change(CoordinatorTransaction transaction);
+  // Requires: the first comparison is that of the bucket's key.
+  Task<Result<int64_t>> commit_change(CoordinatorTransaction transaction, Precondition precondition);
   Task<Result<std::vector<pb::Bucket>>> read_all_entries();
   Task<Result<Entry>> read_entry(std::string name);
   Task<Result<Entry>> read_entry_in_turn(std::string name);
   // Stores the result of `modify`, unless it returns false.
-  Task<Result<BucketPointer>> modify_bucket(std::string name, std::function<bool(pb::Bucket&)> modify);
-  Task<Result<BucketPointer>> store_bucket(pb::Bucket bucket, int64_t revision);
+  Task<Result<BucketPointer>> modify_bucket(std::string name, std::function<bool(pb::Bucket&)> modify,
+                                            Precondition precondition = {});
+  Task<Result<BucketPointer>> store_bucket(pb::Bucket bucket, int64_t revision, Precondition precondition);
   Result<Entry> cache_entry(const CoordinatorEntry& stored, uint64_t read_number);
   // A read that a later read_all_entries() has overtaken may undo its effect, so the next refresh repeats that.
   void note_finished_read(uint64_t read_number) {

@@ -6,18 +6,55 @@
 #include "protocol/keys.h"
 
 namespace zonestore {
+namespace {
+
+constexpr uint64_t kMaxConcurrentRangeRequests = 32;
+
+pb::KeyInterval get_bucket_interval(const pb::Bucket& bucket) {
+  const std::string start = make_index_key(bucket.bucket_id(), "");
+  return make_interval(start, get_prefix_end(start));
+}
+
+// For a change that etcd has committed. `completion` is the result of the steps after that.
+Result<void> make_change_result(const Result<void>& completion) {
+  if (completion || completion.error().code == ErrorCode::kNoSuchBucket) return {};
+  return make_error(ErrorCode::kUnknownOutcome, "the ranges have not confirmed the change of the bucket: {}",
+                    completion.error().message);
+}
+
+}  // namespace
 
 Task<Result<void>> BucketManager::create_bucket(std::string name, const Caller* caller) {
-  ZS_CO_TRY(incarnation_.check_caller(caller));
-  ZS_CO_ASSIGN(const auto bucket, co_await catalog_.create_bucket(std::move(name)));
-  co_return co_await record_bucket(bucket);
+  const auto check_caller = [&] { return incarnation_.check_caller(caller); };
+  while (true) {
+    const Result<BucketCatalog::BucketPointer> created = co_await catalog_.create_bucket(name, check_caller);
+    if (created) co_return make_change_result(co_await record_bucket(*created));
+    if (created.error().code != ErrorCode::kConflict) co_return std::unexpected(created.error());
+    const Result<BucketCatalog::BucketPointer> existing = co_await catalog_.load_bucket(name);
+    if (has_error(existing, ErrorCode::kNoSuchBucket)) continue;
+    ZS_CO_TRY(existing);
+    // This also cancels a delayed deletion, which must not follow the success that the client gets.
+    const Result<void> recorded = co_await record_bucket(*existing);
+    if (has_error(recorded, ErrorCode::kNoSuchBucket)) continue;
+    ZS_CO_TRY(recorded);
+    co_return make_error(ErrorCode::kAlreadyExists, "bucket {} already exists", name);
+  }
+}
+
+Task<Result<BucketCatalog::BucketPointer>> BucketManager::get_bucket(std::string name) {
+  ZS_CO_ASSIGN(const auto bucket, co_await catalog_.load_bucket(std::move(name)));
+  if (!catalog_.has_recorded_settings(*bucket)) ZS_CO_TRY(co_await record_bucket(bucket));
+  co_return bucket;
 }
 
 Task<Result<void>> BucketManager::update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify,
                                                 const Caller* caller) {
   const auto check_caller = [&] { return incarnation_.check_caller(caller); };
   ZS_CO_ASSIGN(const auto bucket, co_await catalog_.update_settings(std::move(name), std::move(modify), check_caller));
-  co_return co_await record_bucket(bucket);
+  Result<void> completion = co_await record_bucket(bucket);
+  // Also if the rules are the same, because this may be the retry of the request that changed them.
+  if (completion) completion = co_await fence_expirations(bucket);
+  co_return make_change_result(completion);
 }
 
 Task<Result<void>> BucketManager::delete_bucket(std::string name, const Caller* caller) {
@@ -26,14 +63,15 @@ Task<Result<void>> BucketManager::delete_bucket(std::string name, const Caller* 
   while (environment_.runtime.get_time() < deadline) {
     ZS_CO_ASSIGN(const auto bucket, co_await catalog_.load_bucket(name));
     pb::RangeRequest request;
+    request.set_bucket_generation(bucket->generation());
     request.set_close_bucket(true);
-    ZS_CO_TRY(co_await send_to_all_ranges(bucket, request));
+    ZS_CO_TRY(co_await send_to_ranges(get_bucket_interval(*bucket), request));
     const Result<void> removed = co_await catalog_.remove_bucket(bucket, check_caller);
     if (has_error(removed, ErrorCode::kConflict)) continue;
     ZS_CO_TRY(removed);
     ZS_PROBE("bucket.removed");
     request.set_forget_bucket(true);
-    co_await send_to_all_ranges(bucket, request);
+    co_await send_to_ranges(get_bucket_interval(*bucket), request);
     co_return {};
   }
   co_return make_error(ErrorCode::kUnavailable, "other requests keep reopening bucket {}", name);
@@ -67,17 +105,37 @@ Task<Result<void>> BucketManager::record_bucket(BucketCatalog::BucketPointer buc
       result = std::unexpected(current.error());
     }
   }
-  if (result || result.error().code == ErrorCode::kNoSuchBucket) co_return {};
-  co_return make_error(ErrorCode::kUnknownOutcome, "the bucket is not yet recorded on the drives: {}",
+  if (result || result.error().code == ErrorCode::kNoSuchBucket) co_return result;
+  co_return make_error(ErrorCode::kUnavailable, "the bucket is not yet recorded on the drives: {}",
                        result.error().message);
 }
 
-Task<Result<void>> BucketManager::send_to_all_ranges(BucketCatalog::BucketPointer bucket, pb::RangeRequest request) {
-  request.set_key(make_index_key(bucket->bucket_id(), ""));
-  request.set_bucket_generation(bucket->generation());
+Task<Result<void>> BucketManager::fence_expirations(BucketCatalog::BucketPointer bucket) {
+  pb::RangeRequest request;
+  request.set_fence_expirations(bucket->settings_version());
+  Semaphore slots(kMaxConcurrentRangeRequests);
+  Result<void> result;
+  TaskScope scope;
+  // The map only divides the work: the ranges' answers decide when an interval is covered.
+  for (pb::KeyInterval remainder = get_bucket_interval(*bucket); result;) {
+    const RangeRoute* route = view_.find_route(remainder.start());
+    const pb::KeyInterval interval = route == nullptr ? remainder : intersect_intervals(remainder, route->interval);
+    Semaphore::Permit slot = co_await slots.acquire();
+    scope.spawn([&, interval, slot = std::move(slot)]() -> Task<> {
+      if (Result<void> sent = co_await send_to_ranges(interval, request); !sent) result = std::move(sent);
+    });
+    if (interval.end() == remainder.end()) break;
+    remainder.set_start(interval.end());
+  }
+  co_await scope.join_tasks();
+  co_return result;
+}
+
+Task<Result<void>> BucketManager::send_to_ranges(pb::KeyInterval interval, pb::RangeRequest request) {
+  request.set_key(interval.start());
   while (true) {
     ZS_CO_ASSIGN(const pb::RangeResponse response, co_await ranges_.send_request(request));
-    if (!response.has_next_key()) co_return {};
+    if (!response.has_next_key() || !contains_key(interval, response.next_key())) co_return {};
     request.set_key(response.next_key());
   }
 }

@@ -13,6 +13,9 @@ class BucketManager {
       : environment_(environment), view_(view), catalog_(catalog), ranges_(ranges), incarnation_(incarnation) {}
 
   Task<Result<void>> create_bucket(std::string name, const Caller* caller);
+  // Returns only settings that a rebuild of etcd would restore.
+  Task<Result<BucketCatalog::BucketPointer>> get_bucket(std::string name);
+  // After a success, the earlier lifecycle rules delete nothing.
   Task<Result<void>> update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify,
                                    const Caller* caller);
   Task<Result<void>> delete_bucket(std::string name, const Caller* caller);
@@ -21,9 +24,12 @@ class BucketManager {
   Task<> refresh_buckets(Duration interval);
 
  private:
+  // Logs the definition, first cancelling a deletion that has closed the bucket. Errors: kNoSuchBucket, kUnavailable.
   Task<Result<void>> record_bucket(BucketCatalog::BucketPointer bucket);
-  // Sends `request` to every range that overlaps the bucket.
-  Task<Result<void>> send_to_all_ranges(BucketCatalog::BucketPointer bucket, pb::RangeRequest request);
+  // Ends the expirations that earlier settings caused, in every range of the bucket.
+  Task<Result<void>> fence_expirations(BucketCatalog::BucketPointer bucket);
+  // Sends `request` to every range that overlaps `interval`, in key order.
+  Task<Result<void>> send_to_ranges(pb::KeyInterval interval, pb::RangeRequest request);
 
   NodeEnvironment environment_;
   ClusterView& view_;

@@ -22,7 +22,7 @@ class GatewayService final : public ObjectService {
   }
   Task<Result<std::vector<pb::Bucket>>> list_buckets() override { return catalog_.load_all_buckets(); }
   Task<Result<std::shared_ptr<const pb::Bucket>>> get_bucket(std::string name) override {
-    return catalog_.load_bucket(std::move(name));
+    return buckets_.get_bucket(std::move(name));
   }
   std::shared_ptr<const pb::Bucket> find_cached_bucket(std::string_view name) const override {
     return catalog_.find_cached_bucket(name);

@@ -5,7 +5,7 @@
 namespace zonestore {
 
 struct LifecycleConfig {
-  // The pause between passes over a range's objects and uploads, and the maximum age of the rules that they apply.
+  // The pause between passes over a range's objects and uploads, and the maximum age of the rules that they scan for.
   Duration interval = 5s;
   Duration day_length = 24h;
   // A request body that has staged no chunk for this long is aborted.

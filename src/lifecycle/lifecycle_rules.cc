@@ -76,7 +76,7 @@ Task<Result<std::shared_ptr<const LifecycleBuckets>>> LifecycleRuleCache::get_bu
   const Semaphore::Permit lock = co_await refresh_lock_.acquire();
   const TimePoint start_time = runtime_.get_time();
   if (buckets_ != nullptr && start_time < expiry_time_) co_return buckets_;
-  // A stale answer may delay a new rule, but must not keep a removed one deleting.
+  // A stale answer may delay a bucket's first rule. Otherwise it would also cause scans for a removed one.
   const auto read = buckets_ != nullptr && buckets_->empty() ? &Coordinator::poll_key : &Coordinator::read_key;
   ZS_CO_ASSIGN(const CatalogRevision revision, co_await read_catalog_revision(coordinator_, read));
   if (buckets_ == nullptr || revision != revision_) ZS_CO_TRY(co_await load_buckets());
@@ -96,6 +96,14 @@ Task<Result<void>> LifecycleRuleCache::load_buckets() {
   }
   buckets_ = std::make_shared<const LifecycleBuckets>(std::move(buckets));
   co_return {};
+}
+
+Task<Result<pb::Bucket>> LifecycleRuleCache::read_bucket(const pb::Bucket& cached) {
+  ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator_.read_key(make_bucket_key(cached.name())));
+  pb::Bucket bucket;
+  if (!bucket.ParseFromString(entry.value)) co_return make_error(ErrorCode::kCorruption, "malformed key={}", entry.key);
+  if (bucket.bucket_id() != cached.bucket_id()) bucket.Clear();
+  co_return bucket;
 }
 
 Task<Result<std::set<uint64_t>>> LifecycleRuleCache::read_bucket_ids() {

@@ -38,8 +38,10 @@ class LifecycleRuleCache {
   LifecycleRuleCache(Runtime& runtime, Coordinator& coordinator, Duration max_age)
       : runtime_(runtime), coordinator_(coordinator), max_age_(max_age) {}
 
-  // Fails rather than return rules that are older than `max_age`, so a removed rule soon stops deleting.
+  // The rules may be `max_age` old, so they only select the candidates for expiration.
   Task<Result<std::shared_ptr<const LifecycleBuckets>>> get_buckets();
+  // Returns the current definition of `cached`, from a read that starts after the call. A deleted bucket has no rules.
+  Task<Result<pb::Bucket>> read_bucket(const pb::Bucket& cached);
   // Returns the ids of all buckets, from a read that starts after the call.
   Task<Result<std::set<uint64_t>>> read_bucket_ids();
 

@@ -64,13 +64,12 @@ Task<Result<void>> LifecycleWorker::expire_interval(uint64_t bucket_id, pb::KeyI
         expired_bytes += object.size();
         pb::RangeRequest& request = requests.emplace_back();
         request.set_key(std::string(key));
-        request.set_bucket_generation(bucket->second.generation());
         // An append, a tag or a legal hold that commits first cancels the deletion.
         *request.mutable_delete_object()->mutable_if_unchanged() = object;
       }
       return !next_key;
     }));
-    co_await execute_requests(std::move(requests), bucket->second.name());
+    ZS_CO_TRY(co_await execute_expirations(bucket->second, std::move(requests)));
     if (!next_key) co_return {};
     interval.set_start(*next_key);
     co_await runtime_.sleep_for(kStepInterval);
@@ -95,6 +94,7 @@ Task<Result<void>> LifecycleWorker::abort_uploads() {
 
     ZS_CO_ASSIGN(const auto buckets, co_await rules_.get_buckets());
     std::vector<pb::RangeRequest> requests;
+    std::map<uint64_t, std::vector<pb::RangeRequest>> expirations;  // By bucket id.
     std::optional<std::set<uint64_t>> bucket_ids;
     for (const auto& [key, upload] : uploads) {
       // DeleteBucket leaves the bucket's uploads behind if it is interrupted after the removal from etcd.
@@ -104,18 +104,19 @@ Task<Result<void>> LifecycleWorker::abort_uploads() {
       }
       const bool is_orphan = was_closed && bucket_ids && !bucket_ids->contains(get_bucket_id(key));
       const auto bucket = buckets->find(get_bucket_id(key));
-      const bool is_expired =
-          upload.kind() == pb::UPLOAD_KIND_BODY
-              ? is_body_idle(key, upload, body_progress)
-              : bucket != buckets->end() &&
-                    is_multipart_upload_expired(bucket->second.settings(), get_object_key(key), upload, get_time());
-      if (!is_expired && !is_orphan) continue;
-      pb::RangeRequest& request = requests.emplace_back();
+      pb::RangeRequest request;
       request.set_key(key);
-      request.set_bucket_generation(UINT64_MAX);  // A body may outlive its bucket.
       *request.mutable_abort_upload() = upload;
+      const bool is_body = upload.kind() == pb::UPLOAD_KIND_BODY;
+      if ((is_body && is_body_idle(key, upload, body_progress)) || is_orphan) {
+        requests.push_back(std::move(request));
+      } else if (!is_body && bucket != buckets->end() && is_due(bucket->second, request)) {
+        expirations[bucket->first].push_back(std::move(request));
+      }
     }
     co_await execute_requests(std::move(requests));
+    for (auto& [bucket_id, candidates] : expirations)
+      ZS_CO_TRY(co_await execute_expirations(buckets->at(bucket_id), std::move(candidates)));
     if (!next_key) break;
     interval.set_start(*next_key);
     co_await runtime_.sleep_for(kStepInterval);
@@ -141,9 +142,31 @@ bool LifecycleWorker::is_body_idle(const std::string& key, const pb::UploadInfo&
   return now - progress.change_time >= config_.staged_body_timeout;
 }
 
+bool LifecycleWorker::is_due(const pb::Bucket& bucket, const pb::RangeRequest& request) const {
+  const std::string_view key = get_object_key(request.key());
+  return request.has_delete_object()
+             ? is_object_expired(bucket.settings(), key, request.delete_object().if_unchanged(), get_time())
+             : is_multipart_upload_expired(bucket.settings(), key, request.abort_upload(), get_time());
+}
+
+// The rules are read after the scan, so they were in force while the candidates existed. The range refuses the requests
+// once it has learned of a later version.
+Task<Result<void>> LifecycleWorker::execute_expirations(const pb::Bucket& cached,
+                                                        std::vector<pb::RangeRequest> candidates) {
+  if (candidates.empty()) co_return {};
+  ZS_CO_ASSIGN(const pb::Bucket bucket, co_await rules_.read_bucket(cached));
+  ZS_PROBE("lifecycle.rules_confirmed");
+  std::erase_if(candidates, [&](const pb::RangeRequest& request) { return !is_due(bucket, request); });
+  for (pb::RangeRequest& request : candidates) request.set_expiration_settings_version(bucket.settings_version());
+  co_await execute_requests(std::move(candidates), bucket.name());
+  co_return {};
+}
+
 Task<> LifecycleWorker::execute_requests(std::vector<pb::RangeRequest> requests, std::string bucket_name) {
   TaskScope scope;
-  for (const pb::RangeRequest& request : requests) {
+  for (pb::RangeRequest& request : requests) {
+    // A bucket is closed to keep it empty, which a removal does too. Nothing else may ever reopen it.
+    request.set_bucket_generation(UINT64_MAX);
     scope.spawn([this, &request, &bucket_name]() -> Task<> {
       if (!co_await range_.execute_request(request)) co_return;
       if (request.has_delete_object()) {

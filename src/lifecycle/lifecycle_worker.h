@@ -32,6 +32,9 @@ class LifecycleWorker {
   Task<Result<void>> expire_interval(uint64_t bucket_id, pb::KeyInterval interval);
   Task<Result<void>> abort_uploads();
   bool is_body_idle(const std::string& key, const pb::UploadInfo& upload, BodyProgressMap& current) const;
+  // Whether a rule of `bucket` calls for `request`, which deletes an object or aborts a multipart upload.
+  bool is_due(const pb::Bucket& bucket, const pb::RangeRequest& request) const;
+  Task<Result<void>> execute_expirations(const pb::Bucket& cached, std::vector<pb::RangeRequest> candidates);
   Task<> execute_requests(std::vector<pb::RangeRequest> requests, std::string bucket_name = {});
 
   Runtime& runtime_;

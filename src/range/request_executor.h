@@ -43,11 +43,13 @@ class RequestExecutor {
   // Passes the read barrier, unless `status` is an error that says nothing about the range's objects.
   Task<> confirm_answer(RangeOperation& operation, Result<void> status);
   Result<void> check_bucket_is_open(const RangeCall& call) const;
+  Result<void> check_expiration_fence(const RangeCall& call) const;
   // Like a step of a mutation.
   void execute_query(RangeOperation& operation, Result<void> wait_status);
   Task<> execute_bucket_request(RangeOperation& operation);
   Task<Result<pb::RangeResponse>> close_bucket(const pb::RangeRequest& request);
   Task<Result<pb::RangeResponse>> forget_bucket(const pb::RangeRequest& request);
+  Task<Result<pb::RangeResponse>> fence_expirations(const pb::RangeRequest& request);
   // Fails with kBucketNotEmpty at the first object. Returns the end of the keys that it has checked, which precedes
   // that of `keys` if they include more than `max_skipped_count` deleted ones.
   Task<Result<std::string>> check_bucket_is_empty(const pb::KeyInterval& keys, size_t max_skipped_count);
@@ -63,6 +65,7 @@ class RequestExecutor {
   RangeLog& log_;
   const RebuildGuard& rebuild_guard_;
   ReplayGuard replay_guard_;
+  std::map<uint64_t, uint64_t> min_settings_versions_;  // Of expirations, by bucket id.
   uint64_t active_request_count_ = 0;
   uint64_t active_payload_bytes_ = 0;
 };
