@@ -38,3 +38,4 @@ Both times come from the client's clock, so its error cancels. Comparing with th
 
 Refusing only the first attempt was rejected, because two delayed copies would pass. The last rule leaves a narrower form of
 that: two attempts of one SDK call, signed at most 5 s apart and delayed equally. No server can tell those from a slow clock.
+The fingerprint [now matters only within one second](bugs/delayed-first-append.md).

@@ -27,10 +27,8 @@ bool is_signed_first_append(const WriteFields& write) {
 }  // namespace
 
 uint64_t advance_append_stamp(uint64_t stamp, const WriteFields& write) {
-  const uint32_t signed_s = write.signed_s;
-  if (!is_signed_first_append(write)) return raise_signing_time(stamp, signed_s);
-  if (matches_append_stamp(stamp, write)) return stamp;
-  return (uint64_t{signed_s} << kSigningTimeShift) | compute_fingerprint(write);
+  const uint64_t time_bits = std::max<uint64_t>(stamp >> kSigningTimeShift, write.signed_s) << kSigningTimeShift;
+  return time_bits | (is_signed_first_append(write) ? compute_fingerprint(write) : static_cast<uint32_t>(stamp));
 }
 
 uint64_t raise_signing_time(uint64_t stamp, uint32_t signed_s) {
@@ -38,8 +36,10 @@ uint64_t raise_signing_time(uint64_t stamp, uint32_t signed_s) {
 }
 
 bool matches_append_stamp(uint64_t stamp, const WriteFields& write) {
-  return is_signed_first_append(write) && write.signed_s <= stamp >> kSigningTimeShift &&
-         compute_fingerprint(write) == static_cast<uint32_t>(stamp);
+  if (!is_signed_first_append(write)) return false;
+  const uint64_t latest_signed_s = stamp >> kSigningTimeShift;
+  return write.signed_s < latest_signed_s ||
+         (write.signed_s == latest_signed_s && compute_fingerprint(write) == static_cast<uint32_t>(stamp));
 }
 
 bool ReplayGuard::admit_attempt(const WriteFields& write, TimePoint now) {

@@ -7,9 +7,9 @@
 
 // Keeps a delayed copy of a trip's first append from recreating the trip after its deletion.
 //
-// The object, and then its tombstone, has an append stamp: a fingerprint of the first append's body, and the latest
-// signing time of the trip's appends. Signing times are compared only with each other, so the client's clock may be
-// wrong. A stamp of 0 matches nothing.
+// The object, and then its tombstone, has an append stamp: the latest signing time of the appends to the key's trips,
+// and a fingerprint of the latest first append's body. Signing times are compared only with each other, so the client's
+// clock may be wrong. A stamp of 0 matches nothing.
 namespace zonestore {
 
 // A gateway answers a possible replay this late, so that the client's retry has a later signing time.
@@ -19,7 +19,7 @@ inline constexpr Duration kReplayRefusalDelay = 1s;
 uint64_t advance_append_stamp(uint64_t stamp, const WriteFields& write);
 // Returns `stamp` with a signing time of at least `signed_s`, unless it is 0.
 uint64_t raise_signing_time(uint64_t stamp, uint32_t signed_s);
-// Whether `write` is a first append with the stamp's bytes that was signed no later than the stamp.
+// Whether `write` is a first append that was signed before the stamp, or in the same second with the stamp's bytes.
 bool matches_append_stamp(uint64_t stamp, const WriteFields& write);
 
 // Recognizes a deliberate recreation by a client whose clock is behind that of the trip's writer: unlike the sender of

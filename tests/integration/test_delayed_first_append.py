@@ -49,7 +49,31 @@ def test_delayed_copies_do_not_recreate_the_trip(s3, bucket, send_append, size):
     s3.delete_object(Bucket=bucket, Key="trip")
     assert [send_append(0, chunk, age_s) for age_s in (70, 30)] == [503, 503]
     assert list_keys(s3, bucket) == []
-    assert send_append(0, b"other bytes", age_s=70) == 200
+    assert send_append(0, chunk[: size // 2], age_s=70) == 503
+    assert send_append(0, b"other bytes", age_s=10) == 200
+
+
+def test_delayed_first_append_of_earlier_trip_is_refused(s3, bucket, send_append):
+    for body, age_s in [(b"first trip", 60), (b"second trip", 30)]:
+        assert send_append(0, body, age_s) == 200
+        s3.delete_object(Bucket=bucket, Key="trip")
+    assert send_append(0, b"first trip", age_s=70) == 503
+    assert list_keys(s3, bucket) == []
+
+
+class RecreatedTripError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=RecreatedTripError, reason="journal/bugs/delayed-first-append.md")
+def test_two_equally_delayed_attempts_do_not_recreate_the_trip(s3, bucket, send_append):
+    assert send_append(0, b"first", age_s=10) == 200
+    s3.delete_object(Bucket=bucket, Key="trip")
+    start_time = time.monotonic()
+    assert send_append(0, b"first", age_s=60) == 503
+    for _ in range(3):  # A busy host can distort one interval.
+        if send_append(0, b"first", age_s=60 - (time.monotonic() - start_time)) == 200:
+            raise RecreatedTripError("an attempt that was signed before the trip's latest append recreated it")
 
 
 def test_recognized_retry_and_overwrite_keep_the_protection(s3, bucket, send_append):
