@@ -12,6 +12,8 @@ namespace {
 constexpr uint64_t kMaxStagingRequestCount = 4;
 constexpr Duration kPieceTimeout = 10s;
 constexpr Duration kPieceRetryDelay = 20ms;
+// Far below LifecycleConfig::staged_body_timeout. At the minimum rate of a sender, one piece takes over two hours.
+constexpr Duration kBodyRefreshInterval = 30s;
 
 // Staging changes nothing that a client can see, so its failures have a known outcome.
 std::unexpected<Error> make_staging_error(const Error& error) {
@@ -24,7 +26,8 @@ std::unexpected<Error> make_staging_error(const Error& error) {
 Task<Result<WriteResponse>> ObjectWriter::write_object(this ObjectWriter self) {
   WriteRequest& write = self.write_;
   Result<WriteResponse> response;
-  if (self.body_.get_size() > kMaxUnadmittedBodySize) response = co_await self.start_large_body();
+  TaskScope refresh_scope;
+  if (self.body_.get_size() > kMaxUnadmittedBodySize) response = co_await self.start_large_body(refresh_scope);
   const auto can_continue = [&] { return response && !response->is_possible_retry && !response->is_possible_replay; };
   const auto store_value = [&](auto result, auto& destination) {
     if (result) {
@@ -36,6 +39,7 @@ Task<Result<WriteResponse>> ObjectWriter::write_object(this ObjectWriter self) {
   if (const uint64_t last_size = self.body_.get_size() - write.body_offset; can_continue() && last_size > 0)
     store_value(co_await self.body_.read_bytes(last_size), write.payload);
   if (can_continue()) store_value(co_await self.body_.finish_body(), write.digests);
+  refresh_scope.cancel_tasks();
   if (can_continue()) {
     self.is_body_finished_ = true;
     add_chunk_checksums(write);
@@ -53,7 +57,7 @@ Task<Result<WriteResponse>> ObjectWriter::write_object(this ObjectWriter self) {
   co_return response;
 }
 
-Task<Result<WriteResponse>> ObjectWriter::start_large_body() {
+Task<Result<WriteResponse>> ObjectWriter::start_large_body(TaskScope& refresh_scope) {
   ZS_CO_TRY(co_await client_.admit_body(key_));
   if (body_.get_size() <= kMaxRequestPayloadSize) co_return {};
 
@@ -63,8 +67,20 @@ Task<Result<WriteResponse>> ObjectWriter::start_large_body() {
   if (!begun) co_return make_staging_error(begun.error());
   if (begun->is_possible_retry) co_return begun;
   write_.upload = begun->upload;
+  refresh_scope.spawn(refresh_staged_body());
   ZS_CO_TRY(co_await stage_pieces());
   co_return {};
+}
+
+// An empty piece tells the owner that the body is still being received. After a failure the next one follows.
+Task<> ObjectWriter::refresh_staged_body() {
+  WriteRequest request;
+  request.step = WriteStep::kStageBody;
+  request.upload = write_.upload;
+  while (true) {
+    co_await services_.runtime.sleep_for(kBodyRefreshInterval);
+    co_await client_.send_request(key_, request);
+  }
 }
 
 Task<Result<void>> ObjectWriter::stage_pieces() {

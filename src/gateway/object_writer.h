@@ -17,7 +17,8 @@ class ObjectWriter {
 
  private:
   // Stages all but the last piece of a body that exceeds one request, unless the response is a possible retry.
-  Task<Result<WriteResponse>> start_large_body();
+  Task<Result<WriteResponse>> start_large_body(TaskScope& refresh_scope);
+  Task<> refresh_staged_body();
   Task<Result<void>> stage_pieces();
   Task<Result<WriteResponse>> send_piece(WriteRequest& request);
   // Handles every response but a plain success.

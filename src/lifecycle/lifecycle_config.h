@@ -8,7 +8,7 @@ struct LifecycleConfig {
   // The pause between passes over a range's objects and uploads, and the maximum age of the rules that they scan for.
   Duration interval = 5s;
   Duration day_length = 24h;
-  // A request body that has staged no chunk for this long is aborted.
+  // A request body that its gateway has neither extended nor refreshed for this long is aborted.
   Duration staged_body_timeout = 5min;
 };
 

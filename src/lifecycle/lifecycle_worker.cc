@@ -136,8 +136,10 @@ bool LifecycleWorker::is_body_idle(const std::string& key, const pb::UploadInfo&
   for (size_t count = 0; count < kEntriesPerStep; ++count) {
     const auto chunk = range_.get_index().find_chunk(key, body.second, progress.staged_bytes).value_or(std::nullopt);
     if (!chunk) break;
-    progress = {progress.staged_bytes + chunk->length, now};
+    progress.staged_bytes += chunk->length;
+    progress.change_time = now;
   }
+  if (std::exchange(progress.refreshed_ms, upload.created_ms()) != upload.created_ms()) progress.change_time = now;
   current[body] = progress;
   return now - progress.change_time >= config_.staged_body_timeout;
 }

@@ -23,6 +23,7 @@ class LifecycleWorker {
   struct BodyProgress {
     uint64_t staged_bytes = 0;
     TimePoint change_time;
+    int64_t refreshed_ms = 0;  // The upload's created_ms, which an empty piece advances too.
   };
   using BodyProgressMap = std::map<std::pair<std::string, StreamId>, BodyProgress>;
 
