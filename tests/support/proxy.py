@@ -1,18 +1,36 @@
-"""Runs nginx or HAProxy in front of gateways, with the settings that docs/deployment.md recommends."""
+"""Runs nginx or HAProxy in front of gateways, with the configurations in docs/deployment.md."""
 
 import contextlib
 import os
+import re
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from support.ports import is_listening, reserve_port_block
-from support.process import wait_until
+from support.process import REPOSITORY_ROOT, wait_until
+
+EXAMPLE_ADDRESS = "10.0.1.7:9000"
+
+
+def read_documented_blocks(language: str, addresses: list[str]) -> list[str]:
+    """Returns the page's code blocks without TLS. Each line with EXAMPLE_ADDRESS is repeated for all `addresses`."""
+
+    def repeat_line(match: re.Match[str]) -> str:
+        return "\n".join(
+            match[0].replace(EXAMPLE_ADDRESS, address).replace("gateway-0", f"gateway-{index}")
+            for index, address in enumerate(addresses)
+        )
+
+    text = (REPOSITORY_ROOT / "docs/deployment.md").read_text()
+    text = re.sub(r" ssl ca-file \S+", "", text.replace("https://", "http://"))
+    text = re.sub(rf".*{re.escape(EXAMPLE_ADDRESS)}.*", repeat_line, text)
+    return re.findall(rf"```{language}\n(.*?)```", text, re.DOTALL)
 
 
 def configure_nginx(directory: Path, port: int, addresses: list[str]) -> list[str]:
-    servers = " ".join(f"server {address};" for address in addresses)
+    upstream_block, server_directives = read_documented_blocks("nginx", addresses)
     modules = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
     temporary_paths = " ".join(f"{module}_temp_path {directory}/{module};" for module in modules)
     path = directory / "nginx.conf"
@@ -24,20 +42,10 @@ def configure_nginx(directory: Path, port: int, addresses: list[str]) -> list[st
         http {{
           access_log off;
           {temporary_paths}
-          upstream gateways {{ {servers} keepalive 16; }}
+          {upstream_block}
           server {{
             listen 127.0.0.1:{port};
-            client_max_body_size 0;
-            ignore_invalid_headers off;
-            location / {{
-              proxy_pass http://gateways;
-              proxy_http_version 1.1;
-              proxy_set_header Host $http_host;
-              proxy_set_header Connection "";
-              proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for;
-              proxy_buffering off;
-              proxy_request_buffering off;
-            }}
+            {server_directives}
           }}
         }}
 """)
@@ -45,33 +53,34 @@ def configure_nginx(directory: Path, port: int, addresses: list[str]) -> list[st
 
 
 def configure_haproxy(directory: Path, port: int, addresses: list[str]) -> list[str]:
-    servers = "\n".join(f"server gateway{index} {address} check" for index, address in enumerate(addresses))
+    [sections] = read_documented_blocks("haproxy", addresses)
     path = directory / "haproxy.cfg"
-    path.write_text(f"""
+    path.write_text(f"""{sections}
         global
           maxconn 256
-        listen gateways
-          mode http
+        frontend clients
           bind 127.0.0.1:{port}
-          timeout connect 5s
-          timeout client 60s
-          timeout server 60s
-          option forwardfor
-          option httpchk GET /_zonestore/ready
-          {servers}
+          default_backend gateways
 """)
     return ["haproxy", "-f", str(path)]
 
 
 @contextlib.contextmanager
-def run_proxy(name: str, directory: Path, endpoints: list[str]) -> Iterator[str]:
-    """Yields the URL of the proxy `name`, which is "nginx" or "haproxy"."""
+def start_proxy(name: str, directory: Path, endpoints: list[str]) -> Iterator[tuple[str, subprocess.Popen[bytes]]]:
+    """Yields the URL and the process of the proxy `name`, which is "nginx" or "haproxy"."""
     configure_proxy = {"nginx": configure_nginx, "haproxy": configure_haproxy}[name]
     with reserve_port_block() as port:
         command = configure_proxy(directory, port, [urlsplit(endpoint).netloc for endpoint in endpoints])
         with subprocess.Popen(command, env={"PATH": f"{os.environ['PATH']}:/usr/sbin"}) as process:
             try:
                 wait_until(lambda: is_listening(port), f"{name} listens on port {port}")
-                yield f"http://127.0.0.1:{port}"
+                yield f"http://127.0.0.1:{port}", process
             finally:
                 process.kill()
+
+
+@contextlib.contextmanager
+def run_proxy(name: str, directory: Path, endpoints: list[str]) -> Iterator[str]:
+    """Like start_proxy, but yields only the URL."""
+    with start_proxy(name, directory, endpoints) as (url, _):
+        yield url
