@@ -49,6 +49,8 @@ therefore costs only that wait. Refusing by the signing time alone would have lo
 
 ## What no gateway can see
 
+[Later work](bugs/late-mutation-behind-its-close.md) removed the rule of 0.3 s for half-closes, and both cases below.
+
 A request that a proxy holds, and then sends on a new connection, arrives like a new one from a client whose clock is behind. So does the end of a large body whose client timed out
 while the gateway was not reading, because the close then directly follows the last byte.
 

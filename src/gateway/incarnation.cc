@@ -8,9 +8,6 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kCheckInterval = 100ms;
-// A stall between this and kMaxInterruption refuses only the mutations whose clients have closed their connections, so
-// a host that is short of CPU causes no errors.
-constexpr Duration kMinReportedStall = 300ms;
 
 }  // namespace
 
@@ -33,7 +30,7 @@ Result<void> Incarnation::check_caller(const Caller* caller) {
   }
   if (caller->is_abandoned()) {
     ZS_PROBE("fence.abandoned_request_refused");
-    return make_error(ErrorCode::kFenced, "the client closed its connection while the request waited");
+    return make_error(ErrorCode::kFenced, "the client closed or half-closed its connection before the response");
   }
   return {};
 }
@@ -73,8 +70,6 @@ void Incarnation::detect_stall() {
   if (stall >= kMaxInterruption) {
     ZS_PROBE("fence.stall_noticed");
     start_next_incarnation("stall");
-  } else if (stall >= kMinReportedStall && on_stall_) {
-    on_stall_(last_run_time_);
   }
   last_run_time_ = runtime_.get_time();
 }

@@ -24,8 +24,9 @@ class HttpExchange : public HttpBodyReader {
   virtual bool is_backlogged() const = 0;
   // When the request's first byte arrived, at the earliest. See HttpServer::backdate_input().
   virtual TimePoint get_arrival_time() const = 0;
-  // Whether the client has closed the connection after waiting for the response. A half-close that directly follows
-  // the request does not count, unless detect_transit_delay() has returned true.
+  // Whether the client has closed or half-closed the connection. It is false between the first read_body() and the end
+  // of the body, so that read_body() reports a truncation: a handler that reads a body must finish it before it
+  // commits.
   virtual bool is_abandoned() const = 0;
   // Returns whether the request may have spent so long in the network that its client has timed out. `apparent_age` is
   // the time since the request's own timestamp, which is in whole seconds on the client's clock.

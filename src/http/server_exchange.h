@@ -28,6 +28,7 @@ struct HttpConnectionState {
   TimePoint idle_start_time;
   TimePoint request_arrival_time;
   Duration usual_apparent_age{};  // How far the client's clock is behind.
+  bool has_previous_request = false;
 };
 
 class ServerExchange final : public HttpExchange {
@@ -38,7 +39,7 @@ class ServerExchange final : public HttpExchange {
   bool is_encrypted() const override { return context_.options.tls != nullptr; }
   std::string_view get_peer_address() const override { return connection_.peer_address; }
   bool is_backlogged() const override { return is_backlogged_; }
-  TimePoint get_arrival_time() const override;
+  TimePoint get_arrival_time() const override { return connection_.request_arrival_time; }
   bool is_abandoned() const override;
   bool detect_transit_delay(Duration apparent_age) override;
   ReadyOrTask<Result<BufferChain>> read_body() override;
@@ -71,7 +72,7 @@ class ServerExchange final : public HttpExchange {
   MessageReader& reader_;
   const HttpHead request_;
   const bool is_backlogged_ = context_.backlog_probe.observe_request();
-  bool may_be_delayed_ = false;
+  bool has_started_reading_ = false;
   bool is_continue_expected_ = false;
   bool keep_alive_ = false;
   bool is_head_sent_ = false;

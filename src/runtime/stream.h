@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "base/buffer.h"
@@ -79,8 +78,8 @@ class Stream {
   virtual TimePoint get_arrival_time() const = 0;
   // Declares that the bytes of the last read, and those that await reading, may have arrived as early as `time`.
   virtual void backdate_input(TimePoint time) = 0;
-  // When the peer's end of stream or reset was noticed, even if unread bytes precede it.
-  virtual std::optional<TimePoint> get_hangup_time() const = 0;
+  // Whether the peer's end of stream or reset has arrived, even if unread bytes precede it.
+  virtual bool has_peer_closed() const = 0;
 
   // An overloaded event loop then serves this stream in every iteration. For connections within the cluster, so that a
   // backlog of clients delays neither heartbeats nor requests in progress. Call it at most once.

@@ -31,7 +31,7 @@ class TcpStream final : public Stream {
   void prioritize_events() override { watcher_.prioritize_events(); }
   TimePoint get_arrival_time() const override { return arrival_time_; }
   void backdate_input(TimePoint time) override;
-  std::optional<TimePoint> get_hangup_time() const override { return watcher_.hangup_time; }
+  bool has_peer_closed() const override;
 
  private:
   Task<Result<void>> write_bytes(BufferChain bytes, Duration stall_timeout, bool by_reference);

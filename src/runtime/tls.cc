@@ -47,7 +47,7 @@ class TlsStream final : public Stream {
   void prioritize_events() override { transport_->prioritize_events(); }
   TimePoint get_arrival_time() const override { return transport_->get_arrival_time(); }
   void backdate_input(TimePoint time) override { transport_->backdate_input(time); }
-  std::optional<TimePoint> get_hangup_time() const override { return transport_->get_hangup_time(); }
+  bool has_peer_closed() const override { return transport_->has_peer_closed(); }
 
   Task<Result<void>> perform_handshake(TimePoint deadline, CpuThrottle* throttle = nullptr) {
     while (true) {

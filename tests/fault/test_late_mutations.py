@@ -155,16 +155,17 @@ def test_short_pause_refuses_mutations_whose_clients_timed_out(cluster, stack):
 
 def test_paused_owner_executes_only_mutations_whose_clients_wait(cluster, stack):
     scenario = Scenario(cluster, stack)
-    half_closed = scenario.open_connection()
+    waiting, half_closed = scenario.open_connection(), scenario.open_connection()
     with pause_nodes(cluster, [scenario.owner]):
         time.sleep(0.05)
         connections = scenario.send_late_mutations(scenario.open_connections())
-        half_closed.sendall(format_request(scenario.client, "PUT", "kept", {}, b"new"))
-        half_closed.shutdown(socket.SHUT_WR)
+        waiting.sendall(format_request(scenario.client, "PUT", "kept", {}, b"new"))
+        half_closed.sendall(format_request(scenario.client, "PUT", "short-timeout", {}, b"late"))
+        half_closed.shutdown(socket.SHUT_WR)  # The gateway sees the same as after a very short timeout.
         time.sleep(CLIENT_TIMEOUT_S)
         for connection in connections:
             connection.shutdown(socket.SHUT_WR)
-    assert [receive_status(connection) for connection in [half_closed, *connections]] == [200, 503, 503, 503]
+    assert [receive_status(connection) for connection in [waiting, half_closed, *connections]] == [200] + [503] * 4
     scenario.check_objects()
 
 

@@ -22,7 +22,7 @@ class InputStream final : public Stream {
   std::string get_peer_address() const override { return {}; }
   TimePoint get_arrival_time() const override { return {}; }
   void backdate_input(TimePoint /*time*/) override {}
-  std::optional<TimePoint> get_hangup_time() const override { return std::nullopt; }
+  bool has_peer_closed() const override { return false; }
 
  private:
   std::string_view input_;

@@ -70,6 +70,9 @@ ReadyOrTask<Result<BodyDigests>> FormBody::finish_body() {
   if (size_ < limits_.min_size) {
     co_return make_error(S3Error::kEntityTooSmall, "the file has {} bytes; the minimum is {}", size_, limits_.min_size);
   }
+  for (bool has_more = true; has_more; pending_.clear()) {  // See HttpExchange::is_abandoned().
+    ZS_CO_ASSIGN(has_more, co_await receive_text(request_, pending_));
+  }
   BodyDigests computed = hasher_.finish_digests();
   ZS_CO_TRY(compare_digests(sent_digests_, computed));
   co_return computed;

@@ -1,0 +1,199 @@
+"""With the proxy configurations of docs/deployment.md, no mutation executes late or twice, and no request stalls."""
+
+import contextlib
+import signal
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+from support.faults import kill_nodes, pause_nodes, wait_until_healthy
+from support.operations import SMALL_SHAPE, connect_client
+from support.process import wait_until
+from support.proxy import run_proxy, start_proxy
+from support.raw_http import RawClient, read_response
+from support.s3 import KIB, MIB, list_keys, read_object
+
+BUCKET = "trips"
+PROXIES = ["haproxy", "nginx"]
+CLIENT_TIMEOUT_S = 0.5
+# An abandoned mutation may still execute for 1 s.
+DELAY_AFTER_CLOSE_S = 1.5
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE | {"backend": "memory", "drive_size": "256MiB"})
+    wait_until_healthy(cluster)
+    assert RawClient(cluster.endpoints[0], cluster.credentials).send_request("PUT", f"/{BUCKET}").status == 200
+    return cluster
+
+
+@pytest.fixture
+def s3(cluster):
+    return connect_client(cluster)
+
+
+def list_gateway_sockets(endpoint):
+    """Returns the TCP state and the unread byte count of each connection that the gateway has not closed."""
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    sockets = [
+        (row[3], int(row[4].split(":")[1], 16)) for row in rows if row[1].endswith(f":{urlsplit(endpoint).port:04X}")
+    ]
+    established, close_wait = "01", "08"
+    return [(state, unread_bytes) for state, unread_bytes in sockets if state in (established, close_wait)]
+
+
+def wait_until_requests_end(cluster, s3):
+    s3.close()
+    wait_until(lambda: not list_gateway_sockets(cluster.endpoints[0]), "gateway-0 has closed its connections")
+
+
+def count_requests(cluster, operation):
+    return cluster.sum_metric("gateway-0", "zonestore_s3_requests_total", operation=operation)
+
+
+@pytest.mark.parametrize("proxy", PROXIES)
+def test_abandoned_copy_does_not_execute(cluster, s3, tmp_path, proxy):
+    s3.put_object(Bucket=BUCKET, Key="source", Body=bytes(4 * MIB))
+    with run_proxy(proxy, tmp_path, cluster.endpoints[:1]) as url:
+        client = RawClient(url, cluster.credentials)
+        with pause_nodes(cluster, ["target-0"]):
+            with client.start_request("PUT", f"/{BUCKET}/copy", {"x-amz-copy-source": f"/{BUCKET}/source"}):
+                wait_until(lambda: list_gateway_sockets(cluster.endpoints[0]), "the proxy has connected")
+                time.sleep(CLIENT_TIMEOUT_S)
+            time.sleep(DELAY_AFTER_CLOSE_S)
+        wait_until(lambda: count_requests(cluster, "CopyObject") == 1, "the copy has ended")
+    assert list_keys(s3, BUCKET) == ["source"]
+
+
+@pytest.mark.parametrize("proxy", [None, *PROXIES])
+def test_abandoned_large_puts_do_not_execute(cluster, s3, tmp_path, proxy):
+    """The gateway reads nothing while a target is paused, so each close is queued behind its body."""
+    sizes = [size_kib * KIB for size_kib in (1200, 1500, 2000, 2500, 3000, 3500, 4000, 5000, 6000, 8000)]
+    endpoint = cluster.endpoints[0]
+    with run_proxy(proxy, tmp_path, [endpoint]) if proxy else contextlib.nullcontext(endpoint) as url:
+        client = RawClient(url, cluster.credentials)
+
+        def abandon_put(size):
+            with client.start_request("PUT", f"/{BUCKET}/{size}", {"Content-Length": str(size)}) as connection:
+                connection.settimeout(CLIENT_TIMEOUT_S)
+                with contextlib.suppress(TimeoutError):
+                    connection.sendall(bytes(size))
+                    connection.recv(1)
+
+        with pause_nodes(cluster, ["target-0"]), ThreadPoolExecutor(len(sizes)) as executor:
+            list(executor.map(abandon_put, sizes))
+            time.sleep(DELAY_AFTER_CLOSE_S)
+        # nginx drops a body that it has not received completely.
+        wait_until(
+            lambda: count_requests(cluster, "PutObject") == len(sizes) or not list_gateway_sockets(endpoint),
+            "the PUTs have ended",
+        )
+    assert list_keys(s3, BUCKET) == []
+
+
+@pytest.mark.parametrize("proxy", PROXIES)
+def test_paused_proxy_does_not_forward_abandoned_mutations(cluster, s3, tmp_path, proxy):
+    s3.put_object(Bucket=BUCKET, Key="kept", Body=b"old")
+    with start_proxy(proxy, tmp_path, cluster.endpoints[:1]) as (url, process):
+        client = RawClient(url, cluster.credentials)
+        used_connections = [client.start_request("HEAD", f"/{BUCKET}", {}) for _ in range(2)]
+        assert [read_response(connection, "HEAD").status for connection in used_connections] == [200, 200]
+        process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: "\nState:\tT" in Path(f"/proc/{process.pid}/status").read_text(), "the proxy has stopped")
+        requests = [
+            client.format_head("PUT", f"/{BUCKET}/late", {"Content-Length": "4"}) + b"late",
+            client.format_head("DELETE", f"/{BUCKET}/kept", {}),
+        ]
+        connections = used_connections + [client.open_connection() for _ in requests]
+        for connection, request in zip(connections, 2 * requests, strict=True):
+            connection.sendall(request)
+            connection.shutdown(socket.SHUT_WR)  # The proxy sees the same as after a close.
+        time.sleep(DELAY_AFTER_CLOSE_S)
+        s3.put_object(Bucket=BUCKET, Key="kept", Body=b"new")
+        process.send_signal(signal.SIGCONT)
+        for connection in connections:
+            with connection, contextlib.suppress(ConnectionResetError):
+                connection.recv(1)
+    wait_until_requests_end(cluster, s3)
+    assert list_keys(s3, BUCKET) == ["kept"]
+    assert read_object(s3, BUCKET, "kept") == b"new"
+
+
+@pytest.mark.parametrize("proxy", PROXIES)
+def test_request_of_killed_gateway_is_not_sent_again(cluster, s3, tmp_path, proxy):
+    min_signed_request_bytes = 300  # A health check is shorter.
+    with run_proxy(proxy, tmp_path, cluster.endpoints) as url:
+        client = RawClient(url, cluster.credentials)
+        cluster.signal_node("gateway-1", signal.SIGSTOP)
+        connections = [client.start_request("DELETE", f"/{BUCKET}/{index}", {}) for index in range(2)]
+        wait_until(
+            lambda: any(size > min_signed_request_bytes for _, size in list_gateway_sockets(cluster.endpoints[1])),
+            "a request has reached gateway-1",
+        )
+        kill_nodes(cluster, ["gateway-1"])
+        statuses = []
+        for connection in connections:
+            with connection:
+                statuses.append(read_response(connection).status)
+    assert statuses.count(502) == 1
+
+
+@pytest.mark.parametrize("proxy", PROXIES)
+def test_paused_gateway_delays_appends_for_under_10_s(cluster, tmp_path, proxy):
+    with run_proxy(proxy, tmp_path, cluster.endpoints) as url, ThreadPoolExecutor(4) as executor:
+        client = RawClient(url, cluster.credentials)
+
+        def append_until_stored(index):
+            request = ("PUT", f"/{BUCKET}/trip-{index}", {"x-amz-write-offset-bytes": "0"}, b"chunk")
+            wait_until(lambda: client.send_request(*request).status == 200, "the append succeeds")
+
+        with pause_nodes(cluster, ["gateway-1"]):
+            start_time = time.monotonic()
+            list(executor.map(append_until_stored, range(4)))
+            assert time.monotonic() - start_time < 10
+
+
+@pytest.mark.parametrize("proxy", PROXIES)
+def test_largest_heads_pass(cluster, tmp_path, proxy):
+    metadata = {f"{index:03}": "v" for index in range(200)}
+    with run_proxy(proxy, tmp_path, cluster.endpoints) as url:
+        client = RawClient(url, cluster.credentials)
+        headers = {f"x-amz-meta-{name}": value for name, value in metadata.items()} | {"Cache-Control": "c" * 3000}
+        assert client.send_request("PUT", f"/{BUCKET}/clip", headers).status == 200
+        target = f"/{BUCKET}/clip?response-content-language={'l' * 30_000}"
+        with client.start_request("GET", target, {}) as connection, connection.makefile("rb") as stream:
+            assert stream.readline().startswith(b"HTTP/1.1 200")
+            lines = list(iter(stream.readline, b"\r\n"))
+    assert sum(line.startswith(b"x-amz-meta-") for line in lines) == len(metadata)
+    assert sum(map(len, lines)) > 33_000
+
+
+def test_nginx_serves_after_every_gateway_has_failed(cluster, tmp_path):
+    with run_proxy("nginx", tmp_path, cluster.endpoints) as url:
+        client = RawClient(url, cluster.credentials)
+        with pause_nodes(cluster, ["gateway-0", "gateway-1"]), ThreadPoolExecutor(2) as executor:
+            responses = executor.map(lambda _: client.send_request("HEAD", f"/{BUCKET}"), range(2))
+            assert [response.status for response in responses] == [504, 504]
+        assert client.send_request("GET", "/").status != 502
+
+
+class LateMutationError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=LateMutationError, reason="journal/bugs/late-mutation-behind-its-close.md")
+def test_request_whose_close_a_relay_withholds_does_not_execute(cluster, s3):
+    """The test is the relay: it delivers a request late, and the client's close later still."""
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    request = client.format_head("DELETE", f"/{BUCKET}/kept", {})
+    time.sleep(DELAY_AFTER_CLOSE_S)
+    s3.put_object(Bucket=BUCKET, Key="kept", Body=b"new")
+    with client.open_connection() as connection:
+        connection.sendall(request)
+        read_response(connection)
+    if list_keys(s3, BUCKET) == []:
+        raise LateMutationError("the delayed DELETE removed the later object")
