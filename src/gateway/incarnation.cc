@@ -22,6 +22,7 @@ Incarnation::Incarnation(Runtime& runtime, Membership& membership)
 
 Result<void> Incarnation::check_caller(const Caller* caller) {
   if (caller == nullptr) return {};
+  ZS_TRY(caller->check_authorization());
   detect_stall();  // After a stall, input is processed before timers.
   if (caller->get_arrival_time() < start_time_) {
     ZS_PROBE("fence.earlier_incarnation_refused");
