@@ -8,6 +8,7 @@ It exits with 0 only if the trip equals the recording and, with --final, is clos
 
 import argparse
 import base64
+import os
 import random
 import time
 import zlib
@@ -32,21 +33,26 @@ def compute_crc32(recording: BinaryIO, size: int) -> int:
     return crc
 
 
-def find_resume_offset(client: Any, bucket: str, key: str, recording: BinaryIO, size: int) -> int:
-    """Verifies that the trip is a prefix of the recording, which may have lost its tail in a power cut and regrown."""
+def head_trip(client: Any, bucket: str, key: str) -> Any:
+    """Describes a missing trip as an empty one."""
     try:
-        head = client.head_object(Bucket=bucket, Key=key, ChecksumMode="ENABLED")
+        return client.head_object(Bucket=bucket, Key=key, ChecksumMode="ENABLED")
     except ClientError as error:
         if error.response["Error"]["Code"] != "404":
             raise
-        return 0
+        return {"ContentLength": 0}
+
+
+def find_resume_offset(head: Any, recording: BinaryIO, size: int) -> int | None:
+    """Returns None unless the trip can be a prefix of the recording, which may have lost its tail in a power cut."""
     stored_size = int(head["ContentLength"])
-    if stored_size <= size:
-        if "ChecksumCRC32" not in head:
-            return 0  # The gateway compares appends below the trip's size with the stored bytes.
-        if base64.b64decode(head["ChecksumCRC32"]) == compute_crc32(recording, stored_size).to_bytes(4):
-            return stored_size
-    raise SystemExit(f"the {stored_size} bytes of {bucket}/{key} are not a prefix of the recording: use another key")
+    if stored_size > size:
+        return None
+    # A multipart upload's composite checksum ends in -PARTCOUNT, and is not that of its bytes.
+    if "ChecksumCRC32" not in head or "-" in head["ChecksumCRC32"]:
+        return 0  # The gateway compares appends below the trip's size with the stored bytes.
+    is_prefix = base64.b64decode(head["ChecksumCRC32"]) == compute_crc32(recording, stored_size).to_bytes(4)
+    return stored_size if is_prefix else None
 
 
 def add_final_header(request: Any, **_: Any) -> None:
@@ -73,12 +79,23 @@ def append_bytes(client: Any, bucket: str, key: str, offset: int, body: bytes) -
 
 def upload_recording(path: Path, bucket: str, key: str, is_complete: bool) -> int:
     client = boto3.client("s3", config=Config(retries={"mode": "standard", "total_max_attempts": MAX_ATTEMPT_COUNT}))
-    size = path.stat().st_size
     with path.open("rb") as recording:
-        offset = find_resume_offset(client, bucket, key, recording, size)
-        while offset < size:
-            recording.seek(offset)
-            offset = append_bytes(client, bucket, key, offset, recording.read(min(MAX_APPEND_SIZE, size - offset)))
+        head = head_trip(client, bucket, key)
+        while True:
+            size = recording.seek(0, os.SEEK_END)  # After the HEAD, because another run may have uploaded new bytes.
+            offset = find_resume_offset(head, recording, size)
+            if offset is None:
+                description = f"the {head['ContentLength']} bytes of {bucket}/{key}"
+                raise SystemExit(f"{description} are not a prefix of the recording: use another key")
+            if offset == size:
+                break
+            while offset < size:
+                recording.seek(offset)
+                offset = append_bytes(client, bucket, key, offset, recording.read(min(MAX_APPEND_SIZE, size - offset)))
+            # An append whose bytes are already stored succeeds even if further bytes follow them.
+            head = head_trip(client, bucket, key)
+            if head["ContentLength"] <= size:
+                break
     if is_complete:
         client.meta.events.register("before-sign.s3.PutObject", add_final_header)
         append_bytes(client, bucket, key, size, b"")

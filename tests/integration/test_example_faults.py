@@ -1,0 +1,119 @@
+"""The examples under concurrent appends and failing gateways."""
+
+import contextlib
+import io
+import random
+import socket
+import socketserver
+import subprocess
+import sys
+import threading
+from urllib.parse import urlsplit
+
+import pytest
+from support.process import REPOSITORY_ROOT, run_command
+from support.s3 import KIB, MIB, append_object, make_client_environment, read_object
+
+KEY = "trip"
+UPLOADER = [sys.executable, REPOSITORY_ROOT / "examples/vehicle_uploader.py"]
+READER = [sys.executable, REPOSITORY_ROOT / "examples/trip_reader.py"]
+
+
+def forward_bytes(source, destination, should_forward):
+    with contextlib.suppress(OSError):
+        while (data := source.recv(64 * KIB)) and should_forward(data):
+            destination.sendall(data)
+        destination.shutdown(socket.SHUT_RDWR)
+
+
+@contextlib.contextmanager
+def run_relay(endpoint, on_request=bool, on_response=bool):
+    """Yields the URL of a relay to `endpoint`. A callback gets each buffer first, and returns False to disconnect."""
+    gateway = urlsplit(endpoint)
+
+    class RelayHandler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with socket.create_connection((gateway.hostname, gateway.port)) as upstream:
+                threading.Thread(target=forward_bytes, args=(self.request, upstream, on_request), daemon=True).start()
+                forward_bytes(upstream, self.request, on_response)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), RelayHandler) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_address[1]}"
+        finally:
+            server.shutdown()
+
+
+def run_interrupted_uploader(cluster, bucket, recording, method, action):
+    """Calls `action` before the uploader's first request with `method` reaches the gateway."""
+    pending_actions = [action]
+
+    def delay_request(data):
+        if data.startswith(method) and pending_actions:
+            pending_actions.pop()()
+        return True
+
+    with run_relay(cluster.endpoints[0], on_request=delay_request) as url:
+        environment = make_client_environment(url, cluster.credentials)
+        command = [*UPLOADER, recording, bucket, KEY]
+        result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+    assert not pending_actions
+    return result
+
+
+def test_uploader_resumes_after_multipart_upload(s3, shared_cluster, bucket, tmp_path):
+    content = random.randbytes(10 * MIB)
+    s3.upload_fileobj(io.BytesIO(content[: 9 * MIB]), bucket, KEY, {"ChecksumAlgorithm": "CRC32"})
+    assert s3.head_object(Bucket=bucket, Key=KEY, ChecksumMode="ENABLED")["ChecksumCRC32"].endswith("-2")
+    (tmp_path / "recording").write_bytes(content)
+    environment = make_client_environment(shared_cluster.endpoints[0], shared_cluster.credentials)
+    run_command(*UPLOADER, tmp_path / "recording", bucket, KEY, "--final", environment=environment)
+    assert read_object(s3, bucket, KEY) == content
+
+
+def test_uploader_fails_if_late_append_makes_trip_longer(s3, shared_cluster, bucket, tmp_path):
+    recording = tmp_path / "recording"
+    recording.write_bytes(b"ab")
+    append_object(s3, bucket, KEY, 0, b"a")
+    result = run_interrupted_uploader(
+        shared_cluster, bucket, recording, b"PUT ", lambda: append_object(s3, bucket, KEY, 1, b"bc")
+    )
+    assert result.returncode == 1
+    assert "not a prefix of the recording" in result.stderr
+
+
+@pytest.mark.parametrize("method", [b"HEAD ", b"PUT "])
+def test_uploader_succeeds_if_another_run_uploads_new_bytes(s3, shared_cluster, bucket, tmp_path, method):
+    def upload_grown_recording():
+        recording.write_bytes(b"abc")
+        append_object(s3, bucket, KEY, 1, b"bc")
+
+    recording = tmp_path / "recording"
+    recording.write_bytes(b"ab")
+    append_object(s3, bucket, KEY, 0, b"a")
+    result = run_interrupted_uploader(shared_cluster, bucket, recording, method, upload_grown_recording)
+    assert (result.returncode, result.stdout) == (0, f"{bucket}/{KEY} has 3 bytes\n")
+
+
+@pytest.mark.parametrize("fault", ["dead", "paused", "truncated_body"])
+def test_reader_survives_gateway_failure(s3, shared_cluster, bucket, tmp_path, fault):
+    content = random.randbytes(17 * MIB)
+    append_object(s3, bucket, KEY, 0, content)
+    endpoint = shared_cluster.endpoints[0]
+    response_sizes = []
+
+    def truncate_one_response(data):
+        response_sizes.append(len(data))
+        return not sum(response_sizes[:-1]) < MIB <= sum(response_sizes)
+
+    with socket.socket() as failed_gateway, run_relay(endpoint, on_response=truncate_one_response) as relay_url:
+        failed_gateway.bind(("127.0.0.1", 0))
+        if fault == "paused":
+            failed_gateway.listen()
+        urls = [f"http://127.0.0.1:{failed_gateway.getsockname()[1]}", endpoint]
+        options = [f"--endpoint={url}" for url in ([relay_url] if fault == "truncated_body" else urls)]
+        environment = make_client_environment(endpoint, shared_cluster.credentials)
+        run_command(*READER, bucket, KEY, tmp_path / "output", "--threads=1", *options, environment=environment)
+    assert (tmp_path / "output").read_bytes() == content
