@@ -21,3 +21,5 @@ although it was signed a minute before the trip's latest append, which is this b
   `test_two_equally_delayed_attempts_do_not_recreate_the_trip` is the expected failure.
 - A first append with other bytes that was signed in the same second as the key's latest append.
 - A delay of over a day, which only a presigned URL's signature outlasts.
+- By reading the code, a delayed append at another offset joins a later trip of the same key if that trip has exactly that size. Refusing each append that
+  was signed before the stamp would stop a vehicle whose clock is set back, so it was not built.
