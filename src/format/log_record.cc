@@ -9,7 +9,7 @@ namespace zonestore {
 namespace {
 
 // Both count every field that the functions below may write, without keys.
-constexpr size_t kMaxMemberBytes = (24 * kMaxWireFieldSize) + sizeof(Md5Digest) + sizeof(ChecksumValue);
+constexpr size_t kMaxMemberBytes = (25 * kMaxWireFieldSize) + sizeof(Md5Digest) + sizeof(ChecksumValue);
 constexpr size_t kMaxMoveBytes = 11 * kMaxWireFieldSize;
 
 void add_stream_id(WireWriter& writer, int field_number, StreamId id) {
@@ -36,6 +36,7 @@ void add_object_fields(WireWriter& writer, const ObjectFields& object) {
   }
   writer.add_bool(pb::ObjectInfo::kReplacesTripFieldNumber, object.replaces_trip);
   writer.add_fixed64(pb::ObjectInfo::kAppendStampFieldNumber, object.append_stamp);
+  writer.add_bool(pb::ObjectInfo::kSharesModifiedSecondFieldNumber, object.shares_modified_second);
 }
 
 void add_stream_moves(WireWriter& writer, std::span<const ChunkMove> moves) {

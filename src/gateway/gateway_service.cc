@@ -72,15 +72,18 @@ Task<Result<void>> GatewayService::delete_object(ObjectName name, pb::WriteCondi
   return send_mutation(std::move(name), std::move(request));
 }
 
-Task<Result<void>> GatewayService::set_tags(ObjectName name, pb::ObjectAttributes tags) {
+Task<Result<void>> GatewayService::set_tags(ObjectName name, pb::ObjectAttributes tags,
+                                            pb::WriteConditions conditions) {
   pb::RangeRequest request;
   *request.mutable_set_tags() = std::move(tags);
+  *request.mutable_attribute_conditions() = std::move(conditions);
   return send_mutation(std::move(name), std::move(request));
 }
 
-Task<Result<void>> GatewayService::set_legal_hold(ObjectName name, bool is_held) {
+Task<Result<void>> GatewayService::set_legal_hold(ObjectName name, bool is_held, pb::WriteConditions conditions) {
   pb::RangeRequest request;
   request.set_set_legal_hold(is_held);
+  *request.mutable_attribute_conditions() = std::move(conditions);
   return send_mutation(std::move(name), std::move(request));
 }
 

@@ -37,8 +37,8 @@ class GatewayService final : public ObjectService {
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectName name, ByteRange range) override;
   Task<Result<std::vector<uint64_t>>> list_object_parts(ObjectName name, uint64_t version) override;
   Task<Result<void>> delete_object(ObjectName name, pb::WriteConditions conditions) override;
-  Task<Result<void>> set_tags(ObjectName name, pb::ObjectAttributes tags) override;
-  Task<Result<void>> set_legal_hold(ObjectName name, bool is_held) override;
+  Task<Result<void>> set_tags(ObjectName name, pb::ObjectAttributes tags, pb::WriteConditions conditions) override;
+  Task<Result<void>> set_legal_hold(ObjectName name, bool is_held, pb::WriteConditions conditions) override;
   Task<Result<ListPage>> list_objects(ListQuery query) override {
     return list_entries(std::move(query), /*lists_uploads=*/false);
   }

@@ -103,9 +103,9 @@ class ObjectService {
   virtual Task<Result<std::vector<uint64_t>>> list_object_parts(ObjectName name, uint64_t version) = 0;
   // Succeeds for a missing key.
   virtual Task<Result<void>> delete_object(ObjectName name, pb::WriteConditions conditions) = 0;
-  virtual Task<Result<void>> set_tags(ObjectName name, pb::ObjectAttributes tags) = 0;
+  virtual Task<Result<void>> set_tags(ObjectName name, pb::ObjectAttributes tags, pb::WriteConditions conditions) = 0;
   // While an object is held, deleting or replacing it fails with kPermissionDenied.
-  virtual Task<Result<void>> set_legal_hold(ObjectName name, bool is_held) = 0;
+  virtual Task<Result<void>> set_legal_hold(ObjectName name, bool is_held, pb::WriteConditions conditions) = 0;
   virtual Task<Result<ListPage>> list_objects(ListQuery query) = 0;
 
   // The caller sets the `attributes` and `checksum` of `upload`. Returns the upload's id.

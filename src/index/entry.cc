@@ -12,6 +12,7 @@ constexpr int kAlgorithmShift = 4;
 constexpr uint64_t kAlgorithmMask = 0xff;
 constexpr int kPartCountShift = 12;
 constexpr uint64_t kReplacesTrip = uint64_t{1} << 44;
+constexpr uint64_t kSharesModifiedSecond = uint64_t{1} << 45;
 
 }  // namespace
 
@@ -66,6 +67,7 @@ EntryValue make_object_value(ValueType type, const ObjectFields& object, std::st
                    (checksum.has_algorithm() ? kHasChecksum : 0) | (checksum.is_composite ? kIsComposite : 0) |
                    (uint64_t{checksum.algorithm_number} << kAlgorithmShift) |
                    (uint64_t{object.part_count} << kPartCountShift) | (object.replaces_trip ? kReplacesTrip : 0) |
+                   (object.shares_modified_second ? kSharesModifiedSecond : 0) |
                    (object.append_stamp != 0 ? kHasAppendStamp : 0),
           .append_stamp = object.append_stamp,
           .md5 = object.md5.view(),
@@ -83,6 +85,7 @@ ObjectFields get_object_fields(const EntryValue& value) {
   object.is_appended = (value.flags & kIsAppended) != 0;
   object.is_final = (value.flags & kIsFinal) != 0;
   object.replaces_trip = (value.flags & kReplacesTrip) != 0;
+  object.shares_modified_second = (value.flags & kSharesModifiedSecond) != 0;
   object.checksum = {static_cast<pb::ChecksumAlgorithm>((value.flags >> kAlgorithmShift) & kAlgorithmMask),
                      value.checksum};
   object.checksum.is_composite = (value.flags & kIsComposite) != 0;

@@ -6,6 +6,7 @@
 #include "index/lookup.h"
 #include "index/memtable.h"
 #include "index/run_set.h"
+#include "index/table_builder.h"
 
 namespace zonestore {
 
@@ -14,6 +15,9 @@ using lsm::EntryKind;
 using lsm::EntryValue;
 using lsm::make_entry_key;
 using lsm::ValueType;
+
+// Backdates the deletion of a recent object, so that merges discard it one second after the object's modification.
+constexpr int64_t kRecentDeletionOffsetMs = lsm::kDeletionRetentionMs - 1000;
 
 struct ObjectIndex::Implementation {
   Implementation(Runtime& index_runtime, BlockStore& block_store, pb::KeyInterval interval, IndexOptions index_options)
@@ -128,6 +132,12 @@ void ObjectIndex::remove_object(std::string_view key, std::optional<int64_t> del
   implementation_->replace_object(key, value);
 }
 
+void ObjectIndex::remove_recent_object(std::string_view key, int64_t modified_ms) {
+  implementation_->replace_object(key, {.type = ValueType::kDeletion,
+                                        .time_ms = modified_ms - kRecentDeletionOffsetMs,
+                                        .flags = lsm::kHasModificationTime});
+}
+
 void ObjectIndex::put_chunk(std::string_view key, StreamId id, uint64_t offset, RecordLocation location,
                             const RecordLocation* earlier_location) {
   Implementation& state = *implementation_;
@@ -188,7 +198,10 @@ Result<KeyState> ObjectIndex::find_key(std::string_view key) {
     state->object = lsm::get_object_fields(*value);
     state->attributes = value->data;
   }
-  if (value && value->type == ValueType::kDeletion && value->flags != 0) {
+  if (!value || value->type != ValueType::kDeletion) return state;
+  if (value->flags == lsm::kHasModificationTime) {
+    state->removed_modified_ms = value->time_ms + kRecentDeletionOffsetMs;
+  } else if (value->flags != 0) {
     state->deleted_ms = value->time_ms;
     state->deleted_append_stamp = value->append_stamp;
   }

@@ -43,12 +43,13 @@ struct StreamLink {
   uint64_t length = 0;
 };
 
-// At most one of `object` and `deleted_ms` is set.
+// At most one of `object`, `deleted_ms` and `removed_modified_ms` is set.
 struct KeyState {
   std::optional<ObjectFields> object;
   std::string_view attributes;  // Valid until the caller suspends or changes the index.
   std::optional<int64_t> deleted_ms;
   uint64_t deleted_append_stamp = 0;
+  std::optional<int64_t> removed_modified_ms;
 };
 
 struct IndexCheckpoint {
@@ -103,6 +104,8 @@ class ObjectIndex {
   void set_attributes(std::string_view key, std::string_view attributes);
   // With `deleted_ms`, find_key() reports it and `append_stamp` for at least 24 hours or until the next put_object().
   void remove_object(std::string_view key, std::optional<int64_t> deleted_ms, uint64_t append_stamp = 0);
+  // find_key() reports `modified_ms` at least until its second has passed, or until the next put_object().
+  void remove_recent_object(std::string_view key, int64_t modified_ms);
   // Adds a chunk, or changes the location of the chunk at `offset`. It may precede the put_object() of its version.
   // `earlier_location`, if not null, is one that the chunk has had. If it is still live, it saves a search.
   void put_chunk(std::string_view key, StreamId id, uint64_t offset, RecordLocation location,

@@ -53,6 +53,12 @@ struct ObjectFields {
   // Requires: `message` is empty.
   void fill_message(std::string_view attributes, pb::ObjectInfo& message) const;
   pb::ObjectInfo to_message(std::string_view attributes) const;
+  // Whether the key may have had another state at the Unix time `time_s`, or have changed later.
+  bool is_modified_since(int64_t time_s) const {
+    return modified_ms / 1000 > time_s || (modified_ms / 1000 == time_s && shares_modified_second);
+  }
+  // Whether the Unix time `time_s` is the modification time of this state of the key, and of no earlier one.
+  bool is_identified_by_time(int64_t time_s) const { return modified_ms / 1000 == time_s && !shares_modified_second; }
 
   uint64_t version = 0;
   uint64_t size = 0;
@@ -64,7 +70,8 @@ struct ObjectFields {
   bool replaces_trip = false;
   Checksum checksum;
   Md5Digest md5;
-  std::array<char, 5> reserved{};
+  bool shares_modified_second = false;
+  std::array<char, 4> reserved{};
 };
 // NOLINTEND(google-explicit-constructor)
 

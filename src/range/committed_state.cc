@@ -35,7 +35,9 @@ void CommittedState::apply_object_effects(std::string_view key, const pb::LogRec
   for (const pb::StreamId& id : record.drop_streams()) index_.drop_stream(key, to_stream_id(id));
   if (record.has_put_object()) index_.put_object(key, record.put_object());
   if (record.has_set_attributes()) index_.set_attributes(key, record.set_attributes());
-  if (record.has_remove_object()) {
+  if (record.removed_modified_ms() != 0) {
+    index_.remove_recent_object(key, record.removed_modified_ms());
+  } else if (record.has_remove_object()) {
     index_.remove_object(key, record.remove_object() == 0 ? std::nullopt : std::optional(record.remove_object()),
                          record.removed_append_stamp());
   }

@@ -14,6 +14,7 @@ namespace zonestore {
 struct PipelinedPut {
   uint64_t last_lsn = 0;
   uint64_t version = 0;
+  int64_t modified_ms = 0;
 };
 
 // FIFO locks by key. A mutation holds its key's lock from validation until commit, so it is validated against

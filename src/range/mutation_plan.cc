@@ -25,6 +25,7 @@ class MutationPlanner {
         now_ms_(context.now_ms),
         min_now_ms_(context.min_now_ms),
         uncommitted_version_(context.uncommitted_version),
+        uncommitted_modified_ms_(context.uncommitted_modified_ms),
         key_(call.get_key()),
         plan_(plan) {}
 
@@ -58,6 +59,7 @@ class MutationPlanner {
     if (has_held_trip_) append_stamp_ = current_ ? current_->append_stamp : state_.deleted_append_stamp;
     if (uncommitted_version_ != 0) {
       state_.object.emplace().version = uncommitted_version_;
+      state_.object->modified_ms = uncommitted_modified_ms_;
       state_.attributes = {};
     }
     return {};
@@ -73,6 +75,14 @@ class MutationPlanner {
   pb::LogRecord& get_last_message() { return get_last_record().get_or_create_message(); }
 
   bool is_current_final() const { return current_ && current_->is_final; }
+
+  // A key's modification time never decreases, also if a clock does, so that a condition on a date sees every change.
+  void set_modification_time(ObjectFields& object) const {
+    const std::optional<int64_t> previous_ms =
+        current_ ? current_->modified_ms : state_.deleted_ms.or_else([&] { return state_.removed_modified_ms; });
+    object.modified_ms = std::max(now_ms_, previous_ms.value_or(now_ms_));
+    object.shares_modified_second = previous_ms && *previous_ms / 1000 == object.modified_ms / 1000;
+  }
 
   Result<void> add_chunks(const WriteRequest& write, StreamId id, uint64_t offset) {
     if (write.chunk_count != (write.payload.size() + kMaxRecordPayloadSize - 1) / kMaxRecordPayloadSize) {
@@ -161,7 +171,7 @@ class MutationPlanner {
 
   // Completes `object`, and makes it the key's new version.
   const pb::ObjectInfo& put_object(ObjectFields& object, std::string_view attributes) {
-    object.modified_ms = now_ms_;
+    set_modification_time(object);
     object.replaces_trip = has_held_trip_;
     object.append_stamp = append_stamp_;
     pb::LogRecord& message = get_last_message();
@@ -249,15 +259,18 @@ class MutationPlanner {
     }
     object = current;
     object.size += length;
-    object.modified_ms = std::max(now_ms_, current.modified_ms);
+    set_modification_time(object);
     object.is_appended = current.is_appended || length > 0;  // Closing alone keeps the ETag.
     object.append_stamp = append_stamp_;
     object.is_final = write.is_final;
     if (length > 0) object.checksum = append_checksum(current, write.digests.checksum, length);
     get_last_record().updated_object = object;
-    if (!has_legal_hold(write.attributes)) return {};
+    const bool sets_hold = has_legal_hold(write.attributes);
+    const bool sets_uploaded_size = current.replaces_trip && !current.is_appended && length > 0;
+    if (!sets_hold && !sets_uploaded_size) return {};
     ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(current.to_message(state_.attributes)));
-    set_legal_hold(attributes, true);
+    if (sets_hold) set_legal_hold(attributes, true);
+    if (sets_uploaded_size) attributes.set_uploaded_size(current.size);
     // A full chunk and the largest attributes do not fit in one record.
     add_record().get_or_create_message().set_set_attributes(attributes.SerializeAsString());
     return {};
@@ -335,7 +348,9 @@ class MutationPlanner {
     ZS_TRY(check_conditions(conditions, state_));
     ZS_TRY(check_no_legal_hold(state_));
     pb::LogRecord& record = get_last_message();
-    record.set_remove_object(has_held_trip_ ? now_ms_ : 0);
+    record.set_remove_object(has_held_trip_ ? std::max(now_ms_, current_->modified_ms) : 0);
+    if (!has_held_trip_ && current_->modified_ms / 1000 >= min_now_ms_ / 1000)
+      record.set_removed_modified_ms(current_->modified_ms);
     record.set_removed_append_stamp(append_stamp_);
     *record.add_drop_streams() = make_stream_id(current_->version);
     return {};
@@ -343,6 +358,7 @@ class MutationPlanner {
 
   Result<void> plan_attribute_change(const pb::RangeRequest& request) {
     if (!current_) return make_error(ErrorCode::kNoSuchKey, "the key does not exist");
+    ZS_TRY(check_conditions(request.attribute_conditions(), state_));
     ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(current_->to_message(state_.attributes)));
     set_legal_hold(attributes, request.has_set_legal_hold() ? request.set_legal_hold() : has_legal_hold(attributes));
     if (request.has_set_tags()) *attributes.mutable_tags() = request.set_tags().tags();
@@ -366,6 +382,7 @@ class MutationPlanner {
   const int64_t now_ms_;
   const int64_t min_now_ms_;
   const uint64_t uncommitted_version_;
+  const int64_t uncommitted_modified_ms_;
   const std::string& key_;
   MutationPlan& plan_;
   KeyState state_;

@@ -18,8 +18,9 @@ struct MutationContext {
   ObjectIndex& index;
   uint64_t first_lsn = 0;  // The LSN that the first record will get.
   int64_t now_ms = 0;
-  uint64_t uncommitted_version = 0;  // If not 0, the request is an unconditional PUT and replaces this version.
-  int64_t min_now_ms = now_ms;       // A lower bound on the time, whereas `now_ms` is an upper bound.
+  uint64_t uncommitted_version = 0;     // If not 0, the request is an unconditional PUT and replaces this version.
+  int64_t min_now_ms = now_ms;          // A lower bound on the time, whereas `now_ms` is an upper bound.
+  int64_t uncommitted_modified_ms = 0;  // Of `uncommitted_version`.
 };
 
 // Validates a mutation of one key against the committed state. Fills in the empty `plan`, and the response that `call`

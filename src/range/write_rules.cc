@@ -43,11 +43,21 @@ Result<void> check_conditions(const pb::WriteConditions& conditions, const KeySt
   if (!conditions.if_match().empty() && !matches_any_etag(conditions.if_match(), *current)) return fail("If-Match");
   if (matches_any_etag(conditions.if_none_match(), *current)) return fail("If-None-Match");
   if (conditions.has_if_size() && conditions.if_size() != current->size) return fail("size");
-  if (conditions.has_if_modified_s() && conditions.if_modified_s() != current->modified_ms / 1000)
+  if (conditions.has_if_modified_s() && !current->is_identified_by_time(conditions.if_modified_s()))
     return fail("modification time");
   if (conditions.has_if_unchanged() && !is_unchanged(conditions.if_unchanged(), *current, state.attributes))
     return fail("unchanged");
-  return {};
+  if (conditions.has_if_version() && conditions.if_version() != current->version) return fail("version");
+  if (conditions.if_held() && !has_legal_hold(state.attributes)) return fail("legal hold");
+  return conditions.if_not_open_trip() ? check_movable(*current) : Result<void>();
+}
+
+Result<void> check_movable(const ObjectFields& object) {
+  if (!object.is_appended || object.is_final) return {};
+  // The AWS CLI takes a failed precondition for an existing destination, and reports no error.
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the object is an open trip, so a move could lose appends; close it, or copy it and delete it with If-Match");
 }
 
 Result<void> check_self_copied_parts(std::span<const pb::UploadInfo* const> parts,

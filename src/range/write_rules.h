@@ -13,8 +13,11 @@ namespace zonestore {
 // Identifies the version, size, modification time, closed state and attributes of an object. The value is stored.
 uint64_t compute_state_fingerprint(const ObjectFields& object, std::string_view attributes);
 
-// Errors: kPreconditionFailed; kNoSuchKey if `if_match` is set and there is no object.
+// Errors: kPreconditionFailed; kNoSuchKey if `if_match` is set and there is no object; those of check_movable().
 Result<void> check_conditions(const pb::WriteConditions& conditions, const KeyState& state);
+
+// Errors: kInvalidArgument if `object` is an open trip, which may grow between a move's copy and its deletion.
+Result<void> check_movable(const ObjectFields& object);
 
 // Checks that completing an upload with `parts`, some of which may be copies of the key's own object, discards no
 // mutation that the client has not seen. Errors: kPreconditionFailed; kObjectFinal if it would extend a closed trip.

@@ -8,18 +8,20 @@
 namespace zonestore {
 namespace {
 
-bool matches_any_etag(std::string_view list, const pb::ObjectInfo& object, bool allows_earlier_size) {
+bool matches_any_etag(std::string_view list, const pb::ObjectInfo& object, std::optional<uint64_t> range_end_offset) {
   const std::string current_etag = format_etag(object);
   while (!list.empty()) {
     const std::string_view etag = unquote_etag(take_token(list, ','));
     if (etag == "*" || etag == current_etag) return true;
-    if (allows_earlier_size && matches_current_or_earlier_etag(object, etag)) return true;
+    if (range_end_offset && matches_current_or_earlier_etag(object, etag, *range_end_offset)) return true;
   }
   return false;
 }
 
-// An open trip may have grown within the second that a date names.
-bool is_open_for_appends(const pb::ObjectInfo& object) { return object.is_appended() && !object.is_final(); }
+// A copy onto the same key leaves a trip open, but not `is_appended`.
+bool is_open_for_appends(const ObjectFields& object) {
+  return (object.is_appended || object.replaces_trip) && !object.is_final;
+}
 
 // Numbers too large for 63 bits are beyond the end of any object.
 std::optional<uint64_t> parse_byte_position(std::string_view text) {
@@ -51,9 +53,9 @@ std::string_view unquote_etag(std::string_view text) {
 }
 
 Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const pb::ObjectInfo& object) {
-  const int64_t modified_s = object.modified_ms() / 1000;
+  const ObjectFields fields = object;
   if (conditions.if_match) {
-    if (!matches_any_etag(*conditions.if_match, object, conditions.is_ranged)) {
+    if (!matches_any_etag(*conditions.if_match, object, conditions.range_end_offset)) {
       return make_error(S3Error::kPreconditionFailed, "If-Match does not name the ETag {}", format_etag(object));
     }
   } else if (conditions.if_unmodified_since) {
@@ -62,19 +64,26 @@ Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const pb
       return make_error(S3Error::kInvalidArgument, "If-Unmodified-Since={} is not an HTTP date",
                         *conditions.if_unmodified_since);
     }
-    if (modified_s > *time_s)
-      return make_error(S3Error::kPreconditionFailed, "the object was modified at {}", format_http_time(modified_s));
+    if (fields.is_modified_since(*time_s)) {
+      return make_error(S3Error::kPreconditionFailed, "the object was modified {}at {}",
+                        fields.shares_modified_second ? "more than once " : "",
+                        format_http_time(fields.modified_ms / 1000));
+    }
   }
-  if (conditions.if_none_match) return !matches_any_etag(*conditions.if_none_match, object, false);
+  if (conditions.if_none_match) return !matches_any_etag(*conditions.if_none_match, object, std::nullopt);
   const auto time_s = conditions.if_modified_since.and_then(parse_http_time);
-  return !time_s || modified_s > *time_s || is_open_for_appends(object);
+  return !time_s || fields.is_modified_since(*time_s) || is_open_for_appends(fields);
 }
 
 bool matches_if_range(std::string_view validator, const pb::ObjectInfo& object) {
   if (const auto time_s = parse_http_time(validator)) {
-    return *time_s == object.modified_ms() / 1000 && !is_open_for_appends(object);
+    return ObjectFields(object).is_identified_by_time(*time_s) && !is_open_for_appends(object);
   }
   return unquote_etag(validator) == format_etag(object);
+}
+
+bool is_part_of_move(const S3Request& request) {
+  return request.find_header("user-agent").value_or("").contains("md/command#s3.mv");
 }
 
 void add_write_conditions(const S3Request& request, pb::WriteConditions& conditions) {

@@ -16,13 +16,16 @@ struct ReadConditions {
   std::optional<std::string_view> if_none_match;
   std::optional<std::string_view> if_modified_since;
   std::optional<std::string_view> if_unmodified_since;
-  // Lets `if_match` name an earlier size of the same version, so that an open trip can be downloaded in ranges.
-  bool is_ranged = false;
+  // If set, `if_match` may name an earlier size of the same version, so that an open trip can be downloaded in ranges.
+  std::optional<uint64_t> range_end_offset;
 };
 
 // Returns false for 304 Not Modified. Errors: PreconditionFailed.
 Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const pb::ObjectInfo& object);
 bool matches_if_range(std::string_view validator, const pb::ObjectInfo& object);
+
+// Whether the request is part of `aws s3 mv`, which reads an object and then deletes it without a condition.
+bool is_part_of_move(const S3Request& request);
 
 // Adds the request's If-Match and If-None-Match to `conditions`.
 void add_write_conditions(const S3Request& request, pb::WriteConditions& conditions);

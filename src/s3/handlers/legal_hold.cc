@@ -15,7 +15,7 @@ Task<Result<void>> put_object_legal_hold(S3Request& request) {
   if (status != "ON" && status != "OFF") {
     co_return make_error(S3Error::kMalformedXML, "Status='{}' is not ON or OFF", status);
   }
-  ZS_CO_TRY(co_await request.objects.set_legal_hold(request.name, status == "ON"));
+  ZS_CO_TRY(co_await request.objects.set_legal_hold(request.name, status == "ON", {}));
   log_info("legal hold set: status={} access_key_id={} bucket={} key={}", status, request.authentication.access_key_id,
            request.name.bucket, request.name.key);
   co_return co_await request.send_status(200);

@@ -1,4 +1,5 @@
 #include "protocol/etag.h"
+#include "range/write_rules.h"
 #include "s3/body/checksum.h"
 #include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"
@@ -70,6 +71,7 @@ Result<ObjectName> parse_copy_source(const S3Request& request) {
 
 Task<Result<std::unique_ptr<ObjectReader>>> open_copy_source(S3Request& request, ObjectName source, ByteRange range) {
   ZS_CO_ASSIGN(auto reader, co_await request.objects.open_object(std::move(source), range));
+  if (is_part_of_move(request)) ZS_CO_TRY(check_movable(reader->get_object()));
   const ReadConditions conditions{.if_match = request.find_header("x-amz-copy-source-if-match"),
                                   .if_none_match = request.find_header("x-amz-copy-source-if-none-match"),
                                   .if_modified_since = request.find_header("x-amz-copy-source-if-modified-since"),
@@ -108,12 +110,14 @@ Result<WriteRequest> make_copy_operation(const S3Request& request, const ObjectN
                                          const pb::ObjectInfo& source) {
   ZS_ASSIGN(const bool replaces_metadata, parse_directive(request, "x-amz-metadata-directive"));
   ZS_ASSIGN(const bool replaces_tags, parse_directive(request, "x-amz-tagging-directive"));
-  ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(source));
+  ZS_ASSIGN(pb::ObjectAttributes attributes, decode_valid_attributes(source));
   ZS_ASSIGN(const pb::ObjectAttributes replacement, parse_object_attributes(request));
   attributes.clear_part_checksums();
+  attributes.clear_uploaded_size();
   attributes.set_is_held(replacement.is_held());
   if (replaces_metadata) *attributes.mutable_headers() = replacement.headers();
   if (replaces_tags) *attributes.mutable_tags() = replacement.tags();
+  ZS_TRY(authorize_legal_hold(request, attributes));
 
   WriteRequest write;
   write.attributes = attributes.SerializeAsString();

@@ -90,6 +90,7 @@ void add_delete_result(pugi::xml_node element, const Result<void>& result, XmlWr
 Task<Result<void>> delete_object(S3Request& request) {
   pb::WriteConditions conditions;
   add_write_conditions(request, conditions);
+  conditions.set_if_not_open_trip(is_part_of_move(request));
   ZS_CO_TRY(add_size_and_time_conditions(request.find_header("x-amz-if-match-size"),
                                          request.find_header("x-amz-if-match-last-modified-time"), conditions));
   ZS_CO_TRY(co_await delete_if_present(request, request.name, std::move(conditions)));

@@ -1,5 +1,8 @@
 #include "s3/handlers/object_metadata.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "s3/body/checksum.h"
@@ -83,10 +86,31 @@ Result<pb::ObjectAttributes> parse_object_attributes(const S3Request& request) {
   if (const auto status = request.find_header(kLegalHoldHeader); status && *status != "OFF") {
     if (*status != "ON")
       return make_error(S3Error::kInvalidArgument, "{}={} is not ON or OFF", kLegalHoldHeader, *status);
-    if (!request.allows_action(kActionHold)) {
-      return make_error(S3Error::kAccessDenied, "the credentials do not allow legal holds");
-    }
     set_legal_hold(attributes, true);
+  }
+  ZS_TRY(authorize_legal_hold(request, attributes));
+  return attributes;
+}
+
+Result<void> authorize_legal_hold(const S3Request& request, const pb::ObjectAttributes& attributes) {
+  if (!has_legal_hold(attributes) || request.allows_action(kActionHold)) return {};
+  return make_error(S3Error::kAccessDenied, "the credentials do not allow legal holds, which the tag {} also sets",
+                    kHoldTagName);
+}
+
+Result<pb::ObjectAttributes> decode_valid_attributes(const pb::ObjectInfo& object) {
+  ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(object));
+  if (!object.is_appended()) return attributes;
+  TagList& headers = *attributes.mutable_headers();
+  const auto find_header = [&](std::string_view name) {
+    return std::ranges::find(headers, name, &pb::NameValue::name);
+  };
+  if (const auto header = find_header("x-amz-meta-md5chksum"); header != headers.end()) headers.erase(header);
+  if (const auto header = find_header("x-amz-meta-s3cmd-attrs"); header != headers.end()) {
+    std::vector<std::string> fields = absl::StrSplit(header->value(), '/');
+    std::erase_if(fields, [](const std::string& field) { return field.starts_with("md5:"); });
+    header->set_value(absl::StrJoin(fields, "/"));
+    if (fields.empty()) headers.erase(header);
   }
   return attributes;
 }

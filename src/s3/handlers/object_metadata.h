@@ -11,6 +11,10 @@ using TagList = google::protobuf::RepeatedPtrField<pb::NameValue>;
 
 // Returns the request's representation headers, user metadata, x-amz-tagging and legal hold.
 Result<pb::ObjectAttributes> parse_object_attributes(const S3Request& request);
+// Errors: AccessDenied if `attributes` set a legal hold, also by a tag, and the credentials lack that action.
+Result<void> authorize_legal_hold(const S3Request& request, const pb::ObjectAttributes& attributes);
+// Returns the attributes of `object` without the MD5 that rclone or s3cmd stored in its metadata before an append.
+Result<pb::ObjectAttributes> decode_valid_attributes(const pb::ObjectInfo& object);
 // Adds the stored headers, as overridden by the request's response-* parameters.
 void add_attribute_headers(const S3Request& request, const pb::ObjectAttributes& attributes, HttpHeaders& headers);
 

@@ -14,6 +14,7 @@ Result<WriteRequest> make_write_operation(const S3Request& request) {
   ZS_ASSIGN(pb::ObjectAttributes attributes, parse_object_attributes(request));
   if (const auto tagging = request.find_header("tagging")) {
     ZS_ASSIGN(*attributes.mutable_tags(), parse_tagging_document(*tagging, kMaxObjectTagCount));
+    ZS_TRY(authorize_legal_hold(request, attributes));
   }
   WriteRequest write;
   write.attributes = attributes.SerializeAsString();

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/etag.h"
+#include "range/write_rules.h"
 #include "s3/body/checksum.h"
 #include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"
@@ -79,9 +80,15 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
     return make_error(ErrorCode::kObjectChanged, "the object was replaced during the request");
   }
   ReadConditions conditions = parse_read_conditions(request);
-  conditions.is_ranged = selection.range && request.http.method == "GET";
+  if (request.http.method == "GET") {
+    if (is_part_of_move(request)) {
+      ZS_TRY(check_movable(object));
+    } else if (selection.range) {
+      conditions.range_end_offset = std::min(selection.range->end_offset, object.size());
+    }
+  }
   ZS_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, object));
-  ZS_ASSIGN(const pb::ObjectAttributes& attributes, decode_object_attributes(object));
+  ZS_ASSIGN(const pb::ObjectAttributes& attributes, decode_valid_attributes(object));
   ResponseHead head{.headers = make_object_headers(request, object), .content_length = object.size()};
   head.headers.add_header("ETag", quote_etag(format_etag(object))).add_header("Accept-Ranges", "bytes");
   add_attribute_headers(request, attributes, head.headers);

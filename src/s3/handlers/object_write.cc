@@ -47,6 +47,17 @@ Result<void> parse_append_headers(const S3Request& request, WriteRequest& write)
   return {};
 }
 
+// Sets the hold of an append whose bytes `version` already has.
+Task<Result<void>> hold_retried_trip(S3Request& request, uint64_t version) {
+  pb::WriteConditions conditions;
+  conditions.set_if_version(version);
+  const Result<void> result = co_await request.objects.set_legal_hold(request.name, true, std::move(conditions));
+  if (result) co_return {};
+  // The append may have closed the trip, so a status that promises no effect would be wrong.
+  co_return make_error(ErrorCode::kUnknownOutcome, "cannot set the legal hold of the repeated append: {}",
+                       result.error().message);
+}
+
 }  // namespace
 
 Task<Result<void>> put_object(S3Request& request) {
@@ -74,7 +85,7 @@ Task<Result<void>> append_object(S3Request& request) {
     co_return make_error(S3Error::kInvalidArgument, "Request body cannot be empty in an append");
   const uint64_t end_offset = write.append_offset + body.get_size();
   ZS_CO_ASSIGN(const auto& response, co_await request.objects.write_object(request.name, write, body));
-  if (response.lacks_requested_hold) ZS_CO_TRY(co_await request.objects.set_legal_hold(request.name, true));
+  if (response.lacks_requested_hold) ZS_CO_TRY(co_await hold_retried_trip(request, response.object.version));
   HttpHeaders headers = request.make_headers();
   headers.add_trusted_header("x-amz-object-size", std::to_string(end_offset));
   headers.add_trusted_header("ETag", "\"", format_etag(response.object), "\"");

@@ -46,7 +46,14 @@ Task<Result<void>> delete_bucket_tagging(S3Request& request) {
 Task<Result<void>> put_object_tagging(S3Request& request) {
   pb::ObjectAttributes attributes;
   ZS_CO_ASSIGN(*attributes.mutable_tags(), co_await read_tags(request, kMaxObjectTagCount));
-  ZS_CO_TRY(co_await request.objects.set_tags(request.name, std::move(attributes)));
+  // Any writer may keep the tag of a hold that already exists.
+  const Result<void> permission = authorize_legal_hold(request, attributes);
+  pb::WriteConditions conditions;
+  conditions.set_if_held(!permission);
+  const Result<void> result =
+      co_await request.objects.set_tags(request.name, std::move(attributes), std::move(conditions));
+  if (!permission && has_error(result, ErrorCode::kPreconditionFailed)) co_return permission;
+  ZS_CO_TRY(result);
   co_return co_await request.send_status(200);
 }
 
@@ -57,7 +64,7 @@ Task<Result<void>> get_object_tagging(S3Request& request) {
 }
 
 Task<Result<void>> delete_object_tagging(S3Request& request) {
-  ZS_CO_TRY(co_await request.objects.set_tags(request.name, {}));
+  ZS_CO_TRY(co_await request.objects.set_tags(request.name, {}, {}));
   co_return co_await request.send_status(204);
 }
 

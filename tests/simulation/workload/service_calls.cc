@@ -133,9 +133,9 @@ Task<Result<Response>> serve_request(GatewayThread thread, ObjectName name, Requ
   } else if (request.kind == RequestKind::kDelete) {
     ZS_CO_TRY(co_await thread.service.delete_object(name, encode_conditions(request)));
   } else if (request.kind == RequestKind::kSetTags) {
-    ZS_CO_TRY(co_await thread.service.set_tags(name, encode_tags(request.tags)));
+    ZS_CO_TRY(co_await thread.service.set_tags(name, encode_tags(request.tags), {}));
   } else if (request.kind == RequestKind::kLiftHold) {
-    ZS_CO_TRY(co_await thread.service.set_legal_hold(name, false));
+    ZS_CO_TRY(co_await thread.service.set_legal_hold(name, false, {}));
   } else {
     co_return co_await serve_write(thread, std::move(name), std::move(request), options);
   }

@@ -25,6 +25,7 @@ class LogRecordTest : public testing::Test {
     object.set_is_appended(draw_bool());
     object.set_is_final(draw_bool());
     object.set_replaces_trip(draw_bool());
+    object.set_shares_modified_second(draw_bool());
     object.set_append_stamp(draw_number());
     if (draw_bool()) return;
     object.mutable_checksum()->set_algorithm(static_cast<pb::ChecksumAlgorithm>(1 + (random_() % 5)));

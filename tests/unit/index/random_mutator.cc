@@ -39,6 +39,7 @@ pb::ObjectInfo RandomMutator::draw_object(uint64_t version) {
   object.set_part_count(static_cast<uint32_t>(draw_below(2) * 10'000));
   object.set_is_appended(draw_below(2) == 0);
   object.set_is_final(draw_below(8) == 0);
+  object.set_shares_modified_second(version % 3 == 0);
   object.set_append_stamp(object.is_appended() ? ~object.size() : 0);
   object.set_attributes(draw_attributes());
   if (draw_below(2) == 0) {

@@ -21,12 +21,31 @@ struct MutationPlanTest : testing::Test {
   Result<void> plan_write(WriteRequest write) {
     write.key = key;
     plan = {};
-    return plan_mutation({.index = index, .first_lsn = 100}, {write, response}, plan);
+    return plan_mutation(context, {write, response}, plan);
+  }
+
+  // Commits an empty PUT or append at `now_ms`, and returns the object as the index has it.
+  ObjectFields commit_write(int64_t now_ms, const WriteRequest& write = {}) {
+    context.now_ms = now_ms;
+    plan_write(write).value();
+    index.put_object(key, response.object.to_message({}));
+    return index.find_key(key).value().object.value();
+  }
+
+  pb::LogRecord plan_delete(int64_t now_ms, const pb::WriteConditions& conditions = {}) {
+    context.now_ms = context.min_now_ms = now_ms;
+    pb::RangeRequest request;
+    request.set_key(key);
+    *request.mutable_delete_object() = conditions;
+    pb::RangeResponse unused;
+    plan = {};
+    return plan_mutation(context, {request, unused}, plan) ? plan.writes.back().record.get_message() : pb::LogRecord();
   }
 
   ManualRuntime runtime;
   MemoryBlockStore store{runtime};
   ObjectIndex index{runtime, store, pb::KeyInterval()};
+  MutationContext context{.index = index, .first_lsn = 100};
   const std::string key = make_index_key(1, std::string(1024, 'k'));
   pb::ObjectInfo object;
   WriteResponse response;
@@ -72,6 +91,37 @@ TEST_F(MutationPlanTest, FullChunkWithHoldFitsInRecordsBesideTheLargestAttribute
     encode_log_record(write.record, {}, metadata);
     EXPECT_LE(metadata.size() + write.payload.size(), kMaxRecordContentSize);
   }
+}
+
+TEST_F(MutationPlanTest, DateOfAnEarlierStateNeverCountsAsUnmodified) {
+  WriteRequest close;
+  close.is_append = close.is_final = true;
+  EXPECT_FALSE(commit_write(120'100).is_modified_since(120));
+  EXPECT_TRUE(commit_write(120'900).is_modified_since(120));
+  EXPECT_TRUE(commit_write(3'000).is_modified_since(120)) << "after the clock was corrected";
+  EXPECT_TRUE(commit_write(121'000).is_identified_by_time(121));
+  const ObjectFields closed = commit_write(121'500, close);
+  EXPECT_TRUE(closed.is_modified_since(121));
+  EXPECT_FALSE(closed.is_modified_since(122));
+
+  pb::WriteConditions conditions;
+  conditions.set_if_modified_s(121);
+  EXPECT_FALSE(plan_delete(130'000, conditions).has_remove_object());
+}
+
+TEST_F(MutationPlanTest, PipelinedPutFollowsTheDateOfItsPredecessor) {
+  context.uncommitted_version = 99;
+  context.uncommitted_modified_ms = 120'000;
+  EXPECT_TRUE(commit_write(3'000).is_modified_since(120));
+}
+
+TEST_F(MutationPlanTest, DateOfADeletedObjectIsKeptUntilItsSecondHasPassed) {
+  commit_write(120'100);
+  EXPECT_EQ(plan_delete(121'000).removed_modified_ms(), 0);
+  index.remove_recent_object(key, plan_delete(120'999).removed_modified_ms());
+  const ObjectFields successor = commit_write(3'000);
+  EXPECT_TRUE(successor.is_modified_since(120));
+  EXPECT_FALSE(successor.replaces_trip);
 }
 
 }  // namespace

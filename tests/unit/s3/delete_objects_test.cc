@@ -19,7 +19,7 @@ struct SingleObjectService : EmptyObjectService {
 TEST(DeleteObjectsTest, FailsForMissingBucketOnlyIfNothingWasDeleted) {
   SingleObjectService objects;
   FakeS3Environment environment;
-  environment.service = S3Service::create(environment.runtime, environment.coordinator, objects, environment.config);
+  environment.service = S3Service::create(environment.runtime, environment.keys, objects, environment.config);
   const FakeRequest request =
       environment.sign_request({.method = "POST",
                                 .target = "/bucket?delete",

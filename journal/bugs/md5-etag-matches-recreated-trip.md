@@ -1,0 +1,14 @@
+# The MD5 ETag of a deleted trip matched its successor
+
+**Found by** a review (a model) of the code, and shown by an independent tester (a model) of the S3 clients.
+
+**Symptom.** Two trips under one key began with the same PUT. A reader that followed the first with that PUT's ETag got 206 with the second one's appends.
+
+**Cause.** A ranged GET accepts an earlier ETag of the object, but an MD5 names no version. The first guess was that this is harmless, as equal MD5s mean equal bytes; that holds only for the uploaded bytes.
+
+**Fix.** If an object replaces a trip, its first append records the uploaded size, and the MD5 matches only ranges within it. Refusing the MD5 of such an object altogether would fail the download of an open trip after each
+change of its metadata. Limiting every MD5 would break readers that follow a trip from its first PUT.
+
+**What remains.** A deleted trip is remembered for a day. A reader that resumes later still gets the successor's bytes beyond the size that it saw with that ETag.
+
+**Test.** `test_md5_etag_of_a_deleted_trip_matches_only_the_bytes_that_it_covers`.

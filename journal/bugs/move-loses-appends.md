@@ -1,0 +1,30 @@
+# Moving an open trip lost appends
+
+**Found by** the project's own tests, and shown again by an independent tester (a model) of backup and restore.
+
+**Symptom.** `aws s3 mv` of a trip that was being appended to succeeded, and the last 2 or 3 acknowledged appends were under neither key, in 5 of 5 trials.
+
+**Cause.** S3 has no move. The client copies, and then deletes without a condition.
+
+**Fix for the AWS CLI 2.** It names its command in `User-Agent` (`md/command#s3.mv`; version 2.34.24 was traced). Such a request gets 400 if it would copy, download or delete an open trip. A closed trip cannot grow, and
+the ETag that the CLI sends with each range must match exactly. The first attempt answered 412, which the CLI takes for an existing destination: it skipped the key, and exited with 0.
+
+**Cost.** `aws s3 mv` also refuses an open trip that is idle. Close it, or use the conditional move of [the manual](../../docs/s3-api.md#append). An idle time cannot decide this, as a vehicle may resume at any time.
+
+**No fix for other clients.** These two histories consist of the same requests:
+
+1. A move: copy, an append by the vehicle, DELETE.
+2. A snapshot, an append by the vehicle, and an intended DELETE.
+
+The second must delete the trip, so a server that sees only the requests deletes it in the first too.
+
+| Rejected option | Reason |
+| --- | --- |
+| Refuse a DELETE of a trip that grew since its last copy | Refuses history 2, and so every deletion after a backup |
+| Refuse it only within seconds of the copy | The pause of a client would still lose data |
+| Forward later appends to the copy | Changes a snapshot, and writes to a key that the vehicle's credentials do not cover |
+| Refuse appends during and after a copy | Every backup would stop the vehicle |
+
+The AWS CLI has a remainder too: an object that has had no append since its upload or self-copy looks like any other, so an append that both follows the copy and closes it is lost.
+
+**Tests.** `test_aws_cli_moves_a_trip_only_once_it_is_closed`. `test_unconditional_copy_and_delete_keep_an_append_in_between` is expected to fail.

@@ -1,0 +1,86 @@
+"""Dates, earlier ETags, stored digests and moves must not treat a changed object as the one that a client read."""
+
+import pytest
+from support.process import run_command, run_failing_command
+from support.s3 import append_object, expect_error, list_keys, make_client_environment, read_object
+
+OFFSET = "x-amz-write-offset-bytes"
+FINAL = "x-zonestore-final"
+CHANGES = {
+    "put": [("PUT", {}, b"cd")],
+    "recreate": [("DELETE", {}, b""), ("PUT", {}, b"cd")],
+    "close": [("PUT", {OFFSET: "2", FINAL: "true"}, b"cd")],
+    "append": [("PUT", {OFFSET: "2"}, b"cd")],
+    "copy": [
+        ("PUT", {OFFSET: "2"}, b"cd"),
+        ("PUT", {"x-amz-copy-source": "PATH", "x-amz-metadata-directive": "REPLACE"}, b""),
+    ],
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_date_sees_a_change_in_the_same_second(raw_client, bucket, change):
+    for index in range(100):
+        path = f"/{bucket}/{index}"
+        raw_client.send_request("PUT", path, body=b"ab")
+        date = raw_client.send_request("HEAD", path).headers["Last-Modified"]
+        for method, headers, body in CHANGES[change]:
+            headers = {name: value.replace("PATH", path) for name, value in headers.items()}
+            assert raw_client.send_request(method, path, headers, body).status in (200, 204)
+        if raw_client.send_request("HEAD", path).headers["Last-Modified"] == date:
+            break
+    assert raw_client.send_request("GET", path, {"If-Modified-Since": date}).status == 200
+    assert raw_client.send_request("GET", path, {"If-Range": date, "Range": "bytes=1-"}).status == 200
+    assert raw_client.send_request("GET", path, {"If-Unmodified-Since": date}).status == 412
+    assert raw_client.send_request("DELETE", path, {"x-amz-if-match-last-modified-time": date}).status == 412
+
+
+def test_md5_etag_of_a_deleted_trip_matches_only_the_bytes_that_it_covers(s3, bucket):
+    etag = s3.put_object(Bucket=bucket, Key="trip", Body=b"head")["ETag"]
+    append_object(s3, bucket, "trip", 4, b"old")
+    assert read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=4-") == b"old"
+    s3.delete_object(Bucket=bucket, Key="trip")
+    s3.put_object(Bucket=bucket, Key="trip", Body=b"head")
+    append_object(s3, bucket, "trip", 4, b"new")
+    append_object(s3, bucket, "trip", 7, b"more")
+    assert read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=0-3") == b"head"
+    with expect_error(412, "PreconditionFailed"):
+        read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=4-4")
+
+
+def test_append_invalidates_md5_in_metadata(s3, bucket):
+    metadata = {"camera": "front", "md5chksum": "DMF1ucDxtqgxw5niaXcmYQ==", "s3cmd-attrs": "gid:0/md5:0cc175b9/mode:1"}
+    s3.put_object(Bucket=bucket, Key="trip", Body=b"a", Metadata=metadata)
+    assert s3.head_object(Bucket=bucket, Key="trip")["Metadata"] == metadata
+    append_object(s3, bucket, "trip", 1, b"b")
+    s3.copy_object(Bucket=bucket, Key="copy", CopySource=f"{bucket}/trip")
+    for key in ("trip", "copy"):
+        assert s3.head_object(Bucket=bucket, Key=key)["Metadata"] == {"camera": "front", "s3cmd-attrs": "gid:0/mode:1"}
+
+
+def test_aws_cli_moves_a_trip_only_once_it_is_closed(s3, raw_client, shared_cluster, bucket, tmp_path):
+    environment = make_client_environment(shared_cluster.endpoints[0], shared_cluster.credentials)
+    command = ["aws", "--endpoint-url", shared_cluster.endpoints[0], "s3", "mv", f"s3://{bucket}/trip"]
+    append_object(s3, bucket, "trip", 0, b"a")
+    for destination in (f"s3://{bucket}/moved", tmp_path / "moved"):
+        assert "open trip" in run_failing_command(*command, destination, environment=environment)
+    move_headers = {"User-Agent": "aws-cli/2 md/command#s3.mv"}
+    assert raw_client.send_request("DELETE", f"/{bucket}/trip", move_headers).error == (400, "InvalidArgument")
+    assert list_keys(s3, bucket) == ["trip"]
+    raw_client.send_request("PUT", f"/{bucket}/trip", {OFFSET: "1", FINAL: "true"}, b"b")
+    run_command(*command, f"s3://{bucket}/moved", environment=environment)
+    assert (list_keys(s3, bucket), read_object(s3, bucket, "moved")) == (["moved"], b"ab")
+
+
+class LostAppendError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=LostAppendError, reason="journal/bugs/move-loses-appends.md")
+def test_unconditional_copy_and_delete_keep_an_append_in_between(s3, raw_client, bucket):
+    append_object(s3, bucket, "trip", 0, b"a")
+    s3.copy_object(Bucket=bucket, Key="moved", CopySource=f"{bucket}/trip")
+    append_object(s3, bucket, "trip", 1, b"b")
+    raw_client.send_request("DELETE", f"/{bucket}/trip")
+    if b"ab" not in [read_object(s3, bucket, key) for key in list_keys(s3, bucket)]:
+        raise LostAppendError
