@@ -20,6 +20,8 @@ one second later.
 | Keep every tombstone for a day, as for trips | Memory for each deleted key |
 
 **Cost.** An object that changed twice in its last second gets 200 or 412 for its own date; its ETag is unaffected. A date from a clock that was ahead passes to the key's next
-versions, which postpones their expiry. The index has one more object flag and one more kind of tombstone. Objects that version 0.2.0 wrote have no flag.
+versions, which postpones their expiry. The index has one more object flag and one more kind of tombstone.
+
+**What remains.** Objects that version 0.2.0 wrote have no flag. A recreated bucket knows no date of its predecessor, so a key that is written in both within one second has one date for two objects.
 
 **Tests.** `test_date_sees_a_change_in_the_same_second`, and the three tests of dates in `MutationPlanTest`.
