@@ -1,16 +1,19 @@
 """Revocations with real processes: many of them, a lost or restored etcd, and requests that are already open."""
 
 import base64
+import re
 import shutil
 import signal
+import socket
 import time
+from urllib.parse import urlsplit
 
 import pytest
 import requests
 from support.operations import list_problem_codes
 from support.process import wait_until
-from support.raw_http import RawClient
-from support.s3 import create_client
+from support.raw_http import RawClient, read_response
+from support.s3 import create_client, read_object
 
 BUCKET = "fleet"
 SHAPE = {"gateways": 2, "targets": 3, "drives": 1, "drive_size": "256MiB"}
@@ -23,8 +26,22 @@ def cluster(start_cluster):
     return started
 
 
+def make_token_header(credentials):
+    return {"X-Amz-Security-Token": credentials["session_token"]} if "session_token" in credentials else {}
+
+
+def send_unsigned_head(request):
+    """Sends the head of a presigned request or a form, with `Expect: 100-continue`."""
+    url = urlsplit(request.url)
+    headers = dict(request.headers) | {"Host": url.netloc, "Expect": "100-continue"}
+    lines = [f"{request.method} {request.path_url} HTTP/1.1", *(f"{name}: {value}" for name, value in headers.items())]
+    connection = socket.create_connection((url.hostname, url.port), timeout=60)
+    connection.sendall("\r\n".join([*lines, "", ""]).encode())
+    return connection
+
+
 def get_status_code(cluster, credentials, gateway_index=0):
-    headers = {"X-Amz-Security-Token": credentials["session_token"]} if "session_token" in credentials else {}
+    headers = make_token_header(credentials)
     return RawClient(cluster.endpoints[gateway_index], credentials).send_request("HEAD", f"/{BUCKET}", headers).status
 
 
@@ -79,3 +96,40 @@ def test_snapshot_that_lacks_only_a_key_removal_halts_the_cluster(cluster, tmp_p
         cluster.start()
     wait_until(lambda: "halted" in list_problem_codes(cluster), "the status shows the halt")
     assert get_status_code(cluster, removed_key) == 503
+
+
+def test_open_requests_change_nothing_once_their_credentials_are_invalid(cluster):
+    client = create_client(cluster.endpoints[0], cluster.credentials)
+    revoked = cluster.issue_credentials(BUCKET, "vehicle/", "write,delete")
+    removed = cluster.run_json_command("key", "add")
+    wait_for_status_code(cluster, removed, 200)
+    scope = ["--bucket", BUCKET, "--prefix", "vehicle/", "--actions", "write,delete"]
+    expiring = cluster.run_json_command("credential", "issue", *scope, "--expires-in", "8s")
+    document = b"<Delete><Object><Key>vehicle/trip</Key></Object></Delete>"
+    open_requests = []
+    for credentials in (revoked, removed, expiring):
+        for method, path, body in [("PUT", "/vehicle/trip", b"replaced"), ("POST", "?delete=", document)]:
+            headers = make_token_header(credentials) | {"Content-Length": str(len(body)), "Expect": "100-continue"}
+            connection = RawClient(cluster.endpoints[0], credentials).start_request(method, f"/{BUCKET}{path}", headers)
+            open_requests.append((connection, body))
+    url = client.generate_presigned_url("put_object", {"Bucket": BUCKET, "Key": "vehicle/trip"}, ExpiresIn=4)
+    open_requests.append((send_unsigned_head(requests.Request("PUT", url, data=b"replaced").prepare()), b"replaced"))
+    form = client.generate_presigned_post(BUCKET, "vehicle/trip", ExpiresIn=5)
+    upload = requests.Request("POST", form["url"], data=form["fields"], files={"file": bytes(30_000)}).prepare()
+    open_requests.append((send_unsigned_head(upload), upload.body[-100:]))
+    for connection, _ in open_requests:
+        assert connection.recv(100) == b"HTTP/1.1 100 Continue\r\n\r\n"
+    open_requests[-1][0].sendall(upload.body[:-100])
+
+    cluster.run_command("credential", "revoke", revoked["access_key_id"])
+    cluster.run_command("key", "remove", removed["access_key_id"])
+    for credentials, expected in [(revoked, 403), (removed, 403), (expiring, 400)]:
+        wait_for_status_code(cluster, credentials, expected)
+    wait_until(lambda: requests.post(form["url"], form["fields"], files={"file": b""}).status_code == 403, "expiry")
+    client.put_object(Bucket=BUCKET, Key="vehicle/trip", Body=b"evidence")
+    for index, (connection, remainder) in enumerate(open_requests):
+        with connection:
+            connection.sendall(remainder)
+            body = read_response(connection).body
+        assert re.search(b"InvalidAccessKeyId|ExpiredToken|AccessDenied", body), index
+        assert read_object(client, BUCKET, "vehicle/trip") == b"evidence", index
