@@ -104,7 +104,7 @@ uint64_t compute_connection_limit(const Settings& settings) {
 Result<std::unique_ptr<HttpServer>> serve_metrics(EventLoop& loop, const std::string& address,
                                                   MonitoringCallbacks callbacks) {
   return HttpServer::create(
-      loop, {.listen_address = address, .max_connections = 64},
+      loop, {.listen_address = address, .max_connections = 64, .evicts_oldest_connection = true},
       [callbacks = std::move(callbacks)](HttpExchange& exchange) { return answer_request(exchange, callbacks); });
 }
 

@@ -40,7 +40,14 @@ Task<Result<HttpHead>> MessageReader::wait_for_head(HttpMessageType type, TimePo
 
 Result<Buffer> MessageReader::take_head_bytes() {
   // RFC 9112, section 2.2: empty lines may precede a request.
-  if (partial_text_.empty()) input_.remove_prefix(std::min(input_.size(), input_.view().find_first_not_of(kLineEnd)));
+  if (partial_text_.empty()) {
+    const size_t size = std::min(input_.size(), input_.view().find_first_not_of(kLineEnd));
+    input_.remove_prefix(size);
+    empty_line_bytes_ += size;
+    if (empty_line_bytes_ > limits_.max_header_bytes) {
+      return make_error(ErrorCode::kTooLarge, "empty lines exceed max_header_bytes={}", limits_.max_header_bytes);
+    }
+  }
   ZS_ASSIGN(Buffer bytes, take_through(kHeadEnd, limits_.max_header_bytes));
   const std::string_view text = bytes.empty() ? partial_text_ : bytes.view();
   if (!text.empty() && (!absl::ascii_isalpha(text.front()) || text.ends_with("\n\n"))) {
@@ -50,6 +57,7 @@ Result<Buffer> MessageReader::take_head_bytes() {
 }
 
 Result<HttpHead> MessageReader::start_message(HttpMessageType type, Buffer head_bytes) {
+  empty_line_bytes_ = 0;
   Result<HttpHead> head = parse_http_head(type, std::move(head_bytes));
   if (head) start_body(type, *head);
   return head;

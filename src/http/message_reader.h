@@ -59,6 +59,7 @@ class MessageReader {
   const Limits limits_;
   Buffer input_;
   std::string partial_text_;
+  size_t empty_line_bytes_ = 0;  // Before the next head.
   State state_ = State::kComplete;
   uint64_t remaining_bytes_ = 0;  // Of the body, the chunk or the trailer's size limit.
   Result<void> body_status_;

@@ -12,6 +12,8 @@ constexpr size_t kMinBodyProgressBytes = 4096;
 constexpr Duration kLingerSilenceTimeout = 2s;
 // By default the kernel accepts 4 MiB for a client that reads nothing, which then looks fast and gets read-ahead.
 constexpr int kMaxUnsentBytes = 128 << 10;
+// Of all connections together. It equals the number of descriptors that the event loop serves in one iteration.
+constexpr uint64_t kMaxPipelinedRequestsPerIteration = 64;
 
 int get_error_status(ErrorCode code) {
   switch (code) {
@@ -77,7 +79,9 @@ class HttpServerImpl final : public HttpServer {
 
   Task<> track_connection(std::unique_ptr<Stream> stream) {
     Connection connection;
-    connection.is_admitted = admitted_count_ < context_.options.max_connections;
+    connection.idle_start_time = context_.loop.get_time();
+    connection.is_admitted = admitted_count_ < context_.options.max_connections ||
+                             (context_.options.evicts_oldest_connection && evict_oldest_connection());
     if (!connection.is_admitted && refused_count_ == kMaxRefusedConnections) co_return;
     size_t& count = connection.is_admitted ? admitted_count_ : refused_count_;
     ++count;
@@ -88,6 +92,18 @@ class HttpServerImpl final : public HttpServer {
     connection.scope.spawn(serve_connection(connection, std::move(stream)));
     co_await connection.scope.join_tasks();
     connection_closed_.notify_all();
+  }
+
+  bool evict_oldest_connection() {
+    Connection* oldest = nullptr;
+    for (Connection& connection : connections_) {
+      if (connection.scope.empty()) continue;
+      if (oldest == nullptr || connection.idle_start_time < oldest->idle_start_time) oldest = &connection;
+    }
+    if (oldest == nullptr) return !connections_.empty();  // They are all about to end.
+    oldest->tcp_stream = nullptr;
+    oldest->scope.cancel_tasks();
+    return true;
   }
 
   Task<> serve_connection(Connection& connection, std::unique_ptr<Stream> stream) {
@@ -105,6 +121,7 @@ class HttpServerImpl final : public HttpServer {
                           .stall_timeout = options.stall_timeout,
                           .min_progress_bytes = kMinBodyProgressBytes});
     const Duration idle_timeout = connection.is_admitted ? options.idle_timeout : kLingerSilenceTimeout;
+    TimePoint previous_start_time;
     for (bool keep_alive = true; keep_alive;) {
       connection.is_idle = true;
       connection.idle_start_time = context_.loop.get_time();
@@ -112,9 +129,18 @@ class HttpServerImpl final : public HttpServer {
       if (!reader.has_input() && !reader.add_input(co_await stream->read_some(get_deadline(idle_timeout)))) co_return;
       connection.is_idle = false;
       connection.request_arrival_time = stream->get_arrival_time();
+      // The loop's time is constant within an iteration.
+      if (previous_start_time == context_.loop.get_time()) co_await wait_for_later_iteration();
+      previous_start_time = context_.loop.get_time();
       keep_alive = co_await serve_request(connection, reader);
     }
     co_await close_gracefully(*stream);
+  }
+
+  // Pipelined requests that complete without waiting would otherwise keep the thread from everything else.
+  Task<> wait_for_later_iteration() {
+    const Semaphore::Permit permit = co_await pipelined_request_slots_.acquire();
+    co_await context_.loop.yield();
   }
 
   // Returns whether another request may follow.
@@ -149,6 +175,7 @@ class HttpServerImpl final : public HttpServer {
   size_t refused_count_ = 0;
   IntrusiveList<Connection> connections_;
   CpuThrottle handshake_throttle_{context_.loop};
+  Semaphore pipelined_request_slots_{kMaxPipelinedRequestsPerIteration};
   Condition connection_closed_;
   std::unique_ptr<Listener> listener_;
   TaskScope scope_;

@@ -59,6 +59,8 @@ struct HttpServerOptions {
   size_t max_header_bytes = size_t{32} << 10;
   // Further connections to this server get status 503.
   size_t max_connections = 16384;
+  // Instead, close the connection whose last request ended earliest. For a server whose requests are all short.
+  bool evicts_oldest_connection = false;
   // A connection without a request closes after this time.
   Duration idle_timeout = 120s;
   // The time allowed for the TLS handshake, and for a request head from its first byte (status 408).

@@ -96,9 +96,12 @@ Task<> answer_request(HttpExchange& exchange, NodeEnvironment environment, std::
 Result<std::unique_ptr<HttpServer>> serve_status_page(EventLoop& loop, const ClusterConnection& connection,
                                                       const Settings& settings) {
   const auto tls = settings.cluster_certificate_file.empty() ? nullptr : connection.get_tls();
-  return HttpServer::create(loop, {.listen_address = settings.status_listen, .tls = tls, .max_connections = 64},
-                            [environment = connection.get_environment(), password = settings.status_password](
-                                HttpExchange& exchange) { return answer_request(exchange, environment, password); });
+  return HttpServer::create(
+      loop,
+      {.listen_address = settings.status_listen, .tls = tls, .max_connections = 64, .evicts_oldest_connection = true},
+      [environment = connection.get_environment(), password = settings.status_password](HttpExchange& exchange) {
+        return answer_request(exchange, environment, password);
+      });
 }
 
 }  // namespace zonestore
