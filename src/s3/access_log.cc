@@ -19,39 +19,76 @@ constexpr size_t kTypicalLineBytes = 320;
 constexpr std::chrono::milliseconds kWriteInterval{50};
 constexpr size_t kMaxFileSize = size_t{256} << 20;
 constexpr size_t kRotatedFileCount = 7;
+constexpr size_t kRotatedExcessFileCount = 1;
+// Well below kMaxPendingBytes, so that a burst makes the writer drop no other line.
+constexpr int64_t kMaxUnauthenticatedBurstBytes = int64_t{8} << 20;
 
 void append_field(std::string& line, std::string_view name, std::string_view value) {
   ((line += ' ') += name) += '=';
   append_percent_encoded(line, value, /*keep_slashes=*/true);
 }
 
+// It throws spdlog_ex.
+BackgroundWriter::WriteFunction open_rotating_file(const std::string& path, size_t rotated_file_count) {
+  auto sink = std::make_shared<spdlog::sinks::rotating_file_sink_st>(path, kMaxFileSize, rotated_file_count);
+  sink->set_pattern("%v");
+  return [sink, has_failed = false](std::string_view lines) mutable {
+    try {
+      lines.remove_suffix(1);  // The sink ends the last line.
+      sink->log({"access", spdlog::level::info, spdlog::string_view_t(lines)});
+      sink->flush();
+      has_failed = false;
+    } catch (const spdlog::spdlog_ex& exception) {
+      if (!std::exchange(has_failed, true)) log_error("cannot write the access log: {}", exception.what());
+    }
+    return !has_failed;
+  };
+}
+
+// Creates the file with its first line, so that its existence signals a flood.
+BackgroundWriter::WriteFunction open_excess_file_later(std::string path) {
+  return [path = std::move(path), write_lines = BackgroundWriter::WriteFunction()](std::string_view lines) mutable {
+    try {
+      if (!write_lines) write_lines = open_rotating_file(path, kRotatedExcessFileCount);
+    } catch (const spdlog::spdlog_ex&) {
+      return false;  // The writer counts the lines as dropped, which raises an alert.
+    }
+    return write_lines(lines);
+  };
+}
+
+BackgroundWriter::Options make_writer_options() {
+  return {.dropped_lines_metric = "zonestore_s3_access_log_dropped_lines",
+          .max_pending_bytes = kMaxPendingBytes,
+          .min_write_interval = kWriteInterval};
+}
+
 }  // namespace
 
 Result<std::shared_ptr<AccessLog>> AccessLog::open_file(const std::string& path) {
   try {
-    auto sink = std::make_shared<spdlog::sinks::rotating_file_sink_st>(path, kMaxFileSize, kRotatedFileCount);
-    sink->set_pattern("%v");
-    return std::make_shared<AccessLog>([sink, has_failed = false](std::string_view lines) mutable {
-      try {
-        lines.remove_suffix(1);  // The sink ends the last line.
-        sink->log({"access", spdlog::level::info, spdlog::string_view_t(lines)});
-        sink->flush();
-        has_failed = false;
-      } catch (const spdlog::spdlog_ex& exception) {
-        if (!std::exchange(has_failed, true)) log_error("cannot write the access log: {}", exception.what());
-      }
-      return !has_failed;
-    });
+    return std::make_shared<AccessLog>(open_rotating_file(path, kRotatedFileCount),
+                                       open_excess_file_later(path + ".unauthenticated"));
   } catch (const spdlog::spdlog_ex& exception) {
     return make_error(ErrorCode::kIoError, "cannot open the access log: {}", exception.what());
   }
 }
 
-AccessLog::AccessLog(BackgroundWriter::WriteFunction write_lines)
-    : writer_({.dropped_lines_metric = "zonestore_s3_access_log_dropped_lines",
-               .max_pending_bytes = kMaxPendingBytes,
-               .min_write_interval = kWriteInterval},
-              std::move(write_lines)) {}
+AccessLog::AccessLog(BackgroundWriter::WriteFunction write_lines, BackgroundWriter::WriteFunction write_excess_lines)
+    : writer_(make_writer_options(), std::move(write_lines)),
+      excess_writer_(make_writer_options(), std::move(write_excess_lines)),
+      unauthenticated_budget_bytes_(kMaxUnauthenticatedBurstBytes) {}
+
+// Concurrent calls may move the budget beyond its limits by one line each.
+BackgroundWriter& AccessLog::select_writer(bool is_authenticated, int64_t line_bytes) {
+  if (is_authenticated) {
+    if (unauthenticated_budget_bytes_ < kMaxUnauthenticatedBurstBytes) unauthenticated_budget_bytes_ += line_bytes;
+    return writer_;
+  }
+  if (unauthenticated_budget_bytes_ < line_bytes) return excess_writer_;
+  unauthenticated_budget_bytes_ -= line_bytes;
+  return writer_;
+}
 
 void AccessLog::write_record(const AccessRecord& record) {
   std::string line;
@@ -68,7 +105,8 @@ void AccessLog::write_record(const AccessRecord& record) {
     const bool is_address = is_ip_address(std::string(record.forwarded_address));
     (line += " forwarded_for=") += is_address ? record.forwarded_address : "invalid";
   }
-  writer_.add_line(line += '\n');
+  line += '\n';
+  select_writer(record.is_authenticated, std::ssize(line)).add_line(line);
 }
 
 }  // namespace zonestore

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -21,18 +22,26 @@ struct AccessRecord {
   std::string_view key;
   int status = 0;
   uint64_t sent_bytes = 0;
+  bool is_authenticated = false;
 };
 
 // A rotating file of one line per request, written by a BackgroundWriter. Thread-safe.
+//
+// Requests without valid credentials must not rotate the history away. Beyond a burst, their lines get as many bytes
+// as the other lines, and the excess goes to a second file.
 class AccessLog {
  public:
   static Result<std::shared_ptr<AccessLog>> open_file(const std::string& path);
-  explicit AccessLog(BackgroundWriter::WriteFunction write_lines);
+  AccessLog(BackgroundWriter::WriteFunction write_lines, BackgroundWriter::WriteFunction write_excess_lines);
 
   void write_record(const AccessRecord& record);
 
  private:
+  BackgroundWriter& select_writer(bool is_authenticated, int64_t line_bytes);
+
   BackgroundWriter writer_;
+  BackgroundWriter excess_writer_;
+  std::atomic<int64_t> unauthenticated_budget_bytes_;
 };
 
 }  // namespace zonestore
