@@ -57,9 +57,10 @@ Result<void> create_certificate(const CertificateRequest& request) {
                        {"-addext=keyUsage=critical,keyCertSign"}));
   }
   // etcd's JSON gateway connects to its own member with the server's certificate, which therefore needs clientAuth.
-  return run_openssl(request,
-                     {"-CA", authority, "-CAkey", authority_key, "-addext=basicConstraints=CA:FALSE",
-                      "-addext=extendedKeyUsage=serverAuth,clientAuth", "-addext=subjectAltName=" + alternative_names});
+  // With clientAuth, the key of the S3 certificate, which proxies may hold, would give write access to etcd.
+  const std::string usage = request.name == "s3" ? "serverAuth" : "serverAuth,clientAuth";
+  return run_openssl(request, {"-CA", authority, "-CAkey", authority_key, "-addext=basicConstraints=CA:FALSE",
+                               "-addext=extendedKeyUsage=" + usage, "-addext=subjectAltName=" + alternative_names});
 }
 
 }  // namespace zonestore

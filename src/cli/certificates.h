@@ -15,8 +15,8 @@ struct CertificateRequest {
   uint32_t lifetime_days = 3650;
 };
 
-// Writes NAME.crt and NAME.key, for servers and clients. The authority in ca.crt and ca.key signs it, and is created if
-// the directory has none. It runs the openssl command.
+// Writes NAME.crt and NAME.key, for servers and, unless NAME is s3, clients. The authority in ca.crt and ca.key signs
+// it, and is created if the directory has none. It runs the openssl command.
 Result<void> create_certificate(const CertificateRequest& request);
 
 }  // namespace zonestore

@@ -19,7 +19,8 @@ bool is_loopback_address(std::string_view address) {
 
 Result<void> check_tls_files(TlsOptions options) {
   if (!options.certificate_file.empty() || !options.private_key_file.empty() || !options.ca_file.empty()) {
-    ZS_TRY(TlsContext::create(std::move(options)));
+    ZS_ASSIGN(const auto context, TlsContext::create(std::move(options)));
+    ZS_TRY(context->check_certificate());
   }
   return {};
 }

@@ -8,6 +8,7 @@
 #include <ctime>
 
 #include "base/log.h"
+#include "runtime/certificate_check.h"
 #include "runtime/gcm_provider.h"
 #include "runtime/receive_buffer.h"
 #include "runtime/socket_address.h"
@@ -20,6 +21,9 @@ namespace {
 
 constexpr size_t kMaxRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kMaxCiphertextBatchBytes = size_t{256} << 10;
+// A stream yields after this many of OpenSSL's reads, which are two for each record. Tiny records cost far more than
+// the transport's limit on bytes allows for.
+constexpr size_t kMaxBurstReadCount = 512;
 // Handshake messages and alerts fit in the socket buffer unless the peer has stopped reading.
 constexpr Duration kControlWriteTimeout = 2s;
 
@@ -55,7 +59,9 @@ class TlsStream final : public Stream {
       Result<void> result;
       const auto advance_handshake = [&] {
         ERR_clear_error();
+        remaining_read_count_ = SIZE_MAX;
         status = SSL_do_handshake(ssl_.get());
+        remaining_read_count_ = kMaxBurstReadCount;
         result = check_status(status);
       };
       if (throttle != nullptr && !has_sent_finished_message()) {
@@ -83,7 +89,7 @@ class TlsStream final : public Stream {
     while (true) {
       result = decrypt_input();
       if (!result || !result->empty() || (SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0) return true;
-      if (!transport_->try_read(deadline, result)) return false;
+      if (remaining_read_count_ == 0 || !transport_->try_read(deadline, result)) return false;
       // Many clients omit close_notify. HTTP and RPC framing detect truncation.
       if (!result || result->empty()) return true;
       input_.append(std::exchange(*result, {}));
@@ -91,7 +97,8 @@ class TlsStream final : public Stream {
   }
 
   void notify_when_readable(Timer& timer, TimePoint deadline) override {
-    transport_->notify_when_readable(timer, deadline);
+    const bool is_yield = std::exchange(remaining_read_count_, kMaxBurstReadCount) == 0;
+    transport_->notify_when_readable(timer, is_yield ? TimePoint() : deadline);
   }
 
   Task<Result<void>> write_all(BufferChain bytes, Duration stall_timeout) override {
@@ -129,9 +136,10 @@ class TlsStream final : public Stream {
   }
 
   static int read_ciphertext(BIO* bio, char* destination, size_t capacity, size_t* size) {
-    BufferChain& input = static_cast<TlsStream*>(BIO_get_data(bio))->input_;
-    *size = std::min(capacity, input.size());
-    input.move_prefix_to(destination, *size);
+    TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+    *size = stream.remaining_read_count_ == 0 ? 0 : std::min(capacity, stream.input_.size());
+    if (*size > 0) --stream.remaining_read_count_;
+    stream.input_.move_prefix_to(destination, *size);
     BIO_clear_retry_flags(bio);
     if (*size == 0) BIO_set_retry_read(bio);
     return *size == 0 ? 0 : 1;
@@ -184,6 +192,7 @@ class TlsStream final : public Stream {
   std::unique_ptr<Stream> transport_;
   const uint64_t max_bytes_per_key_;
   uint64_t current_key_bytes_ = 0;
+  size_t remaining_read_count_ = kMaxBurstReadCount;
   BufferChain input_;
   BufferChain output_;
   Result<void> read_status_;
@@ -208,16 +217,8 @@ Result<void> load_certificates(SSL_CTX* context, const TlsOptions& options) {
                       "ca_file", options.ca_file);
 }
 
-}  // namespace
-
-Result<std::shared_ptr<TlsContext>> TlsContext::create(TlsOptions options) {
-  std::shared_ptr<TlsContext> context(new TlsContext(std::move(options)));
-  ZS_TRY(context->reload_certificates());
-  return context;
-}
-
-Result<void> TlsContext::reload_certificates() {
-  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new_ex(nullptr, load_gcm_provider(), TLS_method()), SSL_CTX_free);
+Result<std::shared_ptr<SSL_CTX>> create_openssl_context(const TlsOptions& options) {
+  std::shared_ptr<SSL_CTX> context(SSL_CTX_new_ex(nullptr, load_gcm_provider(), TLS_method()), SSL_CTX_free);
   ZS_CHECK(context != nullptr, "{}", take_openssl_error());
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_CIPHER_SERVER_PREFERENCE);
@@ -230,7 +231,23 @@ Result<void> TlsContext::reload_certificates() {
   SSL_CTX_set_num_tickets(context.get(), 1);
   const uint8_t session_id_context = 1;
   SSL_CTX_set_session_id_context(context.get(), &session_id_context, sizeof(session_id_context));
-  ZS_TRY(load_certificates(context.get(), options_));
+  ZS_TRY(load_certificates(context.get(), options));
+  return context;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<TlsContext>> TlsContext::create(TlsOptions options) {
+  std::shared_ptr<TlsContext> context(new TlsContext(std::move(options)));
+  ZS_ASSIGN(context->context_, create_openssl_context(context->options_));
+  return context;
+}
+
+Result<void> TlsContext::check_certificate() { return check_presented_certificate(get_context().get(), options_); }
+
+Result<void> TlsContext::reload_certificates() {
+  ZS_ASSIGN(const std::shared_ptr<SSL_CTX> context, create_openssl_context(options_));
+  ZS_TRY(check_presented_certificate(context.get(), options_));
   const std::scoped_lock lock(mutex_);
   context_ = context;
   return {};

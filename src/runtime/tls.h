@@ -28,9 +28,12 @@ struct TlsOptions {
 // context accept each other's session tickets.
 class TlsContext {
  public:
+  // It does not call check_certificate(), so a node whose clock is wrong after a power loss still starts.
   static Result<std::shared_ptr<TlsContext>> create(TlsOptions options);
 
-  // Reads the files again, for new connections. After an error the previous certificates stay in use.
+  // See check_presented_certificate().
+  Result<void> check_certificate();
+  // Reads and checks the files again, for new connections. After an error the previous certificates stay in use.
   Result<void> reload_certificates();
   // Of the certificate that is presented to peers, if there is one.
   std::optional<int64_t> get_expiration_unix_s();

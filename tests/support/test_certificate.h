@@ -16,7 +16,8 @@ class TestCertificate {
 
   void clear_file() { ZS_CHECK(ftruncate(file_.get(), 0) == 0); }
 
-  void generate_certificate() {
+  // The validity period is relative to now.
+  void generate_certificate(int64_t start_s = -3600, int64_t end_s = 3600) {
     const std::shared_ptr<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
     const std::shared_ptr<X509> certificate(X509_new(), X509_free);
     const std::shared_ptr<X509_EXTENSION> alternative_name(
@@ -25,8 +26,8 @@ class TestCertificate {
     X509_NAME_add_entry_by_txt(subject, "CN", MBSTRING_ASC, reinterpret_cast<const uint8_t*>("test"), -1, -1, 0);
     X509_set_issuer_name(certificate.get(), subject);
     X509_set_version(certificate.get(), X509_VERSION_3);
-    X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -3600);
-    X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 3600);
+    X509_gmtime_adj(X509_getm_notBefore(certificate.get()), start_s);
+    X509_gmtime_adj(X509_getm_notAfter(certificate.get()), end_s);
     X509_set_pubkey(certificate.get(), key.get());
     X509_add_ext(certificate.get(), alternative_name.get(), -1);
     ZS_CHECK(X509_sign(certificate.get(), key.get(), EVP_sha256()) > 0);

@@ -1,0 +1,62 @@
+"""What certificates permit, and what the access log and the monitoring port do under unusual use."""
+
+import contextlib
+import shutil
+import signal
+import socket
+import subprocess
+from urllib.parse import urlsplit
+
+from support.cluster import is_process_running
+from support.operations import SMALL_SHAPE, connect_client, fetch_probe
+from support.process import BINARY, run_command, run_failing_command, wait_until
+from support.raw_http import RawClient
+
+
+def test_only_the_cluster_certificate_is_accepted_by_etcd_and_check_config(start_cluster, tmp_path):
+    cluster = start_cluster(**SMALL_SHAPE, tls=True, cluster_tls=True)
+    directory = cluster.directory / "tls"
+
+    def can_write_to_etcd(name):
+        options = ["--cacert=ca.crt", f"--cert={name}.crt", f"--key={name}.key", "--command-timeout=3s"]
+        url = cluster.list_nodes("etcd")[0]["client_url"]
+        command = ["etcdctl", f"--endpoints={url}", *options, "put", "/certificate-test", "1"]
+        return subprocess.run(command, cwd=directory, capture_output=True, check=False).returncode == 0
+
+    assert can_write_to_etcd("cluster")
+    assert not can_write_to_etcd("s3")
+
+    check_config = [BINARY, "check-config", cluster.directory / "config" / "gateway-0.toml", "--role", "gateway"]
+    run_command(*check_config)
+    run_command(BINARY, "certificate", "create", "--dir", tmp_path, "127.0.0.1")
+    for suffix in ("crt", "key"):
+        shutil.copy(directory / f"cluster.{suffix}", tmp_path / f"original.{suffix}")
+        shutil.copy(tmp_path / f"cluster.{suffix}", directory)
+    try:
+        assert "fails verification" in run_failing_command(*check_config)
+    finally:
+        for suffix in ("crt", "key"):
+            shutil.copy(tmp_path / f"original.{suffix}", directory / f"cluster.{suffix}")
+
+
+def test_download_that_a_shutdown_aborts_is_in_the_access_log(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE)
+    client = connect_client(cluster)
+    client.create_bucket(Bucket="trips")
+    client.put_object(Bucket="trips", Key="trip", Body=bytes(24 << 20))
+    with RawClient(cluster.endpoints[0], cluster.credentials).start_request("GET", "/trips/trip", {}) as connection:
+        assert connection.recv(12) == b"HTTP/1.1 200"
+        pid = cluster.get_node("gateway-0")["pid"]
+        cluster.signal_node("gateway-0", signal.SIGINT)
+        wait_until(lambda: not is_process_running(pid), "the gateway exits")
+    log = (cluster.directory / "logs" / "gateway-0-access.log").read_text()
+    assert "operation=GetObject bucket=trips key=trip status=200" in log
+
+
+def test_idle_connections_do_not_block_the_health_probe(shared_cluster):
+    node = shared_cluster.list_nodes("target")[0]
+    url = urlsplit(node["metrics_url"])
+    with contextlib.ExitStack() as stack:
+        for _ in range(100):
+            stack.enter_context(socket.create_connection((url.hostname, url.port)))
+        assert fetch_probe(node, "/health").status_code == 200

@@ -1,0 +1,62 @@
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "support/loopback_test.h"
+#include "support/test_certificate.h"
+
+namespace zonestore {
+namespace {
+
+using testing::HasSubstr;
+
+class TlsLimitsTest : public LoopbackTest {
+ protected:
+  TestCertificate certificate_;
+  std::shared_ptr<TlsContext> context_ = certificate_.create_context();
+};
+
+TEST_F(TlsLimitsTest, ReloadRefusesACertificateOutsideItsValidityPeriod) {
+  const std::optional<int64_t> expiration_unix_s = context_->get_expiration_unix_s();
+  certificate_.generate_certificate(-7200, -3600);
+  EXPECT_THAT(context_->reload_certificates().error().message, HasSubstr("has expired"));
+  certificate_.generate_certificate(3600, 7200);
+  EXPECT_THAT(context_->reload_certificates().error().message, HasSubstr("is not yet valid"));
+  EXPECT_EQ(context_->get_expiration_unix_s(), expiration_unix_s);
+}
+
+TEST_F(TlsLimitsTest, CheckRefusesACertificateOfAnotherAuthority) {
+  const TestCertificate authority;
+  const std::string path = certificate_.get_path();
+  const auto context = require_value(
+      TlsContext::create({.certificate_file = path, .private_key_file = path, .ca_file = authority.get_path()}));
+  EXPECT_TRUE(has_error(context->check_certificate(), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(has_error(context->reload_certificates(), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(context_->check_certificate());
+}
+
+TEST_F(TlsLimitsTest, TinyRecordsAreDecryptedOverSeveralIterations) {
+  constexpr size_t kRecordCount = 2000;
+  const std::string address = start_listener();
+  std::unique_ptr<Stream> client;
+  TaskScope scope;
+  scope.spawn(
+      [&]() -> Task<> { client = require_value(co_await connect_stream(loop, address, kTestTimeout, context_)); });
+  const std::unique_ptr<Stream> server = await_value(context_->accept_session(accept_stream(), get_deadline()));
+  loop.run_task(scope.join_tasks());
+  for (size_t index = 0; index < kRecordCount; ++index) write_text(*client, "x");
+
+  std::map<TimePoint, size_t> record_counts;  // By the time of the iteration.
+  const auto read_all = [&]() -> Task<> {
+    for (size_t total_count = 0; total_count < kRecordCount;) {
+      const size_t count = require_value(co_await server->read_some(get_deadline())).size();
+      record_counts[loop.get_time()] += count;
+      total_count += count;
+    }
+  };
+  loop.run_task(read_all());
+  for (const auto& [time, count] : record_counts) EXPECT_LE(count, 257);
+}
+
+}  // namespace
+}  // namespace zonestore
