@@ -1,0 +1,62 @@
+"""A damaged drive file costs at most its own drive."""
+
+import os
+from pathlib import Path
+
+from support import faults
+from support.process import wait_until
+from support.s3 import KIB, create_client, read_object
+
+PAGE_SIZE = 4 * KIB
+
+
+def overwrite_page(path, offset):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(bytes(PAGE_SIZE))
+
+
+def has_header_copy(path):
+    with path.open("rb") as file:
+        header = file.read(PAGE_SIZE)
+        file.seek(-PAGE_SIZE, os.SEEK_END)
+        return file.read() == header
+
+
+def start_with_object(start_cluster, drive_count):
+    """Returns the cluster, a client, the object's body, and the first drive file of each target."""
+    cluster = start_cluster(gateways=1, targets=3, drives=drive_count, drive_size="64MiB", zone_size="1MiB")
+    s3 = create_client(cluster.endpoints[0], cluster.credentials)
+    body = os.urandom(64 * KIB)
+    s3.create_bucket(Bucket="fleet")
+    s3.put_object(Bucket="fleet", Key="trip", Body=body)
+    paths = {node["name"]: min(Path(node["data_directory"]).glob("drive*")) for node in cluster.list_nodes("target")}
+    return cluster, s3, body, paths
+
+
+def test_all_targets_survive_damage_to_their_header_and_zone_table(start_cluster):
+    cluster, s3, body, paths = start_with_object(start_cluster, drive_count=1)
+    wait_until(lambda: all(map(has_header_copy, paths.values())), "each drive file has a copy of its header")
+    with faults.crash_nodes(cluster, list(paths)):
+        for path in paths.values():
+            overwrite_page(path, 0)
+            overwrite_page(path, PAGE_SIZE)
+    faults.wait_until_healthy(cluster)
+    assert read_object(s3, "fleet", "trip") == body
+    s3.put_object(Bucket="fleet", Key="new-trip", Body=body)
+    wait_until(lambda: all(map(has_header_copy, paths.values())), "the headers are repaired")
+
+
+def test_target_serves_its_other_drive_if_one_cannot_be_opened(start_cluster):
+    cluster, s3, body, paths = start_with_object(start_cluster, drive_count=2)
+    with faults.crash_nodes(cluster, ["target-0"]):
+        paths["target-0"].write_bytes(b"other data")
+
+    def list_drive_states():
+        node = next(node for node in cluster.get_status()["nodes"] if node["name"] == "target-0")
+        return [drive["state"] for drive in node["drives"]]
+
+    wait_until(lambda: list_drive_states() == ["failed", "healthy"], "the status shows one failed drive")
+    s3.put_object(Bucket="fleet", Key="new-trip", Body=body)  # It needs all three targets.
+    assert read_object(s3, "fleet", "trip") == body
+    assert paths["target-0"].read_bytes() == b"other data"
