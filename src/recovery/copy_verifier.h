@@ -12,8 +12,8 @@ class CopyVerifier {
  public:
   explicit CopyVerifier(SegmentServices& services) : services_(services) {}
 
-  // Asks the targets whether each of the `segments` of which `root` is the primary range has a full-length replica on a
-  // healthy drive. Does nothing while has_verified_copies().
+  // Asks the targets whether each of the `segments` of which `root` is the primary range has a full-length replica,
+  // without reported damage, on a healthy drive. Does nothing while has_verified_copies().
   Task<> verify_copies(pb::RangeRoot root, SegmentMap segments);
 
   // Returns whether that has succeeded since the last change of the topology.

@@ -36,24 +36,52 @@ class StaleDriveTest : public ScenarioTest {
     }
   }
 
+  // Returns the targets of the trip. The first is down, and has only a backing replica.
+  std::vector<Node*> defer_replica_of_trip() {
+    trip_size = 1000;
+    put_object(trip.key, trip_size);
+    put_object("filler", 4 * kChunkSize);
+    const std::vector<Node*> holders = locate_trip();
+    holders[0]->process.crash_process();
+    simulator.run_for(3s);
+    EXPECT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
+    run_until_probe("allocator.replica_deferred", [](Process&) {});
+    simulator.run_for(1s);
+    return holders;
+  }
+
+  // Damages the first records of the zone that has the trip and the filler.
+  void damage_large_zones(Node& target) {
+    SimulatedMedia& drive = target.drives.front();
+    for (ZoneId zone_id = 0; zone_id < drive.get_zone_table().get_geometry().zone_count; ++zone_id) {
+      if (drive.get_zone_table().get_written_bytes(zone_id) < 2 * kChunkSize) continue;
+      durability.declare_zone_damaged(drive, zone_id);
+      for (uint64_t offset = 1000; offset < kChunkSize; offset += 500) EXPECT_TRUE(drive.corrupt_byte(zone_id, offset));
+    }
+  }
+
   std::map<const Node*, SimulatedMedia::Snapshot> images;
 };
 
 TEST_F(StaleDriveTest, DeferredReplicaCountsAsTheCopyThatPermitsErasure) {
-  trip_size = 1000;
-  put_object(trip.key, trip_size);
-  put_object("filler", 4 * kChunkSize);
-  const std::vector<Node*> holders = locate_trip();
-  holders[0]->process.crash_process();
-  simulator.run_for(3s);
-  ASSERT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
-  run_until_probe("allocator.replica_deferred", [](Process&) {});
-  simulator.run_for(1s);
-
+  const std::vector<Node*> holders = defer_replica_of_trip();
   fail_targets(*holders[1], *holders[2]);
   holders[0]->process.start_process();
   expect_complete_trip();
   expect_deletion_within(10s);
+}
+
+TEST_F(StaleDriveTest, DamagedBackingReplicaDoesNotPermitErasure) {
+  const std::vector<Node*> holders = defer_replica_of_trip();
+  fail_targets(*holders[1], *holders[2]);
+  damage_large_zones(*holders[0]);
+  holders[0]->process.start_process();
+  simulator.run_for(90s);
+  EXPECT_EQ(holders[2]->get_reported_state(holders[2]->drives.front()), pb::DRIVE_STATE_STALE);
+
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  simulator.run_for(90s);
+  EXPECT_EQ(holders[2]->get_reported_state(holders[2]->drives.front()), pb::DRIVE_STATE_STALE);
 }
 
 // After the erasure, recovery may need several attempts, which must all fit in the 10 s of a failover.

@@ -15,6 +15,9 @@ class CopyVerifierTest : public testing::Test, public SegmentServicesFixture {
     dispatcher.register_handler(
         kReportZones,
         [this](const pb::ReportZonesRequest&) -> Task<Result<pb::ReportZonesResponse>> { co_return report; });
+    dispatcher.register_handler(
+        kReadSummary,
+        [this](const pb::ReadSummaryRequest&) -> Task<Result<pb::ReadSummaryResponse>> { co_return summary; });
     segment.set_record_limit(5);
     for (uint32_t id = 1; id <= kReplicaCount; ++id) {
       pb::Replica& replica = *segment.add_replicas();
@@ -36,6 +39,7 @@ class CopyVerifierTest : public testing::Test, public SegmentServicesFixture {
   CopyVerifier verifier{services};
   pb::Segment segment;
   pb::ReportZonesResponse report;
+  pb::ReadSummaryResponse summary;
 };
 
 TEST_F(CopyVerifierTest, OneCompleteReplicaSufficesUntilTheTopologyChanges) {
@@ -57,11 +61,53 @@ TEST_F(CopyVerifierTest, SegmentCountsAsReleasedOnlyIfAnInspectedDriveLacksIt) {
   EXPECT_TRUE(verify_copies());
 }
 
-TEST_F(CopyVerifierTest, BackingExtentsStandForADeferredReplica) {
-  *segment.add_backing_extents()->mutable_source() = std::exchange(*segment.mutable_replicas(0), {});
-  segment.add_backing_extents()->mutable_source()->set_drive_id(4);
+TEST_F(CopyVerifierTest, DamagedReplicaDoesNotSuffice) {
+  report.mutable_entries(0)->set_damaged(true);
   EXPECT_FALSE(verify_copies());
+}
+
+TEST_F(CopyVerifierTest, GapMattersOnlyBelowTheRecordLimit) {
+  report.mutable_entries(0)->set_damaged(true);
+  report.mutable_entries(0)->set_has_only_gap(true);
+  for (const uint32_t record_number : {0, 1, 2, 3, 6}) summary.add_records()->set_record_number(record_number);
+  EXPECT_FALSE(verify_copies());
+  summary.mutable_records(4)->set_record_number(4);
+  summary.add_records()->set_record_number(6);
+  EXPECT_TRUE(verify_copies());
+}
+
+TEST_F(CopyVerifierTest, ReplicaWhoseZoneBecameUnreadableDoesNotCountAsReleased) {
+  report.clear_entries();
+  summary.set_damaged(true);
+  EXPECT_FALSE(verify_copies());
+  summary.set_damaged(false);
+  summary.set_torn_tail(true);
+  EXPECT_FALSE(verify_copies());
+}
+
+TEST_F(CopyVerifierTest, BackingExtentsStandForADeferredReplicaIfAllAreIntact) {
+  const pb::Replica first_source = std::exchange(*segment.mutable_replicas(0), {});
+  pb::Replica second_source = first_source;
+  second_source.set_replica_id(4);
+  second_source.set_drive_id(4);
+  for (const pb::Replica& source : {first_source, second_source}) {
+    pb::BackingExtent& extent = *segment.add_backing_extents();
+    extent.set_first_record_number(2 * (segment.backing_extents_size() - 1));
+    extent.set_record_count(2);
+    *extent.mutable_source() = source;
+    extent.add_source_bitmap(0b10001);
+  }
+  EXPECT_FALSE(verify_copies());
+
   report.add_healthy_drive_ids(4);
+  pb::ReportZonesResponse::Entry& entry = *report.add_entries();
+  *entry.mutable_replica() = second_source;
+  entry.set_record_limit(4);
+  EXPECT_FALSE(verify_copies());
+  entry.set_record_limit(5);
+  entry.set_damaged(true);
+  EXPECT_FALSE(verify_copies());
+  entry.set_damaged(false);
   EXPECT_TRUE(verify_copies());
 }
 
