@@ -27,10 +27,11 @@ has declared it lost. A target used to say "gone" for every drive that it did no
 to mount, and also when the request was meant for the previous holder of its address.
 
 A failed drive is not recorded as gone. A record would have to be final, and then a loose cable on three targets would discard three
-good drives. It counts like a target that has outlasted the restart grace period: it excuses the third replica if two others are
-undamaged. So one dead drive among 3,840 does not delay the return of power, and one dead target delays it by the grace period.
+good drives. If it returns errors, it excuses the third replica when two others are undamaged, so one dead drive among 3,840 does not
+delay the return of power. At first a target that had outlasted the restart grace period counted likewise. That repeated the mistake above, and
+[lost data](bugs/grace-period-excuses-a-replica.md).
 
-The price is an operator in cases that used to resume: one replica has restarted and two targets never return. That is three faults.
+The price is an operator in cases that used to resume: after a total power loss, one target never returns.
 
 ## When the operator is wrong
 
@@ -62,7 +63,7 @@ Requiring verified copies first kept needed drives from being erased, in 5 of ab
 | Each reassignment of a stalled recovery restarted the delay before the erasure | The evidence lasts until the topology changes |
 
 Random boot orders did not detect the planted bug `timeout_excuses_two_replicas` in 600 seeds: exactly the two intact holders of the open log segment must be
-late. Half of the rollbacks in an outage now choose that order, and seed 105 detects it.
+late. Half of the rollbacks in an outage now choose that order, and seed 105 detected it. With recovery's present rule, seed 61 of 600 does.
 
 ## A dropped write after a rebuild
 
@@ -76,8 +77,7 @@ without a record now commits an empty one until the zones record the epoch.
 | Combination | Reason |
 | --- | --- |
 | Lost or damaged data on three targets before redundancy is restored. A mistaken declaration of loss counts as one | Beyond promise P1. `AwaitedTargetTest` covers two mistaken declarations beside a rollback |
-| Undetected rollbacks or bit rot on two targets, with a third target down for the whole grace period | Three failures. Bit rot in a zone's last records looks like a torn write. Runs with two such targets have a grace period longer than any outage |
-| The same two with a target that never returns | Likewise |
+| Undetected rollbacks or bit rot on two targets, with a third target that never returns | Three failures. Bit rot in a zone's last records looks like a torn write |
 | Two targets that never return; one whose data does not fit on the others | Repair could not end, which every run requires. Scripted scenarios cover both |
 | A rollback to an image of a foreign drive | It is the fault `foreign_drive`, without the operator who ends it |
 | A detached drive | Only scripted: it needs an operator for each drive |
@@ -85,6 +85,8 @@ without a record now commits an empty one until the zones record the epoch.
 | Faults during the 10 s in which progress is checked, and during a rebuild of etcd other than its own interruption | The limit applies once faults stop, and a rebuild requires every target |
 
 ## The grace period across controller terms
+
+Recovery no longer uses the grace period, so this now only keeps repair from pausing.
 
 On separate machines, two targets had been lost for 45 s while every gateway was down, so the roots still listed them. After a power
 cut, the new controller counted them as down, and all 27 ranges awaited them for another grace period: 22 s there, and up to 600 s in production.
