@@ -27,11 +27,14 @@ Result<void> make_change_result(const Result<void>& completion) {
 Task<Result<void>> BucketManager::create_bucket(std::string name, const Caller* caller) {
   const auto check_caller = [&] { return incarnation_.check_caller(caller); };
   while (true) {
-    const Result<BucketCatalog::BucketPointer> created = co_await catalog_.create_bucket(name, check_caller);
-    if (created) co_return make_change_result(co_await record_bucket(*created));
-    if (created.error().code != ErrorCode::kConflict) co_return std::unexpected(created.error());
     const Result<BucketCatalog::BucketPointer> existing = co_await catalog_.load_bucket(name);
-    if (has_error(existing, ErrorCode::kNoSuchBucket)) continue;
+    if (has_error(existing, ErrorCode::kNoSuchBucket)) {
+      ZS_CO_TRY(co_await admit_definition(kCatalogBucketId, name.size()));
+      const Result<BucketCatalog::BucketPointer> created = co_await catalog_.create_bucket(name, check_caller);
+      if (has_error(created, ErrorCode::kConflict)) continue;
+      ZS_CO_TRY(created);
+      co_return make_change_result(co_await record_bucket(*created));
+    }
     ZS_CO_TRY(existing);
     // This also cancels a delayed deletion, which must not follow the success that the client gets.
     const Result<void> recorded = co_await record_bucket(*existing);
@@ -50,6 +53,11 @@ Task<Result<BucketCatalog::BucketPointer>> BucketManager::get_bucket(std::string
 Task<Result<void>> BucketManager::update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify,
                                                 const Caller* caller) {
   const auto check_caller = [&] { return incarnation_.check_caller(caller); };
+  ZS_CO_ASSIGN(const auto current, co_await catalog_.load_bucket(name, /*is_hint=*/true));
+  pb::BucketSettings settings = current->settings();
+  modify(settings);
+  if (settings.ByteSizeLong() > current->settings().ByteSizeLong())
+    ZS_CO_TRY(co_await admit_definition(current->bucket_id(), settings.ByteSizeLong()));
   ZS_CO_ASSIGN(const auto bucket, co_await catalog_.update_settings(std::move(name), std::move(modify), check_caller));
   Result<void> completion = co_await record_bucket(bucket);
   // Also if the rules are the same, because this may be the retry of the request that changed them.
@@ -90,6 +98,14 @@ Task<> BucketManager::refresh_buckets(Duration interval) {
     }
     co_await environment_.runtime.sleep_for(interval);
   }
+}
+
+Task<Result<void>> BucketManager::admit_definition(uint64_t bucket_id, size_t byte_count) {
+  pb::RangeRequest request;
+  request.set_key(make_index_key(bucket_id, ""));
+  request.set_admit_metadata(byte_count);
+  ZS_CO_TRY(co_await ranges_.send_request(request));
+  co_return {};
 }
 
 Task<Result<void>> BucketManager::record_bucket(BucketCatalog::BucketPointer bucket) {

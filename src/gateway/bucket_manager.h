@@ -24,6 +24,10 @@ class BucketManager {
   Task<> refresh_buckets(Duration interval);
 
  private:
+  // Precedes a change that needs space, because a definition that etcd has committed must be logged on a full cluster
+  // too. It asks the range of `bucket_id`, whose reserved zones the change must then use. Errors: those of
+  // WriteAdmission::admit_write().
+  Task<Result<void>> admit_definition(uint64_t bucket_id, size_t byte_count);
   // Logs the definition, first cancelling a deletion that has closed the bucket. Errors: kNoSuchBucket, kUnavailable.
   Task<Result<void>> record_bucket(BucketCatalog::BucketPointer bucket);
   // Ends the expirations that earlier settings caused, in every range of the bucket.

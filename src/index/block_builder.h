@@ -19,11 +19,11 @@ class BlockBuilder {
   void add_entry(const Entry& entry);
   bool empty() const { return entry_count_ == 0; }
   bool is_full() const;
+  size_t get_encoded_size() const;
   // Returns a resident block that is not yet stored. Requires: !empty().
   std::shared_ptr<Block> finish_block();
 
  private:
-  size_t get_encoded_size() const;
   uint16_t intern_string(std::string_view bytes);
   uint64_t intern_segment(SegmentId segment_id);
   bool intern_symbols(std::string_view suffix);

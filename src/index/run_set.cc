@@ -183,7 +183,13 @@ bool RunSet::has_excess_garbage(uint64_t live_count) const {
 
 uint64_t RunSet::estimate_garbage_bytes(uint64_t live_count) const {
   const auto [retained_count, dead_count] = count_entries(live_count);
-  return dead_count == 0 ? 0 : get_summary().byte_count / (retained_count + dead_count) * dead_count;
+  if (dead_count == 0) return 0;
+  // The counts omit the uploads, so their bytes must not raise the mean size of an entry.
+  uint64_t byte_count = 0;
+  for (const auto& run : runs_) {
+    for (const TablePointer& table : run->get_tables()) byte_count += table->content_byte_count;
+  }
+  return byte_count / (retained_count + dead_count) * dead_count;
 }
 
 }  // namespace zonestore::lsm

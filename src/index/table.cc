@@ -20,6 +20,8 @@ void Table::trim_blocks() {
       add_segments(*block->records);
     }
   }
+  content_byte_count = 0;
+  for (const auto& block : sections[kContentSection]) content_byte_count += block->metadata.summary.byte_count;
 }
 
 void append_narrowed_tables(const TableList& tables, const pb::KeyInterval& interval, TableList& output) {

@@ -49,7 +49,7 @@ class FullClusterTest : public testing::Test, public TestHarness {
     co_await scope.join_tasks();
   }
 
-  void fill_and_delete_objects(size_t object_size) {
+  std::set<std::string> fill_cluster(size_t object_size) {
     std::set<std::string> keys;
     run_task(run_clients(8, [&]() -> Task<> {
       while (true) {
@@ -57,6 +57,10 @@ class FullClusterTest : public testing::Test, public TestHarness {
         if (response.has_error(ErrorCode::kNoSpace)) co_return;
       }
     }));
+    return keys;
+  }
+
+  void delete_objects(std::set<std::string> keys) {
     run_task(run_clients(128, [&]() -> Task<> {
       while (!keys.empty()) {
         const ObjectName name{kFullBucket, keys.extract(keys.begin()).value()};
@@ -64,6 +68,29 @@ class FullClusterTest : public testing::Test, public TestHarness {
                                       [&] { return client.execute_request(name, {.kind = RequestKind::kDelete}); });
       }
     }));
+  }
+
+  void fill_and_delete_objects(size_t object_size) { delete_objects(fill_cluster(object_size)); }
+
+  // The result does not compress.
+  std::string make_random_bytes(size_t size) {
+    std::string bytes(size, '\0');
+    for (char& byte : bytes) byte = static_cast<char>(cluster.get_client_process().generate_random());
+    return bytes;
+  }
+
+  // Calls `change` with rising indexes, below `max_count`. Returns whether a full cluster has ended that.
+  bool repeat_until_full(size_t max_count, std::function<Task<Result<void>>(ObjectService&, size_t)> change) {
+    size_t next_index = 0;
+    bool is_full = false;
+    run_task(run_clients(8, [&]() -> Task<> {
+      while (!is_full && next_index < max_count) {
+        const Result<void> result = co_await cluster.call_gateway<void>(
+            [&change, index = next_index++](GatewayThread thread) { return change(thread.service, index); });
+        is_full |= has_error(result, ErrorCode::kNoSpace);
+      }
+    }));
+    return is_full;
   }
 };
 
@@ -81,6 +108,59 @@ TEST_F(FullClusterTest, DeletesABucketOfAbandonedUploads) {
 }
 
 TEST_F(FullClusterTest, DeletesEveryObjectInABurst) { fill_and_delete_objects(4000); }
+
+TEST_F(FullClusterTest, TagsDoNotUseUpTheReserve) {
+  const std::set<std::string> keys = fill_cluster(30'000);
+  const std::vector<std::string> tagged_keys(keys.begin(), keys.end());
+  repeat_until_full(keys.size(), [&](ObjectService& service, size_t index) {
+    pb::ObjectAttributes attributes;
+    attributes.add_tags()->set_value(make_random_bytes(15'000));
+    return service.set_tags({kFullBucket, tagged_keys[index]}, std::move(attributes), /*conditions=*/{});
+  });
+  delete_objects(keys);
+}
+
+TEST_F(FullClusterTest, BucketsAndTheirSettingsDoNotUseUpTheReserve) {
+  constexpr size_t kBucketCount = 300;
+  const auto create = [](ObjectService& service, size_t index) {
+    return service.create_bucket(fmt::format("bucket-{}", index), nullptr);
+  };
+  repeat_until_full(kBucketCount, create);
+  const std::set<std::string> keys = fill_cluster(30'000);
+  repeat_until_full(kBucketCount, [&](ObjectService& service, size_t index) {
+    const auto add_document = [value = make_random_bytes(60'000)](pb::BucketSettings& settings) {
+      settings.add_documents()->set_value(value);
+    };
+    return service.update_bucket(fmt::format("bucket-{}", index), add_document, nullptr);
+  });
+  EXPECT_TRUE(repeat_until_full(50'000, create));
+  EXPECT_TRUE(
+      run_task(client.execute_bucket_request(kFullBucket, RequestKind::kPut)).has_error(ErrorCode::kAlreadyExists));
+  delete_objects(keys);
+}
+
+TEST_F(FullClusterTest, OpenAndAbortedUploadsDoNotBlockDeletes) {
+  std::map<size_t, uint64_t> upload_ids;
+  const auto make_name = [](size_t index) { return ObjectName{kMainBucket, fmt::format("upload-{}", index)}; };
+  repeat_until_full(8000, [&](ObjectService& service, size_t index) -> Task<Result<void>> {
+    pb::UploadInfo upload;
+    upload.set_attributes(make_random_bytes(2000));
+    ZS_CO_ASSIGN(upload_ids[index], co_await service.create_multipart(make_name(index), std::move(upload)));
+    co_return {};
+  });
+  const std::set<std::string> keys = fill_cluster(65'536);
+  std::erase_if(upload_ids, [](const auto& entry) { return entry.first % 4 != 0; });
+  run_task(run_clients(8, [&]() -> Task<> {
+    while (!upload_ids.empty()) {
+      const auto upload = upload_ids.extract(upload_ids.begin());
+      co_await retry_until_success("abort an upload", 10s, [&]() -> Task<Problem> {
+        const Result<void> aborted = co_await client.abort_multipart(make_name(upload.key()), upload.mapped());
+        co_return aborted ? Problem() : aborted.error().message;
+      });
+    }
+  }));
+  delete_objects(keys);
+}
 
 // The parameters are an offset of the seed, and the object size. An index table is larger than the reserve.
 class SmallZoneFullClusterTest : public FullClusterTest,
