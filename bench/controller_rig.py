@@ -38,9 +38,8 @@ class StubCluster(RigCluster):
 
 
 def measure_phases(cluster: StubCluster) -> None:
-    cluster.start_nodes(["etcd", "controller"])
-    cluster.get_status()
-    cluster.stop_nodes(["controller"])
+    cluster.start_nodes(["etcd"])
+    cluster.create_cluster()
     run_command(PROGRAM, "stub-roots", cluster.get_config_flag())
     for name, (killed_names, started_names) in PHASES.items():
         start_time = time.monotonic()

@@ -193,6 +193,10 @@ def boot_machine(layout: Layout, arguments: argparse.Namespace) -> None:
         record_event(layout, "boot")
 
 
+def create_cluster(layout: Layout, _arguments: argparse.Namespace) -> None:
+    subprocess.run([BINARY, "init", "--config", layout.config_path], check=True)
+
+
 def erase_machine(layout: Layout, _arguments: argparse.Namespace) -> None:
     for name in (*PORTS, "etcd"):
         kill_daemon(layout, name)
@@ -345,6 +349,7 @@ PARAMETERS: dict[str, JsonObject] = {
 }
 STEPS: dict[str, tuple[Callable[[Layout, argparse.Namespace], None], str, str]] = {
     "start": (boot_machine, "--max-delay", "start those of this machine's nodes that are not running"),
+    "init": (create_cluster, "", "create the cluster, on one machine, after the first start or an erase"),
     "erase": (erase_machine, "", "kill this machine's nodes and delete their data"),
     "wait": (wait_until_healthy, "--seconds", "wait until every node is up and the health is ok"),
     "watch": (watch_status, "--seconds", "record the status every second, on one machine that does not fail"),

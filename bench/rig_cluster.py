@@ -120,6 +120,9 @@ class RigCluster:
         for name in names:
             self.processes.pop(name).wait()
 
+    def create_cluster(self) -> None:
+        run_command(BINARY, "init", self.get_config_flag())
+
     def get_status(self) -> JsonObject:
         status: JsonObject = json.loads(run_command(BINARY, "status", "--json", self.get_config_flag()))
         return status
@@ -161,7 +164,9 @@ class RigCluster:
         wait_until(is_balanced, "no range moves", TIMEOUT_S)
 
     def create_aged_cluster(self) -> None:
-        self.start_nodes(["etcd", "controller", *self.targets])
+        self.start_nodes(["etcd"])
+        self.create_cluster()
+        self.start_nodes(["controller", *self.targets])
         self.wait_for_nodes(self.targets)
         self.stop_nodes(["controller", *self.targets])
         for name in self.targets:

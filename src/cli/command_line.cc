@@ -14,6 +14,7 @@
 #include "cli/node_process.h"
 #include "cli/rebuild_command.h"
 #include "cli/settings_check.h"
+#include "controller/cluster_creation.h"
 
 namespace zonestore {
 namespace {
@@ -169,6 +170,16 @@ void add_membership_command(CLI::App& app, const std::string& name, const std::s
   added->add_option("--drive", "Only this drive of the target")->type_name("ID");
 }
 
+void add_init_command(CLI::App& app) {
+  add_admin_command(app, "init", "Create a new cluster in an empty etcd. After a loss of etcd, use `rebuild` instead",
+                    [](NodeEnvironment environment, const Settings&, const CLI::App&) -> Task<Result<void>> {
+                      ZS_CO_ASSIGN(const uint64_t cluster_id,
+                                   co_await create_cluster(environment.runtime, environment.coordinator));
+                      fmt::print("Created cluster_id={:016x}.\n", cluster_id);
+                      co_return {};
+                    });
+}
+
 void add_rebuild_command(CLI::App& app) {
   const auto options = std::make_shared<RebuildOptions>();
   CLI::App* rebuild = add_admin_command(
@@ -310,6 +321,7 @@ int run_command_line(int argument_count, char** arguments) {
   app.set_version_flag("--version", "zonestore " ZONESTORE_VERSION);
   app.require_subcommand(1);
   add_cluster_commands(app);
+  add_init_command(app);
   add_inspection_commands(app);
   add_membership_command(app, "drain", "Move a node's ranges or replicas away", pb::ADMIN_ACTION_DRAIN);
   add_membership_command(app, "undrain", "Use a drained node or drive again", pb::ADMIN_ACTION_UNDRAIN);

@@ -193,6 +193,7 @@ void Membership::apply_response(const pb::HeartbeatResponse& response) {
   next_warning_time_ = environment_.runtime.get_time() + kWarningInterval;
   contact_time_ = environment_.runtime.get_time();
   controller_term_ = response.term();
+  if (identity_.cluster_id == 0) identity_.cluster_id = response.cluster_id();
   coordinator_revision_ = std::max(coordinator_revision_, response.coordinator_revision());
   may_exit_ = response.may_exit();
   interval_extension_ = response.interval_extension_ms() * 1ms;

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
+#include "controller/cluster_creation.h"
 #include "controller/cluster_status.h"
 #include "controller/drive_replacement_tracker.h"
 #include "controller/fill_balance.h"
@@ -28,37 +29,24 @@ ActiveController::ActiveController(NodeEnvironment environment, const Controller
 }
 
 Task<Result<void>> ActiveController::load_cluster() {
-  Coordinator& coordinator = state_.environment.coordinator;
-  ZS_CO_ASSIGN(const CoordinatorEntry halt, co_await coordinator.read_key(kHaltKey));
-  state_.halt_reason = halt.value;
-  ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator.read_key(kClusterKey));
-  ZS_CO_ASSIGN(const auto cluster, parse_entry<pb::ClusterRecord>(entry));
-  state_.cluster_id = cluster.cluster_id();
+  ZS_CO_ASSIGN(state_.halt_reason, co_await read_halt_reason());
   ZS_CO_TRY(co_await state_.load_roots());
-  if (entry.revision == 0 && state_.halt_reason.empty()) ZS_CO_TRY(co_await create_cluster());
   ZS_CO_TRY(co_await registry_.load_nodes());
   publish_targets(state_);
   update_summary();
   co_return {};
 }
 
-Task<Result<void>> ActiveController::create_cluster() {
-  if (!state_.ranges.empty()) {
-    co_return make_error(ErrorCode::kUnavailable, "etcd has roots but no key={}; rebuild into an empty etcd",
-                         kClusterKey);
+Task<Result<std::string>> ActiveController::read_halt_reason() {
+  Coordinator& coordinator = state_.environment.coordinator;
+  // A rebuild writes the cluster id during its halt, so that key is read first.
+  if (state_.cluster_id == 0) {
+    ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator.read_key(kClusterKey));
+    ZS_CO_ASSIGN(const auto cluster, parse_entry<pb::ClusterRecord>(entry));
+    state_.cluster_id = cluster.cluster_id();
   }
-  pb::ClusterRecord cluster;
-  cluster.set_cluster_id(state_.environment.runtime.generate_random() | 1);
-  pb::RangeRoot root;
-  root.set_range_id(state_.environment.runtime.generate_random());
-  ZS_CO_ASSIGN(const int64_t revision, co_await state_.environment.coordinator.commit_transaction(
-                                           {.comparisons = {{kClusterKey, 0}},
-                                            .writes = {{kClusterKey, cluster.SerializeAsString()},
-                                                       {make_root_key(root.range_id()), root.SerializeAsString()}}}));
-  ZS_PROBE("controller.cluster_created");
-  state_.cluster_id = cluster.cluster_id();
-  state_.install_root(std::move(root), revision);
-  co_return {};
+  ZS_CO_ASSIGN(const CoordinatorEntry halt, co_await coordinator.read_key(kHaltKey));
+  co_return halt.value.empty() && state_.cluster_id == 0 ? std::string(kNoClusterReason) : halt.value;
 }
 
 Task<uint32_t> ActiveController::manage_cluster() {
@@ -108,10 +96,10 @@ void ActiveController::end_term() {
 Task<> ActiveController::poll_coordinator() {
   Coordinator& coordinator = state_.environment.coordinator;
   while (true) {
-    if (const auto halt = co_await coordinator.read_key(kHaltKey)) {
+    if (const auto halt_reason = co_await read_halt_reason()) {
       // The keys may have been rewritten during the halt, so only a new term lifts it.
-      was_halt_cleared_ = halt->value.empty() && !state_.halt_reason.empty();
-      if (!was_halt_cleared_) state_.halt_reason = halt->value;
+      was_halt_cleared_ = halt_reason->empty() && !state_.halt_reason.empty();
+      if (!was_halt_cleared_) state_.halt_reason = *halt_reason;
     }
     if (const auto controllers = co_await coordinator.read_prefix(kControllerKeyPrefix)) {
       controller_count_ = controllers->size();
@@ -202,8 +190,10 @@ void ActiveController::record_report(Member& member, const pb::HeartbeatRequest&
     if (is_first_report) state_.assignment_needed.notify_all();
     return;
   }
-  if (is_first_report) ++state_.target_start_count;
   NodeEntry& node = state_.nodes.at(member.id.node_id);
+  // A waiting drive may replace another when it is mounted.
+  if (is_first_report || std::ranges::count(node.drives, pb::DRIVE_STATE_WAITING, &pb::DriveReport::state) > 0)
+    ++state_.target_start_count;
   node.drives.assign(request.report().drives().begin(), request.report().drives().end());
   for (const pb::DriveReport& drive : node.drives) node.advance_watermark(drive);
   if (node.drive_watermarks.size() > node.drives.size() + kMaxAbsentWatermarkCount) {
@@ -217,6 +207,7 @@ void ActiveController::record_report(Member& member, const pb::HeartbeatRequest&
 pb::HeartbeatResponse ActiveController::make_response(const Member& member, const pb::HeartbeatRequest& request) const {
   pb::HeartbeatResponse response;
   response.set_term(state_.term);
+  response.set_cluster_id(state_.cluster_id);
   *response.mutable_map() = state_.map.make_delta(request.map_version(), member.role);
   *response.mutable_directives() = make_directives(member);
   if (member.role == pb::NODE_ROLE_GATEWAY && request.has_report()) {
@@ -239,6 +230,8 @@ pb::Directives ActiveController::make_directives(const Member& member) const {
   pb::Directives directives;
   directives.set_unix_time_ms(summary_.reference_time_ms);
   const NodeEntry& node = state_.nodes.at(member.id.node_id);
+  directives.set_are_absent_drives_repaired(node.is_target() && member.report_count > 0 &&
+                                            state_.settled_target_start_count == state_.target_start_count);
   for (const pb::DriveReport& drive : node.drives) {
     if (node.is_drive_draining(drive.drive_id())) directives.add_draining_drive_ids(drive.drive_id());
     if (drive.state() == pb::DRIVE_STATE_STALE && stale_drive_policy_.may_erase_drives() &&

@@ -16,7 +16,7 @@ class ActiveController {
  public:
   ActiveController(NodeEnvironment environment, const ControllerConfig& config, Election& election);
 
-  // Reads the cluster from etcd, and creates it first if etcd has none.
+  // If etcd has no cluster, the controller registers nodes, and otherwise behaves as in a halt.
   Task<Result<void>> load_cluster();
   // Resumes if this controller should resign, with the next value of LeaderRecord.resignation_count.
   Task<uint32_t> manage_cluster();
@@ -36,7 +36,8 @@ class ActiveController {
     uint64_t failover_count;
   };
 
-  Task<Result<void>> create_cluster();
+  // Returns an empty string if the cluster may serve. Also sets the cluster id, if it is not yet known.
+  Task<Result<std::string>> read_halt_reason();
   Task<> poll_coordinator();
   Task<> record_usage();
   bool should_resign();

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "cluster/placeable_space.h"
+#include "controller/cluster_creation.h"
 #include "controller/cluster_summary.h"
 #include "controller/recovery_problems.h"
 #include "controller/target_map.h"
@@ -28,6 +29,9 @@ std::string get_drive_remedy(const NodeEntry& node, pb::DriveState state) {
     case pb::DRIVE_STATE_FOREIGN:
       return "It may hold needed data, and the target's log names its owner. Give the target its previous name, or "
              "return the drive to its owner.";
+    case pb::DRIVE_STATE_WAITING:
+      return "It is left unchanged until `zonestore init` or `zonestore rebuild` has run. If it should hold data, "
+             "check that its disk is mounted.";
     case pb::DRIVE_STATE_WITHHELD:
       return fmt::format(
           "Targets in three failure domains lack their previous drives. Mount their disks and restart "
@@ -47,7 +51,11 @@ class StatusBuilder {
 
   pb::ClusterStatus build_status(std::string_view coordinator_error) {
     add_totals();
-    if (!state_.halt_reason.empty()) {
+    if (state_.halt_reason == kNoClusterReason) {
+      add_problem(Health::kUnavailable, "no_cluster", state_.halt_reason,
+                  "For a new cluster, run `zonestore init`. If etcd was lost, start the targets with their drives, "
+                  "and run `zonestore rebuild`.");
+    } else if (!state_.halt_reason.empty()) {
       add_problem(Health::kUnavailable, "halted", "the cluster is halted: " + state_.halt_reason,
                   "Stop all controllers, gateways and targets, start them again, and run `zonestore rebuild`.");
     }
@@ -117,7 +125,7 @@ class StatusBuilder {
   }
 
   void check_capacity() {
-    if (summary_.has_unknown_target) return;
+    if (summary_.has_unknown_target || state_.cluster_id == 0) return;
     if (summary_.domain_capacity_bytes.size() < kRequiredFailureDomainCount) {
       add_problem(Health::kUnavailable, "too_few_failure_domains",
                   fmt::format("writes need {} failure domains with a writable drive, and {} are up",

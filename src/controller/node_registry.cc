@@ -100,7 +100,6 @@ Task<Result<void>> NodeRegistry::reload_node(uint32_t node_id) {
 
 Task<Result<pb::RegisterNodeResponse>> NodeRegistry::register_node(pb::RegisterNodeRequest request) {
   ZS_CO_TRY(validate_registration(request));
-  if (state_.cluster_id == 0) co_return make_error(ErrorCode::kUnavailable, "halted: {}", state_.halt_reason);
   const uint32_t node_id = compute_node_id(request.name());
   // When every node starts at once, unlimited registrations would delay each other's probes beyond their timeout.
   ZS_CO_ASSIGN(const RegistrationPermits permits,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/drive_description.pb.h"
 #include "protocol/target_messages.h"
 #include "rpc/rpc.h"
 
@@ -41,6 +42,7 @@ inline constexpr RpcMethod<pb::VerifyRecordRequest, pb::VerifyRecordResponse> kV
 inline constexpr RpcMethod<pb::GetRootSequenceRequest, pb::GetRootSequenceResponse> kGetRootSequence{111,
                                                                                                      RpcLane::kAppend};
 inline constexpr RpcMethod<pb::ReserveZoneRequest, pb::ReserveZoneResponse> kReserveZone{112, RpcLane::kAppend};
+inline constexpr RpcMethod<pb::DescribeDrivesRequest, pb::DescribeDrivesResponse> kDescribeDrives{113, RpcLane::kBulk};
 inline constexpr RpcMethod<pb::ChargeCopyBatchRequest, pb::ChargeCopyBatchResponse> kChargeCopyBatch{120,
                                                                                                      RpcLane::kBulk};
 

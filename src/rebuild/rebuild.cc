@@ -6,17 +6,17 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "cluster/admin_client.h"
 #include "cluster/coordinator_keys.h"
 #include "cluster/node_id.h"
-#include "format/zone.pb.h"
 #include "rebuild/bucket_selection.h"
+#include "rebuild/drive_survey.h"
 #include "rebuild/target_access.h"
 #include "rebuild/target_coverage.h"
 
 namespace zonestore {
 namespace {
 
+constexpr const char* kHaltReason = "`zonestore rebuild` is running or was interrupted";
 constexpr int kMaxAttemptCount = 5;
 constexpr Duration kRetryInterval = 500ms;
 // Gateways poll kAccessRevisionKey every second.
@@ -33,10 +33,11 @@ class RebuildAttempt {
       : environment_(environment), options_(options) {}
 
   Task<Result<RebuildReport>> rebuild_keys() {
+    target_deadline_ = environment_.runtime.get_time() + options_.target_timeout;
+    ZS_CO_TRY(co_await establish_cluster_id());
     ZS_CO_TRY(co_await claim_halt_key());
-    ZS_CO_TRY(co_await ensure_cluster_key());
     ZS_CO_TRY(co_await wait_for_targets());
-    // A target that mounts its drives rewrites the key.
+    // A node that has just detected the halt may have rewritten the key.
     ZS_CO_TRY(co_await claim_halt_key());
     // Read before sealing: if a root is unchanged when it is deleted, then its owner has no unsealed log segment.
     ZS_CO_ASSIGN(old_roots_, co_await environment_.coordinator.read_prefix(kRootKeyPrefix));
@@ -49,7 +50,6 @@ class RebuildAttempt {
     ZS_CO_TRY(co_await replace_buckets());
     ZS_CO_TRY(co_await replace_roots());
     ZS_CO_TRY(co_await register_missing_targets());
-    ZS_CO_TRY(co_await choose_cluster_id());
     co_await environment_.runtime.sleep_until(access_key_time);
     co_return report_;
   }
@@ -58,8 +58,9 @@ class RebuildAttempt {
   Task<Result<void>> end_halt() {
     pb::ClusterRecord cluster;
     cluster.set_cluster_id(report_.cluster_id);
+    cluster.set_rebuild_id(environment_.runtime.generate_random() | 1);
     pb::LeaderRecord leader;
-    leader.set_term(status_.controller_term() + 1);
+    leader.set_term(survey_.status.controller_term() + 1);
     return commit_writes({.writes = {{kClusterKey, cluster.SerializeAsString()},
                                      {kLeaderKey, leader.SerializeAsString()},
                                      {kHaltKey, std::nullopt}}});
@@ -70,10 +71,10 @@ class RebuildAttempt {
     ZS_CO_ASSIGN(CoordinatorEntry halt, co_await environment_.coordinator.read_key(kHaltKey));
     if (halt.revision == 0 && !options_.halts_cluster) {
       co_return make_error(ErrorCode::kAlreadyExists,
-                           "the cluster is not halted, so nothing was changed. If etcd is empty, first start the "
-                           "controllers and targets; if it was restored from a snapshot, pass --halt");
+                           "the cluster is not halted, so nothing was changed. If etcd was restored from a snapshot, "
+                           "pass --halt. If `zonestore init` was run by mistake, start again with an empty etcd");
     }
-    if (halt.revision == 0) halt.value = "`zonestore rebuild` is running or was interrupted";
+    if (halt.revision == 0) halt.value = kHaltReason;
     ZS_CO_ASSIGN(halt_revision_,
                  co_await environment_.coordinator.compare_and_swap(kHaltKey, halt.revision, halt.value));
     co_return {};
@@ -92,22 +93,38 @@ class RebuildAttempt {
     co_return {};
   }
 
-  // A controller creates no cluster in a halted etcd, and registers no target without one. A new term loads the key.
-  Task<Result<void>> ensure_cluster_key() {
+  // Gives an empty etcd the cluster id of the drives. Until then, the targets write nothing to them.
+  Task<Result<void>> establish_cluster_id() {
     ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await environment_.coordinator.read_key(kClusterKey));
-    if (entry.revision != 0) co_return {};
     pb::ClusterRecord cluster;
-    cluster.set_cluster_id(environment_.runtime.generate_random() | 1);
-    co_return co_await commit_writes({.writes = {{kClusterKey, cluster.SerializeAsString()}, {kLeaderKey, ""}}});
+    if (!cluster.ParseFromString(entry.value))
+      co_return make_error(ErrorCode::kCorruption, "etcd key={} is malformed", kClusterKey);
+    if (entry.revision == 0) {
+      ZS_CO_TRY(co_await wait_for_targets());
+      ZS_CO_ASSIGN(const uint64_t cluster_id, find_cluster_id(survey_));
+      ZS_CO_TRY(check_coverage(list_identified_drive_ids(survey_), /*has_segment_tables=*/false));
+      cluster.set_cluster_id(cluster_id);
+      ZS_CO_ASSIGN(const CoordinatorEntry halt, co_await environment_.coordinator.read_key(kHaltKey));
+      halt_revision_ = halt.revision;
+      ZS_CO_TRY(co_await commit_writes({.comparisons = {{kClusterKey, 0}},
+                                        .writes = {{kClusterKey, cluster.SerializeAsString()},
+                                                   {kHaltKey, halt.revision != 0 ? halt.value : kHaltReason}}}));
+      ZS_PROBE("rebuild.cluster_id_established");
+    }
+    report_.cluster_id = cluster.cluster_id();
+    co_return {};
   }
 
   Task<Result<void>> wait_for_targets() {
-    AdminClient admin(environment_);
-    const TimePoint deadline = environment_.runtime.get_time() + options_.target_timeout;
+    const TimePoint mount_deadline = environment_.runtime.get_time() + options_.target_timeout;
     while (true) {
-      ZS_CO_ASSIGN(status_, co_await admin.get_status());
-      const size_t running_count = std::ranges::count_if(status_.nodes(), is_running_target);
-      if (running_count >= options_.target_count || environment_.runtime.get_time() >= deadline) co_return {};
+      Result<DriveSurvey> survey = co_await survey_drives(environment_, report_.cluster_id);
+      const TimePoint now = environment_.runtime.get_time();
+      if (!survey && now >= mount_deadline) co_return std::unexpected(survey.error());
+      if (survey && (survey->descriptions.size() >= options_.target_count || now >= target_deadline_)) {
+        survey_ = *std::move(survey);
+        co_return {};
+      }
       co_await environment_.runtime.sleep_for(kRetryInterval);
     }
   }
@@ -117,7 +134,7 @@ class RebuildAttempt {
     const TimePoint deadline = environment_.runtime.get_time() + options_.target_timeout;
     pb::ReportZonesRequest request;
     request.set_segment_id(0);  // No replica matches.
-    for (const pb::ClusterStatus::Node& node : status_.nodes()) {
+    for (const pb::ClusterStatus::Node& node : survey_.status.nodes()) {
       while (is_running_target(node) && environment_.runtime.get_time() < deadline) {
         ZS_CO_ASSIGN(const auto reply,
                      co_await targets.call_target(node.node_id(), kReportZones, request, options_.target_timeout));
@@ -129,20 +146,24 @@ class RebuildAttempt {
   }
 
   Task<Result<void>> read_zones() {
-    TargetAccess access(environment_, status_);
+    TargetAccess access(environment_, survey_.status);
     SegmentServices& services = access.get_services();
     ZS_CO_TRY(co_await wait_for_inspection(services.targets));
     ZS_CO_ASSIGN(inventory_, co_await seal_and_list_zones(services));
     ZS_CO_TRY(check_drives_are_listed());
-    ZS_CO_TRY(check_coverage());
-    ZS_CO_ASSIGN(ranges_, co_await replay_ranges(services, inventory_));
+    ZS_CO_TRY(check_coverage(inventory_.drive_ids, /*has_segment_tables=*/false));
+    Result<std::vector<RebuiltRange>> ranges = co_await replay_ranges(services, inventory_);
+    // Missing drives are the likelier cause, and have a remedy.
+    if (has_error(ranges, ErrorCode::kCorruption))
+      ZS_CO_TRY(check_coverage(inventory_.drive_ids, /*has_segment_tables=*/true));
+    ZS_CO_ASSIGN(ranges_, std::move(ranges));
     report_.range_count = ranges_.size();
     report_.segment_count = inventory_.segments.size();
-    co_return check_coverage();
+    co_return check_coverage(inventory_.drive_ids, /*has_segment_tables=*/true);
   }
 
   Result<void> check_drives_are_listed() const {
-    for (const pb::ClusterStatus::Node& node : status_.nodes()) {
+    for (const pb::ClusterStatus::Node& node : survey_.status.nodes()) {
       for (const pb::ClusterStatus::Drive& drive : node.drives()) {
         if (!is_running_target(node) || !is_readable_drive(drive) || inventory_.drive_ids.contains(drive.drive_id()))
           continue;
@@ -154,17 +175,19 @@ class RebuildAttempt {
   }
 
   // Every committed record is in three failure domains, so it is found unless all three are incomplete.
-  Result<void> check_coverage() {
+  Result<void> check_coverage(const std::set<uint64_t>& read_drive_ids, bool has_segment_tables) {
     std::map<uint64_t, uint32_t> required_drives;
     for (const RebuiltRange& range : ranges_) required_drives.insert(range.target_ids.begin(), range.target_ids.end());
-    coverage_ = compute_target_coverage(status_, options_.target_count, inventory_.drive_ids, required_drives);
+    coverage_ = compute_target_coverage(survey_, options_.target_count, read_drive_ids,
+                                        has_segment_tables ? &required_drives : nullptr);
     report_.incomplete_domains = coverage_.incomplete_domains;
     if (coverage_.incomplete_domains.size() < kReplicaCount || options_.ignores_missing_targets) return {};
-    return make_error(ErrorCode::kInvalidArgument,
-                      "targets or drives are missing in up to {} failure domains ({}), and may hold the only copies of "
-                      "acknowledged writes. Start them, or pass --ignore-missing-targets if they are in at most two "
-                      "failure domains or will never return",
-                      coverage_.incomplete_domains.size(), fmt::join(coverage_.incomplete_domains, "; "));
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "targets or drives are missing in up to {} failure domains ({}), and may hold the only copies of "
+        "acknowledged writes. Mount their disks, start or restart those targets, and repeat this command. "
+        "Pass --ignore-missing-targets only if they are in at most two failure domains or will never return",
+        coverage_.incomplete_domains.size(), fmt::join(coverage_.incomplete_domains, "; "));
   }
 
   Task<Result<void>> replace_buckets() {
@@ -220,24 +243,11 @@ class RebuildAttempt {
     co_return {};
   }
 
-  // Returns to the id on most targets' drives, in place of the one that a controller drew for the empty etcd.
-  Task<Result<void>> choose_cluster_id() {
-    ZS_CO_ASSIGN(const auto entries, co_await environment_.coordinator.read_prefix(kDriveGenerationsKeyPrefix));
-    std::map<uint64_t, size_t> target_counts = {{status_.cluster_id(), 0}};
-    for (const CoordinatorEntry& entry : entries) {
-      pb::DriveGenerations record;
-      if (record.ParseFromString(entry.value) && record.adopted_cluster_id() != 0)
-        ++target_counts[record.adopted_cluster_id()];
-    }
-    report_.cluster_id =
-        std::ranges::max_element(target_counts, {}, [](const auto& entry) { return entry.second; })->first;
-    co_return {};
-  }
-
   NodeEnvironment environment_;
   const RebuildOptions options_;
   int64_t halt_revision_ = 0;
-  pb::ClusterStatus status_;
+  TimePoint target_deadline_;
+  DriveSurvey survey_;
   std::vector<CoordinatorEntry> old_roots_;
   ZoneInventory inventory_;
   std::vector<RebuiltRange> ranges_;

@@ -30,7 +30,8 @@ struct RebuildReport {
 // disables all access keys, and ends the halt. It seals zones, and neither writes nor resets any. It may be cancelled
 // and repeated; of concurrent calls, at most one succeeds. See docs/runbook.md.
 //
-// Errors: kAlreadyExists if the cluster is not halted; kInvalidArgument if too many targets are missing; kCorruption if
+// Errors: kAlreadyExists if the cluster is not halted; kInvalidArgument if too many targets are missing or the
+// drives belong to several clusters; kCorruption if
 // the reachable zones lack a checkpoint or committed records.
 Task<Result<RebuildReport>> rebuild_coordinator(NodeEnvironment environment, RebuildOptions options);
 

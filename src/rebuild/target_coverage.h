@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/controller.pb.h"
+#include "rebuild/drive_survey.h"
 
 namespace zonestore {
 
@@ -18,9 +18,10 @@ struct TargetCoverage {
   std::set<uint32_t> unregistered_target_ids;
 };
 
-// `required_drives` maps the id of each drive that a segment table names to its target's id.
-TargetCoverage compute_target_coverage(const pb::ClusterStatus& status, size_t expected_target_count,
+// `required_drives` maps the id of each drive that a segment table names to its target's id. While it is null, because
+// the tables are not yet read, the result is provisional: targets without data are assumed to be the missing ones.
+TargetCoverage compute_target_coverage(const DriveSurvey& survey, size_t expected_target_count,
                                        const std::set<uint64_t>& read_drive_ids,
-                                       const std::map<uint64_t, uint32_t>& required_drives);
+                                       const std::map<uint64_t, uint32_t>* required_drives);
 
 }  // namespace zonestore

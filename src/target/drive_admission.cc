@@ -1,7 +1,8 @@
 #include "target/drive_admission.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
-#include <set>
 
 #include "base/log.h"
 #include "base/probe.h"
@@ -15,76 +16,135 @@ namespace {
 // Absent drives stay listed, so that they can return, up to this count.
 constexpr int kMaxListedDriveCount = 256;
 constexpr int kMaxBootIdCount = 16;
+constexpr int kMaxRebuildIdCount = 16;
+// In DriveMembership::target_drives, it represents the previous drives of a target that has started without any.
+constexpr uint64_t kUnknownDriveId = 0;
 
-enum class Classification : uint8_t { kFailed, kEmpty, kCurrent, kAhead, kStale, kForeign, kWithheld };
+enum class Classification : uint8_t {
+  kFailed,
+  kWaiting,
+  kEmpty,
+  kCurrent,
+  kAhead,
+  kServing,  // An earlier call has mounted it.
+  kStale,
+  kForeign,
+  kWithheld
+};
 
 struct Candidate {
   DriveStore* store = nullptr;
   DriveInventory inventory;
-  Classification classification = Classification::kFailed;
+  Classification classification = Classification::kWaiting;
 
   bool is_accepted() const {
     return store->get_scheduler().get_status() &&
            (classification == Classification::kEmpty || classification == Classification::kCurrent ||
-            classification == Classification::kAhead);
+            classification == Classification::kAhead || classification == Classification::kServing);
+  }
+
+  uint64_t get_cluster_id() const {
+    const uint64_t cluster_id = inventory.superblock.membership().cluster_id();
+    return cluster_id != 0 ? cluster_id : store->get_superblock_log().get_identity().cluster_id();
+  }
+
+  bool has_served() const {
+    return inventory.superblock.confirmed_generation() > 0 || !inventory.replica_zones.empty();
   }
 };
 
+}  // namespace
+
 // One update of the target's pb::DriveGenerations. A drive stores a generation before etcd does, and confirms it
 // afterwards, so a crash at any step makes it look neither stale nor ahead.
-class DriveAdmission {
+class DriveMounter::Admission {
  public:
-  DriveAdmission(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,
-                 size_t attached_drive_count)
-      : context_(context), coordinator_(coordinator), node_(node), attached_drive_count_(attached_drive_count) {}
+  explicit Admission(DriveMounter& mounter)
+      : context_(mounter.context_),
+        coordinator_(mounter.coordinator_),
+        node_(mounter.node_),
+        stores_(mounter.stores_),
+        state_(mounter.state_),
+        attached_drive_count_(stores_.size()) {}
 
-  Task<Result<MountedDrives>> mount_drives(const std::vector<std::unique_ptr<ZonedDrive>>& drives) {
-    ZS_CO_TRY(co_await read_record());
-    MountedDrives mounted;
-    for (const auto& drive : drives) {
-      mounted.stores.push_back(std::make_unique<DriveStore>(context_, *drive));
-      candidates_.push_back({.store = mounted.stores.back().get()});
+  Task<Result<void>> mount_drives() {
+    ZS_CO_TRY(co_await classify_drives([](const DriveStore& /*store*/) { return true; }));
+    if (!is_halted_) {
+      ZS_CO_ASSIGN(state_.replacements_revision, co_await register_replacements());
+      ZS_CO_TRY(co_await admit_drives());
+    } else {
+      for (Candidate& candidate : candidates_) {
+        if (candidate.classification == Classification::kEmpty)
+          apply_classification(candidate, Classification::kWaiting);
+      }
     }
-    co_await run_on_drives(&DriveAdmission::load_inventory);
-    ZS_CO_TRY(co_await detect_lost_coordinator());
-    for (Candidate& candidate : candidates_) apply_classification(candidate, classify_drive(candidate));
-    ZS_CO_ASSIGN(mounted.replacements_revision, co_await register_replacements());
-    ZS_CO_TRY(co_await admit_drives());
-    mounted.is_halted = is_halted_;
-    mounted.missing_drives = list_missing_drives();
-    co_return mounted;
+    record_state();
+    co_await start_serving();
+    state_.is_halted = is_halted_;
+    co_return {};
   }
 
   Task<Result<void>> reformat_drive(DriveStore& store) {
-    ZS_CO_TRY(co_await read_record());
-    if (is_halted_) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted");
+    ZS_CO_TRY(co_await classify_drives([](const DriveStore& /*store*/) { return false; }));
     candidates_.push_back({.store = &store, .classification = Classification::kEmpty});
-    co_return co_await admit_drives();
+    co_return co_await add_drives();
   }
 
-  Task<Result<void>> mount_withheld_drives(const std::vector<std::unique_ptr<DriveStore>>& stores) {
-    ZS_CO_TRY(co_await read_record());
-    if (is_halted_) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted");
-    for (const auto& store : stores) {
-      if (store->get_state() == pb::DRIVE_STATE_WITHHELD) candidates_.push_back({.store = store.get()});
-    }
-    co_await run_on_drives(&DriveAdmission::load_inventory);
-    for (Candidate& candidate : candidates_) apply_classification(candidate, classify_drive(candidate));
-    co_return co_await admit_drives();
+  Task<Result<void>> mount_withheld_drives() {
+    ZS_CO_TRY(co_await classify_drives(
+        [](const DriveStore& store) { return store.get_state() == pb::DRIVE_STATE_WITHHELD; }));
+    co_return co_await add_drives();
   }
 
  private:
-  using Step = Task<Result<void>> (DriveAdmission::*)(Candidate&);
+  using Step = Task<Result<void>> (Admission::*)(Candidate&);
+
+  // The candidates are the drives that serve, and the others for which `is_selected` holds.
+  Task<Result<void>> classify_drives(bool (*is_selected)(const DriveStore&)) {
+    for (const auto& store : stores_) {
+      if (store->is_healthy()) {
+        candidates_.push_back({.store = store.get(),
+                               .inventory = {.superblock = store->get_superblock_log().get_superblock()},
+                               .classification = Classification::kServing});
+      } else if (is_selected(*store)) {
+        candidates_.push_back({.store = store.get()});
+      }
+    }
+    ZS_CO_TRY(co_await read_record());
+    co_await run_on_drives(&Admission::load_inventory);
+    merge_drive_lists();
+    for (Candidate& candidate : candidates_) apply_classification(candidate, classify_drive(candidate));
+    co_return co_await halt_cluster_if_needed();
+  }
+
+  Task<Result<void>> add_drives() {
+    if (is_halted_) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted");
+    ZS_CO_TRY(co_await admit_drives());
+    co_await start_serving();
+    co_return {};
+  }
 
   Task<Result<void>> read_record() {
+    ZS_CO_ASSIGN(const CoordinatorEntry cluster_entry, co_await coordinator_.read_key(kClusterKey));
     ZS_CO_ASSIGN(entry_, co_await coordinator_.read_key(get_key()));
-    if (!record_.ParseFromString(entry_.value)) {
-      co_return make_error(ErrorCode::kCorruption, "etcd key={} is malformed", get_key());
-    }
     ZS_CO_ASSIGN(const CoordinatorEntry halt, co_await coordinator_.read_key(kHaltKey));
-    is_halted_ = halt.revision != 0;
     ZS_CO_ASSIGN(const CoordinatorEntry rebuild, co_await coordinator_.read_key(kRebuildKey));
-    rebuild_revision_ = rebuild.revision;
+    ZS_CO_ASSIGN(const CoordinatorEntry later_cluster_entry, co_await coordinator_.read_key(kClusterKey));
+    if (later_cluster_entry.revision != cluster_entry.revision)
+      co_return make_error(ErrorCode::kConflict, "etcd key={} has just changed", kClusterKey);
+    pb::ClusterRecord cluster;
+    if (!record_.ParseFromString(entry_.value) || !cluster.ParseFromString(cluster_entry.value))
+      co_return make_error(ErrorCode::kCorruption, "etcd key={} or key={} is malformed", get_key(), kClusterKey);
+    cluster_id_ = cluster.cluster_id();
+    if (state_.cluster_id != 0 && cluster_id_ != state_.cluster_id) {
+      co_return make_error(ErrorCode::kUnavailable, "etcd no longer has cluster_id={:016x}; restart this target",
+                           state_.cluster_id);
+    }
+    cluster_revision_ = cluster_entry.revision;
+    // A rebuild by version 0.2.0 has no id.
+    rebuild_id_ = cluster.rebuild_id() != 0 ? cluster.rebuild_id() : rebuild.revision;
+    has_halt_key_ = halt.revision != 0;
+    is_halted_ = has_halt_key_ || cluster_id_ == 0;
     co_return {};
   }
 
@@ -126,30 +186,77 @@ class DriveAdmission {
 
   // NOLINTNEXTLINE(readability-convert-member-functions-to-static): it is a Step.
   Task<Result<void>> load_inventory(Candidate& candidate) {
+    if (candidate.classification == Classification::kServing) co_return {};
+    ZS_CO_TRY(candidate.store->get_scheduler().get_status());
     ZS_CO_ASSIGN(candidate.inventory, co_await read_drive_inventory(candidate.store->get_scheduler()));
     candidate.store->get_superblock_log().load_inventory(candidate.inventory);
     co_return {};
   }
 
-  // An empty etcd gets a new cluster id. A drive with this target's name and another cluster id therefore means that
-  // etcd was lost, unless this target has already served in this cluster, or the cluster may hold data of its own.
-  Task<Result<void>> detect_lost_coordinator() {
-    const bool has_other_cluster_id = std::ranges::any_of(candidates_, [&](const Candidate& candidate) {
-      return candidate.inventory.identity && candidate.inventory.identity->cluster_id() != node_.cluster_id;
-    });
-    if (entry_.revision != 0 || !has_other_cluster_id) co_return {};
-    ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(kDriveGenerationsKeyPrefix));
-    const bool has_adopted_peer = std::ranges::any_of(entries, [](const CoordinatorEntry& entry) {
-      pb::DriveGenerations record;
-      return record.ParseFromString(entry.value) && record.adopted_cluster_id() != 0;
-    });
-    is_coordinator_lost_ =
-        is_halted_ || (rebuild_revision_ == 0 && (has_adopted_peer || std::ssize(entries) < kReplicaCount));
-    if (is_coordinator_lost_ || rebuild_revision_ != 0) co_return {};
-    // Targets with empty drives may have started first.
-    ZS_CO_ASSIGN(const CoordinatorEntry catalog, co_await coordinator_.read_key(kCatalogRevisionKey));
-    is_coordinator_lost_ = catalog.revision == 0;
+  bool has_own_name(const Candidate& candidate) const {
+    return candidate.store->get_superblock_log().get_identity().target_name() == context_.config.name &&
+           !candidate.inventory.has_foreign_content;
+  }
+
+  // Collects the drives that etcd or any of the target's drives knows to have served with it. A rebuilt or restored
+  // etcd lacks some of them.
+  void merge_drive_lists() {
+    uint64_t last_generation = record_.generation();
+    bool has_list = false;
+    for (const Candidate& candidate : candidates_) {
+      if (!has_own_name(candidate) || (cluster_id_ != 0 && candidate.get_cluster_id() != cluster_id_)) continue;
+      has_list |= candidate.has_served();
+      last_generation = std::max(last_generation, candidate.inventory.superblock.confirmed_generation());
+      for (const auto& drive : candidate.inventory.superblock.membership().target_drives())
+        add_target_drive(drive.drive_id(), drive.generation());
+    }
+    for (const pb::DriveGenerations::Drive& listed : record_.drives()) {
+      if (listed.generation() >= last_generation) add_target_drive(listed.drive_id(), listed.generation());
+    }
+    if (state_.is_halted && !has_list && (rebuild_id_ != 0 || !record_.drives().empty()))
+      add_target_drive(kUnknownDriveId, 0);
+    if (!state_.is_halted) {
+      for (const uint64_t drive_id : state_.absent_drive_ids) add_target_drive(drive_id, 0);
+    }
+    for (const auto& [drive_id, generation] : target_drives_) {
+      if (drive_id == kUnknownDriveId) continue;
+      pb::DriveGenerations::Drive& listed = get_listed_drive(drive_id);
+      listed.set_generation(std::max(listed.generation(), generation));
+    }
+  }
+
+  void add_target_drive(uint64_t drive_id, uint64_t generation) {
+    target_drives_[drive_id] = std::max(target_drives_[drive_id], generation);
+  }
+
+  Task<Result<void>> halt_cluster_if_needed() {
+    if (halt_reason_.empty() || has_halt_key_) co_return {};
+    ZS_CO_TRY(co_await coordinator_.commit_transaction(
+        {.comparisons = {{kClusterKey, cluster_revision_}, {kHaltKey, 0}, {get_key(), entry_.revision}},
+         .writes = {{kHaltKey, halt_reason_}}}));
+    is_halted_ = true;
     co_return {};
+  }
+
+  void record_state() {
+    const bool is_first_mount = std::exchange(state_.cluster_id, cluster_id_) == 0;
+    state_.missing_drives = list_missing_drives();
+    state_.identified_drives.clear();
+    if (is_first_mount) state_.absent_drive_ids.clear();
+    // A drive that fails later has served in this run, so the controller's directive may not account for it.
+    for (const auto& [drive_id, generation] : target_drives_) {
+      if (is_first_mount || drive_id == kUnknownDriveId) state_.absent_drive_ids.insert(drive_id);
+    }
+    for (const Candidate& candidate : candidates_) {
+      const bool awaits_cluster_id =
+          cluster_id_ == 0 && candidate.classification == Classification::kWaiting && candidate.has_served();
+      if (!candidate.is_accepted() && !awaits_cluster_id) continue;
+      state_.absent_drive_ids.erase(candidate.store->get_drive_id());
+      pb::DescribeDrivesResponse::Drive& drive = state_.identified_drives.emplace_back();
+      drive.set_drive_id(candidate.store->get_drive_id());
+      drive.set_cluster_id(awaits_cluster_id ? candidate.get_cluster_id() : cluster_id_);
+      drive.set_name(candidate.store->get_name());
+    }
   }
 
   // Withholds the drives that replace absent ones, unless DriveReplacements admits this target. Returns the
@@ -157,7 +264,7 @@ class DriveAdmission {
   Task<Result<int64_t>> register_replacements() {
     ZS_CO_ASSIGN(DriveReplacements replacements, co_await DriveReplacements::read_record(coordinator_));
     const std::string& name = context_.config.name;
-    if (std::ranges::any_of(candidates_, std::bind_front(&DriveAdmission::is_replacement, this))) {
+    if (std::ranges::any_of(candidates_, std::bind_front(&Admission::is_replacement, this))) {
       replacements.add_target(name, context_.config.failure_domain);
     } else if (!replacements.erase_targets(
                    [&](const auto& target) { return target.name() == name && target.is_withheld(); })) {
@@ -197,30 +304,64 @@ class DriveAdmission {
   Classification classify_drive(const Candidate& candidate) const {
     const DriveInventory& inventory = candidate.inventory;
     if (!candidate.store->get_scheduler().get_status()) return Classification::kFailed;
+    if (candidate.classification == Classification::kServing) return Classification::kServing;
     if (inventory.has_foreign_content) return Classification::kForeign;
     if (!inventory.identity) return Classification::kEmpty;
+    if (!has_own_name(candidate) || is_duplicate(candidate)) return Classification::kForeign;
+    if (cluster_id_ == 0) return Classification::kWaiting;
 
-    const pb::Superblock& superblock = inventory.superblock;
     const auto listed = find_listed_drive(inventory.identity->drive_id());
     const bool is_listed = listed != record_.drives().end();
-    if (inventory.identity->target_name() != context_.config.name || is_duplicate(candidate))
-      return Classification::kForeign;
-    if (inventory.identity->cluster_id() != node_.cluster_id && !is_listed) {
-      return is_coordinator_lost_ ? Classification::kAhead : Classification::kForeign;
-    }
-    if (superblock.confirmed_generation() > record_.generation()) {
-      // A rebuild does not restore this record. It stays outdated until the target's first start afterwards.
-      return entry_.revision < rebuild_revision_ ? Classification::kCurrent : Classification::kAhead;
-    }
-    if (!is_listed) {
-      const bool has_served = superblock.confirmed_generation() > 0 || !inventory.replica_zones.empty();
-      return has_served ? Classification::kStale : Classification::kEmpty;
-    }
-    const auto report = node_.reported_drives.find(listed->drive_id());
-    const bool is_behind_report =
-        report != node_.reported_drives.end() && superblock.write_count() < report->second.write_count();
-    const bool is_stale = listed->is_stale() || superblock.generation() < listed->generation() || is_behind_report;
-    return is_stale ? Classification::kStale : Classification::kCurrent;
+    // Version 0.2.0 gave a temporary cluster id to the drives that it formatted in a halt.
+    if (candidate.get_cluster_id() != cluster_id_ && !is_listed) return Classification::kForeign;
+    if (!is_listed && !candidate.has_served()) return Classification::kEmpty;
+    if (is_behind_report(candidate) || (is_listed && is_behind(inventory.superblock, *listed)))
+      return Classification::kStale;
+    return is_ahead(inventory.superblock) ? Classification::kAhead : Classification::kCurrent;
+  }
+
+  // A rebuild does not restore the generations, so only those from the same period between rebuilds are comparable.
+  bool is_ahead(const pb::Superblock& superblock) const {
+    const auto& rebuild_ids = superblock.membership().rebuild_ids();
+    if (get_last_rebuild_id(superblock) == rebuild_id_) return superblock.confirmed_generation() > record_.generation();
+    return rebuild_id_ == 0 || absl::c_linear_search(rebuild_ids, rebuild_id_);
+  }
+
+  static uint64_t get_last_rebuild_id(const pb::Superblock& superblock) {
+    const auto& rebuild_ids = superblock.membership().rebuild_ids();
+    return rebuild_ids.empty() ? 0 : *rebuild_ids.rbegin();
+  }
+
+  // A copy has the id of its original, so staleness is a property of the contents, and not of the id.
+  static bool is_behind(const pb::Superblock& superblock, const pb::DriveGenerations::Drive& listed) {
+    // Version 0.2.0 listed a stale drive with that drive's own generation.
+    const bool is_listed_copy =
+        listed.is_stale() && !listed.has_min_write_count() && superblock.generation() == listed.generation();
+    const bool lacks_rebuild =
+        listed.rebuild_id() != 0 && !absl::c_linear_search(superblock.membership().rebuild_ids(), listed.rebuild_id());
+    return is_listed_copy || lacks_rebuild ||
+           std::pair(superblock.generation(), superblock.write_count()) <
+               std::pair(listed.generation(), listed.min_write_count());
+  }
+
+  bool is_behind_report(const Candidate& candidate) const {
+    const pb::Superblock& superblock = candidate.inventory.superblock;
+    const auto report = node_.reported_drives.find(candidate.store->get_drive_id());
+    return report != node_.reported_drives.end() &&
+           std::pair(superblock.generation(), superblock.write_count()) <
+               std::pair(report->second.generation(), report->second.write_count());
+  }
+
+  // Keeps what the contents had to reach, because the controller may forget its report.
+  void list_stale_drive(const Candidate& candidate) {
+    pb::DriveGenerations::Drive& listed = get_listed_drive(candidate.store->get_drive_id());
+    std::pair required(listed.generation() + (listed.is_stale() && !listed.has_min_write_count() ? 1 : 0),
+                       listed.min_write_count());
+    if (const auto report = node_.reported_drives.find(listed.drive_id()); report != node_.reported_drives.end())
+      required = std::max(required, std::pair(report->second.generation(), report->second.write_count()));
+    listed.set_is_stale(true);
+    listed.set_generation(required.first);
+    listed.set_min_write_count(required.second);
   }
 
   // Of several copies of one drive, only the first with the highest write count is not a duplicate.
@@ -242,12 +383,12 @@ class DriveAdmission {
         log_error(
             "drive={} is refused: it belongs to target={} of cluster_id={:016x}, and may hold needed data; if that "
             "was this target's name, set it as name in [target], or omit name",
-            store.get_name(), identity.target_name(), identity.cluster_id());
+            store.get_name(), identity.target_name(), candidate.get_cluster_id());
       } else {
         log_error(
             "drive={} is refused: it holds unknown data, duplicates another drive, or belongs to another cluster "
             "(it has cluster_id={:016x}); check the drive paths and etcd_endpoints",
-            store.get_name(), identity.cluster_id());
+            store.get_name(), candidate.get_cluster_id());
       }
       store.refuse_drive(pb::DRIVE_STATE_FOREIGN);
     } else if (classification == Classification::kWithheld) {
@@ -263,27 +404,41 @@ class DriveAdmission {
                   store.get_name(), candidate.inventory.superblock.generation(),
                   candidate.inventory.superblock.write_count());
       store.refuse_drive(pb::DRIVE_STATE_STALE);
-      list_drive(store).set_is_stale(true);
-    } else if (classification == Classification::kAhead) {
+      list_stale_drive(candidate);
+    } else if (classification == Classification::kWaiting) {
+      store.refuse_drive(pb::DRIVE_STATE_WAITING);
+    }
+    if (classification == Classification::kAhead ||
+        (classification == Classification::kWaiting && cluster_id_ == 0 && candidate.has_served())) {
       ZS_PROBE("target.drive_ahead_of_coordinator");
       halt_reason_ = fmt::format(
           "etcd was lost or restored from a snapshot: drive={} of target={} has cluster_id={:016x} "
-          "generation={}, and etcd has cluster_id={:016x} generation={}",
-          store.get_name(), context_.config.name, identity.cluster_id(), candidate.inventory.superblock.generation(),
-          node_.cluster_id, record_.generation());
+          "generation={}, and etcd has {}",
+          store.get_name(), context_.config.name, candidate.get_cluster_id(),
+          candidate.inventory.superblock.generation(),
+          cluster_id_ == 0 ? "no cluster" : fmt::format("generation={}", record_.generation()));
       log_error("{}", halt_reason_);
-      if (identity.cluster_id() != node_.cluster_id) record_.set_adopted_cluster_id(identity.cluster_id());
     }
   }
 
-  pb::DriveGenerations::Drive& list_drive(DriveStore& store) {
-    unlist_drive(store.get_drive_id());
+  // Lists the drive if it is not listed.
+  pb::DriveGenerations::Drive& get_listed_drive(uint64_t drive_id) {
+    const auto index = static_cast<int>(find_listed_drive(drive_id) - record_.drives().begin());
+    if (index < record_.drives_size()) return *record_.mutable_drives(index);
     if (record_.drives_size() >= kMaxListedDriveCount) unlist_drive(record_.drives(0).drive_id());
     pb::DriveGenerations::Drive& listed = *record_.add_drives();
-    listed.set_drive_id(store.get_drive_id());
-    listed.set_generation(store.get_superblock_log().get_superblock().generation());
-    listed.set_attached_drive_count(attached_drive_count_);
+    listed.set_drive_id(drive_id);
     return listed;
+  }
+
+  void list_accepted_drive(DriveStore& store) {
+    const pb::Superblock& superblock = store.get_superblock_log().get_superblock();
+    unlist_drive(store.get_drive_id());
+    pb::DriveGenerations::Drive& listed = get_listed_drive(store.get_drive_id());
+    listed.set_generation(superblock.generation());
+    listed.set_rebuild_id(get_last_rebuild_id(superblock));
+    listed.set_attached_drive_count(attached_drive_count_);
+    target_drives_[store.get_drive_id()] = superblock.generation();
   }
 
   // A drive counts as replaced once the target has as many identified drives without it as it had drives with it.
@@ -307,29 +462,41 @@ class DriveAdmission {
 
   Task<Result<void>> admit_drives() {
     uint64_t generation = record_.generation();
+    for (const pb::DriveGenerations::Drive& listed : record_.drives())
+      generation = std::max(generation, listed.generation());
     for (const Candidate& candidate : candidates_) {
       if (candidate.is_accepted()) generation = std::max(generation, candidate.inventory.superblock.generation());
     }
     record_.set_generation(generation + 1);
-    co_await run_on_drives(&DriveAdmission::store_generation);
+    co_await run_on_drives(&Admission::store_generation);
     ZS_PROBE("target.generation_stored");
     ZS_CO_TRY(co_await commit_record());
     ZS_PROBE("target.generation_committed");
-    co_await run_on_drives(&DriveAdmission::confirm_generation);
+    co_await run_on_drives(&Admission::confirm_generation);
+    co_return {};
+  }
+
+  Task<> start_serving() {
     for (Candidate& candidate : candidates_) {
-      if (candidate.is_accepted())
+      if (candidate.is_accepted() && candidate.classification != Classification::kServing)
         co_await candidate.store->start_serving(std::move(candidate.inventory.replica_zones));
     }
-    co_return {};
   }
 
   Task<Result<void>> store_generation(Candidate& candidate) {
     if (!candidate.is_accepted()) co_return {};
     if (candidate.classification == Classification::kEmpty)
-      ZS_CO_TRY(co_await candidate.store->format_drive(node_.cluster_id));
+      ZS_CO_TRY(co_await candidate.store->format_drive(cluster_id_));
     pb::Superblock& superblock = candidate.store->get_superblock_log().get_next_superblock();
     superblock.set_generation(record_.generation());
-    if (superblock.unidentified_loss() != pb::REPLICA_LOSS_NONE) {
+    superblock.mutable_membership()->set_cluster_id(cluster_id_);
+    if (get_last_rebuild_id(superblock) != rebuild_id_) {
+      auto& rebuild_ids = *superblock.mutable_membership()->mutable_rebuild_ids();
+      if (rebuild_ids.size() >= kMaxRebuildIdCount) rebuild_ids.erase(rebuild_ids.begin());
+      rebuild_ids.Add(rebuild_id_);
+    }
+    if (superblock.unidentified_loss() != pb::REPLICA_LOSS_NONE &&
+        !absl::c_linear_search(superblock.boot_ids_after_loss(), context_.boot_id)) {
       auto& boot_ids = *superblock.mutable_boot_ids_after_loss();
       if (boot_ids.size() >= kMaxBootIdCount) boot_ids.erase(boot_ids.begin());
       boot_ids.Add(context_.boot_id);
@@ -339,7 +506,14 @@ class DriveAdmission {
 
   Task<Result<void>> confirm_generation(Candidate& candidate) {
     if (!candidate.is_accepted()) co_return {};
-    candidate.store->get_superblock_log().get_next_superblock().set_confirmed_generation(record_.generation());
+    pb::Superblock& superblock = candidate.store->get_superblock_log().get_next_superblock();
+    superblock.set_confirmed_generation(record_.generation());
+    superblock.mutable_membership()->clear_target_drives();
+    for (const auto& [drive_id, generation] : target_drives_) {
+      pb::DriveMembership::Drive& drive = *superblock.mutable_membership()->add_target_drives();
+      drive.set_drive_id(drive_id);
+      drive.set_generation(generation);
+    }
     co_return co_await write_superblock(candidate);
   }
 
@@ -356,51 +530,79 @@ class DriveAdmission {
     co_return {};
   }
 
-  // The halt key is part of the transaction, because afterwards the drives no longer look ahead of etcd.
   Task<Result<int64_t>> commit_record() {
     for (const Candidate& candidate : candidates_) {
-      if (candidate.is_accepted()) list_drive(*candidate.store);
+      if (candidate.is_accepted()) list_accepted_drive(*candidate.store);
     }
-    CoordinatorTransaction transaction{.comparisons = {{get_key(), entry_.revision}},
-                                       .writes = {{get_key(), record_.SerializeAsString()}}};
-    if (!halt_reason_.empty()) {
-      transaction.writes.push_back({kHaltKey, halt_reason_});
-      is_halted_ = true;
-    }
-    return coordinator_.commit_transaction(std::move(transaction));
+    return coordinator_.commit_transaction(
+        {.comparisons = {{get_key(), entry_.revision}, {kClusterKey, cluster_revision_}, {kHaltKey, 0}},
+         .writes = {{get_key(), record_.SerializeAsString()}}});
   }
 
   TargetContext& context_;
   Coordinator& coordinator_;
   const NodeIdentity& node_;
+  const Stores& stores_;
+  State& state_;
   size_t attached_drive_count_;
   CoordinatorEntry entry_;
   pb::DriveGenerations record_;
   std::vector<Candidate> candidates_;
-  int64_t rebuild_revision_ = 0;
+  std::map<uint64_t, uint64_t> target_drives_;  // The next DriveMembership::target_drives: generations by drive id.
+  uint64_t cluster_id_ = 0;
+  int64_t cluster_revision_ = 0;
+  uint64_t rebuild_id_ = 0;
+  bool has_halt_key_ = false;
   bool is_halted_ = false;
-  bool is_coordinator_lost_ = false;
   std::string halt_reason_;
 };
 
-}  // namespace
-
-Task<Result<MountedDrives>> mount_drives(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,
-                                         const std::vector<std::unique_ptr<ZonedDrive>>& drives) {
-  DriveAdmission admission(context, coordinator, node, drives.size());
-  co_return co_await admission.mount_drives(drives);
+pb::DescribeDrivesResponse DriveMounter::describe_drives() const {
+  pb::DescribeDrivesResponse description;
+  description.set_cluster_id(state_.cluster_id);
+  description.mutable_drives()->Add(state_.identified_drives.begin(), state_.identified_drives.end());
+  description.set_lacks_drives(!state_.absent_drive_ids.empty());
+  return description;
 }
 
-Task<Result<void>> mount_withheld_drives(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,
-                                         const std::vector<std::unique_ptr<DriveStore>>& stores) {
-  DriveAdmission admission(context, coordinator, node, stores.size());
-  co_return co_await admission.mount_withheld_drives(stores);
+Task<Result<void>> DriveMounter::mount_drives() {
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  Admission admission(*this);
+  co_return co_await admission.mount_drives();
 }
 
-Task<Result<void>> reformat_drive(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,
-                                  DriveStore& store, size_t attached_drive_count) {
-  DriveAdmission admission(context, coordinator, node, attached_drive_count);
+Task<bool> DriveMounter::can_continue_mounting() {
+  const bool awaits_cluster_id = state_.cluster_id == 0;
+  const Result<CoordinatorEntry> entry = co_await coordinator_.read_key(awaits_cluster_id ? kClusterKey : kHaltKey);
+  co_return entry && (entry->revision != 0) == awaits_cluster_id;
+}
+
+Task<Result<void>> DriveMounter::mount_withheld_drives() {
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  Admission admission(*this);
+  co_return co_await admission.mount_withheld_drives();
+}
+
+Task<Result<void>> DriveMounter::reformat_drive(DriveStore& store) {
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  Admission admission(*this);
   co_return co_await admission.reformat_drive(store);
+}
+
+Task<> DriveMounter::forget_absent_drives() {
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  for (const auto& store : stores_) {
+    if (!store->is_healthy()) continue;
+    auto& drives = *store->get_superblock_log().get_next_superblock().mutable_membership()->mutable_target_drives();
+    const auto is_absent = [&](const auto& drive) { return state_.absent_drive_ids.contains(drive.drive_id()); };
+    // NOLINTNEXTLINE(modernize-use-ranges): not a C++20 range.
+    drives.erase(std::remove_if(drives.begin(), drives.end(), is_absent), drives.end());
+    // After an error, the drive's next superblock has the change.
+    std::ignore = co_await run_with_timeout(context_.runtime, context_.config.drive_timeout,
+                                            store->get_superblock_log().write_superblock());
+  }
+  ZS_PROBE("target.absent_drives_forgotten");
+  state_.absent_drive_ids.clear();
 }
 
 }  // namespace zonestore

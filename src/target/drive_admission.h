@@ -2,33 +2,65 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "cluster/membership.h"
+#include "protocol/drive_description.pb.h"
 #include "target/drive_store.h"
 
-// Decides which drives a target may believe. See "Drive identity" in docs/on-disk-format.md.
 namespace zonestore {
 
-struct MountedDrives {
-  std::vector<std::unique_ptr<DriveStore>> stores;  // In the order of the drives; each is serving, refused or failed.
-  bool is_halted = false;                           // kHaltKey exists.
-  int64_t replacements_revision = 0;                // Of the DriveReplacements that withheld drives, if any.
-  // The drives that etcd lists and that may yet return, with kDriveDetachedDetail or kDriveFailedDetail.
-  std::map<uint64_t, uint64_t> missing_drives;
+// Decides which drives a target may believe. See "Drive identity" in docs/on-disk-format.md.
+//
+// Errors are those of the coordinator, and each call may then be repeated. Calls may overlap.
+class DriveMounter {
+ public:
+  using Stores = std::vector<std::unique_ptr<DriveStore>>;
+
+  struct State {
+    uint64_t cluster_id = 0;  // It is set once, when etcd has one.
+    // Until mount_drives() has completed in a cluster that is not halted, no drive may be given a record.
+    bool is_halted = true;
+    int64_t replacements_revision = 0;  // Of the DriveReplacements that withheld drives, if any.
+    // The drives that etcd lists and that may yet return, with kDriveDetachedDetail or kDriveFailedDetail.
+    std::map<uint64_t, uint64_t> missing_drives;
+    // The drives that have not served since the target started, and may hold replicas that are not yet repaired.
+    std::set<uint64_t> absent_drive_ids;
+    std::vector<pb::DescribeDrivesResponse::Drive> identified_drives;
+  };
+
+  // Each of `stores` is initially in DRIVE_STATE_WAITING.
+  DriveMounter(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node, const Stores& stores)
+      : context_(context), coordinator_(coordinator), node_(node), stores_(stores) {}
+
+  const State& get_state() const { return state_; }
+  pb::DescribeDrivesResponse describe_drives() const;
+
+  // Does as much as etcd's state allows:
+  // - Without a cluster id, it only reads the drives.
+  // - In a halt, the drives of that cluster serve reads, and neither they nor etcd get a new generation.
+  // - Otherwise it also formats empty drives, and advances the generation on the drives and in etcd.
+  // It creates kHaltKey if the drives are ahead of etcd.
+  Task<Result<void>> mount_drives();
+  // Whether etcd now allows mount_drives() to do more than it last did.
+  Task<bool> can_continue_mounting();
+
+  Task<Result<void>> mount_withheld_drives();
+  // Erases a stale drive and makes it serve under a new id.
+  Task<Result<void>> reformat_drive(DriveStore& store);
+  // Requires: no segment needs a replica on the drives of State::absent_drive_ids.
+  Task<> forget_absent_drives();
+
+ private:
+  class Admission;
+
+  TargetContext& context_;
+  Coordinator& coordinator_;
+  const NodeIdentity& node_;
+  const Stores& stores_;
+  State state_;
+  Semaphore mutex_{1};
 };
-
-// Formats empty drives, refuses stale and foreign ones, and advances the generation on the others and in etcd. Creates
-// kHaltKey if the drives are ahead of etcd. Errors are those of `coordinator`, and the call may then be repeated.
-Task<Result<MountedDrives>> mount_drives(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,
-                                         const std::vector<std::unique_ptr<ZonedDrive>>& drives);
-
-// Mounts those of `stores` that are withheld. After an error the call may be repeated.
-Task<Result<void>> mount_withheld_drives(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,
-                                         const std::vector<std::unique_ptr<DriveStore>>& stores);
-
-// Erases a stale drive and makes it serve under a new id. After an error the call may be repeated.
-Task<Result<void>> reformat_drive(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node,
-                                  DriveStore& store, size_t attached_drive_count);
 
 }  // namespace zonestore

@@ -67,11 +67,26 @@ class InventoryReader {
 
   Task<> identify_drive() {
     // A Read Only zone keeps its header when the drive is formatted again, so it counts only if no other zone has one.
+    std::map<uint64_t, std::vector<ZoneId>> zone_ids;  // By drive id.
+    size_t header_count = 0;
     for (const auto& [zone_id, header] : headers_) {
       co_await count_visited_zone();
       if (drive_.get_zone_info(zone_id).is_defective()) continue;
-      if (!inventory_.identity) inventory_.identity = header.drive();
-      if (header.drive().drive_id() != inventory_.identity->drive_id()) inventory_.has_foreign_content = true;
+      zone_ids[header.drive().drive_id()].push_back(zone_id);
+      ++header_count;
+    }
+    if (!zone_ids.empty()) {
+      const auto most = std::ranges::max_element(zone_ids, {}, [](const auto& entry) { return entry.second.size(); });
+      inventory_.identity = headers_.at(most->second.front()).drive();
+      inventory_.has_foreign_content = 2 * most->second.size() <= header_count;
+      zone_ids.erase(most);
+    }
+    // A misdirected write has replaced whatever such a zone held.
+    for (const auto& [drive_id, other_zone_ids] : zone_ids) {
+      for (const ZoneId zone_id : other_zone_ids) {
+        headers_.erase(zone_id);
+        headerless_zone_ids_.insert(zone_id);
+      }
     }
     if (inventory_.identity) co_return;
     if (!headers_.empty()) inventory_.identity = headers_.begin()->second.drive();

@@ -13,7 +13,7 @@ namespace zonestore {
 // What the zone headers and the superblock of a drive say.
 struct DriveInventory {
   std::optional<pb::DriveIdentity> identity;  // No value on an empty drive.
-  bool has_foreign_content = false;           // Data of another program, or of several drives.
+  bool has_foreign_content = false;           // Data of another program, or no drive id is in most zone headers.
   std::map<ZoneId, pb::ZoneHeader> replica_zones;
   // The newest stored superblock, plus the losses that this inventory found.
   pb::Superblock superblock;

@@ -23,11 +23,9 @@ class ReplicaDirectory {
 
   explicit ReplicaDirectory(TargetContext& context) : context_(context) {}
 
-  // See MountedDrives.
-  void set_drives(std::vector<std::unique_ptr<DriveStore>> drives, std::map<uint64_t, uint64_t> missing_drives) {
-    drives_ = std::move(drives);
-    missing_drives_ = std::move(missing_drives);
-  }
+  void add_drive(std::unique_ptr<DriveStore> drive) { drives_.push_back(std::move(drive)); }
+  // See DriveMounter::State.
+  void set_missing_drives(std::map<uint64_t, uint64_t> missing_drives) { missing_drives_ = std::move(missing_drives); }
   const std::vector<std::unique_ptr<DriveStore>>& get_drives() const { return drives_; }
   pb::TargetSpace get_space() const;
 

@@ -48,6 +48,7 @@ bool SuperblockLog::has_unsaved_changes() const {
 }
 
 Task<Result<void>> SuperblockLog::write_superblock() {
+  const Semaphore::Permit permit = co_await write_mutex_.acquire();
   std::set<ZoneId> retired_zone_ids = allocator_.get_retired_zone_ids();
   for (const ZoneId zone_id : obsolete_zone_ids_) {
     if (scheduler_.get_drive().get_zone_info(zone_id).is_defective()) retired_zone_ids.insert(zone_id);
@@ -57,14 +58,16 @@ Task<Result<void>> SuperblockLog::write_superblock() {
   next_.mutable_retired_zone_ids()->Assign(retired_zone_ids.begin(), retired_zone_ids.end());
   next_.set_write_count(next_.write_count() + 1);
   footer_hints_.store_slice(next_);
+  const pb::Superblock superblock = next_;  // Other tasks may change next_ during the write.
 
   const ZoneFormat format{identity_.envelope_key(), kSuperblockReplicaId, scheduler_.get_geometry().block_size};
-  ZS_CO_ASSIGN(const ZoneId zone_id, co_await prepare_zone(kCopyCount * encode_copy(next_, format, 0).size()));
+  ZS_CO_ASSIGN(const ZoneId zone_id, co_await prepare_zone(kCopyCount * encode_copy(superblock, format, 0).size()));
   for (uint32_t index = 0; index < kCopyCount; ++index) {
-    ZS_CO_TRY(co_await scheduler_.append_to_zone(zone_id, encode_copy(next_, format, index), WriteKind::kMetadata));
+    ZS_CO_TRY(
+        co_await scheduler_.append_to_zone(zone_id, encode_copy(superblock, format, index), WriteKind::kMetadata));
   }
   ZS_CO_TRY(co_await scheduler_.flush_writes());
-  stored_ = next_;
+  stored_ = superblock;
   for (const ZoneId obsolete_zone_id : std::exchange(obsolete_zone_ids_, {})) {
     ZS_CO_TRY(co_await allocator_.release_zone(obsolete_zone_id));
   }

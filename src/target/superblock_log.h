@@ -28,7 +28,7 @@ class SuperblockLog {
   // Whether the scrub position, the damaged replicas or the footer hints have changed.
   bool has_unsaved_changes() const;
 
-  // Increments the write count. After an error the previous version remains valid. Calls must not overlap.
+  // Increments the write count. After an error the previous version remains valid. Overlapping calls take turns.
   Task<Result<void>> write_superblock();
 
  private:
@@ -40,6 +40,7 @@ class SuperblockLog {
   pb::Superblock stored_;
   pb::Superblock next_;
   FooterHints footer_hints_;
+  Semaphore write_mutex_{1};
   std::optional<ZoneId> zone_id_;
   std::vector<ZoneId> obsolete_zone_ids_;
 };

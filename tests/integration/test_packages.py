@@ -68,6 +68,7 @@ def test_deb_runs_fleet_as_a_deployment(package_directory, directory):
             services.append(start_service("target", *flags))
         services.append(start_service("gateway"))
 
+        run_command(binary, "init", "--config", config_path)
         status_command = [binary, "status", "--json", "--config", config_path]
         wait_until(lambda: json.loads(run_command(*status_command))["health"] == "ok", "health is ok")
         environment = make_client_environment(s3_url, {"access_key_id": secret, "secret_access_key": secret})

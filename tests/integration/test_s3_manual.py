@@ -42,6 +42,7 @@ def test_deployment_page_gives_an_encrypted_cluster(tmp_path):
             for role in ("controller", "target"):
                 start_daemon(role, BINARY, role, "--config", path, f"--name={role}-{number}")
         start_daemon("gateway", BINARY, "gateway", "--config", path, "--threads=1")
+        run_command(BINARY, "init", "--config", path)
         status_command = [BINARY, "status", "--config", path, "--json"]
         wait_until(lambda: json.loads(run_command(*status_command))["health"] == "ok", "health is ok")
 

@@ -120,6 +120,7 @@ Result<ClusterDirectory> ClusterDirectory::open_directory(const fs::path& path, 
   try {
     const auto description = nlohmann::json::parse(read_text_file(path / "cluster.json"));
     directory.shape_ = description.at("shape");
+    directory.needs_creation_ = description.value("needs_creation", false);
     directory.next_port_ = description.at("next_port");
     directory.nodes_ = description.at("nodes");
     directory.removed_node_counts_ = description.value("removed_node_counts", directory.removed_node_counts_);
@@ -168,6 +169,7 @@ Result<void> ClusterDirectory::save_description() const {
                                 {"removed_node_counts", removed_node_counts_},
                                 {"shape", shape_},
                                 {"next_port", next_port_}};
+  if (needs_creation_) description["needs_creation"] = true;
   if (shape_.tls || shape_.cluster_tls) description["ca_file"] = get_tls_path("ca.crt");
   for (nlohmann::json& node : description["nodes"]) {
     if (node["role"] == "gateway") description["endpoints"].push_back(node["endpoint"]);

@@ -53,6 +53,13 @@ class ClusterDirectory {
   Result<void> remove_node(const LocalNode& node);
   Result<void> save_description() const;
 
+  // True from the creation of the directory until its cluster exists in etcd. Later, an empty etcd is a lost one.
+  bool needs_creation() const { return needs_creation_; }
+  Result<void> store_needs_creation(bool needs_creation) {
+    needs_creation_ = needs_creation;
+    return save_description();
+  }
+
   const ClusterShape& get_shape() const { return shape_; }
   const Settings& get_settings() const { return settings_; }
   const std::filesystem::path& get_path() const { return path_; }
@@ -76,6 +83,7 @@ class ClusterDirectory {
   FileDescriptor lock_;
   ClusterShape shape_;
   Settings settings_;
+  bool needs_creation_ = true;
   uint32_t next_port_ = 0;
   std::vector<LocalNode> nodes_;
   std::map<std::string, uint32_t> removed_node_counts_;  // By role.

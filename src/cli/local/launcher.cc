@@ -12,6 +12,7 @@
 #include "cli/local/process.h"
 #include "cluster/admin_client.h"
 #include "cluster/coordinator_keys.h"
+#include "controller/cluster_creation.h"
 #include "http/client.h"
 
 namespace zonestore {
@@ -43,6 +44,16 @@ Result<void> stop_nodes(ClusterDirectory& directory, const std::vector<LocalNode
   return {};
 }
 
+Result<void> create_cluster_once(ClusterDirectory& directory) {
+  if (!directory.needs_creation()) return {};
+  ZS_TRY(directory.save_description());  // It has the pids of etcd's members.
+  EventLoop loop;
+  ZS_ASSIGN(const ClusterConnection connection, ClusterConnection::create(loop, directory.get_settings()));
+  const Result<uint64_t> created = loop.run_task(create_cluster(loop, connection.get_environment().coordinator));
+  if (!has_error(created, ErrorCode::kAlreadyExists)) ZS_TRY(created);
+  return directory.store_needs_creation(false);
+}
+
 Result<void> start_nodes(ClusterDirectory& directory, const std::vector<LocalNode*>& nodes) {
   std::vector<LocalNode*> etcd_members;
   for (LocalNode* node : nodes) {
@@ -50,6 +61,7 @@ Result<void> start_nodes(ClusterDirectory& directory, const std::vector<LocalNod
     if (node->role == "etcd") etcd_members.push_back(node);
   }
   if (!etcd_members.empty()) ZS_TRY(start_etcd_members(directory, etcd_members));
+  if (nodes.size() > etcd_members.size()) ZS_TRY(create_cluster_once(directory));
   const std::string program = std::filesystem::read_symlink("/proc/self/exe");
   for (LocalNode* node : nodes) {
     if (node->role == "etcd") continue;
@@ -82,6 +94,11 @@ Result<void> check_cluster_serves(const pb::ClusterStatus& status, const Cluster
                     status.problems().empty() ? "some nodes have not joined" : status.problems(0).description());
 }
 
+bool have_targets_reported(const pb::ClusterStatus& status, const ClusterShape& shape) {
+  return std::ranges::count_if(status.nodes(), [](const auto& node) { return !node.drives().empty(); }) >=
+         shape.targets;
+}
+
 Result<void> check_node_is_ready(EventLoop& loop, const LocalNode& node) {
   if (node.role == "etcd") return {};
   ZS_ASSIGN(const HttpEndpoint endpoint, parse_http_endpoint(node.get_metrics_origin()));
@@ -97,11 +114,16 @@ Result<void> wait_until_serving(ClusterDirectory& directory, std::vector<LocalNo
   AdminClient admin(connection.get_environment(), /*timeout=*/1s);
   return retry_while_unavailable(kStartTimeout, [&]() -> Result<void> {
     ZS_TRY(check_nodes_are_running(directory, directory.list_nodes()));
+    const Result<pb::ClusterStatus> status = loop.run_task(admin.get_status());
     const auto halt = loop.run_task(connection.get_environment().coordinator.read_key(kHaltKey));
     if (halt && halt->revision != 0)
       return make_error(ErrorCode::kConflict, "the cluster is halted until `zonestore rebuild` runs: {}", halt->value);
-    const Result<pb::ClusterStatus> status = loop.run_task(admin.get_status());
     if (!status) return make_error(ErrorCode::kUnavailable, "the cluster does not serve: {}", status.error().message);
+    if (status->cluster_id() == 0 && have_targets_reported(*status, directory.get_shape())) {
+      return make_error(ErrorCode::kConflict,
+                        "etcd has no cluster. Mount the drives and run `zonestore rebuild`, or run `zonestore init` "
+                        "for a new cluster");
+    }
     ZS_TRY(check_cluster_serves(*status, directory.get_shape()));
     for (; !starting_nodes.empty(); starting_nodes.pop_back())
       ZS_TRY(check_node_is_ready(loop, *starting_nodes.back()));
@@ -125,6 +147,7 @@ Result<void> discard_lost_memory_cluster(ClusterDirectory& directory) {
     return {};
   fmt::print(stderr, "Every target has stopped, and memory drives do not keep data: the cluster starts empty.\n");
   ZS_TRY(stop_nodes(directory, directory.list_nodes()));
+  ZS_TRY(directory.store_needs_creation(true));
   erase_etcd_members(directory);
   return {};
 }

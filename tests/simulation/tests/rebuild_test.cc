@@ -6,16 +6,23 @@
 namespace zonestore::simulation {
 namespace {
 
+uint64_t read_cluster_id(SimulatedCluster& cluster) {
+  pb::ClusterRecord record;
+  EXPECT_TRUE(record.ParseFromString(cluster.get_coordinator_store().read_key(kClusterKey).value));
+  EXPECT_NE(record.cluster_id(), 0);
+  return record.cluster_id();
+}
+
 TEST_F(RebuildTest, RestoresObjectsBucketSettingsAndClusterId) {
   append_chunks(100);
   ASSERT_TRUE(run_task(client.enable_expiry(kMainBucket)));
   const std::string bucket = read_value(make_bucket_key(kMainBucket));
-  const std::string cluster_record = read_value(kClusterKey);
+  const uint64_t cluster_id = read_cluster_id(cluster);
   const pb::RangeRoot root = cluster.read_roots().at(0);
   lose_coordinator();
   expect_rebuild();
   EXPECT_EQ(read_value(make_bucket_key(kMainBucket)), bucket);
-  EXPECT_EQ(read_value(kClusterKey), cluster_record);
+  EXPECT_EQ(read_cluster_id(cluster), cluster_id);
   EXPECT_GT(cluster.read_roots().at(0).epoch(), root.epoch());
   EXPECT_GT(cluster.read_roots().at(0).sequence(), root.sequence());
   expect_complete_trip();
@@ -31,14 +38,14 @@ TEST_F(RebuildTest, EmptyCoordinatorGivesNoDefiniteAnswer) {
 
 TEST_F(RebuildTest, RestoresCoordinatorThatWasErasedUnderRunningNodes) {
   append_chunks(3);
-  const std::string cluster_record = read_value(kClusterKey);
+  const uint64_t cluster_id = read_cluster_id(cluster);
   cluster.get_coordinator_store().restore_snapshot({});
   simulator.run_for(5s);
   ASSERT_NE(read_value(kHaltKey), "");
   ASSERT_EQ(read_value(kClusterKey), "");
   lose_coordinator(cluster.get_coordinator_store().get_snapshot());
   expect_rebuild();
-  EXPECT_EQ(read_value(kClusterKey), cluster_record);
+  EXPECT_EQ(read_cluster_id(cluster), cluster_id);
   expect_complete_trip();
 }
 

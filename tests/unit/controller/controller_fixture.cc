@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator_keys.h"
 #include "cluster/node_id.h"
+#include "controller/cluster_creation.h"
 #include "protocol/keys.h"
 
 namespace zonestore {
@@ -53,6 +54,7 @@ ControllerFixture::ControllerFixture() {
 
 void ControllerFixture::start_cluster(Shape shape) {
   shape_ = shape;
+  ASSERT_TRUE(runtime_.run_task(create_cluster(runtime_, coordinator_)));
   for (int index = 0; index < shape.controller_count; ++index) start_controller(fmt::format("controller-{}", index));
   for (int index = 0; index < shape.target_count; ++index) start_target(fmt::format("target-{}", index));
   for (int index = 0; index < shape.gateway_count; ++index) start_gateway(fmt::format("gateway-{}", index));

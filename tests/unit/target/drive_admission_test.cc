@@ -1,4 +1,5 @@
 #include "cluster/coordinator_keys.h"
+#include "controller/cluster_creation.h"
 #include "protocol/controller_methods.h"
 #include "unit/target/target_fixture.h"
 
@@ -19,14 +20,9 @@ class DriveAdmissionTest : public TargetFixture {
     start_controller();
   }
 
-  // The new etcd has the records of three other targets, and `keys`.
-  void replace_coordinator(std::vector<std::string> keys) {
+  void create_other_cluster() {
     restore_coordinator({});
-    for (const char* name : {"a", "b", "c"}) keys.push_back(std::string(kDriveGenerationsKeyPrefix) + name);
-    pb::DriveGenerations record;
-    record.set_generation(1);
-    for (const std::string& key : keys)
-      ASSERT_TRUE(runtime.run_task(coordinator.compare_and_swap(key, 0, record.SerializeAsString())));
+    ASSERT_THAT(runtime.run_task(create_cluster(runtime, coordinator)), is_successful());
   }
 
   void expect_unknown(const pb::Replica& replica) {
@@ -117,7 +113,7 @@ TEST_F(DriveAdmissionTest, RefusesADriveOfAnotherTarget) {
 TEST_F(DriveAdmissionTest, RefusesADriveOfAnotherCluster) {
   runtime.run_for(5s);
   const auto snapshot = media[0][0].take_snapshot();
-  restore_coordinator({});
+  create_other_cluster();
   media[0][0].wipe_content();
   start_target(0);
   expect_refused_as_foreign(snapshot);
@@ -142,7 +138,15 @@ TEST_F(DriveAdmissionTest, HaltsIfEtcdWasRestored) {
 
 TEST_F(DriveAdmissionTest, HaltsIfEtcdWasLostUntilTheHaltKeyIsDeleted) {
   const pb::Replica replica = create_replica(0, {0});
+  const std::string cluster_record = coordinator.get_entry(kClusterKey).value;
   restore_coordinator({});
+  const auto snapshot = media[0][0].take_snapshot();
+  start_target(0);
+  runtime.run_for(1min);
+  EXPECT_EQ(get_drive_report(0).state(), pb::DRIVE_STATE_WAITING);
+  EXPECT_EQ(media[0][0].take_snapshot().completed_sequence, snapshot.completed_sequence);
+
+  ASSERT_THAT(runtime.run_task(coordinator.compare_and_swap(kClusterKey, 0, cluster_record)), is_successful());
   expect_halted_but_readable(replica);
   coordinator.get_state().entries.erase(kHaltKey);
   runtime.run_for(30s);
@@ -150,15 +154,68 @@ TEST_F(DriveAdmissionTest, HaltsIfEtcdWasLostUntilTheHaltKeyIsDeleted) {
 }
 
 TEST_F(DriveAdmissionTest, HaltsIfEtcdWasLostAndEmptyTargetsStartedFirst) {
-  const pb::Replica replica = create_replica(0, {0});
-  replace_coordinator({});
-  expect_halted_but_readable(replica);
+  restore_coordinator({});
+  for (const size_t index : {1, 2}) {
+    media.at(index)[0].wipe_content();
+    start_target(index);
+  }
+  runtime.run_for(5s);
+  start_target(0);
+  EXPECT_THAT(coordinator.get_entry(kHaltKey).value, testing::HasSubstr("etcd was lost or restored"));
+  EXPECT_THAT(runtime.run_task(create_cluster(runtime, coordinator)), fails_with(ErrorCode::kInvalidArgument));
+  EXPECT_EQ(coordinator.get_entry(kClusterKey).revision, 0);
 }
 
-TEST_F(DriveAdmissionTest, NewTargetDoesNotHaltAClusterWithBuckets) {
-  const auto snapshot = media[0][0].take_snapshot();
-  replace_coordinator({kCatalogRevisionKey});
-  expect_refused_as_foreign(snapshot);
+TEST_F(DriveAdmissionTest, EmptyDriveIsFormattedOnlyOnceTheClusterIsCreated) {
+  restore_coordinator({});
+  media[0][0].wipe_content();
+  start_target(0);
+  runtime.run_for(1min);
+  EXPECT_EQ(media[0][0].get_zone_table().get_zone_info(0).state, ZoneState::kEmpty);
+  ASSERT_THAT(runtime.run_task(create_cluster(runtime, coordinator)), is_successful());
+  runtime.run_for(10s);
+  EXPECT_THAT(allocate_replica(0, make_header()), is_successful());
+  EXPECT_THAT(runtime.run_task(create_cluster(runtime, coordinator)), fails_with(ErrorCode::kAlreadyExists));
+}
+
+TEST_F(DriveAdmissionTest, VisitToAnotherClusterChangesNeitherClusterNorDrive) {
+  const pb::Replica replica = create_replica(0, {0});
+  const CoordinatorState own_state = coordinator.get_state();
+  create_other_cluster();
+  expect_refused_as_foreign(media[0][0].take_snapshot());
+  restore_coordinator(own_state);
+  start_target(0);
+  EXPECT_EQ(coordinator.get_entry(kHaltKey).revision, 0);
+  EXPECT_EQ(read_presences(replica, 1), "P");
+}
+
+TEST_F(DriveAdmissionTest, ListedDriveWithATemporaryClusterIdGetsTheRealOne) {
+  const pb::Replica replica = create_replica(0, {0});
+  pb::ClusterRecord cluster;
+  cluster.set_cluster_id(7);
+  CoordinatorState state = coordinator.get_state();
+  state.entries[kClusterKey].value = cluster.SerializeAsString();
+  restore_coordinator(state);
+  start_target(0);
+  EXPECT_EQ(read_presences(replica, 1), "P");
+
+  restore_coordinator({});
+  start_target(0);
+  EXPECT_EQ(call_target(0, kDescribeDrives, {}).value().drives(0).cluster_id(), 7);
+}
+
+TEST_F(DriveAdmissionTest, OneZoneOfAnotherDriveCostsOnlyThatZone) {
+  const pb::Replica kept = create_replica(0, {0});
+  const pb::Replica overwritten = create_replica(0, {0, 1});
+  const ZoneId zone_id = locate_zone(overwritten).zone_id;
+  const ZoneLocation foreign_zone = locate_zone(create_replica(1, {0, 1}));
+  auto snapshot = media[0][0].take_snapshot();
+  snapshot.zones[zone_id].writes = foreign_zone.media->get_state().zones[foreign_zone.zone_id].writes;
+  for (SimulatedMedia::Write& write : snapshot.zones[zone_id].writes) write.sequence = snapshot.flushed_sequence;
+  restart_from_snapshot(snapshot);
+  EXPECT_EQ(get_drive_report(0).state(), pb::DRIVE_STATE_HEALTHY);
+  EXPECT_EQ(read_presences(kept, 1), "P");
+  EXPECT_EQ(read_presences(overwritten, 1), "U");
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "base/crc.h"
 #include "cluster/node_id.h"
+#include "controller/cluster_creation.h"
 #include "drive/memory_drive.h"
 #include "support/random_bytes.h"
 
@@ -11,6 +12,7 @@ namespace zonestore {
 
 void TargetFixture::SetUp() {
   spdlog::set_level(spdlog::level::critical);
+  ASSERT_THAT(runtime.run_task(create_cluster(runtime, coordinator)), is_successful());
   start_controller();
   for (size_t index = 0; index < kTargetCount; ++index) {
     while (media.at(index).size() < drive_count)

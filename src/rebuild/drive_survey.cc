@@ -1,0 +1,88 @@
+#include "rebuild/drive_survey.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <span>
+
+#include "cluster/admin_client.h"
+#include "cluster/coordinator_keys.h"
+#include "protocol/target_methods.h"
+#include "rebuild/target_access.h"
+#include "rebuild/zone_inventory.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kRequestTimeout = 5s;
+constexpr size_t kMaxNamedDriveCount = 12;  // For each cluster id.
+
+bool is_mounted(const pb::ClusterStatus::Node& node, const pb::DescribeDrivesResponse& description,
+                uint64_t cluster_id) {
+  const auto is_reported = [&](const pb::DescribeDrivesResponse::Drive& identified) {
+    return std::ranges::any_of(node.drives(), [&](const pb::ClusterStatus::Drive& drive) {
+      return drive.drive_id() == identified.drive_id() && (cluster_id == 0 || drive.state() != "waiting");
+    });
+  };
+  return description.cluster_id() == cluster_id && std::ranges::all_of(description.drives(), is_reported);
+}
+
+}  // namespace
+
+Task<Result<DriveSurvey>> survey_drives(NodeEnvironment environment, uint64_t cluster_id) {
+  DriveSurvey survey;
+  AdminClient admin(environment);
+  ZS_CO_ASSIGN(survey.status, co_await admin.get_status());
+  const auto describe_target = [&](size_t index) -> Task<Result<void>> {
+    const pb::ClusterStatus::Node& node = survey.status.nodes(static_cast<int>(index));
+    if (!is_running_target(node)) co_return {};
+    auto reply = co_await call_rpc(environment.transport, node.address(), kDescribeDrives, {}, kRequestTimeout);
+    if (!reply || !is_mounted(node, reply->message, cluster_id)) {
+      co_return make_error(ErrorCode::kUnavailable, "target={} has not yet mounted its drives{}", node.name(),
+                           reply ? "" : ": " + reply.error().message);
+    }
+    survey.descriptions[node.node_id()] = std::move(reply->message);
+    co_return {};
+  };
+  ZS_CO_TRY(co_await run_concurrently(survey.status.nodes_size(), describe_target));
+  ZS_CO_ASSIGN(const auto records, co_await environment.coordinator.read_prefix(kDriveGenerationsKeyPrefix));
+  for (const CoordinatorEntry& record : records)
+    survey.recorded_target_names.insert(record.key.substr(std::string_view(kDriveGenerationsKeyPrefix).size()));
+  co_return survey;
+}
+
+std::set<uint64_t> list_identified_drive_ids(const DriveSurvey& survey) {
+  std::set<uint64_t> drive_ids;
+  for (const auto& [target_id, description] : survey.descriptions) {
+    for (const pb::DescribeDrivesResponse::Drive& drive : description.drives()) drive_ids.insert(drive.drive_id());
+  }
+  return drive_ids;
+}
+
+Result<uint64_t> find_cluster_id(const DriveSurvey& survey) {
+  std::map<uint64_t, std::vector<std::string>> drive_names;  // By cluster id.
+  for (const pb::ClusterStatus::Node& node : survey.status.nodes()) {
+    const auto description = survey.descriptions.find(node.node_id());
+    if (description == survey.descriptions.end()) continue;
+    for (const pb::DescribeDrivesResponse::Drive& drive : description->second.drives())
+      drive_names[drive.cluster_id()].push_back(fmt::format("{} of {}", drive.name(), node.name()));
+  }
+  if (drive_names.size() == 1) return drive_names.begin()->first;
+  if (drive_names.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "no running target has a drive with data. Mount the disks, and start the targets with their "
+                      "previous names");
+  }
+  std::vector<std::string> clusters;
+  for (const auto& [cluster_id, names] : drive_names) {
+    const std::span shown_names = std::span(names).first(std::min(names.size(), kMaxNamedDriveCount));
+    clusters.push_back(fmt::format("cluster_id={:016x} has drive_count={} ({}{})", cluster_id, names.size(),
+                                   fmt::join(shown_names, ", "), shown_names.size() < names.size() ? ", ..." : ""));
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the drives belong to several clusters, so nothing was changed: {}. Stop the targets with another "
+                    "cluster's drives, or restart them without those, and repeat this command",
+                    fmt::join(clusters, "; "));
+}
+
+}  // namespace zonestore

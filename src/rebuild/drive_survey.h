@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "cluster/node_environment.h"
+#include "protocol/controller.pb.h"
+#include "protocol/drive_description.pb.h"
+
+namespace zonestore {
+
+// What etcd, the controller and the targets know about the drives, before any zone is read.
+struct DriveSurvey {
+  pb::ClusterStatus status;
+  std::map<uint32_t, pb::DescribeDrivesResponse> descriptions;  // Of the running targets, by target id.
+  std::set<std::string> recorded_target_names;                  // Those that have served with this etcd.
+};
+
+// Errors: kUnavailable, unless every running target has mounted its drives for `cluster_id` (0 if etcd has none), and
+// the status shows that.
+Task<Result<DriveSurvey>> survey_drives(NodeEnvironment environment, uint64_t cluster_id);
+
+std::set<uint64_t> list_identified_drive_ids(const DriveSurvey& survey);
+
+// Errors: kInvalidArgument unless the drives name exactly one cluster.
+Result<uint64_t> find_cluster_id(const DriveSurvey& survey);
+
+}  // namespace zonestore

@@ -1,0 +1,309 @@
+// An operator's mistakes with drives and etcd: unmounted, copied and foreign drives, absent targets, repeated rebuilds.
+
+#include "cluster/coordinator_keys.h"
+#include "controller/cluster_creation.h"
+#include "simulation/tests/rebuild_fixture.h"
+
+namespace zonestore::simulation {
+namespace {
+
+using Image = SimulatedMedia::Snapshot;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// Returns a drive of target0 that has a log record of another cluster, with an epoch above those of the test.
+Image create_foreign_image() {
+  TestHarness other(~get_scenario_seed(), {.gateway_count = 1, .target_count = 3, .failure_domain_count = 3},
+                    TraceLevel::kNone);
+  for (int count = 0; count < 4; ++count) {
+    Process& gateway = other.cluster.get_nodes(Role::kGateway).front()->process;
+    other.run_task(other.create_bucket(fmt::format("foreign{}", count)));
+    gateway.crash_process();
+    gateway.start_process();
+  }
+  return other.cluster.get_nodes(Role::kTarget).front()->drives.front().take_snapshot();
+}
+
+class DriveIdentityTest : public RebuildTest {
+ protected:
+  explicit DriveIdentityTest(size_t target_count = 6, size_t drive_count = 1)
+      : RebuildTest({.target_count = target_count, .failure_domain_count = target_count, .drive_count = drive_count}) {
+    options.target_timeout = 5s;
+    append_chunks(3);
+  }
+
+  // Stops the target, exchanges the contents of its last drive, and returns the previous ones.
+  Image exchange_drive(Node& target, std::optional<Image> image = {}) {
+    target.process.crash_process();
+    SimulatedMedia& drive = target.drives.back();
+    Image previous = drive.take_snapshot();
+    durability.replace_drive(drive, [&] { image ? drive.restore_snapshot(*std::move(image)) : drive.wipe_content(); });
+    return previous;
+  }
+
+  // The same, and then it starts the target.
+  Image restart_with_drive(Node& target, std::optional<Image> image = {}) {
+    Image previous = exchange_drive(target, std::move(image));
+    restart_target(target);
+    return previous;
+  }
+
+  void restart_target(Node& target) {
+    target.process.crash_process();
+    target.process.start_process();
+    simulator.run_for(3s);
+  }
+
+  // Like lose_coordinator(), but `change_drives` runs while every node is stopped.
+  void lose_coordinator_and(const std::function<void()>& change_drives, CoordinatorStore::Snapshot snapshot = {}) {
+    for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
+    change_drives();
+    replace_coordinator(cluster, std::move(snapshot));
+    for (Node& node : cluster.get_nodes()) node.process.start_process();
+    simulator.run_for(5s);
+  }
+
+  std::string expect_refusal() {
+    const Result<RebuildReport> report = command.run_command(options);
+    EXPECT_TRUE(has_error(report, ErrorCode::kInvalidArgument));
+    return report ? "" : report.error().message;
+  }
+
+  void expect_healthy_cluster() {
+    simulator.run_for(5s);
+    run_task(wait_for_redundancy(120s));
+    EXPECT_EQ(read_value(kHaltKey), "");
+    for (const Node* target : targets) {
+      for (const SimulatedMedia& drive : target->drives)
+        EXPECT_EQ(target->get_reported_state(drive), pb::DRIVE_STATE_HEALTHY) << target->process.get_name();
+    }
+    expect_complete_trip();
+    append_chunks(1);
+  }
+
+  static bool has_contents(const Node& target, const Image& image) {
+    return target.drives.back().get_state().completed_sequence == image.completed_sequence;
+  }
+
+  const std::vector<Node*> targets = cluster.get_nodes(Role::kTarget);
+};
+
+class ThreeTargetIdentityTest : public DriveIdentityTest {
+ protected:
+  ThreeTargetIdentityTest() : DriveIdentityTest(/*target_count=*/3) {}
+};
+
+class TwoDriveIdentityTest : public DriveIdentityTest {
+ protected:
+  TwoDriveIdentityTest() : DriveIdentityTest(/*target_count=*/3, /*drive_count=*/2) {}
+};
+
+class ForeignDriveTest : public DriveIdentityTest {
+ protected:
+  // Only one simulator can exist at a time.
+  static void SetUpTestSuite() { foreign_image = create_foreign_image(); }
+  static void TearDownTestSuite() { foreign_image.reset(); }
+
+  static inline std::optional<Image> foreign_image;
+};
+
+TEST_F(ForeignDriveTest, RebuildRefusesUntilTheTargetIsStopped) {
+  restart_with_drive(*targets[0], foreign_image);
+  lose_coordinator();
+  EXPECT_THAT(expect_refusal(), AllOf(HasSubstr("several clusters"), HasSubstr("drive_count=1 (drive0 of target0)")));
+  EXPECT_EQ(read_value(kClusterKey), "");
+
+  targets[0]->process.crash_process();
+  simulator.run_for(5s);
+  EXPECT_THAT(expect_rebuild().bucket_names, testing::ElementsAre(kMainBucket));
+  restart_target(*targets[0]);
+  EXPECT_EQ(targets[0]->get_reported_state(targets[0]->drives[0]), pb::DRIVE_STATE_FOREIGN);
+  expect_complete_trip();
+  EXPECT_TRUE(has_contents(*targets[0], *foreign_image));
+}
+
+TEST_F(ForeignDriveTest, RebuildFromASnapshotIgnoresIt) {
+  const CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
+  restart_target(*targets[1]);
+  lose_coordinator_and([&] { exchange_drive(*targets[0], foreign_image); }, snapshot);
+  EXPECT_THAT(expect_rebuild().bucket_names, testing::ElementsAre(kMainBucket));
+  expect_complete_trip();
+  EXPECT_TRUE(has_contents(*targets[0], *foreign_image));
+}
+
+TEST_F(ThreeTargetIdentityTest, EmptyTargetsFormNoCluster) {
+  std::vector<Image> images;
+  lose_coordinator_and([&] {
+    for (Node* target : targets) images.push_back(exchange_drive(*target));
+  });
+  EXPECT_FALSE(run_task(client.get_object(trip)).is_definite());
+  EXPECT_FALSE(run_task(client.execute_bucket_request(kMainBucket, RequestKind::kPut)).is_definite());
+  EXPECT_EQ(run_task(cluster.get_admin_client().get_status()).value().problems(0).code(), "no_cluster");
+  EXPECT_THAT(expect_refusal(), HasSubstr("no running target has a drive with data"));
+
+  for (size_t index = 0; index < targets.size(); ++index)
+    EXPECT_EQ(restart_with_drive(*targets[index], images[index]).zones[0].writes.size(), 0);
+  EXPECT_TRUE(
+      has_error(cluster.get_coordinator_store().commit_transaction(make_cluster_creation(1, 1)), ErrorCode::kConflict));
+  expect_rebuild();
+  expect_complete_trip();
+}
+
+TEST_F(ThreeTargetIdentityTest, OriginalEtcdServesAfterAStartWithAnEmptyOne) {
+  CoordinatorStore::Snapshot original;
+  lose_coordinator_and([&] { original = cluster.get_coordinator_store().get_snapshot(); });
+  // The rebuild crashes after the targets have mounted their drives.
+  EXPECT_FALSE(command.run_command(options, /*crash_probe_count=*/2));
+  ASSERT_NE(read_value(kClusterKey), "");
+  lose_coordinator(original);
+  expect_healthy_cluster();
+}
+
+TEST_F(TwoDriveIdentityTest, RebuildRefusesUntilAddedDrivesAreMounted) {
+  std::vector<Image> images;
+  lose_coordinator_and([&] {
+    for (Node* target : targets) images.push_back(exchange_drive(*target));
+  });
+  const auto names_targets = AllOf(HasSubstr("target0 in rack0"), HasSubstr("target1"), HasSubstr("target2"));
+  EXPECT_THAT(expect_refusal(), names_targets);
+
+  // Only the other drives show that these exist.
+  for (Node* target : targets) {
+    target->attached_drive_count = 1;
+    restart_target(*target);
+  }
+  EXPECT_THAT(expect_refusal(), names_targets);
+
+  for (size_t index = 0; index < targets.size(); ++index) {
+    targets[index]->attached_drive_count = 2;
+    restart_with_drive(*targets[index], images[index]);
+  }
+  EXPECT_THAT(expect_rebuild().incomplete_domains, IsEmpty());
+  expect_healthy_cluster();
+}
+
+TEST_F(TwoDriveIdentityTest, ReplacedDrivesAreMissingOnlyUntilTheirRepair) {
+  for (Node* target : targets) {
+    restart_with_drive(*target);
+    expect_healthy_cluster();
+  }
+  simulator.run_for(2s);
+  lose_coordinator();
+  EXPECT_THAT(expect_rebuild().incomplete_domains, IsEmpty());
+  expect_healthy_cluster();
+
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.crash_process();
+  simulator.run_for(5s);
+  restart_with_drive(*targets[0]);
+  restart_target(*targets[0]);
+  lose_coordinator();
+  EXPECT_THAT(expect_rebuild().incomplete_domains, testing::ElementsAre("target0 in rack0"));
+}
+
+TEST_F(TwoDriveIdentityTest, OldCopyIsStaleWithoutEtcd) {
+  const Image copy = targets[0]->drives.back().take_snapshot();
+  restart_target(*targets[0]);
+  append_chunks(20);
+  lose_coordinator_and([&] { exchange_drive(*targets[0], copy); });
+  EXPECT_THAT(expect_rebuild().incomplete_domains, SizeIs(1));
+  EXPECT_EQ(targets[0]->get_reported_state(targets[0]->drives.back()), pb::DRIVE_STATE_STALE);
+  expect_healthy_cluster();
+}
+
+TEST_F(DriveIdentityTest, DrivesThatAreMountedDuringTheHaltServe) {
+  std::map<Node*, Image> images;
+  lose_coordinator_and([&] {
+    for (Node* target : std::span(targets).subspan(1, 4)) images.emplace(target, exchange_drive(*target));
+  });
+  EXPECT_THAT(expect_refusal(), HasSubstr("target4 in rack4"));
+  for (Node* target : std::span(targets).subspan(1, 4)) restart_with_drive(*target, images.at(target));
+  expect_rebuild();
+  expect_healthy_cluster();
+}
+
+TEST_F(ThreeTargetIdentityTest, OriginalDrivesServeAfterAStartWithOldCopies) {
+  std::vector<Image> images;
+  for (Node* target : targets) {
+    images.push_back(target->drives.back().take_snapshot());
+    restart_target(*target);
+  }
+  append_chunks(3);
+  for (const pb::DriveState expected_state : {pb::DRIVE_STATE_STALE, pb::DRIVE_STATE_HEALTHY}) {
+    for (size_t index = 0; index < targets.size(); ++index)
+      images[index] = exchange_drive(*targets[index], images[index]);
+    for (Node* target : targets) {
+      restart_target(*target);
+      EXPECT_EQ(target->get_reported_state(target->drives.back()), expected_state);
+    }
+  }
+  expect_complete_trip();
+}
+
+TEST_F(DriveIdentityTest, DriveThatMissedARebuildReturnsAfterAStartWithoutIt) {
+  for (const bool restores_snapshot : {false, true}) {
+    const CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
+    for (Node* target : {targets[0], targets[0], targets[0], targets[1]}) restart_target(*target);
+    const Image original = exchange_drive(*targets[0]);
+    lose_coordinator(restores_snapshot ? snapshot : CoordinatorStore::Snapshot());
+    expect_rebuild();
+    restart_target(*targets[0]);
+    restart_with_drive(*targets[0], original);
+    expect_healthy_cluster();
+  }
+}
+
+TEST_F(DriveIdentityTest, OriginalIsStaleOnceItsCopyHasServedAfterARebuild) {
+  const Image copy = targets[0]->drives.back().take_snapshot();
+  for (int count = 0; count < 3; ++count) restart_target(*targets[0]);
+  const Image original = exchange_drive(*targets[0], copy);
+  lose_coordinator();
+  expect_rebuild();
+  restart_target(*targets[0]);
+  append_chunks(20);
+  exchange_drive(*targets[0], original);
+  targets[0]->process.start_process();
+  EXPECT_TRUE(simulator.run_until(
+      [&] { return targets[0]->get_reported_state(targets[0]->drives.back()) == pb::DRIVE_STATE_STALE; }, 5s));
+  expect_healthy_cluster();
+}
+
+TEST_F(DriveIdentityTest, TargetStartsAsTheRebuildEnds) {
+  restart_target(*targets[0]);
+  targets[0]->process.crash_process();
+  lose_coordinator();
+  expect_rebuild();
+  restart_target(*targets[0]);
+  EXPECT_EQ(targets[0]->get_reported_state(targets[0]->drives[0]), pb::DRIVE_STATE_HEALTHY);
+  restart_target(*targets[0]);
+  expect_healthy_cluster();
+}
+
+TEST_F(ThreeTargetIdentityTest, DriveThatWasReplacedInOneRebuildReturnsAfterTheNext) {
+  lose_coordinator_and([&] { exchange_drive(*targets[0]); });
+  expect_rebuild();
+  expect_healthy_cluster();
+  targets[0]->process.crash_process();
+  lose_coordinator();
+  expect_rebuild();
+  simulator.run_for(5s);
+  restart_target(*targets[0]);
+  expect_healthy_cluster();
+}
+
+TEST_F(DriveIdentityTest, SnapshotFromBeforeARebuildHaltsTheCluster) {
+  const CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.crash_process();
+  lose_coordinator();
+  expect_rebuild();
+  simulator.run_for(5s);
+  lose_coordinator(snapshot);
+  EXPECT_THAT(read_value(kHaltKey), HasSubstr("etcd was lost or restored"));
+  expect_rebuild();
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.start_process();
+  expect_healthy_cluster();
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
