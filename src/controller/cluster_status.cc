@@ -25,7 +25,7 @@ enum class Health : uint8_t { kOk, kDegraded, kUnavailable };
 std::string get_drive_remedy(const NodeEntry& node, pb::DriveState state) {
   switch (state) {
     case pb::DRIVE_STATE_STALE:
-      return "Wait: it is erased and used again once no segment needs it.";
+      return "Wait: it is erased and used again once no segment needs it. Until then it may hold the only intact copy.";
     case pb::DRIVE_STATE_FOREIGN:
       return "It may hold needed data, and the target's log names its owner. Give the target its previous name, or "
              "return the drive to its owner.";
@@ -38,7 +38,8 @@ std::string get_drive_remedy(const NodeEntry& node, pb::DriveState state) {
           "them. If the drives were replaced on purpose, run `zonestore admit {}`.",
           node.record.name());
     default:
-      return "Replace it with an empty drive and restart the target, or remove the drive.";
+      return "Its records may be intact, and the target's log has the cause. Correct that and restart the target. "
+             "Otherwise replace the drive, or remove it, also from `drives`; keep it until the health is ok.";
   }
 }
 
