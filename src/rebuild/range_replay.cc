@@ -60,6 +60,9 @@ class RangeReplay {
     co_return std::move(range_);
   }
 
+  // Whether the manifest or an index block has lost a replica to a reset, as those of a discarded checkpoint do.
+  bool is_checkpoint_partly_reset() const { return is_checkpoint_partly_reset_; }
+
  private:
   // A table entry is better than the zone headers, because it also names the replicas on missing targets.
   pb::Segment prefer_table_entry(const pb::Segment& segment) const {
@@ -79,23 +82,34 @@ class RangeReplay {
   Task<Result<void>> load_checkpoint() {
     std::vector<IndexSource> sources;
     bool may_lack_blocks = false;
+    std::vector<SegmentId> partly_reset_ids;
     for (pb::ManifestReference& reference : *range_.root.mutable_manifests()) {
       ZS_CO_ASSIGN(pb::Manifest manifest, co_await store_.read_manifest(reference));
       for (const pb::Segment& segment : manifest.segments()) table_entries_.try_emplace(segment.segment_id(), segment);
       for (const SegmentId segment_id : manifest.index_segment_ids()) {
         const auto found = inventory_.segments.find(segment_id);
         // After a split, a missing segment may have held only the blocks of a sibling.
-        may_lack_blocks |=
-            found == inventory_.segments.end() || is_partly_reset(prefer_table_entry(found->second.make_segment()));
+        may_lack_blocks |= found == inventory_.segments.end();
+        if (found != inventory_.segments.end() && is_partly_reset(prefer_table_entry(found->second.make_segment())))
+          partly_reset_ids.push_back(segment_id);
       }
-      for (pb::Segment& segment : *reference.mutable_segments()) segment = prefer_table_entry(segment);
+      for (pb::Segment& segment : *reference.mutable_segments()) {
+        segment = prefer_table_entry(segment);
+        // Without a table entry, replicas on missing drives look reset, so only a single copy counts.
+        is_checkpoint_partly_reset_ |= table_entries_.contains(segment.segment_id())
+                                           ? is_partly_reset(segment)
+                                           : inventory_.segments.at(segment.segment_id()).replicas.size() == 1;
+      }
       state_.load_tables(manifest, reference.interval());
       sources.push_back({.state = manifest.index_state(), .interval = reference.interval()});
     }
     ZS_CO_TRY(co_await state_.get_index().open_runs(std::move(sources)));
-    if (!may_lack_blocks) co_return {};
+    if (!may_lack_blocks && partly_reset_ids.empty()) co_return {};
     ZS_PROBE("rebuild.all_blocks_verified");
-    co_return co_await state_.get_index().load_all_blocks();
+    ZS_CO_TRY(co_await state_.get_index().load_all_blocks());
+    for (const SegmentId segment_id : partly_reset_ids)
+      is_checkpoint_partly_reset_ |= state_.get_index().get_segment_usage(segment_id).record_count > 0;
+    co_return {};
   }
 
   SealedSegment make_sealed_segment(const FoundSegment& found) const {
@@ -214,11 +228,12 @@ class RangeReplay {
   SegmentAllocator allocator_;
   VerifyingStore store_;
   CommittedState state_;
+  bool is_checkpoint_partly_reset_ = false;
 };
 
-}  // namespace
-
-Task<Result<std::vector<RebuiltRange>>> replay_ranges(SegmentServices& services, ZoneInventory& inventory) {
+// Unless `has_avoided_checkpoint` is null, it also rejects partly reset checkpoints, and then sets that flag.
+Task<Result<std::vector<RebuiltRange>>> select_and_replay(SegmentServices& services, ZoneInventory& inventory,
+                                                          bool* has_avoided_checkpoint) {
   std::map<std::string, uint64_t> required_lsns;  // By start key. An earlier manifest and its log must reach it.
   while (true) {
     ZS_CO_ASSIGN(std::vector<FoundRange> found, co_await find_ranges(services, inventory));
@@ -230,6 +245,12 @@ Task<Result<std::vector<RebuiltRange>>> replay_ranges(SegmentServices& services,
       found[index].committed_lsn = std::max(found[index].committed_lsn, required_lsn);
       RangeReplay replay(services, inventory, found[index]);
       Result<RebuiltRange> range = co_await replay.replay_range();
+      if (range && has_avoided_checkpoint != nullptr && root.manifests_size() == 1 &&
+          replay.is_checkpoint_partly_reset()) {
+        ZS_PROBE("rebuild.partly_reset_checkpoint_avoided");
+        *has_avoided_checkpoint = true;
+        range = make_error(ErrorCode::kNotFound, "the checkpoint is partly reset");
+      }
       if (has_error(range, ErrorCode::kNotFound) && root.manifests_size() == 1) {
         ZS_PROBE("rebuild.manifest_rejected");
         has_rejected_manifest |=
@@ -244,6 +265,21 @@ Task<Result<std::vector<RebuiltRange>>> replay_ranges(SegmentServices& services,
     ZS_CO_TRY(result);
     co_return ranges;
   }
+}
+
+}  // namespace
+
+// A discarded checkpoint was never installed, so the previous one and its log are complete. If they are not, then the
+// replicas were lost to damage, and the remaining copies are needed.
+Task<Result<std::vector<RebuiltRange>>> replay_ranges(SegmentServices& services, ZoneInventory& inventory) {
+  bool has_avoided_checkpoint = false;
+  Result<std::vector<RebuiltRange>> ranges = co_await select_and_replay(services, inventory, &has_avoided_checkpoint);
+  if (!has_avoided_checkpoint ||
+      !(has_error(ranges, ErrorCode::kNotFound) || has_error(ranges, ErrorCode::kCorruption)))
+    co_return ranges;
+  ZS_PROBE("rebuild.partly_reset_checkpoint_used");
+  inventory.unreadable_manifests.clear();
+  co_return co_await select_and_replay(services, inventory, /*has_avoided_checkpoint=*/nullptr);
 }
 
 }  // namespace zonestore

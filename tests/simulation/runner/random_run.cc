@@ -190,6 +190,9 @@ class RandomRun {
     }
     simulator_.run_for(5s);
 
+    if (!restores_snapshot && random_.draw_boolean(0.4)) rebuild_without_disks();
+    if (!restores_snapshot && random_.draw_boolean(0.3)) rebuild_and_lose_coordinator();
+
     begin_phase("rebuild");
     // Failed drives and targets of earlier rounds count as missing, although their replicas were repaired.
     const RebuildOptions options{.target_count = config_.cluster.target_count,
@@ -213,14 +216,57 @@ class RandomRun {
     coordinator_snapshot_ = cluster_.get_coordinator_store().get_snapshot();
   }
 
+  // Disks in three failure domains are not mounted. The rebuild must refuse, and leave nothing that harms the next.
+  void rebuild_without_disks() {
+    begin_phase("rebuild without disks");
+    std::vector<Node*> targets = cluster_.get_nodes(Role::kTarget);
+    std::erase_if(targets, [](const Node* target) { return !target->process.is_running(); });
+    std::vector<std::tuple<Node*, SimulatedMedia*, SimulatedMedia::Snapshot>> disks;
+    std::set<size_t> domains;
+    while (domains.size() < kReplicaCount && !targets.empty()) {
+      Node* target = random_.draw_element(targets);
+      std::erase(targets, target);
+      domains.insert(target->failure_domain);
+      target->process.crash_process();
+      SimulatedMedia& drive = target->drives[random_.draw_integer(0, target->drives.size() - 1)];
+      disks.emplace_back(target, &drive, drive.take_snapshot());
+      drive.wipe_content();
+      if (random_.draw_boolean(0.8)) target->process.start_process();
+    }
+    simulator_.run_for(5s);
+    const RebuildOptions options{.target_count = config_.cluster.target_count, .target_timeout = 5s};
+    if (domains.size() == kReplicaCount && !has_error(rebuild_.run_command(options), ErrorCode::kInvalidArgument))
+      simulator_.report_violation("the rebuild did not refuse, although disks are missing in three failure domains");
+    for (auto& [target, drive, image] : disks) {
+      target->process.crash_process();
+      drive->restore_snapshot(std::move(image));
+      target->process.start_process();
+    }
+    simulator_.run_for(5s);
+  }
+
+  // The operator starts again with an empty etcd, during a rebuild or just after it.
+  void rebuild_and_lose_coordinator() {
+    begin_phase("rebuild, and lose the coordinator again");
+    std::ignore = rebuild_.run_command(
+        {.target_count = config_.cluster.target_count, .target_timeout = 5s, .ignores_missing_targets = true},
+        random_.draw_integer(1, 30));
+    simulator_.run_for(random_.draw_duration(1ms, 6s));
+    replace_coordinator(cluster_);
+    simulator_.run_for(5s);
+  }
+
   // A snapshot may list drive replacements that were repaired since. With later ones they can span three failure
   // domains.
   Task<> admit_withheld_drives() {
     for (const Node* target : cluster_.get_nodes(Role::kTarget)) {
-      const auto is_withheld = [&](const SimulatedMedia& drive) {
-        return target->get_reported_state(drive) == pb::DRIVE_STATE_WITHHELD;
+      const auto has_drive = [&](pb::DriveState state) {
+        return std::ranges::any_of(target->drives,
+                                   [&](const auto& drive) { return target->get_reported_state(drive) == state; });
       };
-      if (std::ranges::any_of(target->drives, is_withheld))
+      // A target classifies an empty drive only once it has seen the end of the halt.
+      while (has_drive(pb::DRIVE_STATE_WAITING)) co_await cluster_.get_client_process().sleep_for(100ms);
+      if (has_drive(pb::DRIVE_STATE_WITHHELD))
         std::ignore = co_await cluster_.get_admin_client().admit_drives(target->process.get_name());
     }
   }

@@ -32,7 +32,7 @@ class ZoneShortageTest : public RebuildTest {
   }
 
   // Among those of the root's epoch.
-  Task<> reset_first_checkpoint_segment() {
+  Task<> reset_first_checkpoint_segment(const Node* skipped_target = nullptr) {
     const uint64_t epoch = cluster.read_roots().at(0).epoch();
     const auto get_rank = [&](const pb::ReportZonesResponse::Entry& entry) {
       const pb::ReplicaHeader& header = entry.header();
@@ -40,6 +40,7 @@ class ZoneShortageTest : public RebuildTest {
                        header.segment_id());
     };
     for (const Node* target : cluster.get_nodes(Role::kTarget)) {
+      if (target == skipped_target) continue;
       const std::string address = target->process.get_name() + ":1";
       const auto report = co_await call_rpc(transport, address, kReportZones, {}, 5s);
       pb::ResetZoneRequest reset;
@@ -124,6 +125,42 @@ TEST_F(ZoneShortageTest, RebuildRejectsEveryCopyOfADiscardedManifest) {
   const uint64_t previous_rejection_count = rejection_count;
   expect_rebuild();
   EXPECT_GE(rejection_count - previous_rejection_count, 2);
+  expect_complete_trip();
+}
+
+// The request to reset the third replica is lost, and that target fails after the rebuild.
+TEST_F(ZoneShortageTest, RebuildAvoidsADiscardedCheckpointWithOneCopy) {
+  append_chunks(3);
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  run_until_probe("checkpoint.manifest_written", [](Process& owner) { owner.crash_process(); });
+  run_task(reset_first_checkpoint_segment(/*skipped_target=*/&full_target));
+  lose_coordinator();
+  expect_rebuild();
+  destroy_target(full_target);
+  for (Node& node : cluster.get_nodes()) node.process.start_process();
+  expect_complete_trip();
+}
+
+// The log that precedes an installed checkpoint may be gone, so its remaining copy must be used.
+TEST_F(ZoneShortageTest, RebuildUsesAnInstalledCheckpointWithOneCopy) {
+  for (int index = 0; index < 20; ++index) put_object(std::to_string(index), 0);
+  append_chunks(3);
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  run_until_probe("checkpoint.installed", [](Process&) {});
+  simulator.run_for(10s);
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.crash_process();
+  for (Node* target : cluster.get_nodes(Role::kTarget)) {
+    SimulatedMedia& drive = target->drives.front();
+    for (ZoneId zone_id = 0; zone_id < ClusterConfig().geometry.zone_count; ++zone_id)
+      durability.declare_zone_damaged(drive, zone_id);
+  }
+  run_task(reset_first_checkpoint_segment(/*skipped_target=*/&full_target));
+  lose_coordinator();
+  const auto& use_count = get_probe_counts().at("rebuild.partly_reset_checkpoint_used");
+  const uint64_t previous_use_count = use_count;
+  expect_rebuild();
+  EXPECT_GT(use_count, previous_use_count);
+  for (Node& node : cluster.get_nodes()) node.process.start_process();
   expect_complete_trip();
 }
 
