@@ -13,6 +13,8 @@ inline constexpr const char* kBucketKeyPrefix = "/zonestore/buckets/";  // pb::B
 inline constexpr const char* kNodeKeyPrefix = "/zonestore/nodes/";      // pb::NodeRecord
 inline constexpr const char* kClusterKey = "/zonestore/cluster";        // pb::ClusterRecord
 inline constexpr const char* kLeaderKey = "/zonestore/leader";          // pb::LeaderRecord
+// Written with the first LeaderRecord of each term. A controller writes roots only while the revision is its own.
+inline constexpr const char* kTermKey = "/zonestore/term";
 // Followed by a controller's name; the value is its RPC address.
 inline constexpr const char* kControllerKeyPrefix = "/zonestore/controllers/";
 // Followed by a target's name; the value is pb::DriveGenerations.

@@ -21,7 +21,7 @@ Task<> Election::win_election() {
     if (!co_await has_term_ended(record_, unchanged_time)) continue;
     record_.set_address(environment_.transport.get_address());
     record_.set_term(record_.term() + 1);
-    if (co_await write_record()) break;
+    if (co_await write_record(/*starts_term=*/true)) break;
   }
   has_resigned_ = false;
   renewal_error_.clear();
@@ -49,7 +49,8 @@ Task<> Election::renew_term() {
     // The conflicting write may be an earlier renewal whose outcome was unknown.
     const auto entry = co_await environment_.coordinator.read_key(kLeaderKey);
     if (!entry) continue;
-    if (entry->value != record_.SerializeAsString()) co_return;
+    // If the leader key has not changed, kTermKey has.
+    if (entry->value != record_.SerializeAsString() || entry->revision == record_revision_) co_return;
     record_revision_ = entry->revision;
   }
 }
@@ -60,6 +61,8 @@ Task<> Election::resign_term(uint32_t resignation_count) {
   record_.set_resignation_count(resignation_count);
   std::ignore = co_await write_record();  // After an error, the term ends by election_timeout.
 }
+
+CoordinatorTransaction::Comparison Election::make_term_comparison() const { return {kTermKey, term_revision_}; }
 
 uint64_t Election::get_continuity_id() const {
   return environment_.runtime.get_time() < continuity_deadline_ ? continuity_id_ : 0;
@@ -73,15 +76,22 @@ Task<Result<CoordinatorEntry>> Election::verify_continuity() {
   co_return entry;
 }
 
-Task<Result<void>> Election::write_record() {
+Task<Result<void>> Election::write_record(bool starts_term) {
   const int64_t earlier_revision = highest_revision_;
   const TimePoint start_time = environment_.runtime.get_time();
-  const Result<int64_t> revision =
-      co_await environment_.coordinator.compare_and_swap(kLeaderKey, record_revision_, record_.SerializeAsString());
+  CoordinatorTransaction transaction{.comparisons = {{kLeaderKey, record_revision_}},
+                                     .writes = {{kLeaderKey, record_.SerializeAsString()}}};
+  if (starts_term) {
+    transaction.writes.push_back({kTermKey, std::to_string(record_.term())});
+  } else {
+    transaction.comparisons.push_back(make_term_comparison());
+  }
+  const Result<int64_t> revision = co_await environment_.coordinator.commit_transaction(std::move(transaction));
   if (get_continuity_id() == 0) ++continuity_id_;
   continuity_deadline_ =
       revision.value_or(0) > earlier_revision ? start_time + config_.election_timeout : TimePoint::min();
   ZS_CO_ASSIGN(record_revision_, revision);
+  if (starts_term) term_revision_ = record_revision_;
   observe_revision(record_revision_);
   if (record_revision_ <= earlier_revision) {
     ZS_PROBE("controller.revision_regressed");

@@ -6,8 +6,8 @@
 
 namespace zonestore {
 
-// Elects the active controller by CAS on kLeaderKey. Standbys compare revisions, never timestamps. The election only
-// avoids duplicate work: every change that a controller makes is a CAS of its own.
+// Elects the active controller by CAS on kLeaderKey. Standbys compare revisions, never timestamps. Safety does not
+// depend on the election: every change that a controller makes is a CAS of its own.
 class Election {
  public:
   Election(NodeEnvironment environment, const ControllerConfig& config) : environment_(environment), config_(config) {}
@@ -20,6 +20,8 @@ class Election {
   Task<> resign_term(uint32_t resignation_count);
 
   const pb::LeaderRecord& get_record() const { return record_; }
+  // Holds until another term starts.
+  CoordinatorTransaction::Comparison make_term_comparison() const;
   // Empty if the last renewal succeeded.
   const std::string& get_renewal_error() const { return renewal_error_; }
 
@@ -36,13 +38,14 @@ class Election {
 
  private:
   Task<bool> has_term_ended(pb::LeaderRecord leader, Duration unchanged_time);
-  Task<Result<void>> write_record();
+  Task<Result<void>> write_record(bool starts_term = false);
   Task<> write_key(std::string key, std::string value);
 
   NodeEnvironment environment_;
   const ControllerConfig& config_;
   pb::LeaderRecord record_;
   int64_t record_revision_ = 0;
+  int64_t term_revision_ = 0;
   int64_t highest_revision_ = 0;
   bool has_resigned_ = false;
   uint64_t continuity_id_ = 0;

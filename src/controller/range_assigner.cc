@@ -324,6 +324,8 @@ Task<Result<pb::CloseRangeResponse>> RangeAssigner::close_range(uint64_t range_i
 }
 
 Task<Result<void>> RangeAssigner::commit_roots(CoordinatorTransaction transaction, std::vector<pb::RangeRoot> roots) {
+  // The next controller reads the roots once, and would keep routing to an owner that this transaction replaced.
+  transaction.comparisons.push_back(election_.make_term_comparison());
   for (const auto& root : roots)
     transaction.writes.push_back({make_root_key(root.range_id()), root.SerializeAsString()});
   ZS_CO_ASSIGN(const int64_t revision,
