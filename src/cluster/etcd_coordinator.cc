@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "cluster/etcd_member_identity.h"
 #include "protocol/keys.h"
 
 namespace zonestore {
@@ -222,11 +223,18 @@ Task<Result<EtcdCoordinator::Reply>> EtcdCoordinator::call_any_member(Call call)
     const size_t index = current_member_index_;
     const Duration remaining = deadline - loop_.get_time();
     const Duration timeout = members_.size() == 1 ? remaining : std::min(remaining, call.attempt_timeout);
-    auto body = co_await run_with_timeout(loop_, timeout, call_member(index, request));
+    Result<std::string> body;
+    if (const Result<void> verified = co_await verify_member(index, timeout); verified) {
+      body =
+          co_await run_with_timeout(loop_, std::min(timeout, deadline - loop_.get_time()), call_member(index, request));
+    } else {
+      body = std::unexpected(verified.error());
+    }
     if (body) co_return Reply{*std::move(body), is_outcome_unknown};
 
     last_failure = fmt::format("member={}: {}", members_[index].client_options.address, body.error().message);
     members_[index].idle_clients.clear();
+    members_[index].is_verified = false;
     if (current_member_index_ == index) current_member_index_ = (index + 1) % members_.size();
     is_outcome_unknown |= !has_error(body, ErrorCode::kUnreachable) && !has_error(body, ErrorCode::kUnavailable);
     if (has_error(body, ErrorCode::kInvalidArgument) || (is_outcome_unknown && !call.is_repeatable)) break;
@@ -234,6 +242,37 @@ Task<Result<EtcdCoordinator::Reply>> EtcdCoordinator::call_any_member(Call call)
   }
   co_return make_error(is_outcome_unknown ? ErrorCode::kUnknownOutcome : ErrorCode::kUnavailable,
                        "etcd request path={} failed: {}", call.path, last_failure);
+}
+
+// Errors: kUnavailable.
+Task<Result<void>> EtcdCoordinator::verify_member(size_t member_index, Duration timeout) {
+  if (members_.size() == 1 || members_[member_index].is_verified) co_return {};
+  std::vector<std::string> cluster_ids(members_.size());
+  std::optional<Result<std::string>> own_status;
+  size_t pending_count = members_.size();
+  Condition answered;
+  TaskScope scope;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    scope.spawn([&, index]() -> Task<> {
+      HttpClientRequest request{.method = "POST", .target = kEtcdStatusPath, .body = Buffer::copy_from("{}")};
+      Result<std::string> status = co_await run_with_timeout(loop_, timeout, call_member(index, std::move(request)));
+      cluster_ids[index] = parse_etcd_cluster_id(status.value_or(""));
+      if (index == member_index) own_status = std::move(status);
+      --pending_count;
+      answered.notify_all();
+    });
+  }
+  const auto has_majority = [&] {
+    return own_status && 2 * std::ranges::count(cluster_ids, cluster_ids[member_index]) > std::ssize(cluster_ids);
+  };
+  while (pending_count > 0 && !has_majority() && (!own_status || own_status->has_value())) co_await answered.wait();
+  if (own_status && !*own_status) co_return make_error(ErrorCode::kUnavailable, "{}", own_status->error().message);
+  if (is_separate_etcd_member(cluster_ids, member_index)) {
+    co_return make_error(ErrorCode::kUnavailable, "its etcd cluster_id={} is not that of most etcd_endpoints",
+                         cluster_ids[member_index]);
+  }
+  members_[member_index].is_verified = true;
+  co_return {};
 }
 
 Task<Result<std::string>> EtcdCoordinator::call_member(size_t member_index, HttpClientRequest request) {

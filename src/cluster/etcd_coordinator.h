@@ -24,6 +24,7 @@ struct EtcdPage {
 };
 
 // A Coordinator on the JSON gateway of etcd 3.4.17 or later. It uses one member until that member fails.
+// Before it uses one, it asks all for their cluster id: a member that was reinstalled may form a cluster of its own.
 //
 // Before etcd 3.4.42, 3.5.28 and 3.6.9, a linearizable read can be stale after a member was paused (etcd issue 20418).
 // Therefore every call but poll_key() starts with a transaction that etcd orders in its Raft log.
@@ -43,6 +44,7 @@ class EtcdCoordinator final : public Coordinator {
   struct Member {
     HttpClientOptions client_options;
     std::vector<std::unique_ptr<HttpClient>> idle_clients;
+    bool is_verified = false;  // By verify_member(), since its last failure.
   };
   struct Call {
     std::string path;
@@ -64,6 +66,7 @@ class EtcdCoordinator final : public Coordinator {
   // A large page, which does not delay etcd's writes. It reflects at least `min_revision`.
   Task<Result<EtcdPage>> read_unlogged_page(std::string start, std::string end, int64_t min_revision);
   Task<Result<Reply>> call_any_member(Call call);
+  Task<Result<void>> verify_member(size_t member_index, Duration timeout);
   Task<Result<std::string>> call_member(size_t member_index, HttpClientRequest request);
 
   EventLoop& loop_;

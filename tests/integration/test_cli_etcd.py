@@ -97,8 +97,17 @@ def test_runbook_procedure_replaces_a_member(cluster):
 
     output = run_command("bash", "-ec", add_learner, environment=environment)
     run_command("bash", "-ec", configure_learner, environment=environment)
+
+    def has_problem(text):
+        return any(text in problem["description"] for problem in cluster.get_status()["problems"])
+
+    with run_daemon(cluster.directory / "logs/etcd-0.log", "env", *arguments):
+        wait_until(lambda: has_problem("not in the same etcd cluster"), "the status names the separate member")
+    run_command("bash", "-ec", configure_learner, environment=environment)
+
     variables = re.findall(r"^ETCD_INITIAL_CLUSTER.*", output.replace('"', ""), re.MULTILINE)
     with run_daemon(cluster.directory / "logs/etcd-0.log", "env", *variables, *arguments):
+        wait_until(lambda: has_problem("is a learner"), "the status names the learner")
         run_command("bash", "-ec", promote_learner, environment=environment)
         check_member_completes_quorum(cluster)
 

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/coordinator_keys.h"
+#include "cluster/etcd_member_identity.h"
 #include "http/client.h"
 #include "protocol/controller_methods.h"
 
@@ -54,12 +55,24 @@ double find_metric(std::string_view metrics, std::string_view name) {
   return absl::SimpleAtod(std::string(metrics.substr(0, metrics.find('\n'))), &value) ? value : 0;
 }
 
-std::optional<Problem> diagnose_member(const std::string& url, const Result<std::string>& status, double quota_share) {
+std::optional<Problem> diagnose_member(const std::string& url, const Result<std::string>& status, double quota_share,
+                                       bool is_separate) {
   if (!status || status->contains("no leader")) {
     return make_problem(
         "etcd_member_down",
         fmt::format("etcd member {} is down: {}", url, status ? "it has no leader" : status.error().message),
         "Start it or repair its network. If it was replaced, update etcd_endpoints.");
+  }
+  if (is_separate) {
+    return make_problem(
+        "etcd_member_down", fmt::format("etcd member {} is not in the same etcd cluster as most of the others", url),
+        "If it was reinstalled, stop it, erase its data directory, and start it with the "
+        "ETCD_INITIAL_CLUSTER lines that `etcdctl member add` prints. Otherwise correct etcd_endpoints.");
+  }
+  if (const auto fields = nlohmann::json::parse(*status, nullptr, /*allow_exceptions=*/false);
+      fields.contains("isLearner") && fields["isLearner"] == true) {
+    return make_problem("etcd_member_down", fmt::format("etcd member {} is a learner, which does not vote", url),
+                        "Run `etcdctl member promote` with its id.");
   }
   if (status->contains("NOSPACE"))
     return make_etcd_full_problem(fmt::format("etcd member {} is full and refuses writes", url));
@@ -70,9 +83,10 @@ std::optional<Problem> diagnose_member(const std::string& url, const Result<std:
 }  // namespace
 
 ControlPlaneMonitor::ControlPlaneMonitor(EventLoop& loop, const ClusterConnection& connection, const Settings& settings)
-    : loop_(loop), environment_(connection.get_environment()) {
+    : loop_(loop), environment_(connection.get_environment()), etcd_cluster_ids_(settings.etcd_endpoints.size()) {
   scope_.spawn(watch_controllers());
-  for (const std::string& url : settings.etcd_endpoints) scope_.spawn(watch_etcd_member(url, connection.get_tls()));
+  for (size_t index = 0; const std::string& url : settings.etcd_endpoints)
+    scope_.spawn(watch_etcd_member(index++, url, connection.get_tls()));
 }
 
 void ControlPlaneMonitor::add_problems(pb::ClusterStatus& status) const {
@@ -124,7 +138,7 @@ Task<> ControlPlaneMonitor::check_controller(CoordinatorEntry entry) {
   record_check(entry.key, std::move(problem));
 }
 
-Task<> ControlPlaneMonitor::watch_etcd_member(std::string url, std::shared_ptr<TlsContext> tls) {
+Task<> ControlPlaneMonitor::watch_etcd_member(size_t member_index, std::string url, std::shared_ptr<TlsContext> tls) {
   const HttpEndpoint endpoint = parse_http_endpoint(url).value();
   const auto client =
       HttpClient::create(loop_, {.address = endpoint.address, .tls = endpoint.is_https ? tls : nullptr});
@@ -132,7 +146,8 @@ Task<> ControlPlaneMonitor::watch_etcd_member(std::string url, std::shared_ptr<T
   nlohmann::json earlier_revision;
   double quota_share = 0;
   while (true) {
-    const Result<std::string> status = co_await call_member(loop_, *client, "/v3/maintenance/status", "{}");
+    const Result<std::string> status = co_await call_member(loop_, *client, kEtcdStatusPath, "{}");
+    etcd_cluster_ids_[member_index] = parse_etcd_cluster_id(status.value_or(""));
     if (status && (loop_.get_time() >= compaction_time || quota_share > kMaxQuotaShare)) {
       compaction_time = loop_.get_time() + kCompactionInterval;
       // It fails if another controller has compacted further.
@@ -146,7 +161,8 @@ Task<> ControlPlaneMonitor::watch_etcd_member(std::string url, std::shared_ptr<T
       const double quota_bytes = find_metric(metrics, "etcd_server_quota_backend_bytes");
       quota_share = quota_bytes > 0 ? find_metric(metrics, "etcd_mvcc_db_total_size_in_bytes") / quota_bytes : 0;
     }
-    record_check(url, diagnose_member(url, status, quota_share));
+    record_check(url,
+                 diagnose_member(url, status, quota_share, is_separate_etcd_member(etcd_cluster_ids_, member_index)));
     co_await loop_.sleep_for(kCheckInterval);
   }
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "cli/cluster_connection.h"
 #include "protocol/controller.pb.h"
@@ -26,12 +27,13 @@ class ControlPlaneMonitor {
 
   Task<> watch_controllers();
   Task<> check_controller(CoordinatorEntry entry);
-  Task<> watch_etcd_member(std::string url, std::shared_ptr<TlsContext> tls);
+  Task<> watch_etcd_member(size_t member_index, std::string url, std::shared_ptr<TlsContext> tls);
   void record_check(const std::string& subject, std::optional<pb::ClusterStatus::Problem> problem);
 
   EventLoop& loop_;
   NodeEnvironment environment_;
-  std::map<std::string, Finding> findings_;  // By a controller's key or a member's URL.
+  std::map<std::string, Finding> findings_;    // By a controller's key or a member's URL.
+  std::vector<std::string> etcd_cluster_ids_;  // By member index. See is_separate_etcd_member().
   TaskScope scope_;
 };
 

@@ -171,6 +171,21 @@ TEST_F(EtcdCoordinatorTest, FailsOverPastEachPausedMember) {
   }
 }
 
+TEST_F(EtcdCoordinatorTest, AvoidsMemberThatFormsItsOwnCluster) {
+  start_etcd(1);
+  const std::string separate_endpoint = std::exchange(options_.endpoints, {}).front();
+  const std::string parent_directory = std::exchange(directory_, directory_ + "/majority");
+  start_etcd(2);
+  directory_ = parent_directory;
+  await_value(etcd_->commit_transaction({.writes = {{"/key", "value"}}}));
+  options_.endpoints.push_back(separate_endpoint);
+  // Each coordinator starts with a random member.
+  for (int start_count = 0; start_count < 40; ++start_count) {
+    etcd_ = require_value(EtcdCoordinator::create(loop, options_));
+    ASSERT_EQ(await_value(etcd_->read_key("/key")).value, "value");
+  }
+}
+
 TEST_F(EtcdCoordinatorTest, MemberWithoutQuorumRefusesReads) {
   start_etcd(3);
   kill(pids_[0], SIGKILL);
