@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <regex>
+#include <set>
 
 #include "cli/local/process.h"
 #include "runtime/socket_address.h"
@@ -24,7 +25,18 @@ Result<void> run_openssl(const CertificateRequest& request, std::vector<std::str
   return {};
 }
 
-Result<std::string> format_alternative_names(const std::vector<std::string>& hosts) {
+// A renewal that omits a machine would cut it off at its next restart.
+Result<std::set<std::string>> add_previous_hosts(const CertificateRequest& request) {
+  std::set<std::string> hosts(request.hosts.begin(), request.hosts.end());
+  const fs::path path = request.directory / (request.name + ".crt");
+  if (!fs::exists(path)) return hosts;
+  ZS_ASSIGN(const std::string text, run_program({"openssl", "x509", "-noout", "-ext=subjectAltName", "-in", path}));
+  const std::regex entry(R"((?:DNS|IP Address):([^,\s]+))");
+  hosts.insert(std::sregex_token_iterator(text.begin(), text.end(), entry, 1), {});
+  return hosts;
+}
+
+Result<std::string> format_alternative_names(const std::set<std::string>& hosts) {
   const std::regex dns_name(R"((\*\.)?([\w-]{1,63}\.){0,30}[a-zA-Z][\w-]{0,62})");
   std::vector<std::string> names;
   for (const std::string& host : hosts) {
@@ -43,7 +55,8 @@ Result<void> create_certificate(const CertificateRequest& request) {
   if (request.name == "ca" || !std::regex_match(request.name, std::regex(R"(\w[\w.-]{0,63})"))) {
     return make_error(ErrorCode::kInvalidArgument, "--name {}: expected a file name other than ca", request.name);
   }
-  ZS_ASSIGN(const std::string alternative_names, format_alternative_names(request.hosts));
+  ZS_ASSIGN(const std::set<std::string> hosts, add_previous_hosts(request));
+  ZS_ASSIGN(const std::string alternative_names, format_alternative_names(hosts));
   const fs::path authority = request.directory / "ca.crt";
   const fs::path authority_key = request.directory / "ca.key";
   if (fs::exists(authority) != fs::exists(authority_key)) {

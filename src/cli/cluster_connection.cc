@@ -4,8 +4,18 @@
 
 #include "cluster/etcd_coordinator.h"
 #include "rpc/tcp_transport.h"
+#include "runtime/socket_address.h"
 
 namespace zonestore {
+
+TlsOptions make_cluster_tls_options(const Settings& settings, const Settings::Node& node) {
+  std::string host = node.advertise_host.empty() ? parse_host_port(node.listen).value_or(HostPort()).host : node.advertise_host;
+  if (host == "0.0.0.0" || host == "::") host.clear();  // A flag or the environment supplies advertise_host.
+  return {.certificate_file = settings.cluster_certificate_file,
+          .private_key_file = settings.cluster_private_key_file,
+          .ca_file = settings.cluster_ca_file,
+          .advertised_host = std::move(host)};
+}
 
 Result<ClusterConnection> ClusterConnection::create(EventLoop& loop, const Settings& settings,
                                                     const Settings::Node& node, size_t connection_thread_count) {
@@ -18,9 +28,7 @@ Result<ClusterConnection> ClusterConnection::create(EventLoop& loop, const Setti
   const bool encrypts_rpcs = !settings.cluster_certificate_file.empty() || !settings.cluster_private_key_file.empty();
   const auto is_https = [](const std::string& url) { return url.starts_with("https:"); };
   if (encrypts_rpcs || std::ranges::any_of(settings.etcd_endpoints, is_https)) {
-    ZS_ASSIGN(connection.tls_, TlsContext::create({.certificate_file = settings.cluster_certificate_file,
-                                                   .private_key_file = settings.cluster_private_key_file,
-                                                   .ca_file = settings.cluster_ca_file}));
+    ZS_ASSIGN(connection.tls_, TlsContext::create(make_cluster_tls_options(settings, node)));
   }
   ZS_ASSIGN(connection.coordinator_,
             EtcdCoordinator::create(loop, {.endpoints = settings.etcd_endpoints, .tls = connection.tls_}));

@@ -9,6 +9,9 @@
 
 namespace zonestore {
 
+// The TLS files of connections within the cluster, for the node with the addresses `node`.
+TlsOptions make_cluster_tls_options(const Settings& settings, const Settings::Node& node);
+
 // The real NodeEnvironment of one thread.
 class ClusterConnection {
  public:

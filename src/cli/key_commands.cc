@@ -27,9 +27,9 @@ Task<Result<KeyRegistry>> open_registry(NodeEnvironment environment, const Setti
 }
 
 // `consequence` starts the error message.
-Task<Result<void>> synchronize_with_drives(NodeEnvironment environment, std::string consequence) {
+Task<Result<void>> synchronize_with_drives(NodeEnvironment environment, std::string consequence, pb::SynchronizeKeysRequest request = {}) {
   while (true) {
-    const auto reply = co_await call_any_gateway(environment, kSynchronizeKeys, {});
+    const auto reply = co_await call_any_gateway(environment, kSynchronizeKeys, request);
     if (!reply) co_return make_error(ErrorCode::kUnavailable, "{}: {}", consequence, reply.error().message);
     if (!reply->is_in_progress()) co_return {};
   }
@@ -79,6 +79,8 @@ Task<Result<void>> add_access_key(NodeEnvironment environment, const Settings& s
 
 Task<Result<void>> list_access_keys(NodeEnvironment environment, const Settings& settings) {
   ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
+  // A gateway that has not been restarted lacks the new cluster secret.
+  warn_on_error(co_await registry.encrypt_secrets());
   co_await compare_with_drives(environment);
   ZS_CO_ASSIGN(const KeySet keys, co_await registry.read_keys());
   for (const auto& [access_key_id, secret] : keys.secrets) fmt::print("{}\n", access_key_id);
@@ -103,9 +105,16 @@ Task<Result<void>> list_revocations(NodeEnvironment environment, const Settings&
 
 Task<Result<void>> enable_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
   ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
+  pb::SynchronizeKeysRequest request;
+  request.set_needs_only_restore(true);
   ZS_CO_TRY(co_await synchronize_with_drives(
-      environment, "the key stays disabled, because the revocations on the drives cannot be restored"));
-  ZS_CO_TRY(co_await registry.enable_key(std::move(access_key_id)));
+      environment, "the key stays disabled, because the revocations on the drives cannot be restored", request));
+  ZS_CO_ASSIGN(const bool is_known, co_await registry.is_known_key(access_key_id));
+  ZS_CO_TRY(co_await registry.enable_key(access_key_id));
+  if (!is_known) {
+    log_warning("access_key_id={} is neither in this configuration nor recorded on the drives: check its spelling",
+                access_key_id);
+  }
   warn_on_error(co_await record_change_on_drives(environment));
   co_return {};
 }

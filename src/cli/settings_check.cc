@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/cluster_connection.h"
 #include "cli/node_commands.h"
 #include "http/client.h"
 #include "runtime/socket_address.h"
@@ -15,6 +16,11 @@ namespace {
 bool is_loopback_address(std::string_view address) {
   const std::string host = parse_host_port(address).value_or(HostPort()).host;
   return host == "localhost" || host == "::1" || (is_ip_address(host) && host.starts_with("127."));
+}
+
+const Settings::Node& get_role_node(const Settings& settings, std::string_view role) {
+  if (role == "controller") return settings.controller;
+  return role == "gateway" ? settings.gateway : settings.target;
 }
 
 Result<void> check_tls_files(TlsOptions options) {
@@ -43,8 +49,7 @@ Result<void> check_encryption(const Settings& settings, std::string_view role) {
   if (role.empty()) return {};
   if (settings.cluster_certificate_file.empty()) {
     constexpr std::string_view kRemedy = "set cluster_certificate_file, cluster_private_key_file and cluster_ca_file";
-    const Settings::Node& storage_node = role == "gateway" ? settings.gateway : settings.target;
-    const Settings::Node& node = role == "controller" ? settings.controller : storage_node;
+    const Settings::Node& node = get_role_node(settings, role);
     ZS_TRY(check_plaintext("cluster", fmt::format("{}.listen", role), node.listen, kRemedy));
     if (role == "controller" && !settings.status_password.empty()) {
       ZS_TRY(check_plaintext("cluster", "controller.status_listen", settings.status_listen, kRemedy));
@@ -56,8 +61,10 @@ Result<void> check_encryption(const Settings& settings, std::string_view role) {
 
 Result<void> check_settings(const Settings& settings, std::string_view role) {
   ZS_TRY(check_encryption(settings, role));
-  ZS_TRY(check_tls_files(
-      {settings.cluster_certificate_file, settings.cluster_private_key_file, settings.cluster_ca_file}));
+  Settings::Node node = get_role_node(settings, role);
+  // With the default address, the file may not be meant for this role.
+  if (node.listen == get_role_node(Settings(), role).listen) node.listen.clear();
+  ZS_TRY(check_tls_files(make_cluster_tls_options(settings, node)));
   if (role == "target" && settings.drives.backend != "zns") ZS_TRY(make_drive_geometry(settings.drives));
   if (role != "gateway") return {};
   if (!settings.access_key_id.empty() && !settings.secret_access_key.empty()) {

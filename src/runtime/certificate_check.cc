@@ -5,6 +5,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/log.h"
+#include "runtime/socket_address.h"
 
 namespace zonestore {
 namespace {
@@ -23,6 +24,11 @@ int verify_chain(SSL_CTX* context, X509* certificate, int purpose) {
   return is_valid ? X509_V_OK : X509_STORE_CTX_get_error(verification.get());
 }
 
+bool lists_host(X509* certificate, const std::string& host) {
+  return (is_ip_address(host) ? X509_check_ip_asc(certificate, host.c_str(), 0)
+                              : X509_check_host(certificate, host.data(), host.size(), 0, nullptr)) == 1;
+}
+
 }  // namespace
 
 Result<void> check_presented_certificate(SSL_CTX* context, const TlsOptions& options) {
@@ -32,6 +38,11 @@ Result<void> check_presented_certificate(SSL_CTX* context, const TlsOptions& opt
   if (comparison != 0) {
     return make_error(ErrorCode::kInvalidArgument, "TLS certificate_file='{}' {}", options.certificate_file,
                       comparison > 0 ? "has expired" : "is not yet valid by this host's clock");
+  }
+  if (!options.advertised_host.empty() && !lists_host(certificate, options.advertised_host)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "TLS certificate_file='{}' does not list this node's host={}: create it with the hosts of all nodes",
+                      options.certificate_file, options.advertised_host);
   }
   if (options.ca_file.empty()) return {};
   for (const int purpose : {X509_PURPOSE_SSL_SERVER, X509_PURPOSE_SSL_CLIENT}) {

@@ -19,6 +19,8 @@ struct TlsOptions {
   std::string private_key_file;
   // The authorities that sign peers' certificates. If empty, the system's trust store.
   std::string ca_file;
+  // The name or address by which peers reach this node, which the certificate must list. Empty if it is unknown.
+  std::string advertised_host;
   bool require_client_certificate = false;
   // TLS 1.3 limits an AES-GCM key to about 390 GB (RFC 8446, section 5.5), which OpenSSL does not enforce.
   uint64_t max_bytes_per_key = uint64_t{64} << 30;

@@ -28,12 +28,18 @@ def test_only_the_cluster_certificate_is_accepted_by_etcd_and_check_config(start
 
     check_config = [BINARY, "check-config", cluster.directory / "config" / "gateway-0.toml", "--role", "gateway"]
     run_command(*check_config)
-    run_command(BINARY, "certificate", "create", "--dir", tmp_path, "127.0.0.1")
+    run_command(BINARY, "certificate", "create", "--dir", tmp_path, "127.0.0.1", "::1")
+    run_command(BINARY, "certificate", "create", "--dir", tmp_path, "*.example.com")
     for suffix in ("crt", "key"):
         shutil.copy(directory / f"cluster.{suffix}", tmp_path / f"original.{suffix}")
         shutil.copy(tmp_path / f"cluster.{suffix}", directory)
     try:
         assert "fails verification" in run_failing_command(*check_config)
+        run_command(BINARY, "certificate", "create", "--dir", directory, "127.0.0.2")
+        run_command(*check_config)  # The renewal has kept 127.0.0.1.
+        (directory / "cluster.crt").unlink()
+        run_command(BINARY, "certificate", "create", "--dir", directory, "127.0.0.2")
+        assert "does not list this node's host=127.0.0.1" in run_failing_command(*check_config)
     finally:
         for suffix in ("crt", "key"):
             shutil.copy(tmp_path / f"original.{suffix}", directory / f"cluster.{suffix}")
@@ -60,3 +66,20 @@ def test_idle_connections_do_not_block_the_health_probe(shared_cluster):
         for _ in range(100):
             stack.enter_context(socket.create_connection((url.hostname, url.port)))
         assert fetch_probe(node, "/health").status_code == 200
+
+
+def test_key_list_stores_keys_under_a_secret_that_no_gateway_has_yet(start_cluster, tmp_path):
+    cluster = start_cluster(**SMALL_SHAPE)
+    cluster.run_command("key", "add")
+
+    def count_ciphertexts():
+        url = cluster.list_nodes("etcd")[0]["client_url"]
+        command = ["etcdctl", f"--endpoints={url}", "get", "--prefix", "--keys-only", "/zonestore/access/secrets/"]
+        return len(run_command(*command).split())
+
+    assert count_ciphertexts() == 1
+    text = (cluster.directory / "cluster.toml").read_text()
+    path = tmp_path / "new.toml"
+    path.write_text('cluster_secret = "the new secret of the cluster"\n' + text.replace("cluster_secret", "previous_cluster_secret"))
+    run_command(BINARY, "key", "list", "--config", path)
+    assert count_ciphertexts() == 2

@@ -56,7 +56,7 @@ KeyRecorder::KeyRecorder(Runtime& runtime, KeyRegistry registry, RecordStore& re
   tasks_.spawn(run_synchronizations());
 }
 
-Task<Result<pb::SynchronizeKeysResponse>> KeyRecorder::request_synchronization() {
+Task<Result<pb::SynchronizeKeysResponse>> KeyRecorder::request_synchronization(pb::SynchronizeKeysRequest request) {
   const uint64_t request_number = ++request_count_;
   requested_.notify_all();
   const TimePoint deadline = runtime_.get_time() + kMaxReplyDelay;
@@ -65,7 +65,8 @@ Task<Result<pb::SynchronizeKeysResponse>> KeyRecorder::request_synchronization()
   }
   pb::SynchronizeKeysResponse response;
   response.set_is_in_progress(answered_request_count_ < request_number);
-  if (!response.is_in_progress()) ZS_CO_TRY(last_result_);
+  const bool is_satisfied = request.needs_only_restore() && restored_request_count_ >= request_number;
+  if (!response.is_in_progress() && !is_satisfied) ZS_CO_TRY(last_result_);
   co_return response;
 }
 
@@ -94,34 +95,40 @@ Task<> KeyRecorder::run_synchronizations() {
 }
 
 Task<Result<void>> KeyRecorder::synchronize_records(bool compares_all_revocations) {
+  const uint64_t request_count = request_count_;
   ZS_CO_ASSIGN(const RecordedPosition recorded, co_await registry_.read_recorded_position());
   ZS_CO_ASSIGN(const KeyChangeLog log, co_await registry_.read_change_log());
   // Otherwise the write of the position could conceal that etcd was restored.
   ZS_CO_TRY(co_await records_.confirm_coordinator());
-  ZS_CO_TRY(co_await synchronize_secrets());
+  ZS_CO_ASSIGN(const std::vector<std::string> unrecorded_secrets, co_await restore_secrets());
   const KeyChanges changes = log.list_changes_since(recorded.position);
+  PendingWork work{.unrecorded_ids = changes.revoked_ids};
   if (changes.has_gap || compares_all_revocations) {
-    ZS_CO_TRY(co_await synchronize_all_revocations());
-  } else {
-    ZS_CO_TRY(co_await apply_to_records(&RecordStore::add_record, changes.revoked_ids));
+    ZS_CO_ASSIGN(work, co_await restore_all_revocations());
   }
+  restored_request_count_ = request_count;
+
+  ZS_CO_TRY(co_await apply_to_records(&RecordStore::add_record, std::move(work.unrecorded_ids)));
+  for (const std::string& record : unrecorded_secrets) ZS_CO_TRY(co_await records_.add_record(record));
+  // Both copies now have the cutoff.
+  ZS_CO_TRY(co_await apply_to_records(&RecordStore::remove_record, std::move(work.replaced_drive_ids)));
+  ZS_CO_TRY(co_await registry_.delete_replaced_revocations(std::move(work.replaced_stored_ids)));
   if (recorded.position == log.position) co_return {};
   ZS_CO_TRY(co_await registry_.store_recorded_position(recorded, log.position));
   co_return co_await records_.confirm_coordinator();
 }
 
-Task<Result<void>> KeyRecorder::synchronize_secrets() {
+Task<Result<std::vector<std::string>>> KeyRecorder::restore_secrets() {
   ZS_CO_ASSIGN(const std::vector<std::string> suffixes, co_await records_.list_records(kSecretPrefix));
   std::set<std::string> drive_records;
   for (const std::string& suffix : suffixes) drive_records.insert(kSecretPrefix + suffix);
   ZS_CO_ASSIGN(const std::set<std::string> merged_records, co_await registry_.merge_secret_records(drive_records));
-  for (const std::string& record : merged_records) {
-    if (!drive_records.contains(record)) ZS_CO_TRY(co_await records_.add_record(record));
-  }
-  co_return {};
+  std::vector<std::string> unrecorded_records;
+  std::ranges::set_difference(merged_records, drive_records, std::back_inserter(unrecorded_records));
+  co_return unrecorded_records;
 }
 
-Task<Result<void>> KeyRecorder::synchronize_all_revocations() {
+Task<Result<KeyRecorder::PendingWork>> KeyRecorder::restore_all_revocations() {
   ZS_CO_ASSIGN(SortedIds drive_ids, co_await records_.list_records(kRevokedPrefix));
   ZS_CO_ASSIGN(SortedIds stored_ids, co_await registry_.list_revocations());
   const int64_t max_cutoff_unix_s = (runtime_.get_min_unix_time_ms() / 1000) - kCutoffMarginSeconds;
@@ -135,14 +142,12 @@ Task<Result<void>> KeyRecorder::synchronize_all_revocations() {
     stored_ids.insert(std::ranges::lower_bound(stored_ids, id), id);
   }
   co_await runtime_.yield();
-  SortedIds replaced_drive_ids = extract_replaced_ids(drive_ids, cutoff_unix_s);
-  SortedIds replaced_stored_ids = extract_replaced_ids(stored_ids, cutoff_unix_s);
+  PendingWork work{.replaced_drive_ids = extract_replaced_ids(drive_ids, cutoff_unix_s),
+                   .replaced_stored_ids = extract_replaced_ids(stored_ids, cutoff_unix_s)};
   co_await runtime_.yield();
   ZS_CO_TRY(co_await registry_.restore_revocations(subtract_ids(drive_ids, stored_ids)));
-  ZS_CO_TRY(co_await apply_to_records(&RecordStore::add_record, subtract_ids(stored_ids, drive_ids)));
-  // Both copies now have the cutoff.
-  ZS_CO_TRY(co_await apply_to_records(&RecordStore::remove_record, std::move(replaced_drive_ids)));
-  co_return co_await registry_.delete_replaced_revocations(std::move(replaced_stored_ids));
+  work.unrecorded_ids = subtract_ids(stored_ids, drive_ids);
+  co_return work;
 }
 
 Task<Result<void>> KeyRecorder::apply_to_records(Task<Result<void>> (RecordStore::*operation)(std::string),

@@ -23,13 +23,21 @@ class KeyRecorder {
   KeyRecorder(Runtime& runtime, KeyRegistry registry, RecordStore& records);
 
   // Answers kSynchronizeKeys. It waits a few seconds at most, and the work continues afterwards.
-  Task<Result<pb::SynchronizeKeysResponse>> request_synchronization();
+  Task<Result<pb::SynchronizeKeysResponse>> request_synchronization(pb::SynchronizeKeysRequest request = {});
 
  private:
+  // Ids of revocations.
+  struct PendingWork {
+    std::vector<std::string> unrecorded_ids;
+    std::vector<std::string> replaced_drive_ids;
+    std::vector<std::string> replaced_stored_ids;
+  };
+
   Task<> run_synchronizations();
   Task<Result<void>> synchronize_records(bool compares_all_revocations);
-  Task<Result<void>> synchronize_secrets();
-  Task<Result<void>> synchronize_all_revocations();
+  // These restore what etcd lacks, and return what remains to be done.
+  Task<Result<std::vector<std::string>>> restore_secrets();
+  Task<Result<PendingWork>> restore_all_revocations();
   Task<Result<void>> apply_to_records(Task<Result<void>> (RecordStore::*operation)(std::string),
                                       std::vector<std::string> revoked_ids);
 
@@ -38,6 +46,8 @@ class KeyRecorder {
   RecordStore& records_;
   uint64_t request_count_ = 0;
   uint64_t answered_request_count_ = 0;
+  // The requests up to this number preceded a complete restore, whatever the result of the writes to the drives.
+  uint64_t restored_request_count_ = 0;
   Result<void> last_result_;
   Condition requested_;
   Condition answered_;

@@ -182,6 +182,17 @@ Task<Result<void>> KeyRegistry::revoke_credentials(std::string access_key_id) {
   co_return co_await commit_change({}, std::move(access_key_id));
 }
 
+Task<Result<bool>> KeyRegistry::is_known_key(std::string access_key_id) {
+  if (std::ranges::count(configured_keys_, access_key_id, &AccessKey::access_key_id) > 0) co_return true;
+  ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(make_key(kSecretPrefix, access_key_id) + '/'));
+  co_return !entries.empty();
+}
+
+Task<Result<void>> KeyRegistry::encrypt_secrets() {
+  ZS_CO_TRY(co_await merge_secret_records({}));
+  co_return {};
+}
+
 Task<Result<void>> KeyRegistry::clear_recorded_position() { return commit_in_batches({{.key = kRecordedPositionKey}}); }
 
 Task<Result<std::set<std::string>>> KeyRegistry::merge_secret_records(std::set<std::string> records) {

@@ -65,6 +65,10 @@ class KeyRegistry {
   // Invalidates one set of scoped credentials.
   // Errors: kInvalidArgument if issue_credentials() cannot have returned `access_key_id`.
   Task<Result<void>> revoke_credentials(std::string access_key_id);
+  // Returns whether the key is configured here or has a stored secret. A key of another gateway's file has neither.
+  Task<Result<bool>> is_known_key(std::string access_key_id);
+  // Encrypts every key's secret under each cluster secret.
+  Task<Result<void>> encrypt_secrets();
   // Makes the next synchronization compare all revocations.
   Task<Result<void>> clear_recorded_position();
 

@@ -35,6 +35,17 @@ TEST_F(TlsLimitsTest, CheckRefusesACertificateOfAnotherAuthority) {
   EXPECT_TRUE(context_->check_certificate());
 }
 
+TEST_F(TlsLimitsTest, ReloadRefusesACertificateWithoutTheAdvertisedHost) {
+  const std::string path = certificate_.get_path();
+  const auto reload_for_host = [&](std::string host) {
+    const TlsOptions options{.certificate_file = path, .private_key_file = path, .advertised_host = std::move(host)};
+    return require_value(TlsContext::create(options))->reload_certificates();
+  };
+  EXPECT_TRUE(reload_for_host("127.0.0.1"));
+  EXPECT_FALSE(reload_for_host("127.0.0.2"));
+  EXPECT_FALSE(reload_for_host("node.example.com"));
+}
+
 TEST_F(TlsLimitsTest, TinyRecordsAreDecryptedOverSeveralIterations) {
   constexpr size_t kRecordCount = 2000;
   const std::string address = start_listener();

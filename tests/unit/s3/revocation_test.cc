@@ -128,6 +128,22 @@ TEST_F(RevocationTest, RestoredRevocationsPrecedeTheEnabledKey) {
   for (const Credentials& credentials : revoked) ASSERT_FALSE(is_accepted(credentials));
 }
 
+TEST_F(RevocationTest, FullClusterRestoresRevocationsAlthoughItCannotRecord) {
+  const Credentials revoked = issue_scoped();
+  records.names.insert(kRevokedPrefix + revoked.access_key_id);
+  records.is_full = true;
+  write_unlogged_change(kRebuildKey);
+  ASSERT_TRUE(runtime.run_task(registry.enable_key("mistyped")));
+
+  pb::SynchronizeKeysRequest request;
+  EXPECT_TRUE(has_error(runtime.run_task(recorder_.request_synchronization(request)), ErrorCode::kNoSpace));
+  EXPECT_NE(coordinator.get_entry(kRevokedPrefix + revoked.access_key_id).revision, 0);
+  request.set_needs_only_restore(true);
+  EXPECT_TRUE(runtime.run_task(recorder_.request_synchronization(request)));
+  records.is_halted = true;
+  EXPECT_FALSE(runtime.run_task(recorder_.request_synchronization(request)));
+}
+
 TEST_F(RevocationTest, PrunedCredentialsStayInvalidWhenTheClockGoesBack) {
   const Credentials pruned = revoke_new_credentials();
   const Credentials valid = issue_scoped(int64_t{30} * 86400);
