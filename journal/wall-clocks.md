@@ -29,6 +29,6 @@ its first reading, since clocks are most often wrong after a power loss. In the 
 ## What remains
 
 - With a clock that is behind, a date is early by the age of the reading: a target's heartbeat interval, a controller tick and the network's delay.
-- A suspended host stops both of its clocks. If it still owns a range when it resumes, its dates are early until the next heartbeat reply.
+- A suspended host stops both of its clocks. If it still owns a range when it resumes, the dates of writes that it receives itself are early until the next heartbeat reply. Forwarded writes carry their sender's time.
 - Signatures and the expiration of credentials use the local clock alone, so that wrong clocks on targets cannot lock clients out.
-  `credential revoke` prunes expired revocations by the clock of the host that runs it, with a margin of one day.
+  Revocations are pruned by the lower bound, and leave a [cutoff](bugs/wrong-clock-prunes-revocations.md).

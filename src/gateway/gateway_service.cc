@@ -37,10 +37,18 @@ pb::ObjectPlacement::Segment locate_record(const ClusterView& view, const pb::Se
   return located;
 }
 
+// The earlier of the local clock and the advancing reference time, so a clock that is ahead postdates no write of
+// another owner. 0 without a reference time.
+uint32_t get_confirmed_unix_time_s(const Runtime& runtime) {
+  const int64_t reference_ms = runtime.reference_time.get_upper_bound_ms(0, runtime.get_time());
+  return std::clamp<int64_t>(std::min(runtime.get_unix_time_ms(), reference_ms) / 1000, 0, UINT32_MAX);
+}
+
 }  // namespace
 
 Task<Result<WriteResponse>> GatewayService::write_object(const ObjectName& name, WriteRequest& write,
                                                          BodySource& body) {
+  write.received_s = get_confirmed_unix_time_s(reads_.runtime);
   return ObjectWriter(reads_, make_client(name.bucket, name.caller), name.key, write, body).write_object();
 }
 
@@ -162,6 +170,7 @@ std::optional<std::string> GatewayService::get_unready_reason() const {
 }
 
 Task<Result<pb::RangeResponse>> GatewayService::send_request(ObjectName name, pb::RangeRequest request) {
+  if (!request.has_read()) request.set_received_s(get_confirmed_unix_time_s(reads_.runtime));
   BucketClient client = make_client(std::move(name.bucket), name.caller);
   co_return co_await client.send_request(name.key, request);
 }

@@ -44,7 +44,8 @@ struct WriteFields {
   bool forbids_recreation = false;   // kPermissionDenied if an appended object with this key was deleted within a day.
   uint8_t chunk_count = 0;           // Chunks have kMaxRecordPayloadSize bytes; the last may be shorter.
   bool includes_source_end = false;  // The body is a part, and was read up to the end of the same key's object.
-  std::array<char, 5> reserved{};
+  char reserved = 0;
+  uint32_t received_s = 0;  // The Unix time at the gateway that has the client, or 0. The write is dated no earlier.
   BodyDigests digests;
   std::array<uint32_t, kMaxChunksPerRequest> chunk_crc32cs{};
 };
@@ -76,6 +77,7 @@ struct RangeCall {
     return write != nullptr ? write->bucket_generation : request->bucket_generation();
   }
   size_t get_payload_size() const { return write != nullptr ? write->payload.size() : 0; }
+  uint32_t get_received_s() const { return write != nullptr ? write->received_s : request->received_s(); }
   bool is_query() const {
     return request != nullptr && (request->has_read() || request->has_list() || request->has_list_parts_of_upload() ||
                                   request->has_list_parts_of_version());

@@ -22,7 +22,8 @@ class MutationPlanner {
   MutationPlanner(const MutationContext& context, const RangeCall& call, MutationPlan& plan)
       : index_(context.index),
         lsn_(context.first_lsn),
-        now_ms_(context.now_ms),
+        // After a suspension of this host, only the sender's clock may show the time that has passed.
+        now_ms_(std::max(context.now_ms, int64_t{call.get_received_s()} * 1000)),
         min_now_ms_(context.min_now_ms),
         uncommitted_version_(context.uncommitted_version),
         uncommitted_modified_ms_(context.uncommitted_modified_ms),

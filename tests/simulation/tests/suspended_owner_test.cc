@@ -1,0 +1,63 @@
+#include <gtest/gtest-spi.h>
+
+#include "simulation/tests/scenario_fixture.h"
+
+namespace zonestore::simulation {
+namespace {
+
+constexpr Duration kDayLength = 60s;
+constexpr Duration kSuspension = 30s;
+// The date from another gateway is in whole seconds, and early by the age of its heartbeats.
+constexpr Duration kMinExpiryAge = kDayLength - 2s;
+
+// The owner's host is suspended, which stops both of its clocks, while no controller can move its range.
+class SuspendedOwnerTest : public ScenarioTest {
+ protected:
+  SuspendedOwnerTest() : ScenarioTest({.gateway{.maintenance{.lifecycle{.interval = 1s, .day_length = kDayLength}}}}) {
+    min_expiry_age = kMinExpiryAge - kSuspension;
+    EXPECT_TRUE(run_task(client.enable_expiry(kMainBucket)));
+    append_chunks(1);
+    simulator.run_for(2s);
+  }
+
+  // Returns the outcome of a GET just before the object is due.
+  Outcome put_after_suspension_and_get(bool is_sent_to_owner) {
+    Process& owner = get_gateway(/*is_owner=*/true).process;
+    Node& receiver = get_gateway(is_sent_to_owner);
+    for (Node* controller : cluster.get_nodes(Role::kController)) controller->process.crash_process();
+    simulator.run_for(1s);
+    owner.stop_clock();
+    owner.pause_process();
+    simulator.run_for(kSuspension);
+    owner.set_wall_clock_offset(-kSuspension);
+    owner.restart_clock();
+    owner.resume_process();
+
+    const uint64_t id = client.allocate_id();
+    Request request{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 100)};
+    request.tags = {.id = id, .matches_expiry_rule = true};
+    run_task(retry_until_definite("put an object", 10s,
+                                  [&] { return client.execute_request(trip, request, {.gateway = &receiver}); }));
+    owner.set_wall_clock_offset(0s);
+    for (Node* controller : cluster.get_nodes(Role::kController)) controller->process.start_process();
+    simulator.run_for(kMinExpiryAge);
+    const Outcome outcome = run_task(client.get_object(trip)).outcome;
+    simulator.run_for(10s);
+    EXPECT_EQ(run_task(client.get_object(trip)).outcome, Outcome::kNotFound);
+    return outcome;
+  }
+};
+
+TEST_F(SuspendedOwnerTest, ForwardedWriteDoesNotExpireEarly) {
+  EXPECT_EQ(put_after_suspension_and_get(/*is_sent_to_owner=*/false), Outcome::kSucceeded);
+}
+
+// An expected failure. See journal/bugs/suspended-owner-dates-writes-early.md.
+TEST_F(SuspendedOwnerTest, DirectWriteIsKnownToExpireEarly) {
+  const Outcome outcome = put_after_suspension_and_get(/*is_sent_to_owner=*/true);
+  ASSERT_TRUE(outcome == Outcome::kSucceeded || outcome == Outcome::kNotFound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kSucceeded), "Outcome::kSucceeded");
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
