@@ -15,7 +15,7 @@ compacts that revision after 10 to 20 s, so the read failed and started again. T
   a sequence number, is not reused by a restored etcd, and the value `1`, which 0.2.0 and a rebuild write, reads as a gap.
 - One thread of a gateway loads the keys into a cache that all threads share.
 - The complete read uses pages of 10,000 keys outside the Raft log, and needs no snapshot, because revocations are final.
-- A gateway whose copy is missing, or over 10 s old, reports that in its heartbeat, and the status shows `keys_outdated`.
+- Controllers ask each gateway whether its copy is missing or over 10 s old, and the status then shows `keys_outdated`.
 
 | Option | Result |
 | --- | --- |

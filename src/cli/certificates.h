@@ -16,7 +16,8 @@ struct CertificateRequest {
 };
 
 // Writes NAME.crt and NAME.key, for servers and, unless NAME is s3, clients. The authority in ca.crt and ca.key signs
-// it, and is created if the directory has none. The hosts of a previous NAME.crt stay listed. It runs the openssl command.
+// it, and is created if the directory has none. The hosts of a previous NAME.crt stay listed. It runs the openssl
+// command.
 Result<void> create_certificate(const CertificateRequest& request);
 
 }  // namespace zonestore

@@ -9,7 +9,8 @@
 namespace zonestore {
 
 TlsOptions make_cluster_tls_options(const Settings& settings, const Settings::Node& node) {
-  std::string host = node.advertise_host.empty() ? parse_host_port(node.listen).value_or(HostPort()).host : node.advertise_host;
+  std::string host =
+      node.advertise_host.empty() ? parse_host_port(node.listen).value_or(HostPort()).host : node.advertise_host;
   if (host == "0.0.0.0" || host == "::") host.clear();  // A flag or the environment supplies advertise_host.
   return {.certificate_file = settings.cluster_certificate_file,
           .private_key_file = settings.cluster_private_key_file,

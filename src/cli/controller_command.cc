@@ -2,6 +2,7 @@
 #include "cli/cluster_connection.h"
 #include "cli/monitoring/cluster_metrics.h"
 #include "cli/monitoring/control_plane_monitor.h"
+#include "cli/monitoring/key_monitor.h"
 #include "cli/monitoring/status_page.h"
 #include "cli/node_commands.h"
 #include "cli/node_process.h"
@@ -18,12 +19,16 @@ Result<void> run_controller_with_balancer(Settings settings, const BalancerConfi
   ZS_ASSIGN(const ClusterConnection connection, ClusterConnection::create(loop, settings, settings.controller));
   const NodeEnvironment environment = connection.get_environment();
   ControlPlaneMonitor monitor(loop, connection, settings);
+  KeyMonitor key_monitor(environment);
   ControllerNode node(environment,
                       {.name = settings.controller.name,
                        .restart_grace_period = settings.restart_grace_seconds.transform(
                            [](uint64_t seconds) { return Duration(seconds * 1s); }),
                        .balancer = balancer},
-                      [&](pb::ClusterStatus& status) { monitor.add_problems(status); });
+                      [&](pb::ClusterStatus& status) {
+                        monitor.add_problems(status);
+                        key_monitor.add_problems(status);
+                      });
 
   const auto check_readiness = [&]() -> Task<Result<void>> {
     ZS_CO_TRY(co_await environment.coordinator.read_key(kLeaderKey));

@@ -27,7 +27,8 @@ Task<Result<KeyRegistry>> open_registry(NodeEnvironment environment, const Setti
 }
 
 // `consequence` starts the error message.
-Task<Result<void>> synchronize_with_drives(NodeEnvironment environment, std::string consequence, pb::SynchronizeKeysRequest request = {}) {
+Task<Result<void>> synchronize_with_drives(NodeEnvironment environment, std::string consequence,
+                                           pb::SynchronizeKeysRequest request = {}) {
   while (true) {
     const auto reply = co_await call_any_gateway(environment, kSynchronizeKeys, request);
     if (!reply) co_return make_error(ErrorCode::kUnavailable, "{}: {}", consequence, reply.error().message);

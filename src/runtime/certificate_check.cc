@@ -40,9 +40,10 @@ Result<void> check_presented_certificate(SSL_CTX* context, const TlsOptions& opt
                       comparison > 0 ? "has expired" : "is not yet valid by this host's clock");
   }
   if (!options.advertised_host.empty() && !lists_host(certificate, options.advertised_host)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "TLS certificate_file='{}' does not list this node's host={}: create it with the hosts of all nodes",
-                      options.certificate_file, options.advertised_host);
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "TLS certificate_file='{}' does not list this node's host={}: create it with the hosts of all nodes",
+        options.certificate_file, options.advertised_host);
   }
   if (options.ca_file.empty()) return {};
   for (const int purpose : {X509_PURPOSE_SSL_SERVER, X509_PURPOSE_SSL_CLIENT}) {

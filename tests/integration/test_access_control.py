@@ -80,6 +80,8 @@ def test_key_list_stores_keys_under_a_secret_that_no_gateway_has_yet(start_clust
     assert count_ciphertexts() == 1
     text = (cluster.directory / "cluster.toml").read_text()
     path = tmp_path / "new.toml"
-    path.write_text('cluster_secret = "the new secret of the cluster"\n' + text.replace("cluster_secret", "previous_cluster_secret"))
+    path.write_text(
+        'cluster_secret = "the new secret of the cluster"\n' + text.replace("cluster_secret", "previous_cluster_secret")
+    )
     run_command(BINARY, "key", "list", "--config", path)
     assert count_ciphertexts() == 2

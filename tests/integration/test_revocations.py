@@ -11,7 +11,8 @@ from urllib.parse import urlsplit
 import pytest
 import requests
 from support.operations import list_problem_codes
-from support.process import wait_until
+from support.ports import reserve_port_block
+from support.process import run_daemon, wait_until
 from support.raw_http import RawClient, read_response
 from support.s3 import create_client, read_object
 
@@ -133,3 +134,27 @@ def test_open_requests_change_nothing_once_their_credentials_are_invalid(cluster
             body = read_response(connection).body
         assert re.search(b"InvalidAccessKeyId|ExpiredToken|AccessDenied", body), index
         assert read_object(client, BUCKET, "vehicle/trip") == b"evidence", index
+
+
+def test_status_names_a_gateway_with_outdated_keys(cluster, tmp_path):
+    def describe_outdated_keys():
+        problems = cluster.get_status()["problems"]
+        return [problem["description"] for problem in problems if problem["code"] == "keys_outdated"]
+
+    etcd_address = urlsplit(cluster.list_nodes("etcd")[0]["client_url"]).netloc
+    with reserve_port_block() as port:
+        proxy_path = tmp_path / "haproxy.cfg"
+        proxy_path.write_text(f"listen etcd\n bind 127.0.0.1:{port}\n server member {etcd_address}\n")
+        gateway_path = cluster.directory / "config" / "gateway-1.toml"
+        gateway_path.write_text(gateway_path.read_text().replace(etcd_address, f"127.0.0.1:{port}"))
+        cluster.signal_node("gateway-1", signal.SIGTERM)
+        with run_daemon(tmp_path / "haproxy.log", "haproxy", "-db", "-f", proxy_path) as proxy:
+            cluster.start_node("gateway-1")
+            wait_for_status_code(cluster, cluster.credentials, 200, gateway_index=1)
+            proxy.send_signal(signal.SIGSTOP)
+            try:
+                wait_until(describe_outdated_keys, "the gateway without etcd is reported")
+                assert [text.split()[1] for text in describe_outdated_keys()] == ["gateway-1"]
+            finally:
+                proxy.send_signal(signal.SIGCONT)
+            wait_until(lambda: not describe_outdated_keys(), "the keys are up to date")

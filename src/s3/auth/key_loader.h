@@ -4,11 +4,15 @@
 #include <string>
 
 #include "gateway/system_records.h"
+#include "rpc/rpc.h"
 #include "runtime/task_scope.h"
 #include "s3/auth/key_cache.h"
 #include "s3/auth/key_registry.h"
 
 namespace zonestore {
+
+// Returns KeyLoader::get_stale_reason(). A gateway's first thread answers it.
+inline constexpr RpcMethod<pb::CheckKeysRequest, pb::CheckKeysResponse> kCheckKeys{402, RpcLane::kBulk};
 
 // Keeps a KeyCache up to date. While the coordinator is unreachable, the cache keeps its contents.
 //

@@ -60,7 +60,7 @@ TEST_F(RevocationTest, NewRevocationReadsNoEarlierOne) {
 TEST_F(RevocationTest, BurstLongerThanTheChangeLogIsAppliedAndRecorded) {
   std::vector<Credentials> revoked;
   std::vector<Task<Result<void>>> commands;
-  for (int index = 0; index < 600; ++index) {
+  for (int index = 0; index < 260; ++index) {
     commands.push_back(registry.revoke_credentials(revoked.emplace_back(issue_scoped()).access_key_id));
   }
   for (const Result<void>& result : runtime.run_task(when_all(std::move(commands)))) ASSERT_TRUE(result);

@@ -1,0 +1,63 @@
+#include "cli/monitoring/key_monitor.h"
+
+#include "cluster/coordinator_keys.h"
+#include "s3/auth/key_loader.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kKeyCheckInterval = 1s;
+constexpr Duration kKeyCheckTimeout = 2s;
+constexpr int kChecksPerListing = 10;
+// A gateway's start is not a problem.
+constexpr int kMinStaleCheckCount = 3;
+
+}  // namespace
+
+KeyMonitor::KeyMonitor(NodeEnvironment environment) : environment_(environment) { scope_.spawn(watch_gateways()); }
+
+void KeyMonitor::add_problems(pb::ClusterStatus& status) const {
+  for (const auto& [name, gateway] : gateways_) {
+    if (gateway.stale_check_count < kMinStaleCheckCount) continue;
+    pb::ClusterStatus::Problem& problem = *status.add_problems();
+    problem.set_code("keys_outdated");
+    problem.set_description(
+        fmt::format("gateway {} lacks the current access keys and revocations: {}", name, gateway.stale_reason));
+    problem.set_remedy("Repair its connection to etcd, and any other problem. It may accept revoked credentials.");
+    if (status.health() == "ok") status.set_health("degraded");
+  }
+}
+
+Task<> KeyMonitor::watch_gateways() {
+  while (true) {
+    co_await refresh_gateway_list();
+    for (int check_count = 0; check_count < kChecksPerListing; ++check_count) {
+      TaskScope checks;
+      for (auto& [name, gateway] : gateways_) checks.spawn(check_gateway(gateway));
+      co_await checks.join_tasks();
+      co_await environment_.runtime.sleep_for(kKeyCheckInterval);
+    }
+  }
+}
+
+Task<> KeyMonitor::refresh_gateway_list() {
+  const auto entries = co_await environment_.coordinator.read_prefix(kNodeKeyPrefix);
+  if (!entries) co_return;
+  std::map<std::string, Gateway> previous_gateways = std::exchange(gateways_, {});
+  for (const CoordinatorEntry& entry : *entries) {
+    pb::NodeRecord node;
+    if (!node.ParseFromString(entry.value) || node.role() != pb::NODE_ROLE_GATEWAY || node.addresses().empty())
+      continue;
+    Gateway& gateway = gateways_[node.name()] = previous_gateways[node.name()];
+    gateway.address = node.addresses(0);
+  }
+}
+
+// The controller itself reports a gateway that does not answer.
+Task<> KeyMonitor::check_gateway(Gateway& gateway) {
+  const auto reply = co_await call_rpc(environment_.transport, gateway.address, kCheckKeys, {}, kKeyCheckTimeout);
+  gateway.stale_reason = reply ? reply->message.stale_reason() : "";
+  gateway.stale_check_count = gateway.stale_reason.empty() ? 0 : gateway.stale_check_count + 1;
+}
+
+}  // namespace zonestore
