@@ -35,7 +35,8 @@ wait_until_healthy() {
 etcd --data-dir etcd --listen-client-urls http://127.0.0.1:2379 --advertise-client-urls http://127.0.0.1:2379 \
   --listen-peer-urls http://127.0.0.1:2380 --initial-advertise-peer-urls http://127.0.0.1:2380 \
   --initial-cluster default=http://127.0.0.1:2380 >etcd.log 2>&1 &
-zonestore init --config defaults.toml
+# An emulated etcd may need longer to start than one attempt waits.
+for _ in $(seq 10); do zonestore init --config defaults.toml && break; done
 zonestore controller >controller.log 2>&1 &
 for index in 0 1 2 3; do start_target $index; done
 zonestore gateway --chunk-cache-size 0 >gateway.log 2>&1 &
