@@ -28,17 +28,17 @@ Task<Result<Recovery::Tail>> Recovery::recover_tail(CheckpointLoader load_checkp
   });
 
   if (root_store_.get_root().sequence() == 0) co_await wait_for_failure_domains(services_);
-  const uint64_t zone_sequence =
-      co_await find_highest_root_sequence(services_, root_store_.get_root(), unchecked_target_ids_);
+  const auto [zone_sequence, manifest_lsn] =
+      co_await collect_zone_evidence(services_, root_store_.get_root(), unchecked_target_ids_);
   if (zone_sequence > root_store_.get_root().sequence()) {
     co_await root_store_.report_newer_zone(zone_sequence);
     co_return make_error(ErrorCode::kNotOwner, "a zone names root sequence={}", zone_sequence);
   }
 
-  Result<Tail> tail = co_await try_recover_tail(checkpoint_scope);
+  Result<Tail> tail = co_await try_recover_tail(checkpoint_scope, manifest_lsn);
   while (!tail) {
     co_await wait_to_retry(tail.error());
-    tail = co_await try_recover_tail(checkpoint_scope);
+    tail = co_await try_recover_tail(checkpoint_scope, manifest_lsn);
   }
   co_await checkpoint_scope.join_tasks();
   co_return tail;
@@ -78,7 +78,7 @@ void Recovery::fill_report(pb::RangeReport& report) const {
   }
 }
 
-Task<Result<Recovery::Tail>> Recovery::try_recover_tail(TaskScope& checkpoint_scope) {
+Task<Result<Recovery::Tail>> Recovery::try_recover_tail(TaskScope& checkpoint_scope, uint64_t manifest_lsn) {
   std::vector<SealedSegment> segments = co_await sealer_.seal_segments(root_store_.get_root());
   ZS_PROBE("recovery.sealed");
   // Version 0.1.0 stored records in the root if it had no zones for their rewrite.
@@ -89,6 +89,13 @@ Task<Result<Recovery::Tail>> Recovery::try_recover_tail(TaskScope& checkpoint_sc
   Tail tail{.records = std::move(plan.records)};
   tail.excused_replicas = list_excused_replicas(segments, last_lsn);
   tail.sealed_segments = std::move(segments);
+  // Unless an operator has accepted the loss of the log's end, only a later root can have removed committed records.
+  if (last_lsn < manifest_lsn && tail.excused_replicas.empty()) {
+    ZS_PROBE("recovery.tail_was_reset");
+    co_await root_store_.report_newer_zone(root_store_.get_root().sequence() + 1);
+    co_return make_error(ErrorCode::kNotOwner, "the log ends at lsn={}, but a manifest has lsn={}", last_lsn,
+                         manifest_lsn);
+  }
   const Result<void> rewritten = co_await rewrite_tail(tail, checkpoint_scope);
   if (rewritten) co_return tail;
   co_await copy_verifier_.verify_copies(root_store_.get_root(), predict_segment_table(tail));

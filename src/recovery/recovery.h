@@ -37,7 +37,7 @@ class Recovery {
   void fill_report(pb::RangeReport& report) const;
 
  private:
-  Task<Result<Tail>> try_recover_tail(TaskScope& checkpoint_scope);
+  Task<Result<Tail>> try_recover_tail(TaskScope& checkpoint_scope, uint64_t manifest_lsn);
   Task<Result<void>> rewrite_tail(Tail& tail, TaskScope& checkpoint_scope);
   std::vector<RecoveredRecord*> plan_next_segment_rewrite(Tail& tail) const;
   std::vector<SegmentId> take_superseded_segments(Tail& tail, bool includes_checkpointed) const;

@@ -53,14 +53,15 @@ bool has_timed_out(SegmentServices& services, const TargetsByDomain& silent_targ
 
 }  // namespace
 
-Task<uint64_t> find_highest_root_sequence(SegmentServices& services, const pb::RangeRoot& root,
-                                          std::vector<uint32_t>& awaited_target_ids) {
+Task<ZoneEvidence> collect_zone_evidence(SegmentServices& services, const pb::RangeRoot& root,
+                                         std::vector<uint32_t>& awaited_target_ids) {
   while (services.view.get_targets().empty()) co_await services.view.get_change_condition().wait();
-  if (root.verified_epoch() == root.epoch()) co_return root.sequence();
+  if (root.verified_epoch() == root.epoch()) co_return {};
   ZS_PROBE("recovery.restore_check_started");
   pb::GetRootSequenceRequest request;
   *request.mutable_interval() = root.interval();
-  uint64_t highest_sequence = 0;
+  request.set_min_manifest_epoch(root.recovered_epoch());
+  ZoneEvidence evidence;
   bool has_running_witness = false;
   TargetsByDomain silent_targets;
   Condition domain_answered;
@@ -78,7 +79,8 @@ Task<uint64_t> find_highest_root_sequence(SegmentServices& services, const pb::R
     while (true) {
       if (const auto reply =
               co_await services.targets.call_target(target_id, kGetRootSequence, request, kRequestTimeout)) {
-        highest_sequence = std::max(highest_sequence, reply->message.root_sequence());
+        evidence.root_sequence = std::max(evidence.root_sequence, reply->message.root_sequence());
+        evidence.checkpoint_lsn = std::max(evidence.checkpoint_lsn, reply->message.checkpoint_lsn());
         has_running_witness |= reply->message.has_replica_of_this_boot();
         break;
       }
@@ -114,7 +116,7 @@ Task<uint64_t> find_highest_root_sequence(SegmentServices& services, const pb::R
     ZS_PROBE("recovery.restore_check_blocked");
   }
   awaited_target_ids.clear();
-  co_return highest_sequence;
+  co_return evidence;
 }
 
 Task<> wait_for_failure_domains(SegmentServices& services) {
