@@ -158,12 +158,22 @@ void Lookup::scan_objects(const pb::KeyInterval& interval,
 }
 
 Result<void> Lookup::scan_uploads(const pb::KeyInterval& interval,
-                                  absl::FunctionRef<bool(std::string_view, const pb::UploadInfo&)> visit) {
+                                  absl::FunctionRef<bool(std::string_view, const pb::UploadInfo&)> visit,
+                                  UploadSelector select, StreamId first_id) {
   MergingCursor cursor(layers_, kUploadSection, missing_);
-  for (cursor.seek_entry({.name = interval.start()}); const Entry* entry = cursor.get_entry(); cursor.move_next()) {
-    if (!is_before_end(entry->key.name, interval.end())) break;
+  cursor.seek_entry({.name = interval.start(), .position = {.id = first_id}});
+  while (const Entry* entry = cursor.get_entry()) {
+    if (!missing_.blocks.empty() || !is_before_end(entry->key.name, interval.end())) break;
+    const UploadStep step = select(entry->key.name, entry->key.position.id);
+    if (step == UploadStep::kStop) break;
+    if (step == UploadStep::kSkipVersion) {
+      const std::string name(entry->key.name);
+      cursor.seek_entry({.name = name, .position = {.id = {.version = entry->key.position.id.version + 1}}});
+      continue;
+    }
     ZS_ASSIGN(const std::optional<pb::UploadInfo> upload, parse_live_upload(entry->key, entry->value));
     if (!missing_.blocks.empty() || (upload && !visit(entry->key.name, *upload))) break;
+    cursor.move_next();
   }
   return {};
 }

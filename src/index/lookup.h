@@ -34,7 +34,8 @@ class Lookup {
                     absl::FunctionRef<bool(std::string_view, const pb::ObjectInfo&)> visit,
                     absl::FunctionRef<bool(std::string_view)> visit_skipped);
   Result<void> scan_uploads(const pb::KeyInterval& interval,
-                            absl::FunctionRef<bool(std::string_view, const pb::UploadInfo&)> visit);
+                            absl::FunctionRef<bool(std::string_view, const pb::UploadInfo&)> visit,
+                            UploadSelector select, StreamId first_id);
 
  private:
   bool has_stream_tombstone(const Layer& layer, std::string_view name, StreamId id);

@@ -246,8 +246,10 @@ Result<void> ObjectIndex::scan_objects(const pb::KeyInterval& interval,
 }
 
 Result<void> ObjectIndex::scan_uploads(const pb::KeyInterval& interval,
-                                       absl::FunctionRef<bool(std::string_view, const pb::UploadInfo&)> visit) {
-  return implementation_->finish_lookup(implementation_->begin_lookup().scan_uploads(interval, visit));
+                                       absl::FunctionRef<bool(std::string_view, const pb::UploadInfo&)> visit,
+                                       UploadSelector select, StreamId first_id) {
+  return implementation_->finish_lookup(
+      implementation_->begin_lookup().scan_uploads(interval, visit, select, first_id));
 }
 
 void ObjectIndex::freeze_mutations() {

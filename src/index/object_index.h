@@ -73,6 +73,11 @@ struct IndexStatistics {
   uint64_t run_count = 0;
 };
 
+// What a scan does with a stored upload entry, which may be dead. The parts and bodies of a multipart upload follow it,
+// with the same version.
+enum class UploadStep : uint8_t { kVisit, kSkipVersion, kStop };
+using UploadSelector = absl::FunctionRef<UploadStep(std::string_view key, StreamId id)>;
+
 // Which merges are due. Block relocations always are.
 enum class MergeMode : uint8_t { kNone, kAmortized, kAllRuns };
 
@@ -139,8 +144,10 @@ class ObjectIndex {
   Result<void> scan_objects(
       const pb::KeyInterval& interval, absl::FunctionRef<bool(std::string_view, const pb::ObjectInfo&)> visit,
       absl::FunctionRef<bool(std::string_view)> visit_skipped = [](std::string_view) { return true; });
-  Result<void> scan_uploads(const pb::KeyInterval& interval,
-                            absl::FunctionRef<bool(std::string_view, const pb::UploadInfo&)> visit);
+  // The scan starts at `first_id` of the interval's first key.
+  Result<void> scan_uploads(
+      const pb::KeyInterval& interval, absl::FunctionRef<bool(std::string_view, const pb::UploadInfo&)> visit,
+      UploadSelector select = [](std::string_view, StreamId) { return UploadStep::kVisit; }, StreamId first_id = {});
 
   // Fixes the contents of the next checkpoint: every mutation so far, and no later one.
   void freeze_mutations();

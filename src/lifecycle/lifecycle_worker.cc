@@ -4,6 +4,7 @@
 #include "base/metrics.h"
 #include "base/probe.h"
 #include "protocol/keys.h"
+#include "range/object_queries.h"
 #include "runtime/task_scope.h"
 
 namespace zonestore {
@@ -57,7 +58,7 @@ Task<Result<void>> LifecycleWorker::expire_interval(uint64_t bucket_id, pb::KeyI
     size_t entry_count = 0;
     uint64_t expired_bytes = 0;
     const LifecycleTime time = get_time();
-    ZS_CO_TRY(range_.get_index().scan_objects(interval, [&](std::string_view key, const pb::ObjectInfo& object) {
+    const auto visit_object = [&](std::string_view key, const pb::ObjectInfo& object) {
       if (++entry_count > kEntriesPerStep || expired_bytes >= kMaxExpiredBytesPerStep) {
         next_key = key;
       } else if (is_object_expired(bucket->second.settings(), get_object_key(key), object, time)) {
@@ -67,6 +68,11 @@ Task<Result<void>> LifecycleWorker::expire_interval(uint64_t bucket_id, pb::KeyI
         // An append, a tag or a legal hold that commits first cancels the deletion.
         *request.mutable_delete_object()->mutable_if_unchanged() = object;
       }
+      return !next_key;
+    };
+    size_t skipped_count = 0;
+    ZS_CO_TRY(range_.get_index().scan_objects(interval, visit_object, [&](std::string_view key) {
+      if (++skipped_count > kMaxSkippedKeyCount) next_key = key;
       return !next_key;
     }));
     ZS_CO_TRY(co_await execute_expirations(bucket->second, std::move(requests)));
@@ -79,49 +85,55 @@ Task<Result<void>> LifecycleWorker::expire_interval(uint64_t bucket_id, pb::KeyI
 Task<Result<void>> LifecycleWorker::abort_uploads() {
   BodyProgressMap body_progress;
   pb::KeyInterval interval = range_.get_root().interval();
-  while (true) {
-    std::vector<std::pair<std::string, pb::UploadInfo>> uploads;
-    std::optional<std::string> next_key;
-    ZS_CO_TRY(range_.get_index().scan_uploads(interval, [&](std::string_view key, const pb::UploadInfo& upload) {
-      if (uploads.size() >= kEntriesPerStep && key != uploads.back().first) {
-        next_key = key;
-      } else if (upload.kind() != pb::UPLOAD_KIND_PART) {
-        uploads.emplace_back(key, upload);
-      }
-      return !next_key;
-    }));
-    if (uploads.empty()) break;
-
-    ZS_CO_ASSIGN(const auto buckets, co_await rules_.get_buckets());
-    std::vector<pb::RangeRequest> requests;
-    std::map<uint64_t, std::vector<pb::RangeRequest>> expirations;  // By bucket id.
-    std::optional<std::set<uint64_t>> bucket_ids;
-    for (const auto& [key, upload] : uploads) {
-      // DeleteBucket leaves the bucket's uploads behind if it is interrupted after the removal from etcd.
-      const bool was_closed = range_.was_bucket_closed(get_bucket_id(key));
-      if (was_closed && !bucket_ids) {
-        ZS_CO_ASSIGN(bucket_ids, co_await rules_.read_bucket_ids());
-      }
-      const bool is_orphan = was_closed && bucket_ids && !bucket_ids->contains(get_bucket_id(key));
-      const auto bucket = buckets->find(get_bucket_id(key));
-      pb::RangeRequest request;
-      request.set_key(key);
-      *request.mutable_abort_upload() = upload;
-      const bool is_body = upload.kind() == pb::UPLOAD_KIND_BODY;
-      if ((is_body && is_body_idle(key, upload, body_progress)) || is_orphan) {
-        requests.push_back(std::move(request));
-      } else if (!is_body && bucket != buckets->end() && is_due(bucket->second, request)) {
-        expirations[bucket->first].push_back(std::move(request));
-      }
-    }
-    co_await execute_requests(std::move(requests));
-    for (auto& [bucket_id, candidates] : expirations)
-      ZS_CO_TRY(co_await execute_expirations(buckets->at(bucket_id), std::move(candidates)));
-    if (!next_key) break;
-    interval.set_start(*next_key);
+  for (StreamId first_id;;) {
+    UploadList uploads;
+    std::optional<std::pair<std::string, StreamId>> next_entry;
+    size_t entry_count = 0;
+    const auto add_upload = [&](std::string_view key, const pb::UploadInfo& upload) {
+      if (upload.kind() != pb::UPLOAD_KIND_PART) uploads.emplace_back(key, upload);
+      return true;
+    };
+    const auto select_entry = [&](std::string_view key, StreamId id) {
+      if (++entry_count > kEntriesPerStep) next_entry.emplace(key, id);
+      return next_entry ? UploadStep::kStop : UploadStep::kVisit;
+    };
+    ZS_CO_TRY(range_.get_index().scan_uploads(interval, add_upload, select_entry, first_id));
+    if (!uploads.empty()) ZS_CO_TRY(co_await abort_due_uploads(uploads, body_progress));
+    if (!next_entry) break;
+    interval.set_start(next_entry->first);
+    first_id = next_entry->second;
     co_await runtime_.sleep_for(kStepInterval);
   }
   body_progress_ = std::move(body_progress);
+  co_return {};
+}
+
+Task<Result<void>> LifecycleWorker::abort_due_uploads(const UploadList& uploads, BodyProgressMap& body_progress) {
+  ZS_CO_ASSIGN(const auto buckets, co_await rules_.get_buckets());
+  std::vector<pb::RangeRequest> requests;
+  std::map<uint64_t, std::vector<pb::RangeRequest>> expirations;  // By bucket id.
+  std::optional<std::set<uint64_t>> bucket_ids;
+  for (const auto& [key, upload] : uploads) {
+    // DeleteBucket leaves the bucket's uploads behind if it is interrupted after the removal from etcd.
+    const bool was_closed = range_.was_bucket_closed(get_bucket_id(key));
+    if (was_closed && !bucket_ids) {
+      ZS_CO_ASSIGN(bucket_ids, co_await rules_.read_bucket_ids());
+    }
+    const bool is_orphan = was_closed && bucket_ids && !bucket_ids->contains(get_bucket_id(key));
+    const auto bucket = buckets->find(get_bucket_id(key));
+    pb::RangeRequest request;
+    request.set_key(key);
+    *request.mutable_abort_upload() = upload;
+    const bool is_body = upload.kind() == pb::UPLOAD_KIND_BODY;
+    if ((is_body && is_body_idle(key, upload, body_progress)) || is_orphan) {
+      requests.push_back(std::move(request));
+    } else if (!is_body && bucket != buckets->end() && is_due(bucket->second, request)) {
+      expirations[bucket->first].push_back(std::move(request));
+    }
+  }
+  co_await execute_requests(std::move(requests));
+  for (auto& [bucket_id, candidates] : expirations)
+    ZS_CO_TRY(co_await execute_expirations(buckets->at(bucket_id), std::move(candidates)));
   co_return {};
 }
 

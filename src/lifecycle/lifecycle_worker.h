@@ -26,12 +26,14 @@ class LifecycleWorker {
     int64_t refreshed_ms = 0;  // The upload's created_ms, which an empty piece advances too.
   };
   using BodyProgressMap = std::map<std::pair<std::string, StreamId>, BodyProgress>;
+  using UploadList = std::vector<std::pair<std::string, pb::UploadInfo>>;  // With their keys.
 
   LifecycleTime get_time() const { return {runtime_.get_min_unix_time_ms(), config_.day_length}; }
   Task<> repeat_pass(Task<Result<void>> (LifecycleWorker::*run_pass)());
   Task<Result<void>> expire_objects();
   Task<Result<void>> expire_interval(uint64_t bucket_id, pb::KeyInterval interval);
   Task<Result<void>> abort_uploads();
+  Task<Result<void>> abort_due_uploads(const UploadList& uploads, BodyProgressMap& body_progress);
   bool is_body_idle(const std::string& key, const pb::UploadInfo& upload, BodyProgressMap& current) const;
   // Whether a rule of `bucket` calls for `request`, which deletes an object or aborts a multipart upload.
   bool is_due(const pb::Bucket& bucket, const pb::RangeRequest& request) const;

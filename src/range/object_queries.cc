@@ -100,6 +100,13 @@ Result<pb::RangeResponse> list_entries(ObjectIndex& index, const pb::KeyInterval
     response.mutable_next_key()->assign(key);
     return false;
   };
+  std::string previous_key;
+  const auto select_upload = [&](std::string_view key, StreamId id) {
+    if (id.stream != 0) return UploadStep::kSkipVersion;
+    // A listing can continue only at a key's first upload.
+    if (key != std::exchange(previous_key, key) && !visit_skipped(key)) return UploadStep::kStop;
+    return UploadStep::kVisit;
+  };
   const auto visit_upload = [&](std::string_view key, const pb::UploadInfo& upload) {
     if (upload.kind() != pb::UPLOAD_KIND_MULTIPART || (key == start && upload.id().version() < list.first_upload_id()))
       return true;
@@ -109,7 +116,7 @@ Result<pb::RangeResponse> list_entries(ObjectIndex& index, const pb::KeyInterval
   };
 
   while (true) {
-    ZS_TRY(list.lists_uploads() ? index.scan_uploads(interval, visit_upload)
+    ZS_TRY(list.lists_uploads() ? index.scan_uploads(interval, visit_upload, select_upload)
                                 : index.scan_objects(interval, visit_object, visit_skipped));
     if (next_start.empty() || !has_room()) break;
     if (!contains_key(interval, next_start)) {
@@ -177,11 +184,15 @@ Result<std::vector<pb::UploadInfo>> list_multipart_entries(ObjectIndex& index, c
                                                            uint64_t multipart_id) {
   ZS_TRY(find_multipart_upload(index, key, multipart_id));
   std::vector<pb::UploadInfo> uploads;
-  ZS_TRY(index.scan_uploads(make_interval(key, get_key_successor(key)),
-                            [&](std::string_view, const pb::UploadInfo& upload) {
-                              if (upload.id().version() == multipart_id) uploads.push_back(upload);
-                              return upload.id().version() <= multipart_id;
-                            }));
+  const auto add_upload = [&](std::string_view, const pb::UploadInfo& upload) {
+    uploads.push_back(upload);
+    return true;
+  };
+  const auto select_upload = [&](std::string_view, StreamId id) {
+    return id.version == multipart_id ? UploadStep::kVisit : UploadStep::kStop;
+  };
+  ZS_TRY(index.scan_uploads(make_interval(key, get_key_successor(key)), add_upload, select_upload,
+                            {.version = multipart_id}));
   return uploads;
 }
 

@@ -212,6 +212,9 @@ class RandomizedIndexTest : public testing::TestWithParam<uint64_t> {
     const auto scan_objects = [](ObjectIndex& index, const auto&... arguments) {
       return index.scan_objects(arguments...);
     };
+    const auto scan_uploads = [](ObjectIndex& index, const auto&... arguments) {
+      return index.scan_uploads(arguments...);
+    };
     const auto collect_listing = [&](auto scan) -> Result<Listing> {
       Listing listing;
       ZS_TRY(std::invoke(scan, *range.index, interval, [&](std::string_view key, const auto& message) {
@@ -220,7 +223,7 @@ class RandomizedIndexTest : public testing::TestWithParam<uint64_t> {
       }));
       return listing;
     };
-    EXPECT_EQ(co_await run_lookup(*range.index, [&] { return collect_listing(&ObjectIndex::scan_uploads); }), uploads);
+    EXPECT_EQ(co_await run_lookup(*range.index, [&] { return collect_listing(scan_uploads); }), uploads);
     EXPECT_EQ(co_await run_lookup(*range.index, [&] { return collect_listing(scan_objects); }), objects);
   }
 

@@ -1,0 +1,17 @@
+# Many parts of open uploads made a range fail over every 5 s
+
+**Found by** an independent tester (a model) of the S3 clients, from an earlier tester's lead. From about 240,000 parts, the owner missed its
+heartbeats at each lifecycle pass. With 640,000, one of eight appends succeeded, and ListMultipartUploads got 503.
+
+**Cause.** The pass limited a step to 128 uploads, but visited all their parts, and all dead entries, without yielding. So did
+ListMultipartUploads and DeleteBucket.
+
+**Fix.** `scan_uploads` asks its caller about each stored entry before any work on it, and can start at any entry. The pass stops after 128
+entries of any kind. The listing and DeleteBucket seek past an upload's parts, and stop after 4,096 keys or entries. ListParts starts at
+its own upload. Ending a step only between keys was rejected, because one key can have many uploads of 10,000 parts.
+
+**Result.** In the tester's case with 640,000 parts: no failover, 747 of 747 appends succeeded, and the longest wait was 0.04 s.
+
+**Cost.** A pass over those parts takes at least 50 s (calculated), which delays the expiry of idle bodies and old uploads by as much.
+
+**Tests.** `BoundedScanTest.ExpirationYieldsAmongThePartsOfOneUpload`. `ListingContinuesAfterManyAbortedUploads` guards the new continuation.
