@@ -42,7 +42,7 @@ def test_deployment_page_gives_an_encrypted_cluster(tmp_path):
             for role in ("controller", "target"):
                 start_daemon(role, BINARY, role, "--config", path, f"--name={role}-{number}")
         start_daemon("gateway", BINARY, "gateway", "--config", path, "--threads=1")
-        run_command(BINARY, "init", "--config", path)
+        run_command(BINARY, *find_block("zonestore init").splitlines()[0].split()[1:-1], path)
         status_command = [BINARY, "status", "--config", path, "--json"]
         wait_until(lambda: json.loads(run_command(*status_command))["health"] == "ok", "health is ok")
 
