@@ -19,7 +19,9 @@ so nothing detected a snapshot that lacked only such changes.
 Merging the drives' revocations at each start, without a halt, was considered. It would not have brought back an added key.
 
 **Cost.** A starting gateway answers 503, and an added key is not valid, until the first range serves. Each recorded change makes the
-gateways read the buckets again, at most every 2 s.
+gateways read the buckets again, at most every 2 s. If the first range awaits a target after a power loss, restarted gateways
+refuse every object, since they cannot know whether etcd has lost a revocation. At first that 503 did not name the target, which
+`test_rolled_back_drive_boots_first` caught. It now gives the cause to requests with a valid signature.
 
 **Tests.** `test_snapshot_that_lacks_only_a_key_removal_halts_the_cluster` in `tests/integration/test_revocations.py`;
 `RevocationTest.EmptyEtcdChangesNothingOnARunningGateway` and `GatewayLoadsNoKeyUntilTheDrivesConfirmEtcd`.

@@ -179,7 +179,10 @@ std::unexpected<Error> make_signature_error(const S3Request& request, std::strin
                     "the signature does not match: check the secret key, and that proxies keep the Host header");
 }
 
-Result<void> check_expiration(const Identity& identity, const KeyCache& keys, int64_t now_s) {
+// The last step of each authentication.
+Result<void> check_identity(const Identity& identity, std::string_view access_key_id, const KeyCache& keys, int64_t now_s) {
+  ZS_TRY(keys.check_loaded());
+  if (identity.key_version != keys.get_version()) ZS_TRY(keys.find_secret(access_key_id, identity.parent_key_id));
   if (!identity.scope) return {};
   const int64_t expiration_unix_s = identity.scope->expiration_unix_s;
   if (expiration_unix_s <= now_s) {
@@ -194,11 +197,7 @@ Result<void> check_expiration(const Identity& identity, const KeyCache& keys, in
 }  // namespace
 
 Result<void> check_authentication(const Authentication& authentication, const KeyCache& keys, int64_t now_s) {
-  const Identity& identity = *authentication.identity;
-  if (identity.key_version != keys.get_version()) {
-    ZS_TRY(keys.find_secret(authentication.access_key_id, identity.parent_key_id));
-  }
-  ZS_TRY(check_expiration(identity, keys, now_s));
+  ZS_TRY(check_identity(*authentication.identity, authentication.access_key_id, keys, now_s));
   if (now_s < authentication.expiration_unix_s) return {};
   return make_error(S3Error::kAccessDenied, "the presigned URL or form expired at {}, before the request ended",
                     format_amz_time(authentication.expiration_unix_s));
@@ -252,7 +251,7 @@ Result<void> Authenticator::authenticate_request(S3Request& request) {
   if (!matches_signature(context.sign_digest(digest), fields.signature)) {
     return make_signature_error(request, fields.signed_headers);
   }
-  ZS_TRY(check_expiration(*identity, keys_, now_s));
+  ZS_TRY(check_identity(*identity, authentication.access_key_id, keys_, now_s));
   if (!is_cached) cached = {.key = cache_key_, .identity = identity};
   authentication.identity = std::move(identity);
   return {};
@@ -279,7 +278,7 @@ Result<void> Authenticator::authenticate_form(S3Request& request) const {
     return make_error(S3Error::kSignatureDoesNotMatch,
                       "x-amz-signature does not match the policy: check the secret key");
   }
-  ZS_TRY(check_expiration(*identity, keys_, runtime_.get_unix_time_ms() / 1000));
+  ZS_TRY(check_identity(*identity, authentication.access_key_id, keys_, runtime_.get_unix_time_ms() / 1000));
   authentication.expiration_unix_s = parse_policy_expiration(request.get_form()).value_or(0);
   authentication.identity = std::move(identity);
   return {};

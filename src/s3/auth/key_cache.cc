@@ -5,17 +5,27 @@
 #include "s3/s3_error.h"
 
 namespace zonestore {
+namespace {
+
+constexpr std::string_view kNotLoadedMessage = "the gateway has not loaded the access keys from etcd yet";
+
+}  // namespace
 
 Result<std::string> KeyCache::find_secret(std::string_view access_key_id, std::string_view parent_key_id) const {
   const std::shared_lock lock(mutex_);
-  if (!is_loaded_)
-    return make_error(ErrorCode::kUnavailable, "the gateway has not loaded the access keys from etcd yet");
   const auto key = secrets_.find(parent_key_id);
   if (key == secrets_.end() || revocations_.contains_id(access_key_id) || revocations_.contains_id(parent_key_id)) {
+    if (!is_loaded_) return make_error(ErrorCode::kUnavailable, "{}", kNotLoadedMessage);
     return make_error(S3Error::kInvalidAccessKeyId, "access key id {} is unknown, revoked or lacks its session token",
                       access_key_id);
   }
   return key->second;
+}
+
+Result<void> KeyCache::check_loaded() const {
+  if (is_loaded_) return {};
+  const std::shared_lock lock(mutex_);
+  return make_error(ErrorCode::kUnavailable, "{}{}{}", kNotLoadedMessage, load_error_.empty() ? "" : ": ", load_error_);
 }
 
 void KeyCache::add_revocations(std::vector<std::string> ids) {
@@ -25,11 +35,16 @@ void KeyCache::add_revocations(std::vector<std::string> ids) {
   ++version_;
 }
 
-void KeyCache::set_secrets(std::optional<KeySecrets> secrets) {
+void KeyCache::set_secrets(KeySecrets secrets, bool is_confirmed) {
   const std::scoped_lock lock(mutex_);
-  is_loaded_ = secrets.has_value();
-  secrets_ = std::move(secrets).value_or(KeySecrets());
+  is_loaded_ = is_confirmed;
+  secrets_ = std::move(secrets);
   ++version_;
+}
+
+void KeyCache::set_load_error(std::string message) {
+  const std::scoped_lock lock(mutex_);
+  load_error_ = std::move(message);
 }
 
 }  // namespace zonestore

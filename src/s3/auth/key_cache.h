@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <map>
-#include <optional>
 #include <shared_mutex>
 #include <string>
 #include <vector>
@@ -26,16 +25,21 @@ class KeyCache {
   int64_t get_cutoff_unix_s() const { return cutoff_unix_s_; }
 
   // Returns the secret of the access key `parent_key_id`, which is `access_key_id` or has issued it.
-  // Errors: kUnavailable unless is_loaded(); InvalidAccessKeyId if either id is revoked, or the key is unknown.
+  // A secret authorizes nothing unless check_loaded() succeeds.
+  // Errors: InvalidAccessKeyId if either id is revoked or the key is unknown, or then kUnavailable unless is_loaded().
   Result<std::string> find_secret(std::string_view access_key_id, std::string_view parent_key_id) const;
+  // Errors: kUnavailable, whose message names nodes, so it is only for a request with a valid signature.
+  Result<void> check_loaded() const;
 
   void add_revocations(std::vector<std::string> ids);
-  // Without a value, is_loaded() becomes false.
-  void set_secrets(std::optional<KeySecrets> secrets);
+  // is_loaded() becomes `is_confirmed`.
+  void set_secrets(KeySecrets secrets, bool is_confirmed);
+  void set_load_error(std::string message);
 
  private:
   mutable std::shared_mutex mutex_;
   KeySecrets secrets_;
+  std::string load_error_;
   RevocationSet revocations_;
   std::atomic<uint64_t> version_ = 1;
   std::atomic<bool> is_loaded_ = false;

@@ -69,6 +69,7 @@ Task<> KeyLoader::reload_changed_keys() {
     const uint64_t change_count = key_change_count_;
     const Result<void> result = co_await load_keys();
     record_result(result, load_error_);
+    cache_.set_load_error(load_error_);
     if (result) {
       loaded_key_change_count_ = change_count;
     } else {
@@ -80,7 +81,8 @@ Task<> KeyLoader::reload_changed_keys() {
 Task<Result<void>> KeyLoader::load_keys() {
   ZS_CO_ASSIGN(KeySet keys, co_await registry_.read_enabled_keys());
   // A rebuild disables every key, which needs no confirmation.
-  if (keys.rebuild_revision != 0 && keys.rebuild_revision != rebuild_revision_) cache_.set_secrets(std::nullopt);
+  const bool is_rebuilt = keys.rebuild_revision != 0 && keys.rebuild_revision != rebuild_revision_;
+  if (is_rebuilt || !cache_.is_loaded()) cache_.set_secrets(keys.secrets, /*is_confirmed=*/false);
   ZS_CO_TRY(co_await apply_change_log());
   if (closed_gap_count_ != gap_count_) ZS_CO_TRY(co_await load_all_revocations());
   ZS_CO_TRY(co_await records_.confirm_coordinator());
@@ -90,7 +92,7 @@ Task<Result<void>> KeyLoader::load_keys() {
   }
   for (const std::string& id : keys.undecryptable_ids) log_error("{}", describe_undecryptable_key(id));
   rebuild_revision_ = rebuild_revision;
-  cache_.set_secrets(std::move(keys.secrets));
+  cache_.set_secrets(std::move(keys.secrets), /*is_confirmed=*/true);
   co_return {};
 }
 

@@ -98,6 +98,10 @@ TEST_F(RevocationTest, GatewayLoadsNoKeyUntilTheDrivesConfirmEtcd) {
   runtime.run_for(5s);
   EXPECT_FALSE(new_keys.is_loaded());
   EXPECT_EQ(new_loader.get_stale_reason(), "the cluster is halted");
+  service = S3Service::create(runtime, new_keys, objects, config);
+  EXPECT_TRUE(send_request(sign_request({}, root_credentials)).contains("from etcd yet: the cluster is halted"));
+  const Credentials forged{.access_key_id = kExampleKeyId, .secret_access_key = "another secret"};
+  EXPECT_FALSE(send_request(sign_request({}, forged)).contains("halted"));
   records.is_halted = false;
   runtime.run_for(1s);
   EXPECT_TRUE(new_keys.is_loaded());
