@@ -180,7 +180,8 @@ std::unexpected<Error> make_signature_error(const S3Request& request, std::strin
 }
 
 // The last step of each authentication.
-Result<void> check_identity(const Identity& identity, std::string_view access_key_id, const KeyCache& keys, int64_t now_s) {
+Result<void> check_identity(const Identity& identity, std::string_view access_key_id, const KeyCache& keys,
+                            int64_t now_s) {
   ZS_TRY(keys.check_loaded());
   if (identity.key_version != keys.get_version()) ZS_TRY(keys.find_secret(access_key_id, identity.parent_key_id));
   if (!identity.scope) return {};
