@@ -71,7 +71,8 @@ class RecordReader::BatchRead {
     uint32_t tried_replicas = 0;  // A bit for each replica index.
     uint8_t pending_count = 0;
     bool is_complete = false;
-    bool is_absent = false;  // From at least one replica.
+    bool is_absent = false;      // From at least one replica.
+    bool may_be_absent = false;  // The same, or a drive that has lost a zone cannot tell.
     ErrorCode error_code = ErrorCode::kNotFound;
   };
 
@@ -142,7 +143,7 @@ class RecordReader::BatchRead {
       if (state.is_complete) continue;
       const std::optional<Item> item = choose_replica(record_index, plans);
       add_available_bytes(record_index, -1, plans);
-      if (batch_.fails_fast_if_absent && state.is_absent && (!item || is_silent(*item))) {
+      if (batch_.fails_fast_if_absent && state.may_be_absent && (!item || is_silent(*item))) {
         return make_read_error(record_index);
       }
       if (!item) {
@@ -270,6 +271,7 @@ class RecordReader::BatchRead {
     for (size_t index = 0; const auto [fields, metadata] : reply.records) {
       const Item item = request.items[index];
       const Presence presence = reply.presences[index++];
+      states_[item.record_index].may_be_absent |= presence != Presence::kPresent;
       if (presence == Presence::kPresent) {
         accept_record(item, fields, payloads.take_prefix(std::min<size_t>(fields.payload_length, payloads.size())));
       } else if (presence == Presence::kAbsent) {

@@ -60,7 +60,7 @@ struct FakeTarget {
       const auto replica = replicas.find(extent.replica_id);
       for (uint32_t index = 0; index < extent.record_count; ++index) {
         const bool is_absent = replica == replicas.end();
-        reply.message.presences.push_back(is_absent ? Presence::kAbsent : Presence::kPresent);
+        reply.message.presences.push_back(is_absent ? missing_presence : Presence::kPresent);
         const auto record =
             is_absent ? WithPayload<RecordFields>() : replica->second.records.at(extent.first_record_number + index);
         reply.message.records.add_record(record.message);
@@ -79,6 +79,7 @@ struct FakeTarget {
   }
 
   std::map<uint64_t, Replica> replicas;
+  Presence missing_presence = Presence::kAbsent;  // The answer for a replica that it lacks.
   RpcDispatcher dispatcher;
 };
 

@@ -184,6 +184,19 @@ TEST_F(SegmentIoTest, CorruptLeftoverOfAMovedSegmentIsNotReportedAsCorruption) {
   EXPECT_TRUE(has_error(runtime.run_task(reader.read_records(batch)), ErrorCode::kNotFound));
 }
 
+TEST_F(SegmentIoTest, MovedSegmentFailsFastOnDrivesThatCannotProveItsAbsence) {
+  RecordBatch batch = runtime.run_task(write_records(1));
+  batch.fails_fast_if_absent = true;
+  for (auto& [target_id, target] : targets) {
+    target.replicas.clear();
+    target.missing_presence = Presence::kUnknown;
+  }
+  pause_target(batch.segments[0].replicas(0).target_id());
+  const TimePoint start_time = runtime.get_time();
+  EXPECT_FALSE(runtime.run_task(reader.read_records(batch)));
+  EXPECT_LT(runtime.get_time() - start_time, 1s);
+}
+
 TEST_F(SegmentIoTest, ReadRejectsWrongTagOrLength) {
   RecordBatch batch = runtime.run_task(write_records(1));
   batch.records[0].content_tag = 99;
