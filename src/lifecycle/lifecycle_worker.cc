@@ -16,6 +16,25 @@ constexpr Duration kStepInterval = 10ms;
 // A deletion visits each chunk of its object without yielding, so a step also ends after about 32,000 chunks.
 constexpr uint64_t kMaxExpiredBytesPerStep = uint64_t{2} << 30;
 
+// Follows a scan of the parts, in which those of one upload are adjacent.
+class ReplacedPartFinder {
+ public:
+  // Returns `part` or an earlier one, if the other has replaced it.
+  std::optional<pb::UploadInfo> add_part(std::string_view key, const pb::UploadInfo& part) {
+    if (key != key_ || part.id().version() != multipart_id_) latest_parts_.clear();
+    key_ = key;
+    multipart_id_ = part.id().version();
+    const auto [latest, is_new] = latest_parts_.try_emplace(part.part_number(), part);
+    if (is_new) return std::nullopt;
+    return part.commit_lsn() > latest->second.commit_lsn() ? std::exchange(latest->second, part) : part;
+  }
+
+ private:
+  std::string key_;
+  uint64_t multipart_id_ = 0;
+  std::map<uint32_t, pb::UploadInfo> latest_parts_;  // By part number.
+};
+
 }  // namespace
 
 Task<> LifecycleWorker::run() {
@@ -85,12 +104,17 @@ Task<Result<void>> LifecycleWorker::expire_interval(uint64_t bucket_id, pb::KeyI
 Task<Result<void>> LifecycleWorker::abort_uploads() {
   BodyProgressMap body_progress;
   pb::KeyInterval interval = range_.get_root().interval();
+  ReplacedPartFinder parts;
   for (StreamId first_id;;) {
     UploadList uploads;
     std::optional<std::pair<std::string, StreamId>> next_entry;
     size_t entry_count = 0;
     const auto add_upload = [&](std::string_view key, const pb::UploadInfo& upload) {
-      if (upload.kind() != pb::UPLOAD_KIND_PART) uploads.emplace_back(key, upload);
+      if (upload.kind() != pb::UPLOAD_KIND_PART) {
+        uploads.emplace_back(key, upload);
+      } else if (std::optional<pb::UploadInfo> replaced = parts.add_part(key, upload)) {
+        uploads.emplace_back(key, *std::move(replaced));
+      }
       return true;
     };
     const auto select_entry = [&](std::string_view key, StreamId id) {
@@ -125,7 +149,7 @@ Task<Result<void>> LifecycleWorker::abort_due_uploads(const UploadList& uploads,
     request.set_key(key);
     *request.mutable_abort_upload() = upload;
     const bool is_body = upload.kind() == pb::UPLOAD_KIND_BODY;
-    if ((is_body && is_body_idle(key, upload, body_progress)) || is_orphan) {
+    if ((is_body && is_body_idle(key, upload, body_progress)) || is_orphan || upload.kind() == pb::UPLOAD_KIND_PART) {
       requests.push_back(std::move(request));
     } else if (!is_body && bucket != buckets->end() && is_due(bucket->second, request)) {
       expirations[bucket->first].push_back(std::move(request));
@@ -191,7 +215,8 @@ Task<> LifecycleWorker::execute_requests(std::vector<pb::RangeRequest> requests,
         get_counter("zonestore_expired_objects_total", "Objects deleted by lifecycle rules.").Increment();
       } else {
         ZS_PROBE("lifecycle.upload_aborted");
-        get_counter("zonestore_expired_uploads_total", "Multipart uploads and request bodies that expired.")
+        get_counter("zonestore_expired_uploads_total",
+                    "Multipart uploads, replaced parts and request bodies that expired.")
             .Increment();
       }
     });

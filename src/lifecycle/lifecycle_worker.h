@@ -10,7 +10,8 @@
 
 namespace zonestore {
 
-// Deletes one range's expired objects, and aborts its expired multipart uploads and abandoned request bodies.
+// Deletes one range's expired objects, and aborts its expired multipart uploads, replaced parts and abandoned request
+// bodies.
 class LifecycleWorker {
  public:
   LifecycleWorker(Runtime& runtime, const LifecycleConfig& config, Range& range, LifecycleRuleCache& rules)
@@ -33,6 +34,7 @@ class LifecycleWorker {
   Task<Result<void>> expire_objects();
   Task<Result<void>> expire_interval(uint64_t bucket_id, pb::KeyInterval interval);
   Task<Result<void>> abort_uploads();
+  // Requires: the parts among `uploads` have been replaced.
   Task<Result<void>> abort_due_uploads(const UploadList& uploads, BodyProgressMap& body_progress);
   bool is_body_idle(const std::string& key, const pb::UploadInfo& upload, BodyProgressMap& current) const;
   // Whether a rule of `bucket` calls for `request`, which deletes an object or aborts a multipart upload.
