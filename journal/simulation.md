@@ -294,7 +294,7 @@ All 26 planted bugs were detected at d2487f3. `HighFillFaultTest` passed one to 
 
 ## New seeds at d061002
 
-100,000 seeds from 30,000,001 ran, with these failures. None is diagnosed. Seed 30013200 is the expected failure `simulation_known_stall`.
+100,000 seeds from 30,000,001 ran, with these failures. The cause of seed 30013200 is in [its own entry](bugs/rebuild-misses-target-of-backing-replicas.md).
 
 ```
 seed=30013200 FAILED at time=246.889396s: failed to restore three copies within 180s: health=degraded; 3 segments have fewer than three healthy replicas, and 0 have fewer than two verified ones; 1 segments have a replica that its target has not yet confirmed

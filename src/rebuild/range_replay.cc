@@ -182,6 +182,9 @@ class RangeReplay {
     for (const pb::Replica& replica : segment.replicas()) {
       if (!is_deferred(replica)) range_.target_ids[replica.drive_id()] = replica.target_id();
     }
+    // Repair may have replaced a backing replica in its own segment.
+    for (const pb::BackingExtent& extent : segment.backing_extents())
+      range_.target_ids[extent.source().drive_id()] = extent.source().target_id();
   }
 
   void read_tables() {

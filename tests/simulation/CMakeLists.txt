@@ -28,6 +28,3 @@ add_test(NAME simulation_new_full_seeds COMMAND zonestore_simulator --full --new
 add_test(NAME simulation_planted_bugs_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted_bugs/run.py --check)
 add_test(NAME simulation_regressions
   COMMAND zonestore_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)
-# An expected failure (journal/simulation.md). If a change shifts its schedule, move the seed to regression_seeds.txt.
-add_test(NAME simulation_known_stall COMMAND zonestore_simulator --seed 30013200)
-set_tests_properties(simulation_known_stall PROPERTIES PASS_REGULAR_EXPRESSION "failed to restore three copies")
