@@ -10,6 +10,7 @@
 #include "controller/cluster_summary.h"
 #include "controller/recovery_problems.h"
 #include "controller/target_map.h"
+#include "controller/zone_size_problems.h"
 
 namespace zonestore {
 namespace {
@@ -68,6 +69,7 @@ class StatusBuilder {
     add_problems(Health::kDegraded, describe_discarded_writes(state_));
     add_problems(Health::kDegraded, describe_index_memory(state_));
     check_capacity();
+    add_problems(Health::kOk, describe_zone_sizes(state_, summary_));
     check_redundancy();
     for (const auto& [start_key, range_id] : state_.range_ids) add_range(state_.ranges.at(range_id));
     std::map<std::string, uint32_t> node_ids;

@@ -9,14 +9,15 @@ namespace {
 
 void add_target(ClusterSummary& summary, const NodeEntry& node) {
   const uint64_t previous_free_zone_count = summary.free_zone_count;
+  const bool is_undersized = count_writable_zones(node).zone_capacity_bytes < summary.min_zone_capacity;
   for (const pb::DriveReport& drive : node.drives) {
     if (node.is_drive_writable(drive) || drive.state() == pb::DRIVE_STATE_STALE)
       summary.writable_or_stale_domains.insert(node.failure_domain);
-    if (!node.is_drive_writable(drive)) continue;
-    const uint64_t capacity_bytes = drive.total_zone_count() * drive.zone_capacity_bytes();
+    if (!node.is_drive_writable(drive) || is_undersized) continue;
+    const uint64_t capacity_bytes = drive.total_zone_count() * summary.min_zone_capacity;
     summary.capacity_bytes += capacity_bytes;
     summary.domain_capacity_bytes[node.failure_domain] += capacity_bytes;
-    summary.free_bytes += drive.free_zone_count() * drive.zone_capacity_bytes();
+    summary.free_bytes += drive.free_zone_count() * summary.min_zone_capacity;
     summary.zone_count += drive.total_zone_count();
     summary.free_zone_count += drive.free_zone_count();
     summary.active_zone_limit += drive.max_active_zones() == 0 ? drive.total_zone_count() : drive.max_active_zones();
@@ -42,8 +43,25 @@ bool has_counted_segments(const RangeEntry& range) {
 
 }  // namespace
 
+TargetZones count_writable_zones(const NodeEntry& node) {
+  TargetZones zones{.failure_domain = node.failure_domain};
+  for (const pb::DriveReport& drive : node.drives) {
+    if (!node.is_drive_writable(drive)) continue;
+    if (zones.zone_count == 0 || drive.zone_capacity_bytes() < zones.zone_capacity_bytes)
+      zones.zone_capacity_bytes = drive.zone_capacity_bytes();
+    zones.zone_count += drive.total_zone_count();
+  }
+  return zones;
+}
+
 ClusterSummary summarize_cluster(const ClusterState& state) {
-  ClusterSummary summary{.map_version = state.map.get_version()};
+  std::vector<TargetZones> target_zones;
+  for (const auto& [node_id, node] : state.nodes) {
+    const TargetZones zones = count_writable_zones(node);
+    if (zones.zone_count > 0 && get_target_state(state, node_id) == pb::TARGET_STATE_UP) target_zones.push_back(zones);
+  }
+  ClusterSummary summary{.min_zone_capacity = choose_min_zone_capacity(target_zones),
+                         .map_version = state.map.get_version()};
   std::map<std::string_view, int64_t> domain_times_ms;
   for (const auto& [node_id, node] : state.nodes) {
     if (!node.is_target()) continue;

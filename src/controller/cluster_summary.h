@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "cluster/zone_sizes.h"
 #include "controller/cluster_state.h"
 #include "format/record_limits.h"
 
@@ -21,7 +22,9 @@ struct ClusterSummary {
   // No segment refers to a draining, failed or lost drive.
   bool is_evacuated() const { return is_fully_replicated() && draining_segments == 0; }
 
-  // Of the writable drives of the targets that are up.
+  uint64_t min_zone_capacity = 0;  // See choose_min_zone_capacity().
+  // Of the writable drives of the targets that are up, unless their zones are smaller than that. Larger zones
+  // count as that size.
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
   uint64_t zone_count = 0;
@@ -56,6 +59,8 @@ struct ClusterSummary {
   pb::MapVersion map_version;
 };
 
+// Returns the count and the smallest capacity of the zones on the writable drives. The result refers to `node`.
+TargetZones count_writable_zones(const NodeEntry& node);
 ClusterSummary summarize_cluster(const ClusterState& state);
 UsageMap collect_usage(const ClusterState& state);
 // For the status: the live bytes on the drives that `summary.capacity_bytes` counts.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "controller/cluster_summary.h"
+
 namespace zonestore {
 namespace {
 
@@ -33,6 +35,7 @@ pb::MapEntry make_target_entry(uint32_t target_id, const NodeEntry& node, pb::Ta
   target.set_failure_domain(node.failure_domain);
   target.set_boot_id(node.record.boot_id());
   target.set_state(target_state);
+  target.set_zone_capacity_bytes(count_writable_zones(node).zone_capacity_bytes);
   target.set_is_draining(node.record.is_draining());
   target.set_is_evacuated(node.record.is_evacuated());
   target.set_is_declared_lost(node.record.is_declared_lost());
@@ -41,7 +44,6 @@ pb::MapEntry make_target_entry(uint32_t target_id, const NodeEntry& node, pb::Ta
     if (node.is_drive_writable(drive)) {
       target.add_healthy_drive_ids(drive.drive_id());
       target.set_total_zone_count(target.total_zone_count() + drive.total_zone_count());
-      target.set_zone_capacity_bytes(std::max(target.zone_capacity_bytes(), drive.zone_capacity_bytes()));
     } else if (drive.state() == pb::DRIVE_STATE_HEALTHY) {
       target.add_draining_drive_ids(drive.drive_id());
     }

@@ -85,7 +85,7 @@ bool decode_chunk_id(std::string_view message, LiveChunk& chunk) {
 }  // namespace
 
 LogRecord LogRecord::extract_members(const pb::LogRecord& stored) {
-  LogRecord record{.key = stored.key()};
+  LogRecord record{.key = stored.key(), .metadata_size = stored.ByteSizeLong()};
   if (stored.has_chunk()) record.chunk = {to_stream_id(stored.chunk().id()), stored.chunk().offset()};
   if (stored.has_update_object()) record.updated_object = stored.update_object();
   for (const pb::ChunkMoves& moves : stored.moves()) {
@@ -119,6 +119,7 @@ void encode_log_record(LogRecord& record, const LogRecordContext& context, std::
     writer.add_varint(pb::LogRecord::kEpochFieldNumber, context.epoch);
     return static_cast<size_t>(writer.get_position() - data);
   });
+  record.metadata_size = metadata.size();
 }
 
 std::optional<LiveChunk> decode_logged_chunk(std::string_view metadata) {

@@ -44,6 +44,7 @@ struct LogRecord {
   std::optional<ObjectFields> updated_object;
   std::vector<ChunkMove> moves;
   std::unique_ptr<pb::LogRecord> message;  // All other effects.
+  size_t metadata_size = 0;                // Of the stored record. Encoding and extraction set it.
 };
 
 // The fields of pb::LogRecord that the log itself sets.

@@ -31,6 +31,8 @@ class GarbageCollector {
   bool is_evacuating(SegmentId segment_id) const {
     return active_ids_.contains(segment_id) || std::ranges::count(requested_ids_, segment_id) > 0;
   }
+  // Moves the live records of `segment` to new segments on the targets of `key`, even if that takes more zones.
+  Task<> rewrite_segment(pb::Segment segment, OutputKey key);
   // Gives three new copies to the live records whose backing replica is in segment `backing_id`, to free its zone.
   Task<> evacuate_backing_replica(SegmentId backing_id);
 

@@ -6,6 +6,15 @@
 #include "protocol/backing_extents.h"
 
 namespace zonestore {
+namespace {
+
+// New copies must avoid a deferred replica's failure domain, which a rebuild does not know for a missing target.
+bool has_known_domain(const ClusterView& view, uint32_t target_id) {
+  const TargetInfo* target = view.find_target(target_id);
+  return target != nullptr && !is_unknown_node_name(target->name);
+}
+
+}  // namespace
 
 ReplicaState get_copy_state(const ClusterView& view, const pb::Segment& segment, const pb::Replica& replica) {
   if (!is_deferred(replica)) return view.get_replica_state(replica);
@@ -27,9 +36,7 @@ std::optional<uint32_t> find_absent_target(const MaintenanceContext& context, co
   }
   if (absent == nullptr) return std::nullopt;
   const uint32_t target_id = absent->target_id();
-  // The new copies must avoid its failure domain, which a rebuild does not know for a missing target.
-  const TargetInfo* target = context.view.find_target(target_id);
-  if (target == nullptr || is_unknown_node_name(target->name)) return std::nullopt;
+  if (!has_known_domain(context.view, target_id)) return std::nullopt;
   // The third copy is left to repair. With it, GC would gain no space from a victim that is over two thirds live.
   if (needs_replacement(get_copy_state(context.view, segment, *absent))) return target_id;
   // The target has returned, or only one of its drives is slow.
@@ -43,6 +50,42 @@ OutputKey make_output_key(const MaintenanceContext& context, const pb::Segment& 
   if (key.deferred_target_id && victim.ByteSizeLong() + (victim.record_limit() / CHAR_BIT) > kMaxBackingExtentBytes / 3)
     key.deferred_target_id.reset();
   return key;
+}
+
+std::optional<OutputKey> make_rewrite_key(const MaintenanceContext& context, const pb::Segment& segment,
+                                          int replica_index, uint32_t target_id) {
+  OutputKey key;
+  std::ranges::transform(segment.replicas(), key.target_ids.begin(), &pb::Replica::target_id);
+  key.target_ids.at(replica_index) = target_id;
+  const auto get_weight = [&](const TargetInfo& target) { return context.space.count_spare_zones(target.target_id); };
+  for (int index = 0; index < kReplicaCount; ++index) {
+    uint32_t& member_id = key.target_ids.at(index);
+    if (index == replica_index ||
+        (context.space.accepts_copies(member_id) && context.space.count_spare_zones(member_id) > 0))
+      continue;
+    const std::array kept_ids{key.target_ids.at((index + 1) % kReplicaCount),
+                              key.target_ids.at((index + 2) % kReplicaCount)};
+    if (const std::optional<uint32_t> substitute_id = context.placement.choose_replacement(kept_ids, get_weight)) {
+      member_id = *substitute_id;
+    } else if (!key.deferred_target_id && !is_collectable(context, segment.replicas(index)) &&
+               has_known_domain(context.view, member_id)) {
+      key.deferred_target_id = member_id;
+    } else {
+      return std::nullopt;
+    }
+  }
+  std::ranges::sort(key.target_ids);
+  return key;
+}
+
+uint64_t estimate_output_zone_capacity(const MaintenanceContext& context, const pb::Segment& victim) {
+  std::optional<uint64_t> smallest;
+  for (const pb::Replica& replica : victim.replicas()) {
+    const TargetInfo* target = context.view.find_target(replica.target_id());
+    if (target != nullptr && is_writable(*target))
+      smallest = std::min(smallest.value_or(UINT64_MAX), target->zone_capacity_bytes);
+  }
+  return std::max(smallest.value_or(0), context.targets.get_min_zone_capacity());
 }
 
 double sum_pressures(SpaceMonitor& space, const TargetTriple& triple) {

@@ -33,6 +33,14 @@ std::optional<uint32_t> find_absent_target(const MaintenanceContext& context, co
 
 OutputKey make_output_key(const MaintenanceContext& context, const pb::Segment& victim);
 
+// For a segment whose copy does not fit in a zone of `target_id`: returns a key that has this target in place of the
+// replica at `replica_index`, and defers another replica only if no target can take it.
+std::optional<OutputKey> make_rewrite_key(const MaintenanceContext& context, const pb::Segment& segment,
+                                          int replica_index, uint32_t target_id);
+
+// Returns the capacity of the smallest zone that the survivors of `victim` would get, or 0 if no target is writable.
+uint64_t estimate_output_zone_capacity(const MaintenanceContext& context, const pb::Segment& victim);
+
 // Survivors avoid targets whose pressures sum to this much more than those of their current ones. Repeated moves would
 // otherwise undo what placement does to fill the targets evenly.
 inline constexpr double kMaxAddedPressure = 0.25;

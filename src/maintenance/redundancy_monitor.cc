@@ -112,15 +112,21 @@ bool RedundancyMonitor::has_intact_backing_replicas(const pb::Segment& segment) 
 void RedundancyMonitor::count_live_bytes(const pb::Segment& segment, RedundancyScan& scan) const {
   const SegmentUsage usage = context_.range.get_index().get_segment_usage(segment.segment_id());
   if (usage.record_count == 0) return;
-  const uint64_t live_bytes =
-      std::min(usage.record_count * estimate_record_footprint(segment, usage), segment.capacity_bytes());
+  const uint64_t live_bytes = estimate_live_footprint(segment, usage);
+  // The cluster's capacity counts a larger zone only as one of the minimum capacity, so its contents count likewise.
+  const uint64_t min_capacity = context_.targets.get_min_zone_capacity();
+  const double zone_ratio =
+      min_capacity == 0
+          ? 1
+          : static_cast<double>(min_capacity) / static_cast<double>(estimate_output_zone_capacity(context_, segment));
+  const auto counted_bytes = static_cast<uint64_t>(zone_ratio * static_cast<double>(live_bytes));
   for (const pb::Replica& replica : segment.replicas()) {
     const ReplicaState state = get_copy_state(context_.view, segment, replica);
     if (state == ReplicaState::kLost || state == ReplicaState::kUnreachable) {
       scan.report.set_missing_bytes(scan.report.missing_bytes() + live_bytes);
       continue;
     }
-    scan.report.set_live_bytes(scan.report.live_bytes() + live_bytes);
+    scan.report.set_live_bytes(scan.report.live_bytes() + counted_bytes);
     scan.live_zones[replica.target_id()] +=
         static_cast<double>(live_bytes) / static_cast<double>(segment.capacity_bytes());
   }

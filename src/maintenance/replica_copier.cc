@@ -19,7 +19,9 @@ std::optional<uint32_t> ReplicaCopier::choose_destination(const pb::Segment& seg
                                                           Placement::WeightFunction get_weight) const {
   const std::array kept_target_ids{segment.replicas((replica_index + 1) % kReplicaCount).target_id(),
                                    segment.replicas((replica_index + 2) % kReplicaCount).target_id()};
-  return context_.placement.choose_replacement(kept_target_ids, get_weight);
+  return context_.placement.choose_replacement(kept_target_ids, [&](const TargetInfo& target) {
+    return context_.targets.has_undersized_zones(target) ? 0 : get_weight(target);
+  });
 }
 
 Task<Result<void>> ReplicaCopier::replace_replica(pb::Segment segment, Replacement replacement) {

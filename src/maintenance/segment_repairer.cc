@@ -108,6 +108,8 @@ Task<> SegmentRepairer::repair_segment(QueueEntry entry) {
     // lists.
     if (outcome.error().detail == kRecordMissingDetail && !context_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW))
       collector_.request_evacuation(segment_id);
+    // The destination has smaller zones or larger blocks than the segment was written for.
+    if (has_error(outcome, ErrorCode::kZoneFull)) co_await rewrite_segment(segment_id, *replacement);
     Backoff& backoff = backoffs_[segment_id];
     backoff.delay =
         std::clamp(2 * std::max(backoff.delay, runtime.get_time() - start_time), kMinRetryDelay, kMaxRetryDelay);
@@ -120,6 +122,13 @@ Task<> SegmentRepairer::repair_segment(QueueEntry entry) {
                                   std::max(context_.space.get_cluster_space().gateway_thread_count(), 1U);
   next_start_time_ = std::max(next_start_time_, start_time) + std::chrono::ceil<Duration>(size / bytes_per_second * 1s);
   co_await runtime.sleep_until(next_start_time_);
+}
+
+Task<> SegmentRepairer::rewrite_segment(SegmentId segment_id, Replacement replacement) {
+  const pb::Segment* segment = copier_.find_replaceable_segment(segment_id);
+  if (segment == nullptr) co_return;
+  if (const auto key = make_rewrite_key(context_, *segment, replacement.replica_index, replacement.target_id))
+    co_await collector_.rewrite_segment(*segment, *key);
 }
 
 std::optional<Replacement> SegmentRepairer::choose_replacement(const pb::Segment& segment,

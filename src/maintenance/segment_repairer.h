@@ -33,6 +33,7 @@ class SegmentRepairer {
   Task<> start_repairs();
   std::optional<Replacement> choose_replacement(const pb::Segment& segment, const ReplacementPlan& plan);
   Task<> repair_segment(QueueEntry entry);
+  Task<> rewrite_segment(SegmentId segment_id, Replacement replacement);
 
   const MaintenanceContext& context_;
   RedundancyMonitor& monitor_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "format/zone_footer.h"
+
 namespace zonestore {
 namespace {
 
@@ -15,25 +17,36 @@ constexpr double kUtilizationError = 0.03;  // Records die between a scan and th
 // Bounds the memory of an evacuation, and allows eight zones of 1 GiB with chunks of 64 KiB.
 constexpr uint64_t kMaxGroupRecordCount = 140'000;
 
-}  // namespace
-
-uint64_t estimate_record_footprint(const pb::Segment& segment, SegmentUsage usage) {
+uint64_t estimate_record_footprint(const pb::Segment& segment, SegmentUsage usage, size_t metadata_size) {
   const uint64_t payload_size = usage.payload_bytes / usage.record_count;
   // Index blocks stay padded when they are relocated.
   if (segment.kind() == pb::SEGMENT_KIND_CHECKPOINT) return get_record_footprint(0, payload_size, segment.block_size());
-  return get_packed_footprint(kTypicalMetadataSize, payload_size, segment.block_size());
+  return get_packed_footprint(metadata_size, payload_size, segment.block_size());
 }
 
-double estimate_utilization(const pb::Segment& segment, SegmentUsage usage,
-                            const std::optional<SegmentLayout>& layout) {
+}  // namespace
+
+uint64_t estimate_live_footprint(const pb::Segment& segment, SegmentUsage usage) {
+  const size_t metadata_size =
+      std::max<size_t>(kTypicalMetadataSize, segment.chunk_metadata_bytes() / std::max(segment.chunk_count(), 1U));
+  return std::min(usage.record_count * estimate_record_footprint(segment, usage, metadata_size),
+                  segment.capacity_bytes());
+}
+
+double estimate_utilization(const pb::Segment& segment, SegmentUsage usage, const std::optional<SegmentLayout>& layout,
+                            uint64_t output_zone_capacity) {
   if (usage.record_count == 0) return 0;
   const auto record_count = static_cast<double>(usage.record_count);
+  // The segment's mean metadata would hide garbage if the large records are the dead ones. GC measures its victims.
   const double footprint =
       layout ? (static_cast<double>(usage.payload_bytes) / record_count) + layout->record_overhead_bytes
-             : static_cast<double>(estimate_record_footprint(segment, usage));
-  const double max_record_count = layout && layout->full_bytes
+             : static_cast<double>(estimate_record_footprint(segment, usage, kTypicalMetadataSize));
+  const uint64_t capacity_bytes = output_zone_capacity == 0
+                                      ? segment.capacity_bytes()
+                                      : get_replica_capacity(output_zone_capacity, segment.block_size());
+  const double max_record_count = layout && layout->full_bytes && capacity_bytes == segment.capacity_bytes()
                                       ? static_cast<double>(*layout->full_bytes) / footprint
-                                      : std::floor(static_cast<double>(segment.capacity_bytes()) / footprint);
+                                      : std::floor(static_cast<double>(capacity_bytes) / footprint);
   return record_count / std::max(record_count, max_record_count);
 }
 

@@ -5,7 +5,7 @@
 namespace zonestore {
 
 void CommittedState::apply_effects(const LogRecord& record, const pb::LogRecord* message, RecordLocation location) {
-  table_.add_record(location);
+  table_.add_record(location, record.metadata_size);
   if (record.chunk) index_.put_chunk(record.key, record.chunk->id, record.chunk->offset, location);
   if (record.updated_object) index_.update_object(record.key, *record.updated_object);
   if (message == nullptr) return;

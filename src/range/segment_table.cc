@@ -47,6 +47,10 @@ void SegmentTable::put_segment(const pb::Segment& segment) {
     *entry.mutable_backing_extents() = segment.backing_extents();
     entry.set_replica_version(segment.replica_version());
   }
+  if (segment.chunk_count() > entry.chunk_count()) {
+    entry.set_chunk_count(segment.chunk_count());
+    entry.set_chunk_metadata_bytes(segment.chunk_metadata_bytes());
+  }
   if (segment.record_limit() > entry.record_limit()) {
     entry.set_record_limit(segment.record_limit());
     entry.set_data_time_ms(segment.data_time_ms());
@@ -63,9 +67,14 @@ void SegmentTable::put_segment(pb::Segment&& segment) {
   }
 }
 
-void SegmentTable::add_record(RecordLocation location) {
-  if (const auto entry = segments_.find(location.segment_id); entry != segments_.end())
-    entry->second.set_record_limit(std::max(entry->second.record_limit(), location.record_number + 1));
+void SegmentTable::add_record(RecordLocation location, size_t metadata_size) {
+  const auto entry = segments_.find(location.segment_id);
+  if (entry == segments_.end()) return;
+  pb::Segment& segment = entry->second;
+  segment.set_record_limit(std::max(segment.record_limit(), location.record_number + 1));
+  if (location.length == 0) return;
+  segment.set_chunk_count(segment.chunk_count() + 1);
+  segment.set_chunk_metadata_bytes(segment.chunk_metadata_bytes() + metadata_size);
 }
 
 void SegmentTable::set_state(SegmentId segment_id, SegmentState state) {

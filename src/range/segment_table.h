@@ -40,8 +40,8 @@ class SegmentTable {
   // Adds the entry, or takes the newer replicas and the higher record limit.
   void put_segment(const pb::Segment& segment);
   void put_segment(pb::Segment&& segment);
-  // Raises the record limit of the record's segment, if the table has that.
-  void add_record(RecordLocation location);
+  // Counts the record in its segment's entry, if the table has that.
+  void add_record(RecordLocation location, size_t metadata_size);
   // Keeps the state, because a replayed release may be newer than the manifest of a rebuilt root.
   void remove_segment(SegmentId segment_id) { segments_.erase(segment_id); }
   std::map<SegmentId, pb::Segment> take_segments() { return std::exchange(segments_, {}); }

@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "cluster/placeable_space.h"
+#include "cluster/zone_sizes.h"
 #include "segment/placement.h"
 
 namespace zonestore {
@@ -141,24 +142,34 @@ uint32_t TargetMonitor::get_free_zone_count(const TargetInfo& target) const {
 }
 
 uint32_t TargetMonitor::get_usable_zone_count(const TargetInfo& target) const {
-  if (is_slow(target.target_id)) return 0;
+  if (is_slow(target.target_id) || has_undersized_zones(target)) return 0;
   const pb::TargetSpace* space = find_recent_space(target.target_id);
   const uint32_t zone_count = get_free_zone_count(target);
   return space == nullptr ? zone_count : zone_count - std::min(zone_count, space->slow_free_zone_count());
 }
 
+void TargetMonitor::refresh_zone_capacities() {
+  std::vector<TargetZones> zones;
+  for (const auto& [target_id, target] : view_.get_targets()) {
+    if (is_writable(target) && target.zone_capacity_bytes > 0)
+      zones.push_back({target.failure_domain, target.total_zone_count, target.zone_capacity_bytes});
+  }
+  if (zones.empty()) return;
+  zone_capacity_bytes_ = std::ranges::min(zones, {}, &TargetZones::zone_capacity_bytes).zone_capacity_bytes;
+  min_zone_capacity_ = choose_min_zone_capacity(zones);
+}
+
 void TargetMonitor::set_range_count(uint32_t range_count) {
   range_count_ = std::max(range_count, 1U);
+  refresh_zone_capacities();
   std::map<std::string_view, double> zone_counts;
   double free_count = 0;
   double total_count = 0;
   for (const auto& [target_id, target] : view_.get_targets()) {
-    if (!is_writable(target)) continue;
+    if (!is_writable(target) || has_undersized_zones(target)) continue;
     zone_counts[target.failure_domain] += target.total_zone_count;
     free_count += get_free_zone_count(target);
     total_count += target.total_zone_count;
-    if (target.zone_capacity_bytes > 0)
-      zone_capacity_bytes_ = std::min(zone_capacity_bytes_, target.zone_capacity_bytes);
   }
   placeable_segment_count_ = compute_placeable_space(zone_counts);
   free_fraction_ = total_count > 0 ? free_count / total_count : 1;

@@ -127,7 +127,7 @@ class TargetMonitor {
   void record_space(uint32_t target_id, const pb::TargetSpace& space);
   // Returns the count in a recent reply, or else the count in the view.
   uint32_t get_free_zone_count(const TargetInfo& target) const;
-  // The same without the zones of slow drives.
+  // The same without the zones of slow drives. 0 if the target's zones are undersized.
   uint32_t get_usable_zone_count(const TargetInfo& target) const;
   // Requests, in the background, the space of a few of the targets whose last report is older than `max_age`.
   void refresh_space(Duration max_age);
@@ -144,8 +144,16 @@ class TargetMonitor {
   bool can_place_segment(pb::ZoneClass zone_class, std::span<const uint32_t> excluded_target_ids = {}) const;
   // Whether three failure domains are responsive, but fewer have a zone for that class.
   bool lacks_zones(pb::ZoneClass zone_class) const;
+  // Recomputes the next two from the view.
+  void refresh_zone_capacities();
   // The smallest among the writable targets.
   uint64_t get_zone_capacity_bytes() const { return zone_capacity_bytes_; }
+  // See choose_min_zone_capacity(). 0 until a target is writable.
+  uint64_t get_min_zone_capacity() const { return min_zone_capacity_; }
+  // Such a target keeps its replicas, but a new segment on it would waste most of two larger zones.
+  bool has_undersized_zones(const TargetInfo& target) const {
+    return target.zone_capacity_bytes > 0 && target.zone_capacity_bytes < min_zone_capacity_;
+  }
   double get_free_fraction() const { return free_fraction_; }
 
  private:
@@ -204,6 +212,7 @@ class TargetMonitor {
   uint32_t range_count_ = 1;
   double placeable_segment_count_ = 0;
   uint64_t zone_capacity_bytes_ = UINT64_MAX;
+  uint64_t min_zone_capacity_ = 0;
   double free_fraction_ = 1;
   TaskScope scope_;
 };

@@ -82,7 +82,7 @@ void DurabilityChecker::replace_drive(const SimulatedMedia& media, const std::fu
   for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) mark_zone_damaged(drive, zone_id);
   ++replacement_count_;
   replace();
-  std::ranges::fill(drive.zones, Zone());
+  drive.zones.assign(media.get_zone_table().get_geometry().zone_count, Zone());
   // A rollback may restore an image from after such damage.
   drive.has_damaged_superblock = drive.had_damaged_superblock && has_only_unreadable_headers(media);
   drive.reset_replica_ids.clear();

@@ -1,0 +1,114 @@
+#include "simulation/tests/scenario_fixture.h"
+
+namespace zonestore::simulation {
+namespace {
+
+constexpr uint64_t kZoneBytes = 1 << 20;
+constexpr uint32_t kZoneCount = 64;
+constexpr DriveGeometry kGeometry{.zone_count = kZoneCount, .zone_capacity_bytes = kZoneBytes, .block_size = 512};
+constexpr DriveGeometry kSmallZones{
+    .zone_count = 4 * kZoneCount, .zone_capacity_bytes = kZoneBytes / 4, .block_size = 512};
+constexpr DriveGeometry kLargeZones{.zone_count = kZoneCount, .zone_capacity_bytes = 2 * kZoneBytes, .block_size = 512};
+constexpr DriveGeometry kLargeBlocks{.zone_count = kZoneCount, .zone_capacity_bytes = kZoneBytes, .block_size = 4096};
+
+class ZoneGeometryTest : public ScenarioTest {
+ protected:
+  explicit ZoneGeometryTest(size_t target_count = 3)
+      : ScenarioTest({.target_count = target_count, .failure_domain_count = target_count, .geometry = kGeometry}) {}
+
+  pb::ClusterStatus get_status() { return run_task(cluster.get_admin_client().get_status()).value(); }
+
+  void replace_drive(Node& target, const DriveGeometry& geometry) {
+    destroy_target(target);
+    SimulatedMedia& drive = target.drives.front();
+    durability.replace_drive(
+        drive, [&] { drive.restore_snapshot(SimulatedMedia("empty", geometry, /*seed=*/1).take_snapshot()); });
+    target.process.start_process();
+    simulator.run_for(5s);
+  }
+
+  // Stops at the first write that is refused for lack of space, or after `max_count` objects.
+  void write_objects(size_t max_count, uint64_t size) {
+    for (size_t count = 0; count < max_count; ++count) {
+      const uint64_t id = client.allocate_id();
+      const Request request{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, size)};
+      const Response response = run_task(client.execute_request({kMainBucket, fmt::format("object{}", id)}, request));
+      if (response.outcome == Outcome::kSucceeded) ++object_count;
+      if (response.error && response.error->code == ErrorCode::kNoSpace) break;
+    }
+    simulator.run_for(5s);
+  }
+
+  void expect_intact_objects() {
+    run_task(wait_for_redundancy(120s));
+    EXPECT_EQ(run_task(read_all_objects(10s)).size(), object_count);
+  }
+
+  const std::vector<Node*>& targets = cluster.get_nodes(Role::kTarget);
+  size_t object_count = 0;
+};
+
+TEST_F(ZoneGeometryTest, RepairsOntoSmallerZones) {
+  write_objects(100, kChunkSize);
+  replace_drive(*targets[0], kSmallZones);
+  expect_intact_objects();
+}
+
+TEST_F(ZoneGeometryTest, RepairsOntoLargerBlocks) {
+  for (uint64_t index = 0; index < 200; ++index) write_objects(1, 2000 + (index * 9973 % 200'000));
+  replace_drive(*targets[0], kLargeBlocks);
+  expect_intact_objects();
+}
+
+TEST_F(ZoneGeometryTest, RestoresSecondCopyWhileOnlyTwoFailureDomainsAreUp) {
+  write_objects(100, kChunkSize);
+  destroy_target(*targets[1]);
+  replace_drive(*targets[0], kSmallZones);
+  simulator.run_for(30s);
+  replace_drive(*targets[1], kSmallZones);
+  expect_intact_objects();
+}
+
+TEST_F(ZoneGeometryTest, MergesOldSegmentsIntoLargerZones) {
+  write_objects(550, kChunkSize);
+  for (Node* target : targets) {
+    replace_drive(*target, kLargeZones);
+    run_task(wait_for_redundancy(120s));
+    run_task(wait_for_settled_replacements(60s));
+    EXPECT_LT(get_status().fill(), 0.7);
+    EXPECT_EQ(get_status().health(), "ok");
+  }
+  write_objects(3000, kChunkSize);
+  EXPECT_GT(get_status().fill(), 0.7);
+  expect_intact_objects();
+}
+
+class FourTargetZoneGeometryTest : public ZoneGeometryTest {
+ protected:
+  FourTargetZoneGeometryTest() : ZoneGeometryTest(4) {}
+};
+
+TEST_F(FourTargetZoneGeometryTest, TargetWithSmallerZonesCostsNoCapacityOfTheOthers) {
+  replace_drive(*targets[0], kSmallZones);
+  write_objects(600, kChunkSize);
+  EXPECT_EQ(object_count, 600);
+  const pb::ClusterStatus status = get_status();
+  ASSERT_EQ(status.problems_size(), 1);
+  EXPECT_EQ(status.problems(0).description(),
+            "target target0 has zone_size=262144 and segments are sized for zone_size=1048576, so it receives no data");
+  EXPECT_LE(status.capacity_bytes(), uint64_t{3} * kZoneCount * kZoneBytes);
+}
+
+TEST_F(FourTargetZoneGeometryTest, DrainsOntoSmallerZones) {
+  replace_drive(*targets[0], kSmallZones);
+  write_objects(100, kChunkSize);
+  cluster.request_drain(*targets[1], /*is_draining=*/true);
+  simulator.run_for(60s);
+  EXPECT_EQ(get_status().draining_segments(), 0);
+  expect_intact_objects();
+  for (const auto& [name, size] : run_task(read_all_objects(10s)))
+    ASSERT_THAT(locate_first_segment(name), testing::Not(testing::Contains(targets[1])));
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
