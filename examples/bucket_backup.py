@@ -130,9 +130,10 @@ def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
             if head["ContentLength"] < state.size:
                 raise ValueError(f"it exists with {head['ContentLength']} of {state.size} bytes; delete it first")
             return False
-        # An ETag without "-" is the MD5 of a single PUT, which another PUT reproduces.
-        is_appended = state.is_closed or ("-" in state.etag and state.size > 0)
-        headers = state.headers | {"If-None-Match": "*"}
+        # The ETag of an appended object ends with its size.
+        is_appended = state.is_closed or state.etag.endswith(f'{state.size:016x}-1"') or state.size > MAX_WRITE_SIZE
+        # botocore finds the headers that it extends, such as Content-Encoding, only by these names.
+        headers = {name.title(): value for name, value in state.headers.items()} | {"If-None-Match": "*"}
         if state.tags:
             headers["x-amz-tagging"] = urlencode(state.tags, quote_via=quote)
         for offset in range(0, max(state.size, 1), MAX_WRITE_SIZE):

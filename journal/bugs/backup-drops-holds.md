@@ -12,6 +12,9 @@ several appends; the first sets the hold, and a repeated restore reports an obje
 **Rejected.** Native tags and holds in the other store: a hold would block the next backup, and other stores have no closed state. User
 metadata: the object's own may fill the 2 KiB. A second object: the pair cannot be replaced atomically.
 
+An independent tester (a model) of the fix found two mistakes in the first version. It restored every multipart upload by an append, which
+made it an open trip. Over TLS its lowercase `content-encoding` made botocore sign a second such header.
+
 **Cost.** A backup is not the bare bytes, and a change of tags copies the whole object again.
 
 **Test.** `test_s3_backup.py::test_restore_reproduces_each_kind_of_object`.

@@ -1,6 +1,7 @@
 """Runs the backup and restore commands of docs/runbook.md."""
 
 import hashlib
+import io
 import random
 import re
 import subprocess
@@ -38,6 +39,8 @@ def run_runbook_command(tmp_path):
             "AWS_SHARED_CREDENTIALS_FILE": str(tmp_path / "credentials"),
             "BACKUP_URL": backup_cluster.endpoints[0],
         }
+        if ca_file := cluster.read_description().get("ca_file"):
+            environment["AWS_CA_BUNDLE"] = ca_file
         options = {"cwd": REPOSITORY_ROOT, "env": environment, "capture_output": True, "text": True}
         result = subprocess.run(["bash", "-c", commands[name]], **options, check=False)
         assert result.returncode == expected_status, result.stderr
@@ -54,7 +57,7 @@ def describe_objects(client):
         for name in list(headers):
             if name.startswith(("date", "last-modified", "x-amz-checksum-", "x-amz-request-id", "x-zonestore-owner")):
                 del headers[name]
-        if "-" in headers["etag"]:
+        if key == "parts" or "-" in headers["etag"]:
             del headers["etag"]
         tags = client.get_object_tagging(Bucket=BUCKET, Key=key)["TagSet"]
         descriptions[key] = (response["Body"].read(), headers, tags)
@@ -62,7 +65,8 @@ def describe_objects(client):
 
 
 def test_restore_reproduces_each_kind_of_object(start_cluster, run_runbook_command):
-    primary, backup, replacement = (start_cluster(**SMALL_SHAPE) for _ in range(3))
+    primary, backup = start_cluster(**SMALL_SHAPE), start_cluster(**SMALL_SHAPE)
+    replacement = start_cluster(**SMALL_SHAPE, tls=True)
     client = create_bucket(primary, BUCKET)
     create_bucket(backup, BACKUP_BUCKET)
     raw_client = RawClient(primary.endpoints[0], primary.credentials)
@@ -71,15 +75,17 @@ def test_restore_reproduces_each_kind_of_object(start_cluster, run_runbook_comma
         assert raw_client.send_request("PUT", f"/{BUCKET}/{key}", headers=closing_headers, body=body).status == 200
     client.put_object(Bucket=BUCKET, Key="held", Body=b"evidence", ObjectLockLegalHoldStatus="ON")
     client.put_object(Bucket=BUCKET, Key="résumé/../ +%", Metadata={"camera": "rear"}, ContentEncoding="gzip")
+    # An append would remove this metadata.
+    client.upload_fileobj(io.BytesIO(bytes(9 * MIB)), BUCKET, "parts", ExtraArgs={"Metadata": {"md5chksum": "digest"}})
     append_object(client, BUCKET, TRIP, 0, b"open", ContentType="video/mp4")
-    assert run_runbook_command("backup", primary, backup) == "5 copied, 0 skipped, 0 failed"
+    assert run_runbook_command("backup", primary, backup) == "6 copied, 0 skipped, 0 failed"
 
     client.put_object_tagging(Bucket=BUCKET, Key="held", Tagging={"TagSet": [{"Key": "é +", "Value": "a=b&c"}]})
     client.put_object_legal_hold(Bucket=BUCKET, Key=TRIP, LegalHold={"Status": "ON"})
-    assert run_runbook_command("backup", primary, backup) == "2 copied, 3 skipped, 0 failed"
+    assert run_runbook_command("backup", primary, backup) == "2 copied, 4 skipped, 0 failed"
 
     restored = create_bucket(replacement, BUCKET)
-    assert run_runbook_command("restore", replacement, backup) == "5 copied, 0 skipped, 0 failed"
+    assert run_runbook_command("restore", replacement, backup) == "6 copied, 0 skipped, 0 failed"
     assert describe_objects(restored) == describe_objects(client)
     with expect_error(409, "ObjectNotAppendable"):
         append_object(restored, BUCKET, "closed", 12, b"more")
@@ -87,7 +93,7 @@ def test_restore_reproduces_each_kind_of_object(start_cluster, run_runbook_comma
         restored.delete_object(Bucket=BUCKET, Key="held")
 
     append_object(restored, BUCKET, TRIP, 4, b" again")
-    assert run_runbook_command("restore", replacement, backup) == "0 copied, 5 skipped, 0 failed"
+    assert run_runbook_command("restore", replacement, backup) == "0 copied, 6 skipped, 0 failed"
     assert read_object(restored, BUCKET, TRIP) == b"open again"
 
 
