@@ -6,8 +6,11 @@
 
 **Cause.** A ranged GET accepts an earlier ETag of the object, but an MD5 names no version. The first guess was that this is harmless, as equal MD5s mean equal bytes; that holds only for the uploaded bytes.
 
-**Fix.** If an object replaces a trip, its first append records the uploaded size, and the MD5 matches only ranges within it. Refusing the MD5 of such an object altogether would fail the download of an open trip after each
+**Fix.** If an object replaces a trip, its first append records the uploaded size, and the MD5 matches only ranges that start within it. Refusing the MD5 of such an object altogether would fail the download of an open trip after each
 change of its metadata. Limiting every MD5 would break readers that follow a trip from its first PUT.
+
+The first version required the range to *end* within the upload. An independent tester (a model) of the fix showed that this failed those
+downloads after all, because boto3's last range is open-ended.
 
 **What remains.** A deleted trip is remembered for a day. A reader that resumes later still gets the successor's bytes beyond the size that it saw with that ETag.
 

@@ -34,13 +34,14 @@ std::string format_etag(const ObjectFields& object) {
   return object.is_appended ? format_appended_etag(object.version, object.size) : format_uploaded_etag(object);
 }
 
-bool matches_current_or_earlier_etag(const pb::ObjectInfo& message, std::string_view etag, uint64_t end_offset) {
+bool matches_current_or_earlier_etag(const pb::ObjectInfo& message, std::string_view etag, uint64_t start_offset) {
   const ObjectFields object = message;
   if (!object.md5.empty() && etag == format_uploaded_etag(object)) {
-    // An MD5 names no version, and the replaced trip may have begun with the same upload.
+    // An MD5 names no version, and the replaced trip may have begun with the same upload. The client's earlier bytes
+    // are this version's only if they lie within that upload.
     if (!object.is_appended || !object.replaces_trip) return true;
     const auto attributes = decode_object_attributes(message);
-    return attributes && end_offset <= attributes->uploaded_size();
+    return attributes && start_offset < attributes->uploaded_size();
   }
   uint64_t size = 0;
   return object.is_appended && etag.size() > kHexDigitCount &&

@@ -12,7 +12,7 @@ namespace zonestore {
 std::string format_etag(const ObjectFields& object);
 
 // Returns whether `etag` is the ETag that this version of the object has, or had at an earlier size.
-// `end_offset` is the end of the bytes that the client reads.
-bool matches_current_or_earlier_etag(const pb::ObjectInfo& message, std::string_view etag, uint64_t end_offset);
+// `start_offset` is that of the bytes that the client reads.
+bool matches_current_or_earlier_etag(const pb::ObjectInfo& message, std::string_view etag, uint64_t start_offset);
 
 }  // namespace zonestore

@@ -44,6 +44,10 @@ def test_md5_etag_of_a_deleted_trip_matches_only_the_bytes_that_it_covers(s3, bu
     append_object(s3, bucket, "trip", 4, b"new")
     append_object(s3, bucket, "trip", 7, b"more")
     assert read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=0-3") == b"head"
+    # The last range of boto3's and the AWS CLI's downloads is open-ended.
+    assert read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=2-") == b"adnewmore"
+    with expect_error(412, "PreconditionFailed"):
+        read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=-4")
     with expect_error(412, "PreconditionFailed"):
         read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=4-4")
 

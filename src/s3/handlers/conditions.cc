@@ -8,12 +8,12 @@
 namespace zonestore {
 namespace {
 
-bool matches_any_etag(std::string_view list, const pb::ObjectInfo& object, std::optional<uint64_t> range_end_offset) {
+bool matches_any_etag(std::string_view list, const pb::ObjectInfo& object, std::optional<uint64_t> range_start_offset) {
   const std::string current_etag = format_etag(object);
   while (!list.empty()) {
     const std::string_view etag = unquote_etag(take_token(list, ','));
     if (etag == "*" || etag == current_etag) return true;
-    if (range_end_offset && matches_current_or_earlier_etag(object, etag, *range_end_offset)) return true;
+    if (range_start_offset && matches_current_or_earlier_etag(object, etag, *range_start_offset)) return true;
   }
   return false;
 }
@@ -55,7 +55,7 @@ std::string_view unquote_etag(std::string_view text) {
 Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const pb::ObjectInfo& object) {
   const ObjectFields fields = object;
   if (conditions.if_match) {
-    if (!matches_any_etag(*conditions.if_match, object, conditions.range_end_offset)) {
+    if (!matches_any_etag(*conditions.if_match, object, conditions.range_start_offset)) {
       return make_error(S3Error::kPreconditionFailed, "If-Match does not name the ETag {}", format_etag(object));
     }
   } else if (conditions.if_unmodified_since) {

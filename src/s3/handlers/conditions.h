@@ -17,7 +17,7 @@ struct ReadConditions {
   std::optional<std::string_view> if_modified_since;
   std::optional<std::string_view> if_unmodified_since;
   // If set, `if_match` may name an earlier size of the same version, so that an open trip can be downloaded in ranges.
-  std::optional<uint64_t> range_end_offset;
+  std::optional<uint64_t> range_start_offset;
 };
 
 // Returns false for 304 Not Modified. Errors: PreconditionFailed.

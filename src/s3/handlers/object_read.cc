@@ -84,7 +84,8 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
     if (is_part_of_move(request)) {
       ZS_TRY(check_movable(object));
     } else if (selection.range) {
-      conditions.range_end_offset = std::min(selection.range->end_offset, object.size());
+      conditions.range_start_offset =
+          resolve_range(*selection.range, object.size()).value_or(*selection.range).start_offset;
     }
   }
   ZS_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, object));
