@@ -9,14 +9,16 @@
 
 **Fix.** `XmlWriter` writes U+FFFD instead, so no handler can produce an invalid document. That alone would list a key that does not exist, so where the text matters:
 
-- A listing gets 400, with the advice to use `encoding-type=url`, which boto3 and the AWS CLI send.
 - DeleteObjects gets 400 before it deletes anything, unless it is quiet.
 - Responses about an upload omit `Key`.
 - Tags and bucket settings with such characters are refused.
 
 Refusing such keys altogether was rejected: S3 allows them, and they may be stored already.
 
-**Cost.** A client with a lenient parser needs `encoding-type=url` to list such a key.
+**Undone for listings.** A listing without `encoding-type=url` first got 400 too. An independent tester (a model) of the fix showed that one such key then
+stopped rclone, which asks for that encoding only after a syntax error, and pyarrow, which accepts the reference and cannot ask. No client
+had gained, so a listing writes the exact key, as S3 does. `test_unencoded_listing_of_a_control_character_is_xml_1_0` is the expected failure.
+Declaring XML 1.1, or encoding without being asked, were not tried: a client that does not decode would see other keys.
 
-**Tests.** `test_key_that_xml_cannot_represent` and `test_listing_parameter_that_xml_cannot_represent`. `XmlTest.PreservesText` expected U+0001 to be
+**Tests.** `test_key_that_xml_cannot_represent` and `test_rclone_and_pyarrow_list_a_key_with_a_control_character`. `XmlTest.PreservesText` expected U+0001 to be
 written, which is the bug; it now uses U+007F, U+FF21 and U+FFFD.

@@ -73,7 +73,7 @@ XmlWriter::XmlWriter(std::string_view root_name, size_t expected_size) : root_na
   output_ += has_namespace ? R"( xmlns="http://s3.amazonaws.com/doc/2006-03-01/">)" : ">";
 }
 
-void XmlWriter::append_text(std::string_view text) {
+void XmlWriter::append_text(std::string_view text, bool keeps_characters) {
   const bool is_utf8 = is_valid_utf8(text);
   const auto needs_check = [&](unsigned char byte) {
     return needs_escape(byte) || (is_utf8 ? byte == kNoncharacterLeadByte : byte > 0x7f);
@@ -90,7 +90,7 @@ void XmlWriter::append_text(std::string_view text) {
       output_ += "&lt;";
     } else if (character == ">") {
       output_ += "&gt;";
-    } else if (!is_xml_text(character)) {
+    } else if (!is_xml_text(character) && !(keeps_characters && is_utf8)) {
       output_ += "\uFFFD";
       has_replaced_text_ = true;
     } else if (character.size() == 1) {

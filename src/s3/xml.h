@@ -26,7 +26,8 @@ class XmlWriter {
   void close_element(std::string_view name) { ((output_ += "</") += name) += '>'; }
   // `markup` is not escaped.
   void append_markup(std::string_view markup) { output_ += markup; }
-  void append_text(std::string_view text);
+  // Replaces what XML 1.0 cannot represent. With `keeps_characters`, it replaces only bytes that are not UTF-8.
+  void append_text(std::string_view text, bool keeps_characters = false);
   // For text that needs no escaping.
   std::string& get_output() { return output_; }
 

@@ -1,9 +1,12 @@
 """No element or header that restricts an operation is ignored, and every response is XML 1.0."""
 
+import os
 from xml.etree import ElementTree
 
 import pytest
-from support.s3 import MIB, expect_error, list_keys, read_object
+from pyarrow.fs import FileSelector, S3FileSystem
+from support.process import run_command
+from support.s3 import MIB, expect_error, list_keys, make_client_environment, read_object
 
 DATE = "Thu, 01 Jan 2015 00:00:00 GMT"
 PAIR = "<Key>a</Key><Value>1</Value>"
@@ -85,14 +88,12 @@ def test_restricting_header_is_applied_or_refused(s3, raw_client, bucket, method
 
 
 @pytest.mark.parametrize("character", INVALID_CHARACTERS, ids=ascii)
-def test_key_that_xml_cannot_represent(s3, raw_client, bucket, character):
+def test_key_that_xml_cannot_represent(s3, bucket, character):
     name = {"Bucket": bucket, "Key": f"a{character}b"}
     upload = name | {"UploadId": s3.create_multipart_upload(**name)["UploadId"]}
     parts = [{"PartNumber": 1, "ETag": s3.upload_part(**upload, PartNumber=1, Body=b"a")["ETag"]}]
     assert len(s3.list_parts(**upload)["Parts"]) == 1
-    assert raw_client.send_request("GET", f"/{bucket}?uploads=").error == (400, "InvalidArgument")
     s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
-    assert raw_client.send_request("GET", f"/{bucket}").error == (400, "InvalidArgument")
     with expect_error(400, "InvalidPart"):
         s3.get_object(**name, PartNumber=2)
 
@@ -104,8 +105,26 @@ def test_key_that_xml_cannot_represent(s3, raw_client, bucket, character):
     assert list_keys(s3, bucket) == []
 
 
-@pytest.mark.parametrize("query", ["prefix=%10", "marker=%FF", "delimiter=%EF%BF%BE"])
-def test_listing_parameter_that_xml_cannot_represent(raw_client, bucket, query):
+def test_rclone_and_pyarrow_list_a_key_with_a_control_character(s3, shared_cluster, bucket):
+    s3.put_object(Bucket=bucket, Key="a\x10b", Body=b"a")
+    endpoint, credentials = shared_cluster.endpoints[0], shared_cluster.credentials
+    options = [f"--config={os.devnull}", "--s3-provider=Other", "--s3-env-auth", f"--s3-endpoint={endpoint}"]
+    environment = make_client_environment(endpoint, credentials)
+    assert run_command("rclone", *options, "cat", f":s3:{bucket}", environment=environment) == "a"
+    file_system = S3FileSystem(
+        access_key=credentials["access_key_id"], secret_key=credentials["secret_access_key"], endpoint_override=endpoint
+    )
+    assert [entry.base_name for entry in file_system.get_file_info(FileSelector(bucket))] == ["a\x10b"]
+
+
+@pytest.mark.xfail(strict=True, raises=ElementTree.ParseError, reason="lenient clients need the exact key, as in S3")
+def test_unencoded_listing_of_a_control_character_is_xml_1_0(s3, raw_client, bucket):
+    s3.put_object(Bucket=bucket, Key="a\x10b")
+    assert ElementTree.fromstring(raw_client.send_request("GET", f"/{bucket}").body).tag.endswith("ListBucketResult")
+
+
+@pytest.mark.parametrize("query", ["prefix=%FF", "marker=%FF", "delimiter=%EF%BF"])
+def test_listing_parameter_that_is_not_utf8(raw_client, bucket, query):
     assert raw_client.send_request("GET", f"/{bucket}?{query}").error == (400, "InvalidArgument")
     response = raw_client.send_request("GET", f"/{bucket}?encoding-type=url&{query}")
     assert ElementTree.fromstring(response.body).tag.endswith("ListBucketResult")

@@ -99,9 +99,8 @@ class Listing {
       xml.close_element("CommonPrefixes");
     }
     if (xml.has_replaced_text()) {
-      co_return make_error(
-          S3Error::kInvalidArgument,
-          "a key or parameter has a character that XML 1.0 does not allow; list with encoding-type=url");
+      co_return make_error(S3Error::kInvalidArgument,
+                           "a parameter cannot be represented in XML; list with encoding-type=url");
     }
     co_return co_await request_.send_listing(xml.finish_document());
   }
@@ -115,7 +114,8 @@ class Listing {
     if (is_url_encoded_) {
       append_percent_encoded(xml.get_output(), key, /*keep_slashes=*/true);
     } else {
-      xml.append_text(key);
+      // As in S3. pyarrow accepts any character, and rclone asks for URL encoding only after a syntax error.
+      xml.append_text(key, /*keeps_characters=*/true);
     }
   }
 
