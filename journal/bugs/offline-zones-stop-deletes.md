@@ -1,0 +1,13 @@
+# Offline zones stop deletes on a full cluster (open)
+
+**Found by** the simulator; see [zone-exhaustion.md](../zone-exhaustion.md#still-open).
+
+**Symptom.** Three targets of 64 zones are filled until 507, and then all empty zones of one go offline. In one run, 147 of 1,436 deletes
+succeeded, and the next still failed after 20 s. The status shows `range_stalled`. With one empty zone left and a failover, the first delete failed.
+
+**Cause.** A delete is a log record with three copies, and GC needs a zone to free one. With three failure domains every segment needs the
+exhausted target.
+
+**Not fixed.** No change was tried. A larger reserve only moves the limit, since any number of zones can go offline. Added capacity ends it.
+
+**Test.** `ThreeDomainKnownIssueTest.OfflineZonesStopDeletesOnAFullCluster`, an expected failure.

@@ -1,0 +1,173 @@
+// Expected failures. Each test fails once its bug is fixed; then remove its EXPECT_NONFATAL_FAILURE and move it.
+
+#include <gtest/gtest-spi.h>
+
+#include "simulation/tests/high_fill_fixture.h"
+#include "simulation/tests/scenario_fixture.h"
+
+namespace zonestore::simulation {
+namespace {
+
+// Every segment needs all three targets.
+class ThreeDomainKnownIssueTest : public ScenarioTest {
+ protected:
+  ThreeDomainKnownIssueTest() : ScenarioTest({.target_count = 3, .failure_domain_count = 3}) {}
+
+  // Returns the error of the last attempt, or an empty string if an attempt within kMaxWait has a definite outcome.
+  std::string retry_request(const ObjectName& name, RequestKind kind) {
+    for (const Duration deadline = simulator.get_time() + kMaxWait;; simulator.run_for(100ms)) {
+      const Response response = run_task(client.execute_request(name, {.kind = kind}));
+      if (response.is_definite()) return "";
+      if (simulator.get_time() >= deadline) return response.error.value_or(Error()).message;
+    }
+  }
+
+  std::vector<ObjectName> fill_cluster() {
+    for (std::vector<ObjectName> names;;) {
+      const ObjectName name{kMainBucket, std::to_string(simulator.get_random().draw_bits())};
+      const Request put{.kind = RequestKind::kPut, .body = make_body(client.allocate_id(), 8000)};
+      if (run_task(client.execute_request(name, put)).has_error(ErrorCode::kNoSpace)) return names;
+      names.push_back(name);
+    }
+  }
+
+  Node& target = *cluster.get_nodes(Role::kTarget).front();
+};
+
+// journal/bugs/failover-needs-three-domains.md
+TEST_F(ThreeDomainKnownIssueTest, FailoverWithTwoDomainsStopsReads) {
+  append_chunks(1);
+  simulator.run_for(5s);
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  target.process.crash_process();
+  const std::string read_error = retry_request(trip, RequestKind::kRead);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_error, ""), "fewer than 3 failure domains are usable");
+  target.process.start_process();
+  expect_complete_trip();
+}
+
+// journal/bugs/offline-zones-stop-deletes.md
+TEST_F(ThreeDomainKnownIssueTest, OfflineZonesStopDeletesOnAFullCluster) {
+  std::vector<ObjectName> names = fill_cluster();
+  simulator.run_for(5s);
+  disable_empty_zones(target, /*kept_count=*/0);
+  // In key order, the deletes empty no segment until the end.
+  std::ranges::sort(names, {}, &ObjectName::key);
+  const auto is_deleted = [&](const ObjectName& name) { return retry_request(name, RequestKind::kDelete).empty(); };
+  const bool are_all_deleted = std::ranges::all_of(names, is_deleted);
+  const pb::ClusterStatus status = run_task(cluster.get_admin_client().get_status()).value();
+  std::string problems;
+  for (const auto& problem : status.problems()) problems += problem.code() + ": " + problem.description() + '\n';
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_all_deleted) << problems,
+                          "fewer than three responsive failure domains have free zones");
+}
+
+ClusterConfig make_small_config(size_t target_count, DriveGeometry geometry, size_t gateway_count) {
+  ClusterConfig config = make_high_fill_config();
+  config.gateway_count = gateway_count;
+  config.gateway_thread_count = config.drive_count = 1;
+  config.target_count = config.failure_domain_count = target_count;
+  config.geometry = geometry;
+  return config;
+}
+
+class LoadKnownIssueTest : public HighFillTest {
+ protected:
+  using HighFillTest::HighFillTest;
+
+  void TearDown() override { EXPECT_EQ(simulator.get_violation().value_or(""), ""); }
+
+  pb::ClusterStatus get_status() { return run_task(cluster.get_admin_client().get_status()).value(); }
+
+  void expect_fill_within_promise() {
+    const pb::ClusterStatus status = get_status();
+    EXPECT_LE(status.live_bytes(), 0.85 * status.capacity_bytes());
+  }
+
+  // `overwrite_objects` at `put_interval` is within the cluster's capacity.
+  void expect_prompt_writes(Duration duration, Duration put_interval) {
+    run_task(overwrite_objects(duration, put_interval));
+    EXPECT_LE(to_seconds(longest_wait), 2);
+    EXPECT_EQ(no_space_count, 0);
+  }
+
+  // Ends the load at the first excessive wait.
+  void expect_excessive_wait(Duration duration, Duration put_interval) {
+    TaskScope load;
+    Process& process = cluster.get_client_process();
+    process.deliver_input([&] { load.spawn(overwrite_objects(duration, put_interval)); });
+    simulator.run_until([&] { return longest_wait > kMaxWait || load.empty(); }, 2 * duration);
+    process.deliver_input([&] { load.cancel_tasks(); });
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_seconds(longest_wait), to_seconds(kMaxWait)), "longest_wait");
+  }
+};
+
+class FewZonesKnownIssueTest : public LoadKnownIssueTest {
+ protected:
+  FewZonesKnownIssueTest()
+      : LoadKnownIssueTest(make_small_config(/*target_count=*/3, {.zone_count = 48, .zone_capacity_bytes = 2 << 20},
+                                             /*gateway_count=*/1)) {}
+};
+
+// journal/bugs/few-zones-refuse-writes.md
+TEST_F(FewZonesKnownIssueTest, WritesGet507Below85Percent) {
+  run_task(fill_cluster(0.8));
+  simulator.run_for(2s);
+  expect_fill_within_promise();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(no_space_count, 0), "no_space_count");
+}
+
+class StarvedGatewayKnownIssueTest : public LoadKnownIssueTest {
+ protected:
+  StarvedGatewayKnownIssueTest()
+      : LoadKnownIssueTest(make_small_config(/*target_count=*/6, {.zone_count = 384, .zone_capacity_bytes = 512 << 10},
+                                             /*gateway_count=*/2)) {}
+};
+
+// journal/bugs/starved-gateway-keeps-ranges.md
+TEST_F(StarvedGatewayKnownIssueTest, WritesWaitOverTenSeconds) {
+  constexpr Duration kPutInterval = 4ms;
+  run_task(fill_cluster(0.1));
+  expect_prompt_writes(5s, kPutInterval);
+  get_gateway(/*is_owner=*/true).process.set_cpu_model(CpuModel{.event_cost = 2ms});
+  expect_excessive_wait(60s, kPutInterval);
+}
+
+// Eight targets at 85%.
+class HighFillKnownIssueTest : public LoadKnownIssueTest {
+ protected:
+  static constexpr Duration kPutInterval = 3300us;
+
+  HighFillKnownIssueTest()
+      : LoadKnownIssueTest(make_small_config(/*target_count=*/8, {.zone_count = 256, .zone_capacity_bytes = 512 << 10},
+                                             /*gateway_count=*/2)) {
+    run_task(fill_cluster(0.795));
+    expect_fill_within_promise();
+    expect_prompt_writes(3s, kPutInterval);
+  }
+};
+
+// journal/bugs/long-waits-at-high-fill.md
+TEST_F(HighFillKnownIssueTest, WritesWaitOverTenSecondsWhileATargetIsDown) {
+  cluster.cut_power(*cluster.get_nodes(Role::kTarget).front());
+  expect_excessive_wait(30s, kPutInterval);
+}
+
+// The clients repeat the writes of the outage.
+TEST_F(HighFillKnownIssueTest, WritesWaitOverTenSecondsAfterAPowerLoss) {
+  constexpr Duration kOutageDuration = 20s;
+  for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
+  simulator.run_for(kOutageDuration);
+  for (Node& node : cluster.get_nodes()) node.process.start_process();
+  TaskScope backlog;
+  cluster.get_client_process().deliver_input([&] {
+    for (Duration time{}; time < kOutageDuration; time += kPutInterval)
+      backlog.spawn(
+          put_object(make_small_key(simulator.get_random().draw_integer(0, object_count - 1)), kSmallObjectSize));
+  });
+  expect_excessive_wait(20s, kPutInterval);
+  cluster.get_client_process().deliver_input([&] { backlog.cancel_tasks(); });
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
