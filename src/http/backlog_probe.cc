@@ -2,6 +2,8 @@
 
 #include <sys/eventfd.h>
 
+#include "base/log.h"
+
 namespace zonestore {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr size_t kMinRequestsPerProbe = 64;
 
 BacklogProbe::BacklogProbe(EventLoop& loop, BacklogLimits limits)
     : loop_(loop), limits_(limits), event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)), watcher_(loop, event_.get()) {
+  ZS_CHECK(watcher_.is_watched(), "{}", watcher_.make_watch_error().message);
   watcher_.readable.is_ready = true;
 }
 

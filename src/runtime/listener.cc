@@ -78,7 +78,10 @@ Result<std::unique_ptr<Listener>> Listener::listen_for_sockets(EventLoop& loop, 
       bind(socket.get(), resolved.get_pointer(), resolved.size) != 0 || ::listen(socket.get(), kBacklog) != 0) {
     return make_error(ErrorCode::kIoError, "cannot listen on address={}: {}", address, describe_errno());
   }
-  return std::unique_ptr<Listener>(new Listener(loop, std::move(socket), std::move(on_connection)));
+  std::unique_ptr<Listener> listener(new Listener(loop, std::move(socket), std::move(on_connection)));
+  if (listener->watcher_.is_watched()) return listener;
+  return make_error(ErrorCode::kIoError, "cannot listen on address={}: {}", address,
+                    listener->watcher_.make_watch_error().message);
 }
 
 Listener::Listener(EventLoop& loop, FileDescriptor socket, SocketCallback on_connection)

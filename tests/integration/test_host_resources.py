@@ -58,13 +58,15 @@ def wait_for_metric(cluster, name, **labels):
     wait_until(lambda: cluster.sum_metric(GATEWAY, name, **labels) > 0, f"{name}{labels} is positive")
 
 
-def deny_vmsplice():
-    """Installs a seccomp filter with the rule of Podman's default profile."""
-    load_number, jump_if_equal, return_value, vmsplice_number = 0x20, 0x15, 0x06, 278
+def fail_system_call(number, error_number, argument_index=0, min_argument=0):
+    """Installs a seccomp filter that fails the calls whose argument at `argument_index` is at least `min_argument`."""
+    load_word, jump_if_equal, jump_if_at_least, return_value = 0x20, 0x15, 0x35, 0x06
     instructions = [
-        (load_number, 0, 0, 0),
-        (jump_if_equal, 0, 1, vmsplice_number),
-        (return_value, 0, 0, 0x0005_0000 | errno.EPERM),
+        (load_word, 0, 0, 0),
+        (jump_if_equal, 0, 3, number),
+        (load_word, 0, 0, 16 + 8 * argument_index),
+        (jump_if_at_least, 0, 1, min_argument),
+        (return_value, 0, 0, 0x0005_0000 | error_number),
         (return_value, 0, 0, 0x7FFF_0000),
     ]
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *fields) for fields in instructions))
@@ -72,6 +74,30 @@ def deny_vmsplice():
     prctl = ctypes.CDLL(None).prctl
     assert prctl(set_no_new_privileges, 1, 0, 0, 0) == 0
     assert prctl(set_seccomp, filter_mode, struct.pack("HP", len(instructions), ctypes.addressof(code))) == 0
+
+
+def deny_vmsplice():
+    """The rule of Podman's default profile."""
+    fail_system_call(278, errno.EPERM)
+
+
+def limit_epoll_watches():
+    """Descriptors from 200 on get the error of an exhausted fs.epoll.max_user_watches."""
+    fail_system_call(233, errno.ENOSPC, argument_index=2, min_argument=200)
+
+
+def test_connections_without_an_epoll_watch_are_closed(cluster):
+    with run_gateway(cluster, preexec_fn=limit_epoll_watches) as process:
+        client = connect_client(cluster)
+        verify_append(client)
+        endpoint = urlsplit(client.meta.endpoint_url)
+        with contextlib.ExitStack() as stack:
+            address = (endpoint.hostname, endpoint.port)
+            connections = [stack.enter_context(socket.create_connection(address, timeout=10)) for _ in range(300)]
+            assert connections[-1].recv(1) == b""
+        wait_for_metric(cluster, "zonestore_events_total", event="host.epoll_watch_failed")
+        verify_append(connect_client(cluster))
+        assert process.poll() is None
 
 
 def test_appends_succeed_without_vmsplice(cluster):
