@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "cluster/coordinator_keys.h"
 #include "runtime/task.h"
 
 namespace zonestore {
@@ -41,6 +42,8 @@ class Coordinator {
   virtual Task<Result<CoordinatorEntry>> read_key(std::string key) = 0;
   // Returns one snapshot, in key order.
   virtual Task<Result<std::vector<CoordinatorEntry>>> read_prefix(std::string prefix) = 0;
+  // The same for kBucketKeyPrefix, which may have any number of keys.
+  virtual Task<Result<std::vector<CoordinatorEntry>>> read_buckets() { return read_prefix(kBucketKeyPrefix); }
   // For a prefix with too many keys for read_prefix(). Passes the keys without `prefix`, in order and in pages. They
   // are no snapshot, but include every key that exists throughout the call.
   virtual Task<Result<void>> visit_key_suffixes(std::string prefix,

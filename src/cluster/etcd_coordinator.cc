@@ -20,6 +20,7 @@ constexpr size_t kMaxQuotedBodySize = 200;
 constexpr int kMaxPageEntryCount = 32;
 // For each page, etcd also counts all remaining keys.
 constexpr int kMaxUnloggedPageKeyCount = 10000;
+constexpr int kMaxUnloggedPageValueCount = 1000;
 constexpr int kMaxUnloggedPageAttemptCount = 3;
 
 // The gateway omits fields with default values, and encodes 64-bit integers as strings and bytes as base64.
@@ -65,6 +66,7 @@ Result<EtcdPage> parse_page(const Json& response) {
   EtcdPage page;
   ZS_ASSIGN(page.entries, parse_entries(response));
   ZS_ASSIGN(page.store_revision, parse_store_revision(response));
+  page.key_count = parse_revision(get_field(response, "count")).value_or(0);
   page.has_more = get_field(response, "more") == Json(true) && !page.entries.empty();
   return page;
 }
@@ -156,7 +158,8 @@ Task<Result<void>> EtcdCoordinator::visit_key_suffixes(std::string prefix,
   ZS_CO_ASSIGN(EtcdPage page, co_await read_page(prefix, "", /*revision=*/0));
   std::string start = prefix;
   do {
-    ZS_CO_ASSIGN(page, co_await read_unlogged_page(start, get_prefix_end(prefix), page.store_revision));
+    ZS_CO_ASSIGN(page, co_await read_unlogged_page(
+                           {.start = start, .end = get_prefix_end(prefix), .min_store_revision = page.store_revision}));
     if (page.has_more) start = get_key_successor(page.entries.back().key);
     std::vector<std::string> suffixes;
     suffixes.reserve(page.entries.size());
@@ -166,11 +169,14 @@ Task<Result<void>> EtcdCoordinator::visit_key_suffixes(std::string prefix,
   co_return {};
 }
 
-Task<Result<EtcdPage>> EtcdCoordinator::read_unlogged_page(std::string start, std::string end, int64_t min_revision) {
-  const Json request = {{"key", absl::Base64Escape(start)},
-                        {"range_end", absl::Base64Escape(end)},
-                        {"limit", std::to_string(kMaxUnloggedPageKeyCount)},
-                        {"keys_only", true}};
+Task<Result<EtcdPage>> EtcdCoordinator::read_unlogged_page(EtcdPageRequest page_request) {
+  const int limit = page_request.has_values ? kMaxUnloggedPageValueCount : kMaxUnloggedPageKeyCount;
+  const Json request = {{"key", absl::Base64Escape(page_request.start)},
+                        {"range_end", absl::Base64Escape(page_request.end)},
+                        {"limit", std::to_string(limit)},
+                        {"revision", std::to_string(page_request.revision)},
+                        {"min_mod_revision", std::to_string(page_request.min_mod_revision)},
+                        {"keys_only", !page_request.has_values}};
   // A busy member must not make the caller start again from the first page.
   Result<Reply> reply;
   for (int attempt_count = 0; attempt_count < kMaxUnloggedPageAttemptCount; ++attempt_count) {
@@ -179,9 +185,9 @@ Task<Result<EtcdPage>> EtcdCoordinator::read_unlogged_page(std::string start, st
   }
   ZS_CO_TRY(reply);
   ZS_CO_ASSIGN(EtcdPage page, parse_page(parse_json(reply->body)));
-  if (page.store_revision >= min_revision) co_return page;
+  if (page.store_revision >= page_request.min_store_revision) co_return page;
   co_return make_error(ErrorCode::kUnavailable, "etcd answered at revision={}, after revision={}", page.store_revision,
-                       min_revision);
+                       page_request.min_store_revision);
 }
 
 Task<Result<EtcdPage>> EtcdCoordinator::read_page(std::string start, std::string end, int64_t revision) {

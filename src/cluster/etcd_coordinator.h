@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/coordinator.h"
+#include "cluster/etcd_bucket_cache.h"
 #include "http/client.h"
 
 namespace zonestore {
@@ -20,7 +21,17 @@ struct EtcdOptions {
 struct EtcdPage {
   std::vector<CoordinatorEntry> entries;
   int64_t store_revision = 0;
+  int64_t key_count = 0;  // Of the whole interval, regardless of the limit and of min_mod_revision.
   bool has_more = false;
+};
+
+struct EtcdPageRequest {
+  std::string start;
+  std::string end;
+  int64_t min_store_revision = 0;  // An answer from an earlier revision is an error.
+  int64_t revision = 0;            // Of the snapshot to read, or 0 for the current one.
+  int64_t min_mod_revision = 0;    // Omits the entries that were written earlier.
+  bool has_values = false;
 };
 
 // A Coordinator on the JSON gateway of etcd 3.4.17 or later. It uses one member until that member fails.
@@ -35,12 +46,15 @@ class EtcdCoordinator final : public Coordinator {
 
   Task<Result<CoordinatorEntry>> read_key(std::string key) override;
   Task<Result<std::vector<CoordinatorEntry>>> read_prefix(std::string prefix) override;
+  Task<Result<std::vector<CoordinatorEntry>>> read_buckets() override { return bucket_cache_.read_buckets(); }
   Task<Result<void>> visit_key_suffixes(std::string prefix,
                                         std::function<void(std::vector<std::string>)> visit_page) override;
   Task<Result<CoordinatorEntry>> poll_key(std::string key) override;
   Task<Result<int64_t>> commit_transaction(CoordinatorTransaction transaction) override;
 
  private:
+  friend class EtcdBucketCache;
+
   struct Member {
     HttpClientOptions client_options;
     std::vector<std::unique_ptr<HttpClient>> idle_clients;
@@ -63,8 +77,8 @@ class EtcdCoordinator final : public Coordinator {
 
   // Revision 0 is the current one.
   Task<Result<EtcdPage>> read_page(std::string start, std::string end, int64_t revision);
-  // A large page, which does not delay etcd's writes. It reflects at least `min_revision`.
-  Task<Result<EtcdPage>> read_unlogged_page(std::string start, std::string end, int64_t min_revision);
+  // A large page, which does not delay etcd's writes.
+  Task<Result<EtcdPage>> read_unlogged_page(EtcdPageRequest page_request);
   Task<Result<Reply>> call_any_member(Call call);
   Task<Result<void>> verify_member(size_t member_index, Duration timeout);
   Task<Result<std::string>> call_member(size_t member_index, HttpClientRequest request);
@@ -74,6 +88,7 @@ class EtcdCoordinator final : public Coordinator {
   std::vector<Member> members_;
   size_t current_member_index_ = 0;
   Semaphore call_slots_{kMaxConcurrentCalls};
+  EtcdBucketCache bucket_cache_{*this};
 };
 
 }  // namespace zonestore

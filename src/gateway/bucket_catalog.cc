@@ -10,6 +10,7 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kDeletionGracePeriod = 100ms;
+constexpr size_t kMaxConcurrentRecordings = 32;
 
 std::unexpected<Error> make_read_error(const Error& error) {
   return make_error(ErrorCode::kUnavailable, "cannot read buckets from etcd: {}", error.message);
@@ -51,7 +52,14 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::load_bucket(std::strin
 
 Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets() {
   ZS_CO_ASSIGN(std::vector<pb::Bucket> buckets, co_await read_all_entries());
-  for (const pb::Bucket& bucket : buckets) ZS_CO_TRY(co_await ensure_recorded(std::make_shared<pb::Bucket>(bucket)));
+  for (auto bucket = buckets.begin(); bucket != buckets.end();) {
+    std::vector<Task<Result<void>>> recordings;
+    for (; bucket != buckets.end() && recordings.size() < kMaxConcurrentRecordings; ++bucket) {
+      if (!is_recorded(*bucket)) recordings.push_back(ensure_recorded(std::make_shared<pb::Bucket>(*bucket)));
+    }
+    const std::vector<Result<void>> results = co_await when_all(std::move(recordings));
+    for (const Result<void>& result : results) ZS_CO_TRY(result);
+  }
   co_return buckets;
 }
 
@@ -67,7 +75,7 @@ Task<Result<std::vector<pb::Bucket>>> BucketCatalog::read_all_entries() {
   const uint64_t read_number = ++read_count_;
   // A creation with a lower read_number may commit after this read, so only these entries can be found deleted.
   const std::vector<BucketPointer> earlier_buckets = list_cached_buckets();
-  const auto stored = co_await coordinator_.read_prefix(kBucketKeyPrefix);
+  const auto stored = co_await coordinator_.read_buckets();
   if (!stored) co_return make_read_error(stored.error());
   ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
   last_full_read_number_ = std::max(last_full_read_number_, read_number);

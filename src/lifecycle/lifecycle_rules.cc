@@ -86,7 +86,7 @@ Task<Result<std::shared_ptr<const LifecycleBuckets>>> LifecycleRuleCache::get_bu
 }
 
 Task<Result<void>> LifecycleRuleCache::load_buckets() {
-  ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(kBucketKeyPrefix));
+  ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_buckets());
   LifecycleBuckets buckets;
   for (const CoordinatorEntry& entry : entries) {
     pb::Bucket bucket;
@@ -107,7 +107,7 @@ Task<Result<pb::Bucket>> LifecycleRuleCache::read_bucket(const pb::Bucket& cache
 }
 
 Task<Result<std::set<uint64_t>>> LifecycleRuleCache::read_bucket_ids() {
-  ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(kBucketKeyPrefix));
+  ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_buckets());
   std::set<uint64_t> bucket_ids;
   for (const CoordinatorEntry& entry : entries) {
     pb::Bucket bucket;

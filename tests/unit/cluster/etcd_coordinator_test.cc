@@ -104,6 +104,87 @@ TEST_F(EtcdCoordinatorTest, ReadsManyPagesAsOneSnapshot) {
   EXPECT_EQ(entries.front().revision, entries.back().revision);
 }
 
+class EtcdBucketCacheTest : public EtcdCoordinatorTest {
+ protected:
+  static constexpr int kBucketCount = 2500;
+
+  void SetUp() override {
+    start_etcd(1);
+    write_buckets(0, kBucketCount, "first");
+    expect_current_buckets();
+  }
+
+  // No value deletes them.
+  void write_buckets(int first_index, int count, const std::optional<std::string>& value,
+                     const char* revision_key = kCatalogRevisionKey) {
+    for (int index = first_index; index < first_index + count;) {
+      CoordinatorTransaction transaction{.writes = {{revision_key, "1"}}};
+      for (; index < first_index + count && transaction.writes.size() < 100; ++index)
+        transaction.writes.push_back({make_bucket_key(std::to_string(index)), value});
+      await_value(etcd_->commit_transaction(transaction));
+    }
+  }
+
+  void expect_current_buckets() {
+    const auto get_fields = [](const CoordinatorEntry& entry) {
+      return std::tie(entry.key, entry.value, entry.revision);
+    };
+    const auto buckets = await_value(etcd_->read_buckets());
+    const auto expected = await_value(etcd_->read_prefix(kBucketKeyPrefix));
+    EXPECT_TRUE(std::ranges::equal(buckets, expected, {}, get_fields, get_fields));
+  }
+
+  double read_sent_bytes() {
+    constexpr std::string_view kMetric = "\netcd_network_client_grpc_sent_bytes_total ";
+    const auto client =
+        HttpClient::create(loop, {.address = require_value(parse_http_endpoint(options_.endpoints[0])).address});
+    const std::string text =
+        await_value(client->send_request({.method = "GET", .target = "/metrics"})).body.to_string();
+    return std::stod(text.substr(text.find(kMetric) + kMetric.size()));
+  }
+};
+
+TEST_F(EtcdBucketCacheTest, OneChangeTransfersNoOtherBucket) {
+  write_buckets(7, 1, "second");
+  const double initial_bytes = read_sent_bytes();
+  EXPECT_EQ(await_value(etcd_->read_buckets()).size(), kBucketCount);
+  EXPECT_LT(read_sent_bytes() - initial_bytes, kBucketCount);
+  expect_current_buckets();
+}
+
+TEST_F(EtcdBucketCacheTest, FollowsCreationsAndDeletions) {
+  write_buckets(0, 1, std::nullopt);
+  write_buckets(kBucketCount, 1, "first");
+  expect_current_buckets();
+  write_buckets(0, 1500, "second");
+  write_buckets(kBucketCount - 500, 501, std::nullopt);
+  expect_current_buckets();
+  write_buckets(0, kBucketCount, std::nullopt);
+  expect_current_buckets();
+}
+
+TEST_F(EtcdBucketCacheTest, ReturnsASnapshotDuringChanges) {
+  TaskScope writer;
+  writer.spawn([&]() -> Task<> {
+    for (int index = 0; index < kBucketCount; ++index) {
+      co_await etcd_->commit_transaction({.writes = {{kCatalogRevisionKey, "1"},
+                                                     {make_bucket_key(std::to_string(index)), std::nullopt},
+                                                     {make_bucket_key(fmt::format("new-{}", index)), "first"}}});
+    }
+  });
+  const auto new_reader = require_value(EtcdCoordinator::create(loop, options_));
+  for (int count = 0; count < 5; ++count) EXPECT_EQ(await_value(new_reader->read_buckets()).size(), kBucketCount);
+}
+
+// A rebuild changes the catalog's revision before it writes the buckets.
+TEST_F(EtcdBucketCacheTest, FollowsARebuild) {
+  await_value(etcd_->commit_transaction({.writes = {{kHaltKey, "1"}, {kRebuildKey, "1"}, {kCatalogRevisionKey, "1"}}}));
+  expect_current_buckets();
+  write_buckets(0, 10, "rebuilt", /*revision_key=*/kHaltKey);
+  await_value(etcd_->commit_transaction({.writes = {{kHaltKey, std::nullopt}}}));
+  expect_current_buckets();
+}
+
 TEST_F(EtcdCoordinatorTest, ComparesRevisionsAndWritesAtomically) {
   start_etcd(1);
   EXPECT_EQ(await_value(etcd_->read_key("/a/1")).revision, 0);
