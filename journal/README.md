@@ -2,6 +2,7 @@
 
 Each file records design decisions: the problem, the options, the measurements and the wrong guesses. Its figures and
 open problems are those of the commits that it describes. [docs/](../docs) describes the current product.
+[bugs/](bugs/README.md) has one file for each bug that was found in or since version 0.2.0.
 
 | Area | File | Subject |
 | --- | --- | --- |
@@ -12,6 +13,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [range-balancing.md](range-balancing.md) | Balancing load with few ranges |
 | | [large-failover.md](large-failover.md) | Failover time against index size |
 | | [etcd-rebuild.md](etcd-rebuild.md) | Reconstructing etcd from the zones |
+| | [cluster-identity.md](cluster-identity.md) | Which drives belong to a cluster when etcd is empty |
 | Storage | [zone-format.md](zone-format.md) | Torn writes, footers, superblocks and packed records |
 | | [zns-backend.md](zns-backend.md) | NVMe passthrough, and its test on QEMU |
 | | [drive-write-path.md](drive-write-path.md) | The cost of a write to a memory or file drive |
@@ -58,6 +60,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [production-geometry.md](production-geometry.md) | The rig with synthetic drives; lookups, restarts and stalls with 94,000 large zones |
 | | [stale-reads-and-replays.md](stale-reads-and-replays.md) | Stale etcd reads, and delayed copies of a first append |
 | | [figures-of-0.1.0.md](figures-of-0.1.0.md) | Throughput, peers, waits under faults, index costs and large clusters in that version |
+| | [cost-of-0.3.0.md](cost-of-0.3.0.md) | What the fixes of that version cost the main job |
 | Tools | [load-generator.md](load-generator.md) | Verified load and history checking |
 | | [safe-defaults.md](safe-defaults.md) | Revocations, changing the cluster secret, HAProxy and host resources |
 | | [operations.md](operations.md) | Build time, the status page, etcd restarts and operator errors |

@@ -1,0 +1,84 @@
+# Bugs
+
+Each file says who found the bug, how it showed, its cause, what was tried, and which test shows it. The
+[known issues](../../README.md#known-issues) list those that are open, or have a remainder.
+
+- [An append with a hold could exceed the record limit](append-with-hold-exceeds-record.md)
+- [The documented backup deleted the earlier copy of a growing trip](backup-deletes-growing-trip.md)
+- [The documented backup dropped tags, holds and the closed state](backup-drops-holds.md)
+- [One bad drive file stopped its whole target](bad-drive-file-stops-target.md)
+- [SIGHUP and check-config accepted a certificate without the node's own address](certificate-without-own-address.md)
+- [One damaged page of a zone table stopped all writes](damaged-zone-table-stops-writes.md)
+- [A condition on a date called a changed object unchanged](date-hides-change.md)
+- [A delayed first append recreated a deleted trip](delayed-first-append.md)
+- [DeleteObjects answered 404 after it had deleted objects](delete-objects-404-with-effect.md)
+- [A deleted lifecycle rule deleted objects that were written afterwards](deleted-rule-deletes-objects.md)
+- [A replaced controller assigned ranges, and the active one never noticed](deposed-controller-assigns-ranges.md)
+- [An empty last part could not be read](empty-last-part.md)
+- [After a loss of etcd, three empty targets formed a new cluster](empty-targets-form-a-cluster.md)
+- [A process ended when epoll watches ran out](epoll-watches-end-process.md)
+- [The S3 certificate gave write access to etcd](etcd-accepts-s3-certificate.md)
+- [Reads stop after a failover with two usable failure domains (open)](failover-needs-three-domains.md)
+- [Targets with few zones refuse writes below 85% (open)](few-zones-refuse-writes.md)
+- [Writes got 507 at a fill of 35% if objects had much metadata](fill-ignores-metadata.md)
+- [After the rebuild of a full cluster, only one key could be enabled](full-cluster-refuses-key-enable.md)
+- [The restart grace period excused the only current replica](grace-period-excuses-a-replica.md)
+- [Behind HAProxy, an abandoned copy replaced a later PUT](haproxy-hides-client-close.md)
+- [A legal hold was set without the action, or on another object](hold-without-permission.md)
+- [64 idle connections made /health answer 503](idle-connections-block-health.md)
+- [Elements and headers that restrict an operation were ignored](ignored-conditions.md)
+- [`key list` confirmed a change of the cluster secret without storing the keys](key-list-misses-unrestarted-gateway.md)
+- [A stalled CreateBucket undid a later DeleteBucket](late-bucket-change.md)
+- [An abandoned PUT or DELETE executed if its close directly followed it](late-mutation-behind-its-close.md)
+- [A target that started as a rebuild ended refused its own drive](late-target-refuses-its-drive.md)
+- [The lifecycle scan stalled a range with many deleted trips](lifecycle-scan-of-deleted-trips.md)
+- [Near 85% full, writes wait over 10 s while a target is down or after a power loss (open)](long-waits-at-high-fill.md)
+- [A repaired loss of a zone header later aborted downloads](lost-header-aborts-downloads.md)
+- [With thousands of buckets, reading the catalog saturated etcd](many-buckets-stop-catalog-reads.md)
+- [The MD5 ETag of a deleted trip matched its successor](md5-etag-matches-recreated-trip.md)
+- [Moving an open trip lost appends](move-loses-appends.md)
+- [nginx executed a mutation twice when a gateway died](nginx-repeats-mutations.md)
+- [Offline zones stop deletes on a full cluster (open)](offline-zones-stop-deletes.md)
+- [An empty or restored etcd made removed keys and revoked credentials valid](old-etcd-revives-credentials.md)
+- [One drive halted a cluster whose etcd was intact](one-drive-halts-the-cluster.md)
+- [One zone header of another drive made a whole drive foreign](one-zone-makes-a-drive-foreign.md)
+- [An open request changed objects after its credentials had become invalid](open-request-outlives-revocation.md)
+- [After one start on old copies, the original drives were stale for ever](original-drives-stay-stale.md)
+- [DeleteObjects quoted oversized keys](oversized-delete-key.md)
+- [The cluster's own drives became foreign around a rebuild](own-drives-become-foreign.md)
+- [Behind a proxy, a paused gateway stalled uploads for a minute](paused-gateway-behind-proxy.md)
+- [A client that pauses within a large refused body gets a reset (open)](paused-refused-body-loses-connection.md)
+- [Unsigned, pipelined requests stopped a gateway's appends](pipelined-requests-stall-gateway.md)
+- [`s5cmd mv` lost a key that contains a space](plus-in-copy-source.md)
+- [Behind nginx, one GET with large metadata took all gateways out of service](proxy-refuses-large-head.md)
+- [The example reader failed when one gateway died](reader-fails-on-gateway-loss.md)
+- [A rebuild adopted another cluster's drive, and erased the real data](rebuild-adopts-foreign-drive.md)
+- [A rebuild restored only 1,000 revocations](rebuild-forgets-revocations.md)
+- [After a rebuild, deferred replicas of an absent target were never repaired](rebuild-misses-target-of-backing-replicas.md)
+- [A rebuild did not notice unmounted drives in three failure domains](rebuild-misses-unmounted-drives.md)
+- [A rebuild could select a discarded checkpoint that had one copy](rebuild-selects-discarded-checkpoint.md)
+- [A rebuild undid a change of bucket settings that a client had seen](rebuild-undoes-observed-settings.md)
+- [A DeleteBucket that got 409 stopped the bucket's expiration](refused-delete-bucket-stops-expiration.md)
+- [SIGHUP and check-config accepted an expired or wrongly signed certificate](reload-accepts-invalid-certificate.md)
+- [`RepairStarvationTest` depended on the placement of one object](repair-starvation-test-sample.md)
+- [A replaced part kept its space until the upload ended](replaced-part-keeps-space.md)
+- [Responses were not XML 1.0](responses-not-xml.md)
+- [A restart forgot reported damage](restart-forgets-damage.md)
+- [A root from an etcd snapshot served without its tail, and reset live data](restored-root-misses-reset-tail.md)
+- [With many revocations, a new one never applied](revocations-stop-applying.md)
+- [Many parts of open uploads made a range fail over every 5 s](scans-of-many-parts.md)
+- [A copy onto its own key undid other mutations](self-copy-undoes-mutations.md)
+- [Nodes trusted an etcd member that had formed a cluster of its own](separate-etcd-member-is-trusted.md)
+- [A download that a shutdown aborted was missing from the access log](shutdown-omits-download-from-access-log.md)
+- [A steadily arriving body expired as idle](slow-body-expires.md)
+- [A stale drive with the last intact copy was erased](stale-drive-erased-with-last-copy.md)
+- [A restored trip that grew kept a wrong MD5](stale-md5-in-metadata.md)
+- [A gateway that is starved of CPU makes writes wait over 10 s (open)](starved-gateway-keeps-ranges.md)
+- [StatusFiguresTest failed on one seed in a hundred](status-figures-test.md)
+- [A suspended owner dated writes early, so they expired early](suspended-owner-dates-writes-early.md)
+- [Tags used up a full cluster's reserve, and no DELETE succeeded again](tags-block-deletes.md)
+- [The health was `ok` while a replaced etcd member was still a learner](unpromoted-learner-is-healthy.md)
+- [The example uploader misjudged whether the trip equals the recording](uploader-misjudges-trip.md)
+- [Open or aborted multipart uploads blocked every DELETE on a full cluster](uploads-block-deletes.md)
+- [A wrong clock pruned revocations of unexpired credentials](wrong-clock-prunes-revocations.md)
+- [Targets with other zone or block sizes stopped writes, repairs and drains](zone-geometries-differ.md)
