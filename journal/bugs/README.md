@@ -77,6 +77,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [StatusFiguresTest failed on one seed in a hundred](status-figures-test.md)
 - [A suspended owner dated writes early, so they expired early](suspended-owner-dates-writes-early.md)
 - [Tags used up a full cluster's reserve, and no DELETE succeeded again](tags-block-deletes.md)
+- [The key of TLS session tickets was never replaced](ticket-key-never-replaced.md)
 - [The health was `ok` while a replaced etcd member was still a learner](unpromoted-learner-is-healthy.md)
 - [The example uploader misjudged whether the trip equals the recording](uploader-misjudges-trip.md)
 - [Open or aborted multipart uploads blocked every DELETE on a full cluster](uploads-block-deletes.md)

@@ -217,7 +217,8 @@ Result<void> load_certificates(SSL_CTX* context, const TlsOptions& options) {
                       "ca_file", options.ca_file);
 }
 
-Result<std::shared_ptr<SSL_CTX>> create_openssl_context(const TlsOptions& options) {
+// It has a random ticket key, and no certificates.
+std::shared_ptr<SSL_CTX> create_empty_context() {
   std::shared_ptr<SSL_CTX> context(SSL_CTX_new_ex(nullptr, load_gcm_provider(), TLS_method()), SSL_CTX_free);
   ZS_CHECK(context != nullptr, "{}", take_openssl_error());
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
@@ -231,7 +232,25 @@ Result<std::shared_ptr<SSL_CTX>> create_openssl_context(const TlsOptions& option
   SSL_CTX_set_num_tickets(context.get(), 1);
   const uint8_t session_id_context = 1;
   SSL_CTX_set_session_id_context(context.get(), &session_id_context, sizeof(session_id_context));
+  return context;
+}
+
+Result<std::shared_ptr<SSL_CTX>> create_openssl_context(const TlsOptions& options) {
+  std::shared_ptr<SSL_CTX> context = create_empty_context();
   ZS_TRY(load_certificates(context.get(), options));
+  return context;
+}
+
+// Other threads may be using `original`, so its own key cannot be changed.
+std::shared_ptr<SSL_CTX> copy_with_new_ticket_key(SSL_CTX* original) {
+  std::shared_ptr<SSL_CTX> context = create_empty_context();
+  SSL_CTX_set1_cert_store(context.get(), SSL_CTX_get_cert_store(original));
+  if (X509* certificate = SSL_CTX_get0_certificate(original)) {
+    STACK_OF(X509)* chain = nullptr;
+    SSL_CTX_get0_chain_certs(original, static_cast<void*>(&chain));
+    ZS_CHECK(SSL_CTX_use_cert_and_key(context.get(), certificate, SSL_CTX_get0_privatekey(original), chain, 1) == 1,
+             "{}", take_openssl_error());
+  }
   return context;
 }
 
@@ -263,6 +282,10 @@ std::optional<int64_t> TlsContext::get_expiration_unix_s() {
 
 std::shared_ptr<SSL_CTX> TlsContext::get_context() {
   const std::scoped_lock lock(mutex_);
+  if (const auto time = std::chrono::steady_clock::now(); time - ticket_key_time_ >= options_.ticket_key_lifetime) {
+    context_ = copy_with_new_ticket_key(context_.get());
+    ticket_key_time_ = time;
+  }
   return context_;
 }
 

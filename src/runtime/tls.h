@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -24,6 +25,8 @@ struct TlsOptions {
   bool require_client_certificate = false;
   // TLS 1.3 limits an AES-GCM key to about 390 GB (RFC 8446, section 5.5), which OpenSSL does not enforce.
   uint64_t max_bytes_per_key = uint64_t{64} << 30;
+  // The key of the session tickets decrypts every TLS 1.2 session that used it. Replacing it ends their resumption.
+  Duration ticket_key_lifetime = 24h;
 };
 
 // The TLS configuration (version 1.2 or later) of a client, a server or both. Thread-safe. Threads that share a
@@ -49,11 +52,13 @@ class TlsContext {
 
  private:
   explicit TlsContext(TlsOptions options) : options_(std::move(options)) {}
+  // Replaces the context, and so its ticket key, after `ticket_key_lifetime`.
   std::shared_ptr<ssl_ctx_st> get_context();
 
   const TlsOptions options_;
   std::mutex mutex_;
   std::shared_ptr<ssl_ctx_st> context_;
+  std::chrono::steady_clock::time_point ticket_key_time_ = std::chrono::steady_clock::now();
 };
 
 }  // namespace zonestore

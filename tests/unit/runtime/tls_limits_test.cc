@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <openssl/ssl.h>
 
+#include <future>
 #include <map>
 
 #include "support/loopback_test.h"
@@ -44,6 +46,39 @@ TEST_F(TlsLimitsTest, ReloadRefusesACertificateWithoutTheAdvertisedHost) {
   EXPECT_TRUE(reload_for_host("127.0.0.1"));
   EXPECT_FALSE(reload_for_host("127.0.0.2"));
   EXPECT_FALSE(reload_for_host("node.example.com"));
+}
+
+using SessionPointer = std::shared_ptr<SSL_SESSION>;
+
+// Connects, reads one byte, and replaces `session`. Returns whether the server resumed it.
+bool resume_session(const std::string& address, SessionPointer& session) {
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
+  const std::shared_ptr<SSL> ssl(SSL_new(context.get()), SSL_free);
+  BIO* connection = BIO_new_connect(address.c_str());
+  SSL_set_bio(ssl.get(), connection, connection);
+  SSL_set_session(ssl.get(), session.get());
+  EXPECT_EQ(SSL_connect(ssl.get()), 1);
+  char byte = 0;
+  EXPECT_EQ(SSL_read(ssl.get(), &byte, 1), 1);
+  SSL_set_shutdown(ssl.get(), SSL_SENT_SHUTDOWN);  // Otherwise SSL_free() invalidates the session.
+  session = SessionPointer(SSL_get1_session(ssl.get()), SSL_SESSION_free);
+  return SSL_session_reused(ssl.get()) == 1;
+}
+
+TEST_F(TlsLimitsTest, TicketKeyIsReplacedAfterItsLifetime) {
+  const std::string address = start_listener();
+  const std::string path = certificate_.get_path();
+  for (const Duration lifetime : {Duration(1h), Duration(0s)}) {
+    const auto context = require_value(
+        TlsContext::create({.certificate_file = path, .private_key_file = path, .ticket_key_lifetime = lifetime}));
+    SessionPointer session;
+    for (const bool has_ticket : {false, true}) {
+      std::future<bool> is_resumed = std::async(std::launch::async, resume_session, address, std::ref(session));
+      const std::unique_ptr<Stream> server = await_value(context->accept_session(accept_stream(), get_deadline()));
+      write_text(*server, "x");
+      EXPECT_EQ(is_resumed.get(), has_ticket && lifetime > 0s);
+    }
+  }
 }
 
 TEST_F(TlsLimitsTest, TinyRecordsAreDecryptedOverSeveralIterations) {
