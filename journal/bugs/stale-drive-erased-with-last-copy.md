@@ -21,7 +21,7 @@ Two stale drives leave one copy, and requests must still succeed within 10 s. Tw
 | Read every payload of the other copies first | Writes would wait for a pass over a whole drive after two ordinary failures |
 | Serve the stale drive again, as after an undetected rollback | Recovery has already relied on its being gone for good, and a rebuild could select its old zones |
 
-**What remains.** If the cluster needs the stale drive's zones, damage on all other copies does not prevent the erasure unless a read or a scrub has found it before the ranges fetch their zone reports. That takes three failures.
+**What remains.** If the cluster needs the stale drive's zones, damage on all other copies does not prevent the erasure unless a read or a scrub has found it before the ranges fetch their zone reports. That takes three failures. [A later fix](stale-drive-erased-before-a-scrub.md) therefore built the first option after all.
 
 **Wrong guess.** The first scenario damaged another record of the backing replica. Repair then copied the intact one, and the erasure was right.
 

@@ -229,6 +229,7 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
 pb::Directives ActiveController::make_directives(const Member& member) const {
   pb::Directives directives;
   directives.set_unix_time_ms(summary_.reference_time_ms);
+  directives.set_scrub_id(stale_drive_policy_.get_scrub_id());
   const NodeEntry& node = state_.nodes.at(member.id.node_id);
   directives.set_are_absent_drives_repaired(node.is_target() && member.report_count > 0 &&
                                             state_.settled_target_start_count == state_.target_start_count);

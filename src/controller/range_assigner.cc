@@ -75,6 +75,7 @@ void RangeAssigner::record_report(const Member& owner, const pb::RangeReport& re
     // Only a serving range knows its sizes, so the last ones remain.
     range->report.set_epoch(report.epoch());
     range->report.set_state(report.state());
+    range->report.set_scrub_id(report.scrub_id());
     range->report.set_stalled_ms(report.stalled_ms());
     range->report.set_stall_reason(report.stall_reason());
     *range->report.mutable_awaited_replicas() = report.awaited_replicas();

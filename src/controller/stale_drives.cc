@@ -7,6 +7,25 @@ namespace {
 
 constexpr Duration kBlockedRepairTimeout = 60s;
 
+// Returns 0 if no drive is stale. A drive becomes stale only when its target starts, so no earlier scrub has this id.
+uint64_t compute_scrub_id(const ClusterState& state) {
+  uint64_t scrub_id = 0;
+  for (const auto& [node_id, node] : state.nodes) {
+    if (std::ranges::count(node.drives, pb::DRIVE_STATE_STALE, &pb::DriveReport::state) > 0)
+      scrub_id = (scrub_id + node.record.boot_id()) | 1;
+  }
+  return scrub_id;
+}
+
+bool is_scrub_complete(const ClusterState& state, uint64_t scrub_id) {
+  return scrub_id != 0 && std::ranges::all_of(state.ranges, [&](const auto& entry) {
+           const RangeEntry& range = entry.second;
+           const Member* owner = state.find_owner(range);
+           return owner != nullptr && range.has_report() && range.report.scrub_id() == scrub_id &&
+                  state.map.has_current_topology(owner->reported_version);
+         });
+}
+
 }  // namespace
 
 void StaleDrivePolicy::record_summary(const ClusterSummary& summary) {
@@ -18,10 +37,12 @@ void StaleDrivePolicy::record_summary(const ClusterSummary& summary) {
     repair_progress_time_ = state_.uptime;
   }
   if (!has_same_topology || !has_sufficient_copies(summary)) insufficient_copies_time_ = state_.uptime;
+  scrub_id_ = !summary.is_fully_replicated() && has_sufficient_copies(summary) ? compute_scrub_id(state_) : 0;
+  has_intact_copies_ = summary.is_fully_replicated() || is_scrub_complete(state_, scrub_id_);
 }
 
 bool StaleDrivePolicy::may_erase_drives() const {
-  return state_.halt_reason.empty() && state_.map.has_current_topology(summary_version_) &&
+  return has_intact_copies_ && state_.halt_reason.empty() && state_.map.has_current_topology(summary_version_) &&
          state_.uptime - insufficient_copies_time_ > state_.config.drive_release_delay;
 }
 

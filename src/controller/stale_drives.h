@@ -11,6 +11,7 @@ namespace zonestore {
 //   Repair makes no progress, as above its ceiling    two, or one if the other drives have no zone for a second
 //   Without those drives no segment can be placed     one
 //
+// With fewer than three, every record of one copy must also have been read since the drives became stale.
 // The timeouts only postpone an erasure.
 class StaleDrivePolicy {
  public:
@@ -19,12 +20,16 @@ class StaleDrivePolicy {
   // Call it with each new summary.
   void record_summary(const ClusterSummary& summary);
   bool may_erase_drives() const;
+  // See pb::Directives.
+  uint64_t get_scrub_id() const { return scrub_id_; }
 
  private:
   bool has_sufficient_copies(const ClusterSummary& summary) const;
 
   const ClusterState& state_;
   pb::MapVersion summary_version_;
+  uint64_t scrub_id_ = 0;
+  bool has_intact_copies_ = false;                    // Repair or that scrub has read them.
   uint64_t min_under_replicated_count_ = UINT64_MAX;  // In the current topology.
   // Values of ClusterState::uptime.
   Duration repair_progress_time_{};

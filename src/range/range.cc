@@ -76,6 +76,7 @@ struct Range::Components {
       co_await runtime.sleep_for(kCopyVerificationInterval);
       if (phase == pb::RANGE_STATE_CLOSING || !rebuild_guard.is_epoch_recorded())
         co_await copy_verifier.verify_copies(root_store.get_root(), state.get_segments());
+      co_await copy_verifier.scrub_copies(root_store.get_root(), state.get_segments());
     }
   }
 
@@ -247,6 +248,7 @@ pb::RangeReport Range::make_report() const {
     if (excused.committed_lsn() > 0) *report.add_discarded_writes() = excused;
   }
   report.set_has_verified_copies(parts_->copy_verifier.has_verified_copies());
+  report.set_scrub_id(parts_->copy_verifier.get_scrub_id());
   const Duration stall_duration = std::max(parts_->log.get_stall_duration(), parts_->log_space.get_stall_duration());
   report.set_stalled_ms(stall_duration / 1ms);
   if (stall_duration > 250ms) report.set_stall_reason(parts_->log.get_stall_reason());

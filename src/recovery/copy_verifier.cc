@@ -13,6 +13,8 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kReportTimeout = 1s;
+constexpr Duration kScrubTimeout = 2s;  // The target keeps the progress of a request that exceeds it.
+constexpr int kConcurrentSegmentCount = 8;
 
 enum class CopyState : uint8_t {
   kUnknown,    // Its drive is not inspected, or may have lost it.
@@ -65,50 +67,135 @@ Task<CopyState> inspect_copy(TargetMonitor& targets, const Inventory& inventory,
   co_return is_complete ? CopyState::kIntact : CopyState::kDefective;
 }
 
-// The backing replicas may belong to another range, whose zones are not in the inventory.
-Task<bool> has_intact_or_released_backing(TargetMonitor& targets, const pb::Segment& segment) {
-  for (const pb::BackingExtent& extent : segment.backing_extents()) {
-    pb::ReportZonesRequest request;
-    request.set_segment_id(extent.source_segment_id());
-    Inventory inventory;
-    co_await add_target_report(targets, extent.source().target_id(), request, &inventory);
-    const RecordCopy last_copy = locate_copy(segment.backing_extents(), pb::Replica::default_instance(),
-                                             extent.first_record_number() + extent.record_count() - 1);
-    const CopyState state = co_await inspect_copy(targets, inventory, extent.source(), last_copy.record_number + 1);
-    if (state != CopyState::kIntact && state != CopyState::kAbsent) co_return false;
+// Returns kUnknown after a change of the topology, which may allow the caller's recovery to proceed.
+Task<CopyState> scrub_replica(SegmentServices& services, const pb::Replica& replica, uint64_t scrub_id) {
+  pb::ScrubReplicaRequest request;
+  *request.mutable_replica() = replica;
+  request.set_scrub_id(scrub_id);
+  for (const uint64_t version = services.view.get_topology_version();
+       version == services.view.get_topology_version();) {
+    const auto reply =
+        co_await services.targets.call_target(replica.target_id(), kScrubReplica, request, kScrubTimeout);
+    if (!reply) break;
+    if (reply->message.is_complete()) co_return reply->message.damaged() ? CopyState::kDefective : CopyState::kIntact;
   }
-  co_return !segment.backing_extents().empty();
+  co_return CopyState::kUnknown;
 }
 
-// A release need not be logged, so a segment that a drive has reset and no inspected drive holds counts as released.
-Task<bool> is_intact_or_released(TargetMonitor& targets, const Inventory& inventory, const pb::Segment& segment) {
-  CopyState best = CopyState::kUnknown;
-  for (const pb::Replica& replica : segment.replicas()) {
-    best = std::max(best, co_await inspect_copy(targets, inventory, replica, segment.record_limit()));
-    if (best == CopyState::kIntact) co_return true;
+// One search for an intact copy of each segment. If `scrub_id` is not 0, a copy must also pass that scrub.
+class CopySearch {
+ public:
+  CopySearch(SegmentServices& services, uint64_t scrub_id) : services_(services), scrub_id_(scrub_id) {}
+
+  // Returns false if the topology changes.
+  Task<bool> find_copies(const pb::RangeRoot& root, const SegmentMap& segments) {
+    const uint64_t topology_version = services_.view.get_topology_version();
+    pb::ReportZonesRequest request;
+    *request.mutable_interval() = root.interval();
+    bool has_failed = false;
+    auto next_segment = segments.begin();
+    TaskScope scope;
+    for (const auto& [target_id, target] : services_.view.get_targets()) {
+      if (target.is_up) scope.spawn(add_target_report(services_.targets, target_id, request, &inventory_));
+    }
+    co_await scope.join_tasks();
+    for (const auto& [segment_id, segment] : segments) {
+      for (const pb::BackingExtent& extent : segment.backing_extents()) backing_ids_.insert(extent.source_segment_id());
+    }
+    for (int index = 0; index < kConcurrentSegmentCount; ++index) {
+      scope.spawn([&]() -> Task<> {
+        while (!has_failed && next_segment != segments.end()) {
+          const pb::Segment& segment = (next_segment++)->second;
+          if (segment.record_limit() == 0 || !contains_key(root.interval(), segment.interval().start())) continue;
+          const bool has_copy = co_await is_intact_or_released(segment);
+          has_failed |= !has_copy || topology_version != services_.view.get_topology_version();
+        }
+      });
+    }
+    co_await scope.join_tasks();
+    co_return !has_failed && topology_version == services_.view.get_topology_version();
   }
-  co_return best == CopyState::kAbsent || co_await has_intact_or_released_backing(targets, segment);
-}
+
+ private:
+  Task<CopyState> verify_copy(const Inventory& inventory, const pb::Replica& replica, uint32_t record_limit) {
+    const CopyState state = co_await inspect_copy(services_.targets, inventory, replica, record_limit);
+    if (state != CopyState::kIntact || scrub_id_ == 0) co_return state;
+    co_return co_await scrub_replica(services_, replica, scrub_id_) == CopyState::kIntact ? state
+                                                                                          : CopyState::kDefective;
+  }
+
+  // The backing replicas may belong to another range, whose zones are not in the inventory.
+  Task<bool> has_intact_or_released_backing(const pb::Segment& segment) {
+    for (const pb::BackingExtent& extent : segment.backing_extents()) {
+      pb::ReportZonesRequest request;
+      request.set_segment_id(extent.source_segment_id());
+      Inventory inventory;
+      co_await add_target_report(services_.targets, extent.source().target_id(), request, &inventory);
+      const RecordCopy last_copy = locate_copy(segment.backing_extents(), pb::Replica::default_instance(),
+                                               extent.first_record_number() + extent.record_count() - 1);
+      const CopyState state = co_await verify_copy(inventory, extent.source(), last_copy.record_number + 1);
+      if (state != CopyState::kIntact && state != CopyState::kAbsent) co_return false;
+    }
+    co_return !segment.backing_extents().empty();
+  }
+
+  // A release need not be logged, so a segment that a drive has reset counts as released, unless an inspected drive
+  // holds it other than as a backing replica.
+  Task<bool> is_intact_or_released(const pb::Segment& segment) {
+    bool is_reset = false;
+    bool is_held = false;
+    for (const pb::Replica& replica : segment.replicas()) {
+      const CopyState state = co_await verify_copy(inventory_, replica, segment.record_limit());
+      if (state == CopyState::kIntact) co_return true;
+      is_reset |= state == CopyState::kAbsent;
+      is_held |= state == CopyState::kDefective;
+    }
+    if (is_reset && (!is_held || backing_ids_.contains(segment.segment_id()))) co_return true;
+    co_return co_await has_intact_or_released_backing(segment);
+  }
+
+  SegmentServices& services_;
+  uint64_t scrub_id_;
+  Inventory inventory_;
+  std::set<SegmentId> backing_ids_;
+};
 
 }  // namespace
 
 Task<> CopyVerifier::verify_copies(pb::RangeRoot root, SegmentMap segments) {
-  if (has_verified_copies()) co_return;
-  const uint64_t topology_version = services_.view.get_topology_version();
-  pb::ReportZonesRequest request;
-  *request.mutable_interval() = root.interval();
-  Inventory inventory;
-  TaskScope scope;
-  for (const auto& [target_id, target] : services_.view.get_targets()) {
-    if (target.is_up) scope.spawn(add_target_report(services_.targets, target_id, request, &inventory));
-  }
-  co_await scope.join_tasks();
-  for (const auto& [segment_id, segment] : segments) {
-    const bool is_needed = segment.record_limit() > 0 && contains_key(root.interval(), segment.interval().start());
-    if (is_needed && !co_await is_intact_or_released(services_.targets, inventory, segment)) co_return;
-  }
+  CopySearch search(services_, /*scrub_id=*/0);
+  if (has_verified_copies() || !co_await search.find_copies(root, segments)) co_return;
   ZS_PROBE("recovery.copies_verified");
-  verified_topology_version_ = topology_version;
+  verified_topology_version_ = services_.view.get_topology_version();
+}
+
+Task<> CopyVerifier::scrub_copies(pb::RangeRoot root, const SegmentMap& segments) {
+  if (!needs_scrub()) co_return;
+  const uint64_t scrub_id = services_.scrub_id;
+  const auto is_present = [&](const pb::Replica& replica) {
+    return !is_deferred(replica) && is_readable(services_.view.get_replica_state(replica));
+  };
+  SegmentMap under_replicated;
+  for (const auto& [segment_id, segment] : segments) {
+    if (!std::ranges::all_of(segment.replicas(), is_present)) under_replicated[segment_id] = segment;
+  }
+  CopySearch search(services_, scrub_id);
+  if (!under_replicated.empty() && !co_await search.find_copies(root, under_replicated)) co_return;
+  ZS_PROBE("recovery.copies_scrubbed");
+  scrub_id_ = scrub_id;
+  scrubbed_topology_version_ = services_.view.get_topology_version();
+}
+
+Task<bool> CopyVerifier::scrub_tail_replicas(std::vector<pb::Replica> replicas) {
+  const uint64_t scrub_id = services_.scrub_id;
+  bool were_scrubbed = true;
+  for (const pb::Replica& replica : replicas) {
+    if (scrubbed_tail_replicas_.contains({scrub_id, replica.replica_id()})) continue;
+    if (co_await scrub_replica(services_, replica, scrub_id) == CopyState::kUnknown) co_return false;
+    scrubbed_tail_replicas_.emplace(scrub_id, replica.replica_id());
+    were_scrubbed = false;
+  }
+  co_return were_scrubbed;
 }
 
 }  // namespace zonestore

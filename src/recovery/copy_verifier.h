@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "segment/segment_allocator.h"
 
@@ -19,9 +20,24 @@ class CopyVerifier {
   // Returns whether that has succeeded since the last change of the topology.
   bool has_verified_copies() const { return verified_topology_version_ == services_.view.get_topology_version(); }
 
+  // Like verify_copies() for the segments that lack a replica, but a copy counts only once its target has read every
+  // record. Does nothing unless needs_scrub(). It uses `segments` only before it first suspends.
+  Task<> scrub_copies(pb::RangeRoot root, const SegmentMap& segments);
+  // Has `replicas` read, and returns whether earlier calls had already done that. A summary that was fetched after
+  // those calls lists only intact records.
+  Task<bool> scrub_tail_replicas(std::vector<pb::Replica> replicas);
+  // See pb::RangeReport.
+  uint64_t get_scrub_id() const {
+    return scrubbed_topology_version_ == services_.view.get_topology_version() ? scrub_id_ : 0;
+  }
+  bool needs_scrub() const { return services_.scrub_id != 0 && services_.scrub_id != get_scrub_id(); }
+
  private:
   SegmentServices& services_;
   std::optional<uint64_t> verified_topology_version_;
+  uint64_t scrub_id_ = 0;
+  uint64_t scrubbed_topology_version_ = 0;
+  std::set<std::pair<uint64_t, uint64_t>> scrubbed_tail_replicas_;  // The scrub id and the replica id.
 };
 
 }  // namespace zonestore

@@ -17,6 +17,19 @@ namespace {
 constexpr Duration kRetryInterval = 200ms;
 constexpr size_t kMaxNamedTargetCount = 8;
 
+// Returns the replicas that have listed records of a segment whose other replicas have not all answered.
+std::vector<pb::Replica> list_remaining_replicas(std::span<const SealedSegment> segments) {
+  std::vector<pb::Replica> replicas;
+  for (const SealedSegment& segment : segments) {
+    if (std::ranges::all_of(segment.summaries, [](const auto& summary) { return summary.has_value(); })) continue;
+    for (int index = 0; index < kReplicaCount; ++index) {
+      const auto& summary = segment.summaries[index];
+      if (summary && !summary->records().empty()) replicas.push_back(segment.listing.segment().replicas(index));
+    }
+  }
+  return replicas;
+}
+
 }  // namespace
 
 Task<Result<Recovery::Tail>> Recovery::recover_tail(CheckpointLoader load_checkpoint) {
@@ -57,6 +70,7 @@ Task<> Recovery::release_tail(Tail tail) const {
 
 void Recovery::fill_report(pb::RangeReport& report) const {
   report.set_has_verified_copies(copy_verifier_.has_verified_copies());
+  report.set_scrub_id(copy_verifier_.get_scrub_id());
   for (pb::Replica& replica : sealer_.list_awaited_replicas()) *report.add_awaited_replicas() = std::move(replica);
   for (const uint32_t target_id : unchecked_target_ids_) report.add_awaited_replicas()->set_target_id(target_id);
   std::set<std::string> names;
@@ -99,6 +113,11 @@ Task<Result<Recovery::Tail>> Recovery::try_recover_tail(TaskScope& checkpoint_sc
   const Result<void> rewritten = co_await rewrite_tail(tail, checkpoint_scope);
   if (rewritten) co_return tail;
   co_await copy_verifier_.verify_copies(root_store_.get_root(), predict_segment_table(tail));
+  if (copy_verifier_.needs_scrub() &&
+      co_await copy_verifier_.scrub_tail_replicas(list_remaining_replicas(tail.sealed_segments))) {
+    const SegmentMap table = predict_segment_table(tail);
+    co_await copy_verifier_.scrub_copies(root_store_.get_root(), table);
+  }
   co_return std::unexpected(rewritten.error());
 }
 

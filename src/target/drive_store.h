@@ -24,6 +24,8 @@ struct StoredReplica {
   bool has_reservation = false;   // Until its first record takes the zone, or it is sealed.
   bool is_standby = false;        // It is unsealed, and has never had a reservation.
   TimePoint last_append_time;
+  uint64_t scrub_id = 0;  // The position of ScrubReplica.
+  uint32_t scrubbed_record_limit = 0;
   uint32_t in_flight_append_count = 0;
   Condition append_ended;
   Semaphore zone_mutex{1};  // Held while the zone is opened, finished or reset.

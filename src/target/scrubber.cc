@@ -37,6 +37,25 @@ class ScrubPacer {
   TimePoint next_time_ = context_.runtime.get_time();
 };
 
+// Verifies about kBatchBytes of the records from `*next_record_number`, advances that, and returns their size.
+Task<Result<uint64_t>> verify_batch(std::shared_ptr<ReplicaZone> zone, const ZoneSummary& summary,
+                                    uint32_t* next_record_number) {
+  std::vector<ZoneRecordRead> reads;
+  uint64_t size = 0;
+  for (auto entry = summary.records.lower_bound(*next_record_number);
+       entry != summary.records.end() && size < kBatchBytes; ++entry) {
+    reads.push_back({.zone = zone, .record_number = entry->first});
+    size += entry->second.fields.get_record_size();
+    *next_record_number = entry->first + 1;
+  }
+  ZS_CO_TRY(co_await read_verified_records(reads, IoPriority::kBackground));
+  for (const ZoneRecordRead& read : reads) {
+    if (read.presence != Presence::kPresent)
+      co_return make_error(ErrorCode::kUnavailable, "record_number={} is damaged or was reset", read.record_number);
+  }
+  co_return size;
+}
+
 Task<Result<void>> scrub_zone(ScrubPacer& pacer, std::shared_ptr<ReplicaZone> zone) {
   co_await pacer.record_read(kMaxZoneHeaderSize);
   {
@@ -46,17 +65,7 @@ Task<Result<void>> scrub_zone(ScrubPacer& pacer, std::shared_ptr<ReplicaZone> zo
   ZS_CO_ASSIGN(const auto summary, co_await zone->get_summary(IoPriority::kBackground));
   const uint32_t record_limit = summary->get_record_limit();
   for (uint32_t next_record_number = 0; next_record_number < record_limit && !zone->is_damaged();) {
-    std::vector<ZoneRecordRead> reads;
-    uint64_t size = 0;
-    for (auto entry = summary->records.lower_bound(next_record_number);
-         entry != summary->records.end() && size < kBatchBytes; ++entry) {
-      reads.push_back({.zone = zone, .record_number = entry->first});
-      size += entry->second.fields.get_record_size();
-      next_record_number = entry->first + 1;
-    }
-    ZS_CO_TRY(co_await read_verified_records(reads, IoPriority::kBackground));
-    if (reads.front().presence != Presence::kPresent) break;  // The replica is damaged or was reset.
-    reads.clear();
+    ZS_CO_ASSIGN(const uint64_t size, co_await verify_batch(zone, *summary, &next_record_number));
     co_await pacer.record_read(size);
   }
   co_return {};
@@ -90,6 +99,24 @@ Task<> finish_pass(TargetContext& context, DriveStore& store) {
 double compute_scrub_rate(const TargetConfig& config, const DriveGeometry& geometry) {
   return std::max(static_cast<double>(config.min_scrub_bytes_per_second),
                   static_cast<double>(geometry.get_capacity_bytes()) / to_seconds(config.max_scrub_duration));
+}
+
+Task<Result<pb::ScrubReplicaResponse>> continue_scrub(std::shared_ptr<StoredReplica> replica, uint64_t scrub_id) {
+  constexpr int kBatchesPerRequest = 8;
+  const std::shared_ptr<ReplicaZone> zone = replica->zone;
+  uint32_t next_record_number = replica->scrub_id == scrub_id ? replica->scrubbed_record_limit : 0;
+  ZS_CO_ASSIGN(const auto summary, co_await zone->get_summary(IoPriority::kBackground));
+  const auto is_complete = [&] { return zone->is_damaged() || next_record_number >= summary->get_record_limit(); };
+  for (int batch_index = 0; batch_index < kBatchesPerRequest && !is_complete(); ++batch_index) {
+    const Result<uint64_t> size = co_await verify_batch(zone, *summary, &next_record_number);
+    if (!size && !zone->is_damaged()) co_return std::unexpected(size.error());
+    replica->scrub_id = scrub_id;
+    replica->scrubbed_record_limit = next_record_number;
+  }
+  pb::ScrubReplicaResponse response;
+  response.set_is_complete(is_complete());
+  response.set_damaged(zone->is_damaged());
+  co_return response;
 }
 
 Task<> scrub_drive(TargetContext& context, DriveStore& store) {

@@ -84,6 +84,38 @@ TEST_F(StaleDriveTest, DamagedBackingReplicaDoesNotPermitErasure) {
   EXPECT_EQ(holders[2]->get_reported_state(holders[2]->drives.front()), pb::DRIVE_STATE_STALE);
 }
 
+// The parameter is whether the owner gateway fails with the targets.
+class UndiscoveredDamageTest : public StaleDriveTest, public testing::WithParamInterface<bool> {
+ protected:
+  // Damages a payload of the trip's only remaining replica, which neither a client nor the scrubber reads afterwards.
+  void expect_stale_drive_kept() {
+    const std::vector<Node*> holders = locate_trip();
+    SimulatedMedia& drive = holders[0]->drives.front();
+    for (ZoneId zone_id = 0; zone_id < drive.get_zone_table().get_geometry().zone_count; ++zone_id) {
+      if (drive.get_zone_table().get_written_bytes(zone_id) < 2 * kChunkSize) continue;
+      durability.declare_zone_damaged(drive, zone_id);
+      EXPECT_TRUE(drive.corrupt_byte(zone_id, kChunkSize / 2));
+    }
+    if (GetParam()) get_gateway(/*is_owner=*/true).process.crash_process();
+    fail_targets(*holders[1], *holders[2]);
+    simulator.run_for(90s);
+    EXPECT_EQ(holders[2]->get_reported_state(holders[2]->drives.front()), pb::DRIVE_STATE_STALE);
+  }
+};
+
+TEST_P(UndiscoveredDamageTest, InTheTailPreventsErasure) {
+  append_chunks(3);
+  expect_stale_drive_kept();
+}
+
+TEST_P(UndiscoveredDamageTest, BeforeTheCheckpointPreventsErasure) {
+  append_chunks(3);
+  simulator.run_for(60s);
+  expect_stale_drive_kept();
+}
+
+INSTANTIATE_TEST_SUITE_P(OwnerFails, UndiscoveredDamageTest, testing::Bool());
+
 // After the erasure, recovery may need several attempts, which must all fit in the 10 s of a failover.
 TEST_F(StaleDriveTest, RepeatedRecoveryAttemptsDoNotAwaitATargetThatIsDown) {
   append_chunks(2);
