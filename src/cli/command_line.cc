@@ -196,8 +196,12 @@ void add_rebuild_command(CLI::App& app) {
       ->check(CLI::Range(3, 100'000));
   rebuild->add_flag("--halt", options->halts_cluster,
                     "Halt the cluster if it serves. Use it after restoring a snapshot");
+  rebuild->add_flag("--declare-lost", options->declares_loss,
+                    "Continue without targets or drives that will not return, in at most two failure domains");
   rebuild->add_flag("--ignore-missing-targets", options->ignores_missing_targets,
                     "Continue with three or more incomplete failure domains. This may lose acknowledged writes");
+  rebuild->add_flag("--accept-old-drives", options->accepts_old_drives,
+                    "Continue with drives that missed an earlier rebuild. Never use it if that was a rehearsal");
 }
 
 void add_key_commands(CLI::App& app) {

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <span>
 
 #include "cluster/admin_client.h"
 #include "cluster/coordinator_keys.h"
@@ -15,7 +14,7 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kRequestTimeout = 5s;
-constexpr size_t kMaxNamedDriveCount = 12;  // For each cluster id.
+constexpr size_t kMaxNamedDriveCount = 12;
 
 bool is_mounted(const pb::ClusterStatus::Node& node, const pb::DescribeDrivesResponse& description,
                 uint64_t cluster_id) {
@@ -59,30 +58,23 @@ std::set<uint64_t> list_identified_drive_ids(const DriveSurvey& survey) {
   return drive_ids;
 }
 
-Result<uint64_t> find_cluster_id(const DriveSurvey& survey) {
-  std::map<uint64_t, std::vector<std::string>> drive_names;  // By cluster id.
+std::vector<SurveyedDrive> list_surveyed_drives(const DriveSurvey& survey) {
+  std::vector<SurveyedDrive> drives;
   for (const pb::ClusterStatus::Node& node : survey.status.nodes()) {
     const auto description = survey.descriptions.find(node.node_id());
     if (description == survey.descriptions.end()) continue;
     for (const pb::DescribeDrivesResponse::Drive& drive : description->second.drives())
-      drive_names[drive.cluster_id()].push_back(fmt::format("{} of {}", drive.name(), node.name()));
+      drives.push_back({&node, &drive});
   }
-  if (drive_names.size() == 1) return drive_names.begin()->first;
-  if (drive_names.empty()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "no running target has a drive with data. Mount the disks, and start the targets with their "
-                      "previous names");
-  }
-  std::vector<std::string> clusters;
-  for (const auto& [cluster_id, names] : drive_names) {
-    const std::span shown_names = std::span(names).first(std::min(names.size(), kMaxNamedDriveCount));
-    clusters.push_back(fmt::format("cluster_id={:016x} has drive_count={} ({}{})", cluster_id, names.size(),
-                                   fmt::join(shown_names, ", "), shown_names.size() < names.size() ? ", ..." : ""));
-  }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the drives belong to several clusters, so nothing was changed: {}. Stop the targets with another "
-                    "cluster's drives, or restart them without those, and repeat this command",
-                    fmt::join(clusters, "; "));
+  return drives;
+}
+
+std::string format_drives(std::span<const SurveyedDrive> drives) {
+  std::vector<std::string> names;
+  for (const auto& [node, drive] : drives.first(std::min(drives.size(), kMaxNamedDriveCount)))
+    names.push_back(fmt::format("{} of {}", drive->name(), node->name()));
+  if (names.size() < drives.size()) names.emplace_back("...");
+  return fmt::format("drive_count={} ({})", drives.size(), fmt::join(names, ", "));
 }
 
 }  // namespace zonestore

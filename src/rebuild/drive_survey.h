@@ -2,7 +2,9 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "cluster/node_environment.h"
 #include "protocol/controller.pb.h"
@@ -23,7 +25,15 @@ Task<Result<DriveSurvey>> survey_drives(NodeEnvironment environment, uint64_t cl
 
 std::set<uint64_t> list_identified_drive_ids(const DriveSurvey& survey);
 
-// Errors: kInvalidArgument unless the drives name exactly one cluster.
-Result<uint64_t> find_cluster_id(const DriveSurvey& survey);
+// It points into a DriveSurvey.
+struct SurveyedDrive {
+  const pb::ClusterStatus::Node* node = nullptr;
+  const pb::DescribeDrivesResponse::Drive* drive = nullptr;
+};
+
+std::vector<SurveyedDrive> list_surveyed_drives(const DriveSurvey& survey);
+
+// For an error message: the count, and the first names.
+std::string format_drives(std::span<const SurveyedDrive> drives);
 
 }  // namespace zonestore

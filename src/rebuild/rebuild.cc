@@ -8,7 +8,9 @@
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
 #include "cluster/node_id.h"
+#include "format/zone.pb.h"
 #include "rebuild/bucket_selection.h"
+#include "rebuild/cluster_selection.h"
 #include "rebuild/drive_survey.h"
 #include "rebuild/target_access.h"
 #include "rebuild/target_coverage.h"
@@ -21,8 +23,7 @@ constexpr int kMaxAttemptCount = 5;
 constexpr Duration kRetryInterval = 500ms;
 // Gateways poll kAccessRevisionKey every second.
 constexpr Duration kAccessKeyDelay = 2500ms;
-// Epochs and sequences also advance without leaving a zone, and a missing target may hold higher ones.
-constexpr uint64_t kEpochMargin = uint64_t{1} << 20;
+// See kEpochMargin.
 constexpr uint64_t kSequenceMargin = uint64_t{1} << 32;
 
 // Every write compares the revision of kHaltKey, which each attempt first advances. That fences concurrent attempts,
@@ -37,6 +38,7 @@ class RebuildAttempt {
     ZS_CO_TRY(co_await establish_cluster_id());
     ZS_CO_TRY(co_await claim_halt_key());
     ZS_CO_TRY(co_await wait_for_targets());
+    ZS_CO_TRY(co_await check_cluster_id());
     // A node that has just detected the halt may have rewritten the key.
     ZS_CO_TRY(co_await claim_halt_key());
     // Read before sealing: if a root is unchanged when it is deleted, then its owner has no unsealed log segment.
@@ -106,6 +108,7 @@ class RebuildAttempt {
       cluster.set_cluster_id(cluster_id);
       ZS_CO_ASSIGN(const CoordinatorEntry halt, co_await environment_.coordinator.read_key(kHaltKey));
       halt_revision_ = halt.revision;
+      ZS_CO_TRY(co_await list_drives_with_temporary_ids(cluster_id));
       ZS_CO_TRY(co_await commit_writes({.comparisons = {{kClusterKey, 0}},
                                         .writes = {{kClusterKey, cluster.SerializeAsString()},
                                                    {kHaltKey, halt.revision != 0 ? halt.value : kHaltReason}}}));
@@ -113,6 +116,34 @@ class RebuildAttempt {
     }
     report_.cluster_id = cluster.cluster_id();
     co_return {};
+  }
+
+  // A target accepts a drive with another cluster id only if etcd lists it.
+  Task<Result<void>> list_drives_with_temporary_ids(uint64_t cluster_id) {
+    std::map<std::string, pb::DriveGenerations> records;
+    for (const auto& [node, drive] : list_surveyed_drives(survey_)) {
+      if (drive->cluster_id() != cluster_id && !drive->segment_ids().empty())
+        records[kDriveGenerationsKeyPrefix + node->name()].add_drives()->set_drive_id(drive->drive_id());
+    }
+    for (const auto& [key, record] : records) {
+      ZS_CO_TRY(
+          co_await commit_writes({.comparisons = {{kClusterKey, 0}}, .writes = {{key, record.SerializeAsString()}}}));
+    }
+    co_return {};
+  }
+
+  // Versions before 0.3.0 gave an empty etcd a temporary cluster id, and listed any drive in it, even a foreign one.
+  Task<Result<void>> check_cluster_id() {
+    const auto has_other_id = [&](const SurveyedDrive& entry) {
+      return entry.drive->cluster_id() != report_.cluster_id;
+    };
+    if (std::ranges::none_of(list_surveyed_drives(survey_), has_other_id)) co_return {};
+    if (find_cluster_id(survey_).value_or(0) == report_.cluster_id) co_return {};
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "etcd has cluster_id={:016x}, which is not that of all drives: a version before 0.3.0 has "
+                         "halted the cluster with a temporary id. Stop all nodes, start them again with an empty etcd, "
+                         "and repeat this command",
+                         report_.cluster_id);
   }
 
   Task<Result<void>> wait_for_targets() {
@@ -152,6 +183,7 @@ class RebuildAttempt {
     ZS_CO_ASSIGN(inventory_, co_await seal_and_list_zones(services));
     ZS_CO_TRY(check_drives_are_listed());
     ZS_CO_TRY(check_coverage(inventory_.drive_ids, /*has_segment_tables=*/false));
+    if (!options_.accepts_old_drives) ZS_CO_TRY(check_rebuild_ids(survey_, inventory_));
     Result<std::vector<RebuiltRange>> ranges = co_await replay_ranges(services, inventory_);
     // Missing drives are the likelier cause, and have a remedy.
     if (has_error(ranges, ErrorCode::kCorruption))
@@ -174,20 +206,24 @@ class RebuildAttempt {
     return {};
   }
 
-  // Every committed record is in three failure domains, so it is found unless all three are incomplete.
+  // Every committed record was in three failure domains. But every target has restarted, and without etcd nothing shows
+  // that all its drives are old, so only the operator may give up a missing drive.
   Result<void> check_coverage(const std::set<uint64_t>& read_drive_ids, bool has_segment_tables) {
     std::map<uint64_t, uint32_t> required_drives;
     for (const RebuiltRange& range : ranges_) required_drives.insert(range.target_ids.begin(), range.target_ids.end());
     coverage_ = compute_target_coverage(survey_, options_.target_count, read_drive_ids,
                                         has_segment_tables ? &required_drives : nullptr);
     report_.incomplete_domains = coverage_.incomplete_domains;
-    if (coverage_.incomplete_domains.size() < kReplicaCount || options_.ignores_missing_targets) return {};
+    const size_t domain_count = coverage_.incomplete_domains.size();
+    const bool is_tolerable = domain_count < kReplicaCount;
+    if (domain_count == 0 || (is_tolerable && options_.declares_loss) || options_.ignores_missing_targets) return {};
     return make_error(
         ErrorCode::kInvalidArgument,
         "targets or drives are missing in up to {} failure domains ({}), and may hold the only copies of "
-        "acknowledged writes. Mount their disks, start or restart those targets, and repeat this command. "
-        "Pass --ignore-missing-targets only if they are in at most two failure domains or will never return",
-        coverage_.incomplete_domains.size(), fmt::join(coverage_.incomplete_domains, "; "));
+        "acknowledged writes. Mount their disks, start or restart those targets, and repeat this command. {}",
+        domain_count, fmt::join(coverage_.incomplete_domains, "; "),
+        is_tolerable ? "Pass --declare-lost only if their data will not return"
+                     : "Pass --ignore-missing-targets only if they will never return");
   }
 
   Task<Result<void>> replace_buckets() {

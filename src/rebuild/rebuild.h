@@ -14,8 +14,14 @@ struct RebuildOptions {
   Duration target_timeout = 30s;
   // Halts a cluster that serves, rather than refuse it: for a restored snapshot that the nodes did not detect.
   bool halts_cluster = false;
-  // Continues with drives missing in three or more failure domains, which may lose acknowledged writes.
+  // Continues with drives missing in one or two failure domains. It loses acknowledged writes only if the other
+  // replicas of those are on drives that have returned with old contents.
+  bool declares_loss = false;
+  // Continues with drives missing in any number of failure domains, which may lose acknowledged writes.
   bool ignores_missing_targets = false;
+  // Continues although many drives have missed an earlier rebuild. If that was a rehearsal on copies, it loses every
+  // write since they were made.
+  bool accepts_old_drives = false;
 };
 
 struct RebuildReport {
@@ -30,9 +36,8 @@ struct RebuildReport {
 // disables all access keys, and ends the halt. It seals zones, and neither writes nor resets any. It may be cancelled
 // and repeated; of concurrent calls, at most one succeeds. See docs/runbook.md.
 //
-// Errors: kAlreadyExists if the cluster is not halted; kInvalidArgument if too many targets are missing or the
-// drives belong to several clusters; kCorruption if
-// the reachable zones lack a checkpoint or committed records.
+// Errors: kAlreadyExists if the cluster is not halted; kInvalidArgument if targets are missing, or the drives belong
+// to several clusters or to copies of one; kCorruption if the reachable zones lack a checkpoint or committed records.
 Task<Result<RebuildReport>> rebuild_coordinator(NodeEnvironment environment, RebuildOptions options);
 
 }  // namespace zonestore

@@ -47,6 +47,8 @@ void add_report(ZoneInventory& inventory, AttributeMap& attributes, ZoneReport r
     inventory.highest_epoch = std::max(inventory.highest_epoch, entry.header().creator_epoch());
     inventory.highest_sequence = std::max(inventory.highest_sequence, entry.header().root_sequence());
     if (entry.record_limit() == 0) continue;
+    uint64_t& written_epoch = inventory.highest_written_epochs[entry.replica().drive_id()];
+    written_epoch = std::max(written_epoch, entry.header().creator_epoch());
     FoundSegment& segment = inventory.segments[entry.header().segment_id()];
     segment.segment_id = entry.header().segment_id();
     segment.replicas.reserve(kReplicaCount);

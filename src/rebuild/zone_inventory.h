@@ -42,6 +42,7 @@ struct ZoneInventory {
   // The first records of manifests that were never installed: their write failed, or a later epoch has reset their
   // runs.
   std::set<RecordLocation> unreadable_manifests;
+  std::map<uint64_t, uint64_t> highest_written_epochs;  // Of the replicas that have a record, by drive id.
   uint64_t highest_epoch = 0;
   uint64_t highest_sequence = 0;
 };

@@ -97,6 +97,7 @@ class DriveMounter::Admission {
   }
 
  private:
+  using DriveList = google::protobuf::RepeatedPtrField<pb::DriveGenerations::Drive>;
   using Step = Task<Result<void>> (Admission::*)(Candidate&);
 
   // The candidates are the drives that serve, and the others for which `is_selected` holds.
@@ -198,13 +199,19 @@ class DriveMounter::Admission {
            !candidate.inventory.has_foreign_content;
   }
 
+  // Version 0.2.0 gave a temporary cluster id to the drives that it formatted in a halt, so a listed one also counts.
+  bool is_of_cluster(const Candidate& candidate) const {
+    return candidate.get_cluster_id() == cluster_id_ ||
+           find_listed_drive(candidate.store->get_drive_id()) != record_.drives().end();
+  }
+
   // Collects the drives that etcd or any of the target's drives knows to have served with it. A rebuilt or restored
   // etcd lacks some of them.
   void merge_drive_lists() {
     uint64_t last_generation = record_.generation();
     bool has_list = false;
     for (const Candidate& candidate : candidates_) {
-      if (!has_own_name(candidate) || (cluster_id_ != 0 && candidate.get_cluster_id() != cluster_id_)) continue;
+      if (!has_own_name(candidate) || (cluster_id_ != 0 && !is_of_cluster(candidate))) continue;
       has_list |= candidate.has_served();
       last_generation = std::max(last_generation, candidate.inventory.superblock.confirmed_generation());
       for (const auto& drive : candidate.inventory.superblock.membership().target_drives())
@@ -252,11 +259,24 @@ class DriveMounter::Admission {
           cluster_id_ == 0 && candidate.classification == Classification::kWaiting && candidate.has_served();
       if (!candidate.is_accepted() && !awaits_cluster_id) continue;
       state_.absent_drive_ids.erase(candidate.store->get_drive_id());
-      pb::DescribeDrivesResponse::Drive& drive = state_.identified_drives.emplace_back();
-      drive.set_drive_id(candidate.store->get_drive_id());
-      drive.set_cluster_id(awaits_cluster_id ? candidate.get_cluster_id() : cluster_id_);
-      drive.set_name(candidate.store->get_name());
+      state_.identified_drives.push_back(describe_drive(candidate));
     }
+  }
+
+  pb::DescribeDrivesResponse::Drive describe_drive(const Candidate& candidate) const {
+    const pb::DriveMembership& membership = candidate.store->get_superblock_log().get_superblock().membership();
+    pb::DescribeDrivesResponse::Drive drive;
+    drive.set_drive_id(candidate.store->get_drive_id());
+    drive.set_cluster_id(is_halted_ ? candidate.get_cluster_id() : cluster_id_);
+    drive.set_name(candidate.store->get_name());
+    *drive.mutable_rebuild_ids() = membership.rebuild_ids();
+    if (!is_halted_ || membership.cluster_id() != 0) return drive;
+    drive.set_lowest_epoch(UINT64_MAX);
+    for (const auto& [zone_id, header] : candidate.inventory.replica_zones) {
+      drive.add_segment_ids(header.replica().segment_id());
+      drive.set_lowest_epoch(std::min(drive.lowest_epoch(), header.replica().segment_epoch()));
+    }
+    return drive;
   }
 
   // Withholds the drives that replace absent ones, unless DriveReplacements admits this target. Returns the
@@ -292,7 +312,7 @@ class DriveMounter::Admission {
     });
   }
 
-  auto find_listed_drive(uint64_t drive_id) const {
+  DriveList::const_iterator find_listed_drive(uint64_t drive_id) const {
     return std::ranges::find(record_.drives(), drive_id, &pb::DriveGenerations::Drive::drive_id);
   }
 
@@ -312,8 +332,7 @@ class DriveMounter::Admission {
 
     const auto listed = find_listed_drive(inventory.identity->drive_id());
     const bool is_listed = listed != record_.drives().end();
-    // Version 0.2.0 gave a temporary cluster id to the drives that it formatted in a halt.
-    if (candidate.get_cluster_id() != cluster_id_ && !is_listed) return Classification::kForeign;
+    if (!is_of_cluster(candidate)) return Classification::kForeign;
     if (!is_listed && !candidate.has_served()) return Classification::kEmpty;
     if (is_behind_report(candidate) || (is_listed && is_behind(inventory.superblock, *listed)))
       return Classification::kStale;

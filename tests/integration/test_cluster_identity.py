@@ -58,7 +58,7 @@ def test_rebuild_refuses_a_drive_of_another_cluster(start_cluster):
         cluster.run_command("rebuild")
 
     cluster.signal_node("target-0", signal.SIGKILL)
-    client = rebuild_etcd(cluster, "--targets=3")
+    client = rebuild_etcd(cluster, "--declare-lost")
     assert read_object(client, BUCKET, "object") == str(cluster.directory).encode()
     assert get_drive_path(cluster, "target-0").read_bytes() == get_drive_path(other, "target-0").read_bytes()
 

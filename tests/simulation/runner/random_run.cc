@@ -234,7 +234,8 @@ class RandomRun {
       if (random_.draw_boolean(0.8)) target->process.start_process();
     }
     simulator_.run_for(5s);
-    const RebuildOptions options{.target_count = config_.cluster.target_count, .target_timeout = 5s};
+    const RebuildOptions options{
+        .target_count = config_.cluster.target_count, .target_timeout = 5s, .declares_loss = true};
     if (domains.size() == kReplicaCount && !has_error(rebuild_.run_command(options), ErrorCode::kInvalidArgument))
       simulator_.report_violation("the rebuild did not refuse, although disks are missing in three failure domains");
     for (auto& [target, drive, image] : disks) {

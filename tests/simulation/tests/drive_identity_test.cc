@@ -117,6 +117,7 @@ TEST_F(ForeignDriveTest, RebuildRefusesUntilTheTargetIsStopped) {
 
   targets[0]->process.crash_process();
   simulator.run_for(5s);
+  options.declares_loss = true;
   EXPECT_THAT(expect_rebuild().bucket_names, testing::ElementsAre(kMainBucket));
   restart_target(*targets[0]);
   EXPECT_EQ(targets[0]->get_reported_state(targets[0]->drives[0]), pb::DRIVE_STATE_FOREIGN);
@@ -128,6 +129,7 @@ TEST_F(ForeignDriveTest, RebuildFromASnapshotIgnoresIt) {
   const CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
   restart_target(*targets[1]);
   lose_coordinator_and([&] { exchange_drive(*targets[0], foreign_image); }, snapshot);
+  options.declares_loss = true;
   EXPECT_THAT(expect_rebuild().bucket_names, testing::ElementsAre(kMainBucket));
   expect_complete_trip();
   EXPECT_TRUE(has_contents(*targets[0], *foreign_image));
@@ -199,6 +201,7 @@ TEST_F(TwoDriveIdentityTest, ReplacedDrivesAreMissingOnlyUntilTheirRepair) {
   restart_with_drive(*targets[0]);
   restart_target(*targets[0]);
   lose_coordinator();
+  options.declares_loss = true;
   EXPECT_THAT(expect_rebuild().incomplete_domains, testing::ElementsAre("target0 in rack0"));
 }
 
@@ -207,8 +210,87 @@ TEST_F(TwoDriveIdentityTest, OldCopyIsStaleWithoutEtcd) {
   restart_target(*targets[0]);
   append_chunks(20);
   lose_coordinator_and([&] { exchange_drive(*targets[0], copy); });
+  options.declares_loss = true;
   EXPECT_THAT(expect_rebuild().incomplete_domains, SizeIs(1));
   EXPECT_EQ(targets[0]->get_reported_state(targets[0]->drives.back()), pb::DRIVE_STATE_STALE);
+  expect_healthy_cluster();
+}
+
+TEST_F(ThreeTargetIdentityTest, RebuildAwaitsTheThirdTargetOfTwoWithOldDrives) {
+  const std::array copies{targets[0]->drives.back().take_snapshot(), targets[1]->drives.back().take_snapshot()};
+  for (Node* target : targets) restart_target(*target);
+  append_chunks(3);
+  for (size_t index = 0; index < copies.size(); ++index) exchange_drive(*targets[index], copies[index]);
+  targets[2]->process.crash_process();
+  lose_coordinator();
+  for (size_t index = 0; index < copies.size(); ++index) restart_target(*targets[index]);
+  EXPECT_THAT(expect_refusal(), HasSubstr("--declare-lost"));
+
+  restart_target(*targets[2]);
+  expect_rebuild();
+  expect_healthy_cluster();
+}
+
+TEST_F(ThreeTargetIdentityTest, RebuildRefusesALeftoverFileInAMountPoint) {
+  const Image disk = restart_with_drive(*targets[0]);
+  expect_healthy_cluster();
+  simulator.run_for(2s);
+  const Image leftover = restart_with_drive(*targets[0], disk);
+  expect_healthy_cluster();
+  std::vector<Image> disks;
+  lose_coordinator_and([&] {
+    disks = {exchange_drive(*targets[0], leftover), exchange_drive(*targets[1]), exchange_drive(*targets[2])};
+  });
+  EXPECT_THAT(expect_refusal(), AllOf(HasSubstr("target1"), HasSubstr("target2")));
+
+  for (size_t index = 0; index < targets.size(); ++index) restart_with_drive(*targets[index], disks[index]);
+  expect_rebuild();
+  expect_healthy_cluster();
+}
+
+TEST_F(ThreeTargetIdentityTest, RebuildRefusesADriveFromARehearsal) {
+  std::vector<Image> originals;
+  CoordinatorStore::Snapshot original_coordinator;
+  lose_coordinator_and([&] {
+    original_coordinator = cluster.get_coordinator_store().get_snapshot();
+    for (Node* target : targets) originals.push_back(target->drives.back().take_snapshot());
+  });
+  expect_rebuild();
+  simulator.run_for(5s);
+  expect_complete_trip();
+  std::optional<Image> rehearsed;
+  lose_coordinator_and(
+      [&] {
+        rehearsed = exchange_drive(*targets[0], originals[0]);
+        for (size_t index = 1; index < targets.size(); ++index) exchange_drive(*targets[index], originals[index]);
+      },
+      original_coordinator);
+  append_chunks(3);
+  lose_coordinator_and([&] { originals[0] = exchange_drive(*targets[0], rehearsed); });
+  options.ignores_missing_targets = true;
+  EXPECT_THAT(expect_refusal(), HasSubstr("drive_count=1 (drive0 of target0) served after"));
+
+  lose_coordinator_and([&] { exchange_drive(*targets[0], originals[0]); });
+  expect_rebuild();
+  expect_healthy_cluster();
+}
+
+TEST_F(ThreeTargetIdentityTest, RebuildRefusesATemporaryClusterId) {
+  // What version 0.2.0 leaves in an empty etcd: a new id, the list of drives, and a halt.
+  const std::string cluster_record = read_value(kClusterKey);
+  pb::ClusterRecord temporary;
+  temporary.set_cluster_id(1);
+  for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
+  ASSERT_TRUE(cluster.get_coordinator_store().commit_transaction(
+      {.writes = {{kClusterKey, temporary.SerializeAsString()}, {kHaltKey, "etcd was lost"}}}));
+  lose_coordinator_and([] {}, cluster.get_coordinator_store().get_snapshot());
+  options.ignores_missing_targets = true;
+  EXPECT_THAT(expect_refusal(), HasSubstr("with an empty etcd"));
+
+  lose_coordinator();
+  pb::ClusterRecord original;
+  ASSERT_TRUE(original.ParseFromString(cluster_record));
+  EXPECT_EQ(expect_rebuild().cluster_id, original.cluster_id());
   expect_healthy_cluster();
 }
 
@@ -247,6 +329,7 @@ TEST_F(DriveIdentityTest, DriveThatMissedARebuildReturnsAfterAStartWithoutIt) {
     for (Node* target : {targets[0], targets[0], targets[0], targets[1]}) restart_target(*target);
     const Image original = exchange_drive(*targets[0]);
     lose_coordinator(restores_snapshot ? snapshot : CoordinatorStore::Snapshot());
+    options.declares_loss = true;
     expect_rebuild();
     restart_target(*targets[0]);
     restart_with_drive(*targets[0], original);
@@ -259,6 +342,7 @@ TEST_F(DriveIdentityTest, OriginalIsStaleOnceItsCopyHasServedAfterARebuild) {
   for (int count = 0; count < 3; ++count) restart_target(*targets[0]);
   const Image original = exchange_drive(*targets[0], copy);
   lose_coordinator();
+  options.declares_loss = true;
   expect_rebuild();
   restart_target(*targets[0]);
   append_chunks(20);
@@ -273,6 +357,7 @@ TEST_F(DriveIdentityTest, TargetStartsAsTheRebuildEnds) {
   restart_target(*targets[0]);
   targets[0]->process.crash_process();
   lose_coordinator();
+  options.declares_loss = true;
   expect_rebuild();
   restart_target(*targets[0]);
   EXPECT_EQ(targets[0]->get_reported_state(targets[0]->drives[0]), pb::DRIVE_STATE_HEALTHY);
@@ -282,6 +367,7 @@ TEST_F(DriveIdentityTest, TargetStartsAsTheRebuildEnds) {
 
 TEST_F(ThreeTargetIdentityTest, DriveThatWasReplacedInOneRebuildReturnsAfterTheNext) {
   lose_coordinator_and([&] { exchange_drive(*targets[0]); });
+  options.declares_loss = true;
   expect_rebuild();
   expect_healthy_cluster();
   targets[0]->process.crash_process();

@@ -58,6 +58,7 @@ TEST_F(RebuildBackingReplicaTest, RepairsDeferredReplicaOfTargetThatNoOtherRepli
   run_until_probe("gc.moves_committed", [](Process&) {});
   lose_coordinator();
   set_gateway_links(LinkState::kConnected);
+  options.declares_loss = true;
   expect_rebuild();
   run_task(wait_for_redundancy(180s));
   EXPECT_EQ(run_task(read_all_objects(10s)).size(), kObjectCount);

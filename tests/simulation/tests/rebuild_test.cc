@@ -187,6 +187,7 @@ TEST_F(RebuildTest, RefusesThreeMissingTargetsAndAcceptsTwo) {
   const std::vector<Node*> targets = locate_trip();
   for (Node* target : targets) target->process.crash_process();
   lose_coordinator();
+  options.declares_loss = true;
   EXPECT_TRUE(has_error(command.run_command(options), ErrorCode::kInvalidArgument));
   EXPECT_NE(read_value(kHaltKey), "");
 
@@ -201,6 +202,7 @@ TEST_F(RebuildTest, RepairsReplicasOfMissingTargetAndAdmitsItLater) {
   Node& target = *locate_trip().front();
   target.process.crash_process();
   lose_coordinator();
+  options.declares_loss = true;
   expect_rebuild();
   simulator.run_for(10s);
   run_task(wait_for_redundancy(120s));
@@ -281,6 +283,7 @@ TEST_F(SilentTargetsTest, RestoredSnapshotServesNoOldObject) {
   silent_targets[0]->process.start_process();
   simulator.run_for(5s);
   EXPECT_THAT(read_value(kHaltKey), testing::HasSubstr("etcd is older than the drives"));
+  options.declares_loss = true;
   expect_rebuild();
   expect_complete_trip();
 }

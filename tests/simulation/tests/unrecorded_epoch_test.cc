@@ -178,6 +178,7 @@ TEST_F(UnrecordedEpochTest, ObjectIsIntactIfTheOnlyCopyOfItsInlinedDeleteIsLost)
   destroy_target(*targets[0]);
   targets[0]->process.start_process();
   simulator.run_for(2s);
+  options.declares_loss = true;
   expect_rebuild();
   EXPECT_THAT(run_task(read_all_objects(10s)), SizeIs(1));
 }

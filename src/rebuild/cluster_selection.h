@@ -1,0 +1,23 @@
+#pragma once
+
+#include "rebuild/drive_survey.h"
+#include "rebuild/zone_inventory.h"
+
+// Whether the drives that a rebuild would read have one history.
+namespace zonestore {
+
+// What a rebuild adds to the highest epoch. Epochs also advance without leaving a zone, and a missing target may hold
+// higher ones.
+inline constexpr uint64_t kEpochMargin = uint64_t{1} << 20;
+
+// Cluster ids whose drives have replicas of the same segment name one cluster: all but the oldest are temporary ids of
+// version 0.2.0 or 0.1.0.
+//
+// Errors: kInvalidArgument unless the drives name exactly one cluster.
+Result<uint64_t> find_cluster_id(const DriveSurvey& survey);
+
+// Errors: kInvalidArgument if records would take precedence that were written after a rebuild that three failure
+// domains lack, or that fewer than three know. A rehearsal on copies of the drives is such a rebuild.
+Result<void> check_rebuild_ids(const DriveSurvey& survey, const ZoneInventory& inventory);
+
+}  // namespace zonestore
