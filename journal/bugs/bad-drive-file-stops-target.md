@@ -17,6 +17,9 @@ refused to start, and advised moving the files away, although every record was i
 
 Rebuilding a damaged header from the configuration would need no copy. It was not built, because nothing in the file could confirm the block size.
 
+The first version also turned a ZNS device that is absent from `/dev` into a failed drive without an id, which kept the health `degraded` until
+the configuration changed. The ZNS test caught that, and such a device is skipped as in 0.2.0.
+
 **Cost.** 4 KiB per file. A file whose header was damaged before its first scrub pass under 0.3.0 is still unusable.
 
 **Tests.** `FileDriveTest.SurvivesAlternatingDamageToBothCopiesOfTheHeader`, and `tests/integration/test_bad_drive_files.py`.
