@@ -1,5 +1,6 @@
 #include "gateway/gateway_node.h"
 
+#include "gateway/catalog_guard.h"
 #include "gateway/gateway_service.h"
 #include "gateway/range_host.h"
 #include "gateway/utilization_meter.h"
@@ -77,6 +78,9 @@ struct GatewayNode::Components {
                                   segments.scrub_id = directives.scrub_id();
                                   ranges.set_gateway_thread_count(directives.space().gateway_thread_count());
                                 });
+    // The ranges' own tasks outlive `ranges`, so they must not call it.
+    scope.spawn(maintenance.get_lifecycle_rules().serve_confirmations(
+        [this] { return confirm_catalog_version(environment.coordinator, ranges); }));
     co_await buckets.refresh_buckets(config.bucket_refresh_interval);
   }
 };

@@ -94,6 +94,7 @@ Task<Result<void>> LifecycleRuleCache::load_buckets() {
       buckets.emplace(bucket.bucket_id(), bucket);
     }
   }
+  confirmed_revisions_.clear();
   buckets_ = std::make_shared<const LifecycleBuckets>(std::move(buckets));
   co_return {};
 }
@@ -103,6 +104,8 @@ Task<Result<pb::Bucket>> LifecycleRuleCache::read_bucket(const pb::Bucket& cache
   pb::Bucket bucket;
   if (!bucket.ParseFromString(entry.value)) co_return make_error(ErrorCode::kCorruption, "malformed key={}", entry.key);
   if (bucket.bucket_id() != cached.bucket_id()) bucket.Clear();
+  if (!confirmed_revisions_.contains(entry.revision)) ZS_CO_TRY(co_await wait_for_confirmation());
+  confirmed_revisions_.insert(entry.revision);
   co_return bucket;
 }
 
@@ -115,7 +118,25 @@ Task<Result<std::set<uint64_t>>> LifecycleRuleCache::read_bucket_ids() {
       co_return make_error(ErrorCode::kCorruption, "malformed key={}", entry.key);
     bucket_ids.insert(bucket.bucket_id());
   }
+  ZS_CO_TRY(co_await wait_for_confirmation());
   co_return bucket_ids;
+}
+
+Task<> LifecycleRuleCache::serve_confirmations(std::function<Task<Result<void>>()> confirm_catalog) {
+  while (true) {
+    while (answered_request_count_ == confirmation_request_count_) co_await confirmation_changed_.wait();
+    const uint64_t request_count = confirmation_request_count_;
+    confirmation_result_ = co_await confirm_catalog();
+    answered_request_count_ = request_count;
+    confirmation_changed_.notify_all();
+  }
+}
+
+Task<Result<void>> LifecycleRuleCache::wait_for_confirmation() {
+  const uint64_t request_count = ++confirmation_request_count_;
+  confirmation_changed_.notify_all();
+  while (answered_request_count_ < request_count) co_await confirmation_changed_.wait();
+  co_return confirmation_result_;
 }
 
 }  // namespace zonestore

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -45,8 +46,13 @@ class LifecycleRuleCache {
   // Returns the ids of all buckets, from a read that starts after the call.
   Task<Result<std::set<uint64_t>>> read_bucket_ids();
 
+  // Both reads wait for a call of `confirm_catalog` in this task, which fails if etcd was restored. Never ends.
+  Task<> serve_confirmations(std::function<Task<Result<void>>()> confirm_catalog);
+
  private:
   Task<Result<void>> load_buckets();
+  // Returns the result of a confirmation that starts after the call.
+  Task<Result<void>> wait_for_confirmation();
 
   Runtime& runtime_;
   Coordinator& coordinator_;
@@ -55,6 +61,11 @@ class LifecycleRuleCache {
   std::shared_ptr<const LifecycleBuckets> buckets_;
   CatalogRevision revision_;  // No newer than `buckets_`.
   TimePoint expiry_time_;
+  std::set<int64_t> confirmed_revisions_;  // Of the buckets' keys, since `buckets_` was loaded.
+  uint64_t confirmation_request_count_ = 0;
+  uint64_t answered_request_count_ = 0;
+  Result<void> confirmation_result_;
+  Condition confirmation_changed_;
 };
 
 }  // namespace zonestore

@@ -31,6 +31,7 @@ class MaintenanceServices final : public WriteAdmission {
     return throttle_.admit_write({key, size, is_staged, space, ranges_.size()});
   }
   Result<void> admit_ranges(uint32_t added_count) { return space_.admit_ranges(added_count); }
+  LifecycleRuleCache& get_lifecycle_rules() { return lifecycle_rules_; }
 
  private:
   friend class RangeMaintenance;

@@ -40,5 +40,36 @@ TEST_P(RestoredSnapshotTest, ManifestExposesARootWhoseTailWasReset) {
 
 INSTANTIATE_TEST_SUITE_P(Placements, RestoredSnapshotTest, testing::Range(0, 6));
 
+class RestoredRuleTest : public RebuildTest {
+ protected:
+  // The first lifecycle pass precedes the first refresh of the buckets.
+  RestoredRuleTest() : RebuildTest({.gateway{.bucket_refresh_interval = 1h}}) {}
+
+  void set_rules(const std::vector<pb::LifecycleRule>& rules) {
+    const auto modify = [&](pb::BucketSettings& settings) {
+      settings.mutable_lifecycle_rules()->Assign(rules.begin(), rules.end());
+    };
+    ASSERT_TRUE(run_task(cluster.call_gateway<void>(
+        [&](GatewayThread thread) { return thread.service.update_bucket(kMainBucket, modify, nullptr); })));
+  }
+};
+
+TEST_F(RestoredRuleTest, ExpiresNothing) {
+  pb::LifecycleRule rule;
+  rule.set_is_enabled(true);
+  rule.set_expiration_date_ms(0);
+  set_rules({rule});
+  simulator.run_for(3s);
+  CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
+  set_rules({});
+  put_object("later", /*size=*/1);
+  lose_coordinator(std::move(snapshot));
+  simulator.run_for(10s);
+  EXPECT_THAT(read_value(kHaltKey), testing::HasSubstr("its buckets have version"));
+  options.halts_cluster = true;
+  expect_rebuild();
+  EXPECT_THAT(run_task(read_all_objects(10s)), testing::SizeIs(1));
+}
+
 }  // namespace
 }  // namespace zonestore::simulation
