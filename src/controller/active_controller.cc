@@ -235,6 +235,8 @@ pb::Directives ActiveController::make_directives(const Member& member) const {
                                             state_.settled_target_start_count == state_.target_start_count);
   for (const pb::DriveReport& drive : node.drives) {
     if (node.is_drive_draining(drive.drive_id())) directives.add_draining_drive_ids(drive.drive_id());
+    if (drive.drive_id() != 0 && node.is_drive_removed(drive.drive_id()) && summary_.is_evacuated())
+      directives.add_removed_drive_ids(drive.drive_id());
     if (drive.state() == pb::DRIVE_STATE_STALE && stale_drive_policy_.may_erase_drives() &&
         get_target_state(state_, member.id.node_id) == pb::TARGET_STATE_UP) {
       directives.add_released_drive_ids(drive.drive_id());

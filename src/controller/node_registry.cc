@@ -149,6 +149,8 @@ Task<Result<void>> NodeRegistry::store_registration(uint32_t node_id, pb::Regist
     }
     record.clear_addresses();
     record.clear_has_exceeded_grace_period();
+    // Every unidentifiable drive has the id 0, so it may now be another one.
+    set_listed(*record.mutable_removed_drive_ids(), 0, /*is_listed=*/false);
   }
   record.set_name(request.name());
   record.set_role(request.role());

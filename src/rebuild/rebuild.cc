@@ -61,6 +61,8 @@ class RebuildAttempt {
     pb::ClusterRecord cluster;
     cluster.set_cluster_id(report_.cluster_id);
     cluster.set_rebuild_id(environment_.runtime.generate_random() | 1);
+    cluster.set_rebuild_epoch(ranges_.front().root.epoch());
+    cluster.set_rebuild_sequence(ranges_.front().root.sequence());
     pb::LeaderRecord leader;
     leader.set_term(survey_.status.controller_term() + 1);
     return commit_writes({.writes = {{kClusterKey, cluster.SerializeAsString()},
@@ -169,7 +171,7 @@ class RebuildAttempt {
       while (is_running_target(node) && environment_.runtime.get_time() < deadline) {
         ZS_CO_ASSIGN(const auto reply,
                      co_await targets.call_target(node.node_id(), kReportZones, request, options_.target_timeout));
-        if (reply.message.healthy_drive_ids_size() >= std::ranges::count_if(node.drives(), is_readable_drive)) break;
+        if (reply.message.healthy_drive_ids_size() >= survey_.descriptions.at(node.node_id()).drives_size()) break;
         co_await environment_.runtime.sleep_for(kRetryInterval);
       }
     }
@@ -242,6 +244,11 @@ class RebuildAttempt {
   Task<Result<void>> replace_roots() {
     uint64_t epoch = inventory_.highest_epoch + kEpochMargin;
     uint64_t sequence = inventory_.highest_sequence + kSequenceMargin;
+    // The only zones that were written after an earlier rebuild may be on missing drives.
+    for (const auto& [node, drive] : list_surveyed_drives(survey_)) {
+      epoch = std::max(epoch, drive->rebuild_epoch() + kEpochMargin);
+      sequence = std::max(sequence, drive->rebuild_sequence() + kSequenceMargin);
+    }
     for (const CoordinatorEntry& entry : old_roots_) {
       if (pb::RangeRoot root; root.ParseFromString(entry.value)) {
         epoch = std::max(epoch, root.epoch() + 1);

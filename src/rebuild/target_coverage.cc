@@ -18,10 +18,13 @@ std::string describe_domain(const std::string& domain, const std::vector<std::st
 bool has_unread_drive(const DriveSurvey& survey, const pb::ClusterStatus::Node& node,
                       const std::set<uint64_t>& read_drive_ids) {
   const auto description = survey.descriptions.find(node.node_id());
-  return description == survey.descriptions.end() || description->second.lacks_drives() ||
-         std::ranges::any_of(node.drives(), [&](const pb::ClusterStatus::Drive& drive) {
-           return drive.state() != "removed" && !read_drive_ids.contains(drive.drive_id());
-         });
+  if (description == survey.descriptions.end() || description->second.lacks_drives()) return true;
+  const auto is_unread = [&](const auto& drive) { return !read_drive_ids.contains(drive.drive_id()); };
+  if (description->second.has_complete_drive_list())
+    return std::ranges::any_of(description->second.drives(), is_unread);
+  return std::ranges::any_of(node.drives(), [&](const pb::ClusterStatus::Drive& drive) {
+    return drive.state() != "removed" && is_unread(drive);
+  });
 }
 
 bool has_served(const DriveSurvey& survey, const pb::ClusterStatus::Node& node) {

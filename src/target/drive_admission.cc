@@ -144,6 +144,8 @@ class DriveMounter::Admission {
     cluster_revision_ = cluster_entry.revision;
     // A rebuild by version 0.2.0 has no id.
     rebuild_id_ = cluster.rebuild_id() != 0 ? cluster.rebuild_id() : rebuild.revision;
+    rebuild_epoch_ = cluster.rebuild_epoch();
+    rebuild_sequence_ = cluster.rebuild_sequence();
     has_halt_key_ = halt.revision != 0;
     is_halted_ = has_halt_key_ || cluster_id_ == 0;
     co_return {};
@@ -210,15 +212,23 @@ class DriveMounter::Admission {
   void merge_drive_lists() {
     uint64_t last_generation = record_.generation();
     bool has_list = false;
+    uint64_t list_generation = 0;
+    state_.has_complete_drive_list = false;
     for (const Candidate& candidate : candidates_) {
       if (!has_own_name(candidate) || (cluster_id_ != 0 && !is_of_cluster(candidate))) continue;
       has_list |= candidate.has_served();
-      last_generation = std::max(last_generation, candidate.inventory.superblock.confirmed_generation());
-      for (const auto& drive : candidate.inventory.superblock.membership().target_drives())
+      const pb::Superblock& superblock = candidate.inventory.superblock;
+      last_generation = std::max(last_generation, superblock.confirmed_generation());
+      for (const auto& drive : superblock.membership().target_drives())
         add_target_drive(drive.drive_id(), drive.generation());
+      if (superblock.membership().target_drives().empty() || superblock.confirmed_generation() <= list_generation)
+        continue;
+      list_generation = superblock.confirmed_generation();
+      state_.has_complete_drive_list = superblock.membership().attached_drive_count() >= attached_drive_count_;
     }
     for (const pb::DriveGenerations::Drive& listed : record_.drives()) {
-      if (listed.generation() >= last_generation) add_target_drive(listed.drive_id(), listed.generation());
+      if (listed.generation() >= last_generation && listed.generation() > list_generation)
+        add_target_drive(listed.drive_id(), listed.generation());
     }
     if (state_.is_halted && !has_list && (rebuild_id_ != 0 || !record_.drives().empty()))
       add_target_drive(kUnknownDriveId, 0);
@@ -270,6 +280,8 @@ class DriveMounter::Admission {
     drive.set_cluster_id(is_halted_ ? candidate.get_cluster_id() : cluster_id_);
     drive.set_name(candidate.store->get_name());
     *drive.mutable_rebuild_ids() = membership.rebuild_ids();
+    drive.set_rebuild_epoch(membership.rebuild_epoch());
+    drive.set_rebuild_sequence(membership.rebuild_sequence());
     if (!is_halted_ || membership.cluster_id() != 0) return drive;
     drive.set_lowest_epoch(UINT64_MAX);
     for (const auto& [zone_id, header] : candidate.inventory.replica_zones) {
@@ -508,9 +520,12 @@ class DriveMounter::Admission {
       ZS_CO_TRY(co_await candidate.store->format_drive(cluster_id_));
     pb::Superblock& superblock = candidate.store->get_superblock_log().get_next_superblock();
     superblock.set_generation(record_.generation());
-    superblock.mutable_membership()->set_cluster_id(cluster_id_);
+    pb::DriveMembership& membership = *superblock.mutable_membership();
+    membership.set_cluster_id(cluster_id_);
+    membership.set_rebuild_epoch(std::max(membership.rebuild_epoch(), rebuild_epoch_));
+    membership.set_rebuild_sequence(std::max(membership.rebuild_sequence(), rebuild_sequence_));
     if (get_last_rebuild_id(superblock) != rebuild_id_) {
-      auto& rebuild_ids = *superblock.mutable_membership()->mutable_rebuild_ids();
+      auto& rebuild_ids = *membership.mutable_rebuild_ids();
       if (rebuild_ids.size() >= kMaxRebuildIdCount) rebuild_ids.erase(rebuild_ids.begin());
       rebuild_ids.Add(rebuild_id_);
     }
@@ -528,7 +543,9 @@ class DriveMounter::Admission {
     pb::Superblock& superblock = candidate.store->get_superblock_log().get_next_superblock();
     superblock.set_confirmed_generation(record_.generation());
     superblock.mutable_membership()->clear_target_drives();
+    superblock.mutable_membership()->set_attached_drive_count(attached_drive_count_);
     for (const auto& [drive_id, generation] : target_drives_) {
+      if (state_.removed_drive_ids.contains(drive_id)) continue;
       pb::DriveMembership::Drive& drive = *superblock.mutable_membership()->add_target_drives();
       drive.set_drive_id(drive_id);
       drive.set_generation(generation);
@@ -571,6 +588,8 @@ class DriveMounter::Admission {
   uint64_t cluster_id_ = 0;
   int64_t cluster_revision_ = 0;
   uint64_t rebuild_id_ = 0;
+  uint64_t rebuild_epoch_ = 0;
+  uint64_t rebuild_sequence_ = 0;
   bool has_halt_key_ = false;
   bool is_halted_ = false;
   std::string halt_reason_;
@@ -581,6 +600,7 @@ pb::DescribeDrivesResponse DriveMounter::describe_drives() const {
   description.set_cluster_id(state_.cluster_id);
   description.mutable_drives()->Add(state_.identified_drives.begin(), state_.identified_drives.end());
   description.set_lacks_drives(!state_.absent_drive_ids.empty());
+  description.set_has_complete_drive_list(state_.has_complete_drive_list);
   return description;
 }
 
@@ -610,18 +630,32 @@ Task<Result<void>> DriveMounter::reformat_drive(DriveStore& store) {
 
 Task<> DriveMounter::forget_absent_drives() {
   const Semaphore::Permit permit = co_await mutex_.acquire();
+  co_await update_drive_lists(state_.absent_drive_ids, {});
+  ZS_PROBE("target.absent_drives_forgotten");
+  state_.absent_drive_ids.clear();
+}
+
+Task<> DriveMounter::set_removed_drives(std::set<uint64_t> drive_ids) {
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  std::set<uint64_t> added_ids = state_.removed_drive_ids;
+  for (const uint64_t drive_id : drive_ids) added_ids.erase(drive_id);
+  state_.removed_drive_ids.insert(drive_ids.begin(), drive_ids.end());
+  co_await update_drive_lists(drive_ids, std::move(added_ids));
+  state_.removed_drive_ids = std::move(drive_ids);
+}
+
+Task<> DriveMounter::update_drive_lists(std::set<uint64_t> erased_ids, std::set<uint64_t> added_ids) {
   for (const auto& store : stores_) {
     if (!store->is_healthy()) continue;
     auto& drives = *store->get_superblock_log().get_next_superblock().mutable_membership()->mutable_target_drives();
-    const auto is_absent = [&](const auto& drive) { return state_.absent_drive_ids.contains(drive.drive_id()); };
+    const auto is_erased = [&](const auto& drive) { return erased_ids.contains(drive.drive_id()); };
     // NOLINTNEXTLINE(modernize-use-ranges): not a C++20 range.
-    drives.erase(std::remove_if(drives.begin(), drives.end(), is_absent), drives.end());
+    drives.erase(std::remove_if(drives.begin(), drives.end(), is_erased), drives.end());
+    for (const uint64_t drive_id : added_ids) drives.Add()->set_drive_id(drive_id);
     // After an error, the drive's next superblock has the change.
     std::ignore = co_await run_with_timeout(context_.runtime, context_.config.drive_timeout,
                                             store->get_superblock_log().write_superblock());
   }
-  ZS_PROBE("target.absent_drives_forgotten");
-  state_.absent_drive_ids.clear();
 }
 
 }  // namespace zonestore

@@ -27,6 +27,9 @@ class DriveMounter {
     std::map<uint64_t, uint64_t> missing_drives;
     // The drives that have not served since the target started, and may hold replicas that are not yet repaired.
     std::set<uint64_t> absent_drive_ids;
+    // The drives that the superblocks may omit although they have served since the start. They must get no replica.
+    std::set<uint64_t> removed_drive_ids;
+    bool has_complete_drive_list = false;  // See DescribeDrivesResponse.
     std::vector<pb::DescribeDrivesResponse::Drive> identified_drives;
   };
 
@@ -51,9 +54,14 @@ class DriveMounter {
   Task<Result<void>> reformat_drive(DriveStore& store);
   // Requires: no segment needs a replica on the drives of State::absent_drive_ids.
   Task<> forget_absent_drives();
+  // Omits exactly these drives from the superblocks. Requires: no segment needs a replica on them.
+  Task<> set_removed_drives(std::set<uint64_t> drive_ids);
 
  private:
   class Admission;
+
+  // Requires: the caller holds `mutex_`.
+  Task<> update_drive_lists(std::set<uint64_t> erased_ids, std::set<uint64_t> added_ids);
 
   TargetContext& context_;
   Coordinator& coordinator_;

@@ -205,6 +205,68 @@ TEST_F(TwoDriveIdentityTest, ReplacedDrivesAreMissingOnlyUntilTheirRepair) {
   EXPECT_THAT(expect_rebuild().incomplete_domains, testing::ElementsAre("target0 in rack0"));
 }
 
+class RemovedDriveTest : public TwoDriveIdentityTest {
+ protected:
+  pb::ClusterStatus::Drive fetch_last_drive(const Node& target) {
+    const pb::ClusterStatus status = run_task(admin.get_status()).value();
+    return std::ranges::find(status.nodes(), target.process.get_name(), &pb::ClusterStatus::Node::name)->drives(1);
+  }
+
+  void remove_last_drive(const Node& target) {
+    const uint64_t drive_id = fetch_last_drive(target).drive_id();
+    ASSERT_TRUE(run_task(admin.drain_node(target.process.get_name(), drive_id)));
+    run_task(retry_until_success("remove a drive", 120s, [&]() -> Task<Problem> {
+      const Result<void> removed = co_await admin.remove_node(target.process.get_name(), drive_id);
+      co_return removed ? Problem() : removed.error().message;
+    }));
+    simulator.run_for(2s);
+  }
+
+  AdminClient& admin = cluster.get_admin_client();
+};
+
+TEST_F(RemovedDriveTest, IsNotMissingInARebuild) {
+  for (const Node* target : targets) remove_last_drive(*target);
+  lose_coordinator_and([&] {
+    targets[0]->attached_drive_count = 1;
+    targets[1]->drives.back().get_faults().is_failed = true;
+    exchange_drive(*targets[2]);
+  });
+  expect_rebuild();
+  expect_complete_trip();
+}
+
+TEST_F(RemovedDriveTest, IsNotMissingInARebuildFromASnapshot) {
+  remove_last_drive(*targets[0]);
+  const CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
+  restart_target(*targets[1]);
+  lose_coordinator_and([&] { targets[0]->attached_drive_count = 1; }, snapshot);
+  expect_rebuild();
+  expect_complete_trip();
+}
+
+TEST_F(RemovedDriveTest, IsMissingOnceItsRemovalIsUndone) {
+  remove_last_drive(*targets[0]);
+  ASSERT_TRUE(run_task(admin.undrain_node("target0", fetch_last_drive(*targets[0]).drive_id())));
+  simulator.run_for(2s);
+  lose_coordinator_and([&] { exchange_drive(*targets[0]); });
+  EXPECT_THAT(expect_refusal(), HasSubstr("target0 in rack0"));
+}
+
+TEST_F(RemovedDriveTest, WithoutAnIdHidesNoLaterFailure) {
+  const auto restart_with_failure = [&](bool is_failed) {
+    targets[0]->drives.back().get_faults().is_failed = is_failed;
+    restart_target(*targets[0]);
+  };
+  restart_with_failure(true);
+  ASSERT_EQ(fetch_last_drive(*targets[0]).drive_id(), 0);
+  remove_last_drive(*targets[0]);
+  EXPECT_EQ(fetch_last_drive(*targets[0]).state(), "removed");
+  restart_with_failure(false);
+  restart_with_failure(true);
+  EXPECT_EQ(fetch_last_drive(*targets[0]).state(), "failed");
+}
+
 TEST_F(TwoDriveIdentityTest, OldCopyIsStaleWithoutEtcd) {
   const Image copy = targets[0]->drives.back().take_snapshot();
   restart_target(*targets[0]);
@@ -376,6 +438,36 @@ TEST_F(ThreeTargetIdentityTest, DriveThatWasReplacedInOneRebuildReturnsAfterTheN
   simulator.run_for(5s);
   restart_target(*targets[0]);
   expect_healthy_cluster();
+}
+
+class FourTargetIdentityTest : public DriveIdentityTest {
+ protected:
+  FourTargetIdentityTest() : DriveIdentityTest(/*target_count=*/4) {}
+};
+
+TEST_F(FourTargetIdentityTest, RebuildExceedsEpochsThatOnlyAnAbsentTargetHasWritten) {
+  const std::vector<Node*> gateways = cluster.get_nodes(Role::kGateway);
+  for (Node* gateway : gateways) gateway->process.crash_process();
+  lose_coordinator();
+  expect_rebuild();
+  simulator.run_for(3s);
+  fail_appends(std::span(targets).subspan(1));
+  for (int count = 0; count < 3; ++count) {
+    for (Node* gateway : gateways) restart_target(*gateway);
+  }
+  const pb::RangeRoot abandoned = cluster.read_roots().at(0);
+  targets[0]->process.crash_process();
+  lose_coordinator();
+  options.declares_loss = true;
+  expect_rebuild();
+  EXPECT_GT(cluster.read_roots().at(0).epoch(), abandoned.epoch());
+  EXPECT_GT(cluster.read_roots().at(0).sequence(), abandoned.sequence());
+  expect_complete_trip();
+  append_chunks(3);
+
+  lose_coordinator_and([] {});
+  expect_rebuild();
+  expect_complete_trip();
 }
 
 TEST_F(DriveIdentityTest, SnapshotFromBeforeARebuildHaltsTheCluster) {

@@ -58,10 +58,9 @@ class UnrecordedEpochTest : public RebuildTest {
     }
   }
 
-  // Overwrites the first append in the current epoch's zones of that kind on the first target. Their footers stay
-  // intact.
-  void damage_zones(pb::SegmentKind kind) {
-    SimulatedMedia& drive = targets[0]->drives.front();
+  // Overwrites the first append in the current epoch's zones of that kind on one target. Their footers stay intact.
+  void damage_zones(pb::SegmentKind kind, size_t target_index = 0) {
+    SimulatedMedia& drive = targets[target_index]->drives.front();
     SimulatedMedia::Snapshot image = drive.take_snapshot();
     size_t damaged_count = 0;
     for (ZoneId zone_id = 0; zone_id < image.zones.size(); ++zone_id) {
@@ -195,6 +194,33 @@ TEST_F(UnrecordedEpochTest, SkipsManifestWhoseOnlyCopyIsDamaged) {
   lose_coordinator();
   expect_rebuild();
   expect_complete_trip();
+}
+
+TEST_F(UnrecordedEpochTest, UsesTheLastIntactCopyOfTheNewestCheckpoint) {
+  append_chunks(3);
+  simulator.run_for(10s);
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  simulator.run_for(10s);
+  for (const size_t target_index : {0, 1}) damage_zones(pb::SEGMENT_KIND_CHECKPOINT, target_index);
+  lose_coordinator();
+  expect_rebuild();
+  expect_complete_trip();
+}
+
+TEST_F(UnrecordedEpochTest, ObservedDeleteOutlivesTheOnlyCopyThatARebuildFound) {
+  put_object("deleted", 1000);
+  for (Node* target : targets.subspan(1)) target->process.pause_process();
+  ASSERT_FALSE(delete_object("deleted").is_definite());
+  lose_coordinator();
+  expect_rebuild();
+  ASSERT_THAT(run_task(read_all_objects(10s)), SizeIs(0));
+
+  destroy_target(*targets[0]);
+  lose_coordinator();
+  targets[0]->process.start_process();
+  options.declares_loss = true;
+  expect_rebuild();
+  EXPECT_THAT(run_task(read_all_objects(10s)), SizeIs(0));
 }
 
 TEST_F(UnrecordedEpochTest, DropsUncommittedRecordWhoseOnlyCopyIsDamaged) {
