@@ -1,4 +1,4 @@
-# Near 85% full, writes wait over 10 s while a target is down or after a power loss (open)
+# Near 85% full, writes wait over 10 s while a target is down or after a power loss
 
 **Found by** the independent checks under load, and [runs on separate machines](../runs-on-machines.md#open), where waits grew under a backlog.
 
@@ -14,13 +14,24 @@ failed attempt after 10 s. An outage's writes are repeated, and their wait count
 | 8 of 256 | 85% | 250 | One target down for 18 s | 11.1 s, and 2,630 got 507 |
 | 8 of 256 | 85% | 250 | No power for 20 s | 13.9 s, and 1,197 got 507 |
 
-**Cause,** inferred from these runs and not traced: writes proceed at GC's rate. Without one of eight targets, three copies of the data would
-fill 97% of the others, so that rate falls as new data fills them. After a power loss, 20 s of writes arrive at once, and the free zones hold only
-a few seconds' worth. `range_stalled` appeared in that run.
+**Cause while a target is down.** A range ran at most two evacuations, and their groups are limited by the spare zones. Under pressure they shrank to one
+output, but still took 35 ms. On eight targets at 303 writes per second, GC thus copied 1,600 chunks per second while writes waited, against 2,700 with larger groups.
 
-**Not fixed.** No change was tried, because a change of GC's pacing needs many more runs than there was time for.
+**Fix.** At high pressure the limit applies to the victims of the running evacuations, and to their records, which bounds the memory.
+
+| One run each | GC's copies per second | Longest wait | 507s |
+| --- | --- | --- | --- |
+| Before | 1,600 | 11.7 s | 627 |
+| No larger share for old writes, to leave GC its spare zones (dropped) | 1,600 | 16.3 s | 0 |
+| More evacuations | 3,100 | 7.1 s | 0 |
+
+**Cost.** GC uses more of the drives' time while writes wait for it.
+
+**Open: after a power loss.** The test repeats 6,060 writes at once and adds 303 per second. The cluster took 620 per second from the first second on, and takes 690 with the fix:
+16.8 s, then 15.5 s. Nothing stalls; the free zones hold GC's running outputs, which limit its rate. Strict arrival order would need about 9 s,
+but the backlog waits at the senders, and each of them knows only the attempts that it has received.
 
 **Not reproduced:** `degraded` without a fault at 500 writes per second (31 of 31 samples were `ok`), and `range_stalled` when GC starts.
 Both were seen with 320 saturated targets. These runs had no CPU model and at most 12.
 
-**Tests.** `HighFillKnownIssueTest.*`, expected failures. Each first checks that the same load has short waits without the fault.
+**Tests.** `FewRangesHighFillTest`, and the expected failure `HighFillKnownIssueTest`. Each first checks that the same load has short waits without the fault.

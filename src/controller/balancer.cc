@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "cluster/placeable_space.h"
 #include "controller/cluster_summary.h"
+#include "protocol/fill_ceiling.h"
 #include "protocol/keys.h"
 #include "protocol/range_methods.h"
 
@@ -29,6 +30,7 @@ Task<> Balancer::balance_ranges() {
     co_await runtime.sleep_for(config_.interval);
     co_await runtime.wait_for_step();  // Each step visits every range.
     const ClusterSummary summary = summarize_cluster(state_);
+    is_above_fill_ceiling_ = exceeds_fill_ceiling(make_cluster_space(state_, summary));
     co_await runtime.wait_for_step();
     BalancePlanner planner(state_, summary, /*may_add_ranges=*/state_.uptime >= split_retry_time_);
     if (!can_change_ranges(planner.get_model(), summary)) continue;
@@ -53,10 +55,12 @@ bool Balancer::has_space_backlog() const {
   });
 }
 
-// A repartition adds processors and no zones. While writes wait for zones, a high request count is thus not enough.
+// A repartition adds processors and costs zones. While writes wait for zones, or will once the data has three copies,
+// a high request count is thus not enough.
 bool Balancer::may_repartition(MemberId source) const {
   const Member* member = find_value(state_.members, source);
-  return member != nullptr && (member->utilization == pb::THREAD_UTILIZATION_HIGH || !has_space_backlog());
+  return member != nullptr &&
+         (member->utilization == pb::THREAD_UTILIZATION_HIGH || (!is_above_fill_ceiling_ && !has_space_backlog()));
 }
 
 // Closing a range writes a checkpoint, and so does opening one. Those have reserved zones, in three failure domains.

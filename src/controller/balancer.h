@@ -37,6 +37,7 @@ class Balancer {
   Duration split_retry_time_{};  // Set by an owner that had no zones for more ranges.
   Duration rate_limit_time_{};   // Each round advances it by rebalance_period.
   Duration optional_rate_limit_time_{};
+  bool is_above_fill_ceiling_ = false;
 };
 
 }  // namespace zonestore

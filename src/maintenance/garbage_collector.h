@@ -59,6 +59,7 @@ class GarbageCollector {
   double get_utilization(const pb::Segment& segment, const PeerUsage& peers) const;
   // Returns the time until the next group is due.
   Duration start_evacuations();
+  bool has_evacuation_slot() const;
   void start_evacuation(Group group);
   bool is_groupable(const pb::Segment& segment) const;
   bool is_available(SegmentId segment_id) const;

@@ -14,8 +14,6 @@ constexpr double kMinUtilization = 1.0 / 256;
 // the remainder of an earlier group.
 constexpr double kGroupScoreRange = 2.3 * kScorePerDoubling;
 constexpr double kUtilizationError = 0.03;  // Records die between a scan and the copy.
-// Bounds the memory of an evacuation, and allows eight zones of 1 GiB with chunks of 64 KiB.
-constexpr uint64_t kMaxGroupRecordCount = 140'000;
 
 uint64_t estimate_record_footprint(const pb::Segment& segment, SegmentUsage usage, size_t metadata_size) {
   const uint64_t payload_size = usage.payload_bytes / usage.record_count;

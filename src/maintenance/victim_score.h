@@ -37,6 +37,9 @@ struct Victim {
   uint32_t record_count = 0;
 };
 
+// Bounds the memory of an evacuation, and allows eight zones of 1 GiB with chunks of 64 KiB.
+inline constexpr uint64_t kMaxGroupRecordCount = 140'000;
+
 struct GroupPlan {
   size_t victim_count = 0;
   size_t output_count = 0;

@@ -102,6 +102,25 @@ INSTANTIATE_TEST_SUITE_P(
         Fault{"NoEtcdQuorum", remove_etcd_quorum, 8s, true}),
     [](const auto& test) { return test.param.name; });
 
+// Two ranges do all of GC's work, and its groups shrink to one output once a target is down.
+class FewRangesHighFillTest : public HighFillTest {
+ protected:
+  FewRangesHighFillTest()
+      : HighFillTest(make_small_config(/*target_count=*/8, {.zone_count = 256, .zone_capacity_bytes = 512 << 10},
+                                       /*gateway_count=*/2)) {}
+};
+
+TEST_F(FewRangesHighFillTest, NoWriteWaitsLongerThanTenSecondsWhileATargetIsDown) {
+  constexpr Duration kPutInterval = 3300us;
+  run_task(fill_cluster(0.795));
+  expect_fill_within_promise();
+  expect_prompt_writes(3s, kPutInterval);
+  cluster.cut_power(get_node(cluster, Role::kTarget));
+  run_task(overwrite_objects(30s, kPutInterval));
+  EXPECT_LE(to_seconds(longest_wait), to_seconds(kMaxWait));
+  EXPECT_EQ(simulator.get_violation().value_or(""), "");
+}
+
 // Two targets and a gateway are destroyed, and three copies of the data would fill the other targets completely.
 class LostCapacityTest : public HighFillTest {
  protected:

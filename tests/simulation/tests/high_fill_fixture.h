@@ -28,6 +28,15 @@ inline ClusterConfig make_high_fill_config() {
   return config;
 }
 
+inline ClusterConfig make_small_config(size_t target_count, DriveGeometry geometry, size_t gateway_count) {
+  ClusterConfig config = make_high_fill_config();
+  config.gateway_count = gateway_count;
+  config.gateway_thread_count = config.drive_count = 1;
+  config.target_count = config.failure_domain_count = target_count;
+  config.geometry = geometry;
+  return config;
+}
+
 inline void set_drive_latency(Node& target, Duration latency) {
   for (SimulatedMedia& drive : target.drives) {
     drive.get_faults().min_latency = latency / 2;
@@ -93,6 +102,20 @@ class HighFillTest : public testing::Test, public TestHarness {
       co_await cluster.get_client_process().sleep_for(small_put_interval);
     }
     co_await puts.join_tasks();
+  }
+
+  pb::ClusterStatus get_status() { return run_task(cluster.get_admin_client().get_status()).value(); }
+
+  void expect_fill_within_promise() {
+    const pb::ClusterStatus status = get_status();
+    EXPECT_LE(status.live_bytes(), 0.85 * status.capacity_bytes());
+  }
+
+  // `overwrite_objects` at `put_interval` is within the cluster's capacity.
+  void expect_prompt_writes(Duration duration, Duration put_interval) {
+    run_task(overwrite_objects(duration, put_interval));
+    EXPECT_LE(to_seconds(longest_wait), 2);
+    EXPECT_EQ(no_space_count, 0);
   }
 
   void erase_stopped_targets() {

@@ -62,34 +62,11 @@ TEST_F(ThreeDomainKnownIssueTest, OfflineZonesStopDeletesOnAFullCluster) {
                           "fewer than three responsive failure domains have free zones");
 }
 
-ClusterConfig make_small_config(size_t target_count, DriveGeometry geometry, size_t gateway_count) {
-  ClusterConfig config = make_high_fill_config();
-  config.gateway_count = gateway_count;
-  config.gateway_thread_count = config.drive_count = 1;
-  config.target_count = config.failure_domain_count = target_count;
-  config.geometry = geometry;
-  return config;
-}
-
 class LoadKnownIssueTest : public HighFillTest {
  protected:
   using HighFillTest::HighFillTest;
 
   void TearDown() override { EXPECT_EQ(simulator.get_violation().value_or(""), ""); }
-
-  pb::ClusterStatus get_status() { return run_task(cluster.get_admin_client().get_status()).value(); }
-
-  void expect_fill_within_promise() {
-    const pb::ClusterStatus status = get_status();
-    EXPECT_LE(status.live_bytes(), 0.85 * status.capacity_bytes());
-  }
-
-  // `overwrite_objects` at `put_interval` is within the cluster's capacity.
-  void expect_prompt_writes(Duration duration, Duration put_interval) {
-    run_task(overwrite_objects(duration, put_interval));
-    EXPECT_LE(to_seconds(longest_wait), 2);
-    EXPECT_EQ(no_space_count, 0);
-  }
 
   // Ends the load at the first excessive wait.
   void expect_excessive_wait(Duration duration, Duration put_interval) {
@@ -148,11 +125,6 @@ class HighFillKnownIssueTest : public LoadKnownIssueTest {
 };
 
 // journal/bugs/long-waits-at-high-fill.md
-TEST_F(HighFillKnownIssueTest, WritesWaitOverTenSecondsWhileATargetIsDown) {
-  cluster.cut_power(*cluster.get_nodes(Role::kTarget).front());
-  expect_excessive_wait(30s, kPutInterval);
-}
-
 // The clients repeat the writes of the outage.
 TEST_F(HighFillKnownIssueTest, WritesWaitOverTenSecondsAfterAPowerLoss) {
   constexpr Duration kOutageDuration = 20s;

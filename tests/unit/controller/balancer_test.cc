@@ -54,6 +54,18 @@ class BalancerTest : public ControllerFixture, public testing::WithParamInterfac
     return result;
   }
 
+  void expect_repartition_only_for_busy_thread() {
+    runtime_.run_for(2s);
+    set_uniform_load("");
+    for (const auto utilization : {pb::THREAD_UTILIZATION_UNKNOWN, pb::THREAD_UTILIZATION_LOW}) {
+      workload_.utilization = utilization;
+      runtime_.run_for(30s);
+      EXPECT_EQ(get_status().planned_change_count(), 0);
+    }
+    workload_.utilization = pb::THREAD_UTILIZATION_HIGH;
+    EXPECT_TRUE(wait_until([&] { return read_roots().size() > 1; }, 3s));
+  }
+
   void expect_stable_ranges() {
     runtime_.run_for(60s);
     const auto epochs = read_epochs();
@@ -215,15 +227,12 @@ TEST_P(BalancerTest, RebalancesWithoutFreeZonesAfterThreeGatewaysReturn) {
 
 TEST_P(BalancerTest, RepartitionsDuringASpaceBacklogOnlyForABusyThread) {
   workload_.has_space_backlog = true;
-  runtime_.run_for(2s);
-  set_uniform_load("");
-  for (const auto utilization : {pb::THREAD_UTILIZATION_UNKNOWN, pb::THREAD_UTILIZATION_LOW}) {
-    workload_.utilization = utilization;
-    runtime_.run_for(30s);
-    EXPECT_EQ(get_status().planned_change_count(), 0);
-  }
-  workload_.utilization = pb::THREAD_UTILIZATION_HIGH;
-  EXPECT_TRUE(wait_until([&] { return read_roots().size() > 1; }, 3s));
+  expect_repartition_only_for_busy_thread();
+}
+
+TEST_P(BalancerTest, RepartitionsAboveTheFillCeilingOnlyForABusyThread) {
+  workload_.missing_bytes = get_status().capacity_bytes();
+  expect_repartition_only_for_busy_thread();
 }
 
 TEST_P(BalancerTest, SplitsLargeIndexesAndMergesAfterDeletion) {

@@ -79,6 +79,7 @@ pb::RangeReport FakeGateway::make_range_report(Range& range) {
   report.set_request_count(static_cast<uint64_t>(range.request_count));
   report.set_is_index_loaded(true);
   report.set_live_bytes(report.index_bytes());
+  report.set_missing_bytes(workload_.missing_bytes);
   report.set_under_replicated_segments(workload_.under_replicated_segments);
   report.set_single_copy_segments(workload_.single_copy_segments);
   report.set_lacks_repair_zones(workload_.lacks_repair_zones);

@@ -19,6 +19,7 @@ struct FakeWorkload {
 
   std::map<std::string, Key> keys;
   bool is_ascending = false;  // Requests arrive in key order.
+  uint64_t missing_bytes = 0;
   uint32_t under_replicated_segments = 0;
   uint32_t single_copy_segments = 0;
   uint32_t no_intact_copy_segments = 0;

@@ -54,9 +54,9 @@ class WriteThrottleTest : public testing::Test, protected SegmentServicesFixture
     runtime.run_for(10ms);
   }
 
-  Result<Semaphore::Permit> admit_write() {
+  Result<Semaphore::Permit> admit_write(std::string_view key = "key", uint64_t payload_bytes = 65536) {
     const auto admit = [&]() -> Task<Result<Semaphore::Permit>> {
-      co_return co_await throttle.admit_write({"key", {65536}, /*is_staged=*/false, reserved, /*range_count=*/1});
+      co_return co_await throttle.admit_write({key, {payload_bytes}, /*is_staged=*/false, reserved, /*range_count=*/1});
     };
     return runtime.run_task(admit());
   }
@@ -177,6 +177,32 @@ TEST_F(WriteThrottleTest, RetryOfRefusedWritePrecedesNewerWrites) {
   set_zones_above_reserve(5);
   runtime.run_for(100ms);
   EXPECT_EQ(admitted_keys, (std::vector<std::string>{"key", "newer", "newest"}));
+}
+
+TEST_F(WriteThrottleTest, RateGrowsWithTheAgeOfALongBacklog) {
+  const auto measure_wait = [&](int refusal_count) {
+    set_zones_above_reserve(0);
+    for (int count = 0; count < refusal_count; ++count) EXPECT_FALSE(admit_write());
+    set_zones_above_reserve(1);
+    EXPECT_TRUE(admit_write("large", /*payload_bytes=*/256 << 10));
+    const TimePoint start_time = runtime.get_time();
+    EXPECT_TRUE(admit_write());
+    return to_seconds(runtime.get_time() - start_time);
+  };
+  const double younger_wait_s = measure_wait(/*refusal_count=*/4);
+  EXPECT_LT(measure_wait(/*refusal_count=*/9), 0.75 * younger_wait_s);
+}
+
+TEST_F(WriteThrottleTest, FullClusterStaysFullWhileItsGarbageFluctuates) {
+  set_zones_above_reserve(0);
+  pb::ClusterSpace cluster = space.get_cluster_space();
+  cluster.mutable_gc()->set_is_out_of_space(true);
+  for (const uint64_t garbage_permille : {8, 11, 8, 25}) {
+    cluster.mutable_gc()->set_reclaimable_bytes(cluster.capacity_bytes() * garbage_permille / 1000);
+    space.set_cluster_space(cluster);
+    EXPECT_TRUE(has_error(admit_write(), garbage_permille < 20 ? ErrorCode::kNoSpace : ErrorCode::kOverloaded))
+        << "garbage_permille=" << garbage_permille;
+  }
 }
 
 TEST_F(WriteThrottleTest, ExhaustionWithGarbageIsOverloadNotNoSpace) {
