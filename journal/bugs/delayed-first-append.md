@@ -13,13 +13,12 @@ every quick sequence of append, DELETE and append would get a 503, and a presign
 sends `amz-sdk-invocation-id`, it is refused until its clock has passed the stamp. A presigned URL from before the latest append must be signed again.
 
 **Tests.** `tests/integration/test_delayed_first_append.py`. One assertion there demanded that a first append with other bytes succeed
-although it was signed a minute before the trip's latest append, which is this bug. It now expects 503, and 200 for one of the same second.
+although it was signed a minute before the trip's latest append, which is this bug. It now expects 503.
 
 **What remains.** These need a relay that also [withholds the client's close](late-mutation-behind-its-close.md):
 
 - Two attempts of one SDK call, signed within 5 s and delayed equally, are the same input as a slow clock's deliberate recreation and its retry.
   `test_two_equally_delayed_attempts_do_not_recreate_the_trip` is the expected failure.
-- A first append with other bytes that was signed in the same second as the key's latest append.
+- A first append with other bytes that was signed in the same second as the key's latest append, if the deletion follows that append
+  within 1 s, and the delayed append follows the deletion within 1 s. [A later fix](delayed-append-joins-next-trip.md) refuses the others.
 - A delay of over a day, which only a presigned URL's signature outlasts.
-- By reading the code, a delayed append at another offset joins a later trip of the same key if that trip has exactly that size. Refusing each append that
-  was signed before the stamp would stop a vehicle whose clock is set back, so it was not built.

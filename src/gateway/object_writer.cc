@@ -43,6 +43,7 @@ Task<Result<WriteResponse>> ObjectWriter::write_object(this ObjectWriter self) {
   if (can_continue()) {
     self.is_body_finished_ = true;
     add_chunk_checksums(write);
+    if (write.is_append) self.set_transfer_time(write);
     if (write.continues_body()) {
       response = co_await self.send_piece(write);
     } else if (Result<void> status = co_await self.client_.try_send_write(self.key_, write, *response)) {
@@ -129,16 +130,16 @@ Task<Result<WriteResponse>> ObjectWriter::send_piece(WriteRequest& request) {
 }
 
 Task<Result<WriteResponse>> ObjectWriter::resolve_outcome(Result<WriteResponse> response) {
+  if (response && !response->is_possible_replay && !write_.continues_body())
+    response = co_await resolve_possible_retry(*response);
   if (response && response->is_possible_replay) {
     co_await services_.runtime.sleep_for(kReplayRefusalDelay);
     response = make_error(ErrorCode::kObjectChanged,
-                          "the request may be a delayed copy of the deleted object's first append; sign it again");
+                          "the request may be a delayed append to a deleted or replaced object; sign it again");
   } else if (response && write_.continues_body()) {
     // The staged bytes are no longer available for comparison. The client's retry gets the definite answer.
     response =
         make_error(ErrorCode::kObjectChanged, "another append committed while the request body was being received");
-  } else if (response) {
-    response = co_await resolve_possible_retry(*response);
   }
   // If the range is unavailable, the staged body expires instead.
   if (write_.continues_body() && !response.error().is_outcome_unknown() &&
@@ -198,10 +199,14 @@ Task<Result<WriteResponse>> ObjectWriter::close_object(WriteResponse retry) {
   WriteRequest request;
   request.is_append = request.is_final = true;
   request.append_offset = object.size;
+  request.signed_s = write_.signed_s;
+  request.invocation_hash = write_.invocation_hash;
+  set_transfer_time(request);
   pb::WriteConditions conditions;
   conditions.add_if_match(format_etag(object));
   request.conditions = conditions.SerializeAsString();
   const Result<WriteResponse> response = co_await client_.send_request(key_, request);
+  if (response && response->is_possible_replay) co_return response;
   if (response ? response->is_possible_retry || response->object.version != object.version
                : has_error(response, ErrorCode::kPreconditionFailed) || has_error(response, ErrorCode::kNoSuchKey)) {
     co_return make_error(ErrorCode::kObjectChanged, "the object changed while the request body was being compared");
@@ -217,6 +222,10 @@ std::unexpected<Error> ObjectWriter::make_offset_error(ErrorCode code, const Obj
       make_error(code, "offset={} is below the object's size={}, and {}", write_.append_offset, object.size, reason);
   error.error().detail = object.size;
   return error;
+}
+
+void ObjectWriter::set_transfer_time(WriteRequest& append) const {
+  append.transfer_ms = static_cast<uint32_t>((services_.runtime.get_time() - start_time_) / 1ms);
 }
 
 Task<Result<BufferChain>> ObjectWriter::read_body(size_t length) {

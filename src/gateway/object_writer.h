@@ -27,12 +27,14 @@ class ObjectWriter {
   Task<Result<WriteResponse>> close_object(WriteResponse retry);
   std::unexpected<Error> make_offset_error(ErrorCode code, const ObjectFields& object, std::string_view reason) const;
   Task<Result<BufferChain>> read_body(size_t length);
+  void set_transfer_time(WriteRequest& append) const;
 
   const ReadServices& services_;
   BucketClient client_;
   const std::string& key_;
   WriteRequest& write_;  // The last request.
   BodySource& body_;
+  const TimePoint start_time_ = services_.runtime.get_time();
   bool is_body_finished_ = false;
 };
 

@@ -32,10 +32,13 @@ struct WriteFields {
   uint64_t bucket_generation = 0;
   uint64_t append_offset = 0;
   uint64_t multipart_id = 0;
-  uint64_t invocation_hash = 0;  // Of a first append: identifies the SDK call across its attempts, or 0.
+  uint64_t invocation_hash = 0;  // Of an append: identifies the SDK call across its attempts, or 0.
   StreamId upload;
   uint64_t body_offset = 0;  // Of the payload. The bytes before it are staged in `upload`.
-  uint32_t part_number = 0;
+  union {                    // Version 0.2.0 has the same layout, and leaves `transfer_ms` 0.
+    uint32_t part_number = 0;
+    uint32_t transfer_ms;  // Of an append: how long the gateway took to receive its body.
+  };
   uint32_t signed_s = 0;  // Of an append: the Unix time of its signature, or 0.
   WriteStep step = WriteStep::kCommit;
   bool is_append = false;

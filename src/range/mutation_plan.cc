@@ -58,6 +58,8 @@ class MutationPlanner {
       has_held_trip_ = state_.deleted_ms && std::chrono::milliseconds(min_now_ms_ - *state_.deleted_ms) < 24h;
     }
     if (has_held_trip_) append_stamp_ = current_ ? current_->append_stamp : state_.deleted_append_stamp;
+    const int64_t changed_ms = current_ ? current_->modified_ms : state_.deleted_ms.value_or(0);
+    widened_stamp_ = widen_append_stamp(append_stamp_, std::chrono::milliseconds(now_ms_ - changed_ms));
     if (uncommitted_version_ != 0) {
       state_.object.emplace().version = uncommitted_version_;
       state_.object->modified_ms = uncommitted_modified_ms_;
@@ -170,13 +172,33 @@ class MutationPlanner {
     return upload;
   }
 
+  uint32_t decode_min_signing_time() const {
+    pb::ObjectAttributes attributes;
+    return attributes.ParseFromString(std::string(state_.attributes)) ? attributes.min_signed_s() : 0;
+  }
+
+  // For a new version that no append creates. A self-copy continues its trip.
+  uint32_t choose_min_signing_time(bool is_self_copy) const {
+    return is_self_copy ? decode_min_signing_time() : get_min_signing_time(widened_stamp_);
+  }
+
+  bool may_belong_to_earlier_trip(const WriteRequest& write) const {
+    if (!current_) return matches_append_stamp(widened_stamp_, write);
+    return current_->replaces_trip && write.signed_s != 0 && write.signed_s < decode_min_signing_time();
+  }
+
   // Completes `object`, and makes it the key's new version.
-  const pb::ObjectInfo& put_object(ObjectFields& object, std::string_view attributes) {
+  const pb::ObjectInfo& put_object(ObjectFields& object, std::string_view attributes, uint32_t min_signed_s = 0) {
     set_modification_time(object);
     object.replaces_trip = has_held_trip_;
     object.append_stamp = append_stamp_;
     pb::LogRecord& message = get_last_message();
     object.fill_message(attributes, *message.mutable_put_object());
+    if (has_held_trip_) {
+      pb::ObjectAttributes added;
+      added.set_min_signed_s(min_signed_s);
+      added.AppendToString(message.mutable_put_object()->mutable_attributes());
+    }
     if (current_) *message.add_drop_streams() = make_stream_id(current_->version);
     return message.put_object();
   }
@@ -205,7 +227,7 @@ class MutationPlanner {
     }
     ZS_TRY(check_target(write, response));
     if (response.is_possible_retry) return {};
-    plan_.matches_deleted_trip = !current_ && matches_append_stamp(append_stamp_, write);
+    plan_.matches_deleted_trip = may_belong_to_earlier_trip(write);
     append_stamp_ = advance_append_stamp(append_stamp_, write);
 
     StreamId id = choose_stream(write);
@@ -245,7 +267,8 @@ class MutationPlanner {
     }
     object.is_appended = write.is_append;
     object.is_final = write.is_final || (write.is_self_copy && is_current_final());
-    put_object(object, write.attributes);
+    put_object(object, write.attributes,
+               write.is_append ? write.signed_s : choose_min_signing_time(write.is_self_copy));
     if (write.continues_body()) *get_last_message().mutable_remove_upload() = make_stream_id(id.version, id.stream);
     return {};
   }
@@ -268,10 +291,12 @@ class MutationPlanner {
     get_last_record().updated_object = object;
     const bool sets_hold = has_legal_hold(write.attributes);
     const bool sets_uploaded_size = current.replaces_trip && !current.is_appended && length > 0;
-    if (!sets_hold && !sets_uploaded_size) return {};
+    if (!sets_hold && !sets_uploaded_size && !plan_.matches_deleted_trip) return {};
     ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(current.to_message(state_.attributes)));
     if (sets_hold) set_legal_hold(attributes, true);
     if (sets_uploaded_size) attributes.set_uploaded_size(current.size);
+    // Such an append commits only if its client has shown that its clock is behind.
+    if (plan_.matches_deleted_trip) attributes.set_min_signed_s(write.signed_s);
     // A full chunk and the largest attributes do not fit in one record.
     add_record().get_or_create_message().set_set_attributes(attributes.SerializeAsString());
     return {};
@@ -330,7 +355,8 @@ class MutationPlanner {
     object.part_count = operation.parts_size();
     object.checksum = operation.checksum();
     *response.mutable_object() =
-        put_object(object, uploads.front().attributes() + operation.extra_attributes().SerializeAsString());
+        put_object(object, uploads.front().attributes() + operation.extra_attributes().SerializeAsString(),
+                   choose_min_signing_time(std::ranges::any_of(listed_parts, &pb::UploadInfo::is_self_copy)));
     *get_last_message().mutable_remove_upload() = uploads.front().id();
     return {};
   }
@@ -352,7 +378,7 @@ class MutationPlanner {
     record.set_remove_object(has_held_trip_ ? std::max(now_ms_, current_->modified_ms) : 0);
     if (!has_held_trip_ && current_->modified_ms / 1000 >= min_now_ms_ / 1000)
       record.set_removed_modified_ms(current_->modified_ms);
-    record.set_removed_append_stamp(append_stamp_);
+    record.set_removed_append_stamp(widened_stamp_);
     *record.add_drop_streams() = make_stream_id(current_->version);
     return {};
   }
@@ -390,7 +416,8 @@ class MutationPlanner {
   const std::optional<ObjectFields>& current_ = state_.object;
   // The key has a trip or an object that replaced one, or had either in the last day. No PUT changes it.
   bool has_held_trip_ = false;
-  uint64_t append_stamp_ = 0;  // No PUT changes it either.
+  uint64_t append_stamp_ = 0;   // No PUT changes it either.
+  uint64_t widened_stamp_ = 0;  // The stamp before this request, after widen_append_stamp().
 };
 
 }  // namespace

@@ -11,7 +11,7 @@ namespace zonestore {
 // The records that carry out a request. A request that changes nothing has none.
 struct MutationPlan {
   boost::container::small_vector<LogWrite, 1> writes;
-  bool matches_deleted_trip = false;  // The request may be a delayed copy of its first append.
+  bool matches_deleted_trip = false;  // The request may be a delayed copy of one of its appends.
 };
 
 struct MutationContext {

@@ -5,7 +5,8 @@
 #include "protocol/range_call.h"
 #include "runtime/runtime.h"
 
-// Keeps a delayed copy of a trip's first append from recreating the trip after its deletion.
+// Keeps a delayed copy of an append from recreating its trip after a deletion, and from extending the key's next
+// object.
 //
 // The object, and then its tombstone, has an append stamp: the latest signing time of the appends to the key's trips,
 // and a fingerprint of the latest first append's body. Signing times are compared only with each other, so the client's
@@ -19,8 +20,13 @@ inline constexpr Duration kReplayRefusalDelay = 1s;
 uint64_t advance_append_stamp(uint64_t stamp, const WriteFields& write);
 // Returns `stamp` with a signing time of at least `signed_s`, unless it is 0.
 uint64_t raise_signing_time(uint64_t stamp, uint32_t signed_s);
+// Returns `stamp`, which is at least `age` old. Once its second has passed on the client's clock, no new request is
+// signed in it, so the result has a fingerprint that matches all bytes.
+uint64_t widen_append_stamp(uint64_t stamp, std::chrono::milliseconds age);
 // Whether `write` is a first append that was signed before the stamp, or in the same second with the stamp's bytes.
 bool matches_append_stamp(uint64_t stamp, const WriteFields& write);
+// Returns the earliest signing time of a new request from the client whose append has `stamp`.
+uint32_t get_min_signing_time(uint64_t stamp);
 
 // Recognizes a deliberate recreation by a client whose clock is behind that of the trip's writer: unlike the sender of
 // a delayed copy, it reacts to the refusal.
@@ -33,6 +39,7 @@ class ReplayGuard {
   struct Refusal {
     uint64_t invocation_hash = 0;
     uint32_t signed_s = 0;
+    TimePoint arrival_time;  // Of the request's head.
     TimePoint time;
   };
 

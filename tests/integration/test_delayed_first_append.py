@@ -1,4 +1,4 @@
-"""A copy of a first append that arrives after the trip's deletion, and deliberate recreations that resemble it."""
+"""A copy of an append that arrives after the trip's deletion, and deliberate recreations that resemble it."""
 
 import contextlib
 import datetime
@@ -9,6 +9,8 @@ import uuid
 from unittest import mock
 
 import pytest
+from botocore.compat import HAS_CRT
+from support.raw_http import read_response
 from support.s3 import KIB, MIB, append_object, list_keys, read_object
 
 
@@ -16,13 +18,15 @@ from support.s3 import KIB, MIB, append_object, list_keys, read_object
 def use_signing_clock(get_unix_time):
     """Replaces the clock with which botocore signs requests."""
 
-    def get_datetime(*_):
+    def get_datetime(*_, **__):
         return datetime.datetime.fromtimestamp(get_unix_time(), datetime.UTC)
 
     clock = types.SimpleNamespace(utcnow=get_datetime, strptime=datetime.datetime.strptime)
     with (
         mock.patch("botocore.auth.datetime", types.SimpleNamespace(datetime=clock)),
         mock.patch("botocore.auth.get_current_datetime", get_datetime, create=True),
+        # With awscrt, a client signs in another module.
+        mock.patch("botocore.crt.auth.get_current_datetime", get_datetime) if HAS_CRT else contextlib.nullcontext(),
     ):
         yield
 
@@ -33,8 +37,9 @@ def send_append(raw_client, bucket):
     start_time = time.time()
     invocation_id = str(uuid.uuid4())
 
-    def send_attempt(offset, body, age_s):
+    def send_attempt(offset, body, age_s, is_final=False):
         headers = {"x-amz-write-offset-bytes": str(offset), "amz-sdk-invocation-id": invocation_id}
+        headers["x-zonestore-final"] = str(is_final)
         with use_signing_clock(lambda: start_time - age_s):
             return raw_client.send_request("PUT", f"/{bucket}/trip", headers, body).status
 
@@ -50,7 +55,33 @@ def test_delayed_copies_do_not_recreate_the_trip(s3, bucket, send_append, size):
     assert [send_append(0, chunk, age_s) for age_s in (70, 30)] == [503, 503]
     assert list_keys(s3, bucket) == []
     assert send_append(0, chunk[: size // 2], age_s=70) == 503
-    assert send_append(0, b"other bytes", age_s=10) == 200
+    assert send_append(0, b"other bytes", age_s=10) == 503
+    assert send_append(0, chunk, age_s=9) == 200
+
+
+@pytest.mark.parametrize("successor", ["append", "put"])
+def test_delayed_append_does_not_change_the_next_object(s3, bucket, send_append, successor):
+    assert [send_append(0, b"old", age_s=60), send_append(3, b"tail", age_s=40)] == [200, 200]
+    if successor == "append":
+        s3.delete_object(Bucket=bucket, Key="trip")
+        assert send_append(0, b"new", age_s=20) == 200
+    else:
+        s3.put_object(Bucket=bucket, Key="trip", Body=b"new")
+    assert send_append(3, b"tail", age_s=50) == 503
+    s3.copy_object(Bucket=bucket, Key="trip", CopySource=f"{bucket}/trip", MetadataDirective="REPLACE")
+    assert send_append(0, b"new", age_s=50, is_final=True) == 503
+    assert [send_append(3, b"er", age_s=5), send_append(5, b"!", age_s=20)] == [200, 200]
+    assert read_object(s3, bucket, "trip") == b"newer!"
+
+
+def test_clock_that_is_set_back_costs_one_retried_append(s3, bucket):
+    append_object(s3, bucket, "trip", 0, b"old")
+    s3.delete_object(Bucket=bucket, Key="trip")
+    append_object(s3, bucket, "trip", 0, b"a")
+    with use_signing_clock(lambda: time.time() - 600):
+        append_object(s3, bucket, "trip", 1, b"b")
+        assert append_object(s3, bucket, "trip", 2, b"c")["ResponseMetadata"]["RetryAttempts"] == 0
+    assert read_object(s3, bucket, "trip") == b"abc"
 
 
 def test_delayed_first_append_of_earlier_trip_is_refused(s3, bucket, send_append):
@@ -92,3 +123,20 @@ def test_sdk_recreates_the_trip(s3, bucket, writer_skew_s, recreator_skew_s):
     with use_signing_clock(lambda: time.time() + recreator_skew_s):
         append_object(s3, bucket, "trip", 0, b"first")
     assert read_object(s3, bucket, "trip") == b"first"
+
+
+def test_slow_retry_recreates_the_trip(s3, raw_client, bucket):
+    with use_signing_clock(lambda: time.time() + 300):
+        append_object(s3, bucket, "trip", 0, b"old")
+    s3.delete_object(Bucket=bucket, Key="trip")
+    headers = {"x-amz-write-offset-bytes": "0", "amz-sdk-invocation-id": "call", "Content-Length": "3"}
+
+    def send_attempt(transfer_time_s):
+        with raw_client.start_request("PUT", f"/{bucket}/trip", headers) as connection:
+            time.sleep(transfer_time_s)
+            connection.sendall(b"new")
+            return read_response(connection).status
+
+    assert send_attempt(0) == 503
+    assert any(send_attempt(5) == 200 for _ in range(2))  # An SDK makes three attempts.
+    assert read_object(s3, bucket, "trip") == b"new"

@@ -114,6 +114,7 @@ Result<WriteRequest> make_copy_operation(const S3Request& request, const ObjectN
   ZS_ASSIGN(const pb::ObjectAttributes replacement, parse_object_attributes(request));
   attributes.clear_part_checksums();
   attributes.clear_uploaded_size();
+  attributes.clear_min_signed_s();
   attributes.set_is_held(replacement.is_held());
   if (replaces_metadata) *attributes.mutable_headers() = replacement.headers();
   if (replaces_tags) *attributes.mutable_tags() = replacement.tags();

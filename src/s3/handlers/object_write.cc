@@ -40,10 +40,8 @@ Result<void> parse_append_headers(const S3Request& request, WriteRequest& write)
   }
   write.forbids_recreation = !request.allows_action(kActionWrite);
   write.signed_s = static_cast<uint32_t>(request.authentication.signed_s);
-  if (write.append_offset == 0) {
-    const std::string_view invocation_id = request.find_header("amz-sdk-invocation-id").value_or("");
-    write.invocation_hash = compute_crc(CrcAlgorithm::kCrc64Nvme, invocation_id);
-  }
+  if (const auto invocation_id = request.find_header("amz-sdk-invocation-id"))
+    write.invocation_hash = compute_crc(CrcAlgorithm::kCrc64Nvme, *invocation_id);
   return {};
 }
 

@@ -42,6 +42,26 @@ struct MutationPlanTest : testing::Test {
     return plan_mutation(context, {request, unused}, plan) ? plan.writes.back().record.get_message() : pb::LogRecord();
   }
 
+  static WriteRequest make_first_append(uint32_t crc) {
+    WriteRequest append;
+    append.is_append = true;
+    append.signed_s = 50;
+    append.payload = Buffer::copy_from("a");
+    append.chunk_count = 1;
+    append.chunk_crc32cs[0] = crc;
+    return append;
+  }
+
+  // A trip is created at 120,000 ms. Returns whether a first append with the same signing time is refused.
+  bool is_recreation_refused(int64_t deleted_ms, int64_t now_ms, uint32_t crc) {
+    index.remove_object(key, std::nullopt);
+    commit_write(120'000, make_first_append(/*crc=*/1));
+    index.remove_object(key, deleted_ms, plan_delete(deleted_ms).removed_append_stamp());
+    context.now_ms = context.min_now_ms = now_ms;
+    plan_write(make_first_append(crc)).value();
+    return plan.matches_deleted_trip;
+  }
+
   ManualRuntime runtime;
   MemoryBlockStore store{runtime};
   ObjectIndex index{runtime, store, pb::KeyInterval()};
@@ -122,6 +142,13 @@ TEST_F(MutationPlanTest, DateOfADeletedObjectIsKeptUntilItsSecondHasPassed) {
   const ObjectFields successor = commit_write(3'000);
   EXPECT_TRUE(successor.is_modified_since(120));
   EXPECT_FALSE(successor.replaces_trip);
+}
+
+TEST_F(MutationPlanTest, OtherBytesRecreateATripOnlyWhileTheSecondOfTheirSignatureMayLast) {
+  EXPECT_TRUE(is_recreation_refused(120'400, 120'900, /*crc=*/1));
+  EXPECT_FALSE(is_recreation_refused(120'400, 120'900, /*crc=*/2));
+  EXPECT_TRUE(is_recreation_refused(121'000, 121'001, /*crc=*/2));
+  EXPECT_TRUE(is_recreation_refused(120'001, 121'001, /*crc=*/2));
 }
 
 }  // namespace

@@ -1,0 +1,16 @@
+# A slow first append could not recreate a deleted trip
+
+**Found by** an independent tester (a model) of the S3 clients.
+
+**Symptom.** The deleted trip's writer had a clock that was 5 minutes ahead. Another client's first append of 4 MiB at 0.8 MiB/s got 503 at all 5 attempts.
+
+**Cause.** The owner accepts a retry that follows its refusal within 5 s, and timed both attempts at their commits, so the transfer counted too.
+
+**Fix.** The gateway sends the time that it took to receive the body, and the owner compares the arrivals of the request heads. It keeps its last 1,024 refusals, whatever their age.
+
+**Rejected.** Checking when a large body begins misses a small body on a slow link. `received_s` is a wall clock's time, so a gateway with a wrong clock would
+lock clients out. A longer limit would accept two attempts that a relay has delayed.
+
+**Cost.** None measured. A proxy that buffers the body hides the transfer, so behind nginx such a client is still refused until its clock has passed the stamp.
+
+**Test.** `test_slow_retry_recreates_the_trip`.
