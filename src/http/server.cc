@@ -75,6 +75,12 @@ class HttpServerImpl final : public HttpServer {
     TaskScope scope;
   };
 
+  // Oldest first.
+  using EvictionQueue = boost::intrusive::list<
+      HttpConnectionState, boost::intrusive::constant_time_size<false>,
+      boost::intrusive::member_hook<HttpConnectionState, decltype(HttpConnectionState::eviction_hook),
+                                    &HttpConnectionState::eviction_hook>>;
+
   TimePoint get_deadline(Duration timeout) const { return context_.loop.get_time() + timeout; }
 
   Task<> track_connection(std::unique_ptr<Stream> stream) {
@@ -82,11 +88,10 @@ class HttpServerImpl final : public HttpServer {
     connection.idle_start_time = context_.loop.get_time();
     connection.is_admitted = admitted_count_ < context_.options.max_connections ||
                              (context_.options.evicts_oldest_connection && evict_oldest_connection());
-    if (!connection.is_admitted && refused_count_ == kMaxRefusedConnections) co_return;
-    size_t& count = connection.is_admitted ? admitted_count_ : refused_count_;
-    ++count;
+    if (!connection.is_admitted && refused_count_ >= kMaxRefusedConnections) evict_first_connection(refused_queue_);
+    register_connection(connection);
     connection.peer_address = stream->get_peer_address();
-    const absl::Cleanup decrement_count = [&] { --count; };
+    const absl::Cleanup decrement_count = [&] { --(connection.is_admitted ? admitted_count_ : refused_count_); };
     connection.tcp_stream = stream.get();
     connections_.push_back(connection);
     connection.scope.spawn(serve_connection(connection, std::move(stream)));
@@ -101,8 +106,35 @@ class HttpServerImpl final : public HttpServer {
       if (oldest == nullptr || connection.idle_start_time < oldest->idle_start_time) oldest = &connection;
     }
     if (oldest == nullptr) return !connections_.empty();  // They are all about to end.
-    oldest->tcp_stream = nullptr;
-    oldest->scope.cancel_tasks();
+    evict_connection(*oldest);
+    return true;
+  }
+
+  static bool evict_first_connection(EvictionQueue& queue) {
+    if (queue.empty()) return false;
+    evict_connection(static_cast<Connection&>(queue.front()));
+    return true;
+  }
+
+  static void evict_connection(Connection& connection) {
+    connection.eviction_hook.unlink();
+    connection.tcp_stream = nullptr;
+    connection.scope.cancel_tasks();
+  }
+
+  void register_connection(Connection& connection) {
+    ++(connection.is_admitted ? admitted_count_ : refused_count_);
+    (connection.is_admitted ? unauthenticated_queue_ : refused_queue_).push_back(connection);
+  }
+
+  // Only a complete request evicts, so that a burst of handshakes does not cancel those that are about to finish.
+  bool try_admit_connection(Connection& connection) {
+    if (!context_.options.evicts_unauthenticated_connections || !evict_first_connection(unauthenticated_queue_))
+      return false;
+    --refused_count_;
+    connection.eviction_hook.unlink();
+    connection.is_admitted = true;
+    register_connection(connection);
     return true;
   }
 
@@ -146,7 +178,9 @@ class HttpServerImpl final : public HttpServer {
   // Returns whether another request may follow.
   Task<bool> serve_request(Connection& connection, MessageReader& reader) {
     auto head = co_await reader.read_head(HttpMessageType::kRequest, get_deadline(context_.options.header_timeout));
-    if (!connection.is_admitted) {
+    if (!connection.is_admitted && head && context_.options.is_probe && context_.options.is_probe(*head)) {
+      head->keep_alive = false;
+    } else if (!connection.is_admitted && !(head && try_admit_connection(connection))) {
       head = make_error(ErrorCode::kOverloaded, "server is at max_connections={}", context_.options.max_connections);
     }
     ServerExchange exchange(context_, connection, reader, head ? std::move(*head) : HttpHead{.keep_alive = false});
@@ -174,6 +208,8 @@ class HttpServerImpl final : public HttpServer {
   size_t admitted_count_ = 0;
   size_t refused_count_ = 0;
   IntrusiveList<Connection> connections_;
+  EvictionQueue unauthenticated_queue_;
+  EvictionQueue refused_queue_;
   CpuThrottle handshake_throttle_{context_.loop};
   Semaphore pipelined_request_slots_{kMaxPipelinedRequestsPerIteration};
   Condition connection_closed_;

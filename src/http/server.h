@@ -31,6 +31,8 @@ class HttpExchange : public HttpBodyReader {
   // Returns whether the request may have spent so long in the network that its client has timed out. `apparent_age` is
   // the time since the request's own timestamp, which is in whole seconds on the client's clock.
   virtual bool detect_transit_delay(Duration apparent_age) = 0;
+  // Exempts the connection from `evicts_unauthenticated_connections`.
+  virtual void mark_authenticated() {}
 
   // Sends a complete response with one write.
   virtual ReadyOrTask<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) = 0;
@@ -45,7 +47,7 @@ class HttpExchange : public HttpBodyReader {
 // A handler that returns without a response produces status 500. A client's disconnection does not cancel it.
 using HttpHandler = std::function<Task<>(HttpExchange&)>;
 
-// At most this many connections above `max_connections` are being sent status 503. Further ones are closed at once.
+// At most this many connections above `max_connections` are being sent status 503. A further one closes the oldest.
 inline constexpr size_t kMaxRefusedConnections = 256;
 
 struct HttpServerOptions {
@@ -61,6 +63,10 @@ struct HttpServerOptions {
   size_t max_connections = 16384;
   // Instead, close the connection whose last request ended earliest. For a server whose requests are all short.
   bool evicts_oldest_connection = false;
+  // A further connection's request takes the slot of the oldest connection that no handler has marked as authenticated.
+  bool evicts_unauthenticated_connections = false;
+  // Selects the health checks, which are answered on further connections too, because a full server has not failed.
+  std::function<bool(const HttpHead&)> is_probe;
   // A connection without a request closes after this time.
   Duration idle_timeout = 120s;
   // The time allowed for the TLS handshake, and for a request head from its first byte (status 408).

@@ -29,6 +29,8 @@ struct HttpConnectionState {
   TimePoint request_arrival_time;
   Duration usual_apparent_age{};  // How far the client's clock is behind.
   bool has_previous_request = false;
+  // Linked while the server may close the connection for a newer one.
+  boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> eviction_hook;
 };
 
 class ServerExchange final : public HttpExchange {
@@ -42,6 +44,7 @@ class ServerExchange final : public HttpExchange {
   TimePoint get_arrival_time() const override { return connection_.request_arrival_time; }
   bool is_abandoned() const override;
   bool detect_transit_delay(Duration apparent_age) override;
+  void mark_authenticated() override { connection_.eviction_hook.unlink(); }
   ReadyOrTask<Result<BufferChain>> read_body() override;
   ReadyOrTask<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) override;
   void start_response(int status, HttpHeaders headers, std::optional<uint64_t> content_length) override;

@@ -20,6 +20,7 @@ class S3Service {
                                            S3Config config);
   virtual ~S3Service() = default;
 
+  static bool is_probe(const HttpHead& head);
   // An HttpHandler.
   virtual Task<> handle_request(HttpExchange& exchange) = 0;
   // Returns why this thread should not receive requests, including the ObjectService's reason.

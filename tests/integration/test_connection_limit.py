@@ -1,0 +1,46 @@
+"""Which connections a gateway serves at `max_connections`."""
+
+import contextlib
+
+import pytest
+from support.operations import SMALL_SHAPE, connect_client
+from support.raw_http import RawClient, read_response
+
+MAX_CONNECTIONS = 8
+
+
+@pytest.fixture
+def client(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE | {"gateways": 1})
+    cluster.configure_gateways("max_connections", MAX_CONNECTIONS)
+    with contextlib.closing(connect_client(cluster)) as s3:
+        s3.create_bucket(Bucket="trips")
+    return RawClient(cluster.endpoints[0], cluster.credentials)
+
+
+def send_signed_request(client, connection):
+    connection.sendall(client.format_head("HEAD", "/trips", {}))
+    return read_response(connection, "HEAD").status
+
+
+@pytest.mark.parametrize("sent_bytes", [b"", b"GET / HTTP/1.1\r\n", b"GET / HTTP/1.1\r\nHost: a\r\n\r\n"])
+def test_only_connections_with_credentials_fill_the_port(client, sent_bytes):
+    with contextlib.ExitStack() as stack:
+        for _ in range(MAX_CONNECTIONS + 300):  # It also exceeds the limit of the refused connections.
+            stack.enter_context(client.open_connection()).sendall(sent_bytes)
+        connections = []
+        for _ in range(MAX_CONNECTIONS):
+            connections.append(stack.enter_context(client.open_connection()))
+            assert send_signed_request(client, connections[-1]) == 200
+        assert client.send_request("HEAD", "/trips").status == 503
+        assert {send_signed_request(client, connection) for connection in connections} == {200}
+
+
+def test_full_gateway_is_ready(client):
+    with contextlib.ExitStack() as stack:
+        for expected_status in [200] * MAX_CONNECTIONS + [503]:
+            assert send_signed_request(client, stack.enter_context(client.open_connection())) == expected_status
+        probe = stack.enter_context(client.open_connection())
+        probe.sendall(b"GET /_zonestore/ready HTTP/1.1\r\nHost: a\r\n\r\n")
+        assert read_response(probe).status == 200
+        assert probe.recv(1) == b""
