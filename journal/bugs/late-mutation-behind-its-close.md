@@ -21,7 +21,7 @@ Four further changes make sure that the close is seen before the commit:
   separate system call, and TCP may retransmit it a round trip later.
 - The existing wait of 0.3 s for a request with an unusual signing time now also covers a connection's first request.
 - With all of that, 2 of 10 abandoned PUTs still executed behind nginx 1.22, which does not pass on a close that arrives while it streams a body.
-  Its configuration now buffers the bodies that can replace an object, which gave 0 of 10. Appends and parts stay streamed.
+  Its configuration now buffers the bodies that can replace an object, which gave 0 of 10. Parts stay streamed, as [appends did at first](nginx-executes-abandoned-append.md).
 
 A gateway ignores the close while it is reading the body, so that a truncated one still gets `IncompleteBody`. A form upload therefore reads
 its request to the end before it commits.

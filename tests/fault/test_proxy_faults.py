@@ -51,6 +51,19 @@ def wait_until_requests_end(cluster, s3):
     wait_until(lambda: not list_gateway_sockets(cluster.endpoints[0]), "gateway-0 has closed its connections")
 
 
+def pause_proxy(process):
+    process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: "\nState:\tT" in Path(f"/proc/{process.pid}/status").read_text(), "the proxy has stopped")
+
+
+def resume_proxy(process, connections):
+    """Returns once the proxy has answered or closed all `connections`."""
+    process.send_signal(signal.SIGCONT)
+    for connection in connections:
+        with connection, contextlib.suppress(ConnectionResetError):
+            connection.recv(1)
+
+
 def count_requests(cluster, operation):
     return cluster.sum_metric("gateway-0", "zonestore_s3_requests_total", operation=operation)
 
@@ -102,8 +115,7 @@ def test_paused_proxy_does_not_forward_abandoned_mutations(cluster, s3, tmp_path
         client = RawClient(url, cluster.credentials)
         used_connections = [client.start_request("HEAD", f"/{BUCKET}", {}) for _ in range(2)]
         assert [read_response(connection, "HEAD").status for connection in used_connections] == [200, 200]
-        process.send_signal(signal.SIGSTOP)
-        wait_until(lambda: "\nState:\tT" in Path(f"/proc/{process.pid}/status").read_text(), "the proxy has stopped")
+        pause_proxy(process)
         requests = [
             client.format_head("PUT", f"/{BUCKET}/late", {"Content-Length": "4"}) + b"late",
             client.format_head("DELETE", f"/{BUCKET}/kept", {}),
@@ -114,13 +126,26 @@ def test_paused_proxy_does_not_forward_abandoned_mutations(cluster, s3, tmp_path
             connection.shutdown(socket.SHUT_WR)  # The proxy sees the same as after a close.
         time.sleep(DELAY_AFTER_CLOSE_S)
         s3.put_object(Bucket=BUCKET, Key="kept", Body=b"new")
-        process.send_signal(signal.SIGCONT)
-        for connection in connections:
-            with connection, contextlib.suppress(ConnectionResetError):
-                connection.recv(1)
+        resume_proxy(process, connections)
     wait_until_requests_end(cluster, s3)
     assert list_keys(s3, BUCKET) == ["kept"]
     assert read_object(s3, BUCKET, "kept") == b"new"
+
+
+@pytest.mark.parametrize("proxy", PROXIES)
+def test_paused_proxy_does_not_forward_abandoned_appends(cluster, s3, tmp_path, proxy):
+    with start_proxy(proxy, tmp_path, cluster.endpoints[:1]) as (url, process):
+        client = RawClient(url, cluster.credentials)
+        connections = {size: client.open_connection() for size in range(64 * KIB, 513 * KIB, 32 * KIB)}
+        pause_proxy(process)
+        for size, connection in connections.items():
+            headers = {"x-amz-write-offset-bytes": "0", "Content-Length": str(size)}
+            connection.sendall(client.format_head("PUT", f"/{BUCKET}/{size}", headers) + bytes(size))
+            connection.shutdown(socket.SHUT_WR)
+        time.sleep(DELAY_AFTER_CLOSE_S)
+        resume_proxy(process, connections.values())
+    wait_until_requests_end(cluster, s3)
+    assert list_keys(s3, BUCKET) == []
 
 
 @pytest.mark.parametrize("proxy", PROXIES)
