@@ -22,6 +22,6 @@ one second later.
 **Cost.** An object that changed twice in its last second gets 200 or 412 for its own date; its ETag is unaffected. A date from a clock that was ahead passes to the key's next
 versions, which postpones their expiry. The index has one more object flag and one more kind of tombstone.
 
-**What remains.** Objects that version 0.2.0 wrote have no flag. A recreated bucket knows no date of its predecessor, so a key that is written in both within one second has one date for two objects.
+**What remains.** Objects that version 0.2.0 wrote have no flag. A recreated bucket needed [its own fix](date-matches-recreated-bucket.md).
 
 **Tests.** `test_date_sees_a_change_in_the_same_second`, and the three tests of dates in `MutationPlanTest`.

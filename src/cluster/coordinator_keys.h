@@ -28,8 +28,8 @@ inline constexpr const char* kHaltKey = "/zonestore/halt";
 inline constexpr const char* kRebuildKey = "/zonestore/rebuild";
 // Written with every change to a bucket. The catalog version is its revision plus the value of kRebuildKey.
 inline constexpr const char* kCatalogRevisionKey = "/zonestore/catalog-revision";
-// Written with every removal of a bucket.
-inline constexpr const char* kBucketRemovalKey = "/zonestore/bucket-removal";
+// Followed by a hash of a bucket's name; the value is the Unix time in ms of the latest removal of such a bucket.
+inline constexpr const char* kBucketRemovalKeyPrefix = "/zonestore/bucket-removals/";
 // Followed by the id of a removed bucket; the value is the index key of its definition, which is yet to be removed.
 inline constexpr const char* kBucketTombstoneKeyPrefix = "/zonestore/bucket-tombstones/";
 // Written with every change to the validity of access keys.

@@ -1,5 +1,8 @@
 #include "gateway/bucket_catalog.h"
 
+#include <absl/strings/numbers.h>
+
+#include "base/crc.h"
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
 #include "gateway/catalog_guard.h"
@@ -10,7 +13,12 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kDeletionGracePeriod = 100ms;
+constexpr uint32_t kRemovalKeyCount = 256;  // They are never deleted, so names share them.
 constexpr size_t kMaxConcurrentRecordings = 32;
+
+std::string make_removal_key(std::string_view bucket_key) {
+  return fmt::format("{}{}", kBucketRemovalKeyPrefix, compute_crc32c(bucket_key) % kRemovalKeyCount);
+}
 
 std::unexpected<Error> make_read_error(const Error& error) {
   return make_error(ErrorCode::kUnavailable, "cannot read buckets from etcd: {}", error.message);
@@ -91,11 +99,13 @@ Task<Result<std::vector<pb::Bucket>>> BucketCatalog::read_all_entries() {
   co_return buckets;
 }
 
-Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::create_bucket(std::string name, Precondition precondition) {
+Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::create_bucket(std::string name, pb::BucketSettings settings,
+                                                                        Precondition precondition) {
   pb::Bucket bucket;
   bucket.set_name(std::move(name));
   bucket.set_bucket_id(std::max(runtime_.generate_random(), kCatalogBucketId + 1));
   bucket.set_generation(1);
+  if (settings.ByteSizeLong() > 0) *bucket.mutable_settings() = std::move(settings);
   bucket.set_created_ms(runtime_.get_unix_time_ms());
   return store_bucket(std::move(bucket), /*revision=*/0, std::move(precondition));
 }
@@ -117,11 +127,12 @@ Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed, Preconditi
   }
   const std::string key = make_bucket_key(closed->name());
   const std::string tombstone_key = fmt::format("{}{:016x}", kBucketTombstoneKeyPrefix, closed->bucket_id());
-  ZS_CO_TRY(co_await commit_change({.comparisons = {{key, entry.revision}},
-                                    .writes = {{key, std::nullopt},
-                                               {tombstone_key, make_index_key(closed->bucket_id(), "")},
-                                               {kBucketRemovalKey, "1"}}},
-                                   precondition));
+  ZS_CO_TRY(
+      co_await commit_change({.comparisons = {{key, entry.revision}},
+                              .writes = {{key, std::nullopt},
+                                         {tombstone_key, make_index_key(closed->bucket_id(), "")},
+                                         {make_removal_key(key), std::to_string(runtime_.get_max_unix_time_ms())}}},
+                             precondition));
   entries_.erase(closed->name());
   refreshed_revision_.reset();
   co_return {};
@@ -207,9 +218,15 @@ Task<Result<int64_t>> BucketCatalog::commit_change(CoordinatorTransaction transa
   ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
   // The bucket's key has revision 0 again after a later creation and deletion.
   if (is_creation) {
-    const Result<CoordinatorEntry> removal = co_await coordinator_.read_key(kBucketRemovalKey);
+    const std::string removal_key = make_removal_key(transaction.comparisons.front().key);
+    const Result<CoordinatorEntry> removal = co_await coordinator_.read_key(removal_key);
     if (!removal) co_return make_read_error(removal.error());
-    transaction.comparisons.push_back({kBucketRemovalKey, removal->revision});
+    transaction.comparisons.push_back({removal_key, removal->revision});
+    // An HTTP date has whole seconds, and must not identify objects of both the removed bucket and its successor.
+    if (int64_t removed_ms = 0; absl::SimpleAtoi(removal->value, &removed_ms)) {
+      const auto delay = ((removed_ms / 1000 + 1) * 1s) - (runtime_.get_min_unix_time_ms() * 1ms);
+      if (delay > 0s) co_await runtime_.sleep_for(std::min<Duration>(delay, 1s));
+    }
   }
   if (precondition) ZS_CO_TRY(precondition());
   ZS_PROBE("bucket.change_checked");

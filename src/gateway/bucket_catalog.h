@@ -39,8 +39,8 @@ class BucketCatalog {
   // Updates the cache if a bucket has changed since the last call.
   Task<Result<void>> refresh_cache();
 
-  // Errors: kConflict if the bucket exists, or if any bucket was removed during the call.
-  Task<Result<BucketPointer>> create_bucket(std::string name, Precondition precondition);
+  // Errors: kConflict if the bucket exists, or may have been removed during the call.
+  Task<Result<BucketPointer>> create_bucket(std::string name, pb::BucketSettings settings, Precondition precondition);
   Task<Result<BucketPointer>> update_settings(std::string name, std::function<void(pb::BucketSettings&)> modify,
                                               Precondition precondition);
   // Requires: every range has closed `closed`. Errors: kConflict if a request has reopened it.

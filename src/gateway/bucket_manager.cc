@@ -24,13 +24,14 @@ Result<void> make_change_result(const Result<void>& completion) {
 
 }  // namespace
 
-Task<Result<void>> BucketManager::create_bucket(std::string name, const Caller* caller) {
+Task<Result<void>> BucketManager::create_bucket(std::string name, pb::BucketSettings settings, const Caller* caller) {
   const auto check_caller = [&] { return incarnation_.check_caller(caller); };
   while (true) {
     const Result<BucketCatalog::BucketPointer> existing = co_await catalog_.load_bucket(name);
     if (has_error(existing, ErrorCode::kNoSuchBucket)) {
-      ZS_CO_TRY(co_await admit_definition(kCatalogBucketId, name.size()));
-      const Result<BucketCatalog::BucketPointer> created = co_await catalog_.create_bucket(name, check_caller);
+      ZS_CO_TRY(co_await admit_definition(kCatalogBucketId, name.size() + settings.ByteSizeLong()));
+      const Result<BucketCatalog::BucketPointer> created =
+          co_await catalog_.create_bucket(name, settings, check_caller);
       if (has_error(created, ErrorCode::kConflict)) continue;
       ZS_CO_TRY(created);
       co_return make_change_result(co_await record_bucket(*created));

@@ -12,7 +12,7 @@ class BucketManager {
                 Incarnation& incarnation)
       : environment_(environment), view_(view), catalog_(catalog), ranges_(ranges), incarnation_(incarnation) {}
 
-  Task<Result<void>> create_bucket(std::string name, const Caller* caller);
+  Task<Result<void>> create_bucket(std::string name, pb::BucketSettings settings, const Caller* caller);
   // Returns only settings that a rebuild of etcd would restore.
   Task<Result<BucketCatalog::BucketPointer>> get_bucket(std::string name);
   // After a success, the earlier lifecycle rules delete nothing.

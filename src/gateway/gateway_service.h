@@ -14,8 +14,8 @@ class GatewayService final : public ObjectService {
 
   void mark_departing() { is_departing_ = true; }
 
-  Task<Result<void>> create_bucket(std::string name, const Caller* caller) override {
-    return buckets_.create_bucket(std::move(name), caller);
+  Task<Result<void>> create_bucket(std::string name, pb::BucketSettings settings, const Caller* caller) override {
+    return buckets_.create_bucket(std::move(name), std::move(settings), caller);
   }
   Task<Result<void>> delete_bucket(std::string name, const Caller* caller) override {
     return buckets_.delete_bucket(std::move(name), caller);

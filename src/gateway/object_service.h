@@ -84,7 +84,7 @@ class ObjectService {
   virtual ~ObjectService() = default;
 
   // Errors: kAlreadyExists.
-  virtual Task<Result<void>> create_bucket(std::string name, const Caller* caller) = 0;
+  virtual Task<Result<void>> create_bucket(std::string name, pb::BucketSettings settings, const Caller* caller) = 0;
   // Errors: kNoSuchBucket (from every operation below), kBucketNotEmpty.
   virtual Task<Result<void>> delete_bucket(std::string name, const Caller* caller) = 0;
   virtual Task<Result<std::vector<pb::Bucket>>> list_buckets() = 0;

@@ -1,8 +1,10 @@
+import json
 from datetime import timedelta
 from email.utils import parsedate_to_datetime
 
 import pytest
 import requests
+from support.process import run_command
 from support.s3 import expect_error, list_keys, read_object
 
 RULE = {"ID": "trips", "Status": "Enabled", "Filter": {"Prefix": "trips/"}, "Expiration": {"Days": 30}}
@@ -129,3 +131,13 @@ def test_cors(s3, bucket):
     s3.delete_bucket_cors(Bucket=bucket)
     with expect_error(404, "NoSuchCORSConfiguration"):
         s3.get_bucket_cors(Bucket=bucket)
+
+
+def test_bucket_has_its_location_from_its_first_revision(s3, shared_cluster, bucket):
+    """A concurrent reader, or the retry of an interrupted creation, may find any revision."""
+    name = f"{bucket}-located"
+    s3.create_bucket(Bucket=name, CreateBucketConfiguration={"LocationConstraint": "eu-west-1"})
+    url = shared_cluster.list_nodes("etcd")[0]["client_url"]
+    output = run_command("etcdctl", f"--endpoints={url}", "get", f"/zonestore/buckets/{name}", "--write-out=json")
+    assert json.loads(output)["kvs"][0]["version"] == 1
+    assert s3.get_bucket_location(Bucket=name)["LocationConstraint"] == "eu-west-1"

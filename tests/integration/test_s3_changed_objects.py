@@ -1,5 +1,7 @@
 """Dates, earlier ETags, stored digests and moves must not treat a changed object as the one that a client read."""
 
+import time
+
 import pytest
 from support.process import run_command, run_failing_command
 from support.s3 import append_object, expect_error, list_keys, make_client_environment, read_object
@@ -33,6 +35,16 @@ def test_date_sees_a_change_in_the_same_second(raw_client, bucket, change):
     assert raw_client.send_request("GET", path, {"If-Range": date, "Range": "bytes=1-"}).status == 200
     assert raw_client.send_request("GET", path, {"If-Unmodified-Since": date}).status == 412
     assert raw_client.send_request("DELETE", path, {"x-amz-if-match-last-modified-time": date}).status == 412
+
+
+def test_date_sees_the_object_of_a_recreated_bucket(raw_client, bucket):
+    path = f"/{bucket}/key"
+    time.sleep(-time.time() % 1)  # The following requests then fit in one second.
+    raw_client.send_request("PUT", path, body=b"old")
+    date = raw_client.send_request("HEAD", path).headers["Last-Modified"]
+    for method, target in [("DELETE", path), ("DELETE", f"/{bucket}"), ("PUT", f"/{bucket}"), ("PUT", path)]:
+        assert raw_client.send_request(method, target).status in (200, 204)
+    assert raw_client.send_request("GET", path, {"If-Modified-Since": date}).status == 200
 
 
 def test_md5_etag_of_a_deleted_trip_matches_only_the_bytes_that_it_covers(s3, bucket):

@@ -62,12 +62,16 @@ Task<Result<void>> create_bucket(S3Request& request) {
     ZS_CO_TRY(check_characters(root));
     location = root.child_value("LocationConstraint");
   }
-  // As in S3's us-east-1, creating one's own bucket again succeeds. rclone does so before uploads.
-  const Result<void> created = co_await request.objects.create_bucket(request.name.bucket, &request);
-  if (!created && created.error().code != ErrorCode::kAlreadyExists) co_return created;
-  if (created && !location.empty() && location != kDefaultRegion) {
-    ZS_CO_TRY(co_await store_bucket_document(request, kLocationDocument, location));
+  pb::BucketSettings settings;
+  if (!location.empty() && location != kDefaultRegion) {
+    pb::NameValue& stored = *settings.add_documents();
+    stored.set_name(std::string(kLocationDocument));
+    stored.set_value(location);
   }
+  // As in S3's us-east-1, creating one's own bucket again succeeds. rclone does so before uploads.
+  const Result<void> created =
+      co_await request.objects.create_bucket(request.name.bucket, std::move(settings), &request);
+  if (!created && created.error().code != ErrorCode::kAlreadyExists) co_return created;
   request.common_headers.add_header("Location", "/" + request.name.bucket);
   co_return co_await request.send_status(200);
 }

@@ -123,7 +123,7 @@ TEST_F(FullClusterTest, TagsDoNotUseUpTheReserve) {
 TEST_F(FullClusterTest, BucketsAndTheirSettingsDoNotUseUpTheReserve) {
   constexpr size_t kBucketCount = 300;
   const auto create = [](ObjectService& service, size_t index) {
-    return service.create_bucket(fmt::format("bucket-{}", index), nullptr);
+    return service.create_bucket(fmt::format("bucket-{}", index), {}, nullptr);
   };
   repeat_until_full(kBucketCount, create);
   const std::set<std::string> keys = fill_cluster(30'000);

@@ -192,7 +192,7 @@ Task<Result<Response>> serve_complete_multipart(GatewayThread thread, ObjectName
 
 Task<Result<Response>> serve_bucket_request(GatewayThread thread, ObjectName name, RequestKind kind) {
   if (kind == RequestKind::kPut) {
-    ZS_CO_TRY(co_await thread.service.create_bucket(name.bucket, name.caller));
+    ZS_CO_TRY(co_await thread.service.create_bucket(name.bucket, {}, name.caller));
   } else if (kind == RequestKind::kDelete) {
     ZS_CO_TRY(co_await thread.service.delete_bucket(name.bucket, name.caller));
   } else {
