@@ -14,7 +14,7 @@ import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
-from typing import IO, Any
+from typing import IO, Any, SupportsIndex
 from urllib.parse import quote, urlencode
 
 import boto3
@@ -58,11 +58,20 @@ class Bucket:
             raise
 
 
+class HeaderValue(str):
+    """Without awscrt, botocore signs " ".join(value.split()), but a signature must keep non-ASCII white space."""
+
+    __slots__ = ()
+
+    def split(self, sep: str | None = None, maxsplit: SupportsIndex = -1) -> list[str]:
+        return [part.decode() for part in self.encode().split(sep.encode() if sep else None, maxsplit)]
+
+
 def add_headers_parameter(client: Any) -> None:
     """Gives PutObject the parameter Headers, because boto3 refuses ZoneStore's header and non-ASCII metadata."""
 
     def save_headers(params: dict[str, Any], context: dict[str, Any], **_: object) -> None:
-        context["added_headers"] = params.pop("Headers")
+        context["added_headers"] = {name: HeaderValue(value) for name, value in params.pop("Headers").items()}
 
     def add_headers(params: dict[str, Any], context: dict[str, Any], **_: object) -> None:
         params["headers"].update(context["added_headers"])

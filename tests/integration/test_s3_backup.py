@@ -9,6 +9,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import requests
 from support.cluster import run_cluster
 from support.operations import SMALL_SHAPE, connect_client
 from support.process import REPOSITORY_ROOT
@@ -95,6 +96,22 @@ def test_restore_reproduces_each_kind_of_object(start_cluster, run_runbook_comma
     append_object(restored, BUCKET, TRIP, 4, b" again")
     assert run_runbook_command("restore", replacement, backup) == "0 copied, 6 skipped, 0 failed"
     assert read_object(restored, BUCKET, TRIP) == b"open again"
+
+
+@pytest.mark.parametrize("uses_crt", [False, True])
+def test_restore_keeps_non_ascii_white_space(start_cluster, run_runbook_command, monkeypatch, uses_crt):
+    monkeypatch.setenv("BOTO_DISABLE_CRT", str(not uses_crt))
+    cluster = start_cluster(**SMALL_SHAPE)
+    client = create_bucket(cluster, BUCKET)
+    create_bucket(cluster, BACKUP_BUCKET)
+    value = "9:30\u202fAM\u3000voil\u00e0\u00a0"
+    field = {"x-amz-meta-note": value}
+    form = client.generate_presigned_post(BUCKET, TRIP, Fields=dict(field), Conditions=[field])
+    requests.post(form["url"], data=form["fields"], files={"file": b"clip"}, timeout=60).raise_for_status()
+    run_runbook_command("backup", cluster, cluster)
+    client.delete_object(Bucket=BUCKET, Key=TRIP)
+    run_runbook_command("restore", cluster, cluster)
+    assert client.head_object(Bucket=BUCKET, Key=TRIP)["Metadata"]["note"].encode("latin-1") == value.encode()
 
 
 def test_failed_backup_keeps_earlier_objects(start_cluster, run_runbook_command):
