@@ -25,6 +25,6 @@ The second must delete the trip, so a server that sees only the requests deletes
 | Forward later appends to the copy | Changes a snapshot, and writes to a key that the vehicle's credentials do not cover |
 | Refuse appends during and after a copy | Every backup would stop the vehicle |
 
-The AWS CLI has a remainder too: an object that has had no append since its upload or self-copy looks like any other, so an append that both follows the copy and closes it is lost.
+An object without an append since its upload or self-copy needed [a second fix](move-loses-closing-append.md).
 
 **Tests.** `test_aws_cli_moves_a_trip_only_once_it_is_closed`. `test_unconditional_copy_and_delete_keep_an_append_in_between` is expected to fail.

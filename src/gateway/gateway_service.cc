@@ -95,6 +95,13 @@ Task<Result<void>> GatewayService::set_legal_hold(ObjectName name, bool is_held,
   return send_mutation(std::move(name), std::move(request));
 }
 
+Task<Result<void>> GatewayService::record_moved_size(ObjectName name, pb::WriteConditions conditions) {
+  pb::RangeRequest request;
+  request.set_record_moved_size(true);
+  *request.mutable_attribute_conditions() = std::move(conditions);
+  return send_mutation(std::move(name), std::move(request));
+}
+
 Task<Result<uint64_t>> GatewayService::create_multipart(ObjectName name, pb::UploadInfo upload) {
   pb::RangeRequest request;
   *request.mutable_create_multipart() = std::move(upload);

@@ -43,7 +43,8 @@ class MutationPlanner {
     ZS_TRY(load_key_state());
     if (request.has_complete_multipart()) return plan_complete_multipart(request.complete_multipart(), response);
     if (request.has_delete_object()) return plan_delete(request.delete_object());
-    if (request.has_set_tags() || request.has_set_legal_hold()) return plan_attribute_change(request);
+    if (request.has_set_tags() || request.has_set_legal_hold() || request.has_record_moved_size())
+      return plan_attribute_change(request);
     if (request.has_record_bucket()) return plan_record_bucket(request.record_bucket());
     return make_error(ErrorCode::kNotImplemented, "unknown range operation={}",
                       static_cast<int>(request.operation_case()));
@@ -389,6 +390,7 @@ class MutationPlanner {
     ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(current_->to_message(state_.attributes)));
     set_legal_hold(attributes, request.has_set_legal_hold() ? request.set_legal_hold() : has_legal_hold(attributes));
     if (request.has_set_tags()) *attributes.mutable_tags() = request.set_tags().tags();
+    if (request.has_record_moved_size()) attributes.set_moved_size(current_->size);
     get_last_message().set_set_attributes(attributes.SerializeAsString());
     return {};
   }

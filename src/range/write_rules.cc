@@ -49,7 +49,13 @@ Result<void> check_conditions(const pb::WriteConditions& conditions, const KeySt
     return fail("unchanged");
   if (conditions.has_if_version() && conditions.if_version() != current->version) return fail("version");
   if (conditions.if_held() && !has_legal_hold(state.attributes)) return fail("legal hold");
-  return conditions.if_not_open_trip() ? check_movable(*current) : Result<void>();
+  if (!conditions.if_not_open_trip()) return {};
+  ZS_TRY(check_movable(*current));
+  ZS_ASSIGN(const pb::ObjectAttributes attributes, decode_object_attributes(current->to_message(state.attributes)));
+  if (!attributes.has_moved_size() || attributes.moved_size() == current->size) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the object has grown to size={} since the move read {} bytes; move it again", current->size,
+                    attributes.moved_size());
 }
 
 Result<void> check_movable(const ObjectFields& object) {

@@ -8,6 +8,7 @@ from support.s3 import append_object, expect_error, list_keys, make_client_envir
 
 OFFSET = "x-amz-write-offset-bytes"
 FINAL = "x-zonestore-final"
+MOVE_HEADERS = {"User-Agent": "aws-cli/2 md/command#s3.mv"}
 CHANGES = {
     "put": [("PUT", {}, b"cd")],
     "recreate": [("DELETE", {}, b""), ("PUT", {}, b"cd")],
@@ -80,12 +81,30 @@ def test_aws_cli_moves_a_trip_only_once_it_is_closed(s3, raw_client, shared_clus
     append_object(s3, bucket, "trip", 0, b"a")
     for destination in (f"s3://{bucket}/moved", tmp_path / "moved"):
         assert "open trip" in run_failing_command(*command, destination, environment=environment)
-    move_headers = {"User-Agent": "aws-cli/2 md/command#s3.mv"}
-    assert raw_client.send_request("DELETE", f"/{bucket}/trip", move_headers).error == (400, "InvalidArgument")
+    assert raw_client.send_request("DELETE", f"/{bucket}/trip", MOVE_HEADERS).error == (400, "InvalidArgument")
     assert list_keys(s3, bucket) == ["trip"]
     raw_client.send_request("PUT", f"/{bucket}/trip", {OFFSET: "1", FINAL: "true"}, b"b")
     run_command(*command, f"s3://{bucket}/moved", environment=environment)
     assert (list_keys(s3, bucket), read_object(s3, bucket, "moved")) == (["moved"], b"ab")
+
+
+@pytest.mark.parametrize("is_download", [False, True])
+@pytest.mark.parametrize("is_self_copy", [False, True])
+def test_aws_cli_move_keeps_a_closing_append(s3, raw_client, bucket, is_download, is_self_copy):
+    path = f"/{bucket}/trip"
+    if is_self_copy:
+        append_object(s3, bucket, "trip", 0, b"a")
+        s3.copy_object(Bucket=bucket, Key="trip", CopySource=path, MetadataDirective="REPLACE")
+    else:
+        s3.put_object(Bucket=bucket, Key="trip", Body=b"a")
+    copy = ("PUT", f"/{bucket}/moved", MOVE_HEADERS | {"x-amz-copy-source": path})
+    read = ("GET", path, MOVE_HEADERS) if is_download else copy
+    assert raw_client.send_request(*read).status == 200
+    assert raw_client.send_request("PUT", path, {OFFSET: "1", FINAL: "true"}, b"b").status == 200
+    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).error == (400, "InvalidArgument")
+    assert read_object(s3, bucket, "trip") == b"ab"
+    assert raw_client.send_request(*read).status == 200
+    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).status == 204
 
 
 class LostAppendError(Exception):

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "protocol/etag.h"
+#include "protocol/object_attributes.h"
+#include "range/write_rules.h"
 #include "s3/timestamp.h"
 
 namespace zonestore {
@@ -84,6 +86,23 @@ bool matches_if_range(std::string_view validator, const pb::ObjectInfo& object) 
 
 bool is_part_of_move(const S3Request& request) {
   return request.find_header("user-agent").value_or("").contains("md/command#s3.mv");
+}
+
+Task<Result<void>> prepare_move(S3Request& request, ObjectName source, const pb::ObjectInfo& object) {
+  ZS_CO_TRY(check_movable(object));
+  ZS_CO_ASSIGN(const pb::ObjectAttributes attributes, decode_object_attributes(object));
+  const bool is_protected = attributes.has_moved_size() ? attributes.moved_size() == object.size() : object.is_final();
+  if (is_protected || !request.authorize_access(kActionDelete, source.bucket, source.key)) co_return {};
+  pb::WriteConditions conditions;
+  conditions.set_if_version(object.version());
+  conditions.set_if_size(object.size());
+  source.caller = &request;
+  const Result<void> result = co_await request.objects.record_moved_size(std::move(source), std::move(conditions));
+  if (has_error(result, ErrorCode::kNotImplemented)) co_return {};  // The owner still runs version 0.2.0.
+  // A download that frees the space of a full cluster must work.
+  if (has_error(result, ErrorCode::kNoSpace) && request.http.method == "GET") co_return {};
+  if (!has_error(result, ErrorCode::kPreconditionFailed)) co_return result;
+  co_return make_error(ErrorCode::kObjectChanged, "the object changed while the move began to read it");
 }
 
 void add_write_conditions(const S3Request& request, pb::WriteConditions& conditions) {

@@ -1,5 +1,4 @@
 #include "protocol/etag.h"
-#include "range/write_rules.h"
 #include "s3/body/checksum.h"
 #include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"
@@ -70,8 +69,8 @@ Result<ObjectName> parse_copy_source(const S3Request& request) {
 }
 
 Task<Result<std::unique_ptr<ObjectReader>>> open_copy_source(S3Request& request, ObjectName source, ByteRange range) {
-  ZS_CO_ASSIGN(auto reader, co_await request.objects.open_object(std::move(source), range));
-  if (is_part_of_move(request)) ZS_CO_TRY(check_movable(reader->get_object()));
+  ZS_CO_ASSIGN(auto reader, co_await request.objects.open_object(source, range));
+  if (is_part_of_move(request)) ZS_CO_TRY(co_await prepare_move(request, std::move(source), reader->get_object()));
   const ReadConditions conditions{.if_match = request.find_header("x-amz-copy-source-if-match"),
                                   .if_none_match = request.find_header("x-amz-copy-source-if-none-match"),
                                   .if_modified_since = request.find_header("x-amz-copy-source-if-modified-since"),
@@ -115,6 +114,7 @@ Result<WriteRequest> make_copy_operation(const S3Request& request, const ObjectN
   attributes.clear_part_checksums();
   attributes.clear_uploaded_size();
   attributes.clear_min_signed_s();
+  attributes.clear_moved_size();
   attributes.set_is_held(replacement.is_held());
   if (replaces_metadata) *attributes.mutable_headers() = replacement.headers();
   if (replaces_tags) *attributes.mutable_tags() = replacement.tags();

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "protocol/etag.h"
-#include "range/write_rules.h"
 #include "s3/body/checksum.h"
 #include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"
@@ -80,13 +79,9 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
     return make_error(ErrorCode::kObjectChanged, "the object was replaced during the request");
   }
   ReadConditions conditions = parse_read_conditions(request);
-  if (request.http.method == "GET") {
-    if (is_part_of_move(request)) {
-      ZS_TRY(check_movable(object));
-    } else if (selection.range) {
-      conditions.range_start_offset =
-          resolve_range(*selection.range, object.size()).value_or(*selection.range).start_offset;
-    }
+  if (request.http.method == "GET" && selection.range && !is_part_of_move(request)) {
+    conditions.range_start_offset =
+        resolve_range(*selection.range, object.size()).value_or(*selection.range).start_offset;
   }
   ZS_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, object));
   ZS_ASSIGN(const pb::ObjectAttributes& attributes, decode_valid_attributes(object));
@@ -158,6 +153,7 @@ Task<Result<void>> send_object(S3Request& request, Selection selection) {
     if (validator && !matches_if_range(*validator, object_without_reader)) selection = {};
   }
   const pb::ObjectInfo& object = reader ? reader->get_object() : object_without_reader;
+  if (reader && is_part_of_move(request)) ZS_CO_TRY(co_await prepare_move(request, request.name, object));
   ZS_CO_ASSIGN(ResponseHead head, make_response_head(request, object, selection));
   add_expiration_header(request, object, head.headers);
   if (reader && head.content_length > 0) co_return co_await stream_object(request, *reader, std::move(head));
