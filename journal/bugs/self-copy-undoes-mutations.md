@@ -20,6 +20,6 @@ uploaded part, could still replace the unseen bytes. Such a client also extended
 by a retried append is conditional on the ETag. A retried append's hold was not conditional: see [hold-without-permission.md](hold-without-permission.md).
 
 **Cost.** Truncating a trip by UploadPartCopy needs `If-Match`. A self-copy whose parts version 0.2.0 stored gets 412, and must start again. An object that was never
-a trip can still be truncated, as in S3, so a client that sends no `x-amz-copy-source-if-match` can copy a prefix of a PUT that preceded its first part.
+a trip can still be truncated, as in S3, which [can hit a concurrent PUT](self-copy-truncates-put.md).
 
 **Tests.** `tests/integration/test_s3_self_copy.py`, and `MutationPlanTest.SelfCopyFailsOnceItsSourceIsClosedOrDeleted`.

@@ -344,7 +344,7 @@ class MutationPlanner {
       kept_streams.insert(part->id().stream());
       size += part->size();
     }
-    ZS_TRY(check_self_copied_parts(listed_parts, operation.conditions(), state_));
+    ZS_TRY(check_self_copied_parts(uploads.front(), listed_parts, operation.conditions(), state_));
     for (const pb::UploadInfo& upload : uploads) {
       if (kept_streams.contains(upload.id().stream())) continue;
       if (get_last_message().drop_streams_size() == kMaxStreamsPerRecord) add_record();

@@ -66,7 +66,7 @@ Result<void> check_movable(const ObjectFields& object) {
       "the object is an open trip, so a move could lose appends; close it, or copy it and delete it with If-Match");
 }
 
-Result<void> check_self_copied_parts(std::span<const pb::UploadInfo* const> parts,
+Result<void> check_self_copied_parts(const pb::UploadInfo& upload, std::span<const pb::UploadInfo* const> parts,
                                      const pb::WriteConditions& conditions, const KeyState& state) {
   if (std::ranges::none_of(parts, &pb::UploadInfo::is_self_copy)) return {};
   if (!state.object) return make_error(ErrorCode::kPreconditionFailed, "the object was deleted during its copy");
@@ -84,10 +84,12 @@ Result<void> check_self_copied_parts(std::span<const pb::UploadInfo* const> part
     return make_error(ErrorCode::kObjectFinal, "the object is final at size={}", current.size);
   // The client chose its ranges before it copied the first part, so an append in between changes no fingerprint.
   const bool is_trip = current.is_appended || current.is_final || current.replaces_trip;
-  if (is_trip && std::ranges::none_of(parts, &pb::UploadInfo::includes_source_end) &&
+  // A large body gets its version when it begins, and its time when it commits.
+  const bool is_replaced = current.version > upload.id().version() || current.modified_ms > upload.created_ms();
+  if ((is_trip || is_replaced) && std::ranges::none_of(parts, &pb::UploadInfo::includes_source_end) &&
       std::ranges::count(conditions.if_match(), format_etag(current)) == 0) {
     return make_error(ErrorCode::kPreconditionFailed,
-                      "the copied parts end before the trip's size={}; to truncate it, send its ETag in If-Match",
+                      "the copied parts end before the object's size={}; to truncate it, send its ETag in If-Match",
                       current.size);
   }
   return {};

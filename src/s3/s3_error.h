@@ -18,6 +18,7 @@ namespace zonestore {
   X(BadRequest, 400)                        \
   X(BucketAlreadyOwnedByYou, 409)           \
   X(BucketNotEmpty, 409)                    \
+  X(ConditionalRequestConflict, 409)        \
   X(EntityTooLarge, 400)                    \
   X(EntityTooSmall, 400)                    \
   X(ExpiredToken, 400)                      \

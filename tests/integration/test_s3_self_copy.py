@@ -1,16 +1,19 @@
 """A copy onto its own key must not undo a mutation that was acknowledged after the client read the object."""
 
+import contextlib
+
 import pytest
-from support.s3 import append_object, expect_error, list_keys, read_object
+from support.s3 import append_object, create_client, expect_error, list_keys, read_object
 
 OFFSET = "x-amz-write-offset-bytes"
 FINAL = "x-zonestore-final"
 
 
-def copy_part(s3, bucket, byte_range="bytes=0-3"):
+def copy_part(s3, bucket, byte_range="bytes=0-3", before_part=lambda: None):
     """Starts an upload of `trip` with one part from the same key, and returns the arguments that complete it."""
     name = {"Bucket": bucket, "Key": "trip"}
     upload = name | {"UploadId": s3.create_multipart_upload(**name)["UploadId"]}
+    before_part()
     part = s3.upload_part_copy(**upload, PartNumber=1, CopySource=name, CopySourceRange=byte_range)
     return upload | {"MultipartUpload": {"Parts": [{"PartNumber": 1, "ETag": part["CopyPartResult"]["ETag"]}]}}
 
@@ -45,6 +48,40 @@ def test_append_before_first_part_is_kept(s3, raw_client, bucket, is_final):
     assert read_object(s3, bucket, "trip") == b"abcde"
     s3.complete_multipart_upload(**completion, IfMatch=etag)
     assert read_object(s3, bucket, "trip") == b"abcd"
+
+
+def test_put_before_first_part_is_kept(s3, bucket):
+    s3.put_object(Bucket=bucket, Key="trip", Body=b"abcd")
+    completion = copy_part(s3, bucket, before_part=lambda: s3.put_object(Bucket=bucket, Key="trip", Body=b"longer"))
+    with expect_error(412, "PreconditionFailed"):
+        s3.complete_multipart_upload(**completion)
+    assert read_object(s3, bucket, "trip") == b"longer"
+
+
+class TruncatedObjectError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=TruncatedObjectError, reason="journal/bugs/self-copy-truncates-put.md")
+def test_put_between_head_and_upload_is_kept(s3, bucket):
+    s3.put_object(Bucket=bucket, Key="trip", Body=b"abcd")
+    size = s3.head_object(Bucket=bucket, Key="trip")["ContentLength"]
+    s3.put_object(Bucket=bucket, Key="trip", Body=b"longer")
+    with contextlib.suppress(s3.exceptions.ClientError):
+        s3.complete_multipart_upload(**copy_part(s3, bucket, f"bytes=0-{size - 1}"))
+    if read_object(s3, bucket, "trip") == b"long":
+        raise TruncatedObjectError
+
+
+def test_conflict_is_not_412_for_the_aws_s3_commands(s3, shared_cluster, bucket):
+    client = create_client(shared_cluster.endpoints[0], shared_cluster.credentials, user_agent="md/command#s3.cp")
+    append_object(s3, bucket, "trip", 0, b"abcd")
+    completion = copy_part(client, bucket)
+    append_object(s3, bucket, "trip", 4, b"e")
+    with expect_error(409, "ConditionalRequestConflict"):
+        client.complete_multipart_upload(**completion)
+    with expect_error(412, "PreconditionFailed"):
+        client.complete_multipart_upload(**completion, IfNoneMatch="*")
 
 
 def test_object_without_appends_can_be_truncated(s3, bucket):

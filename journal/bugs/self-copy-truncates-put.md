@@ -1,0 +1,15 @@
+# A multipart self-copy truncated a concurrent PUT
+
+**Found by** reading the code during [the fix of self-copies](self-copy-undoes-mutations.md), and reproduced on real processes.
+
+**Symptom.** A client chose its ranges from a HEAD, and a longer PUT preceded its first part. The key then held a prefix of that PUT.
+
+**Cause.** Only the parts of a trip had to include the last byte.
+
+**Fix.** So must the parts of any object that was written after CreateMultipartUpload.
+
+**What remains.** A PUT between the HEAD and CreateMultipartUpload is still truncated, unless the client sends `x-amz-copy-source-if-match`, as the current boto3 and AWS CLI do.
+From that PUT on, the requests equal those of a deliberate truncation, which S3 and version 0.2.0 allow. Requiring the last byte of every object
+would refuse that, and replacing an object's end too: `test_object_without_appends_can_be_truncated` has those very requests.
+
+**Tests.** `test_put_before_first_part_is_kept`. `test_put_between_head_and_upload_is_kept` is the expected failure.
