@@ -11,7 +11,7 @@ would likewise have accepted credentials whose revocation was rightly pruned.
 It first stores a cutoff, in etcd and on the drives, which revokes all credentials that expire by the last pruned expiration.
 So no clock, however wrong, makes revoked credentials valid.
 
-**Cost.** If that gateway and most failure domains are together more than a day ahead, credentials that expire before a pruned
+**Cost.** If that gateway, most failure domains and [its latest client](cluster-clock-invalidates-credentials.md) are together more than a day ahead, credentials that expire before a pruned
 revocation stay invalid after the clocks are corrected, and must be issued again. Never pruning would avoid that, but
 every gateway's start would get slower without a limit.
 

@@ -25,6 +25,8 @@ class S3Service {
   virtual Task<> handle_request(HttpExchange& exchange) = 0;
   // Returns why this thread should not receive requests, including the ObjectService's reason.
   virtual std::optional<std::string> get_unready_reason() const = 0;
+  // Returns the Unix time in the latest valid signature, or 0.
+  virtual int64_t get_latest_signing_time() const = 0;
 };
 
 }  // namespace zonestore

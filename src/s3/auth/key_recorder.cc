@@ -51,8 +51,12 @@ SortedIds subtract_ids(const SortedIds& ids, const SortedIds& excluded_ids) {
 
 }  // namespace
 
-KeyRecorder::KeyRecorder(Runtime& runtime, KeyRegistry registry, RecordStore& records)
-    : runtime_(runtime), registry_(std::move(registry)), records_(records) {
+KeyRecorder::KeyRecorder(Runtime& runtime, KeyRegistry registry, RecordStore& records,
+                         std::function<int64_t()> get_client_time_s)
+    : runtime_(runtime),
+      registry_(std::move(registry)),
+      records_(records),
+      get_client_time_s_(std::move(get_client_time_s)) {
   tasks_.spawn(run_synchronizations());
 }
 
@@ -131,7 +135,8 @@ Task<Result<std::vector<std::string>>> KeyRecorder::restore_secrets() {
 Task<Result<KeyRecorder::PendingWork>> KeyRecorder::restore_all_revocations() {
   ZS_CO_ASSIGN(SortedIds drive_ids, co_await records_.list_records(kRevokedPrefix));
   ZS_CO_ASSIGN(SortedIds stored_ids, co_await registry_.list_revocations());
-  const int64_t max_cutoff_unix_s = (runtime_.get_min_unix_time_ms() / 1000) - kCutoffMarginSeconds;
+  const int64_t max_cutoff_unix_s =
+      std::min(runtime_.get_min_unix_time_ms() / 1000, get_client_time_s_()) - kCutoffMarginSeconds;
   const int64_t stored_cutoff_unix_s = find_cutoff(stored_ids);
   const int64_t cutoff_unix_s =
       std::max({stored_cutoff_unix_s, find_cutoff(drive_ids), find_last_expiration(stored_ids, max_cutoff_unix_s),

@@ -20,7 +20,8 @@ inline constexpr RpcMethod<pb::SynchronizeKeysRequest, pb::SynchronizeKeysRespon
 // periodically prunes expired revocations.
 class KeyRecorder {
  public:
-  KeyRecorder(Runtime& runtime, KeyRegistry registry, RecordStore& records);
+  // `get_client_time_s` returns a client's recent Unix time, or 0. Nothing that expires later is pruned.
+  KeyRecorder(Runtime& runtime, KeyRegistry registry, RecordStore& records, std::function<int64_t()> get_client_time_s);
 
   // Answers kSynchronizeKeys. It waits a few seconds at most, and the work continues afterwards.
   Task<Result<pb::SynchronizeKeysResponse>> request_synchronization(pb::SynchronizeKeysRequest request = {});
@@ -44,6 +45,7 @@ class KeyRecorder {
   Runtime& runtime_;
   KeyRegistry registry_;
   RecordStore& records_;
+  std::function<int64_t()> get_client_time_s_;
   uint64_t request_count_ = 0;
   uint64_t answered_request_count_ = 0;
   // The requests up to this number preceded a complete restore, whatever the result of the writes to the drives.

@@ -121,7 +121,7 @@ TEST_F(AuthenticationTest, RevocationAffectsOneCredentialAndIsPrunedAfterExpirat
   runtime.run_for(2s);
   EXPECT_EQ(send_signed(revoked), "InvalidAccessKeyId");
   EXPECT_EQ(send_signed(other), kAccepted);
-  const KeyRecorder recorder(runtime, registry, records);
+  const KeyRecorder recorder(runtime, registry, records, [this] { return runtime.get_unix_time_ms() / 1000; });
   runtime.run_for(31h);
   EXPECT_EQ(std::ranges::count(runtime.run_task(registry.list_revocations()).value(), revoked.access_key_id), 0);
 }

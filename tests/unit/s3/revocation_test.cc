@@ -36,7 +36,7 @@ class RevocationTest : public testing::Test, public FakeS3Environment {
     while (runtime.run_task(recorder_.request_synchronization()).value().is_in_progress()) continue;
   }
 
-  KeyRecorder recorder_{runtime, registry, records};
+  KeyRecorder recorder_{runtime, registry, records, [this] { return service->get_latest_signing_time(); }};
 };
 
 TEST_F(RevocationTest, NewRevocationReadsNoEarlierOne) {
@@ -151,7 +151,9 @@ TEST_F(RevocationTest, FullClusterRestoresRevocationsAlthoughItCannotRecord) {
 TEST_F(RevocationTest, PrunedCredentialsStayInvalidWhenTheClockGoesBack) {
   const Credentials pruned = revoke_new_credentials();
   const Credentials valid = issue_scoped(int64_t{30} * 86400);
-  runtime.run_for(31h);
+  runtime.run_for(26h);
+  ASSERT_TRUE(is_accepted(valid));
+  runtime.run_for(5h);
   EXPECT_FALSE(records.names.contains(kRevokedPrefix + pruned.access_key_id));
   EXPECT_EQ(coordinator.get_entry(kRevokedPrefix + pruned.access_key_id).revision, 0);
 
@@ -168,9 +170,23 @@ TEST_F(RevocationTest, OneClockThatIsAheadPrunesNothing) {
   const Credentials revoked = revoke_new_credentials();
   runtime.reference_time.record_reading(runtime.get_unix_time_ms(), runtime.get_time());
   runtime.start_time -= 24h * 7;
+  ASSERT_TRUE(is_accepted(issue_scoped()));
   ASSERT_TRUE(runtime.run_task(registry.clear_recorded_position()));
   synchronize_records();
   EXPECT_EQ(runtime.run_task(registry.list_revocations()).value(), std::vector{revoked.access_key_id});
+}
+
+TEST_F(RevocationTest, ClusterWhoseClocksAreAheadOfItsClientsInvalidatesNoCredentials) {
+  const Credentials revoked = revoke_new_credentials();
+  const Credentials valid = issue_scoped(/*lifetime_s=*/600);
+  ASSERT_TRUE(is_accepted(valid));
+  runtime.start_time -= 24h * 7;
+  ASSERT_TRUE(runtime.run_task(registry.clear_recorded_position()));
+  synchronize_records();
+  runtime.start_time += 24h * 7;
+  runtime.run_for(2s);
+  EXPECT_TRUE(is_accepted(valid));
+  EXPECT_FALSE(is_accepted(revoked));
 }
 
 TEST_F(RevocationTest, LoaderReportsKeysThatItCannotRefresh) {
