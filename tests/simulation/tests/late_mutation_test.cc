@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "gateway/mutation_fence.h"
 #include "simulation/tests/scenario_fixture.h"
 
@@ -109,6 +111,26 @@ TEST_F(LateMutationTest, DelayedMutationExecutesWhileItsClientWaits) {
   set_forwarding_link(LinkState::kConnected);
   simulator.run_for(100ms);
   EXPECT_EQ(response.outcome, Outcome::kSucceeded);
+}
+
+// An expected failure. See journal/bugs/suspended-owner-executes-late-mutation.md.
+TEST_F(LateMutationTest, SuspendedOwnerIsKnownToExecuteADelayedMutation) {
+  append_through(forwarder);
+  crash_controllers();
+  set_forwarding_link(LinkState::kBuffering);
+  owner->process.stop_clock();
+  owner->process.pause_process();
+  start_delete(400ms);
+  simulator.run_for(2s);
+  owner->process.restart_clock();
+  owner->process.resume_process();
+  append_through(owner);
+  set_forwarding_link(LinkState::kConnected);
+  simulator.run_for(2s);
+  const Outcome outcome = run_task(client.get_object(trip)).outcome;
+  ASSERT_TRUE(outcome == Outcome::kSucceeded || outcome == Outcome::kNotFound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kSucceeded), "Outcome::kSucceeded");
+  expected_violation = testing::HasSubstr("not linearizable");
 }
 
 TEST_F(LateMutationTest, ShortStallRefusesNothing) {
