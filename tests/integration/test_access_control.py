@@ -5,9 +5,11 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from urllib.parse import urlsplit
 
 from support.cluster import is_process_running
+from support.faults import pause_nodes
 from support.operations import SMALL_SHAPE, connect_client, fetch_probe
 from support.process import BINARY, run_command, run_failing_command, wait_until
 from support.raw_http import RawClient
@@ -45,6 +47,12 @@ def test_only_the_cluster_certificate_is_accepted_by_etcd_and_check_config(start
             shutil.copy(tmp_path / f"original.{suffix}", directory / f"cluster.{suffix}")
 
 
+def interrupt_gateway(cluster):
+    pid = cluster.get_node("gateway-0")["pid"]
+    cluster.signal_node("gateway-0", signal.SIGINT)
+    wait_until(lambda: not is_process_running(pid), "the gateway exits")
+
+
 def test_download_that_a_shutdown_aborts_is_in_the_access_log(start_cluster):
     cluster = start_cluster(**SMALL_SHAPE)
     client = connect_client(cluster)
@@ -52,11 +60,31 @@ def test_download_that_a_shutdown_aborts_is_in_the_access_log(start_cluster):
     client.put_object(Bucket="trips", Key="trip", Body=bytes(24 << 20))
     with RawClient(cluster.endpoints[0], cluster.credentials).start_request("GET", "/trips/trip", {}) as connection:
         assert connection.recv(12) == b"HTTP/1.1 200"
-        pid = cluster.get_node("gateway-0")["pid"]
-        cluster.signal_node("gateway-0", signal.SIGINT)
-        wait_until(lambda: not is_process_running(pid), "the gateway exits")
+        interrupt_gateway(cluster)
     log = (cluster.directory / "logs" / "gateway-0-access.log").read_text()
     assert "operation=GetObject bucket=trips key=trip status=200" in log
+
+
+def test_keys_of_aborted_requests_are_in_the_access_log(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE | {"gateways": 1})
+    s3 = connect_client(cluster)
+    s3.create_bucket(Bucket="trips")
+    for key in ("deleted", "source"):
+        s3.put_object(Bucket="trips", Key=key)
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    body = b"<Delete><Object><Key>deleted</Key></Object></Delete>"
+    with (
+        pause_nodes(cluster, ["target-0"]),
+        client.start_request("PUT", "/trips/copy", {"x-amz-copy-source": "/trips/source"}),
+        client.start_request("POST", "/trips?delete", {"Content-Length": str(len(body))}) as deletion,
+    ):
+        deletion.sendall(body)
+        time.sleep(1)  # Both then wait for the target.
+        s3.head_object(Bucket="trips", Key="source")
+        interrupt_gateway(cluster)
+    log = (cluster.directory / "logs" / "gateway-0-access.log").read_text()
+    assert "operation=DeleteObject bucket=trips key=deleted" in log
+    assert "operation=CopySource bucket=trips key=source" in log
 
 
 def test_idle_connections_do_not_block_the_health_probe(shared_cluster):

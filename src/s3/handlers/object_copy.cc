@@ -70,7 +70,7 @@ Result<ObjectName> parse_copy_source(const S3Request& request) {
 
 Task<Result<std::unique_ptr<ObjectReader>>> open_copy_source(S3Request& request, ObjectName source, ByteRange range) {
   ZS_CO_ASSIGN(auto reader, co_await request.objects.open_object(source, range));
-  if (is_part_of_move(request)) ZS_CO_TRY(co_await prepare_move(request, std::move(source), reader->get_object()));
+  if (is_part_of_move(request)) ZS_CO_TRY(co_await prepare_move(request, source, reader->get_object()));
   const ReadConditions conditions{.if_match = request.find_header("x-amz-copy-source-if-match"),
                                   .if_none_match = request.find_header("x-amz-copy-source-if-none-match"),
                                   .if_modified_since = request.find_header("x-amz-copy-source-if-modified-since"),
@@ -87,6 +87,7 @@ Task<Result<std::unique_ptr<ObjectReader>>> open_copy_source(S3Request& request,
     co_return make_error(S3Error::kInvalidRequest, "the copy source has {} bytes; the limit is {}", size, kMaxBodySize);
   }
   ZS_CO_TRY(request.ticket.reserve_body(size));
+  request.log_access("CopySource", source, 200);  // The copy may commit although its request fails or is aborted.
   co_return reader;
 }
 
@@ -152,7 +153,6 @@ Task<Result<void>> copy_object(S3Request& request) {
   CopyBody body(*reader, algorithm == pb::CHECKSUM_NONE ? reader->get_object().checksum().algorithm() : algorithm);
   ZS_CO_ASSIGN(const auto& response, co_await request.objects.write_object(request.name, write, body));
   const pb::ObjectInfo object = response.object.to_message(write.attributes);
-  request.log_access("CopySource", source_name, 200);
   XmlWriter xml("CopyObjectResult");
   xml.add_time("LastModified", object.modified_ms());
   xml.add_text("ETag", quote_etag(format_etag(object)));
@@ -177,7 +177,6 @@ Task<Result<void>> upload_part_copy(S3Request& request) {
   }
   CopyBody body(*reader, upload.checksum().algorithm());
   ZS_CO_TRY(co_await request.objects.write_object(request.name, write, body));
-  request.log_access("CopySource", source_name, 200);
   XmlWriter xml("CopyPartResult");
   xml.add_time("LastModified", request.context.runtime.get_unix_time_ms());
   xml.add_text("ETag", quote_etag(encode_hex(body.get_digests().md5.view())));

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "runtime/task_scope.h"
@@ -51,6 +53,17 @@ Task<Result<void>> delete_listed_object(S3Request& request, pugi::xml_node eleme
                                          conditions));
   const Semaphore::Permit permit = co_await concurrency.acquire();
   co_return co_await delete_if_present(request, std::move(name), std::move(conditions));
+}
+
+Task<Result<void>> delete_and_log_object(S3Request& request, pugi::xml_node element, Semaphore& concurrency) {
+  int status = 0;
+  // It also runs when a shutdown cancels the request.
+  const absl::Cleanup log_key = [&] {
+    request.log_access("DeleteObject", {.bucket = request.name.bucket, .key = element.child_value("Key")}, status);
+  };
+  const Result<void> result = co_await delete_listed_object(request, element, concurrency);
+  status = result ? 204 : get_http_status(to_s3_error(result.error()));
+  co_return result;
 }
 
 // Refuses text that the response and the access log must not quote. Returns an upper bound of the result's size.
@@ -118,7 +131,7 @@ Task<Result<void>> delete_objects(S3Request& request) {
   Semaphore concurrency(kMaxConcurrentDeletes);
   std::vector<Task<Result<void>>> deletes;
   deletes.reserve(elements.size());
-  for (const pugi::xml_node element : elements) deletes.push_back(delete_listed_object(request, element, concurrency));
+  for (const pugi::xml_node element : elements) deletes.push_back(delete_and_log_object(request, element, concurrency));
   const std::vector<Result<void>> results = co_await when_all(std::move(deletes));
 
   // A 404 must have no effect, and these deletions may be what let DeleteBucket succeed.
@@ -134,8 +147,6 @@ Task<Result<void>> delete_objects(S3Request& request) {
   XmlWriter xml("DeleteResult");
   for (size_t index = 0; index < results.size(); ++index) {
     const Result<void>& result = results[index];
-    request.log_access("DeleteObject", {.bucket = request.name.bucket, .key = elements[index].child_value("Key")},
-                       result ? 204 : get_http_status(to_s3_error(result.error())));
     if (!result || !is_quiet) add_delete_result(elements[index], result, xml);
   }
   co_return co_await request.send_xml(xml.finish_document());
