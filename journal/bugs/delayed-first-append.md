@@ -21,4 +21,6 @@ although it was signed a minute before the trip's latest append, which is this b
   `test_two_equally_delayed_attempts_do_not_recreate_the_trip` is the expected failure.
 - A first append with other bytes that was signed in the same second as the key's latest append, if the deletion follows that append
   within 1 s, and the delayed append follows the deletion within 1 s. [A later fix](delayed-append-joins-next-trip.md) refuses the others.
-- A delay of over a day, which only a presigned URL's signature outlasts.
+- A delay of over a day, which only a presigned URL's signature outlasts. With all clocks advanced by 26 hours, such a URL got 200 on real processes.
+  Refusing signatures of that age would end the URLs' lifetime of 7 days, and keeping tombstones for as long would take 7 times their memory. Neither was built.
+  `MutationPlanTest.FirstAppendIsKnownToRecreateATripAfterADay` is the expected failure.

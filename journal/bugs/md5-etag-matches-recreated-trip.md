@@ -12,6 +12,8 @@ change of its metadata. Limiting every MD5 would break readers that follow a tri
 The first version required the range to *end* within the upload. An independent tester (a model) of the fix showed that this failed those
 downloads after all, because boto3's last range is open-ended.
 
-**What remains.** A deleted trip is remembered for a day. A reader that resumes later still gets the successor's bytes beyond the size that it saw with that ETag.
+**What remains.** A deleted trip is remembered for a day. A reader that resumes later still gets the successor's bytes beyond the size that it saw with that ETag. With all clocks advanced by 26 hours, it got 206 on real processes.
+Its request equals that of a reader who follows the successor, so only a tombstone that is kept for ever could refuse it.
+`MutationPlanTest.Md5IsKnownToMatchTheAppendsOfASuccessorAfterADay` is the expected failure.
 
 **Test.** `test_md5_etag_of_a_deleted_trip_matches_only_the_bytes_that_it_covers`.

@@ -8,6 +8,7 @@ import subprocess
 import time
 from urllib.parse import urlsplit
 
+import pytest
 from support.cluster import is_process_running
 from support.faults import pause_nodes
 from support.operations import SMALL_SHAPE, connect_client, fetch_probe
@@ -85,6 +86,23 @@ def test_keys_of_aborted_requests_are_in_the_access_log(start_cluster):
     log = (cluster.directory / "logs" / "gateway-0-access.log").read_text()
     assert "operation=DeleteObject bucket=trips key=deleted" in log
     assert "operation=CopySource bucket=trips key=source" in log
+
+
+class MissingLogLineError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=MissingLogLineError, reason="journal/bugs/kill-omits-access-log-lines.md")
+def test_request_that_precedes_a_kill_is_in_the_access_log(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE | {"gateways": 1})
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    for trial in range(10):  # A kill may directly follow a write of the log.
+        for _ in range(20):
+            assert client.send_request("HEAD", f"/trips/{trial}").status == 404
+        cluster.signal_node("gateway-0", signal.SIGKILL)
+        if (cluster.directory / "logs" / "gateway-0-access.log").read_text().count(f" key={trial} ") < 20:
+            raise MissingLogLineError
+        cluster.start_node("gateway-0")
 
 
 def test_idle_connections_do_not_block_the_health_probe(shared_cluster):

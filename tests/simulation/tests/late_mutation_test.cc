@@ -130,7 +130,6 @@ TEST_F(LateMutationTest, SuspendedOwnerIsKnownToExecuteADelayedMutation) {
   const Outcome outcome = run_task(client.get_object(trip)).outcome;
   ASSERT_TRUE(outcome == Outcome::kSucceeded || outcome == Outcome::kNotFound);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kSucceeded), "Outcome::kSucceeded");
-  expected_violation = testing::HasSubstr("not linearizable");
 }
 
 TEST_F(LateMutationTest, ShortStallRefusesNothing) {

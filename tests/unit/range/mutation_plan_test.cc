@@ -1,7 +1,9 @@
 #include "range/mutation_plan.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "protocol/etag.h"
 #include "protocol/keys.h"
 #include "protocol/object_attributes.h"
 #include "support/manual_runtime.h"
@@ -9,6 +11,8 @@
 
 namespace zonestore {
 namespace {
+
+constexpr int64_t kDayMs = 86'400'000;
 
 struct MutationPlanTest : testing::Test {
   MutationPlanTest() {
@@ -149,6 +153,25 @@ TEST_F(MutationPlanTest, OtherBytesRecreateATripOnlyWhileTheSecondOfTheirSignatu
   EXPECT_FALSE(is_recreation_refused(120'400, 120'900, /*crc=*/2));
   EXPECT_TRUE(is_recreation_refused(121'000, 121'001, /*crc=*/2));
   EXPECT_TRUE(is_recreation_refused(120'001, 121'001, /*crc=*/2));
+}
+
+// An expected failure. See journal/bugs/delayed-first-append.md.
+TEST_F(MutationPlanTest, FirstAppendIsKnownToRecreateATripAfterADay) {
+  EXPECT_TRUE(is_recreation_refused(121'000, 120'000 + kDayMs, /*crc=*/1));
+  const bool is_refused = is_recreation_refused(121'000, 121'000 + kDayMs, /*crc=*/1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+}
+
+// An expected failure. See journal/bugs/md5-etag-matches-recreated-trip.md.
+TEST_F(MutationPlanTest, Md5IsKnownToMatchTheAppendsOfASuccessorAfterADay) {
+  index.remove_object(key, 120'000);
+  WriteRequest put;
+  put.digests.md5 = Md5Digest("0123456789abcdef");
+  context.min_now_ms = 120'000 + kDayMs;
+  const std::string etag = format_etag(commit_write(context.min_now_ms, put));
+  const ObjectFields successor = commit_write(context.min_now_ms, make_first_append(/*crc=*/1));
+  const bool matches_etag = matches_current_or_earlier_etag(successor.to_message({}), etag, /*start_offset=*/0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(matches_etag), "matches_etag");
 }
 
 }  // namespace
