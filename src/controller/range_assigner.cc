@@ -80,7 +80,7 @@ void RangeAssigner::record_report(const Member& owner, const pb::RangeReport& re
     range->report.set_stall_reason(report.stall_reason());
     *range->report.mutable_awaited_replicas() = report.awaited_replicas();
   }
-  if (report.state() != pb::RANGE_STATE_RECOVERING) range->excused_stall = {};
+  if (report.stalled_ms() * 1ms < range->excused_stall) range->excused_stall = {};
   if (awaits_absent_replicas(state_, *range)) range->excused_stall = report.stalled_ms() * 1ms;
   if (report.state() == pb::RANGE_STATE_STOPPED) {
     state_.assignment_needed.notify_all();

@@ -6,6 +6,7 @@
 
 #include "controller/load_model.h"
 #include "controller/target_map.h"
+#include "format/record_limits.h"
 
 namespace zonestore {
 namespace {
@@ -17,9 +18,26 @@ bool is_absent(const ClusterState& state, const pb::Replica& replica) {
                                  : !is_drive_serving(state, replica.target_id(), replica.drive_id());
 }
 
+bool can_commit_records(const ClusterState& state) {
+  std::set<std::string_view> domains;
+  for (const auto& [node_id, node] : state.nodes) {
+    const auto is_writable = [&](const pb::DriveReport& drive) { return node.is_drive_writable(drive); };
+    if (std::ranges::any_of(node.drives, is_writable) && is_target_reporting(state, node_id))
+      domains.insert(node.failure_domain);
+    if (domains.size() == kReplicaCount) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool awaits_absent_replicas(const ClusterState& state, const RangeEntry& range) {
+  // This owner still serves reads, but the next one's recovery would have to commit the pending records first.
+  if (range.has_report() && range.report.state() == pb::RANGE_STATE_SERVING) {
+    const Member* owner = state.find_owner(range);
+    return range.report.stalled_ms() > 0 && !can_commit_records(state) && owner != nullptr &&
+           !state.has_unreachable_target(*owner);
+  }
   const auto& replicas = range.report.awaited_replicas();
   return range.has_report() && !replicas.empty() &&
          std::ranges::all_of(replicas, [&](const pb::Replica& replica) { return is_absent(state, replica); });

@@ -7,7 +7,7 @@
 // What recovering ranges wait for, and what an operator can do about it.
 namespace zonestore {
 
-// Returns whether the range's recovery waits only for targets and drives that no other owner could reach either.
+// Returns whether the range's recovery or log waits only for targets and drives that no other owner could reach either.
 bool awaits_absent_replicas(const ClusterState& state, const RangeEntry& range);
 
 // Returns one problem for each absent target or drive that a recovery waits for, the most awaited first.

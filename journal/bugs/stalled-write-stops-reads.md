@@ -1,0 +1,16 @@
+# With one of three failure domains down, one mutation stopped its range's reads
+
+**Found by** an independent tester (a model) of the S3 clients.
+
+**Symptom.** One of three targets was stopped, as in a rolling restart, and a DELETE got 503. From 7 s later, every GET of that range got 503 too,
+until the target returned.
+
+**Cause.** The DELETE's record could not commit, so the controller reassigned the stalled range. The new owner's recovery needs three failure
+domains before it serves anything. A scenario showed the same for any write that was in progress at the failure, so under load every range was affected.
+
+**Fix.** While fewer than three failure domains have a writable target, a serving range's stall does not count, unless its owner misses a target
+that the controller hears. Refusing deletes at admission, as the tester proposed, would not cover the writes in progress, or GC's records.
+
+**What remains.** If the owner fails too, its range [still waits](failover-needs-three-domains.md).
+
+**Test.** `TwoDomainsTest`.

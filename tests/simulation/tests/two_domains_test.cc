@@ -1,0 +1,43 @@
+#include "simulation/tests/scenario_fixture.h"
+
+namespace zonestore::simulation {
+namespace {
+
+// One of three failure domains is down, so no record commits.
+class TwoDomainsTest : public ScenarioTest {
+ protected:
+  TwoDomainsTest() : ScenarioTest({.target_count = 3, .failure_domain_count = 3}) {
+    append_chunks(1);
+    put_object("other", 1000);
+    target.process.crash_process();
+  }
+
+  void expect_reads_until_target_returns() {
+    for (int count = 0; count < 60; ++count) {
+      simulator.run_for(1s);
+      const Response response = run_task(client.get_object(trip, {}, {}));
+      ASSERT_EQ(response.observation.bytes.size(), trip_size) << response.error.value_or(Error()).message;
+    }
+    target.process.start_process();
+    simulator.run_for(5s);
+    append_chunks(1);
+  }
+
+  Node& target = *cluster.get_nodes(Role::kTarget).front();
+};
+
+TEST_F(TwoDomainsTest, ReadsContinueAfterADelete) {
+  simulator.run_for(3s);
+  EXPECT_NE(delete_object("other").outcome, Outcome::kSucceeded);
+  expect_reads_until_target_returns();
+}
+
+TEST_F(TwoDomainsTest, ReadsContinueAfterAWriteThatMetTheFailure) {
+  const uint64_t id = client.allocate_id();
+  const Request put{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 1000)};
+  EXPECT_NE(run_task(client.execute_request({kMainBucket, "other"}, put)).outcome, Outcome::kSucceeded);
+  expect_reads_until_target_returns();
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
