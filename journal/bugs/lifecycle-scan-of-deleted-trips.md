@@ -8,4 +8,7 @@ for up to 0.55 s every 5 s. With 16 million, the range failed over six times in 
 **Fix.** The step also ends after 4,096 deleted keys, as a listing's does. The other scans were checked for the same mistake:
 [those of uploads](scans-of-many-parts.md) had it.
 
-**Test.** `BoundedScanTest.ExpirationYieldsAmongDeletedTrips`.
+That check missed the loop over the rules' prefixes. An independent tester (a model) of the limits measured waits of 1.3 s with a million rules, so
+a step now also ends after 128 prefixes.
+
+**Tests.** `BoundedScanTest.ExpirationYieldsAmongDeletedTrips` and `ExpirationYieldsAmongRulesWithoutObjects`.

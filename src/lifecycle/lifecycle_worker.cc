@@ -56,8 +56,10 @@ Task<> LifecycleWorker::repeat_pass(Task<Result<void>> (LifecycleWorker::*run_pa
 Task<Result<void>> LifecycleWorker::expire_objects() {
   ZS_CO_ASSIGN(const auto buckets, co_await rules_.get_buckets());
   const pb::KeyInterval range_interval = range_.get_root().interval();
+  size_t prefix_count = 0;
   for (const auto& [bucket_id, bucket] : *buckets) {
     for (const std::string& prefix : list_expiration_prefixes(bucket.settings())) {
+      if (++prefix_count % kEntriesPerStep == 0) co_await runtime_.sleep_for(kStepInterval);
       const std::string start_key = make_index_key(bucket_id, prefix);
       const pb::KeyInterval interval = make_interval(start_key, get_prefix_end(start_key));
       if (!has_overlap(interval, range_interval)) continue;

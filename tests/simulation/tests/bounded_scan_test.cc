@@ -1,5 +1,6 @@
 #include "range/object_queries.h"
 #include "simulation/tests/scenario_fixture.h"
+#include "simulation/workload/service_calls.h"
 
 namespace zonestore::simulation {
 namespace {
@@ -17,10 +18,19 @@ class BoundedScanTest : public ScenarioTest {
     return run_task(client.create_multipart({kMainBucket, std::move(key)}, {})).value();
   }
 
+  void put_first_and_last_object() {
+    for (const char* key : {"a", "z"}) {
+      const uint64_t id = client.allocate_id();
+      Request request{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 1)};
+      request.tags = {.id = id, .matches_expiry_rule = true};
+      ASSERT_EQ(run_task(client.execute_request({kMainBucket, key}, request)).outcome, Outcome::kSucceeded);
+    }
+  }
+
   // Starts the expiration once everything is due, and returns the time between the first two executions of the probe.
-  Duration measure_probe_interval(std::string_view probe_name) {
+  Duration measure_probe_interval(std::string_view probe_name, Task<Result<void>> start_expiration) {
     simulator.run_for(kDayLength);
-    EXPECT_TRUE(run_task(client.enable_expiry(kMainBucket)));
+    EXPECT_TRUE(run_task(std::move(start_expiration)));
     std::vector<TimePoint> times;
     simulator.on_probe = [&](Process& process, std::string_view name) {
       if (name == probe_name) times.push_back(process.get_time());
@@ -38,13 +48,22 @@ TEST_F(BoundedScanTest, ExpirationYieldsAmongDeletedTrips) {
     ASSERT_EQ(run_task(client.execute_request(name, append)).outcome, Outcome::kSucceeded);
     ASSERT_EQ(run_task(client.execute_request(name, {.kind = RequestKind::kDelete})).outcome, Outcome::kSucceeded);
   }
-  for (const char* key : {"a", "z"}) {
-    const uint64_t id = client.allocate_id();
-    Request request{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 1)};
-    request.tags = {.id = id, .matches_expiry_rule = true};
-    ASSERT_EQ(run_task(client.execute_request({kMainBucket, key}, request)).outcome, Outcome::kSucceeded);
-  }
-  EXPECT_GE(measure_probe_interval("lifecycle.object_expired"), 20ms);
+  put_first_and_last_object();
+  EXPECT_GE(measure_probe_interval("lifecycle.object_expired", client.enable_expiry(kMainBucket)), 20ms);
+}
+
+TEST_F(BoundedScanTest, ExpirationYieldsAmongRulesWithoutObjects) {
+  put_first_and_last_object();
+  const auto add_rules = [](pb::BucketSettings& settings) {
+    std::vector<std::string> prefixes = {"a", "z"};
+    for (int index = 0; index < 998; ++index) prefixes.push_back(fmt::format("empty-{}/", index));
+    for (const std::string& prefix : prefixes)
+      (*settings.add_lifecycle_rules() = make_expiry_rule()).set_prefix(prefix);
+  };
+  const auto update_bucket = [&](GatewayThread thread) {
+    return thread.service.update_bucket(kMainBucket, add_rules, nullptr);
+  };
+  EXPECT_GE(measure_probe_interval("lifecycle.object_expired", cluster.call_gateway<void>(update_bucket)), 70ms);
 }
 
 TEST_F(BoundedScanTest, ExpirationYieldsAmongThePartsOfOneUpload) {
@@ -53,7 +72,7 @@ TEST_F(BoundedScanTest, ExpirationYieldsAmongThePartsOfOneUpload) {
     ASSERT_TRUE(run_task(client.upload_part({kMainBucket, "key"}, upload_id, number, make_body(number, 1))));
   create_upload("key");
   ASSERT_EQ(run_task(client.list_multipart_uploads(kMainBucket))->entries.size(), 2);
-  EXPECT_GE(measure_probe_interval("lifecycle.upload_aborted"), 20ms);
+  EXPECT_GE(measure_probe_interval("lifecycle.upload_aborted", client.enable_expiry(kMainBucket)), 20ms);
 }
 
 TEST_F(BoundedScanTest, ListingContinuesAfterManyAbortedUploads) {
