@@ -14,4 +14,5 @@ The lifecycle worker read etcd directly, so safety depended on which of two time
 
 **Cost.** After a gateway's start or a change of any bucket, expiry waits for the first range. It was not timed.
 
-**Test.** `RestoredRuleTest.ExpiresNothing`.
+**Test.** `RestoredRuleTest.ExpiresNothing`. Its first version passed without the fix, because the refresh at a gateway's start halted the cluster.
+It now lets that refresh fail, and postpones the next.

@@ -13,7 +13,7 @@ inline constexpr uint32_t kSlowLatencyRatio = 4;
 
 // Values of Error::detail in the kUnavailable with which ReadSummary says that a drive does not serve.
 inline constexpr uint64_t kDriveDetachedDetail = 0;  // Nothing is known about it.
-inline constexpr uint64_t kDriveGoneDetail = 1;      // etcd records it as stale, or another drive as its replacement.
+inline constexpr uint64_t kDriveGoneDetail = 1;      // etcd records it as stale, or does not list it.
 inline constexpr uint64_t kDriveFailedDetail = 2;    // It has failed, or an unusable drive is attached instead.
 // The Error::detail of a copy whose reachable sources lack a record.
 inline constexpr uint64_t kRecordMissingDetail = 3;

@@ -16,7 +16,7 @@ namespace zonestore {
 enum class Absence : uint8_t {
   kSilent,  // It may be booting, slow, partitioned or detached, none of which is a loss, however long it lasts.
   kFailed,  // Its target answers that the drive returns errors. It may yet return.
-  kGone,    // etcd records its drive as stale or replaced, or an operator has declared it lost.
+  kGone,    // etcd records its drive as stale, or an operator has declared it lost.
 };
 
 // A log segment and the summaries of those replicas that have been sealed.

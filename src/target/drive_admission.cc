@@ -472,21 +472,25 @@ class DriveMounter::Admission {
     target_drives_[store.get_drive_id()] = superblock.generation();
   }
 
-  // A drive counts as replaced once the target has as many identified drives without it as it had drives with it.
+  // An empty drive does not show that the previous one is lost: it may be a new file beneath a mount point.
   std::map<uint64_t, uint64_t> list_missing_drives() const {
     std::set<uint64_t> identified_ids;
+    bool has_new_drive = false;
     for (const Candidate& candidate : candidates_) {
       if (candidate.is_accepted() || candidate.classification == Classification::kStale)
         identified_ids.insert(candidate.store->get_drive_id());
+      has_new_drive |= candidate.classification == Classification::kEmpty ||
+                       candidate.classification == Classification::kWithheld ||
+                       candidate.classification == Classification::kWaiting;
     }
     std::map<uint64_t, uint64_t> missing_drives;
     for (const pb::DriveGenerations::Drive& listed : record_.drives()) {
+      if (listed.is_stale() || identified_ids.contains(listed.drive_id())) continue;
       const size_t previous_count =
           listed.attached_drive_count() > 0 ? listed.attached_drive_count() : attached_drive_count_;
-      if (listed.is_stale() || identified_ids.contains(listed.drive_id()) || identified_ids.size() >= previous_count)
-        continue;
-      missing_drives[listed.drive_id()] =
-          attached_drive_count_ >= previous_count ? kDriveFailedDetail : kDriveDetachedDetail;
+      const bool is_unusable =
+          !has_new_drive && identified_ids.size() < previous_count && attached_drive_count_ >= previous_count;
+      missing_drives[listed.drive_id()] = is_unusable ? kDriveFailedDetail : kDriveDetachedDetail;
     }
     return missing_drives;
   }

@@ -118,6 +118,7 @@ class FaultInjector {
   Node& draw_silently_damaged_target();
   void schedule_outage_snapshot();
   Task<> run_operator();
+  Task<> poll_awaited_drives();
   void replace_content(Node& target, SimulatedMedia& drive, std::optional<SimulatedMedia::Snapshot> image);
 
   SimulatedCluster& cluster_;
@@ -138,7 +139,11 @@ class FaultInjector {
   bool has_replaced_third_target_ = false;
   Node* lost_target_ = nullptr;
   int disabled_zone_count_ = 0;
+  bool has_replaced_drive_ = false;
   TaskScope operator_scope_;
 };
+
+// Runs each `declare-lost --drive` that the status shows, unless the drive may still be attached to its target.
+Task<> declare_replaced_drives_lost(AdminClient& admin);
 
 }  // namespace zonestore::simulation

@@ -51,4 +51,28 @@ Task<> FaultInjector::run_operator() {
   }
 }
 
+Task<> FaultInjector::poll_awaited_drives() {
+  while (true) {
+    co_await cluster_.get_client_process().sleep_for(500ms);
+    co_await declare_replaced_drives_lost(cluster_.get_admin_client());
+  }
+}
+
+Task<> declare_replaced_drives_lost(AdminClient& admin) {
+  const pb::ClusterStatus status = (co_await admin.get_status()).value_or(pb::ClusterStatus());
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    const std::string command = fmt::format("`zonestore declare-lost {} --drive ", node.name());
+    for (const pb::ClusterStatus::Problem& problem : status.problems()) {
+      const size_t offset = problem.remedy().find(command);
+      if (offset == std::string::npos) continue;
+      const uint64_t drive_id = std::stoull(problem.remedy().substr(offset + command.size()), nullptr, 16);
+      const auto may_be_attached = [&](const pb::ClusterStatus::Drive& drive) {
+        return drive.drive_id() == drive_id || (drive.drive_id() == 0 && drive.state() == "failed");
+      };
+      if (std::ranges::none_of(node.drives(), may_be_attached))
+        std::ignore = co_await admin.declare_lost(node.name(), drive_id);
+    }
+  }
+}
+
 }  // namespace zonestore::simulation

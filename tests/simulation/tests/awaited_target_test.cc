@@ -1,4 +1,5 @@
 #include "base/probe.h"
+#include "simulation/faults/fault_injector.h"
 #include "simulation/tests/scenario_fixture.h"
 #include "target/target_node.h"
 
@@ -84,6 +85,8 @@ TEST_F(AwaitedTargetTest, LateTargetIsAwaitedAfterARollbackAndAWipe) {
   roll_back_target(0);
   destroy_target(*targets[1]);
   start_nodes_except({targets[2]});
+  simulator.run_for(kGracePeriod);
+  run_task(declare_replaced_drives_lost(cluster.get_admin_client()));
   simulator.run_for(15 * kGracePeriod);
   expect_wait_for({targets[2]});
   targets[2]->process.start_process();
@@ -190,10 +193,30 @@ TEST_F(AwaitedTargetTest, DeclaringTargetsLostEndsTheWait) {
   run_task(wait_for_redundancy(60s));
 }
 
-TEST_F(AwaitedTargetTest, ReplacedDrivesAreNotAwaited) {
+TEST_F(AwaitedTargetTest, DisksThatAreMountedLateAreAwaited) {
+  roll_back_target(0);
+  for (Node* target : {targets[1], targets[2]}) {
+    for (SimulatedMedia& drive : target->drives) images.insert_or_assign(&drive, drive.take_snapshot());
+    destroy_target(*target);
+  }
+  start_nodes_except({});
+  simulator.run_for(3 * kGracePeriod);
+  expect_wait_for({targets[1], targets[2]});
+  for (const size_t target_index : {1, 2}) {
+    targets[target_index]->process.crash_process();
+    roll_back_target(target_index);
+    targets[target_index]->process.start_process();
+  }
+  expect_complete_trip();
+}
+
+TEST_F(AwaitedTargetTest, ReplacedDrivesAreAwaitedUntilTheyAreDeclaredLost) {
   destroy_target(*targets[1]);
   destroy_target(*targets[2]);
   start_nodes_except({});
+  simulator.run_for(5s);
+  expect_wait_for({targets[1], targets[2]});
+  run_task(declare_replaced_drives_lost(cluster.get_admin_client()));
   expect_complete_trip();
 }
 

@@ -42,7 +42,7 @@ INSTANTIATE_TEST_SUITE_P(Placements, RestoredSnapshotTest, testing::Range(0, 6))
 
 class RestoredRuleTest : public RebuildTest {
  protected:
-  // The first lifecycle pass precedes the first refresh of the buckets.
+  // Lifecycle passes precede the second refresh of the buckets.
   RestoredRuleTest() : RebuildTest({.gateway{.bucket_refresh_interval = 1h}}) {}
 
   void set_rules(const std::vector<pb::LifecycleRule>& rules) {
@@ -63,7 +63,11 @@ TEST_F(RestoredRuleTest, ExpiresNothing) {
   CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
   set_rules({});
   put_object("later", /*size=*/1);
+  // The refresh at the gateways' start fails, because the first range is not yet available.
+  for (Node* target : cluster.get_nodes(Role::kTarget)) target->process.crash_process();
   lose_coordinator(std::move(snapshot));
+  simulator.run_for(15s);
+  for (Node* target : cluster.get_nodes(Role::kTarget)) target->process.start_process();
   simulator.run_for(10s);
   EXPECT_THAT(read_value(kHaltKey), testing::HasSubstr("its buckets have version"));
   options.halts_cluster = true;
