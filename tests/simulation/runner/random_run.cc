@@ -5,6 +5,7 @@
 #include "simulation/runner/coordinator_loss.h"
 #include "simulation/runner/test_harness.h"
 #include "simulation/workload/workload.h"
+#include "target/target_node.h"
 
 namespace zonestore::simulation {
 namespace {
@@ -18,6 +19,7 @@ constexpr uint64_t kMaxFillBytes = uint64_t{24} << 20;
 constexpr double kOutageProbability = 0.2;
 
 using Problem = TestHarness::Problem;
+using TargetDrive = std::pair<Node*, SimulatedMedia*>;
 
 struct RunConfig {
   ClusterConfig cluster;
@@ -182,6 +184,7 @@ class RandomRun {
     begin_phase("lose the coordinator");
     TaskScope clients;
     run_until_coordinator_loss(clients);
+    const std::vector<TargetDrive> serving_drives = list_serving_drives();
     const bool restores_snapshot = random_.draw_boolean(0.3);
     replace_coordinator(cluster_, restores_snapshot ? coordinator_snapshot_ : CoordinatorStore::Snapshot());
     // After a restore, the gateways start only once the rebuild has ended.
@@ -190,15 +193,18 @@ class RandomRun {
     }
     simulator_.run_for(5s);
 
-    if (!restores_snapshot && random_.draw_boolean(0.4)) rebuild_without_disks();
-    if (!restores_snapshot && random_.draw_boolean(0.3)) rebuild_and_lose_coordinator();
+    if (!restores_snapshot && random_.draw_boolean(0.4)) rebuild_without_disks(serving_drives);
+    const bool repeats_rebuild = !restores_snapshot && random_.draw_boolean(0.3);
+    may_have_missed_rebuild_ |= repeats_rebuild;
+    if (repeats_rebuild) rebuild_and_lose_coordinator();
 
     begin_phase("rebuild");
     // Failed drives and targets of earlier rounds count as missing, although their replicas were repaired.
     const RebuildOptions options{.target_count = config_.cluster.target_count,
                                  .target_timeout = 5s,
                                  .halts_cluster = restores_snapshot,
-                                 .ignores_missing_targets = true};
+                                 .ignores_missing_targets = true,
+                                 .accepts_old_drives = may_have_missed_rebuild_};
     Result<RebuildReport> report = rebuild_.run_command(options, random_.draw_integer(1, 30));
     if (has_error(report, ErrorCode::kConnectionLost)) report = rebuild_.run_command(options);
     if (!report) simulator_.report_violation("the rebuild failed: " + report.error().message);
@@ -216,28 +222,38 @@ class RandomRun {
     coordinator_snapshot_ = cluster_.get_coordinator_store().get_snapshot();
   }
 
-  // Disks in three failure domains are not mounted. The rebuild must refuse, and leave nothing that harms the next.
-  void rebuild_without_disks() {
+  std::vector<TargetDrive> list_serving_drives() const {
+    std::vector<TargetDrive> drives;
+    for (Node* target : cluster_.get_nodes(Role::kTarget)) {
+      if (!target->process.is_running() || !target->target->is_ready()) continue;
+      for (SimulatedMedia& drive : target->drives) {
+        if (target->get_reported_state(drive) == pb::DRIVE_STATE_HEALTHY) drives.emplace_back(target, &drive);
+      }
+    }
+    return drives;
+  }
+
+  // Some of `drives` are not mounted. The rebuild must refuse, and leave nothing that harms the next.
+  void rebuild_without_disks(std::vector<TargetDrive> drives) {
     begin_phase("rebuild without disks");
-    std::vector<Node*> targets = cluster_.get_nodes(Role::kTarget);
-    std::erase_if(targets, [](const Node* target) { return !target->process.is_running(); });
+    const size_t domain_count = random_.draw_value({1, 2, 3, 3});
     std::vector<std::tuple<Node*, SimulatedMedia*, SimulatedMedia::Snapshot>> disks;
     std::set<size_t> domains;
-    while (domains.size() < kReplicaCount && !targets.empty()) {
-      Node* target = random_.draw_element(targets);
-      std::erase(targets, target);
+    while (domains.size() < domain_count && !drives.empty()) {
+      const auto [target, drive] = random_.draw_element(drives);
+      std::erase_if(drives, [&](const TargetDrive& other) { return other.first == target; });
       domains.insert(target->failure_domain);
       target->process.crash_process();
-      SimulatedMedia& drive = target->drives[random_.draw_integer(0, target->drives.size() - 1)];
-      disks.emplace_back(target, &drive, drive.take_snapshot());
-      drive.wipe_content();
+      disks.emplace_back(target, drive, drive->take_snapshot());
+      drive->wipe_content();
       if (random_.draw_boolean(0.8)) target->process.start_process();
     }
     simulator_.run_for(5s);
-    const RebuildOptions options{
-        .target_count = config_.cluster.target_count, .target_timeout = 5s, .declares_loss = true};
-    if (domains.size() == kReplicaCount && !has_error(rebuild_.run_command(options), ErrorCode::kInvalidArgument))
-      simulator_.report_violation("the rebuild did not refuse, although disks are missing in three failure domains");
+    const RebuildOptions options{.target_count = config_.cluster.target_count,
+                                 .target_timeout = 5s,
+                                 .declares_loss = domains.size() == kReplicaCount};
+    if (!domains.empty() && !has_error(rebuild_.run_command(options), ErrorCode::kInvalidArgument))
+      simulator_.report_violation("the rebuild did not refuse, although disks are missing");
     for (auto& [target, drive, image] : disks) {
       target->process.crash_process();
       drive->restore_snapshot(std::move(image));
@@ -397,6 +413,7 @@ class RandomRun {
   HealthChecker health_checker_{cluster_, harness_.durability};
   RebuildCommand rebuild_{cluster_};
   CoordinatorStore::Snapshot coordinator_snapshot_;
+  bool may_have_missed_rebuild_ = false;  // etcd was lost before every target had seen the end of one.
 };
 
 }  // namespace
