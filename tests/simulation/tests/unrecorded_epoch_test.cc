@@ -209,6 +209,8 @@ TEST_F(UnrecordedEpochTest, UsesTheLastIntactCopyOfTheNewestCheckpoint) {
 
 TEST_F(UnrecordedEpochTest, ObservedDeleteOutlivesTheOnlyCopyThatARebuildFound) {
   put_object("deleted", 1000);
+  // A gateway that has not yet loaded the bucket would not forward the request.
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) expect_complete_trip({.gateway = gateway});
   for (Node* target : targets.subspan(1)) target->process.pause_process();
   ASSERT_FALSE(delete_object("deleted").is_definite());
   lose_coordinator();
