@@ -133,7 +133,7 @@ Task<> SegmentRepairer::rewrite_segment(SegmentId segment_id, Replacement replac
 
 std::optional<Replacement> SegmentRepairer::choose_replacement(const pb::Segment& segment,
                                                                const ReplacementPlan& plan) {
-  const bool outranks_ingest = plan.is_urgent() || context_.space.is_repair_small();
+  const bool outranks_ingest = plan.is_urgent() || is_repair_small(context_.space.get_cluster_space());
   const pb::ZoneClass zone_class = outranks_ingest ? pb::ZONE_CLASS_OVERFLOW : pb::ZONE_CLASS_DATA;
   // An empty target gets most attempts. Those that it refuses spread over the others, as far as those have space.
   const auto get_weight = [&](const TargetInfo& target) {
@@ -144,7 +144,7 @@ std::optional<Replacement> SegmentRepairer::choose_replacement(const pb::Segment
   for (const int index : plan.replaced_indexes) {
     // The replacement of a defective replica on a healthy drive frees a zone.
     const bool adds_zone = get_copy_state(context_.view, segment, segment.replicas(index)) != ReplicaState::kHealthy;
-    if (adds_zone && !plan.is_urgent() && context_.space.lacks_repair_space()) continue;
+    if (adds_zone && !plan.is_urgent() && context_.space.must_postpone_repair()) continue;
     if (const std::optional<uint32_t> target_id = copier_.choose_destination(segment, index, get_weight)) {
       return Replacement{index, *target_id, zone_class,
                          plan.is_urgent() ? pb::COPY_PRIORITY_LAST_COPY : pb::COPY_PRIORITY_REPAIR};

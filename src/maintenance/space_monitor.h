@@ -29,9 +29,10 @@ struct Headroom {
   bool is_low() const { return get_pressure() >= kOverloadPressure; }
 
   size_t domain_count = 0;
-  double bytes = 0;           // Above the reserves, counting one replica.
-  double throttle_bytes = 0;  // The value of `bytes` when every target is at its throttle watermark.
-  double collect_bytes = 0;   // The same for the collect watermark.
+  double bytes = 0;             // Above the reserves, counting one replica.
+  double throttle_bytes = 0;    // The value of `bytes` when every target is at its throttle watermark.
+  double collect_bytes = 0;     // The same for the collect watermark.
+  double reserve_fraction = 0;  // The reserves, relative to all zones.
   bool needs_collection = false;
   double mean_pressure = 0;  // Over the duration of some tens of evacuations.
   // GC's rate for all ranges together. It grows with the square of the targets' pressures.
@@ -48,12 +49,8 @@ class SpaceMonitor {
   double get_live_fraction() const;
   // True if waiting for GC is pointless: only deletes or more drives can provide space.
   bool is_cluster_full() const;
-  // True if a complete repair leaves most of the space that is not live to ingest. It then runs at any fill.
-  bool is_repair_small() const {
-    return cluster_space_.live_bytes() + (3 * cluster_space_.missing_bytes()) <= cluster_space_.capacity_bytes();
-  }
-  // True if the third copies wait for more capacity, because they would leave too little to ingest.
-  bool lacks_repair_space() const { return !is_repair_small() && exceeds_fill_ceiling(cluster_space_); }
+  // True if the third copies wait: because they would leave GC too few free zones, or while writes wait for those.
+  bool must_postpone_repair();
   // True if GC is slow because of the fill, or will be once all data has three copies.
   bool lacks_capacity() const;
   // Errors: kNoSpace, if the free zones cannot supply the first segments and the reserve of that many more ranges.

@@ -13,6 +13,16 @@ inline bool exceeds_fill_ceiling(const pb::ClusterSpace& space) {
          kFillCeiling * static_cast<double>(space.capacity_bytes());
 }
 
+// True if a complete repair leaves most of the space that is not live to ingest. It then runs at any fill.
+inline bool is_repair_small(const pb::ClusterSpace& space) {
+  return space.live_bytes() + (3 * space.missing_bytes()) <= space.capacity_bytes();
+}
+
+// True if the third copies would leave too little to ingest.
+inline bool lacks_repair_space(const pb::ClusterSpace& space) {
+  return !is_repair_small(space) && exceeds_fill_ceiling(space);
+}
+
 // A write needs three targets, so one empty target relieves a full cluster only through moves of replicas.
 inline bool are_moves_urgent(const pb::ClusterSpace& space) {
   return exceeds_fill_ceiling(space) || space.gc().is_out_of_space();

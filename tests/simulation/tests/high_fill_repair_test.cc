@@ -1,0 +1,67 @@
+#include "simulation/tests/scenario_fixture.h"
+
+namespace zonestore::simulation {
+namespace {
+
+constexpr uint64_t kObjectSize = 15'400;
+constexpr uint64_t kObjectsPerZone = 16;
+
+// Without one target, three copies of the data exceed kFillCeiling.
+class HighFillRepairTest : public ScenarioTest {
+ protected:
+  HighFillRepairTest()
+      : ScenarioTest({.gateway_count = 1,
+                      .geometry{.zone_count = 512, .zone_capacity_bytes = 256 << 10},
+                      .target{.scrub_interval = 24h}}) {}
+
+  pb::ClusterStatus get_status() { return run_task(cluster.get_admin_client().get_status()).value(); }
+
+  void fill_cluster(double fill) {
+    const auto count = static_cast<uint64_t>(fill * 6 * 512 / kReplicaCount * kObjectsPerZone);
+    while (object_count < count) put_object(std::to_string(object_count++), kObjectSize);
+    simulator.run_for(5s);
+  }
+
+  Node& target = *cluster.get_nodes(Role::kTarget).front();
+  uint64_t object_count = 0;
+};
+
+TEST_F(HighFillRepairTest, RepairsAboveTheCeilingIfTheCopiesFit) {
+  fill_cluster(0.79);
+  // Repair needs the space of this garbage, which is so sparse that GC collects it only at a high pressure.
+  for (uint64_t index = 0; index < object_count; index += 10) put_object(std::to_string(index), kObjectSize);
+  destroy_target(target);
+  simulator.run_for(2min);
+  const pb::ClusterStatus status = get_status();
+  EXPECT_EQ(status.under_replicated_segments(), 0);
+  EXPECT_GT(status.fill(), 0.9);
+  EXPECT_EQ(durability.find_under_replicated_chunk().value_or(""), "");
+  put_object("new", kObjectSize);
+}
+
+TEST_F(HighFillRepairTest, RepairThatDoesNotFitLeavesTheZonesToWrites) {
+  fill_cluster(0.815);
+  destroy_target(target);
+  simulator.run_for(2min);
+  EXPECT_GT(get_status().under_replicated_segments(), 0);
+  for (uint64_t index = 0; index < object_count; index += 10) put_object(std::to_string(index), kObjectSize);
+}
+
+TEST_F(HighFillRepairTest, ErasesStaleDriveWhoseZonesRepairNeeds) {
+  SimulatedMedia& drive = target.drives.front();
+  const SimulatedMedia::Snapshot snapshot = drive.take_snapshot();
+  fill_cluster(0.85);
+  target.process.crash_process();
+  durability.replace_drive(drive, [&] { drive.restore_snapshot(snapshot); });
+  target.process.start_process();
+  ASSERT_TRUE(simulator.run_until([&] { return target.get_reported_state(drive) == pb::DRIVE_STATE_STALE; }, 10s));
+  for (uint64_t index = 0; index < 60; ++index) {
+    put_object(std::to_string(index), kObjectSize);
+    simulator.run_for(500ms);
+  }
+  EXPECT_EQ(target.get_reported_state(drive), pb::DRIVE_STATE_HEALTHY);
+  run_task(wait_for_redundancy(60s));
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
