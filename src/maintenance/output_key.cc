@@ -57,16 +57,20 @@ std::optional<OutputKey> make_rewrite_key(const MaintenanceContext& context, con
   OutputKey key;
   std::ranges::transform(segment.replicas(), key.target_ids.begin(), &pb::Replica::target_id);
   key.target_ids.at(replica_index) = target_id;
-  const auto get_weight = [&](const TargetInfo& target) { return context.space.count_spare_zones(target.target_id); };
   for (int index = 0; index < kReplicaCount; ++index) {
     uint32_t& member_id = key.target_ids.at(index);
-    if (index == replica_index ||
-        (context.space.accepts_copies(member_id) && context.space.count_spare_zones(member_id) > 0))
-      continue;
+    if (index == replica_index) continue;
+    const double spare_count = context.space.accepts_copies(member_id) ? context.space.count_spare_zones(member_id) : 0;
+    // A rewrite takes more zones than it frees. The segment's own targets would fill up while others stay empty.
+    const auto get_weight = [&](const TargetInfo& target) {
+      return std::max(0.0, context.space.count_spare_zones(target.target_id) - (2 * spare_count));
+    };
     const std::array kept_ids{key.target_ids.at((index + 1) % kReplicaCount),
                               key.target_ids.at((index + 2) % kReplicaCount)};
     if (const std::optional<uint32_t> substitute_id = context.placement.choose_replacement(kept_ids, get_weight)) {
       member_id = *substitute_id;
+    } else if (spare_count > 0) {
+      continue;
     } else if (!key.deferred_target_id && !is_collectable(context, segment.replicas(index)) &&
                has_known_domain(context.view, member_id)) {
       key.deferred_target_id = member_id;

@@ -110,5 +110,29 @@ TEST_F(FourTargetZoneGeometryTest, DrainsOntoSmallerZones) {
     ASSERT_THAT(locate_first_segment(name), testing::Not(testing::Contains(targets[1])));
 }
 
+class FiveTargetZoneGeometryTest : public ZoneGeometryTest {
+ protected:
+  FiveTargetZoneGeometryTest() : ZoneGeometryTest(5) {}
+};
+
+// The data fits only if few of the rewritten segments are on both remaining targets with large zones.
+TEST_F(FiveTargetZoneGeometryTest, DrainOntoSmallerZonesLeavesZonesForWrites) {
+  destroy_target(*targets[0]);
+  destroy_target(*targets[1]);
+  write_objects(600, kChunkSize);
+  for (Node* target : {targets[0], targets[1]})
+    replace_drive(*target, {.zone_count = 2 * kZoneCount, .zone_capacity_bytes = kZoneBytes / 2, .block_size = 512});
+  cluster.request_drain(*targets[2], /*is_draining=*/true);
+  for (int count = 0; count < 60; ++count) {
+    simulator.run_for(500ms);
+    const Duration start_time = simulator.get_time();
+    put_object("overwritten", kChunkSize);
+    ASSERT_LT(to_seconds(simulator.get_time() - start_time), 0.5);
+  }
+  ++object_count;
+  EXPECT_EQ(get_status().draining_segments(), 0);
+  expect_intact_objects();
+}
+
 }  // namespace
 }  // namespace zonestore::simulation
