@@ -19,6 +19,7 @@ from urllib.parse import quote, urlencode
 
 import boto3
 from boto3.exceptions import Boto3Error
+from botocore.auth import AUTH_TYPE_MAPS, S3SigV4Auth
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 from urllib3.exceptions import HTTPError
@@ -59,12 +60,24 @@ class Bucket:
 
 
 class HeaderValue(str):
-    """Without awscrt, botocore signs " ".join(value.split()), but a signature must keep non-ASCII white space."""
+    """Text that botocore signs and sends byte for byte. Surrogates represent the bytes that are not UTF-8."""
 
     __slots__ = ()
 
+    def encode(self, encoding: str = "utf-8", errors: str = "surrogateescape") -> bytes:
+        return super().encode(encoding, errors)
+
     def split(self, sep: str | None = None, maxsplit: SupportsIndex = -1) -> list[str]:
-        return [part.decode() for part in self.encode().split(sep.encode() if sep else None, maxsplit)]
+        """A signature normalizes only ASCII white space."""
+        return [
+            part.decode(errors="surrogateescape")
+            for part in self.encode().split(sep.encode() if sep else None, maxsplit)
+        ]
+
+
+class HeaderValueSigner(S3SigV4Auth):
+    def canonical_request(self, request: Any) -> str:
+        return HeaderValue(super().canonical_request(request))
 
 
 def add_headers_parameter(client: Any) -> None:
@@ -78,6 +91,8 @@ def add_headers_parameter(client: Any) -> None:
 
     client.meta.events.register("provide-client-params.s3.PutObject", save_headers)
     client.meta.events.register("before-call.s3.PutObject", add_headers)
+    AUTH_TYPE_MAPS["header-value"] = HeaderValueSigner
+    client.meta.events.register("choose-signer.s3.PutObject", lambda **_: "header-value")
 
 
 def read_state(bucket: Bucket, key: str, head: Any) -> ObjectState:
@@ -88,7 +103,7 @@ def read_state(bucket: Bucket, key: str, head: Any) -> ObjectState:
         etag=head["ETag"],
         is_closed=FINAL_HEADER in headers,
         headers={
-            name: value.encode("latin-1").decode(errors="backslashreplace")
+            name: value.encode("latin-1").decode(errors="surrogateescape")
             for name, value in headers.items()
             if name in STORED_HEADERS or name.startswith("x-amz-meta-")
         },

@@ -8,4 +8,6 @@
 
 **Fix.** The program passes a subclass of `str` that splits only at ASCII white space. Accepting that signature at the gateway would make different values sign alike.
 
-**Test.** `test_restore_keeps_non_ascii_white_space`, with both signers.
+The same tester noticed that the backup replaced bytes that are not UTF-8 by escape sequences. It now stores them as surrogates, and the restore has a signer that encodes those.
+
+**Test.** `test_restore_keeps_the_bytes_of_metadata`, with and without awscrt.

@@ -99,19 +99,19 @@ def test_restore_reproduces_each_kind_of_object(start_cluster, run_runbook_comma
 
 
 @pytest.mark.parametrize("uses_crt", [False, True])
-def test_restore_keeps_non_ascii_white_space(start_cluster, run_runbook_command, monkeypatch, uses_crt):
+def test_restore_keeps_the_bytes_of_metadata(start_cluster, run_runbook_command, monkeypatch, uses_crt):
     monkeypatch.setenv("BOTO_DISABLE_CRT", str(not uses_crt))
     cluster = start_cluster(**SMALL_SHAPE)
     client = create_bucket(cluster, BUCKET)
     create_bucket(cluster, BACKUP_BUCKET)
-    value = "9:30\u202fAM\u3000voil\u00e0\u00a0"
-    field = {"x-amz-meta-note": value}
-    form = client.generate_presigned_post(BUCKET, TRIP, Fields=dict(field), Conditions=[field])
+    value = "9:30\u202fAM\u3000voil\u00e0\u00a0".encode() + b"\xe9 \xa0"
+    form = client.generate_presigned_post(BUCKET, TRIP, Conditions=[["starts-with", "$x-amz-meta-note", ""]])
+    form["fields"]["x-amz-meta-note"] = value
     requests.post(form["url"], data=form["fields"], files={"file": b"clip"}, timeout=60).raise_for_status()
     run_runbook_command("backup", cluster, cluster)
     client.delete_object(Bucket=BUCKET, Key=TRIP)
     run_runbook_command("restore", cluster, cluster)
-    assert client.head_object(Bucket=BUCKET, Key=TRIP)["Metadata"]["note"].encode("latin-1") == value.encode()
+    assert client.head_object(Bucket=BUCKET, Key=TRIP)["Metadata"]["note"].encode("latin-1") == value
 
 
 def test_failed_backup_keeps_earlier_objects(start_cluster, run_runbook_command):
