@@ -11,6 +11,8 @@ domains before it serves anything. A scenario showed the same for any write that
 **Fix.** While fewer than three failure domains have a writable target, a serving range's stall does not count, unless its owner misses a target
 that the controller hears. Refusing deletes at admission, as the tester proposed, would not cover the writes in progress, or GC's records.
 
+A stall can now last as long as the outage. So a mutation no longer waits for its key behind a stalled log, where its retries would use up the range's limit of requests.
+
 **What remains.** If the owner fails too, its range [still waits](failover-needs-three-domains.md).
 
 **Test.** `TwoDomainsTest`.

@@ -39,5 +39,12 @@ TEST_F(TwoDomainsTest, ReadsContinueAfterAWriteThatMetTheFailure) {
   expect_reads_until_target_returns();
 }
 
+TEST_F(TwoDomainsTest, RetryDoesNotQueueBehindAnUncommittedRecord) {
+  EXPECT_FALSE(delete_object("other").is_definite());
+  simulator.run_for(3s);
+  const Response retry = run_task(client.execute_request({kMainBucket, "other"}, {.kind = RequestKind::kDelete}));
+  EXPECT_THAT(retry.error.value_or(Error()).message, testing::HasSubstr("writes are refused"));
+}
+
 }  // namespace
 }  // namespace zonestore::simulation
