@@ -8,6 +8,8 @@
 
 **Fix.** A request on a connection above the limit takes the slot of the oldest connection that has had no valid signature. Among the 256 connections above the limit, a new one closes the oldest.
 
+The first version left the admitted connection with the idle timeout of a refused one, 2 s, as an independent tester (a model) of the fix showed.
+
 **Rejected.** Evicting when a connection is accepted would, in a burst of reconnections, always close the TLS handshake that is about to finish. A shorter idle
 timeout only raises the rate that fills the port. A limit per address would refuse a proxy.
 

@@ -152,9 +152,9 @@ class HttpServerImpl final : public HttpServer {
                          {.max_header_bytes = options.max_header_bytes,
                           .stall_timeout = options.stall_timeout,
                           .min_progress_bytes = kMinBodyProgressBytes});
-    const Duration idle_timeout = connection.is_admitted ? options.idle_timeout : kLingerSilenceTimeout;
     TimePoint previous_start_time;
     for (bool keep_alive = true; keep_alive;) {
+      const Duration idle_timeout = connection.is_admitted ? options.idle_timeout : kLingerSilenceTimeout;
       connection.is_idle = true;
       connection.idle_start_time = context_.loop.get_time();
       if (context_.is_draining) co_return;

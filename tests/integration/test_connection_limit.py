@@ -1,6 +1,7 @@
 """Which connections a gateway serves at `max_connections`."""
 
 import contextlib
+import time
 
 import pytest
 from support.operations import SMALL_SHAPE, connect_client
@@ -33,6 +34,7 @@ def test_only_connections_with_credentials_fill_the_port(client, sent_bytes):
             connections.append(stack.enter_context(client.open_connection()))
             assert send_signed_request(client, connections[-1]) == 200
         assert client.send_request("HEAD", "/trips").status == 503
+        time.sleep(2.5)  # It exceeds the idle timeout of a refused connection.
         assert {send_signed_request(client, connection) for connection in connections} == {200}
 
 
