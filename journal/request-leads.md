@@ -9,6 +9,7 @@ Each ran on real processes, with two gateways and three targets.
 | The same after an error in a 200 response | Nothing; by the code | A copy and Complete send their status only after the commit |
 | `s3cmd mv -r` gets 404 | Ten keys with `+`, a space, `%`, `?`, `//` and a trailing `/`, a trip and 20 MiB. All moved | The likely cause was [the `+` in a copy's source](bugs/plus-in-copy-source.md) |
 | s3fs in append mode extends a closed trip | s3fs 2026.9.0 got 409 for a trip of 6 MiB. One of 10 bytes became an open object of 11 | Below 5 MiB it sends GET and PUT, and a PUT may replace any object without a hold. The manual now says so |
+| HAProxy ends a stopping gateway's 10 s of draining after 2 s | Nothing; by the configuration | It is a [recorded cost](bugs/paused-gateway-behind-proxy.md). A GET may close early, and an aborted write is repeated |
 
 The other leads were bugs: [queued expirations](bugs/deleted-rule-deletes-objects.md), [an earlier MD5](bugs/md5-etag-matches-recreated-trip.md),
 [an empty last part](bugs/empty-last-part.md) and [an append with a hold](bugs/append-with-hold-exceeds-record.md).

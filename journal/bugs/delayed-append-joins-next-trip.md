@@ -11,6 +11,9 @@ were in the wrong trip. A delayed first append with other bytes also recreated a
 latest append. A self-copy keeps the value. An append that was signed earlier gets the guard's 503, also if it would only close the object. The SDK's retry
 passes, and lowers the value. Once a stamp is 1 s old, the writer's clock has left its second, so it then matches all bytes.
 
+The first version stored that wildcard in the tombstone, where an owner of 0.2.0 then matched nothing, as an independent tester (a model) of the fix showed. The tombstone
+now gets the next second instead. During an upgrade, a retry at an offset above 0 passes only through a gateway of 0.3.0.
+
 | Rejected option | Reason |
 | --- | --- |
 | Compare every append with the key's latest signing time | Refuses appends to all trips whenever a clock is set back or two writers alternate |
@@ -25,4 +28,4 @@ passes, and lowers the value. Once a stamp is 1 s old, the writer's clock has le
 
 **Tests.** `test_delayed_append_does_not_change_the_next_object`, `test_clock_that_is_set_back_costs_one_retried_append` and
 `MutationPlanTest.OtherBytesRecreateATripOnlyWhileTheSecondOfTheirSignatureMayLast`. `test_delayed_copies_do_not_recreate_the_trip` demanded 200 for other bytes of
-the stamp's second, 3 s after the deletion, which is this bug. It now expects 503, and 200 for the next second.
+the stamp's second, 3 s after the deletion, which is this bug. It now expects 503, and 200 for a later second.

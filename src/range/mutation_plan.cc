@@ -173,33 +173,41 @@ class MutationPlanner {
     return upload;
   }
 
-  uint32_t decode_min_signing_time() const {
+  pb::ObjectAttributes decode_current_attributes() const {
     pb::ObjectAttributes attributes;
-    return attributes.ParseFromString(std::string(state_.attributes)) ? attributes.min_signed_s() : 0;
+    return attributes.ParseFromString(std::string(state_.attributes)) ? attributes : pb::ObjectAttributes();
   }
 
-  // For a new version that no append creates. A self-copy continues its trip.
-  uint32_t choose_min_signing_time(bool is_self_copy) const {
-    return is_self_copy ? decode_min_signing_time() : get_min_signing_time(widened_stamp_);
+  // Returns the serialized attributes that protect a new version from late appends and from moves in progress.
+  // `signed_s` is 0 unless an append creates the version. A self-copy continues its trip.
+  std::string make_guard_attributes(bool is_self_copy, uint32_t signed_s) const {
+    if (!is_self_copy && !has_held_trip_) return {};
+    pb::ObjectAttributes guards;
+    if (is_self_copy) {
+      const pb::ObjectAttributes source = decode_current_attributes();
+      guards.set_min_signed_s(source.min_signed_s());
+      if (source.has_moved_size()) guards.set_moved_size(source.moved_size());
+    } else {
+      guards.set_min_signed_s(signed_s != 0 ? signed_s : get_min_signing_time(widened_stamp_));
+    }
+    return guards.SerializeAsString();
   }
 
   bool may_belong_to_earlier_trip(const WriteRequest& write) const {
     if (!current_) return matches_append_stamp(widened_stamp_, write);
-    return current_->replaces_trip && write.signed_s != 0 && write.signed_s < decode_min_signing_time();
+    return current_->replaces_trip && write.signed_s != 0 &&
+           write.signed_s < decode_current_attributes().min_signed_s();
   }
 
   // Completes `object`, and makes it the key's new version.
-  const pb::ObjectInfo& put_object(ObjectFields& object, std::string_view attributes, uint32_t min_signed_s = 0) {
+  const pb::ObjectInfo& put_object(ObjectFields& object, std::string_view attributes,
+                                   std::string_view guard_attributes = {}) {
     set_modification_time(object);
     object.replaces_trip = has_held_trip_;
     object.append_stamp = append_stamp_;
     pb::LogRecord& message = get_last_message();
     object.fill_message(attributes, *message.mutable_put_object());
-    if (has_held_trip_) {
-      pb::ObjectAttributes added;
-      added.set_min_signed_s(min_signed_s);
-      added.AppendToString(message.mutable_put_object()->mutable_attributes());
-    }
+    if (!guard_attributes.empty()) message.mutable_put_object()->mutable_attributes()->append(guard_attributes);
     if (current_) *message.add_drop_streams() = make_stream_id(current_->version);
     return message.put_object();
   }
@@ -268,8 +276,7 @@ class MutationPlanner {
     }
     object.is_appended = write.is_append;
     object.is_final = write.is_final || (write.is_self_copy && is_current_final());
-    put_object(object, write.attributes,
-               write.is_append ? write.signed_s : choose_min_signing_time(write.is_self_copy));
+    put_object(object, write.attributes, make_guard_attributes(write.is_self_copy, write.signed_s));
     if (write.continues_body()) *get_last_message().mutable_remove_upload() = make_stream_id(id.version, id.stream);
     return {};
   }
@@ -355,9 +362,9 @@ class MutationPlanner {
     object.md5 = Md5Digest(operation.md5());
     object.part_count = operation.parts_size();
     object.checksum = operation.checksum();
-    *response.mutable_object() =
-        put_object(object, uploads.front().attributes() + operation.extra_attributes().SerializeAsString(),
-                   choose_min_signing_time(std::ranges::any_of(listed_parts, &pb::UploadInfo::is_self_copy)));
+    *response.mutable_object() = put_object(
+        object, uploads.front().attributes() + operation.extra_attributes().SerializeAsString(),
+        make_guard_attributes(std::ranges::any_of(listed_parts, &pb::UploadInfo::is_self_copy), /*signed_s=*/0));
     *get_last_message().mutable_remove_upload() = uploads.front().id();
     return {};
   }
@@ -379,7 +386,8 @@ class MutationPlanner {
     record.set_remove_object(has_held_trip_ ? std::max(now_ms_, current_->modified_ms) : 0);
     if (!has_held_trip_ && current_->modified_ms / 1000 >= min_now_ms_ / 1000)
       record.set_removed_modified_ms(current_->modified_ms);
-    record.set_removed_append_stamp(widened_stamp_);
+    // The tombstone keeps the fingerprint, which an owner of version 0.2.0 compares.
+    record.set_removed_append_stamp(raise_signing_time(append_stamp_, get_min_signing_time(widened_stamp_)));
     *record.add_drop_streams() = make_stream_id(current_->version);
     return {};
   }

@@ -30,10 +30,9 @@ bool has_wildcard_fingerprint(uint64_t stamp) { return static_cast<uint32_t>(sta
 }  // namespace
 
 uint64_t advance_append_stamp(uint64_t stamp, const WriteFields& write) {
-  if (write.signed_s == 0) return stamp;
   const uint64_t time_bits = std::max<uint64_t>(stamp >> kSigningTimeShift, write.signed_s) << kSigningTimeShift;
   if (is_signed_first_append(write)) return time_bits | compute_fingerprint(write);
-  return time_bits | (has_wildcard_fingerprint(stamp) ? 0 : static_cast<uint32_t>(stamp));
+  return time_bits | static_cast<uint32_t>(stamp);
 }
 
 uint64_t raise_signing_time(uint64_t stamp, uint32_t signed_s) {

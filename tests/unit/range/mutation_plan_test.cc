@@ -155,6 +155,11 @@ TEST_F(MutationPlanTest, OtherBytesRecreateATripOnlyWhileTheSecondOfTheirSignatu
   EXPECT_TRUE(is_recreation_refused(120'001, 121'001, /*crc=*/2));
 }
 
+TEST_F(MutationPlanTest, TombstoneKeepsTheFingerprintForThePreviousVersion) {
+  const auto fingerprint = static_cast<uint32_t>(commit_write(120'000, make_first_append(/*crc=*/1)).append_stamp);
+  EXPECT_EQ(static_cast<uint32_t>(plan_delete(130'000).removed_append_stamp()), fingerprint);
+}
+
 // An expected failure. See journal/bugs/delayed-first-append.md.
 TEST_F(MutationPlanTest, FirstAppendIsKnownToRecreateATripAfterADay) {
   EXPECT_TRUE(is_recreation_refused(121'000, 120'000 + kDayMs, /*crc=*/1));
