@@ -290,6 +290,10 @@ uint64_t ObjectIndex::estimate_garbage_bytes() const {
   return state.stored_live_count ? state.runs.estimate_garbage_bytes(*state.stored_live_count) : 0;
 }
 
+uint64_t ObjectIndex::count_unmerged_bytes() const {
+  return has_exact_usage() ? implementation_->runs.count_unmerged_bytes() : 0;
+}
+
 void ObjectIndex::request_block_relocation(SegmentId segment_id) {
   implementation_->runs.request_relocation(segment_id);
 }

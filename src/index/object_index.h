@@ -159,6 +159,9 @@ class ObjectIndex {
   Task<Result<bool>> merge_runs(MergeMode mode = MergeMode::kAmortized, size_t max_table_bytes = SIZE_MAX);
   // Returns about how many bytes a merge of all runs would free.
   uint64_t estimate_garbage_bytes() const;
+  // Returns the size of all runs but the oldest. It bounds the bytes that are stored twice. 0 until
+  // has_exact_usage().
+  uint64_t count_unmerged_bytes() const;
   // Makes merge_runs() move the blocks that are stored in the segment.
   void request_block_relocation(SegmentId segment_id);
   void cancel_block_relocations();

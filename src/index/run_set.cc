@@ -97,7 +97,8 @@ Task<Result<bool>> RunSet::rewrite_next_table(std::optional<uint64_t> live_count
   }
   if (mode == MergeMode::kNone) co_return has_relocated;
   if (jobs_.empty() && live_count &&
-      (mode == MergeMode::kAllRuns ? count_entries(*live_count).dead_count > 0 : has_excess_garbage(*live_count))) {
+      (mode == MergeMode::kAllRuns ? runs_.size() > 1 || count_entries(*live_count).dead_count > 0
+                                   : has_excess_garbage(*live_count))) {
     jobs_.push_back({.end_index = runs_.size(), .next_name = interval_.start()});
   }
   if (jobs_.empty()) schedule_size_merge(0);
@@ -179,6 +180,10 @@ RunSet::EntryCounts RunSet::count_entries(uint64_t live_count) const {
 bool RunSet::has_excess_garbage(uint64_t live_count) const {
   const auto [retained_count, dead_count] = count_entries(live_count);
   return dead_count * kLiveEntriesPerDeadEntry > retained_count;
+}
+
+uint64_t RunSet::count_unmerged_bytes() const {
+  return runs_.empty() ? 0 : get_summary().byte_count - runs_.front()->get_summary().byte_count;
 }
 
 uint64_t RunSet::estimate_garbage_bytes(uint64_t live_count) const {

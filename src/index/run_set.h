@@ -32,6 +32,7 @@ class RunSet {
   // number of live objects and chunks in the runs, if it is known. Requires: every block is resident.
   Task<Result<bool>> rewrite_next_table(std::optional<uint64_t> live_count, MergeMode mode, size_t max_table_bytes);
   uint64_t estimate_garbage_bytes(uint64_t live_count) const;
+  uint64_t count_unmerged_bytes() const;
   void request_relocation(SegmentId segment_id) { relocated_segments_.insert(segment_id); }
   void cancel_relocations() { relocated_segments_.clear(); }
 

@@ -40,6 +40,10 @@ bool IndexCompactor::has_garbage() const {
   return state_.get_index().estimate_garbage_bytes() >= services_.targets.get_zone_capacity_bytes() / 2;
 }
 
+bool IndexCompactor::has_unmerged_runs() const {
+  return state_.get_index().count_unmerged_bytes() >= services_.targets.get_zone_capacity_bytes() / 2;
+}
+
 Task<Result<bool>> IndexCompactor::rewrite_tables(MergeMode mode) {
   // A step takes at most one zone.
   return state_.get_index().merge_runs(mode, services_.targets.get_zone_capacity_bytes() / 3 * 2);
@@ -49,7 +53,8 @@ Task<bool> IndexCompactor::merge_with_borrowed_zone() {
   if (services_.targets.lacks_zones(pb::ZONE_CLASS_LOG)) co_return false;
   state_.get_index().cancel_block_relocations();
   store_.set_merging(true);
-  const Result<bool> has_merged = co_await rewrite_tables(has_garbage() ? MergeMode::kAllRuns : MergeMode::kAmortized);
+  const Result<bool> has_merged =
+      co_await rewrite_tables(has_garbage() || has_unmerged_runs() ? MergeMode::kAllRuns : MergeMode::kAmortized);
   store_.set_merging(false);
   if (has_merged && !*has_merged) store_.retire_merge_segment();
   co_return has_merged.value_or(false);

@@ -22,6 +22,8 @@ class IndexCompactor {
   void notify_run_added() { run_added_.notify_all(); }
   // Whether a merge of all runs would free half a zone.
   bool has_garbage() const;
+  // Whether half a zone of entries may replace older ones. has_garbage() assumes that those have the mean size.
+  bool has_unmerged_runs() const;
 
   // The rest is for a checkpoint that borrows, and requires this permit, which stops maintain_index().
   Task<Semaphore::Permit> lock_tables() { return table_lock_.acquire(); }
