@@ -70,11 +70,12 @@ struct Range::Components {
   KeySampler key_sampler{};
 
   // Maintenance does not run during a close. Until the epoch is recorded, it takes retained segments that GC has
-  // already reset for lost ones.
+  // already reset for lost ones. A replica with a gap counts there only after its repair, which needs a segment.
   Task<> verify_copies_while_blocked() {
     while (true) {
       co_await runtime.sleep_for(kCopyVerificationInterval);
-      if (phase == pb::RANGE_STATE_CLOSING || !rebuild_guard.is_epoch_recorded())
+      if (phase == pb::RANGE_STATE_CLOSING || !rebuild_guard.is_epoch_recorded() ||
+          !services.targets.can_place_segment(pb::ZONE_CLASS_CHECKPOINT))
         co_await copy_verifier.verify_copies(root_store.get_root(), state.get_segments());
       co_await copy_verifier.scrub_copies(root_store.get_root(), state.get_segments());
     }

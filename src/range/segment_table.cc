@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "protocol/committed_records.h"
 
 namespace zonestore {
 
@@ -51,6 +52,10 @@ void SegmentTable::put_segment(const pb::Segment& segment) {
     entry.set_chunk_count(segment.chunk_count());
     entry.set_chunk_metadata_bytes(segment.chunk_metadata_bytes());
   }
+  if (std::pair(segment.record_limit(), count_committed_records(segment)) >
+      std::pair(entry.record_limit(), count_committed_records(entry))) {
+    *entry.mutable_skipped_bounds() = segment.skipped_bounds();
+  }
   if (segment.record_limit() > entry.record_limit()) {
     entry.set_record_limit(segment.record_limit());
     entry.set_data_time_ms(segment.data_time_ms());
@@ -71,7 +76,7 @@ void SegmentTable::add_record(RecordLocation location, size_t metadata_size) {
   const auto entry = segments_.find(location.segment_id);
   if (entry == segments_.end()) return;
   pb::Segment& segment = entry->second;
-  segment.set_record_limit(std::max(segment.record_limit(), location.record_number + 1));
+  add_committed_records(segment, location.record_number, location.record_number + 1);
   if (location.length == 0) return;
   segment.set_chunk_count(segment.chunk_count() + 1);
   segment.set_chunk_metadata_bytes(segment.chunk_metadata_bytes() + metadata_size);

@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "protocol/backing_extents.h"
+#include "protocol/committed_records.h"
 #include "protocol/keys.h"
 #include "segment/summary_reader.h"
 #include "segment/zone_report.h"
@@ -44,13 +45,13 @@ Task<> add_target_report(TargetMonitor& targets, uint32_t target_id, pb::ReportZ
     inventory->entries[entry.replica().replica_id()] = {entry.record_limit(), entry.damaged(), entry.has_only_gap()};
 }
 
-// The replica is intact if it has every record below `record_limit`.
+// The replica is intact if it has every committed record of `segment`.
 Task<CopyState> inspect_copy(TargetMonitor& targets, const Inventory& inventory, const pb::Replica& replica,
-                             uint32_t record_limit) {
+                             const pb::Segment& segment) {
   const auto entry = inventory.entries.find(replica.replica_id());
   const bool is_reported = entry != inventory.entries.end();
   if (is_reported) {
-    if (entry->second.record_limit < record_limit) co_return CopyState::kDefective;
+    if (entry->second.record_limit < segment.record_limit()) co_return CopyState::kDefective;
     if (!entry->second.is_damaged) co_return CopyState::kIntact;
     if (!entry->second.has_only_gap) co_return CopyState::kDefective;
   } else if (!inventory.drive_ids.contains(replica.drive_id())) {
@@ -62,8 +63,11 @@ Task<CopyState> inspect_copy(TargetMonitor& targets, const Inventory& inventory,
   const auto summary = co_await fetch_summary(targets, request, kReportTimeout);
   if (!is_reported)
     co_return summary && !summary->damaged() && !summary->torn_tail() ? CopyState::kAbsent : CopyState::kUnknown;
-  const auto is_needed = [&](const pb::RecordHeader& record) { return record.record_number() < record_limit; };
-  const bool is_complete = summary && std::ranges::count_if(summary->records(), is_needed) == record_limit;
+  const auto is_needed = [&](const pb::RecordHeader& record) {
+    return may_be_committed(segment, record.record_number());
+  };
+  const bool is_complete =
+      summary && std::ranges::count_if(summary->records(), is_needed) == count_committed_records(segment);
   co_return is_complete ? CopyState::kIntact : CopyState::kDefective;
 }
 
@@ -85,26 +89,24 @@ Task<CopyState> scrub_replica(SegmentServices& services, const pb::Replica& repl
 // One search for an intact copy of each segment. If `scrub_id` is not 0, a copy must also pass that scrub.
 class CopySearch {
  public:
-  CopySearch(SegmentServices& services, uint64_t scrub_id) : services_(services), scrub_id_(scrub_id) {}
+  CopySearch(SegmentServices& services, const SegmentMap& segments, uint64_t scrub_id)
+      : services_(services), segments_(segments), scrub_id_(scrub_id) {}
 
   // Returns false if the topology changes.
-  Task<bool> find_copies(const pb::RangeRoot& root, const SegmentMap& segments) {
+  Task<bool> find_copies(const pb::RangeRoot& root) {
     const uint64_t topology_version = services_.view.get_topology_version();
     pb::ReportZonesRequest request;
     *request.mutable_interval() = root.interval();
     bool has_failed = false;
-    auto next_segment = segments.begin();
+    auto next_segment = segments_.begin();
     TaskScope scope;
     for (const auto& [target_id, target] : services_.view.get_targets()) {
       if (target.is_up) scope.spawn(add_target_report(services_.targets, target_id, request, &inventory_));
     }
     co_await scope.join_tasks();
-    for (const auto& [segment_id, segment] : segments) {
-      for (const pb::BackingExtent& extent : segment.backing_extents()) backing_ids_.insert(extent.source_segment_id());
-    }
     for (int index = 0; index < kConcurrentSegmentCount; ++index) {
       scope.spawn([&]() -> Task<> {
-        while (!has_failed && next_segment != segments.end()) {
+        while (!has_failed && next_segment != segments_.end()) {
           const pb::Segment& segment = (next_segment++)->second;
           if (segment.record_limit() == 0 || !contains_key(root.interval(), segment.interval().start())) continue;
           const bool has_copy = co_await is_intact_or_released(segment);
@@ -117,8 +119,8 @@ class CopySearch {
   }
 
  private:
-  Task<CopyState> verify_copy(const Inventory& inventory, const pb::Replica& replica, uint32_t record_limit) {
-    const CopyState state = co_await inspect_copy(services_.targets, inventory, replica, record_limit);
+  Task<CopyState> verify_copy(const Inventory& inventory, const pb::Replica& replica, const pb::Segment& segment) {
+    const CopyState state = co_await inspect_copy(services_.targets, inventory, replica, segment);
     if (state != CopyState::kIntact || scrub_id_ == 0) co_return state;
     co_return co_await scrub_replica(services_, replica, scrub_id_) == CopyState::kIntact ? state
                                                                                           : CopyState::kDefective;
@@ -133,38 +135,39 @@ class CopySearch {
       co_await add_target_report(services_.targets, extent.source().target_id(), request, &inventory);
       const RecordCopy last_copy = locate_copy(segment.backing_extents(), pb::Replica::default_instance(),
                                                extent.first_record_number() + extent.record_count() - 1);
-      const CopyState state = co_await verify_copy(inventory, extent.source(), last_copy.record_number + 1);
+      const auto listed = segments_.find(extent.source_segment_id());
+      pb::Segment unlisted;
+      unlisted.set_record_limit(last_copy.record_number + 1);
+      const CopyState state =
+          co_await verify_copy(inventory, extent.source(), listed == segments_.end() ? unlisted : listed->second);
       if (state != CopyState::kIntact && state != CopyState::kAbsent) co_return false;
     }
     co_return !segment.backing_extents().empty();
   }
 
-  // A release need not be logged, so a segment that a drive has reset counts as released, unless an inspected drive
-  // holds it other than as a backing replica.
+  // A release need not be logged, so a segment that a drive has reset counts as released. Another
+  // replica may remain, as a backing replica or because its reset was lost.
   Task<bool> is_intact_or_released(const pb::Segment& segment) {
     bool is_reset = false;
-    bool is_held = false;
     for (const pb::Replica& replica : segment.replicas()) {
-      const CopyState state = co_await verify_copy(inventory_, replica, segment.record_limit());
+      const CopyState state = co_await verify_copy(inventory_, replica, segment);
       if (state == CopyState::kIntact) co_return true;
       is_reset |= state == CopyState::kAbsent;
-      is_held |= state == CopyState::kDefective;
     }
-    if (is_reset && (!is_held || backing_ids_.contains(segment.segment_id()))) co_return true;
-    co_return co_await has_intact_or_released_backing(segment);
+    co_return is_reset || co_await has_intact_or_released_backing(segment);
   }
 
   SegmentServices& services_;
+  const SegmentMap& segments_;
   uint64_t scrub_id_;
   Inventory inventory_;
-  std::set<SegmentId> backing_ids_;
 };
 
 }  // namespace
 
 Task<> CopyVerifier::verify_copies(pb::RangeRoot root, SegmentMap segments) {
-  CopySearch search(services_, /*scrub_id=*/0);
-  if (has_verified_copies() || !co_await search.find_copies(root, segments)) co_return;
+  CopySearch search(services_, segments, /*scrub_id=*/0);
+  if (has_verified_copies() || !co_await search.find_copies(root)) co_return;
   ZS_PROBE("recovery.copies_verified");
   verified_topology_version_ = services_.view.get_topology_version();
 }
@@ -179,8 +182,8 @@ Task<> CopyVerifier::scrub_copies(pb::RangeRoot root, const SegmentMap& segments
   for (const auto& [segment_id, segment] : segments) {
     if (!std::ranges::all_of(segment.replicas(), is_present)) under_replicated[segment_id] = segment;
   }
-  CopySearch search(services_, scrub_id);
-  if (!under_replicated.empty() && !co_await search.find_copies(root, under_replicated)) co_return;
+  CopySearch search(services_, under_replicated, scrub_id);
+  if (!under_replicated.empty() && !co_await search.find_copies(root)) co_return;
   ZS_PROBE("recovery.copies_scrubbed");
   scrub_id_ = scrub_id;
   scrubbed_topology_version_ = services_.view.get_topology_version();

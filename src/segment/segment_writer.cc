@@ -2,6 +2,7 @@
 
 #include "base/crc.h"
 #include "base/probe.h"
+#include "protocol/committed_records.h"
 
 namespace zonestore {
 namespace {
@@ -34,6 +35,7 @@ struct SegmentWriter::OpenSegment : AllocatedSegment {
 
   uint64_t used_bytes = 0;
   uint32_t next_record_number = 0;
+  uint32_t sent_record_limit = 0;
   uint32_t pending_append_count = 0;
 };
 
@@ -137,6 +139,7 @@ Task<Result<void>> SegmentWriter::append_records(std::shared_ptr<OpenSegment> op
                                                  BufferChain payload, Duration timeout) {
   pb::Segment& segment = open->segment;
   const uint32_t record_limit = open->next_record_number;
+  const uint32_t first_record_number = std::exchange(open->sent_record_limit, record_limit);
   request.root_sequence = allocator_.get_root_sequence();
   std::vector<Task<Result<WithPayload<SpaceResponse>>>> calls;
   for (const pb::Replica& replica : segment.replicas()) {
@@ -161,7 +164,7 @@ Task<Result<void>> SegmentWriter::append_records(std::shared_ptr<OpenSegment> op
   }
   if (outcome) {
     failed_targets_.clear();
-    segment.set_record_limit(std::max(segment.record_limit(), record_limit));
+    add_committed_records(segment, first_record_number, record_limit);
   } else {
     ZS_PROBE("segment_writer.append_failed");
     retire_segment(segment.segment_id());

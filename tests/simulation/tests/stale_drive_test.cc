@@ -85,7 +85,41 @@ TEST_F(StaleDriveTest, DamagedBackingReplicaDoesNotPermitErasure) {
 }
 
 // The parameter is whether the owner gateway fails with the targets.
-class UndiscoveredDamageTest : public StaleDriveTest, public testing::WithParamInterface<bool> {
+class StaleDriveOwnerTest : public StaleDriveTest, public testing::WithParamInterface<bool> {};
+
+// After its target's restart, a replica with a gap is reported as damaged.
+TEST_P(StaleDriveOwnerTest, GapsOfFailedAppendsDoNotPreventErasure) {
+  append_chunks(1);
+  const std::vector<Node*> holders = locate_trip();
+  DriveFaults& faults = holders[0]->drives.front().get_faults();
+  TaskScope scope;
+  // The second append overtakes the first, which then fails.
+  for (const Duration latency : {20ms, 0ms}) {
+    faults.min_latency = faults.max_latency = latency;
+    start_task(scope, [&]() -> Task<> {
+      const uint64_t id = client.allocate_id();
+      const Request put{.kind = RequestKind::kPut, .body = make_body(id, kChunkSize)};
+      co_await client.execute_request({kMainBucket, std::to_string(id)}, put);
+    });
+    simulator.run_for(4ms);
+  }
+  faults.append_failure_probability = 1;
+  run_until_probe("target.append_failed", [&](Process&) { faults = {}; });
+  simulator.run_for(10s);
+  run_until_probe("checkpoint.installed", [](Process&) {});
+
+  for (Node* target : holders) target->process.crash_process();
+  holders[0]->process.start_process();
+  simulator.run_for(10s);  // The scrubber finds the gap.
+  if (GetParam()) get_gateway(/*is_owner=*/true).process.crash_process();
+  fail_targets(*holders[1], *holders[2]);
+  ASSERT_TRUE(run_task(cluster.get_admin_client().declare_lost(holders[1]->process.get_name())));
+  expect_deletion_within(10s);
+}
+
+INSTANTIATE_TEST_SUITE_P(OwnerFails, StaleDriveOwnerTest, testing::Bool());
+
+class UndiscoveredDamageTest : public StaleDriveOwnerTest {
  protected:
   // Damages a payload of the trip's only remaining replica, which neither a client nor the scrubber reads afterwards.
   void expect_stale_drive_kept() {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/committed_records.h"
 #include "support/segment_services_fixture.h"
 
 namespace zonestore {
@@ -73,6 +74,24 @@ TEST_F(CopyVerifierTest, GapMattersOnlyBelowTheRecordLimit) {
   EXPECT_FALSE(verify_copies());
   summary.mutable_records(4)->set_record_number(4);
   summary.add_records()->set_record_number(6);
+  EXPECT_TRUE(verify_copies());
+}
+
+TEST_F(CopyVerifierTest, GapMattersOnlyIfItsRecordHasCommitted) {
+  report.mutable_entries(0)->set_damaged(true);
+  report.mutable_entries(0)->set_has_only_gap(true);
+  segment.clear_record_limit();
+  for (const uint32_t record_number : {0, 4, 2}) add_committed_records(segment, record_number, record_number + 1);
+  for (const uint32_t record_number : {0, 1, 3, 4}) summary.add_records()->set_record_number(record_number);
+  EXPECT_FALSE(verify_copies());
+  summary.mutable_records(2)->set_record_number(2);
+  EXPECT_TRUE(verify_copies());
+}
+
+TEST_F(CopyVerifierTest, DamagedReplicaOfAReleasedSegmentIsIgnored) {
+  report.mutable_entries(0)->set_damaged(true);
+  segment.mutable_replicas(1)->set_target_id(1);
+  report.add_healthy_drive_ids(2);
   EXPECT_TRUE(verify_copies());
 }
 
