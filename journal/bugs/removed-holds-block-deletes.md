@@ -8,11 +8,12 @@ is garbage, and that was estimated as the number of dead entries times the mean 
 A completion copies the attributes too, and dead entries of uploads were not counted at all.
 
 **Fix.** In a shortage of zones, mutations also wait once the runs after the oldest hold half a zone. That is an upper bound of what is stored twice,
-whichever requests wrote it, and a new owner computes the same figure. The wait does not apply if no merge can get a zone, because only deletes can end that state.
+whichever requests wrote it, and a new owner computes the same figure. The wait ends [if no merge can get a zone](deletes-wait-for-a-blocked-merge.md).
 
 **Not built.** An exact count of dead bytes would need the size of every replaced entry, and mutations read no block. Admitting removals
 like writes would keep a full cluster from deleting held objects.
 
-**Cost.** In a shortage, deletes can wait for a merge of the whole index that frees little. Not measured on a large index.
+**Cost.** In a shortage, deletes can wait for a merge of the whole index that frees little. In the tester's cases, 8,000 removals then took 67 s and 8,000 completions 72 s,
+in one run each on a loaded machine. All succeeded, as did every DELETE.
 
 **Tests.** `IndexQuotaTest`.

@@ -15,6 +15,17 @@ went to another one, so it admitted all 300 and the deletes stalled as before. T
 
 **Cost.** On a full cluster these requests get 507, also a new lifecycle rule. A change of settings reads etcd once more.
 
-**Not fixed.** This does not free a cluster whose reserve version 0.2.0 has already filled with tags. That needs added capacity.
+**Clusters that 0.2.0 left in this state.** `test_upgraded_full_cluster.py` opens three. With two free zones per target, deletes resume
+[after another fix](deletes-wait-for-a-blocked-merge.md), and so they do after [aborted uploads](uploads-block-deletes.md).
+
+**Not fixed.** With one free zone per target or none, reads work, but deletes need a drive added in each of three failure domains. The test for one zone is an expected failure, and checks that remedy.
+Its cause was not examined separately. In the tester's cluster, which had none, I listed every segment: none was dead. Two checkpoint segments
+would fit in one, but that copy needs a zone.
+
+| Source of a zone | Why not |
+| --- | --- |
+| Log deletes in the root, as 0.1.0 could | A rebuild of etcd would undo them, so their chunks may not be reset |
+| Reset one replica of a different segment on each target | Live data would have two copies without any fault |
+| Continue a partly written zone | A restart seals it, and fencing relies on that |
 
 **Tests.** `FullClusterTest.TagsDoNotUseUpTheReserve` and `BucketsAndTheirSettingsDoNotUseUpTheReserve`.

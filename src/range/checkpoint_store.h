@@ -42,6 +42,7 @@ class CheckpointStore : public BlockStore {
   // While it is set, blocks go to separate segments of ZONE_CLASS_LOG. Each step of a merge that borrows is followed by
   // a manifest, and among those its output could need more zones than its input.
   void set_merging(bool is_merging) { is_merging_ = is_merging; }
+  uint64_t get_free_merge_bytes() const { return merge_writer_.get_free_bytes(); }
   void retire_merge_segment() { merge_writer_.retire_open_segment(); }
   void set_urgent(bool is_urgent) { writer_.set_urgent(is_urgent); }
 

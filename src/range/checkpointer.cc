@@ -180,12 +180,10 @@ bool Checkpointer::holds_last_zones() const {
 }
 
 bool Checkpointer::has_index_backlog() const {
-  // A range that gets no zone for a merge, even without its loans, can free one only by deletes.
-  const bool awaits_merge =
-      compactor_.has_unmerged_runs() && (holds_last_zones() || !services_.targets.lacks_zones(pb::ZONE_CLASS_LOG));
-  // Every mutation asks, and lacks_zones() visits targets.
-  return (has_large_memtable() || compactor_.has_garbage() || awaits_merge ||
-          (!fits_in_open_segment() && holds_last_zones())) &&
+  // Only deletes can free a zone for a blocked merge, so they must not wait for it.
+  const bool awaits_merge = compactor_.needs_full_merge() && !compactor_.is_merge_blocked();
+  // Every mutation asks, and only the last condition visits the targets.
+  return (has_large_memtable() || awaits_merge || (!fits_in_open_segment() && holds_last_zones())) &&
          services_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW);
 }
 

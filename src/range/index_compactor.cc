@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kIdleInterval = 1s;
+constexpr Duration kBlockedMergeTimeout = 1s;
 // After a failover, a large index loads only once the other recoveries and the held requests have had the CPU and the
 // network.
 constexpr Duration kIndexLoadDelay = 1s;
@@ -28,6 +29,7 @@ Task<> IndexCompactor::maintain_index(std::function<void()> on_step) {
     Result<bool> has_rewritten = false;
     if (!services_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW)) {
       store_.retire_merge_segment();
+      merge_refusal_time_.reset();
       has_rewritten = co_await rewrite_tables(MergeMode::kAmortized);
     }
     permit.reset();
@@ -36,26 +38,37 @@ Task<> IndexCompactor::maintain_index(std::function<void()> on_step) {
   }
 }
 
-bool IndexCompactor::has_garbage() const {
-  return state_.get_index().estimate_garbage_bytes() >= services_.targets.get_zone_capacity_bytes() / 2;
+bool IndexCompactor::needs_full_merge() const {
+  // The estimate assumes dead entries of the mean size, so only the unmerged bytes bound the growth.
+  const ObjectIndex& index = state_.get_index();
+  return std::max(index.estimate_garbage_bytes(), index.count_unmerged_bytes()) >=
+         services_.targets.get_zone_capacity_bytes() / 2;
 }
 
-bool IndexCompactor::has_unmerged_runs() const {
-  return state_.get_index().count_unmerged_bytes() >= services_.targets.get_zone_capacity_bytes() / 2;
+bool IndexCompactor::is_merge_blocked() const {
+  return merge_refusal_time_ && services_.runtime.get_time() - *merge_refusal_time_ >= kBlockedMergeTimeout;
 }
 
-Task<Result<bool>> IndexCompactor::rewrite_tables(MergeMode mode) {
+Task<Result<bool>> IndexCompactor::rewrite_tables(MergeMode mode, uint64_t free_bytes) {
   // A step takes at most one zone.
-  return state_.get_index().merge_runs(mode, services_.targets.get_zone_capacity_bytes() / 3 * 2);
+  return state_.get_index().merge_runs(mode, std::min(free_bytes, services_.targets.get_zone_capacity_bytes()) / 3 * 2);
 }
 
 Task<bool> IndexCompactor::merge_with_borrowed_zone() {
-  if (services_.targets.lacks_zones(pb::ZONE_CLASS_LOG)) co_return false;
+  // Without another zone, the rest of the open segment may suffice to empty an input.
+  const uint64_t free_bytes =
+      services_.targets.lacks_zones(pb::ZONE_CLASS_LOG) ? store_.get_free_merge_bytes() : UINT64_MAX;
+  const TimePoint refusal_time = merge_refusal_time_.value_or(services_.runtime.get_time());
+  if (free_bytes == 0) {
+    merge_refusal_time_ = refusal_time;
+    co_return false;
+  }
   state_.get_index().cancel_block_relocations();
   store_.set_merging(true);
   const Result<bool> has_merged =
-      co_await rewrite_tables(has_garbage() || has_unmerged_runs() ? MergeMode::kAllRuns : MergeMode::kAmortized);
+      co_await rewrite_tables(needs_full_merge() ? MergeMode::kAllRuns : MergeMode::kAmortized, free_bytes);
   store_.set_merging(false);
+  merge_refusal_time_ = has_error(has_merged, ErrorCode::kNoSpace) ? std::optional(refusal_time) : std::nullopt;
   if (has_merged && !*has_merged) store_.retire_merge_segment();
   co_return has_merged.value_or(false);
 }

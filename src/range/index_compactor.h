@@ -20,10 +20,10 @@ class IndexCompactor {
   // Calls `on_step` after each step, whose inputs only a checkpoint frees.
   Task<> maintain_index(std::function<void()> on_step);
   void notify_run_added() { run_added_.notify_all(); }
-  // Whether a merge of all runs would free half a zone.
-  bool has_garbage() const;
-  // Whether half a zone of entries may replace older ones. has_garbage() assumes that those have the mean size.
-  bool has_unmerged_runs() const;
+  // Whether a merge of all runs may free half a zone.
+  bool needs_full_merge() const;
+  // Whether merges have lacked a zone for longer than it takes to return loans and reset dead segments.
+  bool is_merge_blocked() const;
 
   // The rest is for a checkpoint that borrows, and requires this permit, which stops maintain_index().
   Task<Semaphore::Permit> lock_tables() { return table_lock_.acquire(); }
@@ -37,7 +37,7 @@ class IndexCompactor {
   uint64_t get_discarded_bytes() const;
 
  private:
-  Task<Result<bool>> rewrite_tables(MergeMode mode);
+  Task<Result<bool>> rewrite_tables(MergeMode mode, uint64_t free_bytes = UINT64_MAX);
 
   SegmentServices& services_;
   const RootStore& root_store_;
@@ -46,6 +46,7 @@ class IndexCompactor {
   std::vector<SegmentId> discarded_ids_;
   Semaphore table_lock_{1};
   Condition run_added_;
+  std::optional<TimePoint> merge_refusal_time_;  // Of the first of consecutive steps that got no zone.
 };
 
 }  // namespace zonestore

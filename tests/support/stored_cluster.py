@@ -142,15 +142,20 @@ def populate_cluster(cluster: Cluster) -> JsonObject:
     }
 
 
+def archive_cluster(cluster: Cluster, archive_path: Path) -> None:
+    name = str(cluster.directory)
+    kill_nodes(cluster, list_names(cluster))
+    replace_directory_name(cluster.directory, name, DIRECTORY_PLACEHOLDER)
+    options = ["--use-compress-program=xz -9", "--sparse", "--owner=0", "--group=0", "--exclude=logs"]
+    run_command("tar", "--create", "--file", archive_path, *options, "--directory", name, ".")
+    replace_directory_name(cluster.directory, DIRECTORY_PLACEHOLDER, name)
+
+
 def write_archive() -> Path:
     archive_path = ARCHIVE_DIRECTORY / f"{run_command(BINARY, '--version').split()[1]}.tar.xz"
     with tempfile.TemporaryDirectory() as name, run_on_fixed_ports(Path(name), **SHAPE) as cluster:
         (cluster.directory / "manifest.json").write_text(json.dumps(populate_cluster(cluster)))
-        kill_nodes(cluster, list_names(cluster))
-        replace_directory_name(cluster.directory, name, DIRECTORY_PLACEHOLDER)
-        options = ["--use-compress-program=xz -9", "--sparse", "--owner=0", "--group=0", "--exclude=logs"]
-        run_command("tar", "--create", "--file", archive_path, *options, "--directory", name, ".")
-        replace_directory_name(cluster.directory, DIRECTORY_PLACEHOLDER, name)
+        archive_cluster(cluster, archive_path)
     return archive_path
 
 
