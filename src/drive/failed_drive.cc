@@ -36,6 +36,7 @@ class FailedDrive final : public EmulatedDrive {
 }  // namespace
 
 std::unique_ptr<ZonedDrive> create_failed_drive(std::string name, const DriveGeometry& geometry, Error cause) {
+  cause.code = ErrorCode::kNotFound;
   return std::make_unique<FailedDrive>(std::move(name), geometry, std::move(cause));
 }
 

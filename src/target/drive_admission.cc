@@ -480,6 +480,7 @@ class DriveMounter::Admission {
       if (candidate.is_accepted() || candidate.classification == Classification::kStale)
         identified_ids.insert(candidate.store->get_drive_id());
       has_new_drive |= candidate.classification == Classification::kEmpty ||
+                       candidate.classification == Classification::kForeign ||
                        candidate.classification == Classification::kWithheld ||
                        candidate.classification == Classification::kWaiting;
     }

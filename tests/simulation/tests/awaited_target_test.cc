@@ -210,6 +210,22 @@ TEST_F(AwaitedTargetTest, DisksThatAreMountedLateAreAwaited) {
   expect_complete_trip();
 }
 
+TEST_F(AwaitedTargetTest, DisksThatWereSwappedWithForeignOnesAreAwaited) {
+  roll_back_target(0);
+  roll_back_target(1);
+  for (SimulatedMedia& drive : targets[2]->drives) {
+    images.insert_or_assign(&drive, drive.take_snapshot());
+    durability.replace_drive(drive, [&] { drive.restore_snapshot(targets[0]->drives.front().take_snapshot()); });
+  }
+  start_nodes_except({});
+  simulator.run_for(3 * kGracePeriod);
+  expect_wait_for({targets[2]});
+  targets[2]->process.crash_process();
+  roll_back_target(2);
+  targets[2]->process.start_process();
+  expect_complete_trip();
+}
+
 TEST_F(AwaitedTargetTest, ReplacedDrivesAreAwaitedUntilTheyAreDeclaredLost) {
   destroy_target(*targets[1]);
   destroy_target(*targets[2]);
