@@ -479,10 +479,9 @@ class DriveMounter::Admission {
     for (const Candidate& candidate : candidates_) {
       if (candidate.is_accepted() || candidate.classification == Classification::kStale)
         identified_ids.insert(candidate.store->get_drive_id());
-      has_new_drive |= candidate.classification == Classification::kEmpty ||
-                       candidate.classification == Classification::kForeign ||
-                       candidate.classification == Classification::kWithheld ||
-                       candidate.classification == Classification::kWaiting;
+      has_new_drive |=
+          candidate.classification == Classification::kEmpty || candidate.classification == Classification::kForeign ||
+          candidate.classification == Classification::kWithheld || candidate.classification == Classification::kWaiting;
     }
     std::map<uint64_t, uint64_t> missing_drives;
     for (const pb::DriveGenerations::Drive& listed : record_.drives()) {
