@@ -299,3 +299,24 @@ All 26 planted bugs were detected at d2487f3. `HighFillFaultTest` passed one to 
 ```
 seed=30013200 FAILED at time=246.889396s: failed to restore three copies within 180s: health=degraded; 3 segments have fewer than three healthy replicas, and 0 have fewer than two verified ones; 1 segments have a replica that its target has not yet confirmed
 ```
+
+## New seeds during the work on 0.3.0
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| 4226bb6 | 15,000 from 110,000,000 | 110003708, 110004320, 110007747 |
+| 4226bb6 | 2,000 `--full` from 110,100,000; 4,000 `--rebuilds` from 110,200,000; 4,000 `--takeovers` from 110,300,000 | None |
+| 738eb2c, with drafts of the next two fixes | 4,000 `--full` from 110,102,000 | None |
+| 9785855, with the fixes of [the index's quota](bugs/removed-holds-block-deletes.md) and of stale drives | 3,000 `--full` from 110,106,000 | None |
+| The same | 15,000 from 110,015,000 | 110019694, 110019798, 110020910, 110029669, 110029845 |
+| d3ec1f0, with those and [the blocked merge](bugs/deletes-wait-for-a-blocked-merge.md) | 2,000 `--full` from 110,110,000 | None |
+| dc80403, with those and [foreign drives](bugs/foreign-drive-excuses-a-replica.md) | 4,000 from 110,030,000 | None |
+
+No failure lost data or gave a wrong answer.
+
+| Seed | Cause | Outcome |
+| --- | --- | --- |
+| 110003708, 110004320 | A stale drive that writes needed was never erased | [Fixed](bugs/needed-stale-drive-never-erased.md) |
+| 110007747 | The owner crashed while its log held the last zone, and a drive was then rolled back | [Open](bugs/offline-zones-stop-deletes.md) |
+| 110019694, 110019798, 110029669 | etcd was lost again when three of six targets had recorded a rebuild, and the next rebuild asked for `--accept-old-drives` | Since d3ec1f0 the simulated operator passes it in that case |
+| 110020910, 110029845 | A rebuild did not refuse three missing disks. d3ec1f0 describes a check that counted drives which no longer served. I did not confirm that for these seeds | They pass after d3ec1f0, but with other schedules |

@@ -1,0 +1,17 @@
+# Leads in storage and recovery
+
+These suspicions came from reading the code, or from single observations of independent testers (models). A *temporary scenario* ran once in the simulator, and was not kept.
+
+| Lead | What was run | Result |
+| --- | --- | --- |
+| A foreign or unopened drive excuses a replica | A scenario | [A loss, fixed](bugs/foreign-drive-excuses-a-replica.md) |
+| After an unidentified loss, moved chunks are unavailable | Nothing new | [Fixed earlier](bugs/lost-header-aborts-downloads.md) |
+| One foreign zone header makes a drive foreign | Its test | [Fixed earlier](bugs/one-zone-makes-a-drive-foreign.md) |
+| GC takes a backing replica that it has not verified | A temporary scenario damaged that replica, let its target return, awaited repair, and wiped the other two targets | Holds: the object was whole. A deferred replica never counts as a third copy, and GC writes two verified ones |
+| `RepairPlan::make_item` skips a record that two torn replicas lack | `CopyTest.RepairDoesNotOmitARecordBecauseTwoRestartedSourcesLackIt` | Holds. Only a complete source proves a record uncommitted, and a torn one has the same state as that test's |
+| One key's chunks exceed a merge step | A temporary scenario filled three targets of 256 KiB zones with 272,884 appends to one key, and 13,645 other objects, which it then deleted | No delete waited 10 s. A key that exceeds the whole reserve was not run; its merge would count as [blocked](bugs/deletes-wait-for-a-blocked-merge.md) |
+| At 88.5% full, segments stay unverified after a rebuild without two targets | A temporary scenario with eight targets at 88.8% | 50 were unverified after 90 s, while three copies needed 118% of the capacity. The health was `ok` after the targets' return. By reading, a shared segment counts as unverified until it is repaired |
+| A replacement with larger zones stops writes at 26% with health `ok` | A temporary scenario replaced one of three drives by one of equal size with four times the zone size | Writes still stop, because [a larger zone counts as a small one](bugs/zone-geometries-differ.md). They now get 507, deletes succeed, and the status shows `capacity_missing` and `zone_sizes_differ` |
+| A repeated recovery that has dropped an epoch start halts the cluster | Eight variants of a temporary scenario | Open. By reading, it needs a manifest that the root lacks, whose LSN is that of the log's last record, an epoch start. In the seven variants that printed the LSNs, another record followed the epoch start |
+| Five `--full` seeds were never diagnosed | They pass as regression seeds. 11,000 [new ones](simulation.md#new-seeds-during-the-work-on-030) ran | None failed. The five cannot be diagnosed, because their builds were not kept |
+| In a shortage, deletes wait for the first checkpoint after a failover | Nothing new | Open. That checkpoint needs the loaded index to free a zone. [Without the wait](zone-exhaustion.md#changes-in-order) each failover kept one |
