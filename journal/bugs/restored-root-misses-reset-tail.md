@@ -18,5 +18,6 @@ halts the cluster, before anything is reset. The check is skipped if an operator
 a log segment until a newer zone exists would stop a full cluster, which must return that zone at once.
 
 **Cost.** A recovery that the controller has not verified makes each target read the summaries of the range's checkpoint zones. Not timed.
+If that outlasts the request's timeout, the next attempt finds them in the summary cache (by reading).
 
 **Test.** `RestoredSnapshotTest.ManifestExposesARootWhoseTailWasReset`. Four of its six placements failed without the fix.
