@@ -23,9 +23,10 @@ struct MutationPlanTest : testing::Test {
   }
 
   Result<void> plan_write(WriteRequest write) {
-    write.key = key;
+    planned_write = std::move(write);
+    planned_write.key = key;
     plan = {};
-    return plan_mutation(context, {write, response}, plan);
+    return plan_mutation(context, {planned_write, response}, plan);
   }
 
   // Commits an empty PUT or append at `now_ms`, and returns the object as the index has it.
@@ -72,6 +73,7 @@ struct MutationPlanTest : testing::Test {
   MutationContext context{.index = index, .first_lsn = 100};
   const std::string key = make_index_key(1, std::string(1024, 'k'));
   pb::ObjectInfo object;
+  WriteRequest planned_write;  // `plan` refers to it.
   WriteResponse response;
   MutationPlan plan;
 };

@@ -27,7 +27,8 @@ TEST(AccessLogTest, UnauthenticatedRequestsCannotFillTheMainFile) {
   const std::string key(1000, 'k');
   int line_count = 0;
   const auto write_lines = [&](int count, bool is_authenticated) {
-    for (int index = 0; index < count; ++index) log.write_record({.key = key, .is_authenticated = is_authenticated});
+    for (int index = 0; index < count; ++index)
+      log.write_record({.client_address = "127.0.0.1", .key = key, .is_authenticated = is_authenticated});
     line_count += count;
     while (main_file->line_count + excess_file->line_count < line_count) std::this_thread::yield();
   };
