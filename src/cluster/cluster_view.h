@@ -54,6 +54,9 @@ struct RangeRoute {
   std::string owner_endpoint;  // The HOST:PORT at which the owner serves S3.
 };
 
+inline constexpr const char* kRemovedNodeReason =
+    "this node was removed, or another process has taken its name; restart it with a unique name to join again";
+
 // One thread's copy of the cluster map. Everything in it is a hint. References and pointers that it returns are valid
 // until the caller suspends.
 class ClusterView {
@@ -68,6 +71,8 @@ class ClusterView {
   virtual const RangeRoute* find_route(std::string_view key) const = 0;
   // Empty unless kHaltKey exists.
   virtual const std::string& get_halt_reason() const = 0;
+  // Returns whether the node was removed, or another process has taken its name. The map is then no longer updated.
+  virtual bool is_removed() const { return false; }
 
   // Notified after each change of the topology, the routes or the halt reason.
   virtual Condition& get_change_condition() = 0;

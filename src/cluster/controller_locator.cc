@@ -39,7 +39,17 @@ void ControllerLocator::record_failure(const std::string& address) {
   ++failure_count_;
 }
 
+Error ControllerLocator::add_cause(const std::string& address, Error error) {
+  if (error.code != ErrorCode::kNotOwner) {
+    last_cause_ = fmt::format("; controller at address={}: {}", address, error.message);
+  } else {
+    error.message += last_cause_;
+  }
+  return error;
+}
+
 void ControllerLocator::set_active_controller(const std::string& address) {
+  last_cause_.clear();
   current_address_ = address;
   failure_count_ = 0;
   failed_round_count_ = 0;

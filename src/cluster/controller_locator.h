@@ -21,7 +21,7 @@ class ControllerLocator {
     auto reply = co_await call_rpc(environment_.transport, address, method, request, timeout);
     if (!reply) {
       record_failure(address);
-      co_return std::unexpected(std::move(reply).error());
+      co_return std::unexpected(add_cause(address, std::move(reply).error()));
     }
     set_active_controller(address);
     co_return std::move(reply->message);
@@ -36,12 +36,15 @@ class ControllerLocator {
   Task<Result<std::string>> find_controller();
   Duration draw_retry_delay();
   void record_failure(const std::string& address);
+  // The refusal of a standby says nothing about the cause, so this adds the last other error to it.
+  Error add_cause(const std::string& address, Error error);
   Task<> load_addresses();
 
   NodeEnvironment environment_;
   std::vector<std::string> addresses_;
   std::string current_address_;
   std::string load_error_ = "etcd has not answered";
+  std::string last_cause_;
   size_t next_index_ = 0;
   size_t failure_count_ = 0;
   int64_t failed_round_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "cluster/coordinator_keys.h"
 #include "cluster/jitter.h"
 
 namespace zonestore {
@@ -13,6 +14,8 @@ constexpr Duration kMinHeartbeatInterval = 5ms;
 constexpr Duration kMinReportInterval = 150ms;
 // Spreads the reports of a failure that every gateway observes. It adds to the failover time.
 constexpr Duration kMaxUrgentHeartbeatDelay = 200ms;
+constexpr Duration kCoordinatorCheckInterval = 1s;
+constexpr Duration kCoordinatorCheckTimeout = 1500ms;  // Suffices to pass over one silent etcd member.
 constexpr Duration kWarningInterval = 10s;
 constexpr std::chrono::milliseconds kMaxClockSkew = 5min;
 constexpr uint64_t kSkewWarningReadingCount = 10;  // The first readings after a pause of a process are old.
@@ -74,6 +77,7 @@ void Membership::start_heartbeats(ReportFunction make_report, DirectivesFunction
   make_report_ = std::move(make_report);
   apply_directives_ = std::move(apply_directives);
   scope_.spawn(supervise_heartbeats());
+  if (config_.role == pb::NODE_ROLE_GATEWAY && config_.thread_index == 0) scope_.spawn(monitor_coordinator());
 }
 
 void Membership::request_report() {
@@ -151,6 +155,7 @@ Task<> Membership::send_heartbeats() {
   while (true) {
     const auto response = co_await locator_.call_controller(kHeartbeat, make_heartbeat(), kHeartbeatTimeout);
     Duration interval = kMinHeartbeatInterval;
+    if (response || has_error(response, ErrorCode::kNotFound)) is_removed_ = !response;
     if (response) {
       round_trip_time_ = environment_.runtime.get_time() - last_heartbeat_time_;
       interval = std::max<Duration>(interval, response->interval_ms() * 1ms);
@@ -160,6 +165,17 @@ Task<> Membership::send_heartbeats() {
       log_failure(response.error());
     }
     co_await environment_.runtime.sleep_until(last_heartbeat_time_ + interval);
+  }
+}
+
+// A gateway that cannot write a root cannot take over a range. One failure may be due to a pause of this process.
+Task<> Membership::monitor_coordinator() {
+  bool has_failed = false;
+  while (true) {
+    co_await environment_.runtime.sleep_for(has_failed ? kMinReportInterval : kCoordinatorCheckInterval);
+    const bool is_failure = !co_await run_with_timeout(environment_.runtime, kCoordinatorCheckTimeout,
+                                                       environment_.coordinator.poll_key(kClusterKey));
+    lacks_coordinator_ = std::exchange(has_failed, is_failure) && is_failure;
   }
 }
 
@@ -176,6 +192,7 @@ pb::HeartbeatRequest Membership::make_heartbeat() {
   request.set_incarnation(incarnation_);
   request.set_unix_time_ms(environment_.runtime.get_unix_time_ms());
   request.set_is_departing(is_departing_);
+  request.set_lacks_coordinator(lacks_coordinator_);
   request.set_coordinator_revision(coordinator_revision_);
   request.set_round_trip_us(std::min(std::exchange(round_trip_time_, {}), kHeartbeatTimeout) / 1us);
   *request.mutable_map_version() = map_.get_version();

@@ -72,6 +72,7 @@ class Membership final : public ClusterView {
   // Targets receive neither routes nor free zone counts.
   const RangeRoute* find_route(std::string_view key) const override { return map_.find_route(key); }
   const std::string& get_halt_reason() const override { return halt_reason_; }
+  bool is_removed() const override { return is_removed_; }
   Condition& get_change_condition() override { return changed_; }
   // The controller broadcasts each change of the map, so there is nothing to request.
   void request_refresh() override {}
@@ -80,6 +81,7 @@ class Membership final : public ClusterView {
  private:
   Task<> supervise_heartbeats();
   Task<> send_heartbeats();
+  Task<> monitor_coordinator();
   void request_heartbeat();
   // For events that many nodes observe at once. In a large cluster it delays the heartbeat and limits its rate.
   void schedule_early_heartbeat(Duration max_delay);
@@ -113,6 +115,8 @@ class Membership final : public ClusterView {
   TimePoint next_warning_time_;
   bool is_heartbeat_requested_ = false;
   bool is_departing_ = false;
+  bool is_removed_ = false;
+  bool lacks_coordinator_ = false;
   bool may_exit_ = false;
   Condition heartbeat_requested_;
   Condition response_received_;

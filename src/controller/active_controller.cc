@@ -18,6 +18,9 @@ constexpr Duration kMaxPlannedChangeDuration = 3s;  // A longer one degrades the
 constexpr Duration kPollInterval = 500ms;
 constexpr size_t kMaxImmediateDeltaSize = 64;  // In map entries.
 constexpr uint32_t kMaxResignationDoublings = 10;
+constexpr Duration kStableConnectionTime = 5s;  // It ends a series of resignations.
+// After an outage of etcd itself, the gateways need this long to notice that it has ended.
+constexpr Duration kCoordinatorRecoveryTime = 4s;
 // The watermarks of drives that a target no longer reports are kept up to this count, in case the drives return.
 constexpr size_t kMaxAbsentWatermarkCount = 32;
 
@@ -51,6 +54,7 @@ Task<Result<std::string>> ActiveController::read_halt_reason() {
 
 Task<uint32_t> ActiveController::manage_cluster() {
   scope_.spawn(poll_coordinator());
+  scope_.spawn(connectivity_.check_links());
   scope_.spawn(record_usage());
   scope_.spawn(registry_.persist_watermarks());
   scope_.spawn(registry_.persist_loss_states());
@@ -62,7 +66,8 @@ Task<uint32_t> ActiveController::manage_cluster() {
   for (const pb::NodeRole role : {pb::NODE_ROLE_GATEWAY, pb::NODE_ROLE_TARGET}) {
     scope_.spawn(broadcaster_.broadcast_changes(role));
   }
-  while (!should_resign()) {
+  std::optional<uint32_t> resignation_count;
+  for (; !resignation_count; resignation_count = decide_resignation()) {
     publish_targets(state_);
     assigner_.assign_ranges();
     co_await state_.assignment_needed.wait_until(runtime, tick_time + kTickInterval);
@@ -70,6 +75,7 @@ Task<uint32_t> ActiveController::manage_cluster() {
     const Duration elapsed = std::min(runtime.get_time() - tick_time, 2 * kTickInterval);
     tick_time = runtime.get_time();
     state_.uptime += elapsed;
+    if (election_.get_continuity_id() == 0) coordinator_outage_time_ = state_.uptime;
     detector_.check_members(elapsed);
     publish_targets(state_);
     assigner_.assign_ranges();
@@ -77,15 +83,26 @@ Task<uint32_t> ActiveController::manage_cluster() {
     update_summary();
   }
   ZS_PROBE("controller.resigned");
-  co_return resignation_count_ + 1;
+  co_return *resignation_count;
 }
 
-// If the nodes really are down, no controller hears them. The doubling then lets terms become long.
-bool ActiveController::should_resign() {
-  if (state_.uptime > Duration() && detector_.get_isolation_time() == Duration()) resignation_count_ = 0;
-  const Duration timeout =
-      detector_.get_isolation_timeout() * (1 << std::min(resignation_count_, kMaxResignationDoublings));
-  return was_halt_cleared_ || (controller_count_ > 1 && detector_.get_isolation_time() >= timeout);
+std::optional<uint32_t> ActiveController::decide_resignation() {
+  if (was_halt_cleared_) return 0;
+  if (!connectivity_.has_standby()) return std::nullopt;
+  // A controller that hears no node has no work that a resignation would interrupt, so this timeout never doubles.
+  if (detector_.get_silence_time() >= detector_.get_isolation_timeout()) return 0;
+
+  Duration disconnected_time = connectivity_.are_failures_confirmed() ? Duration() : detector_.get_isolation_time();
+  if (state_.link_failure_time)
+    disconnected_time = std::max(disconnected_time, state_.uptime - *state_.link_failure_time);
+  if (disconnected_time > Duration()) disconnection_time_ = state_.uptime;
+  if (state_.uptime - disconnection_time_ >= kStableConnectionTime) resignation_count_ = 0;
+  // No other controller may be better connected. The doubling then lets terms become long.
+  const int factor = 1 << std::min(resignation_count_, kMaxResignationDoublings);
+  if (disconnected_time < factor * detector_.get_isolation_timeout()) return std::nullopt;
+  log_warning("this controller {}", state_.link_failure_time ? "is not connected to nodes that another one reaches"
+                                                             : "hears fewer than half of the nodes");
+  return resignation_count_ + 1;
 }
 
 void ActiveController::end_term() {
@@ -102,7 +119,7 @@ Task<> ActiveController::poll_coordinator() {
       if (!was_halt_cleared_) state_.halt_reason = *halt_reason;
     }
     if (const auto controllers = co_await coordinator.read_prefix(kControllerKeyPrefix)) {
-      controller_count_ = controllers->size();
+      connectivity_.set_controllers(*controllers);
     }
     co_await state_.environment.runtime.sleep_for(kPollInterval);
   }
@@ -142,7 +159,9 @@ Task<Result<pb::ClusterStatus>> ActiveController::get_status(pb::GetClusterStatu
                                        state_.uptime - last_replicated_->uptime < kMaxPlannedChangeDuration &&
                                        last_replicated_->failover_count == state_.failover_count &&
                                        state_.map.has_current_topology(last_replicated_->map_version);
-  co_return make_cluster_status(state_, election_.get_renewal_error(), was_recently_replicated);
+  pb::ClusterStatus status = make_cluster_status(state_, election_.get_renewal_error(), was_recently_replicated);
+  connectivity_.add_problems(status);
+  co_return status;
 }
 
 Task<Result<pb::HeartbeatResponse>> ActiveController::handle_heartbeat(pb::HeartbeatRequest request) {
@@ -153,6 +172,11 @@ Task<Result<pb::HeartbeatResponse>> ActiveController::handle_heartbeat(pb::Heart
       member->heartbeat_sequence = request.sequence();
       member->unix_time_ms = request.unix_time_ms();
       detector_.record_heartbeat(*member, request);
+      if (request.thread_index() == 0) {
+        const bool is_coordinator_up = state_.uptime - coordinator_outage_time_ >= kCoordinatorRecoveryTime;
+        for (Member* thread : state_.list_members(request.node_id()))
+          thread->lacks_coordinator = request.lacks_coordinator() && is_coordinator_up;
+      }
       if (request.has_report()) record_report(*member, request);
     }
   } else {

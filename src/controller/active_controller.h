@@ -2,6 +2,7 @@
 
 #include "controller/balancer.h"
 #include "controller/cluster_summary.h"
+#include "controller/connectivity_check.h"
 #include "controller/election.h"
 #include "controller/failure_detector.h"
 #include "controller/map_broadcaster.h"
@@ -40,7 +41,8 @@ class ActiveController {
   Task<Result<std::string>> read_halt_reason();
   Task<> poll_coordinator();
   Task<> record_usage();
-  bool should_resign();
+  // Returns the next value of LeaderRecord.resignation_count if this controller should resign.
+  std::optional<uint32_t> decide_resignation();
   void update_summary();
   Member* find_sender(const pb::HeartbeatRequest& request);
   void record_report(Member& member, const pb::HeartbeatRequest& request);
@@ -54,12 +56,14 @@ class ActiveController {
   std::optional<ReplicatedState> last_replicated_;
   pb::ClusterSpace space_;
   uint32_t resignation_count_;
-  size_t controller_count_ = 0;
+  Duration disconnection_time_{};       // The last uptime at which a link of this controller was in doubt.
+  Duration coordinator_outage_time_{};  // The last uptime at which its own renewals failed.
   bool was_halt_cleared_ = false;
   bool has_ended_ = false;
 
   NodeRegistry registry_{state_};
   StaleDrivePolicy stale_drive_policy_{state_};
+  ConnectivityCheck connectivity_{state_};
   FailureDetector detector_{state_, scope_};
   RangeAssigner assigner_{state_, election_, scope_};
   Balancer balancer_{state_, assigner_};

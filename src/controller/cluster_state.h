@@ -45,7 +45,10 @@ struct Member {
   Duration next_probe_time{};
   std::optional<Duration> failed_probe_time;  // The start of the last probe, if it failed.
   bool is_probing = false;
-  bool is_partitioned = false;  // It sends heartbeats, but most gateways cannot reach it.
+  bool is_partitioned = false;   // It sends heartbeats, but most gateways cannot reach it.
+  bool has_failed_call = false;  // An assignment did not reach it, and ConnectivityCheck has not yet cleared that.
+  bool is_reached_by_standby = false;  // It answers the probes of another controller, and not those of this one.
+  bool lacks_coordinator = false;      // Its gateway cannot reach etcd, although this controller can.
 
   double load_penalty = 0;  // Added to the load of a slow gateway thread, as a multiple of the mean load.
 
@@ -173,6 +176,8 @@ struct ClusterState {
   double heartbeat_interval_factor = 1;
   // So many members are overdue, or recently were, that the controller's own processor or link may be the cause.
   bool is_congested = false;
+  // Since when a standby has reached nodes that this controller does not hear or cannot call.
+  std::optional<Duration> link_failure_time;
 
   uint64_t term = 0;
   uint64_t cluster_id = 0;

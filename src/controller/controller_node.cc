@@ -19,6 +19,9 @@ ControllerNode::ControllerNode(NodeEnvironment environment, ControllerConfig con
   dispatcher_.register_handler(kProbeNode, [](pb::ProbeNodeRequest) -> Task<Result<pb::ProbeNodeResponse>> {
     co_return pb::ProbeNodeResponse();
   });
+  dispatcher_.register_handler(kProbePeers, [this](pb::ProbePeersRequest request) {
+    return probe_peers(environment_.transport, std::move(request));
+  });
   scope_.spawn(run_terms());
 }
 

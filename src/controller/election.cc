@@ -30,8 +30,11 @@ Task<> Election::win_election() {
 
 Task<bool> Election::has_term_ended(pb::LeaderRecord leader, Duration unchanged_time) {
   if (unchanged_time >= config_.election_timeout) co_return true;
+  // Otherwise two controllers that cannot work might alternate, and never leave a term to the third.
+  const bool has_resigned_previous_term = resigned_term_ != 0 && leader.term() == resigned_term_ + 1;
+  if (!leader.address().empty() && leader.address() != environment_.transport.get_address()) has_resigned_ = false;
+  if (has_resigned_previous_term && unchanged_time < 2 * config_.renewal_interval) co_return false;
   if (leader.address().empty() || leader.address() == environment_.transport.get_address()) co_return !has_resigned_;
-  has_resigned_ = false;
   if (unchanged_time < 2 * config_.renewal_interval) co_return false;
   co_return has_error(
       co_await call_rpc(environment_.transport, leader.address(), kProbeNode, {}, config_.renewal_interval / 4),
@@ -57,6 +60,7 @@ Task<> Election::renew_term() {
 
 Task<> Election::resign_term(uint32_t resignation_count) {
   has_resigned_ = true;
+  resigned_term_ = record_.term();
   record_.clear_address();
   record_.set_resignation_count(resignation_count);
   std::ignore = co_await write_record();  // After an error, the term ends by election_timeout.

@@ -48,6 +48,7 @@ class Election {
   int64_t term_revision_ = 0;
   int64_t highest_revision_ = 0;
   bool has_resigned_ = false;
+  uint64_t resigned_term_ = 0;
   uint64_t continuity_id_ = 0;
   TimePoint continuity_deadline_ = TimePoint::min();
   std::string renewal_error_;

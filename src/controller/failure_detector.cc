@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "controller/cluster_summary.h"
 #include "controller/target_map.h"
 #include "protocol/controller_methods.h"
 
@@ -77,14 +78,20 @@ void FailureDetector::record_heartbeat(Member& member, const pb::HeartbeatReques
 
 void FailureDetector::check_members(Duration elapsed) {
   isolation_time_ = hears_most_nodes() ? Duration() : isolation_time_ + elapsed;
+  const bool is_silent =
+      std::ranges::all_of(state_.members, [&](const auto& entry) { return state_.is_overdue(entry.second); });
+  silence_time_ = is_silent ? silence_time_ + elapsed : Duration();
   update_heartbeat_interval();
   suspects_itself_ = isolation_time_ > Duration() && isolation_time_ - elapsed < get_isolation_timeout();
   count_reporters();
   probe_overdue_members();
   for (auto& [id, member] : state_.members) {
+    // A gateway that this controller cannot call loses its ranges even if it runs.
+    const bool is_running_target =
+        member.role == pb::NODE_ROLE_TARGET && member.is_reached_by_standby && member.reporter_count == 0;
     if (member.liveness == Liveness::kDown) {
-      if (!suspects_itself_) member.down_duration += elapsed;
-    } else if (has_timed_out(member) &&
+      if (!suspects_itself_ && !is_silent && !is_running_target) member.down_duration += elapsed;
+    } else if (has_timed_out(member) && !is_running_target &&
                (state_.is_congested ? member.reporter_count >= kRequiredReporterCount : !suspects_itself_)) {
       ZS_PROBE("controller.heartbeat_timeout");
       set_liveness(member, Liveness::kDown, "its heartbeats stopped");
@@ -184,13 +191,45 @@ bool FailureDetector::hears_most_nodes() const {
   return 2 * responsive_nodes.size() >= expected_nodes.size();
 }
 
-// Each gateway process has one vote, and none about its own threads.
+// Returns the gateways that miss more targets than may fail, or too many to write, unless all gateways do. Their own
+// network is the likelier cause, and following their votes would leave the other gateways without targets.
+std::set<uint32_t> FailureDetector::find_isolated_gateways() const {
+  std::map<std::string_view, size_t> domain_sizes;
+  std::map<uint32_t, std::map<std::string_view, std::set<uint32_t>>> missed_targets;  // By gateway and domain.
+  const auto is_heard_target = [&](const Member* member) {
+    return member != nullptr && member->role == pb::NODE_ROLE_TARGET && member->liveness == Liveness::kUp &&
+           !state_.is_overdue(*member);
+  };
+  for (const auto& [id, member] : state_.members) {
+    if (is_heard_target(&member)) ++domain_sizes[state_.nodes.at(id.node_id).failure_domain];
+    if (member.role != pb::NODE_ROLE_GATEWAY || member.liveness != Liveness::kUp) continue;
+    auto& domains = missed_targets[id.node_id];
+    for (const std::string& address : member.unresponsive_addresses) {
+      if (const Member* peer = state_.find_member(address); is_heard_target(peer))
+        domains[state_.nodes.at(peer->id.node_id).failure_domain].insert(peer->id.node_id);
+    }
+  }
+  std::set<uint32_t> isolated_ids;
+  for (const auto& [node_id, domains] : missed_targets) {
+    const size_t lost_count = std::ranges::count_if(
+        domains, [&](const auto& domain) { return domain.second.size() == domain_sizes.at(domain.first); });
+    const bool cannot_write = lost_count > 0 && domain_sizes.size() - lost_count < kRequiredFailureDomainCount;
+    if (cannot_write || domains.size() >= kRequiredFailureDomainCount) isolated_ids.insert(node_id);
+  }
+  if (isolated_ids.size() == missed_targets.size()) isolated_ids.clear();
+  return isolated_ids;
+}
+
+// Each gateway process has one vote, and none about its own threads. An isolated one is still asked to probe the
+// members that it reports, or its suspicions would expire and its vote would return.
 void FailureDetector::detect_partitioned_members() {
+  const std::set<uint32_t> isolated_ids = find_isolated_gateways();
   std::set<uint32_t> voters;
   std::map<MemberId, std::set<uint32_t>> votes;
   for (const auto& [id, member] : state_.members) {
-    if (!is_voter(member)) continue;
-    voters.insert(id.node_id);
+    const bool is_isolated = isolated_ids.contains(id.node_id) && member.liveness == Liveness::kUp;
+    if (!is_voter(member) && !is_isolated) continue;
+    if (!is_isolated) voters.insert(id.node_id);
     for (const std::string& address : member.unresponsive_addresses) {
       const Member* peer = state_.find_member(address);
       if (peer != nullptr && peer->id.node_id != id.node_id) votes[peer->id].insert(id.node_id);

@@ -25,6 +25,8 @@ class FailureDetector {
   std::vector<std::string> list_suspect_addresses(const Member& witness) const;
   // How long the controller has heard fewer than half of the nodes.
   Duration get_isolation_time() const { return isolation_time_; }
+  // How long it has heard no node.
+  Duration get_silence_time() const { return silence_time_; }
   Duration get_isolation_timeout() const;
 
  private:
@@ -42,6 +44,7 @@ class FailureDetector {
   bool hears_most_nodes() const;
   void count_reporters();
   bool has_timed_out(const Member& member) const;
+  std::set<uint32_t> find_isolated_gateways() const;
   void detect_partitioned_members();
   void probe_overdue_members();
   void start_probe(Member& member, bool requests_heartbeat);
@@ -53,6 +56,7 @@ class FailureDetector {
   TaskScope& scope_;
   std::vector<std::string> suspect_addresses_;  // Members that send heartbeats although a peer cannot reach them.
   Duration isolation_time_{};
+  Duration silence_time_{};
   Duration congestion_end_time_{};
   bool suspects_itself_ = false;  // If so, it declares no member down.
   ProbeBudget suspected_gateway_budget_;

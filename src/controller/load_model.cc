@@ -43,10 +43,10 @@ ResourceUsage get_range_usage(const RangeEntry& range) {
 
 LoadModel::LoadModel(const ClusterState& state, bool includes_impaired) : state_(&state) {
   // Only the best non-empty class is used: unimpaired threads, then those that cannot reach a target, then those of
-  // draining gateways, then overdue ones.
+  // draining gateways, then those that are overdue or cannot reach etcd.
   std::map<int, std::vector<MemberId>> classes;
   for (const auto& [id, member] : state.members) {
-    if (can_own_ranges(state, member) && state.is_overdue(member)) {
+    if (can_own_ranges(state, member) && (state.is_overdue(member) || member.lacks_coordinator)) {
       classes[kOverdueClass].push_back(id);
     } else if (can_own_ranges(state, member)) {
       classes[state.has_unreachable_target(member) ? 1 : 0].push_back(id);

@@ -39,8 +39,12 @@ Result<void> validate_registration(const pb::RegisterNodeRequest& request) {
 // Version 0.1.0 counted each spelling as a failure domain, so such a target may really be in another one.
 bool has_ambiguous_domain(const ClusterState& state, const NodeEntry& node) {
   return std::ranges::any_of(state.nodes, [&](const auto& other) {
-    return other.second.is_target() && other.second.failure_domain == node.failure_domain &&
-           other.second.record.failure_domain() != node.record.failure_domain();
+    const pb::NodeRecord& record = other.second.record;
+    const auto is_other_spelling = [&](const std::string& spelling) {
+      return spelling != node.record.failure_domain() && normalize_failure_domain(spelling) == node.failure_domain;
+    };
+    return other.second.is_target() &&
+           (is_other_spelling(record.failure_domain()) || is_other_spelling(record.previous_failure_domain()));
   });
 }
 
@@ -155,6 +159,9 @@ Task<Result<void>> NodeRegistry::store_registration(uint32_t node_id, pb::Regist
   record.set_name(request.name());
   record.set_role(request.role());
   record.set_boot_id(request.boot_id());
+  // The targets with the other spellings may be renamed after this one.
+  if (node.is_target() && node.failure_domain != normalize_failure_domain(request.failure_domain()))
+    record.set_previous_failure_domain(record.failure_domain());
   record.set_failure_domain(request.failure_domain());
   record.set_endpoint(request.endpoint());
   record.set_thread_memory_limit_bytes(request.thread_memory_limit_bytes());

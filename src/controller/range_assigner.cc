@@ -105,8 +105,8 @@ RangeAssigner::Failure RangeAssigner::detect_failure(const RangeEntry& range) co
     const Duration backoff = kAbortBackoff * ((1 << std::min(range.abort_count, kMaxAbortDoublings)) - 1);
     return awaits_change || unconfirmed_time < backoff ? Failure::kNone : Failure::kAborted;
   }
-  const Duration timeout =
-      state_.has_unreachable_target(*owner) ? state_.config.partitioned_stall_timeout : state_.config.stall_timeout;
+  const bool is_partitioned = state_.has_unreachable_target(*owner) || owner->lacks_coordinator;
+  const Duration timeout = is_partitioned ? state_.config.partitioned_stall_timeout : state_.config.stall_timeout;
   const bool is_stalled = range.has_report() && range.report.stalled_ms() * 1ms - range.excused_stall >=
                                                     timeout * (1 << std::min(range.stall_count, kMaxStallDoublings));
   return is_stalled && !awaits_absent_replicas(state_, range) ? Failure::kStalled : Failure::kNone;
@@ -348,6 +348,9 @@ Task<> RangeAssigner::open_range(pb::OpenRangeRequest request) {
   const std::string& address = request.root().owner().address();
   for (int attempt = 0; attempt < kMaxOpenAttempts; ++attempt) {
     if (co_await call_rpc(state_.environment.transport, address, kOpenRange, request, kOpenTimeout)) co_return;
+    const pb::RangeOwner& owner = request.root().owner();
+    if (Member* member = find_value(state_.members, {owner.node_id(), owner.thread_index()}))
+      member->has_failed_call = true;
     co_await state_.environment.runtime.sleep_for(kAbortBackoff);
     const RangeEntry* range = find_value(state_.ranges, request.root().range_id());
     if (range == nullptr || range->revision != request.revision() || range->has_report()) co_return;

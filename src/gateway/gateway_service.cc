@@ -171,6 +171,7 @@ std::string_view GatewayService::find_owner_endpoint(const ObjectName& name) con
 
 std::optional<std::string> GatewayService::get_unready_reason() const {
   if (is_departing_) return "the gateway is shutting down";
+  if (view_.is_removed()) return kRemovedNodeReason;
   if (!view_.get_halt_reason().empty()) return view_.get_halt_reason();
   if (view_.find_route("") == nullptr) return "the gateway has not received the cluster map";
   return std::nullopt;

@@ -22,6 +22,8 @@ class TargetNode {
 
   // Whether it has registered and mounted its drives.
   bool is_ready() const;
+  // See ClusterView::is_removed().
+  bool is_removed() const;
   uint64_t get_boot_id() const;
   // Resumes when is_ready(), or with the error that prevents this target from ever serving.
   Task<Result<void>> wait_until_ready();

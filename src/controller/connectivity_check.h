@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "controller/cluster_state.h"
+
+namespace zonestore {
+
+// Tells a failed node from a failed link of the active controller: it has the standbys probe the nodes that it does not
+// hear or cannot call. Sets Member::is_reached_by_standby and ClusterState::link_failure_time.
+class ConnectivityCheck {
+ public:
+  explicit ConnectivityCheck(ClusterState& state) : state_(state) {}
+
+  // `entries` are those of kControllerKeyPrefix.
+  void set_controllers(const std::vector<CoordinatorEntry>& entries);
+  bool has_standby() const { return !standby_addresses_.empty(); }
+  Task<> check_links();
+  // Returns whether a standby has answered, and no running one reaches the nodes that were last probed.
+  bool are_failures_confirmed() const { return are_failures_confirmed_; }
+  // Reports the failed links of this controller, and those between gateways and etcd.
+  void add_problems(pb::ClusterStatus& status) const;
+
+ private:
+  std::vector<Member> select_suspects();
+  Task<> check_suspects(std::vector<Member> suspects);
+
+  ClusterState& state_;
+  std::vector<std::string> standby_addresses_;
+  std::vector<MemberId> disconnected_ids_;  // The last round's members that are connected only to a standby.
+  uint32_t last_suspect_node_id_ = 0;
+  bool are_failures_confirmed_ = false;
+};
+
+// Serves kProbePeers.
+Task<Result<pb::ProbePeersResponse>> probe_peers(RpcTransport& transport, pb::ProbePeersRequest request);
+
+}  // namespace zonestore

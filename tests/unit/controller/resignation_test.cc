@@ -1,0 +1,98 @@
+#include "cluster/coordinator_keys.h"
+#include "unit/controller/controller_fixture.h"
+
+namespace zonestore {
+namespace {
+
+class ResignationTest : public ControllerFixture {
+ protected:
+  static bool is_node(const std::string& address) {
+    return address.starts_with("gateway") || address.starts_with("target");
+  }
+
+  void kill_all_nodes() {
+    for (int index = 0; index < shape_.gateway_count; ++index) kill_node(fmt::format("gateway-{}", index));
+    for (int index = 0; index < shape_.target_count; ++index) kill_node(fmt::format("target-{}", index));
+  }
+
+  void start_all_nodes() {
+    for (int index = 0; index < shape_.gateway_count; ++index) start_gateway(fmt::format("gateway-{}", index));
+    for (int index = 0; index < shape_.target_count; ++index) start_target(fmt::format("target-{}", index));
+  }
+
+  bool has_routes() { return get_view().find_route("") != nullptr; }
+};
+
+TEST_F(ResignationTest, ControllersThatNoNodeReachesResignAfterALongOutage) {
+  start_cluster({.controller_count = 3});
+  kill_all_nodes();
+  runtime_.run_for(5min);
+  ASSERT_TRUE(wait_until([&] { return !get_active_controller().empty(); }, 3s));
+  const std::string connected = get_active_controller() == "controller-0" ? "controller-1" : "controller-0";
+  network_.select_fault = [&](const std::string& source, const std::string& destination, uint16_t) {
+    const auto is_isolated = [&](const std::string& name) {
+      return name.starts_with("controller") && name != connected;
+    };
+    return is_isolated(source) || is_isolated(destination) ? Fault::kDropRequest : Fault::kNone;
+  };
+  start_all_nodes();
+  EXPECT_TRUE(wait_until([&] { return has_routes(); }, 10s));
+}
+
+TEST_F(ResignationTest, ControllerThatHearsNoNodeRecordsNoTargetAsLost) {
+  start_cluster({});
+  partition_nodes("controller");
+  runtime_.run_for(60s);
+  for (const auto& [key, entry] : coordinator_.get_state().entries) {
+    pb::NodeRecord record;
+    if (key.starts_with(kNodeKeyPrefix) && record.ParseFromString(entry.value)) {
+      EXPECT_FALSE(record.has_exceeded_grace_period()) << record.name();
+    }
+  }
+}
+
+TEST_F(ResignationTest, ControllerThatCannotOpenConnectionsResigns) {
+  start_cluster({.controller_count = 3, .range_count = 3});
+  const std::string controller = get_active_controller();
+  network_.select_fault = [&](const std::string& source, const std::string& destination, uint16_t) {
+    return source == controller && is_node(destination) ? Fault::kDropRequest : Fault::kNone;
+  };
+  kill_node("gateway-1");
+  EXPECT_TRUE(wait_until(
+      [&] { return gateways_["gateway-0:0"]->ranges.size() + gateways_["gateway-2:0"]->ranges.size() == 3; }, 8s));
+}
+
+TEST_F(ResignationTest, ControllerThatNoGatewayCanCallResigns) {
+  start_cluster({.controller_count = 3, .range_count = 3});
+  const std::string controller = get_active_controller();
+  network_.select_fault = [&](const std::string& source, const std::string& destination, uint16_t) {
+    return source.starts_with("gateway") && destination == controller ? Fault::kDropRequest : Fault::kNone;
+  };
+  runtime_.run_for(8s);
+  EXPECT_NE(get_active_controller(), controller);
+  EXPECT_EQ(get_status().health(), "ok");
+}
+
+TEST_F(ResignationTest, ControllerKeepsItsTermIfStandbysConfirmThatMostNodesHaveCrashed) {
+  start_cluster({.gateway_count = 9, .target_count = 5, .controller_count = 3, .range_count = 20});
+  const uint64_t term = get_status().controller_term();
+  for (int index = 1; index < 9; ++index) kill_node(fmt::format("gateway-{}", index));
+  EXPECT_TRUE(wait_until([&] { return count_ranges("gateway-0") == 20; }, 8s));
+  runtime_.run_for(30s);
+  EXPECT_EQ(get_status().controller_term(), term);
+}
+
+TEST_F(ResignationTest, TermsBecomeLongIfEachControllerMissesATarget) {
+  start_cluster({.controller_count = 3});
+  network_.select_fault = [&](const std::string& source, const std::string& destination, uint16_t) {
+    const bool is_cut = std::min(source, destination).starts_with("controller") &&
+                        std::max(source, destination).starts_with("target") && source.back() == destination.back();
+    return is_cut ? Fault::kDropRequest : Fault::kNone;
+  };
+  runtime_.run_for(10min);
+  EXPECT_LT(get_status().controller_term(), 12);
+  EXPECT_THAT(get_problem_codes(), testing::Contains("controller_unreachable"));
+}
+
+}  // namespace
+}  // namespace zonestore
