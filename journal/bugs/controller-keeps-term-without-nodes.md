@@ -21,7 +21,7 @@ A takeover that the standbys start was considered, because it would also depose 
 
 **Open.** If no standby reaches the targets either, or none runs, the controller still declares targets down that the gateways reach. An attempt had one gateway probe them too, and kept those up. Its scenario passed, but `DeterminismTest` failed, probably because the reply was a protobuf map, and `ControlPlaneTest` counted a fifth failover, which was not diagnosed. It was withdrawn. `LastControllerDeclaresNoTargetDownThatGatewaysReach` is the expected failure.
 
-After the crash of eight of nine gateways the term no longer changes. On a machine with a load of 40 to 60, the longest waits were 5.9 s and 14.0 s, and 7.6 s with the withdrawn attempt. The slow run already had a wait of 5 s before the crash, and was not diagnosed.
+After the crash of eight of nine gateways the term no longer changes. On a machine with a load of 40 to 60, the longest waits were 5.9 s and 14.0 s, and 7.6 s with the withdrawn attempt. See [the likely cause](repeated-wait-for-crashed-gateways.md).
 
 **Cost.** While no gateway or target runs, the controllers change terms about every 2 s. While a node is silent, each controller sends up to eight probes per round of 250 ms or more.
 

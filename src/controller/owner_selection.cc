@@ -39,10 +39,33 @@ void estimate_unknown_sizes(const ClusterState& state, std::span<RangeEntry* con
   }
 }
 
+struct ThreadCounts {
+  size_t total_count = 0;
+  size_t absent_count = 0;
+};
+
+ThreadCounts count_threads(const ClusterState& state) {
+  size_t thread_count = 0;
+  size_t absent_count = 0;
+  for (const auto& [id, member] : state.members) {
+    if (member.role != pb::NODE_ROLE_GATEWAY) continue;
+    ++thread_count;
+    if (member.liveness != Liveness::kUp || member.is_departing || member.is_partitioned || state.is_overdue(member))
+      ++absent_count;
+  }
+  return {thread_count, absent_count};
+}
+
+bool are_most_threads_absent(const ClusterState& state) {
+  const ThreadCounts counts = count_threads(state);
+  return counts.absent_count >= kMaxConcentrationFactor * (counts.total_count - counts.absent_count);
+}
+
 }  // namespace
 
 std::vector<RangeEntry*> OwnerSelection::select_owners(std::vector<RangeEntry*> ranges, size_t max_count) {
-  if (ranges.empty()) outage_end_time_.reset();
+  // While the outage lasts, a range that fails again must not wait for the same gateways again.
+  if (ranges.empty() && outage_end_time_ && !are_most_threads_absent(state_)) outage_end_time_.reset();
   if (ranges.empty() || awaits_first_heartbeats(state_)) return {};
   estimate_unknown_sizes(state_, ranges);
   std::ranges::sort(ranges, std::greater(), [](const RangeEntry* range) {
@@ -71,14 +94,7 @@ std::vector<RangeEntry*> OwnerSelection::select_owners(std::vector<RangeEntry*> 
 }
 
 LoadModel::Limits OwnerSelection::compute_limits(size_t available_thread_count) {
-  size_t thread_count = 0;
-  size_t absent_count = 0;
-  for (const auto& [id, member] : state_.members) {
-    if (member.role != pb::NODE_ROLE_GATEWAY) continue;
-    ++thread_count;
-    if (member.liveness != Liveness::kUp || member.is_departing || member.is_partitioned || state_.is_overdue(member))
-      ++absent_count;
-  }
+  const auto [thread_count, absent_count] = count_threads(state_);
   const bool is_outage = absent_count >= kMaxConcentrationFactor * available_thread_count &&
                          state_.ranges.size() > kSafeRangesPerThread * available_thread_count;
   if (available_thread_count == 0) {

@@ -58,6 +58,20 @@ TEST_F(OwnerSelectionTest, DrainStopsAtTheLimitOfTheOthers) {
   EXPECT_EQ(count_open_ranges(), kRangeCount);
 }
 
+using GatewayOutageTest = ControllerFixture;
+
+TEST_F(GatewayOutageTest, RangesWaitOnlyOnceForTheCrashedGateways) {
+  constexpr int kRangeCount = 27;
+  start_cluster({.gateway_count = 9, .controller_count = 3, .range_count = kRangeCount});
+  auto& ranges = gateways_.at("gateway-0:0")->ranges;
+  const auto has_every_range = [&] { return ranges.size() == kRangeCount; };
+  for (int index = 1; index < 9; ++index) kill_node(fmt::format("gateway-{}", index));
+  ASSERT_TRUE(wait_until(has_every_range, 8s));
+  runtime_.run_for(500ms);
+  ranges.erase(ranges.begin());
+  EXPECT_TRUE(wait_until(has_every_range, 1500ms));
+}
+
 // The owner of a verified root skips the restore check.
 class RootVerificationTest : public ControllerFixture {
  protected:
