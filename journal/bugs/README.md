@@ -4,15 +4,23 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 [known issues](../../README.md#known-issues) list those that are open, or have a remainder.
 
 - [An append with a hold could exceed the record limit](append-with-hold-exceeds-record.md)
+- [The AWS CLI reported a refused change of metadata as a success](aws-cli-ignores-412.md)
+- [After two targets were destroyed, writes waited over 10 s for their 507](backlog-before-507.md)
 - [The documented backup deleted the earlier copy of a growing trip](backup-deletes-growing-trip.md)
 - [The documented backup dropped tags, holds and the closed state](backup-drops-holds.md)
 - [One bad drive file stopped its whole target](bad-drive-file-stops-target.md)
+- [A new bucket lacked its location](bucket-lacks-its-location.md)
 - [SIGHUP and check-config accepted a certificate without the node's own address](certificate-without-own-address.md)
+- [Clocks that were ahead made valid credentials invalid](cluster-clock-invalidates-credentials.md)
+- [A controller that could not do its work kept its term](controller-keeps-term-without-nodes.md)
 - [One damaged page of a zone table stopped all writes](damaged-zone-table-stops-writes.md)
 - [A condition on a date called a changed object unchanged](date-hides-change.md)
+- [A date matched the object of a recreated bucket](date-matches-recreated-bucket.md)
+- [A delayed append joined the key's next trip](delayed-append-joins-next-trip.md)
 - [A delayed first append recreated a deleted trip](delayed-first-append.md)
 - [DeleteObjects answered 404 after it had deleted objects](delete-objects-404-with-effect.md)
 - [A deleted lifecycle rule deleted objects that were written afterwards](deleted-rule-deletes-objects.md)
+- [Deletes waited for a merge that had no zone](deletes-wait-for-a-blocked-merge.md)
 - [A replaced controller assigned ranges, and the active one never noticed](deposed-controller-assigns-ranges.md)
 - [An empty last part could not be read](empty-last-part.md)
 - [After a loss of etcd, three empty targets formed a new cluster](empty-targets-form-a-cluster.md)
@@ -21,22 +29,31 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Reads stop after a failover with two usable failure domains (open)](failover-needs-three-domains.md)
 - [Targets with few zones refuse writes below 85% (open)](few-zones-refuse-writes.md)
 - [Writes got 507 at a fill of 35% if objects had much metadata](fill-ignores-metadata.md)
+- [A foreign or unopened drive excused the only current replica](foreign-drive-excuses-a-replica.md)
 - [After the rebuild of a full cluster, only one key could be enabled](full-cluster-refuses-key-enable.md)
+- [At the connection limit, HAProxy aborted every transfer](full-gateway-fails-health-check.md)
 - [The restart grace period excused the only current replica](grace-period-excuses-a-replica.md)
+- [A cluster that an earlier version had halted could not be rebuilt](halted-old-cluster-refuses-rebuild.md)
 - [Behind HAProxy, an abandoned copy replaced a later PUT](haproxy-hides-client-close.md)
 - [A legal hold was set without the action, or on another object](hold-without-permission.md)
 - [64 idle connections made /health answer 503](idle-connections-block-health.md)
+- [Connections without credentials filled the S3 port](idle-connections-fill-s3-port.md)
 - [Elements and headers that restrict an operation were ignored](ignored-conditions.md)
 - [`key list` confirmed a change of the cluster secret without storing the keys](key-list-misses-unrestarted-gateway.md)
+- [A killed gateway omits completed requests from its access log (open)](kill-omits-access-log-lines.md)
 - [A stalled CreateBucket undid a later DeleteBucket](late-bucket-change.md)
+- [A disk that was mounted late counted as replaced](late-mount-excuses-a-replica.md)
 - [An abandoned PUT or DELETE executed if its close directly followed it](late-mutation-behind-its-close.md)
 - [A target that started as a rebuild ended refused its own drive](late-target-refuses-its-drive.md)
 - [The lifecycle scan stalled a range with many deleted trips](lifecycle-scan-of-deleted-trips.md)
-- [Near 85% full, writes wait over 10 s while a target is down or after a power loss (open)](long-waits-at-high-fill.md)
+- [Near 85% full, writes wait over 10 s while a target is down or after a power loss](long-waits-at-high-fill.md)
 - [A repaired loss of a zone header later aborted downloads](lost-header-aborts-downloads.md)
 - [With thousands of buckets, reading the catalog saturated etcd](many-buckets-stop-catalog-reads.md)
 - [The MD5 ETag of a deleted trip matched its successor](md5-etag-matches-recreated-trip.md)
 - [Moving an open trip lost appends](move-loses-appends.md)
+- [`aws s3 mv` lost a closing append](move-loses-closing-append.md)
+- [A stale drive that writes needed was never erased](needed-stale-drive-never-erased.md)
+- [Behind nginx, an abandoned append followed a later DELETE](nginx-executes-abandoned-append.md)
 - [nginx executed a mutation twice when a gateway died](nginx-repeats-mutations.md)
 - [Offline zones stop deletes on a full cluster (open)](offline-zones-stop-deletes.md)
 - [An empty or restored etcd made removed keys and revoked credentials valid](old-etcd-revives-credentials.md)
@@ -45,40 +62,64 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [An open request changed objects after its credentials had become invalid](open-request-outlives-revocation.md)
 - [After one start on old copies, the original drives were stale for ever](original-drives-stay-stale.md)
 - [DeleteObjects quoted oversized keys](oversized-delete-key.md)
+- [A rebuild took a cluster's own drives for several clusters](own-drives-are-several-clusters.md)
 - [The cluster's own drives became foreign around a rebuild](own-drives-become-foreign.md)
+- [Partitioned gateways voted every healthy target out of service](partitioned-gateways-disable-targets.md)
 - [Behind a proxy, a paused gateway stalled uploads for a minute](paused-gateway-behind-proxy.md)
 - [A client that pauses within a large refused body gets a reset (open)](paused-refused-body-loses-connection.md)
 - [Unsigned, pipelined requests stopped a gateway's appends](pipelined-requests-stall-gateway.md)
 - [`s5cmd mv` lost a key that contains a space](plus-in-copy-source.md)
 - [Behind nginx, one GET with large metadata took all gateways out of service](proxy-refuses-large-head.md)
+- [A failover assigned ranges to gateways that could not reach etcd](ranges-assigned-to-gateways-without-etcd.md)
 - [The example reader failed when one gateway died](reader-fails-on-gateway-loss.md)
 - [A rebuild adopted another cluster's drive, and erased the real data](rebuild-adopts-foreign-drive.md)
+- [A rebuild adopted a drive from a rehearsal](rebuild-adopts-rehearsal-drive.md)
+- [A rebuild took a file beneath a mount point for the real drive](rebuild-believes-mount-point-file.md)
+- [A rebuild believed two rolled-back replicas while the third was absent](rebuild-believes-two-rollbacks.md)
 - [A rebuild restored only 1,000 revocations](rebuild-forgets-revocations.md)
 - [After a rebuild, deferred replicas of an absent target were never repaired](rebuild-misses-target-of-backing-replicas.md)
 - [A rebuild did not notice unmounted drives in three failure domains](rebuild-misses-unmounted-drives.md)
+- [A second rebuild used the epochs of the first](rebuild-reuses-epochs.md)
 - [A rebuild could select a discarded checkpoint that had one copy](rebuild-selects-discarded-checkpoint.md)
 - [A rebuild undid a change of bucket settings that a client had seen](rebuild-undoes-observed-settings.md)
 - [A DeleteBucket that got 409 stopped the bucket's expiration](refused-delete-bucket-stops-expiration.md)
 - [SIGHUP and check-config accepted an expired or wrongly signed certificate](reload-accepts-invalid-certificate.md)
+- [`remove --drive 0` hid every later unreadable drive](removed-drive-0-hides-failures.md)
+- [Removed drives counted as missing in a rebuild](removed-drives-block-rebuild.md)
+- [Removing holds or tags, or completing uploads, used up a full cluster's reserve](removed-holds-block-deletes.md)
+- [A removed or displaced node stayed ready](removed-node-stays-ready.md)
+- [The upgrade from 0.1.0 refused the last renamed failure domain](renamed-failure-domains-refused.md)
 - [`RepairStarvationTest` depended on the placement of one object](repair-starvation-test-sample.md)
+- [Nothing was repaired above 90% fill, and stale drives were not erased for it](repair-stops-above-ceiling.md)
+- [After most gateways had crashed, every later failover waited 5 s](repeated-wait-for-crashed-gateways.md)
 - [A replaced part kept its space until the upload ended](replaced-part-keeps-space.md)
 - [Responses were not XML 1.0](responses-not-xml.md)
 - [A restart forgot reported damage](restart-forgets-damage.md)
+- [The restore failed for metadata with a non-ASCII space](restore-fails-on-unicode-space.md)
 - [A root from an etcd snapshot served without its tail, and reset live data](restored-root-misses-reset-tail.md)
+- [A lifecycle rule from an etcd snapshot deleted objects before the halt](restored-rule-deletes-objects.md)
 - [With many revocations, a new one never applied](revocations-stop-applying.md)
+- [A drain onto smaller zones filled the remaining old targets](rewrites-fill-old-targets.md)
 - [Many parts of open uploads made a range fail over every 5 s](scans-of-many-parts.md)
+- [A multipart self-copy truncated a concurrent PUT](self-copy-truncates-put.md)
 - [A copy onto its own key undid other mutations](self-copy-undoes-mutations.md)
 - [Nodes trusted an etcd member that had formed a cluster of its own](separate-etcd-member-is-trusted.md)
 - [A download that a shutdown aborted was missing from the access log](shutdown-omits-download-from-access-log.md)
+- [A shutdown omitted the keys of DeleteObjects from the access log](shutdown-omits-keys-from-access-log.md)
 - [A steadily arriving body expired as idle](slow-body-expires.md)
+- [A slow first append could not recreate a deleted trip](slow-recreation-is-refused.md)
+- [A stale drive was erased before anything had read the remaining copy](stale-drive-erased-before-a-scrub.md)
 - [A stale drive with the last intact copy was erased](stale-drive-erased-with-last-copy.md)
 - [A restored trip that grew kept a wrong MD5](stale-md5-in-metadata.md)
+- [With one of three failure domains down, one mutation stopped its range's reads](stalled-write-stops-reads.md)
 - [A gateway that is starved of CPU makes writes wait over 10 s (open)](starved-gateway-keeps-ranges.md)
 - [StatusFiguresTest failed on one seed in a hundred](status-figures-test.md)
 - [A suspended owner dated writes early, so they expired early](suspended-owner-dates-writes-early.md)
+- [A suspended owner executes a delayed mutation (open)](suspended-owner-executes-late-mutation.md)
 - [Tags used up a full cluster's reserve, and no DELETE succeeded again](tags-block-deletes.md)
 - [The key of TLS session tickets was never replaced](ticket-key-never-replaced.md)
 - [The health was `ok` while a replaced etcd member was still a learner](unpromoted-learner-is-healthy.md)
+- [A rolling upgrade refused changes of buckets](upgrade-refuses-bucket-changes.md)
 - [The example uploader misjudged whether the trip equals the recording](uploader-misjudges-trip.md)
 - [Open or aborted multipart uploads blocked every DELETE on a full cluster](uploads-block-deletes.md)
 - [A wrong clock pruned revocations of unexpired credentials](wrong-clock-prunes-revocations.md)
