@@ -13,4 +13,4 @@ The owner crashed while its log held it, and a replica of that log was then lost
 
 **Not fixed.** [One related wait](deletes-wait-for-a-blocked-merge.md) is fixed. For a target without any free zone, [three sources of one](tags-block-deletes.md) were rejected on paper. A larger reserve only moves the limit, since any number of zones can go offline. Added capacity ends it.
 
-**Test.** `ThreeDomainKnownIssueTest.OfflineZonesStopDeletesOnAFullCluster`, an expected failure.
+**Tests.** `ThreeDomainKnownIssueTest.OfflineZonesStopDeletesOnAFullCluster` and `FaultsWhileTheLogHoldsTheLastZoneStopReads`, both expected failures.

@@ -47,6 +47,32 @@ TEST_F(ThreeDomainKnownIssueTest, FailoverWithTwoDomainsStopsReads) {
 }
 
 // journal/bugs/offline-zones-stop-deletes.md
+TEST_F(ThreeDomainKnownIssueTest, FaultsWhileTheLogHoldsTheLastZoneStopReads) {
+  const std::vector<ObjectName> names = fill_cluster();
+  simulator.run_for(5s);
+  disable_empty_zones(target, /*kept_count=*/1);
+  bool holds_last_zone = false;
+  simulator.on_probe = [&](Process&, std::string_view name) { holds_last_zone |= name == "log.last_zone_borrowed"; };
+  TaskScope scope;
+  start_task(scope, [&]() -> Task<> {
+    for (size_t index = 1; index < names.size() && !holds_last_zone; index += 2)
+      co_await client.execute_request(names[index], {.kind = RequestKind::kDelete});
+  });
+  run_task(scope.join_tasks());
+  simulator.on_probe = nullptr;
+  ASSERT_TRUE(holds_last_zone);
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) {
+    gateway->process.crash_process();
+    gateway->process.start_process();
+  }
+  Node& wiped_target = *cluster.get_nodes(Role::kTarget).back();
+  destroy_target(wiped_target);
+  wiped_target.process.start_process();
+  const std::string read_error = retry_request(names.front(), RequestKind::kRead);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_error, ""), "has free_zone_count=0");
+}
+
+// journal/bugs/offline-zones-stop-deletes.md
 TEST_F(ThreeDomainKnownIssueTest, OfflineZonesStopDeletesOnAFullCluster) {
   std::vector<ObjectName> names = fill_cluster();
   simulator.run_for(5s);
