@@ -12,6 +12,8 @@ domains before it serves anything. A scenario showed the same for any write that
 that the controller hears. Refusing deletes at admission, as the tester proposed, would not cover the writes in progress, or GC's records.
 
 A stall can now last as long as the outage. So a mutation no longer waits for its key behind a stalled log, where its retries would use up the range's limit of requests.
+The reassignment had also ended the mutations in progress. Without it, those from the owner's own thread, which have no RPC timeout, waited for the whole outage, and `credential list-revoked`
+hung for over 90 s. The range now answers them with an unknown outcome after a stall of 6 s.
 
 **What remains.** If the owner fails too, its range [still waits](failover-needs-three-domains.md).
 

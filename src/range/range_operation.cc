@@ -11,6 +11,7 @@ RangeOperation::~RangeOperation() {
 }
 
 void RangeOperation::finish(Result<void> status) {
+  unlink();
   release_lock_and_admission();
   status_ = std::move(status);
   schedule_waiter(waiter_);
@@ -22,6 +23,7 @@ void RangeOperation::release_lock_and_admission() {
 }
 
 void RangeOperation::run_callback() {
+  unlink();
   if (last_lsn_ != 0) status_ = executor_->log_.check_commit(last_lsn_);
   on_end_();
 }

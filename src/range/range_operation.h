@@ -13,7 +13,7 @@ class RequestExecutor;
 
 // The state of one request at the owner of its key, in memory of the caller, which awaits it or sets a callback.
 // Destruction cancels it; records that it has submitted still commit. The range must outlive it.
-class RangeOperation {
+class RangeOperation : public ListHook {
  public:
   explicit RangeOperation(const RangeCall& call, MutationGuard* guard = nullptr) : call_(call), guard_(guard) {}
   RangeOperation(const RangeOperation&) = delete;

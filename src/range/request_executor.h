@@ -23,6 +23,9 @@ class RequestExecutor {
   void start_operation(RangeOperation& operation);
 
  private:
+  // A stall can last as long as an outage, and a caller on this thread has no timeout.
+  Task<> fail_stalled_mutations();
+
   friend class RangeOperation;
 
   // The steps of a mutation, in order. Each receives the result of the wait before it, and calls the next one. So a
@@ -68,6 +71,8 @@ class RequestExecutor {
   std::map<uint64_t, uint64_t> min_settings_versions_;  // Of expirations, by bucket id.
   uint64_t active_request_count_ = 0;
   uint64_t active_payload_bytes_ = 0;
+  IntrusiveList<RangeOperation> active_mutations_;  // Oldest first.
+  TaskScope scope_;
 };
 
 }  // namespace zonestore

@@ -46,5 +46,20 @@ TEST_F(TwoDomainsTest, RetryDoesNotQueueBehindAnUncommittedRecord) {
   EXPECT_THAT(retry.error.value_or(Error()).message, testing::HasSubstr("writes are refused"));
 }
 
+TEST_F(TwoDomainsTest, OwnerAnswersItsOwnClientsUncommittedMutations) {
+  const CallOptions options{.gateway = &get_gateway(/*is_owner=*/true), .timeout = 60s};
+  TaskScope scope;
+  // The second one waits for the key's lock.
+  for (int count = 0; count < 2; ++count) {
+    start_task(scope, [&]() -> Task<> {
+      const Response response =
+          co_await client.execute_request({kMainBucket, "other"}, {.kind = RequestKind::kDelete}, options);
+      EXPECT_FALSE(response.is_definite());
+    });
+  }
+  simulator.run_for(10s);
+  EXPECT_TRUE(scope.empty());
+}
+
 }  // namespace
 }  // namespace zonestore::simulation
