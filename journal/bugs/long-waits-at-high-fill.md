@@ -17,7 +17,7 @@ failed attempt after 10 s. An outage's writes are repeated, and their wait count
 **Cause while a target is down.** A range ran at most two evacuations, and their groups are limited by the spare zones. Under pressure they shrank to one
 output, but still took 35 ms. On eight targets at 303 writes per second, GC thus copied 1,600 chunks per second while writes waited, against 2,700 with larger groups.
 
-**Fix.** At high pressure the limit applies to the victims of the running evacuations, and to their records, which bounds the memory.
+**Fix.** At high pressure, if three copies exceed 90% fill, the limit applies to the victims of the running evacuations, and to their records, which bounds the memory.
 
 | One run each | GC's copies per second | Longest wait | 507s |
 | --- | --- | --- | --- |
@@ -25,10 +25,18 @@ output, but still took 35 ms. On eight targets at 303 writes per second, GC thus
 | No larger share for old writes, to leave GC its spare zones (dropped) | 1,600 | 16.3 s | 0 |
 | More evacuations | 3,100 | 7.1 s | 0 |
 
-**Cost.** GC uses more of the drives' time while writes wait for it.
+**Cost.** The first version applied at any fill. On real processes, where the CPU limits GC, the further evacuations took the spare zones of larger groups.
+These runs had 12 targets of 384 zones of 1 MiB in memory, a closed loop of 512 and a busy host. Old and new ran side by side, three times.
 
-**Open: after a power loss.** The test repeats 6,060 writes at once and adds 303 per second. The cluster took 620 per second from the first second on, and takes 690 with the fix:
-16.8 s, then 15.5 s. Nothing stalls; the free zones hold GC's running outputs, which limit its rate. Strict arrival order would need about 9 s,
+| `--fill` | Version | Appends/s | Write amplification |
+| --- | --- | --- | --- |
+| 0.835 | Before | 6,049, 6,289, 5,959 | 4.9, 5.3, 5.1 |
+| 0.835 | At any fill (dropped) | 6,142, 5,417, 5,058 | 5.5, 6.2, 7.4 |
+| 0.885, about 90% reported | Before | 1,741, 1,708, 1,869 | 13.4, 12.7, 13.2 |
+| 0.885 | Above 90% | 1,787, 1,466, 1,827 | 13.1, 14.0, 13.4 |
+
+**Open: after a power loss.** The test repeats 6,060 writes at once and adds 303 per second. The cluster took 620 per second from the first second on,
+and the longest wait was 16.8 s. Further evacuations at this fill gave 690 and 15.5 s. Nothing stalls; the free zones hold GC's running outputs, which limit its rate. Strict arrival order would need about 9 s,
 but the backlog waits at the senders, and each of them knows only the attempts that it has received.
 
 **Not reproduced:** `degraded` without a fault at 500 writes per second (31 of 31 samples were `ok`), and `range_stalled` when GC starts.

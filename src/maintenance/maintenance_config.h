@@ -19,7 +19,7 @@ struct MaintenanceConfig {
   VictimPolicy victim_policy = VictimPolicy::kCostBenefit;
   // GC copies while a target has less than this fraction of its zones free above the level at which writes slow down.
   double gc_free_fraction = 0.008;
-  size_t max_concurrent_evacuations = 2;  // Per range. More run near the floors if their groups are small.
+  size_t max_concurrent_evacuations = 2;  // Per range. More run above kFillCeiling if their groups are small.
   // One evacuation sorts the survivors of up to this many victims together.
   size_t max_group_size = 12;
   // The period of the scans of a range's segment table while nothing is urgent.
