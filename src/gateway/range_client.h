@@ -71,7 +71,7 @@ class RangeClient {
   void forward_call(const Attempt& attempt, const RangeCall& call, RpcCall& rpc) const;
   // Returns whether the reply may still come.
   bool report_late_reply(Attempt& attempt);
-  void record_reply(Attempt& attempt, const Reply& reply);
+  void record_reply(Attempt& attempt, const RangeCall& call, const Reply& reply);
 
   const std::string& find_owner_address(std::string_view key) const;
   bool exceeds_guaranteed_request_count() const;

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <string_view>
@@ -26,6 +27,14 @@ class ArrivalTimes {
         .first->second;
   }
 
+  // A staged body keeps its position for its next piece. It loses seniority with each byte, so that a large one does
+  // not starve other writes.
+  void charge_bytes(std::string_view key, uint64_t byte_count, TimePoint now) {
+    TimePoint& arrival_time = find_or_add(key, now);
+    const auto penalty = std::chrono::ceil<Duration>(static_cast<double>(byte_count) / kBodyBytesPerSecond * 1s);
+    arrival_time = std::min(arrival_time + penalty, now);
+  }
+
   void remove_key(std::string_view key) {
     for (auto& generation : generations_) {
       if (!generation.empty()) generation.erase(hash_key(key));
@@ -34,6 +43,7 @@ class ArrivalTimes {
 
  private:
   static constexpr Duration kGenerationDuration = 5s;
+  static constexpr double kBodyBytesPerSecond = 4 << 20;
   static constexpr size_t kMaxGenerationSize = 65536;
 
   static uint64_t hash_key(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }

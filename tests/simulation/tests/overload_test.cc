@@ -1,3 +1,4 @@
+#include "protocol/range_methods.h"
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
@@ -118,6 +119,43 @@ TEST_F(OneRangeOverloadTest, RefusedWritesDoNotStarve) {
   const Duration mean_wait = (simulator.get_time() - end_time + 4s) * kClientCount / success_count;
   EXPECT_GT(mean_wait / 1ms, 400);
   EXPECT_LT(longest_wait / 1ms, 1.5 * mean_wait / 1ms);
+}
+
+class LargeBodyOverloadTest : public ScenarioTest {
+ protected:
+  LargeBodyOverloadTest()
+      : ScenarioTest({.geometry{.zone_count = 64, .zone_capacity_bytes = 8 << 20},
+                      .controller{.balancer{.min_thread_load = 1e9}}}) {}
+};
+
+// The clients are few enough that none is refused, and their PUTs exceed the owner's credit.
+TEST_F(LargeBodyOverloadTest, WaitsBehindTheBacklogOnlyOnce) {
+  append_chunks(1);
+  const CallOptions options{.gateway = &get_gateway(/*is_owner=*/false), .timeout = 60s};
+  for (Node* target : cluster.get_nodes(Role::kTarget)) {
+    DriveFaults& faults = target->drives.front().get_faults();
+    faults.min_latency = faults.max_latency = 10ms;
+  }
+  const auto measure_put = [&](std::string key, uint64_t size) -> Task<Duration> {
+    const Duration start_time = simulator.get_time();
+    const uint64_t id = client.allocate_id();
+    const Request request{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, size)};
+    EXPECT_EQ((co_await client.execute_request({kMainBucket, key}, request, options)).outcome, Outcome::kSucceeded);
+    co_return simulator.get_time() - start_time;
+  };
+  std::optional<Duration> large_wait;
+  const auto run_client = [&](int index) -> Task<> {
+    while (!large_wait) co_await measure_put(std::to_string(index), 64 << 10);
+  };
+  TaskScope clients;
+  for (int index = 0; index < 480; ++index) start_task(clients, [&] { return run_client(index); });
+  simulator.run_for(2s);
+  Duration small_wait{};
+  const auto put_small_object = [&]() -> Task<> { small_wait = co_await measure_put("small", 16); };
+  start_task(clients, [&] { return put_small_object(); });
+  large_wait = run_task(measure_put("large", kMaxRequestPayloadSize + 1));
+  run_task(clients.join_tasks());
+  EXPECT_LT(*large_wait / 1ms, 1.5 * small_wait / 1ms);
 }
 
 TEST_F(OverloadTest, HoldsABacklogDuringFailover) {
