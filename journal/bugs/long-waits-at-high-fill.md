@@ -39,6 +39,19 @@ These runs had 12 targets of 384 zones of 1 MiB in memory, a closed loop of 512 
 and the longest wait was 16.8 s. Further evacuations at this fill gave 690 and 15.5 s. Nothing stalls; the free zones hold GC's running outputs, which limit its rate. Strict arrival order would need about 9 s,
 but the backlog waits at the senders, and each of them knows only the attempts that it has received.
 
+**On real processes,** with this fix and those for [large bodies](large-body-requeues.md) and [the backlog before 507](backlog-before-507.md). One busy host ran 4 gateways
+and 12 targets of 384 zones of 1 MiB, at 85% fill. The load was `fleet` with chunks of 32 KiB, and a PUT of 4 MiB every 2 s. Each figure is the longest wait in five runs. No PUT of 4 MiB got 507.
+
+| Fault | Appends/s | `fleet` | PUT of 4 MiB |
+| --- | --- | --- | --- |
+| One target paused for 30 s | 700 | 0.6 s | 0.2 s |
+| Two targets destroyed and a gateway killed; empty targets after about 31 s and 47 s | 300 | 3.6 s | 3.0 s |
+| Every process killed for 7 s, with file drives; from the last target's start | 700 | 4.8 s | 7.4 s |
+
+The old code ran each once, at 84% and 700 appends/s. It met the 10 s in the first and last case, so those rows show no gain. In the second, the ten targets were full at 92% after 30 s,
+and writes got 507 until a replacement started. That is still so: two of five runs of an intermediate version got 507 just before their replacement. The timeouts of 60 s on
+[separate machines](../independent-check.md) were not reproduced, and those runs were not repeated.
+
 **Not reproduced:** `degraded` without a fault at 500 writes per second (31 of 31 samples were `ok`), and `range_stalled` when GC starts.
 Both were seen with 320 saturated targets. These runs had no CPU model and at most 12.
 
