@@ -10,6 +10,7 @@
 
 #include "base/crc.h"
 #include "drive/drive_lock.h"
+#include "drive/stall_timeout.h"
 
 namespace zonestore {
 namespace {
@@ -296,7 +297,7 @@ Buffer encode_table_page(const ZoneTable& table, size_t page_index) {
 }
 
 Result<DriveFile> open_drive_file(const std::filesystem::path& path, const DriveGeometry& geometry) {
-  Result<DriveFile> file = open_and_load(path, geometry);
+  Result<DriveFile> file = open_with_stall_timeout(std::bind_front(open_and_load, path, geometry));
   if (file) return file;
   return make_error(file.error().code, "cannot open drive path={}: {}", path.string(), file.error().message);
 }

@@ -10,6 +10,7 @@
 
 #include "base/io_buffer_pool.h"
 #include "drive/io_ring.h"
+#include "drive/stall_timeout.h"
 #include "drive/zns_namespace.h"
 #include "drive/zone_table.h"
 
@@ -162,7 +163,7 @@ class ZnsDrive final : public ZonedDrive {
 }  // namespace
 
 Result<std::unique_ptr<ZonedDrive>> open_zns_drive(EventLoop& event_loop, const std::filesystem::path& path) {
-  Result<ZnsNamespace> device = open_zns_namespace(path);
+  Result<ZnsNamespace> device = open_with_stall_timeout(std::bind_front(open_zns_namespace, path));
   if (!device)
     return make_error(device.error().code, "cannot open ZNS drive path={}: {}", path.string(), device.error().message);
   ZS_ASSIGN(auto ring, IoRing::create(event_loop, IORING_SETUP_SQE128 | IORING_SETUP_CQE32, path.string()));

@@ -1,6 +1,9 @@
 """A damaged drive file costs at most its own drive."""
 
+import contextlib
+import fcntl
 import os
+import signal
 from pathlib import Path
 
 from support import faults
@@ -47,11 +50,7 @@ def test_all_targets_survive_damage_to_their_header_and_zone_table(start_cluster
     wait_until(lambda: all(map(has_header_copy, paths.values())), "the headers are repaired")
 
 
-def test_target_serves_its_other_drive_if_one_cannot_be_opened(start_cluster):
-    cluster, s3, body, paths = start_with_object(start_cluster, drive_count=2)
-    with faults.crash_nodes(cluster, ["target-0"]):
-        paths["target-0"].write_bytes(b"other data")
-
+def verify_only_first_drive_failed(cluster, s3, body):
     def list_drive_states():
         node = next(node for node in cluster.get_status()["nodes"] if node["name"] == "target-0")
         return [drive["state"] for drive in node["drives"]]
@@ -59,4 +58,29 @@ def test_target_serves_its_other_drive_if_one_cannot_be_opened(start_cluster):
     wait_until(lambda: list_drive_states() == ["failed", "healthy"], "the status shows one failed drive")
     s3.put_object(Bucket="fleet", Key="new-trip", Body=body)  # It needs all three targets.
     assert read_object(s3, "fleet", "trip") == body
+
+
+def test_target_serves_its_other_drive_if_one_cannot_be_opened(start_cluster):
+    cluster, s3, body, paths = start_with_object(start_cluster, drive_count=2)
+    with faults.crash_nodes(cluster, ["target-0"]):
+        paths["target-0"].write_bytes(b"other data")
+    verify_only_first_drive_failed(cluster, s3, body)
     assert paths["target-0"].read_bytes() == b"other data"
+
+
+def test_target_serves_its_other_drive_if_opening_one_hangs(start_cluster):
+    cluster, s3, body, paths = start_with_object(start_cluster, drive_count=2)
+    with paths["target-0"].open("rb") as file:
+
+        def try_acquire_lease():
+            """A lease blocks another process's open() for fs.lease-break-time, which is 45 s."""
+            with contextlib.suppress(BlockingIOError):  # The kernel closes the files of an io_uring asynchronously.
+                return fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK) == 0
+
+        with faults.crash_nodes(cluster, ["target-0"]):
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # Unlike SIGIO, it is ignored by default.
+            wait_until(try_acquire_lease, "the drive file has a lease")
+        verify_only_first_drive_failed(cluster, s3, body)
+    faults.kill_nodes(cluster, ["target-0"])
+    cluster.start_node("target-0")
+    faults.wait_until_healthy(cluster)
