@@ -113,7 +113,7 @@ without the change and 2,000 with it. **It has not run on machines.** Its cost i
 | After a gateway's restart, every write confirmed the bucket's definition by itself | Concurrent requests share one check |
 | 6 and 40 at 6,100/s: longest waits of 1.2 s for a killed gateway, 4.5 s for a paused one, 4.4 s for a restart of all, 9.3 s for a failure domain, 10.07 s for two targets, and 10 s after the last boot | No violation |
 | 56 one-core gateways and 128 targets with 384 zones of 4 MiB, at 85% and 9,000/s: 6,000/s, a write amplification of 9.2, and waits of 68 s | Not repeated on a later build. With 768 zones of 2 MiB: 9,000/s, 4.5 and 6.6 s |
-| One of six generators died without a message, after 5 s of 4,000 refused connections/s to host names | Unexplained, and not reproduced on one machine. Each name lookup starts a thread, on gateways too |
+| One of six generators died without a message, after 5 s of 4,000 refused connections/s to host names | Each name lookup then started a thread. A [failed allocation](bugs/failed-allocation-has-no-message.md) has this symptom, but the cause is not established |
 
 ## 1,000 machines: not run
 

@@ -5,11 +5,16 @@
 #if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)
 
 #include <mimalloc.h>
+#include <unistd.h>
 
 #include <array>
 #include <bit>
+#include <cerrno>
 #include <cstdint>
+#include <cstdlib>
 #include <new>
+#include <string_view>
+#include <tuple>
 
 namespace {
 
@@ -62,6 +67,18 @@ struct BlockCacheOwner {
   thread_local const BlockCacheOwner kOwner;
   return mi_new(get_class_size(size_class));
 }
+
+// mi_new() would abort without a message, and ignores std::set_new_handler(). This must not allocate, as the log does.
+void report_allocation_failure(int error_number, void* /*argument*/) {
+  if (error_number != ENOMEM) return;
+  constexpr std::string_view kMessage =
+      "zonestore: out of memory; check RLIMIT_AS, RLIMIT_DATA, vm.overcommit_memory and vm.max_map_count\n";
+  alarm(3);  // Ends the process if standard error blocks.
+  std::ignore = write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  std::abort();
+}
+
+[[gnu::constructor]] void register_error_handler() { mi_register_error(report_allocation_failure, nullptr); }
 
 }  // namespace
 

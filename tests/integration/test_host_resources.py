@@ -147,3 +147,14 @@ def test_clients_cannot_take_the_descriptors_of_cluster_connections(cluster):
                 connections.enter_context(socket.create_connection(("127.0.0.1", urlsplit(cluster.endpoints[0]).port)))
         verify_append(client)
         assert cluster.sum_metric(GATEWAY, "zonestore_events_total", event="host.accept_failed") == 0
+
+
+def test_failed_allocation_is_reported():
+    def limit_memory():
+        resource.setrlimit(resource.RLIMIT_DATA, (256 * KIB * KIB,) * 2)
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+
+    command = [BINARY, "bench", "check", "/dev/zero"]  # Its first line has no end.
+    result = subprocess.run(command, preexec_fn=limit_memory, capture_output=True, text=True, timeout=60, check=False)
+    assert result.returncode == -signal.SIGABRT
+    assert "zonestore: out of memory" in result.stderr
