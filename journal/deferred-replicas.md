@@ -64,9 +64,26 @@ These were not measured apart from the rest.
 - Repair used to fill the cluster to 88% even when it could not finish. That buys little redundancy with the space that
   ingest needs, so it now stops at 80% unless a complete repair ends below 90%.
 
+## The limit for deferral
+
+GC defers a replica only while the victim's description and a bitmap of its records fit in 16 KiB. A unit test moved 32 segments of 16,384
+records through the real extent code, and dropped a random tenth of the records in each round. It did not run GC itself.
+
+| Round | Live share of the origins | Largest segment |
+| --- | --- | --- |
+| 1 to 17 | 90% to 17% | Within the limit |
+| 18 | 15% | 17,162 bytes |
+| 24 | 8% | 30,102 bytes |
+
+So the limit is reached once about 85% of the data has been replaced during one outage without repair. By calculation, a segment of over
+130,000 records exceeds it at once. `LargeSegmentStaysDeferrableWhileAFifthOfItsBackingRecordsAreLive` keeps the first 15 rounds.
+
+The promise of space holds nevertheless. GC still collects such a segment, with three copies, once it is under two thirds live
+(`get_utilization`). Until then, its two zones are no more than three copies of its live records would take. A cluster that is at most 85% full
+without its largest failure domain therefore loses no space that it was promised. A fuller one loses the benefit of deferral for these segments.
+A sparse encoding would only move the limit, and changes the format, so it was not built.
+
 ## Open
 
-- With 16,384 records per segment, many rounds of GC during one outage could push a segment's origins over the limit for
-  deferral. Its garbage is then uncollectable again. Only segments of up to 64 records were tested.
 - Of 1,500 seeds with `--full`, one timed out a delete: six failovers with a lost target used up
   the reserve of an indispensable target. Whether deferral makes that more likely is unknown.

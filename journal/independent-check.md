@@ -328,7 +328,9 @@ One busy machine ran the twenty hosts, with drives of 320 MiB and 100 appends/s.
 | e6b8386 | R | 41,012 attempts and 9.3 s. `fleet` waited 12.5 s around a restart of all gateways. The machine was overloaded then: etcd had been unavailable before the first fault |
 
 etcd 3.4.23 had dereferenced a nil zap logger in `sendReadIndex`. `cluster up` already selected that logger, and docs/deployment.md and
-`bench/machines.py` now do. A lost majority alone did not reproduce the panic, so the fix rests on the stack trace.
+`bench/machines.py` now do. A lost majority alone did not reproduce the panic. A pause of 8 s at the entry of `raft.(*node).ReadIndex`, set with
+gdb, does: with the default logger, three of three members panicked in `sendReadIndex`, after 1, 5 and 8 pauses. With `--logger=zap`, three
+members survived 42 pauses, in 16 of which they logged `failed to get read index from Raft` instead.
 
 A wrong guess: the balancer starts changes while etcd has no majority, which seemed to stop reads. In a directed run those changes timed out, and all
 217,000 HEADs succeeded.

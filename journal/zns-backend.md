@@ -27,4 +27,5 @@ Not tested: reordered appends, power loss, Read Only and Offline zones (the simu
 and any hardware.
 
 The guest later found a bug that has nothing to do with zones: it has no locale files, and the controller crashed when it loaded `C.UTF-8`
-to compare failure domains. ASCII names no longer need that locale. Other names still do.
+to compare failure domains. Names are now normalized with utf8proc, and nothing loads a locale (`FailureDomainNameTest`). With `/usr/lib/locale`
+hidden and `LC_ALL=C`, a real controller put targets in `Zürich` and `ZÜRICH` into one domain, and its health was `ok`.

@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "maintenance/backing_compactor.h"
+#include "maintenance/output_key.h"
 
 namespace zonestore {
 namespace {
@@ -47,6 +50,30 @@ TEST(BackingExtentsTest, LargeVictimNeedsAboutOneBitPerRecord) {
   EXPECT_LT(destination.ByteSizeLong(), 2300);
   for (uint32_t index = 0; index < record_numbers.size(); ++index)
     ASSERT_THAT(locate_record(destination, index), testing::Pair(1, record_numbers[index]));
+}
+
+// The size depends on the share of each backing replica that is live, and not on the number of moves.
+TEST(BackingExtentsTest, LargeSegmentStaysDeferrableWhileAFifthOfItsBackingRecordsAreLive) {
+  constexpr uint32_t kRecordCount = 16384;
+  std::mt19937 random(1);
+  std::vector<pb::Segment> segments;
+  SegmentId next_id = 1;
+  while (segments.size() < 32)
+    segments.emplace_back(make_segment(next_id++, /*is_deferred=*/false)).set_record_limit(kRecordCount);
+  for (int round = 1; round <= 15; ++round) {  // Each drops a tenth of the records.
+    size_t max_size = 0;
+    for (const pb::Segment& victim : std::exchange(segments, {})) {
+      for (uint32_t number = 0; number < victim.record_limit(); ++number) {
+        if (random() % 10 == 0) continue;
+        if (segments.empty() || segments.back().record_limit() == kRecordCount)
+          segments.push_back(make_segment(next_id++, /*is_deferred=*/true));
+        append_backing_record(segments.back(), victim, victim.replicas(0), number);
+        segments.back().set_record_limit(segments.back().record_limit() + 1);
+      }
+    }
+    for (const pb::Segment& segment : segments) max_size = std::max(max_size, segment.ByteSizeLong());
+    EXPECT_LE(max_size + (kRecordCount / CHAR_BIT), kMaxBackingExtentBytes / 3) << "round=" << round;
+  }
 }
 
 TEST(BackingExtentsTest, SecondMoveKeepsTheFirstBackingExtent) {
