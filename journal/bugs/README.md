@@ -26,6 +26,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [After a loss of etcd, three empty targets formed a new cluster](empty-targets-form-a-cluster.md)
 - [A process ended when epoll watches ran out](epoll-watches-end-process.md)
 - [The S3 certificate gave write access to etcd](etcd-accepts-s3-certificate.md)
+- [A failed allocation ended a process without a message](failed-allocation-has-no-message.md)
 - [Reads stop after a failover with two usable failure domains (open)](failover-needs-three-domains.md)
 - [Targets with few zones refuse writes below 85% (open)](few-zones-refuse-writes.md)
 - [Writes got 507 at a fill of 35% if objects had much metadata](fill-ignores-metadata.md)
@@ -36,11 +37,13 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A cluster that an earlier version had halted could not be rebuilt](halted-old-cluster-refuses-rebuild.md)
 - [Behind HAProxy, an abandoned copy replaced a later PUT](haproxy-hides-client-close.md)
 - [A legal hold was set without the action, or on another object](hold-without-permission.md)
+- [A disk that hung during its open stopped the whole target](hung-open-stops-target.md)
 - [64 idle connections made /health answer 503](idle-connections-block-health.md)
 - [Connections without credentials filled the S3 port](idle-connections-fill-s3-port.md)
 - [Elements and headers that restrict an operation were ignored](ignored-conditions.md)
 - [`key list` confirmed a change of the cluster secret without storing the keys](key-list-misses-unrestarted-gateway.md)
 - [A killed gateway omits completed requests from its access log (open)](kill-omits-access-log-lines.md)
+- [A large body waited behind the whole backlog again for each piece](large-body-requeues.md)
 - [A stalled CreateBucket undid a later DeleteBucket](late-bucket-change.md)
 - [A disk that was mounted late counted as replaced](late-mount-excuses-a-replica.md)
 - [An abandoned PUT or DELETE executed if its close directly followed it](late-mutation-behind-its-close.md)

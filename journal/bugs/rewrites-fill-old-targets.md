@@ -14,4 +14,4 @@ drain after 40 s became none, and a drain of under 10 s.
 
 **Not changed.** The reported fill counts an old segment as one small zone, so it rose from 0.36 to 0.80 during that drain.
 
-**Test.** `FiveTargetZoneGeometryTest`.
+**Tests.** `FiveTargetZoneGeometryTest`, in which `FillIsKnownToRiseDuringTheDrain` is the expected failure.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
@@ -112,17 +114,29 @@ TEST_F(FourTargetZoneGeometryTest, DrainsOntoSmallerZones) {
 
 class FiveTargetZoneGeometryTest : public ZoneGeometryTest {
  protected:
-  FiveTargetZoneGeometryTest() : ZoneGeometryTest(5) {}
+  FiveTargetZoneGeometryTest() : ZoneGeometryTest(5) {
+    destroy_target(*targets[0]);
+    destroy_target(*targets[1]);
+    write_objects(600, kChunkSize);
+    for (Node* target : {targets[0], targets[1]})
+      replace_drive(*target, {.zone_count = 2 * kZoneCount, .zone_capacity_bytes = kZoneBytes / 2, .block_size = 512});
+    cluster.request_drain(*targets[2], /*is_draining=*/true);
+  }
 };
+
+// An expected failure: journal/bugs/rewrites-fill-old-targets.md
+TEST_F(FiveTargetZoneGeometryTest, FillIsKnownToRiseDuringTheDrain) {
+  double min_fill = 1;
+  for (int count = 0; count < 300; ++count) {
+    simulator.run_for(100ms);
+    min_fill = std::min(min_fill, get_status().fill());
+  }
+  ASSERT_EQ(get_status().draining_segments(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(min_fill, get_status().fill(), 0.1), "min_fill");
+}
 
 // The data fits only if few of the rewritten segments are on both remaining targets with large zones.
 TEST_F(FiveTargetZoneGeometryTest, DrainOntoSmallerZonesLeavesZonesForWrites) {
-  destroy_target(*targets[0]);
-  destroy_target(*targets[1]);
-  write_objects(600, kChunkSize);
-  for (Node* target : {targets[0], targets[1]})
-    replace_drive(*target, {.zone_count = 2 * kZoneCount, .zone_capacity_bytes = kZoneBytes / 2, .block_size = 512});
-  cluster.request_drain(*targets[2], /*is_draining=*/true);
   for (int count = 0; count < 60; ++count) {
     simulator.run_for(500ms);
     const Duration start_time = simulator.get_time();
