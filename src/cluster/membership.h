@@ -59,6 +59,7 @@ class Membership final : public ClusterView {
   // Heartbeats name the gateway thread's incarnation, which the controller revokes when it declares the thread down.
   void set_incarnation(uint64_t incarnation) { incarnation_ = incarnation; }
   bool is_incarnation_revoked(uint64_t incarnation) const { return map_.is_incarnation_revoked(incarnation); }
+  uint64_t get_controller_term() const { return controller_term_; }
   // When the last heartbeat reply or map update arrived.
   TimePoint get_contact_time() const { return contact_time_; }
 

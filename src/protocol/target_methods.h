@@ -15,6 +15,7 @@ inline constexpr uint32_t kSlowLatencyRatio = 4;
 inline constexpr uint64_t kDriveDetachedDetail = 0;  // Nothing is known about it.
 inline constexpr uint64_t kDriveGoneDetail = 1;      // etcd records it as stale, or does not list it.
 inline constexpr uint64_t kDriveFailedDetail = 2;    // It has failed, or an unusable drive is attached instead.
+inline constexpr uint64_t kDriveReplacedDetail = 4;  // Another drive is attached instead. It may only be unmounted.
 // The Error::detail of a copy whose reachable sources lack a record.
 inline constexpr uint64_t kRecordMissingDetail = 3;
 

@@ -63,6 +63,10 @@ class RebuildAttempt {
     cluster.set_rebuild_id(environment_.runtime.generate_random() | 1);
     cluster.set_rebuild_epoch(ranges_.front().root.epoch());
     cluster.set_rebuild_sequence(ranges_.front().root.sequence());
+    std::set<uint64_t> previous_ids;
+    for (const auto& [node, drive] : list_surveyed_drives(survey_))
+      previous_ids.insert(drive->rebuild_ids().begin(), drive->rebuild_ids().end());
+    cluster.mutable_previous_rebuild_ids()->Add(previous_ids.begin(), previous_ids.end());
     pb::LeaderRecord leader;
     leader.set_term(survey_.status.controller_term() + 1);
     return commit_writes({.writes = {{kClusterKey, cluster.SerializeAsString()},
@@ -225,7 +229,9 @@ class RebuildAttempt {
         "acknowledged writes. Mount their disks, start or restart those targets, and repeat this command. {}",
         domain_count, fmt::join(coverage_.incomplete_domains, "; "),
         is_tolerable ? "Pass --declare-lost only if their data will not return"
-                     : "Pass --ignore-missing-targets only if they will never return");
+                     : "A target that has not registered counts as a domain of its own, so start lost ones with empty "
+                       "drives and their previous name and failure_domain. Pass --ignore-missing-targets only if they "
+                       "will never return");
   }
 
   Task<Result<void>> replace_buckets() {

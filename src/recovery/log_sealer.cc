@@ -95,7 +95,7 @@ Task<> LogSealer::seal_replica(SealedSegment* segment, int replica_index, uint64
     }
     const uint64_t detail = has_error(summary, ErrorCode::kUnavailable) ? summary.error().detail : 0;
     Absence& reported = reported_absences_[request.replica().drive_id()] = Absence::kSilent;
-    if (detail == kDriveFailedDetail) reported = Absence::kFailed;
+    if (detail == kDriveFailedDetail || detail == kDriveReplacedDetail) reported = Absence::kFailed;
     if (detail == kDriveGoneDetail) reported = Absence::kGone;
     update_absences(*segment);
     co_await services_.runtime.sleep_for(kRetryInterval);

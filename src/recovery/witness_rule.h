@@ -15,7 +15,7 @@ namespace zonestore {
 // Why a replica has no summary.
 enum class Absence : uint8_t {
   kSilent,  // It may be booting, slow, partitioned or detached, none of which is a loss, however long it lasts.
-  kFailed,  // Its target answers that the drive returns errors. It may yet return.
+  kFailed,  // Its target answers that the drive returns errors, or was replaced. It may yet return.
   kGone,    // etcd records its drive as stale, or an operator has declared it lost.
 };
 

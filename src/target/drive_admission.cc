@@ -96,6 +96,15 @@ class DriveMounter::Admission {
     co_return co_await add_drives();
   }
 
+  Task<Result<void>> store_rebuild_id() {
+    ZS_CO_TRY(co_await classify_drives([](const DriveStore& /*store*/) { return false; }));
+    const auto has_id = [&](const Candidate& candidate) {
+      return absl::c_linear_search(candidate.inventory.superblock.membership().rebuild_ids(), rebuild_id_);
+    };
+    if (!is_halted_ && (rebuild_id_ == 0 || std::ranges::all_of(candidates_, has_id))) co_return {};
+    co_return co_await add_drives();
+  }
+
  private:
   using DriveList = google::protobuf::RepeatedPtrField<pb::DriveGenerations::Drive>;
   using Step = Task<Result<void>> (Admission::*)(Candidate&);
@@ -121,6 +130,12 @@ class DriveMounter::Admission {
   Task<Result<void>> add_drives() {
     if (is_halted_) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted");
     ZS_CO_TRY(co_await admit_drives());
+    for (const Candidate& candidate : candidates_) {
+      if (!candidate.is_accepted()) continue;
+      std::erase_if(state_.identified_drives,
+                    [&](const auto& drive) { return drive.drive_id() == candidate.store->get_drive_id(); });
+      state_.identified_drives.push_back(describe_drive(candidate));
+    }
     co_await start_serving();
     co_return {};
   }
@@ -144,10 +159,18 @@ class DriveMounter::Admission {
     cluster_revision_ = cluster_entry.revision;
     // A rebuild by version 0.2.0 has no id.
     rebuild_id_ = cluster.rebuild_id() != 0 ? cluster.rebuild_id() : rebuild.revision;
+    known_rebuild_ids_.insert(cluster.previous_rebuild_ids().begin(), cluster.previous_rebuild_ids().end());
+    if (cluster.rebuild_id() != 0) known_rebuild_ids_.insert(cluster.rebuild_id());
     rebuild_epoch_ = cluster.rebuild_epoch();
     rebuild_sequence_ = cluster.rebuild_sequence();
     has_halt_key_ = halt.revision != 0;
     is_halted_ = has_halt_key_ || cluster_id_ == 0;
+    if (rebuild_id_ == 0 && record_.drives().empty()) {
+      // A restored snapshot may predate this target. The controller's restart then has begun a further term.
+      ZS_CO_ASSIGN(const CoordinatorEntry leader_entry, co_await coordinator_.read_key(kLeaderKey));
+      pb::LeaderRecord leader;
+      is_certainly_new_target_ = leader.ParseFromString(leader_entry.value) && leader.term() <= 1;
+    }
     co_return {};
   }
 
@@ -212,7 +235,6 @@ class DriveMounter::Admission {
   void merge_drive_lists() {
     uint64_t last_generation = record_.generation();
     bool has_list = false;
-    uint64_t list_generation = 0;
     state_.has_complete_drive_list = false;
     for (const Candidate& candidate : candidates_) {
       if (!has_own_name(candidate) || (cluster_id_ != 0 && !is_of_cluster(candidate))) continue;
@@ -221,17 +243,16 @@ class DriveMounter::Admission {
       last_generation = std::max(last_generation, superblock.confirmed_generation());
       for (const auto& drive : superblock.membership().target_drives())
         add_target_drive(drive.drive_id(), drive.generation());
-      if (superblock.membership().target_drives().empty() || superblock.confirmed_generation() <= list_generation)
+      if (superblock.membership().target_drives().empty() || superblock.confirmed_generation() <= list_generation_)
         continue;
-      list_generation = superblock.confirmed_generation();
+      list_generation_ = superblock.confirmed_generation();
       state_.has_complete_drive_list = superblock.membership().attached_drive_count() >= attached_drive_count_;
     }
     for (const pb::DriveGenerations::Drive& listed : record_.drives()) {
-      if (listed.generation() >= last_generation && listed.generation() > list_generation)
+      if (listed.generation() >= last_generation && listed.generation() > list_generation_)
         add_target_drive(listed.drive_id(), listed.generation());
     }
-    if (state_.is_halted && !has_list && (rebuild_id_ != 0 || !record_.drives().empty()))
-      add_target_drive(kUnknownDriveId, 0);
+    if (state_.is_halted && !has_list && !is_certainly_new_target_) add_target_drive(kUnknownDriveId, 0);
     if (!state_.is_halted) {
       for (const uint64_t drive_id : state_.absent_drive_ids) add_target_drive(drive_id, 0);
     }
@@ -310,6 +331,12 @@ class DriveMounter::Admission {
     co_return replacements.get_revision();
   }
 
+  // etcd keeps listing a drive that the superblocks omit because no segment needs it.
+  bool is_repaired(const pb::DriveGenerations::Drive& listed) const {
+    return listed.generation() <= list_generation_ && !target_drives_.contains(listed.drive_id()) &&
+           !target_drives_.contains(kUnknownDriveId);
+  }
+
   // Whether an absent drive has served since this one last did. A file that an earlier start created under a mount
   // point is not empty.
   bool is_replacement(const Candidate& candidate) const {
@@ -318,9 +345,9 @@ class DriveMounter::Admission {
     const uint64_t generation =
         candidate.classification == Classification::kEmpty ? 0 : candidate.inventory.superblock.generation();
     return std::ranges::any_of(record_.drives(), [&](const pb::DriveGenerations::Drive& listed) {
-      return listed.generation() > generation && std::ranges::none_of(candidates_, [&](const Candidate& other) {
-               return other.store->get_drive_id() == listed.drive_id();
-             });
+      return listed.generation() > generation && !is_repaired(listed) &&
+             std::ranges::none_of(
+                 candidates_, [&](const Candidate& other) { return other.store->get_drive_id() == listed.drive_id(); });
     });
   }
 
@@ -348,7 +375,14 @@ class DriveMounter::Admission {
     if (!is_listed && !candidate.has_served()) return Classification::kEmpty;
     if (is_behind_report(candidate) || (is_listed && is_behind(inventory.superblock, *listed)))
       return Classification::kStale;
-    return is_ahead(inventory.superblock) ? Classification::kAhead : Classification::kCurrent;
+    if (is_ahead(inventory.superblock)) return Classification::kAhead;
+    return has_other_history(inventory.superblock) ? Classification::kForeign : Classification::kCurrent;
+  }
+
+  // Whether the drive has served after a rebuild that this cluster never had, as a copy does in a rehearsal.
+  bool has_other_history(const pb::Superblock& superblock) const {
+    const uint64_t last_id = get_last_rebuild_id(superblock);
+    return last_id != 0 && !known_rebuild_ids_.empty() && !known_rebuild_ids_.contains(last_id);
   }
 
   // A rebuild does not restore the generations, so only those from the same period between rebuilds are comparable.
@@ -417,8 +451,8 @@ class DriveMounter::Admission {
             store.get_name(), identity.target_name(), candidate.get_cluster_id());
       } else {
         log_error(
-            "drive={} is refused: it holds unknown data, duplicates another drive, or belongs to another cluster "
-            "(it has cluster_id={:016x}); check the drive paths and etcd_endpoints",
+            "drive={} is refused: it holds unknown data, duplicates another drive, was rebuilt elsewhere, or "
+            "belongs to another cluster (it has cluster_id={:016x}); check the drive paths and etcd_endpoints",
             store.get_name(), candidate.get_cluster_id());
       }
       store.refuse_drive(pb::DRIVE_STATE_FOREIGN);
@@ -475,22 +509,23 @@ class DriveMounter::Admission {
   // An empty drive does not show that the previous one is lost: it may be a new file beneath a mount point.
   std::map<uint64_t, uint64_t> list_missing_drives() const {
     std::set<uint64_t> identified_ids;
-    bool has_new_drive = false;
+    size_t failed_count = 0;
     for (const Candidate& candidate : candidates_) {
-      if (candidate.is_accepted() || candidate.classification == Classification::kStale)
+      if (candidate.is_accepted() || candidate.classification == Classification::kStale) {
         identified_ids.insert(candidate.store->get_drive_id());
-      has_new_drive |=
-          candidate.classification == Classification::kEmpty || candidate.classification == Classification::kForeign ||
-          candidate.classification == Classification::kWithheld || candidate.classification == Classification::kWaiting;
+      } else if (!candidate.store->get_scheduler().get_status()) {
+        ++failed_count;
+      }
     }
+    const bool has_new_drive = std::ranges::count(candidates_, Classification::kEmpty, &Candidate::classification) > 0;
     std::map<uint64_t, uint64_t> missing_drives;
     for (const pb::DriveGenerations::Drive& listed : record_.drives()) {
       if (listed.is_stale() || identified_ids.contains(listed.drive_id())) continue;
       const size_t previous_count =
           listed.attached_drive_count() > 0 ? listed.attached_drive_count() : attached_drive_count_;
-      const bool is_unusable =
-          !has_new_drive && identified_ids.size() < previous_count && attached_drive_count_ >= previous_count;
-      missing_drives[listed.drive_id()] = is_unusable ? kDriveFailedDetail : kDriveDetachedDetail;
+      uint64_t& detail = missing_drives[listed.drive_id()] = kDriveDetachedDetail;
+      if (identified_ids.size() + failed_count < previous_count) continue;
+      detail = has_new_drive || identified_ids.size() >= previous_count ? kDriveReplacedDetail : kDriveFailedDetail;
     }
     return missing_drives;
   }
@@ -589,13 +624,16 @@ class DriveMounter::Admission {
   pb::DriveGenerations record_;
   std::vector<Candidate> candidates_;
   std::map<uint64_t, uint64_t> target_drives_;  // The next DriveMembership::target_drives: generations by drive id.
+  uint64_t list_generation_ = 0;                // Of the newest superblock that has such a list.
   uint64_t cluster_id_ = 0;
   int64_t cluster_revision_ = 0;
   uint64_t rebuild_id_ = 0;
+  std::set<uint64_t> known_rebuild_ids_;  // Empty unless a rebuild with an id has completed in this etcd.
   uint64_t rebuild_epoch_ = 0;
   uint64_t rebuild_sequence_ = 0;
   bool has_halt_key_ = false;
   bool is_halted_ = false;
+  bool is_certainly_new_target_ = false;
   std::string halt_reason_;
 };
 
@@ -630,6 +668,12 @@ Task<Result<void>> DriveMounter::reformat_drive(DriveStore& store) {
   const Semaphore::Permit permit = co_await mutex_.acquire();
   Admission admission(*this);
   co_return co_await admission.reformat_drive(store);
+}
+
+Task<Result<void>> DriveMounter::store_rebuild_id() {
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  Admission admission(*this);
+  co_return co_await admission.store_rebuild_id();
 }
 
 Task<> DriveMounter::forget_absent_drives() {

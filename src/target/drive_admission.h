@@ -23,7 +23,7 @@ class DriveMounter {
     // Until mount_drives() has completed in a cluster that is not halted, no drive may be given a record.
     bool is_halted = true;
     int64_t replacements_revision = 0;  // Of the DriveReplacements that withheld drives, if any.
-    // The drives that etcd lists and that may yet return, with kDriveDetachedDetail or kDriveFailedDetail.
+    // The drives that etcd lists and that may yet return, with a detail such as kDriveFailedDetail.
     std::map<uint64_t, uint64_t> missing_drives;
     // The drives that have not served since the target started, and may hold replicas that are not yet repaired.
     std::set<uint64_t> absent_drive_ids;
@@ -52,6 +52,8 @@ class DriveMounter {
   Task<Result<void>> mount_withheld_drives();
   // Erases a stale drive and makes it serve under a new id.
   Task<Result<void>> reformat_drive(DriveStore& store);
+  // Gives the serving drives a new generation if they lack the id of etcd's last rebuild. It fails during a halt.
+  Task<Result<void>> store_rebuild_id();
   // Requires: no segment needs a replica on the drives of State::absent_drive_ids.
   Task<> forget_absent_drives();
   // Omits exactly these drives from the superblocks. Requires: no segment needs a replica on them.

@@ -46,10 +46,14 @@ Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fet
   while (responsive_pending_count > 0 && runtime.get_time() < deadline)
     co_await source_ended.wait_until(runtime, deadline);
   scope.cancel_tasks();
+  // As in get_witness_strength(), a replaced drive is excused only if a missing record would take three failures.
+  const auto has_replied = [](const Source& source) { return source.state >= Source::State::kIncomplete; };
+  const bool excuses_replaced_drive = std::ranges::count_if(plan.sources_, has_replied) >= kReplicaCount - 1;
   for (Source& source : plan.sources_) {
     if (source.state != Source::State::kUnreachable) continue;
     fetcher.mark_unresponsive(source.replica->target_id());
-    if (fetcher.get_view().is_declared_lost(*source.replica)) source.state = Source::State::kDriveGone;
+    if (fetcher.get_view().is_declared_lost(*source.replica) || (source.is_drive_replaced && excuses_replaced_drive))
+      source.state = Source::State::kDriveGone;
   }
   ZS_CO_TRY(plan.merge_sources());
   co_return plan;
@@ -75,6 +79,7 @@ Task<> RepairPlan::read_source(RecordFetcher& fetcher, Source& source, const Bac
     if (!reply) {
       const uint64_t detail = reply.error().detail;
       if (detail == kDriveGoneDetail || detail == kDriveFailedDetail) source.state = Source::State::kDriveGone;
+      source.is_drive_replaced = detail == kDriveReplacedDetail;
       co_return;
     }
     const pb::ReadSummaryResponse& page = reply->message;

@@ -23,6 +23,7 @@ class RepairPlan {
 
     const pb::Replica* replica = nullptr;
     State state = State::kUnreachable;
+    bool is_drive_replaced = false;
     std::vector<uint32_t> record_numbers;  // Ascending.
   };
 

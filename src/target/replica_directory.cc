@@ -112,7 +112,7 @@ Error ReplicaDirectory::make_drive_error(const pb::Replica& name) const {
     return drive->get_scheduler().is_failure_unconfirmed() &&
            (drive->get_drive_id() == 0 || drive->get_drive_id() == name.drive_id());
   };
-  if (detail == kDriveFailedDetail && std::ranges::any_of(drives_, may_be_intact)) detail = kDriveDetachedDetail;
+  if (detail != kDriveGoneDetail && std::ranges::any_of(drives_, may_be_intact)) detail = kDriveDetachedDetail;
   // After an address is reassigned, this target has no record of the drive.
   if (name.target_id() != context_.target_id) detail = kDriveDetachedDetail;
   return {ErrorCode::kUnavailable,

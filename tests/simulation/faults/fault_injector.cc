@@ -67,6 +67,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, DurabilityChecker& durab
 void FaultInjector::start_faults() {
   damaged_targets_.clear();
   has_replaced_third_target_ = false;
+  initially_lost_target_ = lost_target_;
   for (const Node* target : cluster_.get_nodes(Role::kTarget))
     initial_incarnations_[target] = target->process.get_incarnation();
   silently_damaged_target_ = nullptr;

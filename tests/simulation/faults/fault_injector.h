@@ -118,6 +118,7 @@ class FaultInjector {
   Node& draw_silently_damaged_target();
   void schedule_outage_snapshot();
   Task<> run_operator();
+  bool may_await_replaced_drive() const;
   Task<> poll_awaited_drives();
   void replace_content(Node& target, SimulatedMedia& drive, std::optional<SimulatedMedia::Snapshot> image);
 
@@ -138,6 +139,7 @@ class FaultInjector {
   std::set<const SimulatedMedia*> foreign_drives_;
   bool has_replaced_third_target_ = false;
   Node* lost_target_ = nullptr;
+  Node* initially_lost_target_ = nullptr;  // At start_faults().
   int disabled_zone_count_ = 0;
   bool has_replaced_drive_ = false;
   TaskScope operator_scope_;

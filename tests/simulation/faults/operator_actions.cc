@@ -51,10 +51,23 @@ Task<> FaultInjector::run_operator() {
   }
 }
 
+// docs/promises.md: a replaced drive is awaited only if a second target has lost data, and a third has had a fault.
+bool FaultInjector::may_await_replaced_drive() const {
+  int damaged_count = 0;
+  int faulty_count = 0;
+  for (const auto& [target, initial_incarnation] : initial_incarnations_) {
+    const bool is_damaged = target == initially_lost_target_ || std::ranges::count(damaged_targets_, target) > 0;
+    if (is_damaged) ++damaged_count;
+    if (is_damaged || target->process.get_incarnation() != initial_incarnation) ++faulty_count;
+  }
+  return damaged_count >= kReplicaCount - 1 && faulty_count >= kReplicaCount;
+}
+
+// Any other wait for a replaced drive continues, and so fails the run's progress check.
 Task<> FaultInjector::poll_awaited_drives() {
   while (true) {
     co_await cluster_.get_client_process().sleep_for(500ms);
-    co_await declare_replaced_drives_lost(cluster_.get_admin_client());
+    if (may_await_replaced_drive()) co_await declare_replaced_drives_lost(cluster_.get_admin_client());
   }
 }
 

@@ -195,18 +195,19 @@ class RandomRun {
 
     if (!restores_snapshot && random_.draw_boolean(0.4)) rebuild_without_disks(serving_drives);
     const bool repeats_rebuild = !restores_snapshot && random_.draw_boolean(0.3);
-    may_have_missed_rebuild_ |= repeats_rebuild;
     if (repeats_rebuild) rebuild_and_lose_coordinator();
 
     begin_phase("rebuild");
     // Failed drives and targets of earlier rounds count as missing, although their replicas were repaired.
-    const RebuildOptions options{.target_count = config_.cluster.target_count,
-                                 .target_timeout = 5s,
-                                 .halts_cluster = restores_snapshot,
-                                 .ignores_missing_targets = true,
-                                 .accepts_old_drives = may_have_missed_rebuild_};
+    RebuildOptions options{.target_count = config_.cluster.target_count,
+                           .target_timeout = 5s,
+                           .halts_cluster = restores_snapshot,
+                           .ignores_missing_targets = true};
     Result<RebuildReport> report = rebuild_.run_command(options, random_.draw_integer(1, 30));
     if (has_error(report, ErrorCode::kConnectionLost)) report = rebuild_.run_command(options);
+    // etcd may have been lost before every target had seen the end of the previous rebuild.
+    options.accepts_old_drives = repeats_rebuild && !report && report.error().message.contains("--accept-old-drives");
+    if (options.accepts_old_drives) report = rebuild_.run_command(options);
     if (!report) simulator_.report_violation("the rebuild failed: " + report.error().message);
     // A snapshot from before a rebuild does not list the drives that were formatted during it.
     coordinator_snapshot_ = cluster_.get_coordinator_store().get_snapshot();
@@ -413,7 +414,6 @@ class RandomRun {
   HealthChecker health_checker_{cluster_, harness_.durability};
   RebuildCommand rebuild_{cluster_};
   CoordinatorStore::Snapshot coordinator_snapshot_;
-  bool may_have_missed_rebuild_ = false;  // etcd was lost before every target had seen the end of one.
 };
 
 }  // namespace

@@ -1,7 +1,9 @@
 // An operator's mistakes with drives and etcd: unmounted, copied and foreign drives, absent targets, repeated rebuilds.
 
 #include "cluster/coordinator_keys.h"
+#include "cluster/node_id.h"
 #include "controller/cluster_creation.h"
+#include "format/zone.pb.h"
 #include "simulation/tests/rebuild_fixture.h"
 
 namespace zonestore::simulation {
@@ -57,11 +59,14 @@ class DriveIdentityTest : public RebuildTest {
   }
 
   // Like lose_coordinator(), but `change_drives` runs while every node is stopped.
-  void lose_coordinator_and(const std::function<void()>& change_drives, CoordinatorStore::Snapshot snapshot = {}) {
+  void lose_coordinator_and(const std::function<void()>& change_drives, CoordinatorStore::Snapshot snapshot = {},
+                            bool starts_gateways = true) {
     for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
     change_drives();
     replace_coordinator(cluster, std::move(snapshot));
-    for (Node& node : cluster.get_nodes()) node.process.start_process();
+    for (Node& node : cluster.get_nodes()) {
+      if (starts_gateways || node.role != Role::kGateway) node.process.start_process();
+    }
     simulator.run_for(5s);
   }
 
@@ -135,6 +140,17 @@ TEST_F(ForeignDriveTest, RebuildFromASnapshotIgnoresIt) {
   EXPECT_TRUE(has_contents(*targets[0], *foreign_image));
 }
 
+TEST_F(ThreeTargetIdentityTest, OneReplacedDriveIsNotAwaitedAfterARollbackAndAPowerLoss) {
+  const Image copy = targets[1]->drives.back().take_snapshot();
+  append_chunks(3);
+  for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
+  exchange_drive(*targets[0]);
+  exchange_drive(*targets[1], copy);
+  for (Node& node : cluster.get_nodes()) node.process.start_process();
+  expect_complete_trip();
+  expect_healthy_cluster();
+}
+
 TEST_F(ThreeTargetIdentityTest, EmptyTargetsFormNoCluster) {
   std::vector<Image> images;
   lose_coordinator_and([&] {
@@ -203,6 +219,21 @@ TEST_F(TwoDriveIdentityTest, ReplacedDrivesAreMissingOnlyUntilTheirRepair) {
   lose_coordinator();
   options.declares_loss = true;
   EXPECT_THAT(expect_rebuild().incomplete_domains, testing::ElementsAre("target0 in rack0"));
+}
+
+TEST_F(TwoDriveIdentityTest, AddedDrivesAreNotWithheldAfterRepairedLosses) {
+  for (Node* target : targets) {
+    target->attached_drive_count = 1;
+    restart_with_drive(*target);
+    run_task(wait_for_redundancy(120s));
+    simulator.run_for(3s);
+  }
+  for (Node* target : targets) {
+    target->process.crash_process();
+    target->attached_drive_count = 2;
+    target->process.start_process();
+  }
+  expect_healthy_cluster();
 }
 
 class RemovedDriveTest : public TwoDriveIdentityTest {
@@ -310,13 +341,20 @@ TEST_F(ThreeTargetIdentityTest, RebuildRefusesALeftoverFileInAMountPoint) {
   expect_healthy_cluster();
 }
 
-TEST_F(ThreeTargetIdentityTest, RebuildRefusesADriveFromARehearsal) {
+// The parameter is whether the rehearsal restores a snapshot, with which the targets mount before the halt.
+class RehearsalTest : public ThreeTargetIdentityTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(RestoresSnapshot, RehearsalTest, testing::Bool());
+
+TEST_P(RehearsalTest, RebuildRefusesADriveFromARehearsal) {
   std::vector<Image> originals;
   CoordinatorStore::Snapshot original_coordinator;
   lose_coordinator_and([&] {
     original_coordinator = cluster.get_coordinator_store().get_snapshot();
     for (Node* target : targets) originals.push_back(target->drives.back().take_snapshot());
   });
+  if (GetParam()) lose_coordinator(original_coordinator);
+  options.halts_cluster = GetParam();
   expect_rebuild();
   simulator.run_for(5s);
   expect_complete_trip();
@@ -440,6 +478,50 @@ TEST_F(ThreeTargetIdentityTest, DriveThatWasReplacedInOneRebuildReturnsAfterTheN
   expect_healthy_cluster();
 }
 
+TEST_F(DriveIdentityTest, TargetThatWasPausedDuringARebuildStoresItsId) {
+  const std::string key = kDriveGenerationsKeyPrefix + targets[0]->process.get_name();
+  targets[0]->process.pause_process();
+  simulator.run_for(5s);
+  options.halts_cluster = true;
+  options.declares_loss = true;
+  expect_rebuild();
+  simulator.run_for(5s);
+  targets[0]->process.resume_process();
+  expect_healthy_cluster();
+  pb::DriveGenerations record;
+  ASSERT_TRUE(record.ParseFromString(read_value(key)));
+  EXPECT_NE(record.drives(0).rebuild_id(), 0);
+}
+
+TEST_F(DriveIdentityTest, RebuildRefusesUnmountedTargetsThatTheSnapshotPredates) {
+  const std::span added_targets = std::span(targets).subspan(3);
+  for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
+  std::map<Node*, Image> images;
+  for (Node* target : added_targets) {
+    const std::string& name = target->process.get_name();
+    ASSERT_TRUE(cluster.get_coordinator_store().commit_transaction(
+        {.writes = {{.key = kDriveGenerationsKeyPrefix + name}, {.key = make_node_key(compute_node_id(name))}}}));
+    images.emplace(target, exchange_drive(*target));
+  }
+  lose_coordinator_and([] {}, cluster.get_coordinator_store().get_snapshot(), /*starts_gateways=*/false);
+  restart_target(*added_targets[0]);
+  options.halts_cluster = true;
+  EXPECT_THAT(expect_refusal(), AllOf(HasSubstr("target3"), HasSubstr("target4"), HasSubstr("target5")));
+
+  lose_coordinator_and([&] {
+    for (Node* target : added_targets) exchange_drive(*target, images.at(target));
+  });
+  expect_rebuild();
+  expect_healthy_cluster();
+}
+
+TEST_F(DriveIdentityTest, RefusalSaysHowToSupplyTheDomainsOfLostTargets) {
+  for (Node* target : std::span(targets).first(3)) target->process.crash_process();
+  lose_coordinator();
+  options.declares_loss = true;
+  EXPECT_THAT(expect_refusal(), HasSubstr("previous name and failure_domain"));
+}
+
 class FourTargetIdentityTest : public DriveIdentityTest {
  protected:
   FourTargetIdentityTest() : DriveIdentityTest(/*target_count=*/4) {}
@@ -468,6 +550,41 @@ TEST_F(FourTargetIdentityTest, RebuildExceedsEpochsThatOnlyAnAbsentTargetHasWrit
   lose_coordinator_and([] {});
   expect_rebuild();
   expect_complete_trip();
+}
+
+TEST_F(FourTargetIdentityTest, RehearsalCopyThatReturnsAfterARebuildIsForeign) {
+  std::map<Node*, Image> originals;
+  lose_coordinator_and([&] {
+    for (Node* target : targets) originals.emplace(target, target->drives.back().take_snapshot());
+  });
+  expect_rebuild();
+  simulator.run_for(5s);
+  lose_coordinator_and([&] {
+    for (Node* target : std::span(targets).subspan(1)) exchange_drive(*target, originals.at(target));
+  });
+  targets[0]->process.crash_process();
+  lose_coordinator();
+  options.declares_loss = true;
+  expect_rebuild();
+  restart_target(*targets[0]);
+  EXPECT_EQ(targets[0]->get_reported_state(targets[0]->drives[0]), pb::DRIVE_STATE_FOREIGN);
+  append_chunks(3);
+
+  restart_with_drive(*targets[0], originals.at(targets[0]));
+  lose_coordinator();
+  expect_rebuild();
+  expect_healthy_cluster();
+}
+
+TEST_F(ThreeTargetIdentityTest, RebuildsOfRunningTargetsShareOneHistory) {
+  options.halts_cluster = true;
+  for (Node* target : targets) {
+    restart_with_drive(*target);
+    expect_healthy_cluster();
+    simulator.run_for(2s);
+    expect_rebuild();
+    expect_healthy_cluster();
+  }
 }
 
 TEST_F(DriveIdentityTest, SnapshotFromBeforeARebuildHaltsTheCluster) {

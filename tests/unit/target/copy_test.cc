@@ -179,6 +179,21 @@ TEST_F(CopyTest, RepairAwaitsTheThirdSourceAlsoAfterItsRestartGracePeriod) {
   EXPECT_THAT(call_target(0, kCopyReplica, make_repair_request(sources, 3)), fails_with(ErrorCode::kUnavailable));
 }
 
+TEST_F(CopyTest, RepairExcusesOneReplacedDriveButNotTwo) {
+  const std::vector sources{create_replica(0, {0, 2}), create_replica(1, {0, 2}), create_replica(2, {0, 2})};
+  const auto replace_drive = [&](size_t index) {
+    targets[index].reset();
+    media[index][0].wipe_content();
+    start_target(index);
+  };
+  start_target(0);
+  start_target(1);
+  replace_drive(2);
+  EXPECT_THAT(call_target(0, kCopyReplica, make_repair_request(sources, 3)), is_successful());
+  replace_drive(1);
+  EXPECT_THAT(call_target(0, kCopyReplica, make_repair_request(sources, 3)), fails_with(ErrorCode::kUnavailable));
+}
+
 TEST_F(CopyTest, RepairDoesNotOmitARecordBecauseTwoRestartedSourcesLackIt) {
   const std::vector sources{create_replica(0, {0, 2}), create_replica(1, {0, 2}), create_replica(2, {0, 1, 2})};
   start_target(0);
