@@ -1,4 +1,4 @@
-# A gateway that is starved of CPU makes writes wait over 10 s (open)
+# A gateway that is starved of CPU made writes wait over 10 s
 
 **Found by** [runs on separate machines](../runs-on-machines.md#open), as a correlation with steal time.
 
@@ -21,7 +21,25 @@ So the ranges cause the wait, and the worst gateway is one that is just fast eno
 3. The starved owner takes 4 to 9 s to close its range. Meanwhile the controller assigns the closed range again, so the change fails its
    compare-and-swap. All three changes in 40 s failed that way, and the starved gateway kept its range.
 
-**Not fixed.** No change was tried. A fix must take the ranges away without the owner's help, and assign it none until it has recovered. It must
-also tell a starved gateway from a busy one, or overload causes [false failovers](../wait-tails-and-false-failovers.md). `zonestore drain` avoids it.
+**Fix.** Gateways report the owners for which a request has waited 500 ms. A thread is starved once it has been reported, and its heartbeats have been slow
+by the balancer's rule, for 2 s. Its ranges fail over, and it has no vote on its peers. It gets ranges again after 30 s if it is no longer slow, and after
+16 minutes in any case. The 30 s double with each repetition, because an idle thread may only seem to have recovered.
 
-**Test.** `StarvedGatewayKnownIssueTest.WritesWaitOverTenSeconds`, an expected failure.
+- The delay of a heartbeat now includes its lateness, since a thread that runs in bursts may have short round trips. Its effect alone was not measured.
+- A thread that serves over 1,000 requests per second and more than its share is busy, and is left to the balancer.
+- Each starved thread needs a replacement with spare capacity, or ten without, so general overload excludes few threads. The starved ones never outnumber the others.
+- CPU time was rejected as the signal without a trial: it shows neither a slow link nor, on some hypervisors, steal time.
+
+**Attempts.** With planned moves in place of the failover, the case of two gateways and 3 ms still waited 14.2 s. The close timed out, and later the starved
+gateway, whose probes timed out, voted the healthy one unreachable.
+
+**Result.** The three simulated waits over 10 s fell to 3.1 to 4.6 s, and the worst of ten cases was 7.5 s.
+On real processes, one of three gateways was stopped for 100 ms after every 0.2 ms, for 25 s, under 800 appends/s. The longest waits of five runs were
+6.9, 7.7, 7.7, 11.6 and 17.6 s before, and 2.2, 2.7, 2.7, 3.9 and 5.1 s after. The runs did not alternate, and the 32 cores had a load of 45 to 93.
+One closed loop without a fault had no failover.
+
+**Limits.** If most gateway threads are starved, so is the median, and none is excluded. A new controller has to detect the starvation again.
+
+**Cost.** A thread that is wrongly taken for starved costs one failover, and its capacity as an owner for 30 s.
+
+**Tests.** `StarvedGatewayTest`, whose first case was the expected failure, and `StarvationTest`.

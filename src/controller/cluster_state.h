@@ -28,6 +28,8 @@ enum class Liveness : uint8_t { kUnknown, kUp, kDown };  // kUnknown: neither he
 
 // A sender of heartbeats: a target, or one thread of a gateway. Its times are values of ClusterState::uptime.
 struct Member {
+  double get_delay_us() const { return round_trip_us + lateness_us; }
+
   MemberId id;
   pb::NodeRole role = pb::NODE_ROLE_GATEWAY;
   uint64_t boot_id = 0;
@@ -35,8 +37,13 @@ struct Member {
 
   Liveness liveness = Liveness::kDown;
   std::optional<Duration> heartbeat_time;
-  Duration interval_extension{};  // From the last reply to its heartbeats.
-  double round_trip_us = 0;       // A moving geometric mean over its heartbeats. 0 if unknown.
+  std::optional<TimePoint> heartbeat_due_time;  // The uptime is too coarse for lateness_us.
+  Duration interval_extension{};                // From the last reply to its heartbeats.
+  double round_trip_us = 0;                     // A moving geometric mean over its heartbeats. 0 if unknown.
+  double lateness_us = 0;  // A moving mean of the time by which its heartbeats exceed their interval.
+  // Its delay is far above that of the median gateway thread. Heartbeats wait in the same queues as requests, whether
+  // the processor or the link is the limit.
+  bool is_slow = false;
   // Since when peers have reported it as unresponsive.
   std::optional<Duration> peer_suspicion_time;
   size_t reporter_count = 0;   // The other nodes that have done so since its last heartbeat.
@@ -50,7 +57,11 @@ struct Member {
   bool is_reached_by_standby = false;  // It answers the probes of another controller, and not those of this one.
   bool lacks_coordinator = false;      // Its gateway cannot reach etcd, although this controller can.
 
-  double load_penalty = 0;  // Added to the load of a slow gateway thread, as a multiple of the mean load.
+  double load_penalty = 0;         // Added to the load of a slow gateway thread, as a multiple of the mean load.
+  bool is_starved = false;         // It loses its ranges, and gets none. See detect_starved_threads().
+  Duration starvation_evidence{};  // The time for which it was slow and delayed requests, less the other time.
+  Duration starvation_time{};      // When is_starved was last set.
+  Duration exclusion_duration{};
 
   uint64_t incarnation = 0;  // From the last heartbeat of a gateway thread.
   int64_t unix_time_ms = 0;  // From the last heartbeat.
@@ -59,6 +70,7 @@ struct Member {
   bool is_departing = false;
   std::vector<std::string> unresponsive_addresses;
   std::vector<std::string> backlogged_addresses;
+  std::vector<std::string> late_owner_addresses;
   pb::ThreadUtilization utilization = pb::THREAD_UTILIZATION_UNKNOWN;
   pb::GcSummary gc;
   pb::MapVersion reported_version;  // The map whose topology its last report reflects.

@@ -75,6 +75,7 @@ class StatusBuilder {
     std::map<std::string, uint32_t> node_ids;
     for (const auto& [node_id, node] : state_.nodes) node_ids[node.record.name()] = node_id;
     for (const auto& [name, node_id] : node_ids) add_node(node_id, state_.nodes.at(node_id));
+    check_starvation();
     const auto overdue_count = state_.count_overdue_nodes();
     if (state_.is_congested && overdue_count > 0) {
       add_problem(
@@ -172,6 +173,16 @@ class StatusBuilder {
           Health::kDegraded, "segments_unverified",
           fmt::format("{} segments have a replica that its target has not yet confirmed", summary_.unverified_segments),
           "Wait until the restarted targets have inspected their zones. Stop no other target before that.");
+    }
+  }
+
+  void check_starvation() {
+    for (const auto& [id, member] : state_.members) {
+      if (!member.is_starved || member.liveness != Liveness::kUp) continue;
+      add_problem(member.is_slow ? Health::kDegraded : Health::kOk, "gateway_starved",
+                  fmt::format("thread {} of gateway {} was too slow to serve its ranges, and gets none for now",
+                              id.thread_index, state_.nodes.at(id.node_id).record.name()),
+                  "Check its processor, memory and network. It gets ranges again after it has recovered or restarted.");
     }
   }
 

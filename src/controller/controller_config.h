@@ -62,6 +62,8 @@ struct ControllerConfig {
   // Both double with each consecutive attempt.
   Duration stall_timeout = 7s;
   Duration partitioned_stall_timeout = 1s;
+  // A slow gateway thread loses its ranges after it has delayed requests for this long.
+  Duration starvation_timeout = 2s;
 
   // How long every range must report full redundancy before a stale drive may be erased.
   Duration drive_release_delay = 3s;

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "controller/cluster_summary.h"
+#include "controller/starvation_detector.h"
 #include "controller/target_map.h"
 #include "protocol/controller_methods.h"
 
@@ -28,12 +29,28 @@ constexpr double kCongestedIntervalFactor = 2;
 constexpr size_t kWitnessCount = 4;
 constexpr size_t kRequiredReporterCount = 2;
 
+constexpr double kSampleWeight = 0.2;
+constexpr double kSlowDelayRatio = 3;
+constexpr double kSlowDelayExcessUs = 5000;
+
 bool is_voter(const Member& member) {
-  return member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_partitioned;
+  return member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_partitioned &&
+         !member.is_starved;
+}
+
+void mark_slow_threads(ClusterState& state) {
+  std::vector<double> delays_us;
+  for (const auto& [id, member] : state.members) {
+    if (is_voter(member)) delays_us.push_back(member.get_delay_us());
+  }
+  if (delays_us.empty()) return;
+  const auto median = delays_us.begin() + ((std::ssize(delays_us) - 1) / 2);
+  std::ranges::nth_element(delays_us, median);
+  for (auto& [id, member] : state.members)
+    member.is_slow = member.get_delay_us() > (kSlowDelayRatio * *median) + kSlowDelayExcessUs;
 }
 
 void record_round_trip(Member& member, double round_trip_us) {
-  constexpr double kSampleWeight = 0.2;
   if (round_trip_us == 0) return;
   if (member.round_trip_us == 0) member.round_trip_us = round_trip_us;
   member.round_trip_us *= std::pow(round_trip_us / member.round_trip_us, kSampleWeight);
@@ -54,10 +71,20 @@ void FailureDetector::record_heartbeat(Member& member, const pb::HeartbeatReques
   }
   member.heartbeat_time = state_.uptime;
   member.interval_extension = compute_staggered_extension(member);
+  // A thread that runs only in bursts may have short round trips.
+  const TimePoint now = state_.environment.runtime.get_time();
+  const Duration lateness =
+      std::clamp(now - member.heartbeat_due_time.value_or(now), Duration(), state_.config.gateway_failure_timeout);
+  member.lateness_us = std::lerp(member.lateness_us, static_cast<double>(lateness / 1us), kSampleWeight);
+  member.heartbeat_due_time = now + state_.get_base_interval(member.role) + member.interval_extension;
   member.reporter_count = 0;
   member.incarnation = request.incarnation();
   member.is_departing = request.is_departing();
-  if (request.has_report()) member.utilization = request.report().utilization();
+  if (request.has_report()) {
+    const pb::NodeReport& report = request.report();
+    member.utilization = report.utilization();
+    member.late_owner_addresses.assign(report.late_owner_addresses().begin(), report.late_owner_addresses().end());
+  }
   record_round_trip(member, request.round_trip_us());
   if (member.liveness == Liveness::kUnknown) member.liveness = Liveness::kUp;
   if (member.liveness == Liveness::kDown) start_probe(member, /*requests_heartbeat=*/false);
@@ -100,6 +127,8 @@ void FailureDetector::check_members(Duration elapsed) {
     }
   }
   detect_partitioned_members();
+  mark_slow_threads(state_);
+  detect_starved_threads(state_, elapsed);
 }
 
 // A congested controller has each overdue member probed by the nearest responsive nodes that precede it in id order.

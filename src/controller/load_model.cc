@@ -29,7 +29,7 @@ double compute_cost(const ResourceUsage& usage, const ResourceUsage& mean) {
 
 bool can_own_ranges(const ClusterState& state, const Member& member) {
   return member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_partitioned &&
-         !member.is_departing && !state.nodes.at(member.id.node_id).record.is_draining();
+         !member.is_starved && !member.is_departing && !state.nodes.at(member.id.node_id).record.is_draining();
 }
 
 double get_assignable_thread_bytes(const NodeEntry& gateway) {
@@ -51,7 +51,7 @@ LoadModel::LoadModel(const ClusterState& state, bool includes_impaired) : state_
     } else if (can_own_ranges(state, member)) {
       classes[state.has_unreachable_target(member) ? 1 : 0].push_back(id);
     } else if (member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_partitioned &&
-               !member.is_departing) {
+               !member.is_starved && !member.is_departing) {
       classes[state.is_overdue(member) ? kOverdueClass + 1 : 2].push_back(id);
     }
   }

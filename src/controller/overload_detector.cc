@@ -19,10 +19,6 @@ constexpr double kUndelayedRoundCount = 3;
 constexpr double kMaxRecentRoundCount = 11;
 constexpr Duration kRoundLifetime = 5min;
 
-// A thread is saturated if its heartbeats take this much longer than those of the median thread. They wait in the same
-// queues as its requests, whether its processor or its link is the limit.
-constexpr double kSaturatedRoundTripRatio = 3;
-constexpr double kSaturatedRoundTripExcessUs = 5000;
 constexpr double kPenaltyStep = 0.25;
 constexpr double kMaxPenalty = 0.75;
 constexpr Duration kPenaltyStepLifetime = 10min;
@@ -117,31 +113,26 @@ std::optional<Overload::Cause> OverloadDetector::classify_thread(const LoadModel
 }
 
 void OverloadDetector::update_penalties(const LoadModel& model, Duration elapsed) {
-  std::vector<double> round_trips_us;
   double common_penalty = kMaxPenalty;  // It changes no thread's share.
   for (const auto& [id, usage] : model.get_threads()) {
-    round_trips_us.push_back(state_.members.at(id).round_trip_us);
     common_penalty = std::min(common_penalty, state_.members.at(id).load_penalty);
   }
-  std::ranges::sort(round_trips_us);
   const std::set<std::string> backlogged_addresses = find_backlogged_addresses(state_, model);
-  const double median_us = round_trips_us[(round_trips_us.size() - 1) / 2];
   for (const auto& [id, usage] : model.get_threads()) {
     Member& member = state_.members.at(id);
     ThreadState& thread = threads_[id];
     member.load_penalty = std::max(0.0, member.load_penalty - common_penalty -
                                             (kPenaltyStep * to_seconds(elapsed) / to_seconds(kPenaltyStepLifetime)));
     // Saturation shows a lower capacity only once the thread has no more than its share of the load.
-    const bool is_slow = member.round_trip_us > (kSaturatedRoundTripRatio * median_us) + kSaturatedRoundTripExcessUs;
     const bool is_saturated = usage.load > config_.min_thread_load && !is_overloaded(model, id) &&
-                              (is_slow || backlogged_addresses.contains(member.address));
+                              (member.is_slow || backlogged_addresses.contains(member.address));
     thread.saturation_duration = is_saturated ? thread.saturation_duration + elapsed : Duration();
     if (thread.saturation_duration < config_.overload_duration || member.load_penalty + kPenaltyStep > kMaxPenalty)
       continue;
     member.load_penalty += kPenaltyStep;
     thread = {.has_new_penalty = true};
-    log_info("address={} is saturated, with round_trip_us={:.0f} against a median of {:.0f}: load_penalty={:.2f}",
-             member.address, member.round_trip_us, median_us, member.load_penalty);
+    log_info("address={} is saturated, with heartbeat_delay_us={:.0f}: load_penalty={:.2f}", member.address,
+             member.get_delay_us(), member.load_penalty);
   }
 }
 

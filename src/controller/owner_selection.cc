@@ -50,7 +50,8 @@ ThreadCounts count_threads(const ClusterState& state) {
   for (const auto& [id, member] : state.members) {
     if (member.role != pb::NODE_ROLE_GATEWAY) continue;
     ++thread_count;
-    if (member.liveness != Liveness::kUp || member.is_departing || member.is_partitioned || state.is_overdue(member))
+    if (member.liveness != Liveness::kUp || member.is_departing || member.is_partitioned || member.is_starved ||
+        state.is_overdue(member))
       ++absent_count;
   }
   return {thread_count, absent_count};

@@ -50,6 +50,7 @@ struct GatewayNode::Components {
     host.fill_report(report);
     maintenance.fill_report(report);
     for (const std::string& address : ranges.take_backlogged_addresses()) report.add_backlogged_addresses(address);
+    for (const std::string& address : ranges.take_late_owner_addresses()) report.add_late_owner_addresses(address);
     if (config.read_thread_cpu_time) {
       constexpr double kMaxSpareUtilization = 0.6;  // Above it, queueing shows in the latency.
       const bool has_spare_capacity =

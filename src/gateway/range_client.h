@@ -34,6 +34,8 @@ class RangeClient {
 
   // Returns the owners whose credits have delayed a request since the last call.
   std::set<std::string> take_backlogged_addresses() { return std::exchange(backlogged_addresses_, {}); }
+  // See NodeReport.late_owner_addresses.
+  std::set<std::string> take_late_owner_addresses() { return std::exchange(late_owner_addresses_, {}); }
 
  private:
   using Reply = Result<ResponseStamp>;
@@ -72,6 +74,7 @@ class RangeClient {
   // Returns whether the reply may still come.
   bool report_late_reply(Attempt& attempt);
   void record_reply(Attempt& attempt, const RangeCall& call, const Reply& reply);
+  void record_wait(const std::string& owner_address, TimePoint start_time);
 
   const std::string& find_owner_address(std::string_view key) const;
   bool exceeds_guaranteed_request_count() const;
@@ -83,6 +86,7 @@ class RangeClient {
   MutationFence& fence_;
   uint32_t gateway_thread_count_ = 1;
   std::set<std::string> backlogged_addresses_;
+  std::set<std::string> late_owner_addresses_;
   uint32_t active_request_count_ = 0;
   TimePoint held_response_time_;  // Of the last request that had to wait for an owner.
   ArrivalTimes arrival_times_;    // A refused write that its client repeats keeps its position, so none starves.

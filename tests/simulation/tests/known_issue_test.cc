@@ -120,22 +120,6 @@ TEST_F(FewZonesKnownIssueTest, WritesGet507Below85Percent) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(no_space_count, 0), "no_space_count");
 }
 
-class StarvedGatewayKnownIssueTest : public LoadKnownIssueTest {
- protected:
-  StarvedGatewayKnownIssueTest()
-      : LoadKnownIssueTest(make_small_config(/*target_count=*/6, {.zone_count = 384, .zone_capacity_bytes = 512 << 10},
-                                             /*gateway_count=*/2)) {}
-};
-
-// journal/bugs/starved-gateway-keeps-ranges.md
-TEST_F(StarvedGatewayKnownIssueTest, WritesWaitOverTenSeconds) {
-  constexpr Duration kPutInterval = 4ms;
-  run_task(fill_cluster(0.1));
-  expect_prompt_writes(5s, kPutInterval);
-  get_gateway(/*is_owner=*/true).process.set_cpu_model(CpuModel{.event_cost = 2ms});
-  expect_excessive_wait(60s, kPutInterval);
-}
-
 // Eight targets at 85%.
 class HighFillKnownIssueTest : public LoadKnownIssueTest {
  protected:

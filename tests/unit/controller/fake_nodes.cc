@@ -46,6 +46,7 @@ pb::NodeReport FakeGateway::make_report() {
   for (auto& [range_id, range] : ranges) *report.add_ranges() = make_range_report(range);
   *report.mutable_gc() = workload_.gc;
   for (const std::string& address : workload_.backlogged_addresses) report.add_backlogged_addresses(address);
+  for (const std::string& address : workload_.late_owner_addresses) report.add_late_owner_addresses(address);
   report.set_utilization(workload_.utilization);
   report.mutable_gc()->set_has_space_backlog(workload_.has_space_backlog);
   if (workload_.topology_version) report.set_topology_version(*workload_.topology_version);

@@ -28,6 +28,7 @@ struct FakeWorkload {
   std::optional<uint64_t> topology_version;
   pb::GcSummary gc;
   std::vector<std::string> backlogged_addresses;
+  std::vector<std::string> late_owner_addresses;
   pb::ThreadUtilization utilization = pb::THREAD_UTILIZATION_UNKNOWN;
   bool has_space_backlog = false;
   bool has_zones_for_more_ranges = true;

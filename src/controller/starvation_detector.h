@@ -1,0 +1,11 @@
+#pragma once
+
+#include "controller/cluster_state.h"
+
+namespace zonestore {
+
+// Sets Member::is_starved for the gateway threads that are far slower than the others and delay their requests,
+// although they serve no unusual load. `elapsed` is the uptime since the previous call.
+void detect_starved_threads(ClusterState& state, Duration elapsed);
+
+}  // namespace zonestore
