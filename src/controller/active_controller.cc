@@ -27,7 +27,7 @@ constexpr size_t kMaxAbsentWatermarkCount = 32;
 }  // namespace
 
 ActiveController::ActiveController(NodeEnvironment environment, const ControllerConfig& config, Election& election)
-    : election_(election), state_(environment, config), resignation_count_(election.get_record().resignation_count()) {
+    : election_(election), state_(environment, config) {
   state_.term = election.get_record().term();
 }
 
@@ -88,21 +88,22 @@ Task<uint32_t> ActiveController::manage_cluster() {
 
 std::optional<uint32_t> ActiveController::decide_resignation() {
   if (was_halt_cleared_) return 0;
-  if (!connectivity_.has_standby()) return std::nullopt;
-  // A controller that hears no node has no work that a resignation would interrupt, so this timeout never doubles.
-  if (detector_.get_silence_time() >= detector_.get_isolation_timeout()) return 0;
-
   Duration disconnected_time = connectivity_.are_failures_confirmed() ? Duration() : detector_.get_isolation_time();
   if (state_.link_failure_time)
     disconnected_time = std::max(disconnected_time, state_.uptime - *state_.link_failure_time);
   if (disconnected_time > Duration()) disconnection_time_ = state_.uptime;
-  if (state_.uptime - disconnection_time_ >= kStableConnectionTime) resignation_count_ = 0;
+  if (state_.uptime - disconnection_time_ >= kStableConnectionTime) election_.clear_resignation_count();
+  election_.set_seeks_standby(disconnected_time > Duration() || detector_.get_silence_time() > Duration());
+  if (!connectivity_.has_running_standby()) return std::nullopt;
+  // A controller that hears no node has no work that a resignation would interrupt, so this timeout never doubles.
+  if (detector_.get_silence_time() >= detector_.get_isolation_timeout()) return 0;
+  const uint32_t resignation_count = election_.get_record().resignation_count();
   // No other controller may be better connected. The doubling then lets terms become long.
-  const int factor = 1 << std::min(resignation_count_, kMaxResignationDoublings);
+  const int factor = 1 << std::min(resignation_count, kMaxResignationDoublings);
   if (disconnected_time < factor * detector_.get_isolation_timeout()) return std::nullopt;
   log_warning("this controller {}", state_.link_failure_time ? "is not connected to nodes that another one reaches"
                                                              : "hears fewer than half of the nodes");
-  return resignation_count_ + 1;
+  return resignation_count + 1;
 }
 
 void ActiveController::end_term() {

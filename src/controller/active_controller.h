@@ -55,7 +55,6 @@ class ActiveController {
   ClusterSummary summary_;
   std::optional<ReplicatedState> last_replicated_;
   pb::ClusterSpace space_;
-  uint32_t resignation_count_;
   Duration disconnection_time_{};       // The last uptime at which a link of this controller was in doubt.
   Duration coordinator_outage_time_{};  // The last uptime at which its own renewals failed.
   bool was_halt_cleared_ = false;

@@ -14,6 +14,7 @@ constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kStandbyTimeout = 800ms;
 constexpr size_t kMaxSuspectCount = 8;
 constexpr size_t kMaxNamedNodeCount = 8;
+constexpr Duration kStandbyAnswerLifetime = 1500ms;
 
 void add_problem(pb::ClusterStatus& status, const char* code, std::string_view description,
                  const std::set<std::string>& node_names) {
@@ -47,9 +48,14 @@ Task<Result<pb::ProbePeersResponse>> probe_peers(RpcTransport& transport, pb::Pr
 
 void ConnectivityCheck::set_controllers(const std::vector<CoordinatorEntry>& entries) {
   standby_addresses_.clear();
+  int64_t revision = 0;
   for (const CoordinatorEntry& entry : entries) {
-    if (entry.value != state_.environment.transport.get_address()) standby_addresses_.push_back(entry.value);
+    if (entry.value == state_.environment.transport.get_address()) continue;
+    standby_addresses_.push_back(entry.value);
+    revision = std::max(revision, entry.revision);
   }
+  if (revision > standby_revision_.value_or(revision)) standby_expiry_time_ = state_.uptime + kStandbyAnswerLifetime;
+  standby_revision_ = revision;
 }
 
 Task<> ConnectivityCheck::check_links() {

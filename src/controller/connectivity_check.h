@@ -16,6 +16,8 @@ class ConnectivityCheck {
   // `entries` are those of kControllerKeyPrefix.
   void set_controllers(const std::vector<CoordinatorEntry>& entries);
   bool has_standby() const { return !standby_addresses_.empty(); }
+  // Returns whether a standby has recently answered LeaderRecord.seeks_standby.
+  bool has_running_standby() const { return state_.uptime < standby_expiry_time_; }
   Task<> check_links();
   // Returns whether a standby has answered, and no running one reaches the nodes that were last probed.
   bool are_failures_confirmed() const { return are_failures_confirmed_; }
@@ -27,6 +29,8 @@ class ConnectivityCheck {
   Task<> check_suspects(std::vector<Member> suspects);
 
   ClusterState& state_;
+  std::optional<int64_t> standby_revision_;  // The highest of the standbys' keys.
+  Duration standby_expiry_time_{};
   std::vector<std::string> standby_addresses_;
   std::vector<MemberId> disconnected_ids_;  // The last round's members that are connected only to a standby.
   uint32_t last_suspect_node_id_ = 0;

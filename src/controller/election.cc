@@ -8,7 +8,9 @@
 namespace zonestore {
 
 Task<> Election::win_election() {
-  co_await write_key(kControllerKeyPrefix + config_.name, environment_.transport.get_address());
+  const std::string key = kControllerKeyPrefix + config_.name;
+  const std::string address = environment_.transport.get_address();
+  co_await write_key(key, address);
   // Counts polls rather than elapsed time, so that neither a pause nor an etcd outage expires the term.
   Duration unchanged_time{};
   for (;; co_await environment_.runtime.sleep_for(config_.renewal_interval)) {
@@ -18,8 +20,11 @@ Task<> Election::win_election() {
     const bool is_unchanged = std::exchange(record_revision_, entry->revision) == entry->revision;
     unchanged_time = is_unchanged ? unchanged_time + config_.renewal_interval : Duration();
     if (!record_.ParseFromString(entry->value)) record_.Clear();
+    if (record_.seeks_standby() && !is_unchanged)
+      std::ignore = co_await environment_.coordinator.commit_transaction({.writes = {{key, address}}});
     if (!co_await has_term_ended(record_, unchanged_time)) continue;
-    record_.set_address(environment_.transport.get_address());
+    record_.clear_seeks_standby();
+    record_.set_address(address);
     record_.set_term(record_.term() + 1);
     if (co_await write_record(/*starts_term=*/true)) break;
   }
@@ -53,7 +58,7 @@ Task<> Election::renew_term() {
     const auto entry = co_await environment_.coordinator.read_key(kLeaderKey);
     if (!entry) continue;
     // If the leader key has not changed, kTermKey has.
-    if (entry->value != record_.SerializeAsString() || entry->revision == record_revision_) co_return;
+    if (!is_own_term(*entry) || entry->revision == record_revision_) co_return;
     record_revision_ = entry->revision;
   }
 }
@@ -62,6 +67,7 @@ Task<> Election::resign_term(uint32_t resignation_count) {
   has_resigned_ = true;
   resigned_term_ = record_.term();
   record_.clear_address();
+  record_.clear_seeks_standby();
   record_.set_resignation_count(resignation_count);
   std::ignore = co_await write_record();  // After an error, the term ends by election_timeout.
 }
@@ -75,9 +81,14 @@ uint64_t Election::get_continuity_id() const {
 Task<Result<CoordinatorEntry>> Election::verify_continuity() {
   const int64_t renewal_revision = record_revision_;
   Result<CoordinatorEntry> entry = co_await environment_.coordinator.read_key(kLeaderKey);
-  if (!entry || entry->revision < renewal_revision || entry->value != record_.SerializeAsString())
-    continuity_deadline_ = TimePoint::min();
+  if (!entry || entry->revision < renewal_revision || !is_own_term(*entry)) continuity_deadline_ = TimePoint::min();
   co_return entry;
+}
+
+bool Election::is_own_term(const CoordinatorEntry& entry) const {
+  pb::LeaderRecord leader;
+  return leader.ParseFromString(entry.value) && leader.term() == record_.term() &&
+         leader.address() == record_.address();
 }
 
 Task<Result<void>> Election::write_record(bool starts_term) {

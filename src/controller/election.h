@@ -18,6 +18,9 @@ class Election {
   Task<> renew_term();
   // Lets the other controllers start a term before this one may.
   Task<> resign_term(uint32_t resignation_count);
+  // The next renewal stores these changes.
+  void set_seeks_standby(bool seeks_standby) { record_.set_seeks_standby(seeks_standby); }
+  void clear_resignation_count() { record_.clear_resignation_count(); }
 
   const pb::LeaderRecord& get_record() const { return record_; }
   // Holds until another term starts.
@@ -37,6 +40,7 @@ class Election {
   Task<Result<CoordinatorEntry>> verify_continuity();
 
  private:
+  bool is_own_term(const CoordinatorEntry& entry) const;
   Task<bool> has_term_ended(pb::LeaderRecord leader, Duration unchanged_time);
   Task<Result<void>> write_record(bool starts_term = false);
   Task<> write_key(std::string key, std::string value);

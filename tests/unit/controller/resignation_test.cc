@@ -20,6 +20,14 @@ class ResignationTest : public ControllerFixture {
     for (int index = 0; index < shape_.target_count; ++index) start_target(fmt::format("target-{}", index));
   }
 
+  void partition_each_controller_from_a_target() {
+    network_.select_fault = [&](const std::string& source, const std::string& destination, uint16_t) {
+      const bool is_cut = std::min(source, destination).starts_with("controller") &&
+                          std::max(source, destination).starts_with("target") && source.back() == destination.back();
+      return is_cut ? Fault::kDropRequest : Fault::kNone;
+    };
+  }
+
   bool has_routes() { return get_view().find_route("") != nullptr; }
 };
 
@@ -82,13 +90,41 @@ TEST_F(ResignationTest, ControllerKeepsItsTermIfStandbysConfirmThatMostNodesHave
   EXPECT_EQ(get_status().controller_term(), term);
 }
 
+TEST_F(ResignationTest, LastRunningControllerKeepsItsTerm) {
+  start_cluster({.gateway_count = 4, .target_count = 5, .controller_count = 3, .range_count = 4});
+  const uint64_t term = get_status().controller_term();
+  const std::string active = get_active_controller();
+  const std::string standby = active == "controller-0" ? "controller-1" : "controller-0";
+  const std::set<std::string> names = {active, standby, "gateway-1", "gateway-2", "gateway-3", "target-0", "target-1"};
+  for (const std::string& name : names) {
+    kill_node(name);
+    network_.set_fault(name.starts_with("gateway") ? name + ":0" : name, Fault::kDropRequest);
+  }
+  EXPECT_TRUE(wait_until([&] { return count_ranges("gateway-0") == 4; }, 6s));
+  runtime_.run_for(30s);
+  EXPECT_EQ(get_status().controller_term(), term + 1);
+}
+
+TEST_F(ResignationTest, EarlierResignationsDoNotDelayThatOfANewController) {
+  start_cluster({.controller_count = 3, .range_count = 3});
+  partition_each_controller_from_a_target();
+  runtime_.run_for(45s);
+  network_.select_fault = nullptr;
+  runtime_.run_for(30s);
+
+  kill_node(get_active_controller());
+  ASSERT_TRUE(wait_until([&] { return !get_active_controller().empty(); }, 3s));
+  const std::string isolated = get_active_controller();
+  network_.select_fault = [=](const std::string& source, const std::string& destination, uint16_t) {
+    const auto [controller, node] = std::minmax(source, destination);
+    return controller == isolated && is_node(node) && node != "target-0" ? Fault::kDropRequest : Fault::kNone;
+  };
+  EXPECT_TRUE(wait_until([&] { return get_active_controller() != isolated; }, 3s));
+}
+
 TEST_F(ResignationTest, TermsBecomeLongIfEachControllerMissesATarget) {
   start_cluster({.controller_count = 3});
-  network_.select_fault = [&](const std::string& source, const std::string& destination, uint16_t) {
-    const bool is_cut = std::min(source, destination).starts_with("controller") &&
-                        std::max(source, destination).starts_with("target") && source.back() == destination.back();
-    return is_cut ? Fault::kDropRequest : Fault::kNone;
-  };
+  partition_each_controller_from_a_target();
   runtime_.run_for(10min);
   EXPECT_LT(get_status().controller_term(), 12);
   EXPECT_THAT(get_problem_codes(), testing::Contains("controller_unreachable"));
