@@ -56,7 +56,7 @@ Task<Result<void>> fill_segment(SegmentServices& services, uint64_t root_sequenc
 }
 
 Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& root, const SegmentMap& table,
-                             uint32_t target_id) {
+                             const std::set<SegmentId>& released_ids, uint32_t target_id) {
   pb::ReportZonesRequest query;
   *query.mutable_interval() = root.interval();
   const auto report = co_await fetch_zone_report(services.targets, target_id, query, kCallTimeout);
@@ -68,14 +68,15 @@ Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& roo
     const bool is_predecessor =
         header.creator_epoch() < root.epoch() && contains_interval(root.interval(), header.interval());
     // The tail, which is not yet applied, may refer to survivor segments and repair copies.
-    const bool is_eligible = header.kind() != pb::SEGMENT_KIND_SURVIVOR && !header.is_repair_copy() &&
-                             (header.creator_range_id() == root.range_id() || is_predecessor) &&
+    const bool is_abandoned = header.kind() != pb::SEGMENT_KIND_SURVIVOR && !header.is_repair_copy() &&
+                              (header.creator_range_id() == root.range_id() || is_predecessor) &&
+                              !has_checkpointed_records(table, header.segment_id());
+    const bool is_eligible = (is_abandoned || released_ids.contains(header.segment_id())) &&
                              header.creator_epoch() <= root.epoch() && header.root_sequence() <= root.sequence();
     const auto is_same_segment = [&](const pb::LogSegment& listing) {
       return listing.segment().segment_id() == header.segment_id();
     };
     if (is_eligible && !is_excused_replica(root, header.replica_id()) &&
-        !has_checkpointed_records(table, header.segment_id()) &&
         std::ranges::none_of(root.log_segments(), is_same_segment)) {
       ZS_PROBE("recovery.abandoned_zone_reset");
       *request.add_replicas() = entry.replica();
@@ -108,10 +109,12 @@ bool has_checkpointed_records(const SegmentMap& table, SegmentId segment_id) {
   return entry->second.kind() != pb::SEGMENT_KIND_LOG || entry->second.record_limit() > 0;
 }
 
-Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const SegmentMap& table) {
+Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const SegmentMap& table,
+                               std::set<SegmentId> released_ids) {
   TaskScope scope;
   for (const auto& [target_id, target] : services.view.get_targets()) {
-    if (!services.targets.is_suspected(target_id)) scope.spawn(reset_zones_on_target(services, root, table, target_id));
+    if (!services.targets.is_suspected(target_id))
+      scope.spawn(reset_zones_on_target(services, root, table, released_ids, target_id));
   }
   co_await scope.join_tasks();
 }

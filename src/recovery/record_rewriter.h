@@ -19,8 +19,10 @@ Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& 
 bool has_checkpointed_records(const SegmentMap& table, SegmentId segment_id);
 
 // Resets the range's log and checkpoint segments that neither `root` nor its checkpoint needs, so that failed rounds
-// and failed rewrites cannot use up a full cluster's reserve. Requires: `table` is exactly that of the checkpoint, and
-// the caller holds no segment that it will list.
-Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const SegmentMap& table);
+// and failed rewrites cannot use up a full cluster's reserve. Also resets the segments of `released_ids`, which a
+// drive that returned old may hold again. Requires: `table` is exactly that of the checkpoint, and the caller holds no
+// segment that it will list.
+Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const SegmentMap& table,
+                               std::set<SegmentId> released_ids);
 
 }  // namespace zonestore

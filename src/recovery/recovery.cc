@@ -161,7 +161,8 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
       }));
       if (!std::exchange(tail.rewrite_segments, {}).empty()) ZS_PROBE("recovery.partial_rewrite_listed");
     }
-    co_await reset_unlisted_segments(services_, root_store_.get_root(), table_);
+    co_await reset_unlisted_segments(services_, root_store_.get_root(), table_,
+                                     list_committed_releases(root_store_.get_root().checkpoint_lsn(), tail.records));
     if (has_progressed) continue;
     is_borrowing_ |= lacks_zones;
     co_return outcome;

@@ -1,6 +1,7 @@
 #include "recovery/recovery_plan.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <tuple>
 
@@ -214,6 +215,22 @@ Task<Result<RecoveryPlan>> plan_recovery(Runtime& runtime, const pb::RangeRoot& 
 
 // A second complete copy of a record does not supersede the first: a manifest that was never installed may refer to
 // either, and a rebuild may select it. A rewritten copy does, because it shows the rebuild that the manifest is void.
+std::set<SegmentId> list_committed_releases(uint64_t checkpoint_lsn, std::span<const RecoveredRecord> records) {
+  // A later epoch also reports as committed what its recovery has kept, and a rebuild may decide that differently.
+  std::map<uint64_t, uint64_t> committed_lsn_by_epoch;
+  for (const RecoveredRecord& recovered : records)
+    committed_lsn_by_epoch[recovered.record.epoch()] = recovered.record.committed_lsn();
+  std::set<SegmentId> segment_ids;
+  uint64_t lsn = checkpoint_lsn;
+  for (const RecoveredRecord& recovered : records) {
+    const pb::LogRecord& record = recovered.record;
+    for (const pb::Segment& segment : record.put_segments()) segment_ids.erase(segment.segment_id());
+    if (++lsn <= committed_lsn_by_epoch[record.epoch()])
+      segment_ids.insert(record.released_segments().begin(), record.released_segments().end());
+  }
+  return segment_ids;
+}
+
 bool is_superseded(const SealedSegment& segment, const pb::RangeRoot& root, std::span<const RecoveredRecord> records) {
   // Recovery does not wait for the summaries of a closed segment. One suffices if every record has three copies.
   const bool has_witness =

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -43,6 +44,10 @@ struct RecoveryPlan {
 // The arguments must outlive the task.
 Task<Result<RecoveryPlan>> plan_recovery(Runtime& runtime, const pb::RangeRoot& root,
                                          std::span<const SealedSegment> segments);
+
+// Returns the segments whose release, among `records`, has provably committed in the epoch that wrote it. That owner
+// was entitled to reset them, so no later recovery or rebuild needs them. `records` follow `checkpoint_lsn`.
+std::set<SegmentId> list_committed_releases(uint64_t checkpoint_lsn, std::span<const RecoveredRecord> records);
 
 // Whether neither a later recovery nor a rebuild of etcd needs `segment` for any of `records`, which is the result of
 // plan_recovery() for `root`, and may be partly rewritten.

@@ -187,5 +187,25 @@ TEST(RecoveryPlanTest, ExcusedReplicaMayReportADroppedEpochStartAsCommitted) {
               ElementsAre(testing::Property(&pb::ExcusedReplica::last_lsn, 2)));
 }
 
+TEST(CommittedReleasesTest, RequireALaterRecordOfTheSameEpochThatReportsTheCommit) {
+  constexpr uint64_t kCheckpointLsn = 10;
+  std::vector<RecoveredRecord> records;
+  // Each record releases the segment whose id is its LSN.
+  const auto append_release = [&](uint64_t epoch, uint64_t committed_lsn) {
+    pb::LogRecord& record = records.emplace_back().record;
+    record.set_epoch(epoch);
+    record.set_committed_lsn(committed_lsn);
+    record.add_released_segments(kCheckpointLsn + records.size());
+    return list_committed_releases(kCheckpointLsn, records);
+  };
+  EXPECT_THAT(append_release(/*epoch=*/1, /*committed_lsn=*/10), ElementsAre());
+  EXPECT_THAT(append_release(/*epoch=*/1, /*committed_lsn=*/10), ElementsAre());
+  EXPECT_THAT(append_release(/*epoch=*/1, /*committed_lsn=*/11), ElementsAre(11));
+  EXPECT_THAT(append_release(/*epoch=*/2, /*committed_lsn=*/13), ElementsAre(11));
+  EXPECT_THAT(append_release(/*epoch=*/2, /*committed_lsn=*/14), ElementsAre(11, 14));
+  records.back().record.add_put_segments()->set_segment_id(11);
+  EXPECT_THAT(list_committed_releases(kCheckpointLsn, records), ElementsAre(14));
+}
+
 }  // namespace
 }  // namespace zonestore
