@@ -1,5 +1,7 @@
 #include "range/checkpointer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/log.h"
@@ -187,11 +189,20 @@ bool Checkpointer::has_index_backlog() const {
          services_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW);
 }
 
-Task<Result<void>> Checkpointer::wait_for_index_backlog() {
-  const TimePoint deadline = services_.runtime.get_time() + kMaxBacklogWait;
-  while (has_index_backlog()) {
-    if (services_.runtime.get_time() >= deadline)
-      co_return make_error(ErrorCode::kOverloaded, "the cluster is full, and the range's index is being compacted");
+bool Checkpointer::must_delay_mutation(bool copies_attributes) const {
+  return (copies_attributes && (priority_waiter_count_ > 0 || has_large_memtable())) || has_index_backlog();
+}
+
+Task<Result<void>> Checkpointer::wait_for_index_backlog(TimePoint start_time, bool copies_attributes) {
+  const size_t priority_count = copies_attributes ? 0 : 1;
+  priority_waiter_count_ += priority_count;
+  const absl::Cleanup remove_waiter = [&] { priority_waiter_count_ -= priority_count; };
+  const TimePoint deadline = start_time + kMaxBacklogWait;
+  while (must_delay_mutation(copies_attributes)) {
+    if (services_.runtime.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kOverloaded, "{}the range's index is being compacted",
+                           has_index_backlog() ? "the cluster is full, and " : "");
+    }
     ZS_PROBE("admission.delete_delayed");
     checkpoint_due_.notify_all();
     co_await checkpoint_installed_.wait_for(services_.runtime, kRetryInterval);

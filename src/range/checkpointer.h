@@ -31,8 +31,11 @@ class Checkpointer {
   // Whether checkpoints borrow, and half a zone of index entries awaits a checkpoint or a merge. The range has then
   // used its quota, so nothing may add entries.
   bool has_index_backlog() const;
-  // Errors: kOverloaded, if the backlog lasts for two seconds.
-  Task<Result<void>> wait_for_index_backlog();
+  // Whether a mutation must call wait_for_index_backlog(). One that copies an object's attributes frees nothing, so
+  // the others go first. It also waits before a shortage, which a burst would otherwise enter far above the quota.
+  bool must_delay_mutation(bool copies_attributes) const;
+  // Errors: kOverloaded, if the delay lasts until two seconds after `start_time`.
+  Task<Result<void>> wait_for_index_backlog(TimePoint start_time, bool copies_attributes);
 
  private:
   uint64_t get_tail_record_count() const;
@@ -58,6 +61,7 @@ class Checkpointer {
   RangeLog& log_;
 
   uint64_t checkpointed_index_bytes_ = 0;  // RangeLog::get_committed_index_bytes() at the last checkpoint.
+  size_t priority_waiter_count_ = 0;       // Calls of wait_for_index_backlog() without `copies_attributes`.
   bool is_requested_ = false;
   bool has_rewritten_tables_ = false;  // Since the last checkpoint.
   Semaphore checkpoint_lock_{1};

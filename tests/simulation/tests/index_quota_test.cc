@@ -22,11 +22,10 @@ class IndexQuotaTest : public ScenarioTest {
   }
 
   void run_concurrently(size_t count, const std::function<Task<>(size_t)>& send_request) {
-    constexpr size_t kClientCount = 64;
     TaskScope scope;
-    for (size_t first_index = 0; first_index < kClientCount; ++first_index) {
+    for (size_t first_index = 0; first_index < client_count; ++first_index) {
       start_task(scope, [&, first_index]() -> Task<> {
-        for (size_t index = first_index; index < count; index += kClientCount) co_await send_request(index);
+        for (size_t index = first_index; index < count; index += client_count) co_await send_request(index);
       });
     }
     run_task(scope.join_tasks());
@@ -36,7 +35,7 @@ class IndexQuotaTest : public ScenarioTest {
   void change_large_entries(const std::function<Task<Result<void>>(ObjectService&, ObjectName)>& change) {
     run_concurrently(kLargeEntryCount, [&](size_t index) -> Task<> {
       const ObjectName name = make_name(index * (kSmallObjectCount / kLargeEntryCount));
-      co_await retry_until_success("change an object's attributes", 10s, [&]() -> Task<Problem> {
+      co_await retry_until_success("change an object's attributes", change_timeout, [&]() -> Task<Problem> {
         const Result<void> changed = co_await cluster.call_gateway<void>(
             [change, name](GatewayThread thread) { return change(thread.service, name); });
         co_return changed ? Problem() : changed.error().message;
@@ -54,6 +53,22 @@ class IndexQuotaTest : public ScenarioTest {
     while (!run_task(put_indexed_object(end_index, kChunkSize)).has_error(ErrorCode::kNoSpace)) ++end_index;
   }
 
+  void fill_cluster_with_large_entries() {
+    run_concurrently(kSmallObjectCount, [&](size_t index) -> Task<> { co_await put_indexed_object(index, 1); });
+    change_large_entries([&](ObjectService& service, ObjectName name) {
+      pb::ObjectAttributes attributes;
+      attributes.add_tags()->set_value(make_large_value());
+      return service.set_tags(std::move(name), std::move(attributes), /*conditions=*/{});
+    });
+    fill_cluster();
+  }
+
+  void remove_holds() {
+    change_large_entries([](ObjectService& service, ObjectName name) {
+      return service.set_legal_hold(std::move(name), /*is_held=*/false, /*conditions=*/{});
+    });
+  }
+
   void expect_deletes_to_free_space() {
     run_concurrently(end_index - kSmallObjectCount, [&](size_t index) -> Task<> {
       co_await retry_until_definite("delete an object", 10s, [&] {
@@ -65,21 +80,37 @@ class IndexQuotaTest : public ScenarioTest {
     EXPECT_EQ(response.outcome, Outcome::kSucceeded);
   }
 
+  size_t client_count = 64;
+  Duration change_timeout = 10s;
   size_t end_index = kSmallObjectCount;  // Of the objects that fill the cluster.
 };
 
 // Each removal writes all attributes of its object again.
 TEST_F(IndexQuotaTest, RemovedHoldsDoNotUseUpTheReserve) {
-  run_concurrently(kSmallObjectCount, [&](size_t index) -> Task<> { co_await put_indexed_object(index, 1); });
-  change_large_entries([&](ObjectService& service, ObjectName name) {
-    pb::ObjectAttributes attributes;
-    attributes.add_tags()->set_value(make_large_value());
-    return service.set_tags(std::move(name), std::move(attributes), /*conditions=*/{});
+  fill_cluster_with_large_entries();
+  remove_holds();
+  expect_deletes_to_free_space();
+}
+
+// All removals arrive at once, and a slow drive makes them wait together for each checkpoint.
+TEST_F(IndexQuotaTest, ConcurrentlyRemovedHoldsDoNotUseUpTheReserve) {
+  fill_cluster_with_large_entries();
+  DriveFaults& faults = cluster.get_nodes(Role::kTarget).front()->drives.front().get_faults();
+  simulator.schedule_event(5s, [&faults, healthy = faults] { faults = healthy; });
+  faults.min_latency = faults.max_latency = 20ms;
+  client_count = kLargeEntryCount;
+  change_timeout = 60s;  // The last removal waits for the merges of all others.
+  TaskScope deletes;
+  start_task(deletes, [&]() -> Task<> {
+    for (size_t index = 1; index < kSmallObjectCount / kLargeEntryCount; ++index) {
+      co_await retry_until_definite("delete an object during the removals", 10s, [&] {
+        return client.execute_request(make_name(index), {.kind = RequestKind::kDelete});
+      });
+    }
   });
-  fill_cluster();
-  change_large_entries([](ObjectService& service, ObjectName name) {
-    return service.set_legal_hold(std::move(name), /*is_held=*/false, /*conditions=*/{});
-  });
+  remove_holds();
+  run_task(deletes.join_tasks());
+  cluster.get_client_process().deliver_input([&] { deletes.cancel_tasks(); });
   expect_deletes_to_free_space();
 }
 
