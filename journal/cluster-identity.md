@@ -65,7 +65,7 @@ schedule, 2,400 further seeds passed, as did 1,200 without that option.
 
 ## What remains
 
-- If etcd is lost and *all* drives of a target are old copies or leftover files, nothing on that target shows it. A rebuild can believe three such targets, or fewer with `--declare-lost`.
-- A rebuild accepts a rehearsal's drives if they span three failure domains and the real ones do not.
+- If etcd is lost and *all* drives of a target are old copies or leftover files, nothing on that target shows it. A rebuild refuses three such targets only if [other drives reveal them](bugs/rebuild-believes-copied-drives.md).
+- A rebuild accepts a rehearsal's drives if no original is attached.
 - Drives that 0.3.0 has not yet mounted have no list. An empty drive in place of one is noticed, but one omitted from `drives` only if a segment table names it.
 - A copy of a drive that was rebuilt elsewhere, as in a rehearsal, and then attached to the original cluster looks like a restore of etcd, and halts it.

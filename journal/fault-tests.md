@@ -65,3 +65,5 @@ simulator seeds had identical traces. Neither cause is established.
   [restarted target's zone reports](verified-replicas.md), which a simulated scenario reproduces.
 - **`test_one_replacement_relieves_cluster_that_is_full_after_losing_two_targets`.** One write did not succeed within 10 s after the replacement.
   [zone-classes.md](zone-classes.md#the-intermittent-test-with-one-replacement) has the cause.
+
+For 0.3.0, both variants of both tests passed five consecutive runs on 32 cores with a load average of about 90. So few runs cannot exclude a rare failure.

@@ -38,13 +38,11 @@ bool are_connected_by_segments(const DrivesById& clusters) {
 // The drives that have served after one rebuild, or those that have not.
 struct DriveGroup {
   std::vector<SurveyedDrive> drives;
-  std::set<std::string> domains;
   std::set<uint64_t> rebuild_ids;
   uint64_t highest_epoch = 0;
 
   void add_drive(const SurveyedDrive& entry, const ZoneInventory& inventory) {
     drives.push_back(entry);
-    domains.insert(entry.node->failure_domain());
     rebuild_ids.insert(entry.drive->rebuild_ids().begin(), entry.drive->rebuild_ids().end());
     const auto epoch = inventory.highest_written_epochs.find(entry.drive->drive_id());
     if (epoch != inventory.highest_written_epochs.end()) highest_epoch = std::max(highest_epoch, epoch->second);
@@ -90,7 +88,8 @@ Result<uint64_t> find_cluster_id(const DriveSurvey& survey) {
                     fmt::join(descriptions, "; "));
 }
 
-// A drive stores the id of a rebuild before it accepts a record, so every later write has left it in three domains.
+// A drive stores the id of a rebuild before it accepts a record. The number of drives with that id proves nothing,
+// because a rehearsal leaves it on a copy of each.
 Result<void> check_rebuild_ids(const DriveSurvey& survey, const ZoneInventory& inventory) {
   const std::vector<SurveyedDrive> drives = list_surveyed_drives(survey);
   std::set<uint64_t> last_ids;
@@ -102,8 +101,7 @@ Result<void> check_rebuild_ids(const DriveSurvey& survey, const ZoneInventory& i
     DriveGroup others;
     for (const SurveyedDrive& entry : drives)
       (absl::c_linear_search(entry.drive->rebuild_ids(), rebuild_id) ? rebuilt : others).add_drive(entry, inventory);
-    const bool is_confirmed = rebuilt.domains.size() >= kReplicaCount && others.domains.size() < kReplicaCount;
-    if (is_confirmed || others.drives.empty() || !may_take_precedence(rebuilt, others)) continue;
+    if (others.drives.empty() || !may_take_precedence(rebuilt, others)) continue;
     return make_error(
         ErrorCode::kInvalidArgument,
         "the drives have different histories: {} served after rebuild_id={:016x}, and {} did not. If the first are "

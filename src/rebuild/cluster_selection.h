@@ -16,8 +16,8 @@ inline constexpr uint64_t kEpochMargin = uint64_t{1} << 20;
 // Errors: kInvalidArgument unless the drives name exactly one cluster.
 Result<uint64_t> find_cluster_id(const DriveSurvey& survey);
 
-// Errors: kInvalidArgument if records would take precedence that were written after a rebuild that three failure
-// domains lack, or that fewer than three know. A rehearsal on copies of the drives is such a rebuild.
+// Errors: kInvalidArgument if records would take precedence that were written after a rebuild that any drive
+// lacks. A rehearsal on copies of the drives is such a rebuild.
 Result<void> check_rebuild_ids(const DriveSurvey& survey, const ZoneInventory& inventory);
 
 }  // namespace zonestore

@@ -1,6 +1,8 @@
 #include "rebuild/range_replay.h"
 
+#include "base/log.h"
 #include "base/probe.h"
+#include "cluster/node_id.h"
 #include "protocol/backing_extents.h"
 #include "range/checkpoint_store.h"
 #include "range/committed_state.h"
@@ -187,6 +189,23 @@ class RangeReplay {
       range_.target_ids[extent.source().drive_id()] = extent.source().target_id();
   }
 
+  // Only the checkpoint's record_limit is binding: the last records of the log may never have had three copies.
+  void add_outdated_drives(const pb::Segment& segment) {
+    const auto entry = table_entries_.find(segment.segment_id());
+    if (entry == table_entries_.end() || entry->second.record_limit() == 0) return;
+    if (segment.kind() == pb::SEGMENT_KIND_CHECKPOINT) return;  // A discarded one is reset without a log record.
+    const auto found = inventory_.segments.find(segment.segment_id());
+    for (const pb::Replica& replica : segment.replicas()) {
+      const auto is_current = [&](const FoundReplica& copy) {
+        return copy.name.replica_id() == replica.replica_id() &&
+               (copy.is_damaged || copy.is_repair_copy || copy.record_limit >= entry->second.record_limit());
+      };
+      if (inventory_.drive_ids.contains(replica.drive_id()) &&
+          (found == inventory_.segments.end() || std::ranges::none_of(found->second.replicas, is_current)))
+        range_.outdated_drive_ids.insert(replica.drive_id());
+    }
+  }
+
   void read_tables() {
     pb::Manifest tables;
     state_.save_closed_buckets(tables);
@@ -197,7 +216,9 @@ class RangeReplay {
     for (const pb::ManifestReference& reference : range_.root.manifests())
       tables.mutable_segments()->MergeFrom(reference.segments());
     for (const pb::Segment& segment : tables.segments()) {
-      if (segment.record_limit() > 0 && is_primary_range(range_.root, segment)) add_drives(segment);
+      if (segment.record_limit() == 0 || !is_primary_range(range_.root, segment)) continue;
+      add_drives(segment);
+      add_outdated_drives(segment);
     }
   }
 
@@ -234,6 +255,29 @@ class RangeReplay {
   bool is_checkpoint_partly_reset_ = false;
 };
 
+// An old copy of a drive lacks later writes, just as a missing drive does. While fewer than three failure domains have
+// either, every record has a current replica.
+void exclude_outdated_drives(const ClusterView& view, std::span<const RebuiltRange> ranges, ZoneInventory& inventory) {
+  std::set<std::string> domains;
+  std::map<uint64_t, std::string> outdated_drives;  // The name of the target, by drive id.
+  for (const RebuiltRange& range : ranges) {
+    for (const auto& [drive_id, target_id] : range.target_ids) {
+      const bool is_outdated = range.outdated_drive_ids.contains(drive_id);
+      if (!is_outdated && inventory.drive_ids.contains(drive_id)) continue;
+      const TargetInfo* target = view.find_target(target_id);
+      const std::string name = target != nullptr ? target->name : make_unknown_node_name(target_id);
+      domains.insert(target != nullptr ? target->failure_domain : name);
+      if (is_outdated) outdated_drives.emplace(drive_id, name);
+    }
+  }
+  if (domains.size() < kReplicaCount) return;
+  for (const auto& [drive_id, name] : outdated_drives) {
+    log_warning("drive_id={:016x} of target={} counts as missing: it lacks checkpointed records, as an old copy does",
+                drive_id, name);
+    inventory.drive_ids.erase(drive_id);
+  }
+}
+
 // Unless `has_avoided_checkpoint` is null, it also rejects partly reset checkpoints, and then sets that flag.
 Task<Result<std::vector<RebuiltRange>>> select_and_replay(SegmentServices& services, ZoneInventory& inventory,
                                                           bool* has_avoided_checkpoint) {
@@ -266,6 +310,7 @@ Task<Result<std::vector<RebuiltRange>>> select_and_replay(SegmentServices& servi
     const Result<void> result = co_await run_concurrently(found.size(), replay_range);
     if (has_rejected_manifest) continue;
     ZS_CO_TRY(result);
+    exclude_outdated_drives(services.view, ranges, inventory);
     co_return ranges;
   }
 }

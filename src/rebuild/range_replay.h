@@ -16,9 +16,11 @@ struct RebuiltRange {
   pb::RangeRoot root;                         // Without range id, epoch and sequence.
   std::map<uint64_t, BucketContent> buckets;  // By bucket id.
   std::map<uint64_t, uint32_t> target_ids;    // By the id of each drive that holds a replica of the range's segments.
+  std::set<uint64_t> outdated_drive_ids;      // Those that were read, and lack records that the checkpoint lists.
 };
 
 // Finds the ranges, then opens their checkpoints and replays their logs as the next owners will. It writes nothing.
+// If three failure domains have outdated or missing drives, it removes the outdated ones from `inventory.drive_ids`.
 // Errors: kCorruption or kNotFound if a part of either is missing.
 Task<Result<std::vector<RebuiltRange>>> replay_ranges(SegmentServices& services, ZoneInventory& inventory);
 

@@ -17,9 +17,9 @@ struct RebuildOptions {
   // Continues with drives missing in one or two failure domains. It loses acknowledged writes only if the other
   // replicas of those are on drives that have returned with old contents.
   bool declares_loss = false;
-  // Continues with drives missing in any number of failure domains, which may lose acknowledged writes.
+  // Continues with drives missing or outdated in any number of failure domains, which may lose acknowledged writes.
   bool ignores_missing_targets = false;
-  // Continues although many drives have missed an earlier rebuild. If that was a rehearsal on copies, it loses every
+  // Continues although drives have missed an earlier rebuild. If that was a rehearsal on copies, it loses every
   // write since they were made.
   bool accepts_old_drives = false;
 };

@@ -548,6 +548,8 @@ TEST_F(FourTargetIdentityTest, RebuildExceedsEpochsThatOnlyAnAbsentTargetHasWrit
   append_chunks(3);
 
   lose_coordinator_and([] {});
+  EXPECT_THAT(expect_refusal(), HasSubstr("drive_count=1 (drive0 of target0) did not"));
+  options.accepts_old_drives = true;
   expect_rebuild();
   expect_complete_trip();
 }
@@ -572,6 +574,8 @@ TEST_F(FourTargetIdentityTest, RehearsalCopyThatReturnsAfterARebuildIsForeign) {
 
   restart_with_drive(*targets[0], originals.at(targets[0]));
   lose_coordinator();
+  EXPECT_THAT(expect_refusal(), HasSubstr("drive_count=1 (drive0 of target0) did not"));
+  options.accepts_old_drives = true;
   expect_rebuild();
   expect_healthy_cluster();
 }

@@ -53,9 +53,8 @@ TEST_F(ClusterSelectionTest, IgnoresATemporaryIdWithoutSegments) {
   EXPECT_EQ(find_cluster_id(survey).value_or(0), 2);
 }
 
-TEST_F(ClusterSelectionTest, AcceptsTwoDomainsThatMissedARebuild) {
-  add_rebuilt_drives(/*drive_count=*/3, kEpochMargin, {7});
-  add_rebuilt_drives(/*drive_count=*/2, /*epoch=*/5, {});
+TEST_F(ClusterSelectionTest, RefusesOneDriveThatMissedARebuild) {
+  add_rebuilt_drives(/*drive_count=*/5, kEpochMargin, {7});
   EXPECT_TRUE(check_rebuild_ids(survey, inventory));
 
   add_rebuilt_drives(/*drive_count=*/1, /*epoch=*/5, {});
