@@ -68,6 +68,7 @@ class GarbageCollector {
   std::pair<CandidateMap::iterator, GroupPlan> find_best_group();
   Group take_group(CandidateMap::iterator entry, const GroupPlan& plan);
   Group take_requested_group();
+  Group make_rewrite_group(pb::Segment segment, const OutputKey& key);
   Task<> collect_segments(Group group);
   Task<Result<void>> evacuate_victims(const Group& group);
   Task<Result<void>> evacuate_chunks(const Group& group);

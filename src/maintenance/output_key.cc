@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "cluster/node_id.h"
+#include "format/zone_footer.h"
 #include "protocol/backing_extents.h"
 
 namespace zonestore {
@@ -80,6 +81,27 @@ std::optional<OutputKey> make_rewrite_key(const MaintenanceContext& context, con
   }
   std::ranges::sort(key.target_ids);
   return key;
+}
+
+std::optional<OutputKey> choose_rewrite_key(const MaintenanceContext& context, const pb::Segment& segment,
+                                            const OutputKey& key) {
+  const uint64_t zone_capacity = context.targets.get_min_zone_capacity();
+  if (zone_capacity == 0 || segment.capacity_bytes() <= get_replica_capacity(zone_capacity, segment.block_size()))
+    return std::nullopt;
+  if (count_spare_zones(context.space, key) > 0) return std::nullopt;
+  const auto get_weight = [&](const TargetInfo& target) {
+    return context.targets.has_undersized_zones(target)
+               ? 0
+               : std::max(0.0, context.space.count_spare_zones(target.target_id));
+  };
+  for (int index = 0; index < kReplicaCount; ++index) {
+    if (!needs_replacement(get_copy_state(context.view, segment, segment.replicas(index)))) continue;
+    const std::array kept_ids{segment.replicas((index + 1) % kReplicaCount).target_id(),
+                              segment.replicas((index + 2) % kReplicaCount).target_id()};
+    if (const std::optional<uint32_t> target_id = context.placement.choose_replacement(kept_ids, get_weight))
+      return make_rewrite_key(context, segment, index, *target_id);
+  }
+  return std::nullopt;
 }
 
 uint64_t estimate_output_zone_capacity(const MaintenanceContext& context, const pb::Segment& victim) {

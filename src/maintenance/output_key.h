@@ -38,6 +38,11 @@ OutputKey make_output_key(const MaintenanceContext& context, const pb::Segment& 
 std::optional<OutputKey> make_rewrite_key(const MaintenanceContext& context, const pb::Segment& segment,
                                           int replica_index, uint32_t target_id);
 
+// For a range that is asked to evacuate `segment`, and would use `key`. Returns a rewrite key if a replica needs
+// replacement, `key` has no spare zones, and the one output that GC would borrow instead may be too small.
+std::optional<OutputKey> choose_rewrite_key(const MaintenanceContext& context, const pb::Segment& segment,
+                                            const OutputKey& key);
+
 // Returns the capacity of the smallest zone that the survivors of `victim` would get, or 0 if no target is writable.
 uint64_t estimate_output_zone_capacity(const MaintenanceContext& context, const pb::Segment& victim);
 

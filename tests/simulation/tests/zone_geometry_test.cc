@@ -13,10 +13,17 @@ constexpr DriveGeometry kSmallZones{
 constexpr DriveGeometry kLargeZones{.zone_count = kZoneCount, .zone_capacity_bytes = 2 * kZoneBytes, .block_size = 512};
 constexpr DriveGeometry kLargeBlocks{.zone_count = kZoneCount, .zone_capacity_bytes = kZoneBytes, .block_size = 4096};
 
+ClusterConfig make_config(size_t target_count, const BalancerConfig& balancer) {
+  ClusterConfig config{.target_count = target_count, .failure_domain_count = target_count, .geometry = kGeometry};
+  config.controller.balancer = balancer;
+  return config;
+}
+
 class ZoneGeometryTest : public ScenarioTest {
  protected:
-  explicit ZoneGeometryTest(size_t target_count = 3)
-      : ScenarioTest({.target_count = target_count, .failure_domain_count = target_count, .geometry = kGeometry}) {}
+  explicit ZoneGeometryTest(size_t target_count = 3,
+                            const BalancerConfig& balancer = ClusterConfig().controller.balancer)
+      : ScenarioTest(make_config(target_count, balancer)) {}
 
   pb::ClusterStatus get_status() { return run_task(cluster.get_admin_client().get_status()).value(); }
 
@@ -146,6 +153,49 @@ TEST_F(FiveTargetZoneGeometryTest, DrainOntoSmallerZonesLeavesZonesForWrites) {
   ++object_count;
   EXPECT_EQ(get_status().draining_segments(), 0);
   expect_intact_objects();
+}
+
+// The first three targets hold all segments, which several ranges share. The other three are empty and have small
+// zones.
+class SharedSegmentZoneGeometryTest : public ZoneGeometryTest {
+ protected:
+  SharedSegmentZoneGeometryTest()
+      : ZoneGeometryTest(6, {.min_measurement_time = 30s,
+                             .split_index_bytes = 1,
+                             .merge_index_bytes = 0,
+                             .required_segments_per_range = 1}) {}
+
+  void SetUp() override {
+    const std::span new_targets = std::span(targets).last(3);
+    for (Node* target : new_targets) {
+      replace_drive(*target, kSmallZones);
+      run_task(wait_for_settled_replacements(60s));
+      cluster.request_drain(*target, /*is_draining=*/true);
+    }
+    simulator.run_for(5s);
+    write_objects(200, kChunkSize);
+    ASSERT_EQ(cluster.read_roots().size(), 1);
+    ASSERT_TRUE(simulator.run_until([&] { return cluster.read_roots().size() > 1; }, 120s));
+    for (Node* target : new_targets) cluster.request_drain(*target, /*is_draining=*/false);
+    simulator.run_for(5s);
+  }
+
+  void expect_complete_drain() {
+    simulator.run_for(60s);
+    ASSERT_EQ(get_status().draining_segments(), 0);
+    expect_intact_objects();
+  }
+};
+
+TEST_F(SharedSegmentZoneGeometryTest, RepairsLossDuringDrainOntoSmallerZones) {
+  destroy_target(*targets[1]);
+  cluster.request_drain(*targets[0], /*is_draining=*/true);
+  expect_complete_drain();
+}
+
+TEST_F(SharedSegmentZoneGeometryTest, DrainsAllReplicasOntoSmallerZones) {
+  for (Node* target : std::span(targets).first(3)) cluster.request_drain(*target, /*is_draining=*/true);
+  expect_complete_drain();
 }
 
 }  // namespace
