@@ -32,6 +32,16 @@ bool should_send_heartbeats(const Member& member) {
   return !member.is_departing && (member.role == pb::NODE_ROLE_GATEWAY || member.report_count > 0);
 }
 
+bool misses_all_gateways(const ClusterState& state) {
+  bool has_gateway = false;
+  for (const auto& [id, member] : state.members) {
+    if (member.role != pb::NODE_ROLE_GATEWAY) continue;
+    if (!state.is_overdue(member)) return false;
+    has_gateway = true;
+  }
+  return has_gateway;
+}
+
 }  // namespace
 
 Task<Result<pb::ProbePeersResponse>> probe_peers(RpcTransport& transport, pb::ProbePeersRequest request) {
@@ -72,9 +82,14 @@ Task<> ConnectivityCheck::check_links() {
 
 // Selects one member of a node at most. Half of the capacity rotates, however many links have failed.
 std::vector<Member> ConnectivityCheck::select_suspects() {
+  // A replaced node's successor answers the probes of its address.
+  std::set<std::string_view> heard_addresses;
+  for (const auto& [id, member] : state_.members) {
+    if (!state_.is_overdue(member)) heard_addresses.insert(member.address);
+  }
   std::map<uint32_t, const Member*> candidates;
   for (auto& [id, member] : state_.members) {
-    if (state_.is_overdue(member) || member.has_failed_call) {
+    if (state_.is_overdue(member) ? !heard_addresses.contains(member.address) : member.has_failed_call) {
       candidates.try_emplace(id.node_id, &member);
     } else {
       member.is_reached_by_standby = false;
@@ -99,6 +114,7 @@ Task<> ConnectivityCheck::check_suspects(std::vector<Member> suspects) {
   if (suspects.empty()) {
     disconnected_ids_.clear();
     are_failures_confirmed_ = false;
+    gateway_loss_time_.reset();
     co_return;
   }
   RpcTransport& transport = state_.environment.transport;
@@ -134,6 +150,11 @@ Task<> ConnectivityCheck::check_suspects(std::vector<Member> suspects) {
     if (is_running && (!is_reached || loses_heartbeats)) disconnected_ids_.push_back(suspect.id);
   }
   are_failures_confirmed_ = has_answer && !has_silent_standby && disconnected_ids_.empty();
+  if (!has_silent_standby || !misses_all_gateways(state_)) {
+    gateway_loss_time_.reset();
+  } else if (!gateway_loss_time_) {
+    gateway_loss_time_ = state_.uptime;
+  }
 }
 
 void ConnectivityCheck::add_problems(pb::ClusterStatus& status) const {

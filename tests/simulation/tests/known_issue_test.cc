@@ -72,6 +72,18 @@ TEST_F(ThreeDomainKnownIssueTest, FaultsWhileTheLogHoldsTheLastZoneStopReads) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_error, ""), "has free_zone_count=0");
 }
 
+// journal/bugs/stalled-write-stops-reads.md
+TEST_F(ThreeDomainKnownIssueTest, DomainThatOnlyTheControllerReachesStopsReads) {
+  append_chunks(1);
+  put_object("other", 1000);
+  for (const Node* gateway : cluster.get_nodes(Role::kGateway))
+    cluster.get_network().set_link_state(gateway->process, target.process, LinkState::kDropping);
+  delete_object("other");
+  simulator.run_for(10s);
+  const std::string read_error = retry_request(trip, RequestKind::kRead);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_error, ""), "it is failing over");
+}
+
 // journal/bugs/offline-zones-stop-deletes.md
 TEST_F(ThreeDomainKnownIssueTest, OfflineZonesStopDeletesOnAFullCluster) {
   std::vector<ObjectName> names = fill_cluster();

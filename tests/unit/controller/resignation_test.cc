@@ -81,6 +81,20 @@ TEST_F(ResignationTest, ControllerThatNoGatewayCanCallResigns) {
   EXPECT_EQ(get_status().health(), "ok");
 }
 
+TEST_F(ResignationTest, ControllerThatReachesOnlyTargetsResigns) {
+  start_cluster({.gateway_count = 3, .target_count = 6, .controller_count = 3, .range_count = 3});
+  const std::string controller = get_active_controller();
+  network_.select_fault = [&](const std::string& source, const std::string& destination, uint16_t) {
+    const std::string& peer = source == controller ? destination : source;
+    const bool is_cut = (source == controller || destination == controller) &&
+                        (peer.starts_with("gateway") || peer.starts_with("controller"));
+    return is_cut ? Fault::kDropRequest : Fault::kNone;
+  };
+  kill_node("gateway-1");
+  EXPECT_TRUE(wait_until(
+      [&] { return gateways_["gateway-0:0"]->ranges.size() + gateways_["gateway-2:0"]->ranges.size() == 3; }, 8s));
+}
+
 TEST_F(ResignationTest, ControllerKeepsItsTermIfStandbysConfirmThatMostNodesHaveCrashed) {
   start_cluster({.gateway_count = 9, .target_count = 5, .controller_count = 3, .range_count = 20});
   const uint64_t term = get_status().controller_term();
@@ -88,6 +102,18 @@ TEST_F(ResignationTest, ControllerKeepsItsTermIfStandbysConfirmThatMostNodesHave
   EXPECT_TRUE(wait_until([&] { return count_ranges("gateway-0") == 20; }, 8s));
   runtime_.run_for(30s);
   EXPECT_EQ(get_status().controller_term(), term);
+}
+
+TEST_F(ResignationTest, ControllerKeepsItsTermIfANodeIsReplacedAtItsAddress) {
+  start_cluster({.controller_count = 3});
+  const uint64_t term = get_status().controller_term();
+  kill_node("gateway-1");
+  const MembershipConfig config{.name = "replacement", .boot_id = runtime_.generate_random()};
+  gateways_["gateway-1:0"] = std::make_unique<FakeGateway>(make_environment("gateway-1:0"), config, workload_);
+  runtime_.run_for(30s);
+  EXPECT_EQ(get_node_state("replacement"), "up");
+  EXPECT_EQ(get_status().controller_term(), term);
+  EXPECT_THAT(get_problem_codes(), testing::Not(testing::Contains("controller_unreachable")));
 }
 
 TEST_F(ResignationTest, LastRunningControllerKeepsItsTerm) {
