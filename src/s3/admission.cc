@@ -43,10 +43,10 @@ AdmissionTicket::~AdmissionTicket() {
   if (credential_hash_) --get_usage(controller_.request_counts_);
 }
 
-Result<void> AdmissionTicket::check_request_limit() const {
-  if (controller_.active_request_count_ <= controller_.limits_.max_active_requests) return {};
-  return make_error(ErrorCode::kOverloaded, "the gateway is overloaded: max_active_requests={} is reached",
-                    controller_.limits_.max_active_requests);
+Result<void> AdmissionTicket::check_request_limit(bool is_mutation) const {
+  const uint64_t max_count = controller_.limits_.max_active_requests;
+  if (controller_.active_request_count_ <= max_count - (is_mutation ? max_count / 8 : 0)) return {};
+  return make_error(ErrorCode::kOverloaded, "the gateway is overloaded: max_active_requests={} is reached", max_count);
 }
 
 Result<void> AdmissionTicket::set_credential(std::string_view access_key_id) {

@@ -69,7 +69,8 @@ class AdmissionTicket : public ListHook {
   ~AdmissionTicket();
 
   // Errors: kOverloaded.
-  Result<void> check_request_limit() const;
+  // Mutations leave an eighth of the limit to reads, because each is held for seconds while no write can commit.
+  Result<void> check_request_limit(bool is_mutation = false) const;
   // Charges the request and its later reservations to the authenticated credential. Errors: kOverloaded.
   Result<void> set_credential(std::string_view access_key_id);
   uint64_t get_credential_hash() const { return credential_hash_.value_or(0); }

@@ -92,7 +92,7 @@ def main() -> int:
     parser.add_argument("patches", nargs="*", type=Path, help="patch files (default: all)")
     parser.add_argument("--check", action="store_true", help="only check that the patches apply")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="parallel builds and searches")
-    parser.add_argument("--seed-limit", type=int, default=2000, help="seeds to try for each bug")
+    parser.add_argument("--seed-limit", type=int, default=10000, help="seeds to try for each bug")
     parser.add_argument("--cmake-option", action="append", default=[], help="passed to CMake; may be repeated")
     arguments = parser.parse_args()
     bugs = [load_bug(path.resolve()) for path in arguments.patches or sorted(PATCH_DIRECTORY.glob("*.patch"))]

@@ -92,5 +92,15 @@ TEST_F(AdmissionTest, CountsOnlyRequestsThatWaitForCluster) {
   EXPECT_FALSE(admit_request(0));
 }
 
+TEST_F(AdmissionTest, HeldMutationsDoNotDisplaceReads) {
+  AdmissionController controller(runtime_, {.max_active_requests = 16});
+  std::list<AdmissionTicket> tickets;
+  while (tickets.emplace_back(controller).check_request_limit(/*is_mutation=*/true)) {
+  }
+  tickets.pop_back();
+  EXPECT_EQ(tickets.size(), 14);
+  EXPECT_TRUE(tickets.emplace_back(controller).check_request_limit());
+}
+
 }  // namespace
 }  // namespace zonestore

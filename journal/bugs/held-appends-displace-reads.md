@@ -1,0 +1,12 @@
+# While no write could commit, held appends displaced the reads
+
+**Found by** an independent tester (a model) of the fixes to requests.
+
+**Symptom.** With one of three failure domains down, and 8,000 vehicles on one gateway thread, 291 of 600 GETs got 503.
+
+**Cause.** A gateway holds each append for 4 s, so the appends used up `max_active_requests`.
+
+**Fix.** An eighth of that limit is reserved for reads. Refusing the appends at once was rejected, because a short outage would then reach the clients.
+A reader that shares the writers' credential also shares its limit.
+
+**Test.** `AdmissionTest.HeldMutationsDoNotDisplaceReads`.
