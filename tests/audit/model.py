@@ -20,6 +20,8 @@ class State(NamedTuple):
     writes: tuple[Write, ...] = ()  # Empty if the key is missing.
     is_final: bool = False
     is_held: bool = False
+    has_had_trip: bool = False  # An append to this key has succeeded.
+    replaces_trip: bool = False  # The object was uploaded after that.
 
     @property
     def size(self) -> int:
@@ -81,7 +83,7 @@ def predict_append_below_size(state: State, request: Request) -> Outcome:
     end = request.offset + request.length
     state, index = split_write(state, end)
     is_final = state.is_final or (request.is_final and end == state.size)
-    return Outcome(state._replace(is_final=is_final), 200, end, index)
+    return Outcome(state._replace(is_final=is_final, has_had_trip=True), 200, end, index)
 
 
 def predict_append(state: State, request: Request) -> Outcome:
@@ -97,7 +99,7 @@ def predict_append(state: State, request: Request) -> Outcome:
         return Outcome(state, 400, state.size, offset_error="gap") if state.writes else Outcome(state, 404)
     if request.length or not state.writes:
         state = state._replace(writes=(*state.writes, Write(request.content_id, request.length, "")))
-    return Outcome(state._replace(is_final=request.is_final), 200, state.size, len(state.writes) - 1)
+    return Outcome(state._replace(is_final=request.is_final, has_had_trip=True), 200, state.size, len(state.writes) - 1)
 
 
 def predict_read(state: State, request: Request) -> Outcome:
@@ -116,9 +118,11 @@ def predict_outcome(state: State, request: Request) -> Outcome:
     if request.operation == "append":
         return predict_append(state, request)
     if request.operation == "delete":
-        return (find_replacement_failure(state, request) if state.writes else None) or Outcome(State(), 204)
+        deleted = State(has_had_trip=state.has_had_trip)
+        return (find_replacement_failure(state, request) if state.writes else None) or Outcome(deleted, 204)
     if request.operation in ("put", "complete_upload"):
-        replaced = State((Write(request.content_id, request.length, request.expected_etag),))
+        upload = Write(request.content_id, request.length, request.expected_etag)
+        replaced = State((upload,), has_had_trip=state.has_had_trip, replaces_trip=state.has_had_trip)
         return find_replacement_failure(state, request) or Outcome(replaced, 200, etag_index=0)
     if request.operation in ("set_hold", "lift_hold", "put_tags"):
         is_held = state.is_held if request.operation == "put_tags" else request.operation == "set_hold"
@@ -137,11 +141,22 @@ def is_read_correct(state: State, request: Request, response: Response) -> bool:
     return response.body_crc32 == compute_crc32(state, request.offset, response.body_length)
 
 
+def has_ambiguous_etag(state: State, request: Request) -> bool:
+    """Whether a GET of only appended bytes names an upload with which an earlier trip may also have begun."""
+    return (
+        request.operation == "get"
+        and state.replaces_trip
+        and (len(state.writes) > 1 or state.is_final)
+        and request.if_match == state.writes[0].etag
+        and request.offset >= state.writes[0].length
+    )
+
+
 def apply_request(state: State, request: Request, response: Response) -> State | None:
     """Returns the state after `request`, or None if `response` is impossible in `state`."""
     outcome = predict_outcome(state, request)
     state = outcome.state
-    if response.is_outcome_unknown:
+    if response.is_outcome_unknown or (response.status == 412 and has_ambiguous_etag(state, request)):
         return state
     if (response.status, response.offset_error) != (outcome.status, outcome.offset_error):
         return None

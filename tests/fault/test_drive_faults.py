@@ -1,5 +1,6 @@
 """Lost, replaced and damaged drives under load. Killing two more targets proves that a repair was complete."""
 
+import errno
 import os
 import shutil
 from pathlib import Path
@@ -78,7 +79,12 @@ def test_corrupted_drives_of_two_targets(cluster):
                 with path.open("r+b") as file:
                     for offset in range(MIB, path.stat().st_size - KIB, 37 * KIB):
                         os.pwrite(file.fileno(), os.urandom(64), offset)
-                    os.fsync(file.fileno())
+                    try:
+                        os.fsync(file.fileno())
+                    except OSError as error:
+                        # Linux reports a collision with the target's direct I/O as EIO, but writes the pages.
+                        if error.errno != errno.EIO:
+                            raise
         scenario.check_witnesses()
         with crash_nodes(cluster, [find_busiest_gateway(cluster)]):
             scenario.load.wait_until_steady()
