@@ -12,6 +12,10 @@ change of its metadata. Limiting every MD5 would break readers that follow a tri
 The first version required the range to *end* within the upload. An independent tester (a model) of the fix showed that this failed those
 downloads after all, because boto3's last range is open-ended.
 
+**Cost.** On a key that had another trip, a reader that follows the new one by the ETag of its PUT gets 412 for a range of only appended bytes, even if the two began
+differently. It must take the ETag from a HEAD. Avoiding that needs the MD5 of every earlier trip. The fix stays, because joined trips are worse.
+The audit reported such a 412 once, and its model now permits it in exactly this case. `test_md5_etag_of_a_successor_matches_its_appends` is the expected failure.
+
 **What remains.** A deleted trip is remembered for a day. A reader that resumes later still gets the successor's bytes beyond the size that it saw with that ETag. With all clocks advanced by 26 hours, it got 206 on real processes.
 Its request equals that of a reader who follows the successor, so only a tombstone that is kept for ever could refuse it.
 `MutationPlanTest.Md5IsKnownToMatchTheAppendsOfASuccessorAfterADay` is the expected failure.

@@ -33,6 +33,10 @@ by the balancer's rule, for 2 s. Its ranges fail over, and it has no vote on its
 **Attempts.** With planned moves in place of the failover, the case of two gateways and 3 ms still waited 14.2 s. The close timed out, and later the starved
 gateway, whose probes timed out, voted the healthy one unreachable.
 
+The first version also excluded a thread after a single pause, whose lateness dominated the mean for seconds. `ControlPlaneTest` counted a needless failover,
+and an independent tester (a model) stopped the reads with it while a failure domain was down. Only the lateness of two consecutive heartbeats counts now, and
+no thread is excluded while no other could recover its ranges. The figures below predate that.
+
 **Result.** The three simulated waits over 10 s fell to 3.1 to 4.6 s, and the worst of ten cases was 7.5 s.
 On real processes, one of three gateways was stopped for 100 ms after every 0.2 ms, for 25 s, under 800 appends/s. The longest waits of five runs were
 6.9, 7.7, 7.7, 11.6 and 17.6 s before, and 2.2, 2.7, 2.7, 3.9 and 5.1 s after. The runs did not alternate, and the 32 cores had a load of 45 to 93.

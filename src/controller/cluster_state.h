@@ -40,6 +40,7 @@ struct Member {
   std::optional<TimePoint> heartbeat_due_time;  // The uptime is too coarse for lateness_us.
   Duration interval_extension{};                // From the last reply to its heartbeats.
   double round_trip_us = 0;                     // A moving geometric mean over its heartbeats. 0 if unknown.
+  Duration last_lateness{};
   double lateness_us = 0;  // A moving mean of the time by which its heartbeats exceed their interval.
   // Its delay is far above that of the median gateway thread. Heartbeats wait in the same queues as requests, whether
   // the processor or the link is the limit.

@@ -75,7 +75,9 @@ void FailureDetector::record_heartbeat(Member& member, const pb::HeartbeatReques
   const TimePoint now = state_.environment.runtime.get_time();
   const Duration lateness =
       std::clamp(now - member.heartbeat_due_time.value_or(now), Duration(), state_.config.gateway_failure_timeout);
-  member.lateness_us = std::lerp(member.lateness_us, static_cast<double>(lateness / 1us), kSampleWeight);
+  // A single pause is no evidence of that, and would dominate the mean for seconds.
+  const Duration repeated_lateness = std::min(lateness, std::exchange(member.last_lateness, lateness));
+  member.lateness_us = std::lerp(member.lateness_us, static_cast<double>(repeated_lateness / 1us), kSampleWeight);
   member.heartbeat_due_time = now + state_.get_base_interval(member.role) + member.interval_extension;
   member.reporter_count = 0;
   member.incarnation = request.incarnation();

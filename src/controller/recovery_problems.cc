@@ -18,6 +18,8 @@ bool is_absent(const ClusterState& state, const pb::Replica& replica) {
                                  : !is_drive_serving(state, replica.target_id(), replica.drive_id());
 }
 
+}  // namespace
+
 bool can_commit_records(const ClusterState& state) {
   std::set<std::string_view> domains;
   for (const auto& [node_id, node] : state.nodes) {
@@ -28,8 +30,6 @@ bool can_commit_records(const ClusterState& state) {
   }
   return false;
 }
-
-}  // namespace
 
 bool awaits_absent_replicas(const ClusterState& state, const RangeEntry& range) {
   // This owner still serves reads, but the next one's recovery would have to commit the pending records first.

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "controller/load_model.h"
+#include "controller/recovery_problems.h"
 
 namespace zonestore {
 namespace {
@@ -66,7 +67,7 @@ void detect_starved_threads(ClusterState& state, Duration elapsed) {
   }
 
   const size_t max_starved_count = std::max(spare_count, available_count / kBusyThreadsPerStarvedThread);
-  if (candidates.empty() || starved_count >= max_starved_count) return;
+  if (candidates.empty() || starved_count >= max_starved_count || !can_commit_records(state)) return;
   const LoadModel model(state);
   for (Member* member : candidates) {
     if (is_busy(state, model, member->id)) continue;

@@ -65,6 +65,22 @@ def test_md5_etag_of_a_deleted_trip_matches_only_the_bytes_that_it_covers(s3, bu
         read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=4-4")
 
 
+class RefusedEtagError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedEtagError, reason="journal/bugs/md5-etag-matches-recreated-trip.md")
+def test_md5_etag_of_a_successor_matches_its_appends(s3, bucket):
+    append_object(s3, bucket, "trip", 0, b"old")
+    etag = s3.put_object(Bucket=bucket, Key="trip", Body=b"head")["ETag"]
+    append_object(s3, bucket, "trip", 4, b"new")
+    try:
+        assert read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=4-") == b"new"
+    except s3.exceptions.ClientError as error:
+        assert error.response["Error"]["Code"] == "PreconditionFailed"
+        raise RefusedEtagError from error
+
+
 def test_append_invalidates_md5_in_metadata(s3, bucket):
     metadata = {"camera": "front", "md5chksum": "DMF1ucDxtqgxw5niaXcmYQ==", "s3cmd-attrs": "gid:0/md5:0cc175b9/mode:1"}
     s3.put_object(Bucket=bucket, Key="trip", Body=b"a", Metadata=metadata)

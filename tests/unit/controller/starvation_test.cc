@@ -47,6 +47,13 @@ TEST_F(StarvationTest, GatewayGetsNoRangeUntilItRecovers) {
   EXPECT_TRUE(wait_until_ranges_return(10s));
 }
 
+TEST_F(StarvationTest, GatewayKeepsItsRangesWhileNoOtherCouldRecoverThem) {
+  for (int index = 2; index < shape_.target_count; ++index) kill_node(fmt::format("target-{}", index));
+  runtime_.run_for(10s);
+  starve_gateway();
+  expect_no_failover();
+}
+
 TEST_F(StarvationTest, ExclusionDoublesForAGatewayThatIsSlowOnlyUnderLoad) {
   for (const Duration exclusion_duration : {30s, 60s}) {
     starve_until_ranges_leave();

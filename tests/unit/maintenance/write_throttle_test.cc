@@ -93,6 +93,22 @@ TEST_F(WriteThrottleTest, WriteNeedsReservedSpaceWhateverTheEstimate) {
   EXPECT_TRUE(admit_write());
 }
 
+TEST_F(WriteThrottleTest, RetriesWithoutThreeFailureDomainsDoNotCause507) {
+  pb::ClusterSpace cluster = space.get_cluster_space();
+  cluster.set_live_bytes(0);
+  cluster.clear_gc();
+  space.set_cluster_space(cluster);
+  reserved.is_exhausted = true;
+  const auto set_targets_up = [&](bool is_up) {
+    for (uint32_t target_id = 3; target_id <= kTargetCount; ++target_id) view.edit_target(target_id).is_up = is_up;
+    runtime.run_for(10ms);
+  };
+  set_targets_up(false);
+  for (int count = 0; count < 8; ++count) EXPECT_TRUE(has_error(admit_write(), ErrorCode::kUnavailable));
+  set_targets_up(true);
+  EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded));
+}
+
 TEST_F(WriteThrottleTest, ReservedBytesAreUsableAtTheFloor) {
   set_zones_above_reserve(0);
   reserved.unclaimed_bytes = 1 << 20;
