@@ -3,6 +3,7 @@
 Each file says who found the bug, how it showed, its cause, what was tried, and which test shows it. The
 [known issues](../../README.md#known-issues) list those that are open, or have a remainder.
 
+- [Added drives were withheld after earlier losses](added-drives-are-withheld.md)
 - [An append with a hold could exceed the record limit](append-with-hold-exceeds-record.md)
 - [The AWS CLI reported a refused change of metadata as a success](aws-cli-ignores-412.md)
 - [After two targets were destroyed, writes waited over 10 s for their 507](backlog-before-507.md)
@@ -12,10 +13,14 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A new bucket lacked its location](bucket-lacks-its-location.md)
 - [SIGHUP and check-config accepted a certificate without the node's own address](certificate-without-own-address.md)
 - [Clocks that were ahead made valid credentials invalid](cluster-clock-invalidates-credentials.md)
+- [Concurrent removals of holds used up a full cluster's reserve](concurrent-removals-block-deletes.md)
 - [A controller that could not do its work kept its term](controller-keeps-term-without-nodes.md)
+- [A controller that reached only the targets and etcd kept its term](controller-reaches-only-targets.md)
+- [`test_corrupted_drives_of_two_targets` failed in its own `fsync`](corruption-test-fails-in-fsync.md)
 - [One damaged page of a zone table stopped all writes](damaged-zone-table-stops-writes.md)
 - [A condition on a date called a changed object unchanged](date-hides-change.md)
 - [A date matched the object of a recreated bucket](date-matches-recreated-bucket.md)
+- [`rebuild --declare-lost` refused one lost failure domain](declare-lost-refuses-one-domain.md)
 - [A delayed append joined the key's next trip](delayed-append-joins-next-trip.md)
 - [A delayed first append recreated a deleted trip](delayed-first-append.md)
 - [DeleteObjects answered 404 after it had deleted objects](delete-objects-404-with-effect.md)
@@ -36,6 +41,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The restart grace period excused the only current replica](grace-period-excuses-a-replica.md)
 - [A cluster that an earlier version had halted could not be rebuilt](halted-old-cluster-refuses-rebuild.md)
 - [Behind HAProxy, an abandoned copy replaced a later PUT](haproxy-hides-client-close.md)
+- [While no write could commit, held appends displaced the reads](held-appends-displace-reads.md)
 - [A legal hold was set without the action, or on another object](hold-without-permission.md)
 - [A disk that hung during its open stopped the whole target](hung-open-stops-target.md)
 - [64 idle connections made /health answer 503](idle-connections-block-health.md)
@@ -44,9 +50,11 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [`key list` confirmed a change of the cluster secret without storing the keys](key-list-misses-unrestarted-gateway.md)
 - [A killed gateway omits completed requests from its access log (open)](kill-omits-access-log-lines.md)
 - [A large body waited behind the whole backlog again for each piece](large-body-requeues.md)
+- [The only running controller resigned during a failover](last-controller-resigns.md)
 - [A stalled CreateBucket undid a later DeleteBucket](late-bucket-change.md)
 - [A disk that was mounted late counted as replaced](late-mount-excuses-a-replica.md)
 - [An abandoned PUT or DELETE executed if its close directly followed it](late-mutation-behind-its-close.md)
+- [A rehearsal's copy was admitted after a rebuild](late-rehearsal-copy-is-admitted.md)
 - [A target that started as a rebuild ended refused its own drive](late-target-refuses-its-drive.md)
 - [The lifecycle scan stalled a range with many deleted trips](lifecycle-scan-of-deleted-trips.md)
 - [Near 85% full, writes wait over 10 s while a target is down or after a power loss](long-waits-at-high-fill.md)
@@ -59,8 +67,10 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Behind nginx, an abandoned append followed a later DELETE](nginx-executes-abandoned-append.md)
 - [nginx executed a mutation twice when a gateway died](nginx-repeats-mutations.md)
 - [Offline zones stop deletes on a full cluster (open)](offline-zones-stop-deletes.md)
+- [A slightly old drive had no zone for recovery's rewrite (partly open)](old-drive-stops-recovery.md)
 - [An empty or restored etcd made removed keys and revoked credentials valid](old-etcd-revives-credentials.md)
 - [One drive halted a cluster whose etcd was intact](one-drive-halts-the-cluster.md)
+- [One replaced drive stopped all requests until `declare-lost`](one-replaced-drive-needs-operator.md)
 - [One zone header of another drive made a whole drive foreign](one-zone-makes-a-drive-foreign.md)
 - [An open request changed objects after its credentials had become invalid](open-request-outlives-revocation.md)
 - [After one start on old copies, the original drives were stale for ever](original-drives-stay-stale.md)
@@ -77,6 +87,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The example reader failed when one gateway died](reader-fails-on-gateway-loss.md)
 - [A rebuild adopted another cluster's drive, and erased the real data](rebuild-adopts-foreign-drive.md)
 - [A rebuild adopted a drive from a rehearsal](rebuild-adopts-rehearsal-drive.md)
+- [A rebuild believed copies of drives in three failure domains (partly open)](rebuild-believes-copied-drives.md)
 - [A rebuild took a file beneath a mount point for the real drive](rebuild-believes-mount-point-file.md)
 - [A rebuild believed two rolled-back replicas while the third was absent](rebuild-believes-two-rollbacks.md)
 - [A rebuild restored only 1,000 revocations](rebuild-forgets-revocations.md)
@@ -101,21 +112,27 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The restore failed for metadata with a non-ASCII space](restore-fails-on-unicode-space.md)
 - [A root from an etcd snapshot served without its tail, and reset live data](restored-root-misses-reset-tail.md)
 - [A lifecycle rule from an etcd snapshot deleted objects before the halt](restored-rule-deletes-objects.md)
+- [An almost empty cluster answered 507 when its third failure domain returned](returning-domain-answers-507.md)
+- [A replaced node's address made healthy controllers resign](reused-address-causes-resignations.md)
 - [With many revocations, a new one never applied](revocations-stop-applying.md)
 - [A drain onto smaller zones filled the remaining old targets](rewrites-fill-old-targets.md)
 - [Many parts of open uploads made a range fail over every 5 s](scans-of-many-parts.md)
 - [A multipart self-copy truncated a concurrent PUT](self-copy-truncates-put.md)
 - [A copy onto its own key undid other mutations](self-copy-undoes-mutations.md)
 - [Nodes trusted an etcd member that had formed a cluster of its own](separate-etcd-member-is-trusted.md)
+- [Shared segments were never repaired or drained onto smaller zones](shared-segments-onto-smaller-zones.md)
 - [A download that a shutdown aborted was missing from the access log](shutdown-omits-download-from-access-log.md)
 - [A shutdown omitted the keys of DeleteObjects from the access log](shutdown-omits-keys-from-access-log.md)
 - [A steadily arriving body expired as idle](slow-body-expires.md)
 - [A slow first append could not recreate a deleted trip](slow-recreation-is-refused.md)
+- [A rebuild from a snapshot counted unmounted targets as complete](snapshot-rebuild-counts-empty-targets.md)
+- [`rebuild --halt` left no id on the drives](snapshot-rebuild-leaves-no-id.md)
 - [A stale drive was erased before anything had read the remaining copy](stale-drive-erased-before-a-scrub.md)
 - [A stale drive with the last intact copy was erased](stale-drive-erased-with-last-copy.md)
 - [A restored trip that grew kept a wrong MD5](stale-md5-in-metadata.md)
+- [An earlier outage delayed the resignation of a partitioned controller](stale-resignation-count.md)
 - [With one of three failure domains down, one mutation stopped its range's reads](stalled-write-stops-reads.md)
-- [A gateway that is starved of CPU makes writes wait over 10 s (open)](starved-gateway-keeps-ranges.md)
+- [A gateway that is starved of CPU made writes wait over 10 s](starved-gateway-keeps-ranges.md)
 - [StatusFiguresTest failed on one seed in a hundred](status-figures-test.md)
 - [A suspended owner dated writes early, so they expired early](suspended-owner-dates-writes-early.md)
 - [A suspended owner executes a delayed mutation (open)](suspended-owner-executes-late-mutation.md)
