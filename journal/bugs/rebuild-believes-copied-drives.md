@@ -11,6 +11,9 @@ if three failure domains had it, but a rehearsal gives it to a copy of every dri
 **Fix.** A drive that lacks records which a checkpoint lists makes its failure domain incomplete. Three such domains, including those with missing drives,
 cause a refusal that `--ignore-missing-targets` overrides. The segment tables already reveal leftover files, which have other ids.
 
+The first version also checked dead segments. An independent tester (a model) showed that it then refused current drives after GC had run without one
+target, because GC resets two replicas of a victim that stays listed. `RebuildTest.TakesNoDriveThatGcHasResetForAnOldCopy` covers that.
+
 One drive that lacks the id of a rebuild is now enough to refuse the records written after that rebuild.
 
 **Rejected.** Refusing only if the originals have higher epochs than the rehearsal saw. A cluster can write for weeks in one epoch, and a target that missed a

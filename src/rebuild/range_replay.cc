@@ -58,6 +58,11 @@ class RangeReplay {
     ZS_CO_TRY(co_await replay_log());
     ZS_CO_TRY(check_index_segments_are_listed());
     read_tables();
+    // Only the whole index shows which segments are dead. If it cannot be loaded, the drives stay outdated.
+    if (!range_.outdated_drive_ids.empty() && co_await state_.get_index().load_all_blocks()) {
+      range_.outdated_drive_ids.clear();
+      read_tables();
+    }
     ZS_CO_TRY(co_await find_buckets());
     co_return std::move(range_);
   }
@@ -194,6 +199,9 @@ class RangeReplay {
     const auto entry = table_entries_.find(segment.segment_id());
     if (entry == table_entries_.end() || entry->second.record_limit() == 0) return;
     if (segment.kind() == pb::SEGMENT_KIND_CHECKPOINT) return;  // A discarded one is reset without a log record.
+    // GC may reset the replicas of a dead segment that the table still lists.
+    const ObjectIndex& index = state_.get_index();
+    if (index.has_exact_usage() && index.get_segment_usage(segment.segment_id()).record_count == 0) return;
     const auto found = inventory_.segments.find(segment.segment_id());
     for (const pb::Replica& replica : segment.replicas()) {
       const auto is_current = [&](const FoundReplica& copy) {

@@ -145,6 +145,8 @@ def has_ambiguous_etag(state: State, request: Request) -> bool:
     """Whether a GET of only appended bytes names an upload with which an earlier trip may also have begun."""
     return (
         request.operation == "get"
+        and request.length > 0
+        and request.if_match != ""
         and state.replaces_trip
         and (len(state.writes) > 1 or state.is_final)
         and request.if_match == state.writes[0].etag

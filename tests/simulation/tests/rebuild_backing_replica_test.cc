@@ -64,5 +64,24 @@ TEST_F(RebuildBackingReplicaTest, RepairsDeferredReplicaOfTargetThatNoOtherRepli
   EXPECT_EQ(run_task(read_all_objects(10s)).size(), kObjectCount);
 }
 
+// GC keeps a victim in the table for its backing replica, and resets the other two.
+TEST_F(RebuildTest, TakesNoDriveThatGcHasResetForAnOldCopy) {
+  for (int index = 0; index < 200; ++index) put_object(std::to_string(index), kChunkSize);
+  simulator.run_for(40s);
+  Node& target = *locate_first_segment({kMainBucket, "0"}).front();
+  target.process.crash_process();
+  bool is_deferred = false;
+  simulator.on_probe = [&](Process&, std::string_view name) { is_deferred |= name == "allocator.replica_deferred"; };
+  for (int count = 0; count < 20'000 && !is_deferred; ++count)
+    put_object(std::to_string(simulator.get_random().draw_integer(0, 999)), kChunkSize);
+  simulator.on_probe = nullptr;
+  ASSERT_TRUE(is_deferred);
+  simulator.run_for(2s);
+  lose_coordinator();
+  target.process.start_process();
+  simulator.run_for(5s);
+  expect_rebuild();
+}
+
 }  // namespace
 }  // namespace zonestore::simulation
