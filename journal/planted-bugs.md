@@ -62,6 +62,11 @@ detected, 17 of them within ten seeds.
 
 `use_unlisted_segment` had stopped compiling after a rename, until 7a40818. CI did not notice, because the patch still applied.
 
+## Rerun at 828920c
+
+25 of the 26 bugs were detected within 250 seeds. `restart_does_not_seal` first failed at seed 2,274, so the search now tries 10,000. Why its
+schedule has become that much less effective is not known.
+
 ## The takeover schedules
 
 Fencing bugs need several faults on specific nodes at specific steps, which random faults rarely produce. With
