@@ -10,3 +10,5 @@ reach the client as 502 too, which SDKs retry. Recognizing the second copy by it
 retry within one second, and each use of a presigned URL, have the same signature.
 
 **Test.** `test_request_of_killed_gateway_is_not_sent_again` in `tests/fault/test_proxy_faults.py`. It fails without the directive.
+Its set-up once timed out: nginx had sent the request, but the socket had no unread bytes. The gateway had probably read it before SIGSTOP
+took effect, so the test now waits until every thread has stopped.

@@ -51,9 +51,16 @@ def wait_until_requests_end(cluster, s3):
     wait_until(lambda: not list_gateway_sockets(cluster.endpoints[0]), "gateway-0 has closed its connections")
 
 
+def wait_until_stopped(pid):
+    wait_until(
+        lambda: all("\nState:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status")),
+        f"all threads of pid={pid} have stopped",
+    )
+
+
 def pause_proxy(process):
     process.send_signal(signal.SIGSTOP)
-    wait_until(lambda: "\nState:\tT" in Path(f"/proc/{process.pid}/status").read_text(), "the proxy has stopped")
+    wait_until_stopped(process.pid)
 
 
 def resume_proxy(process, connections):
@@ -154,6 +161,7 @@ def test_request_of_killed_gateway_is_not_sent_again(cluster, s3, tmp_path, prox
     with run_proxy(proxy, tmp_path, cluster.endpoints) as url:
         client = RawClient(url, cluster.credentials)
         cluster.signal_node("gateway-1", signal.SIGSTOP)
+        wait_until_stopped(cluster.get_node("gateway-1")["pid"])
         connections = [client.start_request("DELETE", f"/{BUCKET}/{index}", {}) for index in range(2)]
         wait_until(
             lambda: any(size > min_signed_request_bytes for _, size in list_gateway_sockets(cluster.endpoints[1])),
