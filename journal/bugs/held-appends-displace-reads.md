@@ -7,6 +7,8 @@
 **Cause.** A gateway holds each append for 4 s, so the appends used up `max_active_requests`.
 
 **Fix.** An eighth of that limit is reserved for reads. Refusing the appends at once was rejected, because a short outage would then reach the clients.
-A reader that shares the writers' credential also shares its limit.
+
+That first fix missed the body budgets. An independent tester (a model) of the core exhausted them with appends of 128 KiB and 4 MiB, and 160 to 241 of 300 GETs got 503.
+With an eighth of each budget reserved too, none did. A reader that shares the writers' credential gets about half of each reserve.
 
 **Test.** `AdmissionTest.HeldMutationsDoNotDisplaceReads`.

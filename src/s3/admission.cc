@@ -11,10 +11,10 @@ constexpr uint64_t kMaxUsagePerRemainingUnit = 15;
 }  // namespace
 
 AdmissionController::AdmissionController(Runtime& runtime, const AdmissionLimits& limits)
-    : runtime_(runtime), limits_(limits) {
-  small_bodies_.available_bytes = limits.small_body_budget_bytes;
-  large_bodies_.available_bytes = limits.large_body_budget_bytes;
-}
+    : runtime_(runtime),
+      limits_(limits),
+      small_bodies_{.total_bytes = limits.small_body_budget_bytes},
+      large_bodies_{.total_bytes = limits.large_body_budget_bytes} {}
 
 void AdmissionController::evict_stalled_requests(BodyBudget& budget, uint64_t required_bytes) {
   const TimePoint stall_threshold = runtime_.get_time() - limits_.progress_interval;
@@ -43,9 +43,9 @@ AdmissionTicket::~AdmissionTicket() {
   if (credential_hash_) --get_usage(controller_.request_counts_);
 }
 
-Result<void> AdmissionTicket::check_request_limit(bool is_mutation) const {
+Result<void> AdmissionTicket::check_request_limit() const {
   const uint64_t max_count = controller_.limits_.max_active_requests;
-  if (controller_.active_request_count_ <= max_count - (is_mutation ? max_count / 8 : 0)) return {};
+  if (controller_.active_request_count_ <= max_count - get_read_reserve(max_count)) return {};
   return make_error(ErrorCode::kOverloaded, "the gateway is overloaded: max_active_requests={} is reached", max_count);
 }
 
@@ -65,7 +65,8 @@ Result<void> AdmissionTicket::reserve_body(uint64_t body_size) {
   BodyBudget& budget = is_small ? controller_.small_bodies_ : controller_.large_bodies_;
   const uint64_t required_bytes = std::min(body_size, controller_.limits_.stream_window_bytes);
   uint64_t& credential_bytes = get_usage(budget.reserved_bytes);
-  const uint64_t min_available_bytes = std::max(required_bytes, credential_bytes / kMaxUsagePerRemainingUnit);
+  const uint64_t min_available_bytes =
+      std::max({required_bytes, credential_bytes / kMaxUsagePerRemainingUnit, get_read_reserve(budget.total_bytes)});
   if (budget.available_bytes < min_available_bytes) controller_.evict_stalled_requests(budget, min_available_bytes);
   if (budget.available_bytes < min_available_bytes) {
     return make_error(ErrorCode::kOverloaded, "the gateway is overloaded: {}_body_budget_bytes is exhausted",

@@ -68,9 +68,10 @@ class AdmissionTicket : public ListHook {
   AdmissionTicket& operator=(const AdmissionTicket&) = delete;
   ~AdmissionTicket();
 
+  // Mutations leave an eighth of every limit to reads, because each is held for seconds while no write can commit.
+  void mark_mutation() { is_mutation_ = true; }
   // Errors: kOverloaded.
-  // Mutations leave an eighth of the limit to reads, because each is held for seconds while no write can commit.
-  Result<void> check_request_limit(bool is_mutation = false) const;
+  Result<void> check_request_limit() const;
   // Charges the request and its later reservations to the authenticated credential. Errors: kOverloaded.
   Result<void> set_credential(std::string_view access_key_id);
   uint64_t get_credential_hash() const { return credential_hash_.value_or(0); }
@@ -99,6 +100,7 @@ class AdmissionTicket : public ListHook {
   void set_client_wait(ClientWaitBase* client_wait);
   void restart_progress_interval();
   void release_reservation();
+  uint64_t get_read_reserve(uint64_t limit) const { return is_mutation_ ? limit / 8 : 0; }
   uint64_t& get_usage(CredentialUsage& usage) const { return usage[get_credential_hash() % usage.size()]; }
 
   AdmissionController& controller_;
@@ -108,6 +110,7 @@ class AdmissionTicket : public ListHook {
   uint64_t progress_bytes_ = 0;
   uint64_t admitted_read_bytes_ = 0;
   bool is_bulk_read_ = false;
+  bool is_mutation_ = false;
   TimePoint progress_time_;
   std::optional<uint64_t> credential_hash_;
   uint64_t* credential_bytes_ = nullptr;
@@ -116,9 +119,10 @@ class AdmissionTicket : public ListHook {
 };
 
 struct BodyBudget {
-  uint64_t available_bytes = 0;
+  uint64_t total_bytes = 0;
+  uint64_t available_bytes = total_bytes;
   CredentialUsage reserved_bytes{};
-  IntrusiveList<AdmissionTicket> tickets;  // By the time of their last progress.
+  IntrusiveList<AdmissionTicket> tickets{};  // By the time of their last progress.
 };
 
 // Bounds the requests and the body memory of one thread. It refuses at once instead of queueing.

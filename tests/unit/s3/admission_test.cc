@@ -93,13 +93,20 @@ TEST_F(AdmissionTest, CountsOnlyRequestsThatWaitForCluster) {
 }
 
 TEST_F(AdmissionTest, HeldMutationsDoNotDisplaceReads) {
-  AdmissionController controller(runtime_, {.max_active_requests = 16});
-  std::list<AdmissionTicket> tickets;
-  while (tickets.emplace_back(controller).check_request_limit(/*is_mutation=*/true)) {
+  // The sizes reach the request limit, the small budget and the large budget.
+  for (const auto& [body_size, expected_count] : {std::pair(1024, 3584), {128 << 10, 1793}, {4 << 20, 225}}) {
+    AdmissionController controller(runtime_, {});
+    std::list<AdmissionTicket> tickets;
+    const auto admit_ticket = [&](AdmissionTicket& ticket) {
+      return ticket.check_request_limit() && ticket.set_credential("shared") && ticket.reserve_body(body_size);
+    };
+    do {
+      tickets.emplace_back(controller).mark_mutation();
+    } while (admit_ticket(tickets.back()));
+    tickets.pop_back();
+    EXPECT_EQ(tickets.size(), expected_count);
+    EXPECT_TRUE(admit_ticket(tickets.emplace_back(controller))) << "body_size=" << body_size;
   }
-  tickets.pop_back();
-  EXPECT_EQ(tickets.size(), 14);
-  EXPECT_TRUE(tickets.emplace_back(controller).check_request_limit());
 }
 
 }  // namespace
