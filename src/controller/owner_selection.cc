@@ -91,6 +91,8 @@ std::vector<RangeEntry*> OwnerSelection::select_owners(std::vector<RangeEntry*> 
       if (selected.size() == std::min(max_count, ranges.size())) return selected;
     }
   }
+  // A range fits on no other thread, and a slow owner is better than none.
+  for (auto& [id, member] : state_.members) member.is_starved = false;
   return selected;
 }
 

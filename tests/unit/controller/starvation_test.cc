@@ -7,10 +7,10 @@ class StarvationTest : public ControllerFixture {
  protected:
   static constexpr const char* kAddress = "gateway-1:0";
 
-  StarvationTest() {
+  explicit StarvationTest(uint64_t thread_memory_limit_bytes = 0) {
     // Ranges of this size do not merge.
     for (int index = 0; index < 3; ++index) workload_.keys[make_key(index)].index_bytes = uint64_t{300} << 20;
-    start_cluster({.range_count = 3});
+    start_cluster({.range_count = 3, .thread_memory_limit_bytes = thread_memory_limit_bytes});
   }
 
   void starve_gateway() {
@@ -87,6 +87,18 @@ TEST_F(StarvationTest, OverloadedClusterKeepsEveryGateway) {
 TEST_F(StarvationTest, LateRepliesOfAResponsiveGatewayCauseNoFailover) {
   workload_.late_owner_addresses = {kAddress};
   expect_no_failover();
+}
+
+class StarvationWithOneSpareGatewayTest : public StarvationTest {
+ protected:
+  StarvationWithOneSpareGatewayTest() : StarvationTest(uint64_t{700} << 20) {}
+};
+
+TEST_F(StarvationWithOneSpareGatewayTest, ExcludedGatewayGetsARangeThatFitsNowhereElse) {
+  starve_until_ranges_leave();
+  end_starvation();
+  kill_node("gateway-0");
+  EXPECT_TRUE(wait_until([&] { return count_ranges("gateway-1") + count_ranges("gateway-2") == 3; }, 2s));
 }
 
 }  // namespace
