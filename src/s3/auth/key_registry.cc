@@ -8,6 +8,8 @@ namespace zonestore {
 namespace {
 
 constexpr std::string_view kAddedPrefix = "/zonestore/access/added/";
+// The value of such a key if it only enables a key of the configuration files, and so has no derived secret.
+constexpr const char* kConfiguredValue = "configured";
 constexpr const char* kRecordedPositionKey = "/zonestore/access/recorded-position";  // In decimal.
 constexpr size_t kMaxWriteCount = 100;
 
@@ -23,7 +25,9 @@ std::string make_secret_record(std::string_view cluster_secret, const AccessKey&
 std::set<std::string> list_added_ids(const std::vector<CoordinatorEntry>& added_entries,
                                      const std::set<std::string>& secret_records) {
   std::set<std::string> ids;
-  for (const CoordinatorEntry& entry : added_entries) ids.insert(entry.key.substr(kAddedPrefix.size()));
+  for (const CoordinatorEntry& entry : added_entries) {
+    if (entry.value != kConfiguredValue) ids.insert(entry.key.substr(kAddedPrefix.size()));
+  }
   for (std::string_view record : secret_records) {
     record.remove_prefix(std::string_view(kSecretPrefix).size());
     ids.emplace(take_token(record, '/'));
@@ -104,9 +108,12 @@ Task<Result<KeySet>> KeyRegistry::read_enabled_keys() {
   // In this order, a key that is added concurrently has its secret.
   ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(std::string(kAddedPrefix)));
   ZS_CO_ASSIGN(const std::set<std::string> records, co_await read_secret_records());
+  std::set<std::string> enabled_ids;
   for (const CoordinatorEntry& entry : entries) {
     if (entry.revision <= keys.rebuild_revision) continue;
     const std::string id = entry.key.substr(kAddedPrefix.size());
+    enabled_ids.insert(id);
+    if (entry.value == kConfiguredValue) continue;
     if (const std::optional<std::string> secret = find_added_secret(records, id)) {
       keys.secrets[id] = *secret;
     } else {
@@ -114,9 +121,9 @@ Task<Result<KeySet>> KeyRegistry::read_enabled_keys() {
     }
   }
   for (const AccessKey& key : configured_keys_) {
-    const bool is_enabled =
-        keys.undecryptable_ids.erase(key.access_key_id) > 0 || keys.secrets.contains(key.access_key_id);
-    if (keys.rebuild_revision == 0 || is_enabled) keys.secrets[key.access_key_id] = key.secret_access_key;
+    keys.undecryptable_ids.erase(key.access_key_id);
+    if (keys.rebuild_revision == 0 || enabled_ids.contains(key.access_key_id))
+      keys.secrets[key.access_key_id] = key.secret_access_key;
   }
   co_return keys;
 }
@@ -157,7 +164,9 @@ Task<Result<void>> KeyRegistry::enable_key(std::string access_key_id) {
     if (!is_removed) co_return {};
     co_return make_error(ErrorCode::kInvalidArgument, "access_key_id={} was removed, which is final", access_key_id);
   };
-  co_return co_await commit_change({{make_key(kAddedPrefix, access_key_id), "1"}}, "", check_not_removed);
+  ZS_CO_ASSIGN(const bool is_added, co_await has_secret_record(access_key_id));
+  const char* value = is_configured(access_key_id) && !is_added ? kConfiguredValue : "1";
+  co_return co_await commit_change({{make_key(kAddedPrefix, access_key_id), value}}, "", check_not_removed);
 }
 
 Task<Result<void>> KeyRegistry::remove_key(std::string access_key_id) {
@@ -183,7 +192,15 @@ Task<Result<void>> KeyRegistry::revoke_credentials(std::string access_key_id) {
 }
 
 Task<Result<bool>> KeyRegistry::is_known_key(std::string access_key_id) {
-  if (std::ranges::count(configured_keys_, access_key_id, &AccessKey::access_key_id) > 0) co_return true;
+  if (is_configured(access_key_id)) co_return true;
+  co_return co_await has_secret_record(std::move(access_key_id));
+}
+
+bool KeyRegistry::is_configured(std::string_view access_key_id) const {
+  return std::ranges::count(configured_keys_, access_key_id, &AccessKey::access_key_id) > 0;
+}
+
+Task<Result<bool>> KeyRegistry::has_secret_record(std::string access_key_id) {
   ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(make_key(kSecretPrefix, access_key_id) + '/'));
   co_return !entries.empty();
 }

@@ -94,6 +94,8 @@ class KeyRegistry {
   Task<Result<void>> commit_in_batches(Writes writes);
   Task<Result<bool>> is_revoked(std::string id);
   Task<Result<std::set<std::string>>> read_secret_records();
+  Task<Result<bool>> has_secret_record(std::string access_key_id);
+  bool is_configured(std::string_view access_key_id) const;
   // Returns nothing if `records` hold the secret only under other cluster secrets.
   std::optional<std::string> find_added_secret(const std::set<std::string>& records, std::string_view id) const;
 

@@ -132,6 +132,17 @@ TEST_F(RevocationTest, RestoredRevocationsPrecedeTheEnabledKey) {
   for (const Credentials& credentials : revoked) ASSERT_FALSE(is_accepted(credentials));
 }
 
+TEST_F(RevocationTest, EnabledKeyEndsWithItsRemovalFromTheConfiguration) {
+  write_unlogged_change(kRebuildKey);
+  ASSERT_TRUE(runtime.run_task(registry.enable_key(kExampleKeyId)));
+  synchronize_records();
+  EXPECT_TRUE(runtime.run_task(registry.read_keys()).value().secrets.contains(kExampleKeyId));
+  KeyRegistry unconfigured_registry(coordinator, "cluster secret of the tests", {});
+  const KeySet keys = runtime.run_task(unconfigured_registry.read_keys()).value();
+  EXPECT_TRUE(keys.secrets.empty());
+  EXPECT_TRUE(keys.undecryptable_ids.empty());
+}
+
 TEST_F(RevocationTest, FullClusterRestoresRevocationsAlthoughItCannotRecord) {
   const Credentials revoked = issue_scoped();
   records.names.insert(kRevokedPrefix + revoked.access_key_id);
