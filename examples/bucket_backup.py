@@ -15,7 +15,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from typing import IO, Any, SupportsIndex
-from urllib.parse import quote, urlencode
+from urllib.parse import quote
 
 import boto3
 from boto3.exceptions import Boto3Error
@@ -30,6 +30,7 @@ STORED_HEADERS = {
     *("cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"),
     *("x-amz-object-lock-legal-hold", "x-amz-website-redirect-location"),
 }
+DEFAULT_CONTENT_TYPE = "binary/octet-stream"
 FINAL_HEADER = "x-zonestore-final"
 # The user metadata of a backup: the SHA-256 of its first line.
 STATE_DIGEST_NAME = "zonestore-backup-state"
@@ -97,7 +98,10 @@ def add_headers_parameter(client: Any) -> None:
 
 def read_state(bucket: Bucket, key: str, head: Any) -> ObjectState:
     headers = head["ResponseMetadata"]["HTTPHeaders"]
-    tags = bucket.client.get_object_tagging(Bucket=bucket.name, Key=key)["TagSet"] if head.get("TagCount") else []
+    if "ExpiresString" in head:  # botocore removes the header if it is not a date.
+        headers["expires"] = head["ExpiresString"]
+    has_tags = "x-amz-tagging-count" in headers
+    tags = bucket.client.get_object_tagging(Bucket=bucket.name, Key=key)["TagSet"] if has_tags else []
     return ObjectState(
         size=head["ContentLength"],
         etag=head["ETag"],
@@ -144,6 +148,11 @@ def copy_bytes(source: Any, destination: IO[bytes], byte_count: int) -> None:
         byte_count -= destination.write(data)
 
 
+def quote_ascii(text: str) -> str:
+    """Percent-encodes only ASCII characters, because the largest tag set would otherwise exceed a request's head."""
+    return "".join(quote(character, safe="") if character.isascii() else character for character in text)
+
+
 def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
     """Returns whether it has written the object. Up to MAX_WRITE_SIZE, it does so with one atomic request."""
     response = backup.client.get_object(Bucket=backup.name, Key=key)
@@ -158,8 +167,10 @@ def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
         is_appended = state.is_closed or state.etag.endswith(f'{state.size:016x}-1"') or state.size > MAX_WRITE_SIZE
         # botocore finds the headers that it extends, such as Content-Encoding, only by these names.
         headers = {name.title(): value for name, value in state.headers.items()} | {"If-None-Match": "*"}
+        if headers.get("Content-Type") == DEFAULT_CONTENT_TYPE:  # It would count toward the limit of stored headers.
+            del headers["Content-Type"]
         if state.tags:
-            headers["x-amz-tagging"] = urlencode(state.tags, quote_via=quote)
+            headers["x-amz-tagging"] = "&".join("=".join(map(quote_ascii, tag)) for tag in state.tags.items())
         for offset in range(0, max(state.size, 1), MAX_WRITE_SIZE):
             length = min(state.size - offset, MAX_WRITE_SIZE)
             if is_appended:

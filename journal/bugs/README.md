@@ -9,6 +9,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [After two targets were destroyed, writes waited over 10 s for their 507](backlog-before-507.md)
 - [The documented backup deleted the earlier copy of a growing trip](backup-deletes-growing-trip.md)
 - [The documented backup dropped tags, holds and the closed state](backup-drops-holds.md)
+- [With an older boto3, the backup dropped all tags](backup-drops-tags-with-older-boto3.md)
 - [One bad drive file stopped its whole target](bad-drive-file-stops-target.md)
 - [A new bucket lacked its location](bucket-lacks-its-location.md)
 - [SIGHUP and check-config accepted a certificate without the node's own address](certificate-without-own-address.md)
@@ -29,6 +30,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A replaced controller assigned ranges, and the active one never noticed](deposed-controller-assigns-ranges.md)
 - [An empty last part could not be read](empty-last-part.md)
 - [After a loss of etcd, three empty targets formed a new cluster](empty-targets-form-a-cluster.md)
+- [`key enable` gave a configured key a second secret](enabled-key-gets-derived-secret.md)
 - [A process ended when epoll watches ran out](epoll-watches-end-process.md)
 - [The S3 certificate gave write access to etcd](etcd-accepts-s3-certificate.md)
 - [A failed allocation ended a process without a message](failed-allocation-has-no-message.md)
@@ -109,6 +111,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A replaced part kept its space until the upload ended](replaced-part-keeps-space.md)
 - [Responses were not XML 1.0](responses-not-xml.md)
 - [A restart forgot reported damage](restart-forgets-damage.md)
+- [The restore failed for objects at the limits of tags and headers](restore-fails-at-the-limits.md)
 - [The restore failed for metadata with a non-ASCII space](restore-fails-on-unicode-space.md)
 - [A root from an etcd snapshot served without its tail, and reset live data](restored-root-misses-reset-tail.md)
 - [A lifecycle rule from an etcd snapshot deleted objects before the halt](restored-rule-deletes-objects.md)
@@ -132,6 +135,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A restored trip that grew kept a wrong MD5](stale-md5-in-metadata.md)
 - [An earlier outage delayed the resignation of a partitioned controller](stale-resignation-count.md)
 - [With one of three failure domains down, one mutation stopped its range's reads](stalled-write-stops-reads.md)
+- [A range stayed unassigned although an excluded gateway had the memory for it](starved-gateway-excluded-from-failover.md)
 - [A gateway that is starved of CPU made writes wait over 10 s](starved-gateway-keeps-ranges.md)
 - [StatusFiguresTest failed on one seed in a hundred](status-figures-test.md)
 - [A suspended owner dated writes early, so they expired early](suspended-owner-dates-writes-early.md)

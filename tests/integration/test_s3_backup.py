@@ -4,6 +4,7 @@ import hashlib
 import io
 import random
 import re
+import runpy
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -96,6 +97,34 @@ def test_restore_reproduces_each_kind_of_object(start_cluster, run_runbook_comma
     append_object(restored, BUCKET, TRIP, 4, b" again")
     assert run_runbook_command("restore", replacement, backup) == "0 copied, 6 skipped, 0 failed"
     assert read_object(restored, BUCKET, TRIP) == b"open again"
+
+
+def test_backup_reads_tags_with_an_sdk_that_lacks_tag_count(start_cluster):
+    client = create_bucket(start_cluster(**SMALL_SHAPE), BUCKET)
+    client.put_object(Bucket=BUCKET, Key=TRIP, Tagging="incident=42")
+    head = client.head_object(Bucket=BUCKET, Key=TRIP)
+    del head["TagCount"]  # As in boto3 1.37.
+    program = runpy.run_path(str(REPOSITORY_ROOT / "examples/bucket_backup.py"))
+    assert program["read_state"](program["Bucket"](client, BUCKET), TRIP, head).tags == {"incident": "42"}
+
+
+def test_restore_reproduces_objects_at_the_limits(start_cluster, run_runbook_command):
+    cluster = start_cluster(**SMALL_SHAPE)
+    client = create_bucket(cluster, BUCKET)
+    create_bucket(cluster, BACKUP_BUCKET)
+    raw_client = RawClient(cluster.endpoints[0], cluster.credentials)
+    assert raw_client.send_request("PUT", f"/{BUCKET}/expires", headers={"expires": "never"}).status == 200
+    client.put_object(Bucket=BUCKET, Key="largest", ContentDisposition="x" * 8160)
+    tags = [{"Key": str(index) + "\u8eca" * 127, "Value": "\u8eca" * 256} for index in range(10)]
+    client.put_object_tagging(Bucket=BUCKET, Key="largest", Tagging={"TagSet": tags})
+    expected_objects = describe_objects(client)
+    assert run_runbook_command("backup", cluster, cluster) == "2 copied, 0 skipped, 0 failed"
+
+    for key in expected_objects:
+        client.delete_object(Bucket=BUCKET, Key=key)
+    assert run_runbook_command("restore", cluster, cluster) == "2 copied, 0 skipped, 0 failed"
+    assert describe_objects(client) == expected_objects
+    assert client.head_object(Bucket=BUCKET, Key="expires").get("ExpiresString") == "never"
 
 
 @pytest.mark.parametrize("uses_crt", [False, True])
