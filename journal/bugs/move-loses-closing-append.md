@@ -6,7 +6,7 @@
 
 **Cause.** The copy saw an object without appends, and the DELETE a closed trip. Each is movable, and nothing connected the two requests.
 
-**Fix.** When the move reads an object that is not closed, it first stores the size in the object's attributes. Its DELETE gets 400 if the size differs, and a second move succeeds.
+**Fix.** When the move reads an object that is not closed, it first stores the size in the object's attributes. Its DELETE gets 400 if the size differs.
 
 A self-copy keeps that size. The first version dropped it, as an independent tester (a model) of the fix showed.
 
@@ -18,10 +18,31 @@ A self-copy keeps that size. The first version dropped it, as an independent tes
 
 **Cost.** One log record for each moved object that is not closed, unless the credentials cannot delete it.
 
-**What remains.** A full cluster refuses that record. A move to a local file then continues without it, like another tool's move, because reads and deletes must keep working.
-It loses an append only if space returns before its DELETE. Writing the record into the reserve would let a failing recursive move block all deletes.
-
-A second move of the same object replaces the size, and the DELETE does not say which move sent it. If the second one then fails, the first still loses
-the append. `test_overlapping_moves_keep_a_closing_append` is the expected failure.
-
 **Test.** `test_aws_cli_move_keeps_a_closing_append`.
+
+## Overlapping moves
+
+At first a second move replaced the size. A DELETE does not say which move sent it, so the first move's DELETE then lost the append.
+
+**Fix.** The first size stays. **Cost.** Once such an object has grown, no `aws s3 mv` deletes it, and the message says to copy and delete it.
+The test above demanded that a second move succeed, which is this bug, and now ends with a plain DELETE.
+
+**Test.** `test_overlapping_moves_keep_a_closing_append`.
+
+## A full cluster
+
+A full cluster refused the record, and a move to a local file continued without it. On real processes, its DELETE then removed a closing append
+that was acknowledged after space had returned.
+
+**Fix.** No move continues without the record. It adds at most 16 bytes and a copy of shared attributes to the index. It needs no admission if that is at most
+0.075% of the object's size, because even a failing move of all such objects then takes only half of the margin between the data and overflow floors.
+
+| Rejected option | Reason |
+| --- | --- |
+| Never ask for admission | A failing recursive move of tiny objects could block all deletes |
+| Always answer 507 | Downloads could not free a full cluster |
+| A flag instead of the size | The flags are a varint that equal neighbours share, so the entry grows too |
+
+**Cost.** On a full cluster, the move of a smaller, unclosed object to a file gets 507. `cp` and `rm` work.
+
+**Test.** `test_move_keeps_an_append_that_follows_the_return_of_space`.

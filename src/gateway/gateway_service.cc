@@ -95,9 +95,11 @@ Task<Result<void>> GatewayService::set_legal_hold(ObjectName name, bool is_held,
   return send_mutation(std::move(name), std::move(request));
 }
 
-Task<Result<void>> GatewayService::record_moved_size(ObjectName name, pb::WriteConditions conditions) {
+Task<Result<void>> GatewayService::record_moved_size(ObjectName name, pb::WriteConditions conditions,
+                                                     bool may_use_reserve) {
   pb::RangeRequest request;
   request.set_record_moved_size(true);
+  request.set_may_use_reserve(may_use_reserve);
   *request.mutable_attribute_conditions() = std::move(conditions);
   return send_mutation(std::move(name), std::move(request));
 }

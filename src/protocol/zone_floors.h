@@ -16,6 +16,9 @@ inline constexpr uint32_t kReservedSegmentsPerRange = 3;
 // A smaller target cannot hold the floors of one range in half of its zones.
 inline constexpr uint32_t kMinTargetZoneCount = 16;
 
+// On a large target, the allowance for zones that go offline, and as much again for GC's groups and resent payloads.
+inline constexpr double kMarginFraction = 0.0015;
+
 struct TargetShape {
   uint32_t zone_count = 0;
   uint32_t drive_count = 1;
@@ -28,8 +31,6 @@ inline uint32_t compute_zone_floor(pb::ZoneClass zone_class, const TargetShape& 
   constexpr uint32_t kLogFloor = 2;  // A checkpoint's manifest and its new run.
   constexpr uint32_t kReclaimFloor = kLogFloor + 1;
   constexpr uint32_t kMinOverflowFloor = kReclaimFloor + 1;
-  // On a large target, the allowance for zones that go offline, and as much again for GC's groups and resent payloads.
-  constexpr double kMarginFraction = 0.0015;
   if (zone_class == pb::ZONE_CLASS_CHECKPOINT) return 0;
   if (zone_class == pb::ZONE_CLASS_LOG) return kLogFloor;
   if (zone_class == pb::ZONE_CLASS_RECLAIM) return kReclaimFloor;

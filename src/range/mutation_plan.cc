@@ -398,7 +398,7 @@ class MutationPlanner {
     ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(current_->to_message(state_.attributes)));
     set_legal_hold(attributes, request.has_set_legal_hold() ? request.set_legal_hold() : has_legal_hold(attributes));
     if (request.has_set_tags()) *attributes.mutable_tags() = request.set_tags().tags();
-    if (request.has_record_moved_size()) attributes.set_moved_size(current_->size);
+    if (request.has_record_moved_size() && !attributes.has_moved_size()) attributes.set_moved_size(current_->size);
     get_last_message().set_set_attributes(attributes.SerializeAsString());
     return {};
   }

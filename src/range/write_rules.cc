@@ -54,8 +54,8 @@ Result<void> check_conditions(const pb::WriteConditions& conditions, const KeySt
   ZS_ASSIGN(const pb::ObjectAttributes attributes, decode_object_attributes(current->to_message(state.attributes)));
   if (!attributes.has_moved_size() || attributes.moved_size() == current->size) return {};
   return make_error(ErrorCode::kInvalidArgument,
-                    "the object has grown to size={} since the move read {} bytes; move it again", current->size,
-                    attributes.moved_size());
+                    "the object has grown to size={} since a move read {} bytes; copy it, and then delete it",
+                    current->size, attributes.moved_size());
 }
 
 Result<void> check_movable(const ObjectFields& object) {

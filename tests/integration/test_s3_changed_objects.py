@@ -122,22 +122,21 @@ def test_aws_cli_move_keeps_a_closing_append(s3, raw_client, bucket, is_download
     assert raw_client.send_request("DELETE", path, MOVE_HEADERS).status == 400
     assert read_object(s3, bucket, "trip") == b"ab"
     assert raw_client.send_request(*read).status == 200
-    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).status == 204
+    assert raw_client.send_request("DELETE", path).status == 204
 
 
-class LostAppendError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=LostAppendError, reason="journal/bugs/move-loses-closing-append.md")
 def test_overlapping_moves_keep_a_closing_append(s3, raw_client, bucket):
     path = f"/{bucket}/trip"
     s3.put_object(Bucket=bucket, Key="trip", Body=b"a")
     assert raw_client.send_request("GET", path, MOVE_HEADERS).body == b"a"
     raw_client.send_request("PUT", path, {OFFSET: "1", FINAL: "true"}, b"b")
     assert raw_client.send_request("GET", path, MOVE_HEADERS | {"Range": "bytes=0-0"}).status == 206
-    if raw_client.send_request("DELETE", path, MOVE_HEADERS).status == 204:
-        raise LostAppendError
+    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).error == (400, "InvalidArgument")
+    assert read_object(s3, bucket, "trip") == b"ab"
+
+
+class LostAppendError(Exception):
+    pass
 
 
 @pytest.mark.xfail(strict=True, raises=LostAppendError, reason="journal/bugs/move-loses-appends.md")

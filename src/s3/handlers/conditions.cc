@@ -4,6 +4,7 @@
 
 #include "protocol/etag.h"
 #include "protocol/object_attributes.h"
+#include "protocol/zone_floors.h"
 #include "range/write_rules.h"
 #include "s3/timestamp.h"
 
@@ -37,6 +38,14 @@ void add_etags(std::optional<std::string_view> list, google::protobuf::RepeatedP
   for (std::string& etag : etags) {
     if (!is_valid_utf8(etag)) etag.clear();  // A protobuf string must be UTF-8, and an empty ETag matches nothing.
   }
+}
+
+// Whether the reserve of a full cluster could hold a moved_size for all of its objects, if they were like `object`.
+// That field also makes the index store attributes again that several objects have shared.
+bool fits_in_reserve(const pb::ObjectInfo& object) {
+  constexpr size_t kMaxFieldBytes = 16;
+  return static_cast<double>(object.attributes().size() + kMaxFieldBytes) <=
+         kMarginFraction / 2 * static_cast<double>(object.size());
 }
 
 }  // namespace
@@ -91,16 +100,15 @@ bool is_part_of_move(const S3Request& request) {
 Task<Result<void>> prepare_move(S3Request& request, ObjectName source, const pb::ObjectInfo& object) {
   ZS_CO_TRY(check_movable(object));
   ZS_CO_ASSIGN(const pb::ObjectAttributes attributes, decode_object_attributes(object));
-  const bool is_protected = attributes.has_moved_size() ? attributes.moved_size() == object.size() : object.is_final();
+  const bool is_protected = attributes.has_moved_size() || object.is_final();
   if (is_protected || !request.authorize_access(kActionDelete, source.bucket, source.key)) co_return {};
   pb::WriteConditions conditions;
   conditions.set_if_version(object.version());
   conditions.set_if_size(object.size());
   source.caller = &request;
-  const Result<void> result = co_await request.objects.record_moved_size(std::move(source), std::move(conditions));
+  const Result<void> result =
+      co_await request.objects.record_moved_size(std::move(source), std::move(conditions), fits_in_reserve(object));
   if (has_error(result, ErrorCode::kNotImplemented)) co_return {};  // The owner still runs version 0.2.0.
-  // A download that frees the space of a full cluster must work.
-  if (has_error(result, ErrorCode::kNoSpace) && request.http.method == "GET") co_return {};
   if (!has_error(result, ErrorCode::kPreconditionFailed)) co_return result;
   co_return make_error(ErrorCode::kObjectChanged, "the object changed while the move began to read it");
 }

@@ -27,7 +27,7 @@ bool matches_if_range(std::string_view validator, const pb::ObjectInfo& object);
 // Whether the request is part of `aws s3 mv`, which reads an object and then deletes it without a condition.
 bool is_part_of_move(const S3Request& request);
 // Makes the move's deletion fail if `source` grows beyond `object`, which the request reads.
-// Errors: those of check_movable(); kObjectChanged.
+// Errors: those of check_movable(); kObjectChanged; kNoSpace.
 Task<Result<void>> prepare_move(S3Request& request, ObjectName source, const pb::ObjectInfo& object);
 
 // Adds the request's If-Match and If-None-Match to `conditions`.

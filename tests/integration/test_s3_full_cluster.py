@@ -1,0 +1,46 @@
+"""The requests with which an operator frees the space of a full cluster."""
+
+import itertools
+import time
+
+import pytest
+from support.full_cluster import FILLER_BODY, SHAPE
+from support.operations import connect_client
+from support.process import wait_until
+from support.raw_http import RawClient
+from support.s3 import list_keys
+
+MOVE_HEADERS = {"User-Agent": "aws-cli/2 md/command#s3.mv"}
+BODIES = {"large": FILLER_BODY, "small": b"a"}
+
+
+@pytest.fixture
+def full_cluster(start_cluster):
+    cluster = start_cluster(**SHAPE, backend="memory")
+    s3 = connect_client(cluster)
+    s3.create_bucket(Bucket="trips")
+    for key, body in BODIES.items():
+        s3.put_object(Bucket="trips", Key=key, Body=body)
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    indexes = itertools.count()
+    for body in (FILLER_BODY, bytes(4096), b""):
+        refusal_count = 0
+        while refusal_count < 3:  # 507 is intermittent while the range has reserved bytes.
+            time.sleep(0.2 * refusal_count)
+            status = client.send_request("PUT", f"/trips/filler-{next(indexes)}", body=body).status
+            refusal_count = refusal_count + 1 if status == 507 else 0
+    return cluster
+
+
+def test_move_keeps_an_append_that_follows_the_return_of_space(full_cluster):
+    s3 = connect_client(full_cluster)
+    client = RawClient(full_cluster.endpoints[0], full_cluster.credentials)
+    moved_keys = [key for key in BODIES if client.send_request("GET", f"/trips/{key}", MOVE_HEADERS).status == 200]
+    assert "large" in moved_keys
+    for key in list_keys(s3, "trips", Prefix="filler-"):
+        s3.delete_object(Bucket="trips", Key=key)
+    for key in moved_keys:
+        headers = {"x-amz-write-offset-bytes": str(len(BODIES[key])), "x-zonestore-final": "true"}
+        append = ("PUT", f"/trips/{key}", headers, b"b")
+        wait_until(lambda append=append: client.send_request(*append).status == 200, "the append succeeds")
+        assert client.send_request("DELETE", f"/trips/{key}", MOVE_HEADERS).error == (400, "InvalidArgument")
