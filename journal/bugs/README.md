@@ -65,6 +65,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The MD5 ETag of a deleted trip matched its successor](md5-etag-matches-recreated-trip.md)
 - [Moving an open trip lost appends](move-loses-appends.md)
 - [`aws s3 mv` lost a closing append](move-loses-closing-append.md)
+- [`aws s3 mv` lost the appends that followed its listing or HEAD](move-trusts-earlier-size.md)
 - [A stale drive that writes needed was never erased](needed-stale-drive-never-erased.md)
 - [Behind nginx, an abandoned append followed a later DELETE](nginx-executes-abandoned-append.md)
 - [nginx executed a mutation twice when a gateway died](nginx-repeats-mutations.md)

@@ -46,8 +46,8 @@ struct WriteFields {
   bool is_self_copy = false;         // The body was read from the same key. If that object is final, so is the copy.
   bool forbids_recreation = false;   // kPermissionDenied if an appended object with this key was deleted within a day.
   uint8_t chunk_count = 0;           // Chunks have kMaxRecordPayloadSize bytes; the last may be shorter.
-  bool includes_source_end = false;  // The body is a part, and was read up to the end of the same key's object.
-  char reserved = 0;
+  bool includes_source_end = false;  // The body is a part, and was read up to the end of its source.
+  bool is_moved = false;             // The body is a part, and a move will delete its source.
   uint32_t received_s = 0;  // The Unix time at the gateway that has the client, or 0. The write is dated no earlier.
   BodyDigests digests;
   std::array<uint32_t, kMaxChunksPerRequest> chunk_crc32cs{};

@@ -269,6 +269,7 @@ class MutationPlanner {
       part.set_commit_lsn(lsn_);
       part.set_is_self_copy(write.is_self_copy);
       part.set_includes_source_end(write.includes_source_end);
+      part.set_is_moved(write.is_moved);
       // The conditions of a self-copy have confirmed that the current object is its source.
       if (write.is_self_copy && !write.conditions.empty() && current_)
         part.set_source_fingerprint(compute_state_fingerprint(*current_, state_.attributes));
@@ -351,6 +352,7 @@ class MutationPlanner {
       kept_streams.insert(part->id().stream());
       size += part->size();
     }
+    ZS_TRY(check_moved_parts(listed_parts));
     ZS_TRY(check_self_copied_parts(uploads.front(), listed_parts, operation.conditions(), state_));
     for (const pb::UploadInfo& upload : uploads) {
       if (kept_streams.contains(upload.id().stream())) continue;

@@ -66,6 +66,13 @@ Result<void> check_movable(const ObjectFields& object) {
       "the object is an open trip, so a move could lose appends; close it, or copy it and delete it with If-Match");
 }
 
+Result<void> check_moved_parts(std::span<const pb::UploadInfo* const> parts) {
+  if (parts.empty() || !parts.back()->is_moved() || parts.back()->includes_source_end()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the source has grown beyond part_number={} since the move read its size; move it again",
+                    parts.back()->part_number());
+}
+
 Result<void> check_self_copied_parts(const pb::UploadInfo& upload, std::span<const pb::UploadInfo* const> parts,
                                      const pb::WriteConditions& conditions, const KeyState& state) {
   if (std::ranges::none_of(parts, &pb::UploadInfo::is_self_copy)) return {};

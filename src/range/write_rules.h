@@ -19,6 +19,9 @@ Result<void> check_conditions(const pb::WriteConditions& conditions, const KeySt
 // Errors: kInvalidArgument if `object` is an open trip, which may grow between a move's copy and its deletion.
 Result<void> check_movable(const ObjectFields& object);
 
+// Errors: kInvalidArgument if a move has copied `parts` without the end of their source.
+Result<void> check_moved_parts(std::span<const pb::UploadInfo* const> parts);
+
 // Checks that completing `upload` with `parts`, some of which may be copies of the key's own object, discards no
 // mutation that the client has not seen. Errors: kPreconditionFailed; kObjectFinal if it would extend a closed trip.
 Result<void> check_self_copied_parts(const pb::UploadInfo& upload, std::span<const pb::UploadInfo* const> parts,

@@ -4,7 +4,7 @@ import time
 
 import pytest
 from support.process import run_command, run_failing_command
-from support.s3 import append_object, expect_error, list_keys, make_client_environment, read_object
+from support.s3 import append_object, create_client, expect_error, list_keys, make_client_environment, read_object
 
 OFFSET = "x-amz-write-offset-bytes"
 FINAL = "x-zonestore-final"
@@ -133,6 +133,37 @@ def test_overlapping_moves_keep_a_closing_append(s3, raw_client, bucket):
     assert raw_client.send_request("GET", path, MOVE_HEADERS | {"Range": "bytes=0-0"}).status == 206
     assert raw_client.send_request("DELETE", path, MOVE_HEADERS).error == (400, "InvalidArgument")
     assert read_object(s3, bucket, "trip") == b"ab"
+
+
+def test_move_in_parts_keeps_an_append_after_its_listing(s3, raw_client, shared_cluster, bucket):
+    append_object(s3, bucket, "trip", 0, b"a")
+    raw_client.send_request("PUT", f"/{bucket}/trip", {OFFSET: "1", FINAL: "true"}, b"b")
+    client = create_client(shared_cluster.endpoints[0], shared_cluster.credentials, user_agent="md/command#s3.mv")
+
+    def copy_range(byte_range):
+        upload = {"Bucket": bucket, "Key": "moved"}
+        upload["UploadId"] = client.create_multipart_upload(**upload)["UploadId"]
+        part = client.upload_part_copy(**upload, PartNumber=1, CopySource=f"{bucket}/trip", CopySourceRange=byte_range)
+        parts = [{"PartNumber": 1, "ETag": part["CopyPartResult"]["ETag"]}]
+        client.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+
+    with expect_error(400, "InvalidArgument"):
+        copy_range("bytes=0-0")
+    copy_range("bytes=0-1")
+
+
+def test_move_by_head_keeps_an_append_to_an_empty_object(raw_client, bucket):
+    path = f"/{bucket}/trip"
+    raw_client.send_request("PUT", path)
+    assert raw_client.send_request("HEAD", path, MOVE_HEADERS).status == 200
+    raw_client.send_request("PUT", path, {OFFSET: "0", FINAL: "true"}, b"a")
+    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).error == (400, "InvalidArgument")
+
+
+def test_move_by_an_older_aws_cli_keeps_an_open_trip(s3, raw_client, bucket):
+    append_object(s3, bucket, "trip", 0, b"a")
+    headers = {"User-Agent": "aws-cli/2.13 prompt/off command/s3.mv"}
+    assert raw_client.send_request("DELETE", f"/{bucket}/trip", headers).error == (400, "InvalidArgument")
 
 
 class LostAppendError(Exception):

@@ -94,7 +94,8 @@ bool matches_if_range(std::string_view validator, const pb::ObjectInfo& object) 
 }
 
 bool is_part_of_move(const S3Request& request) {
-  return request.find_header("user-agent").value_or("").contains("md/command#s3.mv");
+  const std::string_view user_agent = request.find_header("user-agent").value_or("");
+  return user_agent.contains("md/command#s3.mv") || user_agent.contains(" command/s3.mv");  // The latter is older.
 }
 
 Task<Result<void>> prepare_move(S3Request& request, ObjectName source, const pb::ObjectInfo& object) {

@@ -171,10 +171,9 @@ Task<Result<void>> upload_part_copy(S3Request& request) {
     co_return make_error(S3Error::kInvalidRange, "x-amz-copy-source-range is outside the source's {} bytes",
                          reader->get_object().size());
   }
-  if (source_name == request.name) {
-    mark_self_copy(reader->get_object(), write);
-    write.includes_source_end = reader->get_end_offset() == reader->get_object().size();
-  }
+  if (source_name == request.name) mark_self_copy(reader->get_object(), write);
+  write.includes_source_end = reader->get_end_offset() == reader->get_object().size();
+  write.is_moved = is_part_of_move(request);
   CopyBody body(*reader, upload.checksum().algorithm());
   ZS_CO_TRY(co_await request.objects.write_object(request.name, write, body));
   XmlWriter xml("CopyPartResult");

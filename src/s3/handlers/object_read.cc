@@ -153,7 +153,9 @@ Task<Result<void>> send_object(S3Request& request, Selection selection) {
     if (validator && !matches_if_range(*validator, object_without_reader)) selection = {};
   }
   const pb::ObjectInfo& object = reader ? reader->get_object() : object_without_reader;
-  if (reader && is_part_of_move(request)) ZS_CO_TRY(co_await prepare_move(request, request.name, object));
+  // The CRT transfer client downloads an empty object by HEAD alone.
+  if ((reader || object.size() == 0) && is_part_of_move(request))
+    ZS_CO_TRY(co_await prepare_move(request, request.name, object));
   ZS_CO_ASSIGN(ResponseHead head, make_response_head(request, object, selection));
   add_expiration_header(request, object, head.headers);
   if (reader && head.content_length > 0) co_return co_await stream_object(request, *reader, std::move(head));
