@@ -39,6 +39,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Writes got 507 at a fill of 35% if objects had much metadata](fill-ignores-metadata.md)
 - [A foreign or unopened drive excused the only current replica](foreign-drive-excuses-a-replica.md)
 - [After the rebuild of a full cluster, only one key could be enabled](full-cluster-refuses-key-enable.md)
+- [A full cluster refused the lifecycle rule that would free it](full-cluster-refuses-lifecycle-rule.md)
 - [At the connection limit, HAProxy aborted every transfer](full-gateway-fails-health-check.md)
 - [The restart grace period excused the only current replica](grace-period-excuses-a-replica.md)
 - [A cluster that an earlier version had halted could not be rebuilt](halted-old-cluster-refuses-rebuild.md)

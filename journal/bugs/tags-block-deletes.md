@@ -13,7 +13,7 @@ makes the settings larger, first asks a range for admission.
 **Wrong guess.** The first version always asked the cluster's first range. That range kept its reserved bytes, because the definitions
 went to another one, so it admitted all 300 and the deletes stalled as before. The request now goes to the range whose zones the change uses.
 
-**Cost.** On a full cluster these requests get 507, also a new lifecycle rule. A change of settings reads etcd once more.
+**Cost.** On a full cluster these requests get 507, [at first](full-cluster-refuses-lifecycle-rule.md) also a new lifecycle rule. A change of settings reads etcd once more.
 
 **Clusters that 0.2.0 left in this state.** `test_upgraded_full_cluster.py` opens three. With two free zones per target, deletes resume
 [after another fix](deletes-wait-for-a-blocked-merge.md), and so they do after [aborted uploads](uploads-block-deletes.md).

@@ -111,13 +111,14 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::create_bucket(std::str
 }
 
 Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::update_settings(
-    std::string name, std::function<void(pb::BucketSettings&)> modify, Precondition precondition) {
+    std::string name, std::function<void(pb::BucketSettings&)> modify, Precondition precondition,
+    std::optional<uint64_t> max_lifecycle_bytes) {
   const auto modify_settings = [modify = std::move(modify)](pb::Bucket& bucket) {
     modify(*bucket.mutable_settings());
     bucket.set_settings_version(bucket.settings_version() + 1);
     return true;
   };
-  return modify_bucket(std::move(name), modify_settings, std::move(precondition));
+  return modify_bucket(std::move(name), modify_settings, std::move(precondition), max_lifecycle_bytes);
 }
 
 Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed, Precondition precondition) {
@@ -264,23 +265,46 @@ Task<Result<BucketCatalog::Entry>> BucketCatalog::read_entry_in_turn(std::string
 
 Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::modify_bucket(std::string name,
                                                                         std::function<bool(pb::Bucket&)> modify,
-                                                                        Precondition precondition) {
+                                                                        Precondition precondition,
+                                                                        std::optional<uint64_t> max_lifecycle_bytes) {
   while (true) {
     ZS_CO_ASSIGN(const Entry entry, co_await read_entry(name));
     pb::Bucket bucket = *entry.bucket;
     if (!modify(bucket)) co_return entry.bucket;
-    Result<BucketPointer> stored = co_await store_bucket(std::move(bucket), entry.revision, precondition);
+    std::optional<int64_t> catalog_revision;
+    if (max_lifecycle_bytes) {
+      ZS_CO_ASSIGN(catalog_revision, co_await check_lifecycle_bytes(bucket, *max_lifecycle_bytes));
+    }
+    Result<BucketPointer> stored =
+        co_await store_bucket(std::move(bucket), entry.revision, precondition, catalog_revision);
     if (!has_error(stored, ErrorCode::kConflict)) co_return stored;
   }
 }
 
+Task<Result<int64_t>> BucketCatalog::check_lifecycle_bytes(const pb::Bucket& changed, uint64_t max_lifecycle_bytes) {
+  const Result<CoordinatorEntry> catalog = co_await coordinator_.read_key(kCatalogRevisionKey);
+  if (!catalog) co_return make_read_error(catalog.error());
+  ZS_CO_ASSIGN(const std::vector<pb::Bucket> buckets, co_await read_all_entries());
+  uint64_t byte_count = changed.settings().ByteSizeLong();
+  for (const pb::Bucket& bucket : buckets) {
+    if (bucket.name() != changed.name() && !bucket.settings().lifecycle_rules().empty())
+      byte_count += bucket.settings().ByteSizeLong();
+  }
+  if (byte_count <= max_lifecycle_bytes) co_return catalog->revision;
+  co_return make_error(
+      ErrorCode::kNoSpace,
+      "the settings of the buckets with lifecycle rules would have {} bytes; a full cluster's limit is {}", byte_count,
+      max_lifecycle_bytes);
+}
+
 Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::store_bucket(pb::Bucket bucket, int64_t revision,
-                                                                       Precondition precondition) {
+                                                                       Precondition precondition,
+                                                                       std::optional<int64_t> catalog_revision) {
   const uint64_t read_number = ++read_count_;
   CoordinatorEntry stored{.key = make_bucket_key(bucket.name()), .value = bucket.SerializeAsString()};
-  ZS_CO_ASSIGN(stored.revision,
-               co_await commit_change({.comparisons = {{stored.key, revision}}, .writes = {{stored.key, stored.value}}},
-                                      std::move(precondition)));
+  CoordinatorTransaction transaction{.comparisons = {{stored.key, revision}}, .writes = {{stored.key, stored.value}}};
+  if (catalog_revision) transaction.comparisons.push_back({kCatalogRevisionKey, *catalog_revision});
+  ZS_CO_ASSIGN(stored.revision, co_await commit_change(std::move(transaction), std::move(precondition)));
   ZS_CO_ASSIGN(const Entry entry, cache_entry(stored, read_number));
   co_return entry.bucket;
 }

@@ -41,8 +41,9 @@ class BucketCatalog {
 
   // Errors: kConflict if the bucket exists, or may have been removed during the call.
   Task<Result<BucketPointer>> create_bucket(std::string name, pb::BucketSettings settings, Precondition precondition);
+  // Errors: kNoSpace if the settings of all buckets with lifecycle rules would exceed `max_lifecycle_bytes`.
   Task<Result<BucketPointer>> update_settings(std::string name, std::function<void(pb::BucketSettings&)> modify,
-                                              Precondition precondition);
+                                              Precondition precondition, std::optional<uint64_t> max_lifecycle_bytes);
   // Requires: every range has closed `closed`. Errors: kConflict if a request has reopened it.
   Task<Result<void>> remove_bucket(BucketPointer closed, Precondition precondition);
   // Called after kBucketClosed. Returns the current definition, first cancelling a deletion that has not finished.
@@ -81,8 +82,12 @@ class BucketCatalog {
   Task<Result<Entry>> read_entry_in_turn(std::string name);
   // Stores the result of `modify`, unless it returns false.
   Task<Result<BucketPointer>> modify_bucket(std::string name, std::function<bool(pb::Bucket&)> modify,
-                                            Precondition precondition = {});
-  Task<Result<BucketPointer>> store_bucket(pb::Bucket bucket, int64_t revision, Precondition precondition);
+                                            Precondition precondition = {},
+                                            std::optional<uint64_t> max_lifecycle_bytes = {});
+  // Returns the revision of kCatalogRevisionKey for which the result holds.
+  Task<Result<int64_t>> check_lifecycle_bytes(const pb::Bucket& changed, uint64_t max_lifecycle_bytes);
+  Task<Result<BucketPointer>> store_bucket(pb::Bucket bucket, int64_t revision, Precondition precondition,
+                                           std::optional<int64_t> catalog_revision = {});
   Result<Entry> cache_entry(const CoordinatorEntry& stored, uint64_t read_number);
   // A read that a later read_all_entries() has overtaken may undo its effect, so the next refresh repeats that.
   void note_finished_read(uint64_t read_number) {

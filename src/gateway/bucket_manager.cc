@@ -9,6 +9,15 @@ namespace zonestore {
 namespace {
 
 constexpr uint64_t kMaxConcurrentRangeRequests = 32;
+// Lifecycle rules free space, so they may use a full cluster's reserve. Together they stay within half of the margin
+// that a checkpoint leaves in its segment.
+constexpr uint64_t kZoneBytesPerLifecycleByte = 12;
+
+bool sets_lifecycle_rules(const pb::BucketSettings& current, const pb::BucketSettings& changed) {
+  return !changed.lifecycle_rules().empty() &&
+         !std::ranges::equal(current.lifecycle_rules(), changed.lifecycle_rules(), {},
+                             &pb::LifecycleRule::SerializeAsString, &pb::LifecycleRule::SerializeAsString);
+}
 
 pb::KeyInterval get_bucket_interval(const pb::Bucket& bucket) {
   const std::string start = make_index_key(bucket.bucket_id(), "");
@@ -60,9 +69,17 @@ Task<Result<void>> BucketManager::update_bucket(std::string name, std::function<
   ZS_CO_ASSIGN(const auto current, co_await catalog_.load_bucket(name, /*is_hint=*/true));
   pb::BucketSettings settings = current->settings();
   modify(settings);
-  if (settings.ByteSizeLong() > current->settings().ByteSizeLong())
-    ZS_CO_TRY(co_await admit_definition(current->bucket_id(), settings.ByteSizeLong()));
-  ZS_CO_ASSIGN(const auto bucket, co_await catalog_.update_settings(std::move(name), std::move(modify), check_caller));
+  std::optional<uint64_t> max_lifecycle_bytes;
+  if (settings.ByteSizeLong() > current->settings().ByteSizeLong()) {
+    const Result<void> admitted = co_await admit_definition(current->bucket_id(), settings.ByteSizeLong());
+    if (has_error(admitted, ErrorCode::kNoSpace) && sets_lifecycle_rules(current->settings(), settings)) {
+      max_lifecycle_bytes = targets_.get_zone_capacity_bytes() / kZoneBytesPerLifecycleByte;
+    } else {
+      ZS_CO_TRY(admitted);
+    }
+  }
+  ZS_CO_ASSIGN(const auto bucket, co_await catalog_.update_settings(std::move(name), std::move(modify), check_caller,
+                                                                    max_lifecycle_bytes));
   Result<void> completion = co_await record_bucket(bucket);
   // Also if the rules are the same, because this may be the retry of the request that changed them.
   if (completion) completion = co_await fence_expirations(bucket);

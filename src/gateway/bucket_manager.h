@@ -2,6 +2,7 @@
 
 #include "gateway/bucket_catalog.h"
 #include "gateway/range_client.h"
+#include "segment/target_monitor.h"
 
 namespace zonestore {
 
@@ -9,8 +10,13 @@ namespace zonestore {
 class BucketManager {
  public:
   BucketManager(NodeEnvironment environment, ClusterView& view, BucketCatalog& catalog, RangeClient& ranges,
-                Incarnation& incarnation)
-      : environment_(environment), view_(view), catalog_(catalog), ranges_(ranges), incarnation_(incarnation) {}
+                Incarnation& incarnation, const TargetMonitor& targets)
+      : environment_(environment),
+        view_(view),
+        catalog_(catalog),
+        ranges_(ranges),
+        incarnation_(incarnation),
+        targets_(targets) {}
 
   Task<Result<void>> create_bucket(std::string name, pb::BucketSettings settings, const Caller* caller);
   // Returns only settings that a rebuild of etcd would restore.
@@ -40,6 +46,7 @@ class BucketManager {
   BucketCatalog& catalog_;
   RangeClient& ranges_;
   Incarnation& incarnation_;
+  const TargetMonitor& targets_;
 };
 
 }  // namespace zonestore

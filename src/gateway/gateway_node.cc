@@ -32,7 +32,7 @@ struct GatewayNode::Components {
 
   RangeClient ranges{environment, membership, host, incarnation, fence};
   BucketCatalog catalog{runtime, environment.coordinator, ranges};
-  BucketManager buckets{environment, membership, catalog, ranges, incarnation};
+  BucketManager buckets{environment, membership, catalog, ranges, incarnation, targets};
   SystemRecords system_records{environment, membership, ranges};
   ChunkCache chunk_cache{config.chunk_cache_bytes};
   Semaphore read_ahead_bytes{config.read_ahead_bytes};

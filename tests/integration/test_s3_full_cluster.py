@@ -44,3 +44,12 @@ def test_move_keeps_an_append_that_follows_the_return_of_space(full_cluster):
         append = ("PUT", f"/trips/{key}", headers, b"b")
         wait_until(lambda append=append: client.send_request(*append).status == 200, "the append succeeds")
         assert client.send_request("DELETE", f"/trips/{key}", MOVE_HEADERS).error == (400, "InvalidArgument")
+
+
+def test_first_lifecycle_rule_frees_space(full_cluster):
+    s3 = connect_client(full_cluster)
+    rule = {"Status": "Enabled", "Filter": {"Prefix": "filler-"}, "Expiration": {"Date": "2020-01-01T00:00:00Z"}}
+    s3.put_bucket_lifecycle_configuration(Bucket="trips", LifecycleConfiguration={"Rules": [rule]})
+    wait_until(lambda: list_keys(s3, "trips") == list(BODIES), "the objects expire")
+    client = RawClient(full_cluster.endpoints[0], full_cluster.credentials)
+    wait_until(lambda: client.send_request("PUT", "/trips/new", body=FILLER_BODY).status == 200, "a PUT succeeds")

@@ -139,6 +139,22 @@ TEST_F(FullClusterTest, BucketsAndTheirSettingsDoNotUseUpTheReserve) {
   delete_objects(keys);
 }
 
+TEST_F(FullClusterTest, LifecycleRulesUseOnlyPartOfTheReserve) {
+  constexpr size_t kBucketCount = 300;
+  repeat_until_full(kBucketCount, [](ObjectService& service, size_t index) {
+    return service.create_bucket(fmt::format("bucket-{}", index), {}, nullptr);
+  });
+  const std::set<std::string> keys = fill_cluster(30'000);
+  const auto add_rule = [&](ObjectService& service, size_t index) {
+    const auto modify = [prefix = make_random_bytes(40'000)](pb::BucketSettings& settings) {
+      settings.add_lifecycle_rules()->set_prefix(prefix);
+    };
+    return service.update_bucket(fmt::format("bucket-{}", index), modify, nullptr);
+  };
+  EXPECT_TRUE(repeat_until_full(kBucketCount, add_rule));
+  delete_objects(keys);
+}
+
 TEST_F(FullClusterTest, OpenAndAbortedUploadsDoNotBlockDeletes) {
   std::map<size_t, uint64_t> upload_ids;
   const auto make_name = [](size_t index) { return ObjectName{kMainBucket, fmt::format("upload-{}", index)}; };
