@@ -11,6 +11,9 @@
 **Rejected.** Checking when a large body begins misses a small body on a slow link. `received_s` is a wall clock's time, so a gateway with a wrong clock would
 lock clients out. A longer limit would accept two attempts that a relay has delayed.
 
-**Cost.** None measured. A proxy that buffers the body hides the transfer, so behind nginx such a client is still refused until its clock has passed the stamp.
+**Cost.** None measured.
 
-**Test.** `test_slow_retry_recreates_the_trip`.
+**Behind nginx** the client was still refused at all 3 attempts, because a proxy that buffers the body hides the transfer. The documented configuration now sends that time
+in `X-Request-Time`, and the gateway adds it. It trusts any sender, because a false value affects only the sender's own append.
+
+**Test.** `test_slow_retry_recreates_the_trip`, directly and behind nginx.

@@ -34,7 +34,8 @@ class ObjectWriter {
   const std::string& key_;
   WriteRequest& write_;  // The last request.
   BodySource& body_;
-  const TimePoint start_time_ = services_.runtime.get_time();
+  // Of the body's transfer, which may have begun at a proxy.
+  const TimePoint start_time_ = services_.runtime.get_time() - (write_.is_append ? write_.transfer_ms * 1ms : 0ms);
   bool is_body_finished_ = false;
 };
 

@@ -10,7 +10,8 @@ from unittest import mock
 
 import pytest
 from botocore.compat import HAS_CRT
-from support.raw_http import read_response
+from support.proxy import run_proxy
+from support.raw_http import RawClient, read_response
 from support.s3 import KIB, MIB, append_object, list_keys, read_object
 
 
@@ -125,14 +126,23 @@ def test_sdk_recreates_the_trip(s3, bucket, writer_skew_s, recreator_skew_s):
     assert read_object(s3, bucket, "trip") == b"first"
 
 
-def test_slow_retry_recreates_the_trip(s3, raw_client, bucket):
+@pytest.fixture(params=["direct", "nginx"])
+def slow_client(request, shared_cluster, raw_client, tmp_path):
+    if request.param == "direct":
+        yield raw_client
+    else:
+        with run_proxy("nginx", tmp_path, shared_cluster.endpoints) as url:
+            yield RawClient(url, shared_cluster.credentials)
+
+
+def test_slow_retry_recreates_the_trip(s3, slow_client, bucket):
     with use_signing_clock(lambda: time.time() + 300):
         append_object(s3, bucket, "trip", 0, b"old")
     s3.delete_object(Bucket=bucket, Key="trip")
     headers = {"x-amz-write-offset-bytes": "0", "amz-sdk-invocation-id": "call", "Content-Length": "3"}
 
     def send_attempt(transfer_time_s):
-        with raw_client.start_request("PUT", f"/{bucket}/trip", headers) as connection:
+        with slow_client.start_request("PUT", f"/{bucket}/trip", headers) as connection:
             time.sleep(transfer_time_s)
             connection.sendall(b"new")
             return read_response(connection).status

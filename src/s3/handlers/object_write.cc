@@ -1,9 +1,12 @@
+#include <absl/strings/numbers.h>
+
 #include "base/crc.h"
 #include "protocol/etag.h"
 #include "s3/body/request_body.h"
 #include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"
 #include "s3/handlers/object_metadata.h"
+#include "s3/limits.h"
 
 namespace zonestore::s3_handlers {
 namespace {
@@ -42,6 +45,11 @@ Result<void> parse_append_headers(const S3Request& request, WriteRequest& write)
   write.signed_s = static_cast<uint32_t>(request.authentication.signed_s);
   if (const auto invocation_id = request.find_header("amz-sdk-invocation-id"))
     write.invocation_hash = compute_crc(CrcAlgorithm::kCrc64Nvme, *invocation_id);
+  // The seconds for which a proxy has buffered the body. A false value affects only the client's own append.
+  if (const auto text = request.find_header("x-request-time")) {
+    if (double seconds = 0; absl::SimpleAtod(std::string(*text), &seconds) && seconds > 0)
+      write.transfer_ms = static_cast<uint32_t>(1000 * std::min<double>(seconds, kMaxPresignedLifetimeSeconds));
+  }
   return {};
 }
 
