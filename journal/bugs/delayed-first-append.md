@@ -15,12 +15,13 @@ sends `amz-sdk-invocation-id`, it is refused until its clock has passed the stam
 **Tests.** `tests/integration/test_delayed_first_append.py`. One assertion there demanded that a first append with other bytes succeed
 although it was signed a minute before the trip's latest append, which is this bug. It now expects 503.
 
+**A delay of over a day**, which only a presigned URL's signature outlasts, still recreated the trip: with all clocks advanced by 26 hours, such a URL got 200 on real processes.
+Refusing signatures of that age would end the URLs' lifetime of 7 days, so a tombstone is now kept for 8 days. That costs 8 times as many tombstones, in memory and for
+a listing to skip. An append-only credential may still reuse the key after a day. The test is `MutationPlanTest.DeletionOutlastsEveryEarlierSignature`.
+
 **What remains.** These need a relay that also [withholds the client's close](late-mutation-behind-its-close.md):
 
 - Two attempts of one SDK call, signed within 5 s and delayed equally, are the same input as a slow clock's deliberate recreation and its retry.
   `test_two_equally_delayed_attempts_do_not_recreate_the_trip` is the expected failure.
 - A first append with other bytes that was signed in the same second as the key's latest append, if the deletion follows that append
   within 1 s, and the delayed append follows the deletion within 1 s. [A later fix](delayed-append-joins-next-trip.md) refuses the others.
-- A delay of over a day, which only a presigned URL's signature outlasts. With all clocks advanced by 26 hours, such a URL got 200 on real processes.
-  Refusing signatures of that age would end the URLs' lifetime of 7 days, and keeping tombstones for as long would take 7 times their memory. Neither was built.
-  `MutationPlanTest.FirstAppendIsKnownToRecreateATripAfterADay` is the expected failure.

@@ -16,8 +16,8 @@ downloads after all, because boto3's last range is open-ended.
 differently. It must take the ETag from a HEAD. Avoiding that needs the MD5 of every earlier trip. The fix stays, because joined trips are worse.
 The audit reported such a 412 once, and its model now permits it in exactly this case. `test_md5_etag_of_a_successor_matches_its_appends` is the expected failure.
 
-**What remains.** A deleted trip is remembered for a day. A reader that resumes later still gets the successor's bytes beyond the size that it saw with that ETag. With all clocks advanced by 26 hours, it got 206 on real processes.
+**What remains.** A deleted trip is remembered for 8 days. A reader that resumes later still gets the successor's bytes beyond the size that it saw with that ETag. While that time was a day, it got 206 on real processes whose clocks were advanced by 26 hours.
 Its request equals that of a reader who follows the successor, so only a tombstone that is kept for ever could refuse it.
-`MutationPlanTest.Md5IsKnownToMatchTheAppendsOfASuccessorAfterADay` is the expected failure.
+`MutationPlanTest.Md5IsKnownToMatchTheAppendsOfASuccessorAfterEightDays` is the expected failure.
 
 **Test.** `test_md5_etag_of_a_deleted_trip_matches_only_the_bytes_that_it_covers`.

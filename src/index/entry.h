@@ -52,7 +52,7 @@ enum class ValueType : uint8_t {
 // In the stored flags of an object or a deletion.
 inline constexpr uint64_t kHasAppendStamp = uint64_t{1} << 47;
 // In the stored flags of a deletion whose time is derived from the object's modification time.
-inline constexpr uint64_t kHasModificationTime = 2;
+inline constexpr uint64_t kHasModificationTime = 4;
 
 // Only the fields of `type` are meaningful. The strings refer to the memory of a block or a memtable.
 struct EntryValue {

@@ -201,7 +201,7 @@ Result<KeyState> ObjectIndex::find_key(std::string_view key) {
   if (!value || value->type != ValueType::kDeletion) return state;
   if (value->flags == lsm::kHasModificationTime) {
     state->removed_modified_ms = value->time_ms + kRecentDeletionOffsetMs;
-  } else if (value->flags != 0) {
+  } else if ((value->flags & 1) != 0) {
     state->deleted_ms = value->time_ms;
     state->deleted_append_stamp = value->append_stamp;
   }

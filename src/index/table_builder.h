@@ -5,8 +5,8 @@
 
 namespace zonestore::lsm {
 
-// A deletion time is kept for 24 hours, plus a margin for clock differences between gateways.
-inline constexpr int64_t kDeletionRetentionMs = std::chrono::milliseconds(25h).count();
+// A deletion time is kept for 8 days, plus a margin for clock differences between gateways.
+inline constexpr int64_t kDeletionRetentionMs = std::chrono::milliseconds((8 * 24h) + 1h).count();
 
 struct MergeInput {
   LayerList layers;  // Consecutive in age, immutable and resident.

@@ -16,6 +16,8 @@ namespace {
 constexpr int kMaxStreamsPerRecord = 2000;
 constexpr int kVersionOffsetBitCount = 34;
 constexpr int64_t kUploadRefreshIntervalMs = 10'000;
+// No signature from before a deletion outlasts it: a presigned URL is valid for 7 days, and clocks may differ.
+constexpr Duration kDeletedTripRetention = 8 * 24h;
 
 class MutationPlanner {
  public:
@@ -56,7 +58,7 @@ class MutationPlanner {
     if (current_) {
       has_held_trip_ = current_->is_appended || current_->replaces_trip;
     } else {
-      has_held_trip_ = state_.deleted_ms && std::chrono::milliseconds(min_now_ms_ - *state_.deleted_ms) < 24h;
+      has_held_trip_ = is_trip_deleted_within(kDeletedTripRetention);
     }
     if (has_held_trip_) append_stamp_ = current_ ? current_->append_stamp : state_.deleted_append_stamp;
     const int64_t changed_ms = current_ ? current_->modified_ms : state_.deleted_ms.value_or(0);
@@ -67,6 +69,10 @@ class MutationPlanner {
       state_.attributes = {};
     }
     return {};
+  }
+
+  bool is_trip_deleted_within(Duration age) const {
+    return state_.deleted_ms && std::chrono::milliseconds(min_now_ms_ - *state_.deleted_ms) < age;
   }
 
   LogRecord& add_record() {
@@ -131,7 +137,7 @@ class MutationPlanner {
     }
     ZS_TRY(check_write_conditions(write));
     ZS_TRY(write.is_append ? check_append_offset(write.append_offset, current_) : check_no_legal_hold(state_));
-    if (!current_ && has_held_trip_ && write.forbids_recreation) {
+    if (!current_ && write.forbids_recreation && is_trip_deleted_within(24h)) {
       return make_error(ErrorCode::kPermissionDenied,
                         "an append-only credential cannot recreate a trip that was deleted in the last day");
     }
@@ -426,7 +432,7 @@ class MutationPlanner {
   MutationPlan& plan_;
   KeyState state_;
   const std::optional<ObjectFields>& current_ = state_.object;
-  // The key has a trip or an object that replaced one, or had either in the last day. No PUT changes it.
+  // The key has a trip or an object that replaced one, or had either in the last 8 days. No PUT changes it.
   bool has_held_trip_ = false;
   uint64_t append_stamp_ = 0;   // No PUT changes it either.
   uint64_t widened_stamp_ = 0;  // The stamp before this request, after widen_append_stamp().

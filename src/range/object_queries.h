@@ -5,7 +5,7 @@
 
 namespace zonestore {
 
-// Deleted trips stay in the index for a day. After this many, about 0.3 ms, a scan continues in another request.
+// Deleted trips stay in the index for 8 days. After this many, about 0.3 ms, a scan continues in another request.
 inline constexpr size_t kMaxSkippedKeyCount = 4096;
 
 // Returns the start and end offsets that `read` selects in an object.

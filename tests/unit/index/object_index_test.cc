@@ -132,7 +132,7 @@ TEST_F(ObjectIndexTest, MergeReleasesInputsIncrementally) {
   EXPECT_EQ(index->get_statistics().run_count, 1);
 }
 
-TEST_F(ObjectIndexTest, ReclaimsDeletedChunksAtOnceAndDeletionTimesAfterOneDay) {
+TEST_F(ObjectIndexTest, ReclaimsDeletedChunksAtOnceAndDeletionTimesAfterEightDays) {
   put_objects(0, 1);
   for (uint32_t number = 1; number < 50'000; ++number) {
     index->put_chunk(make_key(0), {1, 0}, uint64_t{number} * 100, {kDataSegmentId, number, 100});
@@ -142,7 +142,7 @@ TEST_F(ObjectIndexTest, ReclaimsDeletedChunksAtOnceAndDeletionTimesAfterOneDay) 
   index->remove_object(make_key(0), deleted_ms, /*append_stamp=*/UINT64_MAX - 1);
   index->drop_stream(make_key(0), {1, 0});
   EXPECT_EQ(index->get_segment_usage(kDataSegmentId).record_count, 0);
-  runtime.run_for(24h);
+  runtime.run_for(8 * 24h);
   compact_index();
   EXPECT_LT(index->get_statistics().memory_bytes, 200);
   EXPECT_EQ(index->find_key(make_key(0)).value().deleted_ms, deleted_ms);

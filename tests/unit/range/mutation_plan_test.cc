@@ -6,6 +6,7 @@
 #include "protocol/etag.h"
 #include "protocol/keys.h"
 #include "protocol/object_attributes.h"
+#include "s3/limits.h"
 #include "support/manual_runtime.h"
 #include "support/memory_block_store.h"
 
@@ -162,19 +163,27 @@ TEST_F(MutationPlanTest, TombstoneKeepsTheFingerprintForThePreviousVersion) {
   EXPECT_EQ(static_cast<uint32_t>(plan_delete(130'000).removed_append_stamp()), fingerprint);
 }
 
-// An expected failure. See journal/bugs/delayed-first-append.md.
-TEST_F(MutationPlanTest, FirstAppendIsKnownToRecreateATripAfterADay) {
-  EXPECT_TRUE(is_recreation_refused(121'000, 120'000 + kDayMs, /*crc=*/1));
-  const bool is_refused = is_recreation_refused(121'000, 121'000 + kDayMs, /*crc=*/1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+TEST_F(MutationPlanTest, DeletionOutlastsEveryEarlierSignature) {
+  constexpr int64_t kMaxSignatureLifetimeMs = (kMaxPresignedLifetimeSeconds + kMaxClockSkewSeconds) * 1000;
+  EXPECT_TRUE(is_recreation_refused(121'000, 121'000 + kMaxSignatureLifetimeMs, /*crc=*/1));
+}
+
+TEST_F(MutationPlanTest, AppendOnlyCredentialRecreatesATripAfterADay) {
+  index.remove_object(key, 120'000);
+  WriteRequest append = make_first_append(/*crc=*/1);
+  append.forbids_recreation = true;
+  context.now_ms = context.min_now_ms = 119'999 + kDayMs;
+  EXPECT_TRUE(has_error(plan_write(append), ErrorCode::kPermissionDenied));
+  context.now_ms = context.min_now_ms = 120'000 + kDayMs;
+  EXPECT_TRUE(plan_write(append));
 }
 
 // An expected failure. See journal/bugs/md5-etag-matches-recreated-trip.md.
-TEST_F(MutationPlanTest, Md5IsKnownToMatchTheAppendsOfASuccessorAfterADay) {
+TEST_F(MutationPlanTest, Md5IsKnownToMatchTheAppendsOfASuccessorAfterEightDays) {
   index.remove_object(key, 120'000);
   WriteRequest put;
   put.digests.md5 = Md5Digest("0123456789abcdef");
-  context.min_now_ms = 120'000 + kDayMs;
+  context.min_now_ms = 120'000 + (8 * kDayMs);
   const std::string etag = format_etag(commit_write(context.min_now_ms, put));
   const ObjectFields successor = commit_write(context.min_now_ms, make_first_append(/*crc=*/1));
   const bool matches_etag = matches_current_or_earlier_etag(successor.to_message({}), etag, /*start_offset=*/0);
