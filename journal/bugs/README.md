@@ -51,7 +51,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Connections without credentials filled the S3 port](idle-connections-fill-s3-port.md)
 - [Elements and headers that restrict an operation were ignored](ignored-conditions.md)
 - [`key list` confirmed a change of the cluster secret without storing the keys](key-list-misses-unrestarted-gateway.md)
-- [A killed gateway omits completed requests from its access log (open)](kill-omits-access-log-lines.md)
+- [A killed gateway omitted completed requests from its access log](kill-omits-access-log-lines.md)
 - [A large body waited behind the whole backlog again for each piece](large-body-requeues.md)
 - [The only running controller resigned during a failover](last-controller-resigns.md)
 - [A stalled CreateBucket undid a later DeleteBucket](late-bucket-change.md)

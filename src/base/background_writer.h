@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <functional>
 #include <memory>
@@ -30,6 +31,9 @@ class BackgroundWriter {
   void add_line(std::string_view line);
   // Waits for the queued lines to be written, but for at most a second.
   void flush_lines();
+  // Returns the lines whose write has not returned, in two parts. It takes no lock, so it also works in a process that
+  // shares this memory after a crash.
+  std::array<std::string_view, 2> get_unwritten_text() const;
 
  private:
   struct State;

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <system_error>
 
 namespace zonestore {
@@ -13,6 +14,8 @@ namespace {
 
 // Sanitizer runtimes treat every clone() as a fork.
 constexpr bool kIsSanitized = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer);
+
+std::atomic<const std::function<void()>*> crash_handler;
 
 struct HolderState {
   std::array<int, 2> pipe{};
@@ -24,7 +27,10 @@ int wait_for_parent_exit(void* argument) {
   const auto [read_descriptor, write_descriptor] = static_cast<HolderState*>(argument)->pipe;
   syscall(SYS_close, write_descriptor);
   char byte = 0;
-  return static_cast<int>(syscall(SYS_read, read_descriptor, &byte, 1));
+  // All threads share the parent's descriptors, so the pipe closes with the last one.
+  if (syscall(SYS_read, read_descriptor, &byte, 1) != 0) return 1;
+  if (const std::function<void()>* handler = crash_handler) (*handler)();
+  return 0;
 }
 
 }  // namespace
@@ -39,5 +45,9 @@ Result<void> start_address_space_holder() {
   return make_error(ErrorCode::kIoError, "cannot start the address space holder: {}",
                     std::generic_category().message(errno));
 }
+
+CrashHandler::CrashHandler(std::function<void()> handler) : handler_(std::move(handler)) { crash_handler = &handler_; }
+
+CrashHandler::~CrashHandler() { crash_handler = nullptr; }
 
 }  // namespace zonestore

@@ -1,7 +1,11 @@
 #include "s3/access_log.h"
 
+#include <fcntl.h>
 #include <fmt/compile.h>
 #include <spdlog/sinks/rotating_file_sink.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
 
 #include <utility>
 
@@ -107,6 +111,19 @@ void AccessLog::write_record(const AccessRecord& record) {
   }
   line += '\n';
   select_writer(record.is_authenticated, std::ssize(line)).add_line(line);
+}
+
+void AccessLog::write_lines_after_crash(const char* path) const {
+  const auto [first_part, second_part] = writer_.get_unwritten_text();
+  if (first_part.empty()) return;
+  const int64_t descriptor = syscall(SYS_open, path, O_RDWR | O_APPEND | O_CREAT, 0666);
+  // The crash may have interrupted a write within a line.
+  char last_byte = '\n';
+  syscall(SYS_pread64, descriptor, &last_byte, size_t{1}, syscall(SYS_lseek, descriptor, off_t{-1}, SEEK_END));
+  const auto make_iovec = [](std::string_view text) { return iovec{const_cast<char*>(text.data()), text.size()}; };
+  const std::array parts = {make_iovec(last_byte == '\n' ? "" : "\n"), make_iovec(first_part), make_iovec(second_part)};
+  syscall(SYS_writev, descriptor, parts.data(), parts.size());
+  syscall(SYS_close, descriptor);
 }
 
 }  // namespace zonestore

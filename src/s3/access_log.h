@@ -35,6 +35,9 @@ class AccessLog {
   AccessLog(BackgroundWriter::WriteFunction write_lines, BackgroundWriter::WriteFunction write_excess_lines);
 
   void write_record(const AccessRecord& record);
+  // Appends the queued lines to the log at `path`. Requires: the threads that used this object are dead. It makes only
+  // raw system calls.
+  void write_lines_after_crash(const char* path) const;
 
  private:
   BackgroundWriter& select_writer(bool is_authenticated, int64_t line_bytes);

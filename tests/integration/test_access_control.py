@@ -1,11 +1,13 @@
 """What certificates permit, and what the access log and the monitoring port do under unusual use."""
 
 import contextlib
+import os
 import shutil
 import signal
 import socket
 import subprocess
 import time
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
@@ -88,19 +90,46 @@ def test_keys_of_aborted_requests_are_in_the_access_log(start_cluster):
     assert "operation=CopySource bucket=trips key=source" in log
 
 
+def count_log_lines(cluster, key):
+    lines = (cluster.directory / "logs" / "gateway-0-access.log").read_text().splitlines()
+    return len({line for line in lines if f" key={key} " in line})
+
+
+def test_request_that_precedes_a_kill_is_in_the_access_log(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE | {"gateways": 1})
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    for method in ("HEAD", "GET", "DELETE"):
+        for _ in range(20):
+            assert client.send_request(method, f"/trips/{method}").status == 404
+        cluster.signal_node("gateway-0", signal.SIGKILL)
+        wait_until(lambda key=method: count_log_lines(cluster, key) >= 20, "the log has every request")
+        cluster.start_node("gateway-0")
+
+
+def list_child_pids(parent_pid):
+    pids = []
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if f"\nPPid:\t{parent_pid}\n".encode() in (path / "status").read_bytes():
+                pids.append(int(path.name))
+    return pids
+
+
 class MissingLogLineError(AssertionError):
     pass
 
 
 @pytest.mark.xfail(strict=True, raises=MissingLogLineError, reason="journal/bugs/kill-omits-access-log-lines.md")
-def test_request_that_precedes_a_kill_is_in_the_access_log(start_cluster):
+def test_request_that_precedes_the_loss_of_all_memory_is_in_the_access_log(start_cluster):
     cluster = start_cluster(**SMALL_SHAPE | {"gateways": 1})
     client = RawClient(cluster.endpoints[0], cluster.credentials)
     for trial in range(10):  # A kill may directly follow a write of the log.
+        for pid in list_child_pids(cluster.get_node("gateway-0")["pid"]):
+            os.kill(pid, signal.SIGKILL)
         for _ in range(20):
             assert client.send_request("HEAD", f"/trips/{trial}").status == 404
         cluster.signal_node("gateway-0", signal.SIGKILL)
-        if (cluster.directory / "logs" / "gateway-0-access.log").read_text().count(f" key={trial} ") < 20:
+        if count_log_lines(cluster, trial) < 20:
             raise MissingLogLineError
         cluster.start_node("gateway-0")
 
