@@ -141,7 +141,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A gateway that is starved of CPU made writes wait over 10 s](starved-gateway-keeps-ranges.md)
 - [StatusFiguresTest failed on one seed in a hundred](status-figures-test.md)
 - [A suspended owner dated writes early, so they expired early](suspended-owner-dates-writes-early.md)
-- [A suspended owner executes a delayed mutation (open)](suspended-owner-executes-late-mutation.md)
+- [A suspended owner executed a delayed mutation](suspended-owner-executes-late-mutation.md)
 - [Tags used up a full cluster's reserve, and no DELETE succeeded again](tags-block-deletes.md)
 - [The key of TLS session tickets was never replaced](ticket-key-never-replaced.md)
 - [The health was `ok` while a replaced etcd member was still a learner](unpromoted-learner-is-healthy.md)

@@ -41,5 +41,4 @@ The [signing times per key](delayed-first-append.md) that protect first appends 
 different clocks, so a client that does not sign again would be locked out, and every deleted key would need a tombstone.
 `test_request_whose_close_a_relay_withholds_does_not_execute` is the expected failure.
 
-The bound of 1 s also still needs a running clock on the owner. An owner whose clock stopped takes an old request for a recent one, and only
-a further round trip for every mutation would tell it otherwise. That was not built.
+An owner whose clock stopped needed [another fix](suspended-owner-executes-late-mutation.md).

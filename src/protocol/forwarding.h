@@ -18,8 +18,10 @@ struct RequestStamp {
   Result<void> decode(const Buffer& header);
 
   uint64_t incarnation = 0;  // Of the sender.
-  uint64_t sequence = 0;     // 0 unless it is a mutation that a client can observe.
-  ClockReading owner_clock;  // The sender last checked the client no earlier than this.
+  // To version 0.2.0, the next two fields are one sequence.
+  uint32_t sequence = 0;          // 0 unless it is a mutation that a client can observe.
+  uint32_t extrapolation_us = 0;  // Of such a mutation: `owner_clock` exceeds the owner's latest reading by less.
+  ClockReading owner_clock;       // The sender last checked the client no earlier than this.
 };
 
 struct ResponseStamp {

@@ -39,6 +39,7 @@ class RequestExecutor {
   void continue_after(RangeOperation& operation, ReadyOrTask<T> wait);
 
   Task<Result<void>> wait_for_key(RangeOperation& operation);
+  Task<Result<void>> wait_for_key_and_confirmation(RangeOperation& operation);
   // Returns the key's last pipelined PUT if it has not committed, or else null.
   const PipelinedPut* find_uncommitted_put(const RangeOperation& operation) const;
   // Removes the records of a refused replay, and those that a retry can do without.
@@ -69,6 +70,8 @@ class RequestExecutor {
   const RebuildGuard& rebuild_guard_;
   ReplayGuard replay_guard_;
   std::map<uint64_t, uint64_t> min_settings_versions_;  // Of expirations, by bucket id.
+  // By a hash of the key: no mutation has joined its queue later, here or at an earlier owner.
+  std::vector<TimePoint> queue_times_;
   uint64_t active_request_count_ = 0;
   uint64_t active_payload_bytes_ = 0;
   IntrusiveList<RangeOperation> active_mutations_;  // Oldest first.

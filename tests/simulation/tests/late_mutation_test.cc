@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "gateway/mutation_fence.h"
 #include "simulation/tests/scenario_fixture.h"
 
@@ -43,6 +41,14 @@ class LateMutationTest : public ScenarioTest {
     append_through(owner);
     forwarder->process.restart_clock();
     forwarder->process.resume_process();
+  }
+
+  void suspend_owner(Duration duration) {
+    owner->process.stop_clock();
+    owner->process.pause_process();
+    simulator.run_for(duration);
+    owner->process.restart_clock();
+    owner->process.resume_process();
   }
 
   void expect_no_effect() {
@@ -113,23 +119,27 @@ TEST_F(LateMutationTest, DelayedMutationExecutesWhileItsClientWaits) {
   EXPECT_EQ(response.outcome, Outcome::kSucceeded);
 }
 
-// An expected failure. See journal/bugs/suspended-owner-executes-late-mutation.md.
-TEST_F(LateMutationTest, SuspendedOwnerIsKnownToExecuteADelayedMutation) {
+TEST_F(LateMutationTest, SuspendedOwnerRefusesADelayedMutation) {
   append_through(forwarder);
   crash_controllers();
   set_forwarding_link(LinkState::kBuffering);
-  owner->process.stop_clock();
-  owner->process.pause_process();
   start_delete(400ms);
-  simulator.run_for(2s);
-  owner->process.restart_clock();
-  owner->process.resume_process();
+  suspend_owner(2s);
   append_through(owner);
   set_forwarding_link(LinkState::kConnected);
-  simulator.run_for(2s);
-  const Outcome outcome = run_task(client.get_object(trip)).outcome;
-  ASSERT_TRUE(outcome == Outcome::kSucceeded || outcome == Outcome::kNotFound);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kSucceeded), "Outcome::kSucceeded");
+  expect_no_effect();
+}
+
+TEST_F(LateMutationTest, OwnerRefusesAMutationThatIsDelayedAsLongAsItsEarlierSuspension) {
+  append_through(forwarder);
+  crash_controllers();
+  suspend_owner(2s);
+  set_forwarding_link(LinkState::kBuffering);
+  start_delete(400ms);
+  simulator.run_for(1900ms);
+  append_through(owner);
+  set_forwarding_link(LinkState::kConnected);
+  expect_no_effect();
 }
 
 TEST_F(LateMutationTest, ShortStallRefusesNothing) {
