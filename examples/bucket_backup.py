@@ -9,6 +9,7 @@ ZoneStore's endpoint and credentials come from the AWS_* environment variables. 
 import argparse
 import hashlib
 import json
+import os
 import shutil
 import sys
 import tempfile
@@ -212,6 +213,8 @@ def main() -> None:
     try:
         bucket = Bucket(boto3.client("s3", config=config), arguments.bucket)
         add_headers_parameter(bucket.client)
+        if arguments.backup_profile:
+            os.environ.pop("AWS_CA_BUNDLE", None)  # It is ZoneStore's, and would override the profile's ca_bundle.
         session = boto3.Session(profile_name=arguments.backup_profile)
         backup_client = session.client("s3", endpoint_url=arguments.backup_endpoint, config=config)
         backup = Bucket(backup_client, arguments.backup_bucket)

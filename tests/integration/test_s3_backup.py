@@ -36,6 +36,8 @@ def run_runbook_command(tmp_path):
 
     def run(name, cluster, backup_cluster, expected_status=0):
         profile = "".join(f"aws_{setting} = {value}\n" for setting, value in backup_cluster.credentials.items())
+        if ca_file := backup_cluster.read_description().get("ca_file"):
+            profile += f"ca_bundle = {ca_file}\n"
         (tmp_path / "credentials").write_text(f"[backup]\n{profile}")
         environment = make_client_environment(cluster.endpoints[0], cluster.credentials) | {
             "AWS_SHARED_CREDENTIALS_FILE": str(tmp_path / "credentials"),
@@ -125,6 +127,13 @@ def test_restore_reproduces_objects_at_the_limits(start_cluster, run_runbook_com
     assert run_runbook_command("restore", cluster, cluster) == "2 copied, 0 skipped, 0 failed"
     assert describe_objects(client) == expected_objects
     assert client.head_object(Bucket=BUCKET, Key="expires").get("ExpiresString") == "never"
+
+
+def test_backup_store_may_have_another_authority(start_cluster, run_runbook_command):
+    primary, backup = start_cluster(**SMALL_SHAPE, tls=True), start_cluster(**SMALL_SHAPE, tls=True)
+    create_bucket(primary, BUCKET).put_object(Bucket=BUCKET, Key=TRIP, Body=b"clip")
+    create_bucket(backup, BACKUP_BUCKET)
+    assert run_runbook_command("backup", primary, backup) == "1 copied, 0 skipped, 0 failed"
 
 
 @pytest.mark.parametrize("uses_crt", [False, True])
