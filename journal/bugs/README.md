@@ -10,6 +10,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The documented backup deleted the earlier copy of a growing trip](backup-deletes-growing-trip.md)
 - [The documented backup dropped tags, holds and the closed state](backup-drops-holds.md)
 - [With an older boto3, the backup dropped all tags](backup-drops-tags-with-older-boto3.md)
+- [The backup verified the other store with ZoneStore's authority](backup-uses-wrong-authority.md)
 - [One bad drive file stopped its whole target](bad-drive-file-stops-target.md)
 - [A new bucket lacked its location](bucket-lacks-its-location.md)
 - [SIGHUP and check-config accepted a certificate without the node's own address](certificate-without-own-address.md)
@@ -17,6 +18,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Concurrent removals of holds used up a full cluster's reserve](concurrent-removals-block-deletes.md)
 - [A controller that could not do its work kept its term](controller-keeps-term-without-nodes.md)
 - [A controller that reached only the targets and etcd kept its term](controller-reaches-only-targets.md)
+- [A controller that reached no standby and too few targets kept its term](controller-without-standby-links-keeps-term.md)
 - [`test_corrupted_drives_of_two_targets` failed in its own `fsync`](corruption-test-fails-in-fsync.md)
 - [One damaged page of a zone table stopped all writes](damaged-zone-table-stops-writes.md)
 - [A condition on a date called a changed object unchanged](date-hides-change.md)
@@ -41,6 +43,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [After the rebuild of a full cluster, only one key could be enabled](full-cluster-refuses-key-enable.md)
 - [A full cluster refused the lifecycle rule that would free it](full-cluster-refuses-lifecycle-rule.md)
 - [At the connection limit, HAProxy aborted every transfer](full-gateway-fails-health-check.md)
+- [A gateway without etcd voted the healthy one unreachable](gateway-without-etcd-outvotes-the-other.md)
 - [The restart grace period excused the only current replica](grace-period-excuses-a-replica.md)
 - [A cluster that an earlier version had halted could not be rebuilt](halted-old-cluster-refuses-rebuild.md)
 - [Behind HAProxy, an abandoned copy replaced a later PUT](haproxy-hides-client-close.md)

@@ -91,7 +91,7 @@ std::optional<uint32_t> ActiveController::decide_resignation() {
   Duration disconnected_time = connectivity_.are_failures_confirmed() ? Duration() : detector_.get_isolation_time();
   if (state_.link_failure_time)
     disconnected_time = std::max(disconnected_time, state_.uptime - *state_.link_failure_time);
-  disconnected_time = std::max(disconnected_time, connectivity_.get_gateway_loss_duration());
+  disconnected_time = std::max(disconnected_time, connectivity_.get_node_loss_duration());
   if (disconnected_time > Duration()) disconnection_time_ = state_.uptime;
   if (state_.uptime - disconnection_time_ >= kStableConnectionTime) election_.clear_resignation_count();
   election_.set_seeks_standby(disconnected_time > Duration() || detector_.get_silence_time() > Duration());
@@ -103,7 +103,7 @@ std::optional<uint32_t> ActiveController::decide_resignation() {
   const int factor = 1 << std::min(resignation_count, kMaxResignationDoublings);
   if (disconnected_time < factor * detector_.get_isolation_timeout()) return std::nullopt;
   log_warning("this controller {}", state_.link_failure_time ? "is not connected to nodes that another one reaches"
-                                                             : "hears no gateway, or fewer than half of the nodes");
+                                                             : "hears too few gateways or targets");
   return resignation_count + 1;
 }
 

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <fmt/ranges.h>
 
+#include "controller/recovery_problems.h"
 #include "protocol/controller_methods.h"
 #include "runtime/task_scope.h"
 
@@ -114,7 +115,7 @@ Task<> ConnectivityCheck::check_suspects(std::vector<Member> suspects) {
   if (suspects.empty()) {
     disconnected_ids_.clear();
     are_failures_confirmed_ = false;
-    gateway_loss_time_.reset();
+    node_loss_time_.reset();
     co_return;
   }
   RpcTransport& transport = state_.environment.transport;
@@ -150,10 +151,11 @@ Task<> ConnectivityCheck::check_suspects(std::vector<Member> suspects) {
     if (is_running && (!is_reached || loses_heartbeats)) disconnected_ids_.push_back(suspect.id);
   }
   are_failures_confirmed_ = has_answer && !has_silent_standby && disconnected_ids_.empty();
-  if (!has_silent_standby || !misses_all_gateways(state_)) {
-    gateway_loss_time_.reset();
-  } else if (!gateway_loss_time_) {
-    gateway_loss_time_ = state_.uptime;
+  const bool misses_required_nodes = misses_all_gateways(state_) || (!has_answer && !can_commit_records(state_));
+  if (!has_silent_standby || !misses_required_nodes) {
+    node_loss_time_.reset();
+  } else if (!node_loss_time_) {
+    node_loss_time_ = state_.uptime;
   }
 }
 

@@ -21,8 +21,9 @@ class ConnectivityCheck {
   Task<> check_links();
   // Returns whether a standby has answered, and no running one reaches the nodes that were last probed.
   bool are_failures_confirmed() const { return are_failures_confirmed_; }
-  // Returns for how long it has heard no gateway, while a standby that might hear them has not answered.
-  Duration get_gateway_loss_duration() const { return state_.uptime - gateway_loss_time_.value_or(state_.uptime); }
+  // Returns for how long it has heard no gateway, or too few targets for a write, while a standby that might hear them
+  // has not answered.
+  Duration get_node_loss_duration() const { return state_.uptime - node_loss_time_.value_or(state_.uptime); }
   // Reports the failed links of this controller, and those between gateways and etcd.
   void add_problems(pb::ClusterStatus& status) const;
 
@@ -37,7 +38,7 @@ class ConnectivityCheck {
   std::vector<MemberId> disconnected_ids_;  // The last round's members that are connected only to a standby.
   uint32_t last_suspect_node_id_ = 0;
   bool are_failures_confirmed_ = false;
-  std::optional<Duration> gateway_loss_time_;
+  std::optional<Duration> node_loss_time_;
 };
 
 // Serves kProbePeers.

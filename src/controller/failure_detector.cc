@@ -222,11 +222,12 @@ bool FailureDetector::hears_most_nodes() const {
   return 2 * responsive_nodes.size() >= expected_nodes.size();
 }
 
-// Returns the gateways that miss more targets than may fail, or too many to write, unless all gateways do. Their own
-// network is the likelier cause, and following their votes would leave the other gateways without targets.
+// Returns the gateways that miss etcd, more targets than may fail, or too many to write, unless all gateways do. Their
+// own network is the likelier cause, and following their votes would disable the nodes that can serve.
 std::set<uint32_t> FailureDetector::find_isolated_gateways() const {
   std::map<std::string_view, size_t> domain_sizes;
   std::map<uint32_t, std::map<std::string_view, std::set<uint32_t>>> missed_targets;  // By gateway and domain.
+  std::set<uint32_t> isolated_ids;
   const auto is_heard_target = [&](const Member* member) {
     return member != nullptr && member->role == pb::NODE_ROLE_TARGET && member->liveness == Liveness::kUp &&
            !state_.is_overdue(*member);
@@ -234,13 +235,13 @@ std::set<uint32_t> FailureDetector::find_isolated_gateways() const {
   for (const auto& [id, member] : state_.members) {
     if (is_heard_target(&member)) ++domain_sizes[state_.nodes.at(id.node_id).failure_domain];
     if (member.role != pb::NODE_ROLE_GATEWAY || member.liveness != Liveness::kUp) continue;
+    if (member.lacks_coordinator) isolated_ids.insert(id.node_id);
     auto& domains = missed_targets[id.node_id];
     for (const std::string& address : member.unresponsive_addresses) {
       if (const Member* peer = state_.find_member(address); is_heard_target(peer))
         domains[state_.nodes.at(peer->id.node_id).failure_domain].insert(peer->id.node_id);
     }
   }
-  std::set<uint32_t> isolated_ids;
   for (const auto& [node_id, domains] : missed_targets) {
     const size_t lost_count = std::ranges::count_if(
         domains, [&](const auto& domain) { return domain.second.size() == domain_sizes.at(domain.first); });

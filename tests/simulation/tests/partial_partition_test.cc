@@ -135,5 +135,25 @@ TEST_F(GatewaysWithoutEtcdTest, OwnerAmongThemLosesItsRangeWhenItStalls) {
   EXPECT_EQ(&get_gateway(/*is_owner=*/true), &connected);
 }
 
+class TwoGatewayPartitionTest : public PartialPartitionTest, public testing::WithParamInterface<bool> {
+ protected:
+  TwoGatewayPartitionTest() : PartialPartitionTest(2) {}
+};
+
+TEST_P(TwoGatewayPartitionTest, GatewayWithoutEtcdDoesNotOutvoteTheOther) {
+  Node& faulty = get_gateway(/*is_owner=*/GetParam());
+  Node& healthy = get_gateway(/*is_owner=*/!GetParam());
+  cluster.get_coordinator_store().disconnected_processes.insert(faulty.process.get_name());
+  partition_node(faulty, std::array{&healthy});
+  // Each gateway suspects the other once it has forwarded a request.
+  for (Node* gateway : {&faulty, &healthy, &faulty}) {
+    std::ignore =
+        run_task(client.execute_request({kMainBucket, "absent"}, {.kind = RequestKind::kRead}, {.gateway = gateway}));
+  }
+  expect_writes(healthy, 10s, /*body_size=*/8 * kChunkSize);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsOwner, TwoGatewayPartitionTest, testing::Bool());
+
 }  // namespace
 }  // namespace zonestore::simulation

@@ -95,6 +95,20 @@ TEST_F(ResignationTest, ControllerThatReachesOnlyTargetsResigns) {
       [&] { return gateways_["gateway-0:0"]->ranges.size() + gateways_["gateway-2:0"]->ranges.size() == 3; }, 8s));
 }
 
+TEST_F(ResignationTest, ControllerThatReachesNoStandbyAndTooFewTargetsResigns) {
+  start_cluster({.target_count = 3, .controller_count = 3, .range_count = 3});
+  const std::string controller = get_active_controller();
+  network_.select_fault = [&](const std::string& source, const std::string& destination, uint16_t) {
+    const std::string& peer = source == controller ? destination : source;
+    const bool is_cut =
+        (source == controller || destination == controller) && (peer == "target-0" || peer.starts_with("controller"));
+    return is_cut ? Fault::kDropRequest : Fault::kNone;
+  };
+  runtime_.run_for(8s);
+  EXPECT_NE(get_active_controller(), controller);
+  EXPECT_EQ(get_node_state("target-0"), "up");
+}
+
 TEST_F(ResignationTest, ControllerKeepsItsTermIfStandbysConfirmThatMostNodesHaveCrashed) {
   start_cluster({.gateway_count = 9, .target_count = 5, .controller_count = 3, .range_count = 20});
   const uint64_t term = get_status().controller_term();
