@@ -30,6 +30,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A deleted lifecycle rule deleted objects that were written afterwards](deleted-rule-deletes-objects.md)
 - [Deletes waited for a merge that had no zone](deletes-wait-for-a-blocked-merge.md)
 - [A replaced controller assigned ranges, and the active one never noticed](deposed-controller-assigns-ranges.md)
+- [The AWS CLI 2.36 could not download a growing trip](download-exceeds-its-checksum.md)
 - [An empty last part could not be read](empty-last-part.md)
 - [After a loss of etcd, three empty targets formed a new cluster](empty-targets-form-a-cluster.md)
 - [`key enable` gave a configured key a second secret](enabled-key-gets-derived-secret.md)

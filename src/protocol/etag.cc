@@ -34,19 +34,27 @@ std::string format_etag(const ObjectFields& object) {
   return object.is_appended ? format_appended_etag(object.version, object.size) : format_uploaded_etag(object);
 }
 
+std::optional<uint64_t> find_size_of_etag(const pb::ObjectInfo& message, std::string_view etag) {
+  const ObjectFields object = message;
+  if (!object.is_appended) return std::nullopt;
+  uint64_t size = 0;
+  if (!object.md5.empty() && etag == format_uploaded_etag(object)) {
+    const auto attributes = decode_object_attributes(message);
+    return attributes ? attributes->uploaded_size() : 0;
+  }
+  const bool is_valid = etag.size() > kHexDigitCount &&
+                        absl::SimpleHexAtoi(std::string(etag.substr(kHexDigitCount, kHexDigitCount)), &size) &&
+                        size <= object.size && etag == format_appended_etag(object.version, size);
+  return is_valid ? std::optional(size) : std::nullopt;
+}
+
 bool matches_current_or_earlier_etag(const pb::ObjectInfo& message, std::string_view etag, uint64_t start_offset) {
   const ObjectFields object = message;
-  if (!object.md5.empty() && etag == format_uploaded_etag(object)) {
-    // An MD5 names no version, and the replaced trip may have begun with the same upload. The client's earlier bytes
-    // are this version's only if they lie within that upload.
-    if (!object.is_appended || !object.replaces_trip) return true;
-    const auto attributes = decode_object_attributes(message);
-    return attributes && start_offset < attributes->uploaded_size();
-  }
-  uint64_t size = 0;
-  return object.is_appended && etag.size() > kHexDigitCount &&
-         absl::SimpleHexAtoi(std::string(etag.substr(kHexDigitCount, kHexDigitCount)), &size) && size <= object.size &&
-         etag == format_appended_etag(object.version, size);
+  const std::optional<uint64_t> size = find_size_of_etag(message, etag);
+  if (object.md5.empty() || etag != format_uploaded_etag(object)) return size.has_value();
+  // An MD5 names no version, and the replaced trip may have begun with the same upload. The client's earlier bytes
+  // are this version's only if they lie within that upload.
+  return !size || !object.replaces_trip || start_offset < *size;
 }
 
 }  // namespace zonestore

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -10,6 +11,10 @@ namespace zonestore {
 // Returns the ETag without quotes: the MD5, MD5-PARTCOUNT for a multipart object, and for an appended object a value
 // with a `-` that follows from the version and the size.
 std::string format_etag(const ObjectFields& object);
+
+// Returns the size at which this version had `etag`, if it has appends. That is 0 for the ETag of its upload if
+// version 0.2.0 stored the first append.
+std::optional<uint64_t> find_size_of_etag(const pb::ObjectInfo& message, std::string_view etag);
 
 // Returns whether `etag` is the ETag that this version of the object has, or had at an earlier size.
 // `start_offset` is that of the bytes that the client reads.

@@ -305,7 +305,7 @@ class MutationPlanner {
     if (length > 0) object.checksum = append_checksum(current, write.digests.checksum, length);
     get_last_record().updated_object = object;
     const bool sets_hold = has_legal_hold(write.attributes);
-    const bool sets_uploaded_size = current.replaces_trip && !current.is_appended && length > 0;
+    const bool sets_uploaded_size = !current.is_appended && current.size > 0 && length > 0;
     if (!sets_hold && !sets_uploaded_size && !plan_.matches_deleted_trip) return {};
     ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(current.to_message(state_.attributes)));
     if (sets_hold) set_legal_hold(attributes, true);

@@ -65,6 +65,17 @@ def test_md5_etag_of_a_deleted_trip_matches_only_the_bytes_that_it_covers(s3, bu
         read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=4-4")
 
 
+@pytest.mark.parametrize("first_headers", [{}, {OFFSET: "0"}], ids=["put", "append"])
+def test_last_range_of_the_aws_cli_ends_at_the_size_of_its_etag(raw_client, bucket, first_headers):
+    path = f"/{bucket}/trip"
+    etag = raw_client.send_request("PUT", path, first_headers, b"abc").headers["ETag"]
+    raw_client.send_request("PUT", path, {OFFSET: "3"}, b"d")
+    headers = {"If-Match": etag, "Range": "bytes=1-"}
+    assert raw_client.send_request("GET", path, headers).body == b"bcd"
+    response = raw_client.send_request("GET", path, headers | {"User-Agent": "aws-cli/2 md/command#s3.cp"})
+    assert (response.body, response.headers["Content-Range"]) == (b"bc", "bytes 1-2/3")
+
+
 class RefusedEtagError(Exception):
     pass
 

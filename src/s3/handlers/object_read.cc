@@ -20,6 +20,7 @@ struct Selection {
   std::optional<ByteRange> range;
   uint64_t version = 0;  // If not 0, `range` is a part of this version.
   uint32_t part_index = 0;
+  std::optional<uint64_t> earlier_size;  // The response describes the object at this size, where `range` ends.
 };
 
 // An append turns a multipart object into a single part.
@@ -101,8 +102,8 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
     }
     head.status = 206;
     head.content_length = range->end_offset - range->start_offset;
-    head.headers.add_header("Content-Range",
-                            fmt::format("bytes {}-{}/{}", range->start_offset, range->end_offset - 1, object.size()));
+    head.headers.add_header("Content-Range", fmt::format("bytes {}-{}/{}", range->start_offset, range->end_offset - 1,
+                                                         selection.earlier_size.value_or(object.size())));
   }
   if (selection.version != 0 && get_part_count(object) > 0) {
     head.headers.add_header("x-amz-mp-parts-count", get_part_count(object));
@@ -138,6 +139,16 @@ Task<Result<void>> stream_object(S3Request& request, ObjectReader& reader, Respo
   co_return {};
 }
 
+// The last range of `aws s3 cp` is open-ended, but the checksum that it verifies is that of its If-Match. Other clients
+// may follow a trip with such a range.
+std::optional<uint64_t> find_download_size(const S3Request& request, const pb::ObjectInfo& object,
+                                           const ByteRange& range) {
+  if (range.end_offset != ByteRange().end_offset || range.suffix_length != 0 || !request.is_from_aws_s3_command())
+    return std::nullopt;
+  const auto size = find_size_of_etag(object, unquote_etag(request.find_header("if-match").value_or("")));
+  return size && range.start_offset < *size && *size < object.size() ? size : std::nullopt;
+}
+
 Task<Result<void>> send_object(S3Request& request, Selection selection) {
   std::unique_ptr<ObjectReader> reader;
   pb::ObjectInfo object_without_reader;
@@ -147,6 +158,16 @@ Task<Result<void>> send_object(S3Request& request, Selection selection) {
     if (validator && !matches_if_range(*validator, reader->get_object())) {
       selection = {};
       ZS_CO_ASSIGN(reader, co_await request.objects.open_object(request.name, {}));
+    }
+    if (const std::optional<ByteRange> range = selection.range) {
+      if (const auto size = find_download_size(request, reader->get_object(), *range)) {
+        const uint64_t version = reader->get_object().version();
+        const ByteRange closed_range{.start_offset = range->start_offset, .end_offset = *size};
+        selection = {.range = closed_range, .earlier_size = size};
+        ZS_CO_ASSIGN(reader, co_await request.objects.open_object(request.name, closed_range));
+        if (reader->get_object().version() != version)
+          co_return make_error(ErrorCode::kObjectChanged, "the object was replaced during the request");
+      }
     }
   } else {
     ZS_CO_ASSIGN(object_without_reader, co_await request.objects.head_object(request.name));
