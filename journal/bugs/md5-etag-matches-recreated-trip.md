@@ -20,4 +20,14 @@ The audit reported such a 412 once, and its model now permits it in exactly this
 Its request equals that of a reader who follows the successor, so only a tombstone that is kept for ever could refuse it.
 `MutationPlanTest.Md5IsKnownToMatchTheAppendsOfASuccessorAfterEightDays` is the expected failure.
 
+Two alternatives were built and removed:
+
+| Attempt | Result |
+| --- | --- |
+| Limit every MD5 to its upload, which needs no tombstone | A reader that follows a key's only trip by the ETag of its PUT gets 412, so the test below failed |
+| Give an object that replaces a trip an ETag that names its version | The 412 ended, but the audit failed. The PUT's ETag was no longer its MD5, which S3 clients may verify |
+
+While a PUT's ETag is its MD5, the readers of two trips with equal uploads send the same request and need opposite answers, so no fix serves both. For unequal
+uploads, a bounded record of the earlier trips' MD5s would make the 412 rarer. That was not built.
+
 **Test.** `test_md5_etag_of_a_deleted_trip_matches_only_the_bytes_that_it_covers`.

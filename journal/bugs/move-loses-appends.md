@@ -17,6 +17,8 @@ the ETag that the CLI sends with each range must match exactly. The first attemp
 2. A snapshot, an append by the vehicle, and an intended DELETE.
 
 The second must delete the trip, so a server that sees only the requests deletes it in the first too.
+Traces confirm this. `s5cmd mv` sends the same requests and headers as `s5cmd cp` and `rm`. So does `rclone moveto` (1.73.3) as `copyto` and `deletefile`, except that the latter
+repeats a HEAD. Each move used one connection, but a proxy shares connections, and a client may replace its own at any time. The AWS CLI 1 was not available to trace.
 
 | Rejected option | Reason |
 | --- | --- |

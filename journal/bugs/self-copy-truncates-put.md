@@ -12,4 +12,7 @@
 From that PUT on, the requests equal those of a deliberate truncation, which S3 and version 0.2.0 allow. Requiring the last byte of every object
 would refuse that, and replacing an object's end too: `test_object_without_appends_can_be_truncated` has those very requests.
 
+**Attempt.** That rule was built. The expected failure passed, and that test failed, so it was removed. No fix keeps both: the two tests differ only in the requests before the last PUT,
+and any other client may have sent those.
+
 **Tests.** `test_put_before_first_part_is_kept`. `test_put_between_head_and_upload_is_kept` is the expected failure.

@@ -13,7 +13,8 @@ the sender's clock and its reference time, so one clock that is ahead postdates 
 | Option | Result |
 | --- | --- |
 | Infer the lag from the sender's bound on the owner's monotonic clock | Not built. A sender without a recent reply has no such bound |
-| Date writes by the client's signing time | Not built. A vehicle's clock may be 15 minutes ahead, which would put `Last-Modified` in the future |
+| Date writes by the client's signing time | Built and removed. A client whose clock was 10 minutes ahead put `Last-Modified` 599 s in the future, also for another client's next PUT of the key. It cannot date a presigned request either |
+| Get the time from the targets | Not built. Before the write it adds a round trip to every append. Afterwards it needs a field in their replies, and a second record that changes a date which a reader may have seen |
 | Refuse writes without a recent heartbeat | Not built. A stopped clock cannot tell that the heartbeat is old |
 
 **Open.** A write that the suspended gateway itself receives, before its first heartbeat's reply or correction of its clock, is still early.
