@@ -104,7 +104,8 @@ Task<Result<Recovery::Tail>> Recovery::try_recover_tail(TaskScope& checkpoint_sc
   tail.excused_replicas = list_excused_replicas(segments, last_lsn);
   tail.sealed_segments = std::move(segments);
   // Unless an operator has accepted the loss of the log's end, only a later root can have removed committed records.
-  if (last_lsn < manifest_lsn && tail.excused_replicas.empty()) {
+  const bool is_checked = root_store_.get_root().checked_epoch() == root_store_.get_root().epoch();
+  if (!is_checked && last_lsn < manifest_lsn && tail.excused_replicas.empty()) {
     ZS_PROBE("recovery.tail_was_reset");
     co_await root_store_.report_newer_zone(root_store_.get_root().sequence() + 1);
     co_return make_error(ErrorCode::kNotOwner, "the log ends at lsn={}, but a manifest has lsn={}", last_lsn,
@@ -158,6 +159,7 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
         remove_log_segments(root, superseded_ids);
         add_log_segments(root, tail.rewrite_segments);
         add_excused_replicas(root, tail.excused_replicas);
+        root.set_checked_epoch(root.epoch());
       }));
       if (!std::exchange(tail.rewrite_segments, {}).empty()) ZS_PROBE("recovery.partial_rewrite_listed");
     }

@@ -60,7 +60,7 @@ Task<ZoneEvidence> collect_zone_evidence(SegmentServices& services, const pb::Ra
   ZS_PROBE("recovery.restore_check_started");
   pb::GetRootSequenceRequest request;
   *request.mutable_interval() = root.interval();
-  request.set_min_manifest_epoch(root.recovered_epoch());
+  request.set_min_manifest_epoch(std::max(root.recovered_epoch(), root.checked_epoch()));
   ZoneEvidence evidence;
   bool has_running_witness = false;
   TargetsByDomain silent_targets;

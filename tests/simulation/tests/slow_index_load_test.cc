@@ -1,0 +1,71 @@
+#include "cluster/coordinator_keys.h"
+#include "simulation/tests/rebuild_fixture.h"
+
+namespace zonestore::simulation {
+namespace {
+
+// A new owner needs 2 ms per entry to load the index, and maintenance waits for that.
+ClusterConfig make_config() {
+  ClusterConfig config{.target_count = 3, .failure_domain_count = 3, .cpu = CpuModel{.event_cost = 2ms}};
+  config.geometry.block_size = 512;
+  config.gateway.range.index.entries_per_step = 1;
+  config.controller.balancer.min_thread_load = 1e9;  // The range never splits.
+  return config;
+}
+
+class SlowIndexLoadTest : public RebuildTest {
+ protected:
+  SlowIndexLoadTest() : RebuildTest(make_config()) {}
+
+  void put_checkpointed_objects(int object_count, uint64_t size) {
+    for (int index = 0; index < object_count; ++index) put_object(std::to_string(index), size);
+    simulator.run_for(35s);
+  }
+
+  // Every checkpoint and log segment must then borrow its zone.
+  void restart_target_without_overflow_zones(size_t free_zone_count = 6) {
+    targets[0]->process.crash_process();
+    disable_empty_zones(*targets[0], free_zone_count);
+    targets[0]->process.start_process();
+  }
+
+  const std::vector<Node*>& targets = cluster.get_nodes(Role::kTarget);
+};
+
+// The parameter says whether a second power loss interrupts the recovery.
+class DroppedEpochStartTest : public SlowIndexLoadTest, public testing::WithParamInterface<bool> {};
+
+// A manifest covers the log's last record, an epoch start, and is never installed. The next recovery removes that
+// record's segment from the root, and must then start again.
+TEST_P(DroppedEpochStartTest, IsNotTakenForARestoredCoordinator) {
+  const auto cut_all_power = [&](Process&) {
+    for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
+  };
+  put_checkpointed_objects(4000, /*size=*/1);
+  append_chunks(10);
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  // The first checkpoint begins before the epoch start has committed. It fails after five attempts.
+  run_until_probe("checkpoint.run_written", [&](Process&) { fail_appends(targets); });
+  for (int count = 0; count < 5; ++count) run_until_probe("segment_writer.append_failed", [](Process&) {});
+  fail_appends(targets, /*probability=*/0);
+  run_until_probe("checkpoint.manifest_written", cut_all_power);
+
+  damage_full_zones(*targets[0], /*byte_count=*/4);
+  restart_target_without_overflow_zones();
+  for (Node& node : cluster.get_nodes()) {
+    if (node.role != Role::kGateway) node.process.start_process();
+  }
+  simulator.run_for(3 * ClusterConfig().target.scrub_interval);
+  for (Node& node : cluster.get_nodes()) node.process.start_process();
+  run_until_probe("recovery.uncommitted_records_dropped", [](Process&) {});
+  if (GetParam()) run_until_probe("root.updated", cut_all_power);
+  for (Node& node : cluster.get_nodes()) node.process.start_process();
+  simulator.run_for(10s);
+  ASSERT_EQ(read_value(kHaltKey), "");
+  expect_complete_trip();
+}
+
+INSTANTIATE_TEST_SUITE_P(PowerLosses, DroppedEpochStartTest, testing::Bool());
+
+}  // namespace
+}  // namespace zonestore::simulation
