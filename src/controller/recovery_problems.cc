@@ -23,7 +23,9 @@ bool is_absent(const ClusterState& state, const pb::Replica& replica) {
 bool can_commit_records(const ClusterState& state) {
   std::set<std::string_view> domains;
   for (const auto& [node_id, node] : state.nodes) {
-    const auto is_writable = [&](const pb::DriveReport& drive) { return node.is_drive_writable(drive); };
+    const auto is_writable = [&](const pb::DriveReport& drive) {
+      return node.is_drive_writable(drive) && !drive.is_stalled();
+    };
     if (std::ranges::any_of(node.drives, is_writable) && is_target_reporting(state, node_id))
       domains.insert(node.failure_domain);
     if (domains.size() == kReplicaCount) return true;

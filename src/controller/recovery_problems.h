@@ -7,7 +7,7 @@
 // What recovering ranges wait for, and what an operator can do about it.
 namespace zonestore {
 
-// Returns whether three failure domains have a writable target.
+// Returns whether three failure domains have a writable drive that is not stalled.
 bool can_commit_records(const ClusterState& state);
 
 // Returns whether the range's recovery or log waits only for targets and drives that no other owner could reach either.

@@ -78,8 +78,9 @@ Task<> DriveStore::start_serving(std::map<ZoneId, pb::ZoneHeader> replica_zones)
 pb::DriveReport DriveStore::make_report() const {
   pb::DriveReport report;
   report.set_drive_id(get_drive_id());
-  const bool is_stalled = scheduler_.get_stall_duration() >= context_.config.drive_timeout;
-  report.set_state(is_stalled ? pb::DRIVE_STATE_FAILED : get_state());
+  const Duration stall_duration = scheduler_.get_stall_duration();
+  report.set_state(stall_duration >= context_.config.drive_timeout ? pb::DRIVE_STATE_FAILED : get_state());
+  report.set_is_stalled(stall_duration > Duration::zero());
   report.set_total_zone_count(get_total_zone_count());
   report.set_free_zone_count(get_free_zone_count());
   report.set_zone_capacity_bytes(get_geometry().zone_capacity_bytes);

@@ -9,8 +9,10 @@ class TwoDomainsTest : public ScenarioTest {
   TwoDomainsTest() : ScenarioTest({.target_count = 3, .failure_domain_count = 3}) {
     append_chunks(1);
     put_object("other", 1000);
-    target.process.crash_process();
   }
+
+  void SetUp() override { target.process.crash_process(); }
+  virtual void end_fault() { target.process.start_process(); }
 
   void expect_reads_until_target_returns() {
     for (int count = 0; count < 60; ++count) {
@@ -18,7 +20,7 @@ class TwoDomainsTest : public ScenarioTest {
       const Response response = run_task(client.get_object(trip, {}, {}));
       ASSERT_EQ(response.observation.bytes.size(), trip_size) << response.error.value_or(Error()).message;
     }
-    target.process.start_process();
+    end_fault();
     simulator.run_for(5s);
     append_chunks(1);
   }
@@ -59,6 +61,18 @@ TEST_F(TwoDomainsTest, OwnerAnswersItsOwnClientsUncommittedMutations) {
   }
   simulator.run_for(10s);
   EXPECT_TRUE(scope.empty());
+}
+
+// The target keeps sending heartbeats, and reports its only drive as failed only after drive_timeout.
+class HungDriveTest : public TwoDomainsTest {
+ protected:
+  void SetUp() override { target.drives.front().get_faults().is_paused = true; }
+  void end_fault() override { target.drives.front().get_faults().is_paused = false; }
+};
+
+TEST_F(HungDriveTest, ReadsContinueAfterADelete) {
+  EXPECT_NE(delete_object("other").outcome, Outcome::kSucceeded);
+  expect_reads_until_target_returns();
 }
 
 }  // namespace
