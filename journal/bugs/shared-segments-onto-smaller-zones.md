@@ -16,7 +16,6 @@ the range split before the writes, so the test passed without the fix.
 
 **Cost.** Such segments are evacuated one at a time instead of in groups.
 
-**Not changed.** Gateways do not know a target's block size. By reading, the same loop remains possible with equal zones and larger blocks, if a range other than the
-primary owns nearly all of a full segment. It was not reproduced.
+The same loop with [larger blocks](shared-segments-onto-larger-blocks.md) was fixed later.
 
 **Tests.** `SharedSegmentZoneGeometryTest`.

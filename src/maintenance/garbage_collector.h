@@ -91,6 +91,7 @@ class GarbageCollector {
   double victim_debt_ = 0;                 // The next group starts when it has fallen to 0.
   TimePoint debt_time_;
   std::set<SegmentId> failed_ids_;              // Evacuated alone, so that an unreadable victim does not block others.
+  std::set<SegmentId> oversized_ids_;           // Their survivors did not fit in a borrowed output.
   std::map<SegmentId, TimePoint> retry_times_;  // Victims that are not chosen again before a time.
   uint64_t evicted_tail_garbage_ = 0;           // The dead records in the log's tail when it was last evicted.
   TimePoint next_eviction_time_;

@@ -84,11 +84,11 @@ std::optional<OutputKey> make_rewrite_key(const MaintenanceContext& context, con
 }
 
 std::optional<OutputKey> choose_rewrite_key(const MaintenanceContext& context, const pb::Segment& segment,
-                                            const OutputKey& key) {
+                                            const OutputKey& key, bool is_oversized) {
   const uint64_t zone_capacity = context.targets.get_min_zone_capacity();
-  if (zone_capacity == 0 || segment.capacity_bytes() <= get_replica_capacity(zone_capacity, segment.block_size()))
-    return std::nullopt;
-  if (count_spare_zones(context.space, key) > 0) return std::nullopt;
+  is_oversized |=
+      zone_capacity > 0 && segment.capacity_bytes() > get_replica_capacity(zone_capacity, segment.block_size());
+  if (!is_oversized || count_spare_zones(context.space, key) > 0) return std::nullopt;
   const auto get_weight = [&](const TargetInfo& target) {
     return context.targets.has_undersized_zones(target)
                ? 0

@@ -40,8 +40,9 @@ std::optional<OutputKey> make_rewrite_key(const MaintenanceContext& context, con
 
 // For a range that is asked to evacuate `segment`, and would use `key`. Returns a rewrite key if a replica needs
 // replacement, `key` has no spare zones, and the one output that GC would borrow instead may be too small.
+// `is_oversized` means that an attempt has shown that. Larger blocks cannot be predicted.
 std::optional<OutputKey> choose_rewrite_key(const MaintenanceContext& context, const pb::Segment& segment,
-                                            const OutputKey& key);
+                                            const OutputKey& key, bool is_oversized);
 
 // Returns the capacity of the smallest zone that the survivors of `victim` would get, or 0 if no target is writable.
 uint64_t estimate_output_zone_capacity(const MaintenanceContext& context, const pb::Segment& victim);

@@ -26,6 +26,9 @@ class SurvivorWriter {
   void add_victim(pb::Segment victim, std::vector<Survivor> survivors);
   // Fills the outputs, commits the moves, and seals or resets each output. Also returns the errors of earlier calls.
   Task<Result<void>> copy_survivors();
+  // Returns the victim whose survivors did not fit in a borrowed output, which was therefore reset.
+  // Requires: copy_survivors() has succeeded.
+  std::optional<SegmentId> find_oversized_victim() const;
 
  private:
   struct Source {

@@ -168,12 +168,12 @@ class SharedSegmentZoneGeometryTest : public ZoneGeometryTest {
   void SetUp() override {
     const std::span new_targets = std::span(targets).last(3);
     for (Node* target : new_targets) {
-      replace_drive(*target, kSmallZones);
+      replace_drive(*target, new_geometry);
       run_task(wait_for_settled_replacements(60s));
       cluster.request_drain(*target, /*is_draining=*/true);
     }
     simulator.run_for(5s);
-    write_objects(200, kChunkSize);
+    write_shared_objects();
     ASSERT_EQ(cluster.read_roots().size(), 1);
     ASSERT_TRUE(simulator.run_until([&] { return cluster.read_roots().size() > 1; }, 120s));
     for (Node* target : new_targets) cluster.request_drain(*target, /*is_draining=*/false);
@@ -185,6 +185,10 @@ class SharedSegmentZoneGeometryTest : public ZoneGeometryTest {
     ASSERT_EQ(get_status().draining_segments(), 0);
     expect_intact_objects();
   }
+
+  virtual void write_shared_objects() { write_objects(200, kChunkSize); }
+
+  DriveGeometry new_geometry = kSmallZones;
 };
 
 TEST_F(SharedSegmentZoneGeometryTest, RepairsLossDuringDrainOntoSmallerZones) {
@@ -194,6 +198,22 @@ TEST_F(SharedSegmentZoneGeometryTest, RepairsLossDuringDrainOntoSmallerZones) {
 }
 
 TEST_F(SharedSegmentZoneGeometryTest, DrainsAllReplicasOntoSmallerZones) {
+  for (Node* target : std::span(targets).first(3)) cluster.request_drain(*target, /*is_draining=*/true);
+  expect_complete_drain();
+}
+
+class SharedSegmentBlockSizeTest : public SharedSegmentZoneGeometryTest {
+ protected:
+  SharedSegmentBlockSizeTest() { new_geometry = kLargeBlocks; }
+
+  // A zone with large blocks holds fewer objects of this size. The keys ascend, so the second range owns all records
+  // of the later segments.
+  void write_shared_objects() override {
+    while (object_count < 150) put_object(fmt::format("{:05}", object_count++), 64'544);
+  }
+};
+
+TEST_F(SharedSegmentBlockSizeTest, DrainsAllReplicasOntoLargerBlocks) {
   for (Node* target : std::span(targets).first(3)) cluster.request_drain(*target, /*is_draining=*/true);
   expect_complete_drain();
 }
