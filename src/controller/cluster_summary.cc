@@ -1,6 +1,9 @@
 #include "controller/cluster_summary.h"
 
+#include "cluster/placeable_space.h"
 #include "controller/target_map.h"
+#include "format/record_limits.h"
+#include "protocol/fill_ceiling.h"
 #include "protocol/gc_summary.h"
 #include "protocol/zone_floors.h"
 
@@ -39,6 +42,18 @@ int64_t compute_reference_time_ms(const std::map<std::string_view, int64_t>& dom
 // A range's next scan of its segments follows the load of its index.
 bool has_counted_segments(const RangeEntry& range) {
   return range.report.is_index_loaded() && range.meter.get_measured_time() >= 500ms;
+}
+
+void add_unplaceable_space(pb::ClusterSpace& space, const ClusterSummary& summary) {
+  const double placeable_bytes = compute_placeable_space(summary.domain_capacity_bytes);
+  if (placeable_bytes == 0) return;
+  const double data_bytes = static_cast<double>(summary.live_bytes + summary.missing_bytes) / kReplicaCount;
+  for (const auto& [domain, capacity_bytes] : summary.domain_capacity_bytes) {
+    const double excess_bytes = static_cast<double>(capacity_bytes) - placeable_bytes;
+    if (excess_bytes <= 0) continue;
+    space.set_unplaceable_bytes(space.unplaceable_bytes() + static_cast<uint64_t>(excess_bytes));
+    if (data_bytes <= kFillCeiling * static_cast<double>(capacity_bytes)) space.add_surplus_domains(domain);
+  }
 }
 
 }  // namespace
@@ -139,6 +154,7 @@ pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSumm
   space.set_live_bytes(summary.live_bytes);
   space.set_missing_bytes(summary.missing_bytes);
   space.set_under_replicated_segments(summary.under_replicated_segments);
+  add_unplaceable_space(space, summary);
   space.set_range_count(state.ranges.size());
   space.set_gateway_thread_count(std::ranges::count_if(
       state.members, [](const auto& entry) { return entry.second.role == pb::NODE_ROLE_GATEWAY; }));

@@ -144,8 +144,14 @@ std::optional<Replacement> SegmentRepairer::choose_replacement(const pb::Segment
   for (const int index : plan.replaced_indexes) {
     // The replacement of a defective replica on a healthy drive frees a zone.
     const bool adds_zone = get_copy_state(context_.view, segment, segment.replicas(index)) != ReplicaState::kHealthy;
-    if (adds_zone && !plan.is_urgent() && context_.space.must_postpone_repair()) continue;
-    if (const std::optional<uint32_t> target_id = copier_.choose_destination(segment, index, get_weight)) {
+    const bool is_postponed = adds_zone && !plan.is_urgent() && context_.space.must_postpone_repair();
+    // A copy to one of these domains takes no zone that writes could use.
+    const auto& surplus_domains = context_.space.get_cluster_space().surplus_domains();
+    if (is_postponed && surplus_domains.empty()) continue;
+    const auto get_allowed_weight = [&](const TargetInfo& target) {
+      return is_postponed && std::ranges::count(surplus_domains, target.failure_domain) == 0 ? 0 : get_weight(target);
+    };
+    if (const std::optional<uint32_t> target_id = copier_.choose_destination(segment, index, get_allowed_weight)) {
       return Replacement{index, *target_id, zone_class,
                          plan.is_urgent() ? pb::COPY_PRIORITY_LAST_COPY : pb::COPY_PRIORITY_REPAIR};
     }

@@ -7,15 +7,19 @@ namespace zonestore {
 // Above this ratio of live bytes to capacity, GC's cost rises steeply.
 inline constexpr double kFillCeiling = 0.9;
 
-// Whether three copies of all live data would exceed it.
+inline uint64_t get_usable_bytes(const pb::ClusterSpace& space) {
+  return space.capacity_bytes() - space.unplaceable_bytes();
+}
+
+// Whether three copies of all live data would exceed kFillCeiling.
 inline bool exceeds_fill_ceiling(const pb::ClusterSpace& space) {
   return static_cast<double>(space.live_bytes() + space.missing_bytes()) >
-         kFillCeiling * static_cast<double>(space.capacity_bytes());
+         kFillCeiling * static_cast<double>(get_usable_bytes(space));
 }
 
 // True if a complete repair leaves most of the space that is not live to ingest. It then runs at any fill.
 inline bool is_repair_small(const pb::ClusterSpace& space) {
-  return space.live_bytes() + (3 * space.missing_bytes()) <= space.capacity_bytes();
+  return space.live_bytes() + (3 * space.missing_bytes()) <= get_usable_bytes(space);
 }
 
 // True if the third copies would leave too little to ingest.

@@ -9,8 +9,10 @@ constexpr uint64_t kObjectsPerZone = 16;
 // Without one target, three copies of the data exceed kFillCeiling.
 class HighFillRepairTest : public ScenarioTest {
  protected:
-  HighFillRepairTest()
+  explicit HighFillRepairTest(size_t target_count = 6, size_t failure_domain_count = 6)
       : ScenarioTest({.gateway_count = 1,
+                      .target_count = target_count,
+                      .failure_domain_count = failure_domain_count,
                       .geometry{.zone_count = 512, .zone_capacity_bytes = 256 << 10},
                       .target{.scrub_interval = 24h}}) {}
 
@@ -61,6 +63,50 @@ TEST_F(HighFillRepairTest, ErasesStaleDriveWhoseZonesRepairNeeds) {
   }
   EXPECT_EQ(target.get_reported_state(drive), pb::DRIVE_STATE_HEALTHY);
   run_task(wait_for_redundancy(60s));
+}
+
+// Each domain has two targets. Without one, half of the other domains' zones are of no use.
+class UnevenDomainsRepairTest : public HighFillRepairTest {
+ protected:
+  UnevenDomainsRepairTest() : HighFillRepairTest(/*target_count=*/6, /*failure_domain_count=*/3) {}
+};
+
+TEST_F(UnevenDomainsRepairTest, RepairsAboveTheCeilingIfTheCopiesFit) {
+  fill_cluster(0.472);
+  destroy_target(target);
+  simulator.run_for(2min);
+  EXPECT_EQ(get_status().under_replicated_segments(), 0);
+  EXPECT_GT(get_status().fill(), 0.9 * 3 / 5);
+}
+
+TEST_F(UnevenDomainsRepairTest, RepairThatDoesNotFitLeavesTheZonesToWrites) {
+  fill_cluster(0.52);
+  destroy_target(target);
+  simulator.run_for(2min);
+  EXPECT_GT(get_status().under_replicated_segments(), 0);
+  for (uint64_t index = 0; index < object_count && !HasFailure(); index += 10)
+    put_object(std::to_string(index), kObjectSize);
+}
+
+// Only the first domain has two targets.
+class LargerDomainRepairTest : public HighFillRepairTest {
+ protected:
+  LargerDomainRepairTest() : HighFillRepairTest(/*target_count=*/4, /*failure_domain_count=*/3) {}
+};
+
+TEST_F(LargerDomainRepairTest, RepairsWhileTheOtherDomainsAreFull) {
+  for (Node* small_target : std::span(cluster.get_nodes(Role::kTarget)).subspan(1, 2)) {
+    small_target->process.crash_process();
+    disable_empty_zones(*small_target, /*kept_count=*/400);
+    small_target->process.start_process();
+  }
+  const Request put{.kind = RequestKind::kPut, .body = make_body(client.allocate_id(), kObjectSize)};
+  for (bool is_full = false; !is_full; ++object_count) {
+    const ObjectName name{kMainBucket, std::to_string(object_count)};
+    is_full = run_task(client.execute_request(name, put)).has_error(ErrorCode::kNoSpace);
+  }
+  destroy_target(target);
+  run_task(wait_for_redundancy(2min));
 }
 
 }  // namespace
