@@ -9,6 +9,7 @@
 #include "controller/root_partition.h"
 #include "protocol/keys.h"
 #include "protocol/range_methods.h"
+#include "protocol/stall_reason.h"
 
 namespace zonestore {
 namespace {
@@ -38,6 +39,15 @@ bool awaits_restarted_thread(const ClusterState& state, const RangeEntry& range)
   const Member* thread = find_value(state.members, range.get_owner_id());
   return node != nullptr && state.uptime - node->boot_time < kThreadRegistrationTimeout &&
          (thread == nullptr || thread->liveness != Liveness::kUp);
+}
+
+// Whether another owner would wait at least as long.
+bool is_stall_excused(const ClusterState& state, const RangeEntry& range) {
+  if (awaits_absent_replicas(state, range)) return true;
+  // Freeing a zone needs the whole index, whose load a new owner would start again.
+  if (range.report.is_index_loaded() || range.report.stall_reason() != kZoneShortageReason) return false;
+  const Member* owner = state.find_owner(range);
+  return owner != nullptr && !state.has_unreachable_target(*owner) && !owner->lacks_coordinator;
 }
 
 pb::RangeOwner make_owner(const Member& member) {
@@ -81,7 +91,7 @@ void RangeAssigner::record_report(const Member& owner, const pb::RangeReport& re
     *range->report.mutable_awaited_replicas() = report.awaited_replicas();
   }
   if (report.stalled_ms() * 1ms < range->excused_stall) range->excused_stall = {};
-  if (awaits_absent_replicas(state_, *range)) range->excused_stall = report.stalled_ms() * 1ms;
+  if (is_stall_excused(state_, *range)) range->excused_stall = report.stalled_ms() * 1ms;
   if (report.state() == pb::RANGE_STATE_STOPPED) {
     state_.assignment_needed.notify_all();
     return;
@@ -110,7 +120,7 @@ RangeAssigner::Failure RangeAssigner::detect_failure(const RangeEntry& range) co
   const Duration timeout = is_partitioned ? state_.config.partitioned_stall_timeout : state_.config.stall_timeout;
   const bool is_stalled = range.has_report() && range.report.stalled_ms() * 1ms - range.excused_stall >=
                                                     timeout * (1 << std::min(range.stall_count, kMaxStallDoublings));
-  return is_stalled && !awaits_absent_replicas(state_, range) ? Failure::kStalled : Failure::kNone;
+  return is_stalled && !is_stall_excused(state_, range) ? Failure::kStalled : Failure::kNone;
 }
 
 void RangeAssigner::record_failure(RangeEntry& range, Failure failure) {

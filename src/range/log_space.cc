@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "protocol/stall_reason.h"
 #include "segment/target_monitor.h"
 
 namespace zonestore {
@@ -24,6 +25,12 @@ constexpr uint64_t kRecordOverheadBytes = 128;
 uint64_t get_largest_footprint(WriteSize size, uint32_t block_size) {
   return block_size + get_packed_footprint(size.metadata_bytes + kRecordOverheadBytes,
                                            std::min<uint64_t>(size.payload_bytes, kMaxRecordPayloadSize), block_size);
+}
+
+bool may_have_live_chunks(CommittedState& state, SegmentId segment_id) {
+  if (state.get_index().has_exact_usage()) return state.get_index().get_segment_usage(segment_id).record_count > 0;
+  const Result<const pb::Segment*> segment = state.find_segment(segment_id);
+  return segment && (*segment)->chunk_count() > 0;
 }
 
 }  // namespace
@@ -185,7 +192,7 @@ size_t LogSpace::count_borrowed_segments() const {
 bool LogSpace::may_borrow(uint64_t committed_lsn) {
   for (const SegmentId segment_id : pool_.list_removable_segments(committed_lsn)) {
     const auto [highest_lsn, is_borrowed, may_hold_zones] = pool_.get_retired_segments().at(segment_id);
-    if (highest_lsn == 0 ? !is_borrowed : state_.get_index().get_segment_usage(segment_id).record_count > 0) continue;
+    if (highest_lsn == 0 ? !is_borrowed : may_have_live_chunks(state_, segment_id)) continue;
     if (highest_lsn > 0) callbacks_.request_checkpoint();
     return false;
   }
@@ -252,8 +259,7 @@ Duration LogSpace::get_stall_duration() const {
 
 std::string LogSpace::get_stall_reason() const {
   if (!supplier_.get_shortage_reason().empty()) return supplier_.get_shortage_reason();
-  if (request_ && services_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW))
-    return "fewer than three responsive failure domains have free zones";
+  if (request_ && services_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW)) return kZoneShortageReason;
   return "no three targets have stored the log's records";
 }
 

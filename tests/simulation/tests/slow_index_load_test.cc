@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/coordinator_keys.h"
 #include "simulation/tests/rebuild_fixture.h"
 
@@ -66,6 +68,40 @@ TEST_P(DroppedEpochStartTest, IsNotTakenForARestoredCoordinator) {
 }
 
 INSTANTIATE_TEST_SUITE_P(PowerLosses, DroppedEpochStartTest, testing::Bool());
+
+class DeleteDuringIndexLoadTest : public SlowIndexLoadTest {
+ protected:
+  // Merges are as slow as the load, so they end first, and the objects have no chunks whose moves would start others.
+  DeleteDuringIndexLoadTest() {
+    put_checkpointed_objects(8000, /*size=*/0);
+    simulator.run_for(60s);
+  }
+
+  // Returns the seconds from the owner's crash until a DELETE succeeds.
+  double measure_failover() {
+    const Duration start_time = simulator.get_time();
+    get_gateway(/*is_owner=*/true).process.crash_process();
+    const auto send_delete = [&] { return client.execute_request({kMainBucket, "0"}, {.kind = RequestKind::kDelete}); };
+    run_task(retry_until_definite("delete an object", 120s, send_delete));
+    return to_seconds(simulator.get_time() - start_time);
+  }
+};
+
+TEST_F(DeleteDuringIndexLoadTest, LogSegmentsWithChunksDoNotDelayIt) {
+  append_chunks(10);
+  restart_target_without_overflow_zones();
+  EXPECT_LE(measure_failover(), 10);
+}
+
+// The limit of 10 s is an expected failure: journal/bugs/deletes-wait-for-the-index.md
+TEST_F(DeleteDuringIndexLoadTest, LogSegmentWithoutChunksDelaysItForOnlyOneLoad) {
+  run_task(client.execute_request({kMainBucket, "1"}, {.kind = RequestKind::kDelete}));
+  restart_target_without_overflow_zones(/*free_zone_count=*/5);
+  const uint64_t epoch = cluster.read_roots().at(0).epoch();
+  const double wait_seconds = measure_failover();
+  EXPECT_EQ(cluster.read_roots().at(0).epoch(), epoch + 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(wait_seconds, 10), "wait_seconds");
+}
 
 }  // namespace
 }  // namespace zonestore::simulation

@@ -1,0 +1,8 @@
+#pragma once
+
+namespace zonestore {
+
+// The RangeReport.stall_reason of a log that must borrow a zone, and cannot. The controller compares it.
+inline constexpr const char* kZoneShortageReason = "fewer than three responsive failure domains have free zones";
+
+}  // namespace zonestore
