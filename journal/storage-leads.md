@@ -12,6 +12,11 @@ These suspicions came from reading the code, or from single observations of inde
 | One key's chunks exceed a merge step | A temporary scenario filled three targets of 256 KiB zones with 272,884 appends to one key, and 13,645 other objects, which it then deleted | No delete waited 10 s. A key that exceeds the whole reserve was not run; its merge would count as [blocked](bugs/deletes-wait-for-a-blocked-merge.md) |
 | At 88.5% full, segments stay unverified after a rebuild without two targets | A temporary scenario with eight targets at 88.8% | 50 were unverified after 90 s, while three copies needed 118% of the capacity. The health was `ok` after the targets' return. By reading, a shared segment counts as unverified until it is repaired |
 | A replacement with larger zones stops writes at 26% with health `ok` | A temporary scenario replaced one of three drives by one of equal size with four times the zone size | Writes still stop, because [a larger zone counts as a small one](bugs/zone-geometries-differ.md). They now get 507, deletes succeed, and the status shows `capacity_missing` and `zone_sizes_differ` |
-| A repeated recovery that has dropped an epoch start halts the cluster | Eight variants of a temporary scenario | Open. By reading, it needs a manifest that the root lacks, whose LSN is that of the log's last record, an epoch start. In the seven variants that printed the LSNs, another record followed the epoch start |
 | Five `--full` seeds were never diagnosed | They pass as regression seeds. 11,000 [new ones](simulation.md#new-seeds-during-the-work-on-030) ran | None failed. The five cannot be diagnosed, because their builds were not kept |
-| In a shortage, deletes wait for the first checkpoint after a failover | Nothing new | Open. That checkpoint needs the loaded index to free a zone. [Without the wait](zone-exhaustion.md#changes-in-order) each failover kept one |
+| A repeated recovery that has dropped an epoch start halts the cluster | A scenario | [Fixed](bugs/repeated-recovery-halts-the-cluster.md) |
+| In a shortage, deletes wait for the first checkpoint after a failover | A scenario | [Partly fixed](bugs/deletes-wait-for-the-index.md) |
+| `must_postpone_repair` ignores failure domains | A scenario | [Fixed](bugs/repair-fills-the-smallest-domain.md) |
+| The rewrite of a shared segment onto larger blocks never ends | A scenario | [Fixed](bugs/shared-segments-onto-larger-blocks.md) |
+| The only drive of a failure domain hangs | A scenario | [Reads stopped, fixed](bugs/hung-drive-stops-reads.md) |
+| `rebuild --declare-lost` refuses one lost domain without a remedy | A temporary scenario lost etcd and one domain, 6 of 24 targets, and started those with empty drives | It was accepted with 600 chunks stored, and [refused](bugs/declare-lost-refuses-one-domain.md) with 3 or 60, where each of the six counted separately. `--ignore-missing-targets` then restored the whole trip and three copies |
+| `LostCapacityTest` races the restart grace period | Both tests with seeds 1 to 8 before the fixes in the rows above, and `...UntilOneTargetIsReplaced` with 9 to 20 after them | All 28 runs passed, so the test is unchanged. The longest waits of the last 12 were 4.0 to 6.8 s, of the 10 s allowed. The race remains [by design](bugs/backlog-before-507.md): no write gets 507 during that period |

@@ -29,6 +29,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [DeleteObjects answered 404 after it had deleted objects](delete-objects-404-with-effect.md)
 - [A deleted lifecycle rule deleted objects that were written afterwards](deleted-rule-deletes-objects.md)
 - [Deletes waited for a merge that had no zone](deletes-wait-for-a-blocked-merge.md)
+- [Below the overflow floor, deletes wait for the index after a failover (partly open)](deletes-wait-for-the-index.md)
 - [A replaced controller assigned ranges, and the active one never noticed](deposed-controller-assigns-ranges.md)
 - [The AWS CLI 2.36 could not download a growing trip](download-exceeds-its-checksum.md)
 - [An empty last part could not be read](empty-last-part.md)
@@ -50,6 +51,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Behind HAProxy, an abandoned copy replaced a later PUT](haproxy-hides-client-close.md)
 - [While no write could commit, held appends displaced the reads](held-appends-displace-reads.md)
 - [A legal hold was set without the action, or on another object](hold-without-permission.md)
+- [A hung drive in one of three failure domains stopped reads](hung-drive-stops-reads.md)
 - [A disk that hung during its open stopped the whole target](hung-open-stops-target.md)
 - [64 idle connections made /health answer 503](idle-connections-block-health.md)
 - [Connections without credentials filled the S3 port](idle-connections-fill-s3-port.md)
@@ -111,8 +113,10 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Removing holds or tags, or completing uploads, used up a full cluster's reserve](removed-holds-block-deletes.md)
 - [A removed or displaced node stayed ready](removed-node-stays-ready.md)
 - [The upgrade from 0.1.0 refused the last renamed failure domain](renamed-failure-domains-refused.md)
+- [A repair that could not fit filled the smallest failure domain](repair-fills-the-smallest-domain.md)
 - [`RepairStarvationTest` depended on the placement of one object](repair-starvation-test-sample.md)
 - [Nothing was repaired above 90% fill, and stale drives were not erased for it](repair-stops-above-ceiling.md)
+- [A repeated recovery halted a cluster whose etcd was intact](repeated-recovery-halts-the-cluster.md)
 - [After most gateways had crashed, every later failover waited 5 s](repeated-wait-for-crashed-gateways.md)
 - [A replaced part kept its space until the upload ended](replaced-part-keeps-space.md)
 - [Responses were not XML 1.0](responses-not-xml.md)
@@ -129,6 +133,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A multipart self-copy truncated a concurrent PUT](self-copy-truncates-put.md)
 - [A copy onto its own key undid other mutations](self-copy-undoes-mutations.md)
 - [Nodes trusted an etcd member that had formed a cluster of its own](separate-etcd-member-is-trusted.md)
+- [Shared segments were never drained onto larger blocks](shared-segments-onto-larger-blocks.md)
 - [Shared segments were never repaired or drained onto smaller zones](shared-segments-onto-smaller-zones.md)
 - [A download that a shutdown aborted was missing from the access log](shutdown-omits-download-from-access-log.md)
 - [A shutdown omitted the keys of DeleteObjects from the access log](shutdown-omits-keys-from-access-log.md)
