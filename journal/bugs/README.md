@@ -51,6 +51,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Behind HAProxy, an abandoned copy replaced a later PUT](haproxy-hides-client-close.md)
 - [While no write could commit, held appends displaced the reads](held-appends-displace-reads.md)
 - [A legal hold was set without the action, or on another object](hold-without-permission.md)
+- [Without etcd, holds, tags and completions got 503 while PUTs continued](holds-wait-for-etcd.md)
 - [A hung drive in one of three failure domains stopped reads](hung-drive-stops-reads.md)
 - [A disk that hung during its open stopped the whole target](hung-open-stops-target.md)
 - [64 idle connections made /health answer 503](idle-connections-block-health.md)

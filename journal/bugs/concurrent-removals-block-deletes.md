@@ -14,6 +14,6 @@ in between, so all waiters passed together. The simulator showed a second way: t
 **Fix.** As above. A request that needs no admission now waits only immediately before its submission, and holds its key's lock meanwhile.
 
 **Cost.** Changes of tags and holds, and completions of uploads, wait for a checkpoint whenever half a zone of index entries awaits one, and get 503 after 2 s.
-With zones of 1 GiB, the tail's other bounds start a checkpoint long before that.
+With zones of 1 GiB, the tail's other bounds start a checkpoint long before that. [A later fix](holds-wait-for-etcd.md) limits the wait to clusters with few free zones.
 
 **Test.** `IndexQuotaTest.ConcurrentlyRemovedHoldsDoNotUseUpTheReserve`.

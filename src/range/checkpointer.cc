@@ -190,7 +190,12 @@ bool Checkpointer::has_index_backlog() const {
 }
 
 bool Checkpointer::must_delay_mutation(bool copies_attributes) const {
-  return (copies_attributes && (priority_waiter_count_ > 0 || has_large_memtable())) || has_index_backlog();
+  if (has_index_backlog() || (copies_attributes && priority_waiter_count_ > 0)) return true;
+  if (!copies_attributes || !has_large_memtable()) return false;
+  // A checkpoint needs etcd, so it is not awaited while the entries fit in the log, a run and its merge.
+  constexpr uint64_t kCopyCount = 3;
+  const uint64_t segment_count = 1 + (get_memtable_bytes() / services_.targets.get_zone_capacity_bytes());
+  return !services_.targets.has_data_zones(kCopyCount * segment_count);
 }
 
 Task<Result<void>> Checkpointer::wait_for_index_backlog(TimePoint start_time, bool copies_attributes) {

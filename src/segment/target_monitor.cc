@@ -175,10 +175,22 @@ void TargetMonitor::set_range_count(uint32_t range_count) {
   free_fraction_ = total_count > 0 ? free_count / total_count : 1;
 }
 
-uint32_t TargetMonitor::get_zone_floor(const TargetInfo& target, pb::ZoneClass zone_class) const {
+double TargetMonitor::get_range_share(const TargetInfo& target) const {
   const double zone_count = std::max(target.total_zone_count, 1U);
   const double segment_share = zone_count / std::max(zone_count, placeable_segment_count_);
-  return compute_zone_floor(zone_class, {target.total_zone_count, target.drive_count, range_count_ * segment_share});
+  return range_count_ * segment_share;
+}
+
+uint32_t TargetMonitor::get_zone_floor(const TargetInfo& target, pb::ZoneClass zone_class) const {
+  return compute_zone_floor(zone_class, {target.total_zone_count, target.drive_count, get_range_share(target)});
+}
+
+bool TargetMonitor::has_data_zones(uint64_t segments_per_range) const {
+  return has_responsive_domains([&](uint32_t target_id) {
+    const TargetInfo& target = *view_.find_target(target_id);
+    const double zone_count = static_cast<double>(segments_per_range) * std::max(1.0, get_range_share(target));
+    return get_usable_zone_count(target) >= get_zone_floor(target, pb::ZONE_CLASS_DATA) + zone_count;
+  });
 }
 
 pb::ZoneRequest TargetMonitor::make_zone_request(uint32_t target_id, pb::ZoneClass zone_class) const {

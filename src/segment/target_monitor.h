@@ -144,6 +144,8 @@ class TargetMonitor {
   bool can_place_segment(pb::ZoneClass zone_class, std::span<const uint32_t> excluded_target_ids = {}) const;
   // Whether three failure domains are responsive, but fewer have a zone for that class.
   bool lacks_zones(pb::ZoneClass zone_class) const;
+  // Whether every range could place that many segments of ZONE_CLASS_DATA.
+  bool has_data_zones(uint64_t segments_per_range) const;
   // Recomputes the next two from the view.
   void refresh_zone_capacities();
   // The smallest among the writable targets.
@@ -193,6 +195,8 @@ class TargetMonitor {
     // One long pause must not raise the hedge delay for the next one.
     mean_round_trip_ += (std::min(duration, get_hedge_delay()) - mean_round_trip_) / 16;
   }
+  // See TargetShape::range_count.
+  double get_range_share(const TargetInfo& target) const;
   bool has_responsive_domains(absl::FunctionRef<bool(uint32_t)> is_eligible) const;
   bool has_faster_alternatives(uint32_t target_id, uint32_t latency_ms) const;
   Result<void> check_responsiveness(const pb::Replica& replica, TimePoint start_time);

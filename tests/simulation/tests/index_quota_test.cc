@@ -85,6 +85,23 @@ class IndexQuotaTest : public ScenarioTest {
   size_t end_index = kSmallObjectCount;  // Of the objects that fill the cluster.
 };
 
+TEST_F(IndexQuotaTest, HoldNeedsNoCheckpointWhileZonesAreFree) {
+  run_concurrently(2000, [&](size_t index) -> Task<> { co_await put_indexed_object(index, 1); });
+  const auto set_tags = [&](GatewayThread thread) {
+    pb::ObjectAttributes attributes;
+    attributes.add_tags()->set_value(std::string(15'000, 'a'));
+    return thread.service.set_tags(make_name(0), std::move(attributes), /*conditions=*/{});
+  };
+  ASSERT_TRUE(run_task(cluster.call_gateway<void>(set_tags)));
+  cluster.get_coordinator_store().has_quorum = false;
+  for (int count = 0; count < 20; ++count) {  // They exceed half a zone.
+    EXPECT_TRUE(run_task(cluster.call_gateway<void>([](GatewayThread thread) {
+      return thread.service.set_legal_hold(make_name(0), /*is_held=*/true, /*conditions=*/{});
+    })));
+  }
+  cluster.get_coordinator_store().has_quorum = true;
+}
+
 // Each removal writes all attributes of its object again.
 TEST_F(IndexQuotaTest, RemovedHoldsDoNotUseUpTheReserve) {
   fill_cluster_with_large_entries();
