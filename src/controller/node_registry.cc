@@ -9,6 +9,7 @@
 #include "controller/cluster_summary.h"
 #include "controller/declared_loss.h"
 #include "controller/drive_replacement_tracker.h"
+#include "controller/recovery_problems.h"
 #include "controller/target_map.h"
 #include "protocol/controller_methods.h"
 
@@ -200,18 +201,25 @@ Task<Result<pb::AdministerNodeResponse>> NodeRegistry::administer_node(pb::Admin
   const bool is_drain = request.action() == pb::ADMIN_ACTION_DRAIN;
   const bool is_removal = request.action() == pb::ADMIN_ACTION_REMOVE;
   if (is_removal) ZS_CO_TRY(check_removal(node_id, request));
-  log_info("action={} node={} drive_id={:016x}", pb::AdminAction_Name(request.action()), request.node_name(),
-           request.drive_id());
-
   if (request.has_drive_id()) {
     set_listed(*node.record.mutable_draining_drive_ids(), request.drive_id(), is_drain);
     set_listed(*node.record.mutable_removed_drive_ids(), request.drive_id(), is_removal);
-    ZS_CO_TRY(co_await store_node(node_id, std::move(node)));
-  } else if (is_removal) {
+  } else {
+    node.record.set_is_draining(is_drain);
+  }
+  if (is_drain && node.is_target() && !can_commit_records(state_, &node)) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "this drain of target={} would leave fewer than three failure domains with a writable drive, "
+                         "which stops all writes; start or add a target, or add a drive, first",
+                         request.node_name());
+  }
+  log_info("action={} node={} drive_id={:016x}", pb::AdminAction_Name(request.action()), request.node_name(),
+           request.drive_id());
+
+  if (is_removal && !request.has_drive_id()) {
     ZS_CO_TRY(co_await state_.environment.coordinator.compare_and_swap(make_node_key(node_id), node.revision, {}));
     state_.remove_node(node_id);
   } else {
-    node.record.set_is_draining(is_drain);
     ZS_CO_TRY(co_await store_node(node_id, std::move(node)));
   }
   co_return pb::AdministerNodeResponse();

@@ -234,6 +234,15 @@ TEST_F(MembershipTest, RemovesTargetOnlyAfterItIsDrained) {
   EXPECT_EQ(get_status().health(), "ok");
 }
 
+TEST_F(MembershipTest, RefusesADrainThatWouldStopWrites) {
+  start_cluster({.target_count = 3});
+  EXPECT_TRUE(has_error(runtime_.run_task(admin_.drain_node("target-0")), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(runtime_.run_task(admin_.drain_node("target-1", make_replica("target-1").drive_id())));
+  EXPECT_TRUE(has_error(runtime_.run_task(admin_.drain_node("target-1", make_replica("target-1", 1).drive_id())),
+                        ErrorCode::kInvalidArgument));
+  EXPECT_NE(get_status().health(), "unavailable");
+}
+
 TEST_F(MembershipTest, DrainsOneDrive) {
   start_cluster({});
   const pb::Replica replica = make_replica("target-1");

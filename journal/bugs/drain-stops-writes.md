@@ -1,0 +1,13 @@
+# The documented drain stopped a cluster of three drives
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** A drain of the last drive in one of three failure domains was accepted and made no progress. Every PUT and DELETE got 503 until `undrain`.
+
+**Cause.** A draining drive takes no writes, and only a removal was checked.
+
+**Fix.** The controller refuses a drain after which fewer than three failure domains would have a writable drive. `undrain` is never refused.
+
+**Cost.** No target can be drained while writes are stopped for another reason.
+
+**Test.** `MembershipTest.RefusesADrainThatWouldStopWrites`.
