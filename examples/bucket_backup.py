@@ -122,6 +122,15 @@ def get_state_digest(backup: Bucket, response: Any) -> str:
     return str(response["Metadata"][STATE_DIGEST_NAME])
 
 
+def check_complete(size: int, saved_state: ObjectState) -> None:
+    if size < saved_state.size:
+        raise ValueError(f"it exists with {size} of {saved_state.size} bytes; delete it, and restore it again")
+
+
+def read_saved_state(body: Any) -> ObjectState:
+    return ObjectState(**json.loads(body.readline()))
+
+
 def back_up_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
     """Returns whether it has written a backup."""
     if (head := bucket.find_object(key)) is None:
@@ -131,6 +140,10 @@ def back_up_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
     digest = hashlib.sha256(state_line).hexdigest()
     if (previous := backup.find_object(key)) is not None and get_state_digest(backup, previous) == digest:
         return False
+    if previous is not None and state.size > 0 and state.size % MAX_WRITE_SIZE == 0 and not state.is_closed:
+        # An interrupted restore leaves such an object.
+        with backup.client.get_object(Bucket=backup.name, Key=key)["Body"] as body:
+            check_complete(state.size, read_saved_state(body))
     with tempfile.TemporaryFile() as file:
         file.write(state_line)
         if state.size > 0:
@@ -159,10 +172,9 @@ def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
     response = backup.client.get_object(Bucket=backup.name, Key=key)
     with response["Body"] as body:
         get_state_digest(backup, response)
-        state = ObjectState(**json.loads(body.readline()))
+        state = read_saved_state(body)
         if (head := bucket.find_object(key)) is not None:
-            if head["ContentLength"] < state.size:
-                raise ValueError(f"it exists with {head['ContentLength']} of {state.size} bytes; delete it first")
+            check_complete(head["ContentLength"], state)
             return False
         # The ETag of an appended object ends with its size.
         is_appended = state.is_closed or state.etag.endswith(f'{state.size:016x}-1"') or state.size > MAX_WRITE_SIZE

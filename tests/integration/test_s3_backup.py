@@ -110,6 +110,21 @@ def test_backup_reads_tags_with_an_sdk_that_lacks_tag_count(start_cluster):
     assert program["read_state"](program["Bucket"](client, BUCKET), TRIP, head).tags == {"incident": "42"}
 
 
+def test_interrupted_restore_does_not_replace_its_backup(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE)
+    program = runpy.run_path(str(REPOSITORY_ROOT / "examples/bucket_backup.py"))
+    program["restore_object"].__globals__["MAX_WRITE_SIZE"] = 4
+    bucket, backup = (program["Bucket"](create_bucket(cluster, name), name) for name in (BUCKET, BACKUP_BUCKET))
+    append_object(bucket.client, BUCKET, TRIP, 0, b"complete")
+    assert program["back_up_object"](bucket, backup, TRIP)
+
+    bucket.client.delete_object(Bucket=BUCKET, Key=TRIP)
+    append_object(bucket.client, BUCKET, TRIP, 0, b"comp")  # The first request of a restore.
+    with pytest.raises(ValueError, match="4 of 8 bytes"):
+        program["back_up_object"](bucket, backup, TRIP)
+    assert read_object(backup.client, BACKUP_BUCKET, TRIP).endswith(b"complete")
+
+
 def test_restore_reproduces_objects_at_the_limits(start_cluster, run_runbook_command):
     cluster = start_cluster(**SMALL_SHAPE)
     client = create_bucket(cluster, BUCKET)
