@@ -32,6 +32,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Below the overflow floor, deletes wait for the index after a failover (partly open)](deletes-wait-for-the-index.md)
 - [A replaced controller assigned ranges, and the active one never noticed](deposed-controller-assigns-ranges.md)
 - [The AWS CLI 2.36 could not download a growing trip](download-exceeds-its-checksum.md)
+- [The documented drain stopped a cluster of three drives](drain-stops-writes.md)
 - [An empty last part could not be read](empty-last-part.md)
 - [After a loss of etcd, three empty targets formed a new cluster](empty-targets-form-a-cluster.md)
 - [`key enable` gave a configured key a second secret](enabled-key-gets-derived-secret.md)
@@ -57,6 +58,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [64 idle connections made /health answer 503](idle-connections-block-health.md)
 - [Connections without credentials filled the S3 port](idle-connections-fill-s3-port.md)
 - [Elements and headers that restrict an operation were ignored](ignored-conditions.md)
+- [The next backup copied an interrupted restore over the complete object](interrupted-restore-replaces-backup.md)
 - [`key list` confirmed a change of the cluster secret without storing the keys](key-list-misses-unrestarted-gateway.md)
 - [A killed gateway omitted completed requests from its access log](kill-omits-access-log-lines.md)
 - [A large body waited behind the whole backlog again for each piece](large-body-requeues.md)
@@ -144,6 +146,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [`rebuild --halt` left no id on the drives](snapshot-rebuild-leaves-no-id.md)
 - [A stale drive was erased before anything had read the remaining copy](stale-drive-erased-before-a-scrub.md)
 - [A stale drive with the last intact copy was erased](stale-drive-erased-with-last-copy.md)
+- [Two stale drives stayed unused for a minute while writes got 507](stale-drives-idle-during-507.md)
 - [A restored trip that grew kept a wrong MD5](stale-md5-in-metadata.md)
 - [An earlier outage delayed the resignation of a partitioned controller](stale-resignation-count.md)
 - [With one of three failure domains down, one mutation stopped its range's reads](stalled-write-stops-reads.md)

@@ -50,8 +50,9 @@ bool StaleDrivePolicy::may_erase_drives() const {
 bool StaleDrivePolicy::has_sufficient_copies(const ClusterSummary& summary) const {
   if (summary.is_fully_replicated()) return true;
   if (!summary.has_verified_copies) return false;
-  if (summary.is_fully_readable() && summary.single_copy_segments == 0 &&
-      (summary.lacks_repair_zones || lacks_repair_space(make_cluster_space(state_, summary))))
+  if (summary.is_fully_readable() && !summary.has_repairable_single_copy &&
+      ((summary.lacks_repair_zones && summary.single_copy_segments == 0) ||
+       lacks_repair_space(make_cluster_space(state_, summary))))
     return true;
   if (compute_placeable_space(summary.domain_free_zone_counts) >= 1)
     return !summary.has_repairable_single_copy && state_.uptime - repair_progress_time_ >= kBlockedRepairTimeout;

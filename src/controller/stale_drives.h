@@ -8,7 +8,7 @@ namespace zonestore {
 //
 //   Repair has ended                                  three verified copies
 //   The other drives have no zones for repair         two
-//   Repair makes no progress, as above its ceiling    two, or one if the other drives have no zone for a second
+//   Repair cannot fit, or makes no progress           two, or one if the other drives have no zone for a second
 //   Without those drives no segment can be placed     one
 //
 // With fewer than three, every record of one copy must also have been read since the drives became stale.

@@ -147,6 +147,17 @@ TEST_F(MembershipTest, ReleasesStaleDriveAtOnceWithTwoCopiesIfRepairLacksZones) 
   EXPECT_TRUE(wait_until([&] { return directives.released_drive_ids_size() == 1; }, 5s));
 }
 
+TEST_F(MembershipTest, ReleasesStaleDriveAtOnceWithOneCopyOnlyIfTheOthersCannotHoldTheData) {
+  start_cluster({});
+  workload_.under_replicated_segments = workload_.single_copy_segments = 5;
+  workload_.lacks_repair_zones = true;
+  targets_["target-1"]->report.mutable_drives(0)->set_state(pb::DRIVE_STATE_STALE);
+  const pb::Directives& directives = targets_["target-1"]->get_membership().get_directives();
+  EXPECT_FALSE(wait_until([&] { return directives.released_drive_ids_size() == 1; }, 20s));
+  workload_.missing_bytes = get_status().capacity_bytes();
+  EXPECT_TRUE(wait_until([&] { return directives.released_drive_ids_size() == 1; }, 5s));
+}
+
 TEST_F(MembershipTest, OnlyANewMinimumOfUnderReplicatedSegmentsPostponesTheReleaseOfAStaleDrive) {
   start_cluster({});
   targets_["target-1"]->report.mutable_drives(0)->set_state(pb::DRIVE_STATE_STALE);
