@@ -80,12 +80,14 @@ Result<void> check_self_copied_parts(const pb::UploadInfo& upload, std::span<con
   const ObjectFields& current = *state.object;
   const uint64_t fingerprint = compute_state_fingerprint(current, state.attributes);
   uint64_t size = 0;
+  bool includes_own_end = false;
   for (const pb::UploadInfo* part : parts) {
     if (part->is_self_copy() && part->source_fingerprint() != fingerprint) {
       return make_error(ErrorCode::kPreconditionFailed, "the object changed after part_number={} was copied from it",
                         part->part_number());
     }
     size += part->size();
+    includes_own_end |= part->is_self_copy() && part->includes_source_end();
   }
   if (current.is_final && size > current.size)
     return make_error(ErrorCode::kObjectFinal, "the object is final at size={}", current.size);
@@ -93,7 +95,7 @@ Result<void> check_self_copied_parts(const pb::UploadInfo& upload, std::span<con
   const bool is_trip = current.is_appended || current.is_final || current.replaces_trip;
   // A large body gets its version when it begins, and its time when it commits.
   const bool is_replaced = current.version > upload.id().version() || current.modified_ms > upload.created_ms();
-  if ((is_trip || is_replaced) && std::ranges::none_of(parts, &pb::UploadInfo::includes_source_end) &&
+  if ((is_trip || is_replaced) && !includes_own_end &&
       std::ranges::count(conditions.if_match(), format_etag(current)) == 0) {
     return make_error(ErrorCode::kPreconditionFailed,
                       "the copied parts end before the object's size={}; to truncate it, send its ETag in If-Match",

@@ -58,6 +58,20 @@ def test_put_before_first_part_is_kept(s3, bucket):
     assert read_object(s3, bucket, "trip") == b"longer"
 
 
+def test_part_from_another_object_does_not_hide_an_append(s3, bucket):
+    content = bytes(5 << 20)
+    s3.put_object(Bucket=bucket, Key="other", Body=b"other")
+    append_object(s3, bucket, "trip", 0, content)
+    append_object(s3, bucket, "trip", len(content), b"a")
+    completion = copy_part(s3, bucket, f"bytes=0-{len(content) - 1}")
+    upload = {"Bucket": bucket, "Key": "trip", "UploadId": completion["UploadId"]}
+    part = s3.upload_part_copy(**upload, PartNumber=2, CopySource=f"{bucket}/other")
+    completion["MultipartUpload"]["Parts"].append({"PartNumber": 2, "ETag": part["CopyPartResult"]["ETag"]})
+    with expect_error(412, "PreconditionFailed"):
+        s3.complete_multipart_upload(**completion)
+    assert read_object(s3, bucket, "trip") == content + b"a"
+
+
 class TruncatedObjectError(AssertionError):
     pass
 
