@@ -15,6 +15,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A new bucket lacked its location](bucket-lacks-its-location.md)
 - [SIGHUP and check-config accepted a certificate without the node's own address](certificate-without-own-address.md)
 - [Clocks that were ahead made valid credentials invalid](cluster-clock-invalidates-credentials.md)
+- [A part from another object disabled the check of a self-copy](concatenation-loses-append.md)
 - [Concurrent removals of holds used up a full cluster's reserve](concurrent-removals-block-deletes.md)
 - [A controller that could not do its work kept its term](controller-keeps-term-without-nodes.md)
 - [A controller that reached only the targets and etcd kept its term](controller-reaches-only-targets.md)
@@ -33,6 +34,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A replaced controller assigned ranges, and the active one never noticed](deposed-controller-assigns-ranges.md)
 - [The AWS CLI 2.36 could not download a growing trip](download-exceeds-its-checksum.md)
 - [The documented drain stopped a cluster of three drives](drain-stops-writes.md)
+- [An unfinished move blocks later moves of a grown object (open)](earlier-move-blocks-later-ones.md)
 - [An empty last part could not be read](empty-last-part.md)
 - [After a loss of etcd, three empty targets formed a new cluster](empty-targets-form-a-cluster.md)
 - [`key enable` gave a configured key a second secret](enabled-key-gets-derived-secret.md)

@@ -11,6 +11,8 @@
 | 64 of 2 MiB | 81.8% | 20 | 365 writes got 507 |
 | 48 of 2 MiB | Below 85% | None | 507 during the fill |
 
+Two independent testers (models) also got 507 at 78 to 84% on real targets of 160 zones, with mixed requests and large writes.
+
 **Cause.** The [floors](../zone-classes.md) and a range's open segments take a number of zones that does not shrink with the target.
 
 **Not fixed.** No change was tried. The floors are what keeps deletes and failovers possible on a full cluster, and

@@ -171,6 +171,21 @@ def test_move_by_head_keeps_an_append_to_an_empty_object(raw_client, bucket):
     assert raw_client.send_request("DELETE", path, MOVE_HEADERS).error == (400, "InvalidArgument")
 
 
+class RefusedMoveError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedMoveError, reason="journal/bugs/earlier-move-blocks-later-ones.md")
+def test_dry_run_does_not_block_a_later_move(raw_client, bucket):
+    path = f"/{bucket}/trip"
+    raw_client.send_request("PUT", path)
+    assert raw_client.send_request("HEAD", path, MOVE_HEADERS).status == 200
+    raw_client.send_request("PUT", path, {OFFSET: "0", FINAL: "true"}, b"a")
+    assert raw_client.send_request("GET", path, MOVE_HEADERS).status == 200
+    if raw_client.send_request("DELETE", path, MOVE_HEADERS).status == 400:
+        raise RefusedMoveError
+
+
 def test_move_by_an_older_aws_cli_keeps_an_open_trip(s3, raw_client, bucket):
     append_object(s3, bucket, "trip", 0, b"a")
     headers = {"User-Agent": "aws-cli/2.13 prompt/off command/s3.mv"}
