@@ -87,8 +87,7 @@ void FaultInjector::replace_content(Node& target, SimulatedMedia& drive,
                          target.process.get_name());
   target.process.crash_process();
   durability_.replace_drive(drive, [&] { image ? drive.restore_snapshot(*std::move(image)) : drive.wipe_content(); });
-  if (!std::exchange(has_replaced_drive_, true))
-    cluster_.get_client_process().deliver_input([this] { operator_scope_.spawn(poll_awaited_drives()); });
+  start_drive_polls();
 }
 
 void FaultInjector::wipe_drives() {

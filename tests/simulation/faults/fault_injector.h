@@ -119,6 +119,7 @@ class FaultInjector {
   void schedule_outage_snapshot();
   Task<> run_operator();
   bool may_await_replaced_drive() const;
+  void start_drive_polls();
   Task<> poll_awaited_drives();
   void replace_content(Node& target, SimulatedMedia& drive, std::optional<SimulatedMedia::Snapshot> image);
 
@@ -141,7 +142,7 @@ class FaultInjector {
   Node* lost_target_ = nullptr;
   Node* initially_lost_target_ = nullptr;  // At start_faults().
   int disabled_zone_count_ = 0;
-  bool has_replaced_drive_ = false;
+  bool polls_drives_ = false;
   TaskScope operator_scope_;
 };
 

@@ -63,6 +63,11 @@ bool FaultInjector::may_await_replaced_drive() const {
   return damaged_count >= kReplicaCount - 1 && faulty_count >= kReplicaCount;
 }
 
+void FaultInjector::start_drive_polls() {
+  if (!std::exchange(polls_drives_, true))
+    cluster_.get_client_process().deliver_input([this] { operator_scope_.spawn(poll_awaited_drives()); });
+}
+
 // Any other wait for a replaced drive continues, and so fails the run's progress check.
 Task<> FaultInjector::poll_awaited_drives() {
   while (true) {
