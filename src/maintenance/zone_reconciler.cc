@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/probe.h"
+#include "protocol/placeholder_replica.h"
 
 namespace zonestore {
 namespace {
@@ -165,6 +166,7 @@ bool ZoneReconciler::is_orphan(const pb::ReplicaHeader& header) const {
   if (segment == nullptr) return !context_.range.is_referenced(header.segment_id());
   if (context_.is_in_use(header.segment_id())) return false;
   if (std::ranges::count(segment->replicas(), header.replica_id(), &pb::Replica::replica_id) > 0) return false;
+  if (count_placeholders(*segment) > 0) return false;  // It may be the replica that a rebuild did not find.
   // A replica that repair has replaced is kept while another range lists it, or it is a backing replica.
   const std::optional<PeerUsage> peers = shared_.get_peer_usage(*segment);
   if (!peers || std::ranges::count(peers->backing_replica_ids, header.replica_id()) > 0 ||

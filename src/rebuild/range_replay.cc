@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "cluster/node_id.h"
 #include "protocol/backing_extents.h"
+#include "protocol/placeholder_replica.h"
 #include "range/checkpoint_store.h"
 #include "range/committed_state.h"
 #include "recovery/recovery_plan.h"
@@ -80,7 +81,7 @@ class RangeReplay {
   // Whether the segment lacks more replicas than missing drives explain.
   bool is_partly_reset(const pb::Segment& segment) const {
     const auto is_unread = [&](const pb::Replica& replica) {
-      return !inventory_.drive_ids.contains(replica.drive_id());
+      return !is_placeholder(replica) && !inventory_.drive_ids.contains(replica.drive_id());
     };
     const size_t found_count = inventory_.segments.at(segment.segment_id()).replicas.size();
     return found_count + std::ranges::count_if(segment.replicas(), is_unread) < kReplicaCount;
@@ -187,7 +188,8 @@ class RangeReplay {
 
   void add_drives(const pb::Segment& segment) {
     for (const pb::Replica& replica : segment.replicas()) {
-      if (!is_deferred(replica)) range_.target_ids[replica.drive_id()] = replica.target_id();
+      if (!is_deferred(replica) && !is_placeholder(replica))
+        range_.target_ids[replica.drive_id()] = replica.target_id();
     }
     // Repair may have replaced a backing replica in its own segment.
     for (const pb::BackingExtent& extent : segment.backing_extents())

@@ -4,6 +4,7 @@
 
 #include "base/crc.h"
 #include "base/probe.h"
+#include "protocol/placeholder_replica.h"
 #include "segment/summary_reader.h"
 #include "segment/zone_report.h"
 
@@ -74,7 +75,9 @@ pb::Segment FoundSegment::make_segment() const {
   segment.set_segment_id(segment_id);
   for (size_t index = 0; index < kReplicaCount; ++index) {
     pb::Replica& replica = *segment.add_replicas() = replicas[index % replicas.size()].name;
-    if (index >= replicas.size()) replica.set_replica_id(replica.replica_id() + index);
+    if (index < replicas.size()) continue;
+    replica.set_replica_id(replica.replica_id() + index);
+    replica.set_drive_id(kPlaceholderDriveId);
   }
   return segment;
 }

@@ -28,7 +28,7 @@ struct FoundSegment {
   std::vector<FoundReplica> replicas;  // The best first.
 
   bool is_below_lsn(uint64_t lsn) const;
-  // Lists the three best replicas. If fewer were found, the others are replicas that their target reports as empty.
+  // Lists the three best replicas. If fewer were found, the others are placeholders.
   pb::Segment make_segment() const;
 };
 
