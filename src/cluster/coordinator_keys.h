@@ -26,6 +26,7 @@ inline constexpr const char* kHaltKey = "/zonestore/halt";
 // Written by each rebuild. Drive generations and access keys with a lower revision may be outdated. The value is the
 // catalog version that the rebuild found, in decimal.
 inline constexpr const char* kRebuildKey = "/zonestore/rebuild";
+inline constexpr const char* kRebuildTargetsKey = "/zonestore/rebuild-targets";  // pb::RebuildTargets
 // Written with every change to a bucket. The catalog version is its revision plus the value of kRebuildKey.
 inline constexpr const char* kCatalogRevisionKey = "/zonestore/catalog-revision";
 // Followed by a hash of a bucket's name; the value is the Unix time in ms of the latest removal of such a bucket.

@@ -172,7 +172,22 @@ class RangeReplay {
       *root.add_log_segments() = segment.listing;
     }
     for (const RecoveredRecord& record : records) state_.apply_record(record.record, record.location);
+    for (const SealedSegment& segment : segments) count_missing_replicas(segment, records);
     co_return {};
+  }
+
+  // A record had three copies if a later one reports it as committed. Requires: `records` are applied.
+  void count_missing_replicas(const SealedSegment& segment, std::span<const RecoveredRecord> records) {
+    const SegmentId segment_id = segment.listing.segment().segment_id();
+    const auto entry = state_.get_segments().find(segment_id);
+    if (entry == state_.get_segments().end() || !segment.summaries.front()) return;
+    const auto may_have_committed_here = [&](const pb::RecordHeader& header) {
+      const uint64_t index = header.lsn() - range_.root.checkpoint_lsn() - 1;
+      return index < records.size() && header.lsn() <= records.back().record.committed_lsn() &&
+             (records[index].location.segment_id == segment_id || !records[index].rewrite_sources.empty());
+    };
+    if (std::ranges::any_of(segment.summaries.front()->records(), may_have_committed_here))
+      range_.missing_replica_count = std::max(range_.missing_replica_count, count_placeholders(entry->second));
   }
 
   // The log may release segments that a manifest needs if that manifest was never installed.

@@ -17,6 +17,8 @@ struct RebuiltRange {
   std::map<uint64_t, BucketContent> buckets;  // By bucket id.
   std::map<uint64_t, uint32_t> target_ids;    // By the id of each drive that holds a replica of the range's segments.
   std::set<uint64_t> outdated_drive_ids;      // Those that were read, and lack records that the checkpoint lists.
+  // The most replicas of one committed tail record that were not found, and whose drives no segment table names.
+  size_t missing_replica_count = 0;
 };
 
 // Finds the ranges, then opens their checkpoints and replays their logs as the next owners will. It writes nothing.

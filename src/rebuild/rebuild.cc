@@ -71,10 +71,19 @@ class RebuildAttempt {
     leader.set_term(survey_.status.controller_term() + 1);
     return commit_writes({.writes = {{kClusterKey, cluster.SerializeAsString()},
                                      {kLeaderKey, leader.SerializeAsString()},
+                                     {kRebuildTargetsKey, serialize_read_targets()},
                                      {kHaltKey, std::nullopt}}});
   }
 
  private:
+  // Returns nothing if the operator has given up targets, because those may return.
+  std::optional<std::string> serialize_read_targets() const {
+    if (!coverage_.incomplete_domains.empty()) return std::nullopt;
+    pb::RebuildTargets targets;
+    for (const auto& [target_id, description] : survey_.descriptions) targets.add_target_ids(target_id);
+    return targets.SerializeAsString();
+  }
+
   Task<Result<void>> claim_halt_key() {
     ZS_CO_ASSIGN(CoordinatorEntry halt, co_await environment_.coordinator.read_key(kHaltKey));
     if (halt.revision == 0 && !options_.halts_cluster) {
@@ -219,6 +228,10 @@ class RebuildAttempt {
     for (const RebuiltRange& range : ranges_) required_drives.insert(range.target_ids.begin(), range.target_ids.end());
     coverage_ = compute_target_coverage(survey_, options_.target_count, read_drive_ids,
                                         has_segment_tables ? &required_drives : nullptr);
+    for (const RebuiltRange& range : ranges_) {
+      while (coverage_.incomplete_domains.size() < range.missing_replica_count)
+        coverage_.incomplete_domains.emplace_back("a log replica on an unknown target, which --targets may omit");
+    }
     report_.incomplete_domains = coverage_.incomplete_domains;
     const size_t domain_count = coverage_.incomplete_domains.size();
     const bool is_tolerable = domain_count < kReplicaCount;

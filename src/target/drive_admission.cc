@@ -145,6 +145,11 @@ class DriveMounter::Admission {
     ZS_CO_ASSIGN(entry_, co_await coordinator_.read_key(get_key()));
     ZS_CO_ASSIGN(const CoordinatorEntry halt, co_await coordinator_.read_key(kHaltKey));
     ZS_CO_ASSIGN(const CoordinatorEntry rebuild, co_await coordinator_.read_key(kRebuildKey));
+    if (rebuild.revision != 0) {
+      ZS_CO_ASSIGN(const CoordinatorEntry targets, co_await coordinator_.read_key(kRebuildTargetsKey));
+      if (!rebuild_targets_.ParseFromString(targets.value))
+        co_return make_error(ErrorCode::kCorruption, "etcd key={} is malformed", kRebuildTargetsKey);
+    }
     ZS_CO_ASSIGN(const CoordinatorEntry later_cluster_entry, co_await coordinator_.read_key(kClusterKey));
     if (later_cluster_entry.revision != cluster_entry.revision)
       co_return make_error(ErrorCode::kConflict, "etcd key={} has just changed", kClusterKey);
@@ -376,7 +381,19 @@ class DriveMounter::Admission {
     if (is_behind_report(candidate) || (is_listed && is_behind(inventory.superblock, *listed)))
       return Classification::kStale;
     if (is_ahead(inventory.superblock)) return Classification::kAhead;
-    return has_other_history(inventory.superblock) ? Classification::kForeign : Classification::kCurrent;
+    if (has_other_history(inventory.superblock) || has_omitted_log(candidate)) return Classification::kForeign;
+    return Classification::kCurrent;
+  }
+
+  // Whether the last rebuild was unaware of this target, and the drive has an older log replica. It may hold
+  // acknowledged writes, and would be reset as an orphan.
+  bool has_omitted_log(const Candidate& candidate) const {
+    const auto& target_ids = rebuild_targets_.target_ids();
+    if (target_ids.empty() || absl::c_linear_search(target_ids, node_.node_id)) return false;
+    return std::ranges::any_of(candidate.inventory.replica_zones, [&](const auto& zone) {
+      const auto& [zone_id, header] = zone;
+      return header.replica().kind() == pb::SEGMENT_KIND_LOG && header.replica().creator_epoch() < rebuild_epoch_;
+    });
   }
 
   // Whether the drive has served after a rebuild that this cluster never had, as a copy does in a rehearsal.
@@ -449,6 +466,11 @@ class DriveMounter::Admission {
             "drive={} is refused: it belongs to target={} of cluster_id={:016x}, and may hold needed data; if that "
             "was this target's name, set it as name in [target], or omit name",
             store.get_name(), identity.target_name(), candidate.get_cluster_id());
+      } else if (is_of_cluster(candidate) && has_omitted_log(candidate)) {
+        log_error(
+            "drive={} is refused: the last rebuild of etcd omitted this target, and the drive may hold acknowledged "
+            "writes; see \"Rebuild etcd\" in docs/runbook.md",
+            store.get_name());
       } else {
         log_error(
             "drive={} is refused: it holds unknown data, duplicates another drive, was rebuilt elsewhere, or "
@@ -629,6 +651,7 @@ class DriveMounter::Admission {
   int64_t cluster_revision_ = 0;
   uint64_t rebuild_id_ = 0;
   std::set<uint64_t> known_rebuild_ids_;  // Empty unless a rebuild with an id has completed in this etcd.
+  pb::RebuildTargets rebuild_targets_;
   uint64_t rebuild_epoch_ = 0;
   uint64_t rebuild_sequence_ = 0;
   bool has_halt_key_ = false;

@@ -320,6 +320,8 @@ TEST_F(ThreeTargetIdentityTest, RebuildAwaitsTheThirdTargetOfTwoWithOldDrives) {
   EXPECT_THAT(expect_refusal(), HasSubstr("--declare-lost"));
 
   restart_target(*targets[2]);
+  EXPECT_THAT(expect_refusal(), HasSubstr("a log replica on an unknown target"));
+  options.declares_loss = true;
   expect_rebuild();
   expect_healthy_cluster();
 }

@@ -84,6 +84,9 @@ TEST_F(RollbackSpaceTest, RebuildSucceedsAfterTheResets) {
   run_until_probe("recovery.abandoned_zone_reset", [](Process&) {});
   run_until_probe("recovery.records_rewritten", [](Process&) {});
   lose_coordinator();
+  // The replicas that the old drive lacks could also be on a target that the count omits.
+  EXPECT_TRUE(has_error(command.run_command(options), ErrorCode::kInvalidArgument));
+  options.declares_loss = true;
   expect_rebuild();
   expect_recovery();
 }

@@ -1,0 +1,99 @@
+// Rebuilds without targets that hold replicas of the log tail, which no segment table names.
+
+#include <gtest/gtest-spi.h>
+
+#include "simulation/tests/rebuild_fixture.h"
+
+namespace zonestore::simulation {
+namespace {
+
+// A rewrite of the whole tail takes three zones for each one or two that it frees.
+TEST_F(RebuildTest, LeavesCommittedTailOfLostTargetsToRepair) {
+  append_chunks(3);
+  const std::vector<Node*> targets = locate_trip();
+  destroy_target(*targets[0]);
+  destroy_target(*targets[1]);
+  lose_coordinator();
+  options.declares_loss = true;
+  expect_rebuild();
+  run_until_probe("recovery.record_kept_with_silent_replica", [](Process&) {});
+  expect_complete_trip();
+  run_task(wait_for_redundancy(180s));
+  destroy_target(*targets[2]);
+  expect_complete_trip();
+}
+
+// The operator's count omits the targets that had no replica when the test began.
+class OutdatedTargetCountTest : public RebuildTest {
+ protected:
+  static constexpr size_t kTargetCount = 9;
+
+  OutdatedTargetCountTest() : RebuildTest({.target_count = kTargetCount, .failure_domain_count = kTargetCount}) {
+    append_chunks(1);
+    simulator.run_for(2s);
+    for (Node* target : cluster.get_nodes(Role::kTarget))
+      (count_written_zones(*target) > 1 ? old_targets : new_targets).push_back(target);
+    options.target_count = old_targets.size();
+  }
+
+  static size_t count_written_zones(const Node& target) {
+    return std::ranges::count_if(target.drives.front().get_state().zones,
+                                 [](const SimulatedMedia::Zone& zone) { return !zone.writes.empty(); });
+  }
+
+  // Appends two chunks with `old_replica_count` replicas on old targets. Only those targets start with the empty etcd.
+  void append_and_lose_coordinator(size_t old_replica_count) {
+    fail_appends(std::span(old_targets).subspan(old_replica_count));
+    fail_appends(std::span(new_targets).subspan(kReplicaCount - old_replica_count));
+    for (int attempt = 0; attempt < 20 && trip_size < 3 * kChunkSize; ++attempt) append_chunk();
+    ASSERT_EQ(trip_size, 3 * kChunkSize);
+    for (Node* target : new_targets) target->process.crash_process();
+    for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.crash_process();
+    lose_coordinator();
+  }
+
+  void start_nodes(std::span<Node* const> nodes) {
+    for (Node* node : nodes) node->process.start_process();
+    simulator.run_for(5s);
+  }
+
+  void expect_rebuild_with_all_targets() {
+    options.target_count = kTargetCount;
+    expect_rebuild();
+    start_nodes(cluster.get_nodes(Role::kGateway));
+    expect_complete_trip();
+  }
+
+  std::vector<Node*> old_targets;
+  std::vector<Node*> new_targets;
+};
+
+TEST_F(OutdatedTargetCountTest, RefusesIfTheTailLacksReplicas) {
+  append_and_lose_coordinator(/*old_replica_count=*/1);
+  const Result<RebuildReport> report = command.run_command(options);
+  ASSERT_FALSE(report);
+  EXPECT_THAT(report.error().message, testing::HasSubstr("missing in up to 2 failure domains"));
+  start_nodes(new_targets);
+  expect_rebuild_with_all_targets();
+}
+
+TEST_F(OutdatedTargetCountTest, OmittedTargetsKeepTheirZones) {
+  append_and_lose_coordinator(/*old_replica_count=*/0);
+  expect_rebuild();
+  start_nodes(new_targets);
+  const auto is_refused = [](const Node* target) {
+    return target->get_reported_state(target->drives.front()) == pb::DRIVE_STATE_FOREIGN;
+  };
+  EXPECT_GE(std::ranges::count_if(new_targets, is_refused), kReplicaCount);
+  lose_coordinator();
+  expect_rebuild_with_all_targets();
+}
+
+// Expected failure: journal/bugs/rebuild-with-outdated-count.md
+TEST_F(OutdatedTargetCountTest, AcceptsATailThatIsOnlyOnOmittedTargets) {
+  append_and_lose_coordinator(/*old_replica_count=*/0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(command.run_command(options)) << "no refusal", "no refusal");
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
