@@ -109,8 +109,10 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [After a rebuild, deferred replicas of an absent target were never repaired](rebuild-misses-target-of-backing-replicas.md)
 - [A rebuild did not notice unmounted drives in three failure domains](rebuild-misses-unmounted-drives.md)
 - [A second rebuild used the epochs of the first](rebuild-reuses-epochs.md)
+- [`rebuild --declare-lost` left a half-empty cluster unavailable](rebuild-rewrites-whole-tail.md)
 - [A rebuild could select a discarded checkpoint that had one copy](rebuild-selects-discarded-checkpoint.md)
 - [A rebuild undid a change of bucket settings that a client had seen](rebuild-undoes-observed-settings.md)
+- [A rebuild with an outdated `--targets` erased acknowledged writes (partly open)](rebuild-with-outdated-count.md)
 - [A DeleteBucket that got 409 stopped the bucket's expiration](refused-delete-bucket-stops-expiration.md)
 - [SIGHUP and check-config accepted an expired or wrongly signed certificate](reload-accepts-invalid-certificate.md)
 - [`remove --drive 0` hid every later unreadable drive](removed-drive-0-hides-failures.md)
