@@ -9,15 +9,22 @@ namespace {
 
 // A rewrite of the whole tail takes three zones for each one or two that it frees.
 TEST_F(RebuildTest, LeavesCommittedTailOfLostTargetsToRepair) {
-  append_chunks(3);
-  const std::vector<Node*> targets = locate_trip();
+  constexpr int kObjectCount = 50;
+  append_chunks(20);  // Fills the segments that the first checkpoint lists.
+  for (int index = 0; index <= kObjectCount; ++index) put_object(std::to_string(index), 100);
+  const std::vector<Node*> targets = locate_first_segment({kMainBucket, "0"});
   destroy_target(*targets[0]);
   destroy_target(*targets[1]);
   lose_coordinator();
   options.declares_loss = true;
   expect_rebuild();
-  run_until_probe("recovery.record_kept_with_silent_replica", [](Process&) {});
+  int kept_count = 0;
+  simulator.on_probe = [&](Process&, std::string_view name) {
+    if (name == "recovery.record_kept_with_silent_replica") ++kept_count;
+  };
   expect_complete_trip();
+  simulator.on_probe = nullptr;
+  EXPECT_GE(kept_count, kObjectCount);
   run_task(wait_for_redundancy(180s));
   destroy_target(*targets[2]);
   expect_complete_trip();
