@@ -11,5 +11,7 @@ Each ran on real processes, with two gateways and three targets.
 | s3fs in append mode extends a closed trip | s3fs 2026.9.0 got 409 for a trip of 6 MiB. One of 10 bytes became an open object of 11 | Below 5 MiB it sends GET and PUT, and a PUT may replace any object without a hold. The manual now says so |
 | HAProxy ends a stopping gateway's 10 s of draining after 2 s | Nothing; by the configuration | It is a [recorded cost](bugs/paused-gateway-behind-proxy.md). A GET may close early, and an aborted write is repeated |
 
+Version 0.1.0 stored revocations only in etcd, so nothing can restore them if etcd is lost before the upgrade. An independent tester (a model) saw that once, and `zonestore rebuild` now says so.
+
 The other leads were bugs: [queued expirations](bugs/deleted-rule-deletes-objects.md), [an earlier MD5](bugs/md5-etag-matches-recreated-trip.md),
 [an empty last part](bugs/empty-last-part.md) and [an append with a hold](bugs/append-with-hold-exceeds-record.md).

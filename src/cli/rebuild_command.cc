@@ -16,7 +16,7 @@ Task<Result<void>> run_rebuild(NodeEnvironment environment, RebuildOptions optio
   }
   fmt::print(
       "All access keys are disabled. Start the gateways, and run `zonestore key enable ACCESS_KEY_ID` for each key.\n"
-      "Revoked credentials and removed keys stay invalid.\n");
+      "Revoked credentials and removed keys stay invalid, unless etcd was lost under version 0.1.0.\n");
   co_return {};
 }
 
