@@ -142,7 +142,13 @@ class StatusBuilder {
     const auto required_bytes =
         static_cast<double>(summary_.live_bytes + (summary_.has_down_target ? 0 : summary_.missing_bytes));
     const double fill = required_bytes / usable_bytes;
-    const bool refuses_writes = make_cluster_space(state_, summary_).gc().is_out_of_space();
+    const pb::GcSummary gc = make_cluster_space(state_, summary_).gc();
+    const bool refuses_writes = gc.is_out_of_space();
+    if (gc.has_stalled_writes() && !refuses_writes) {
+      add_problem(Health::kDegraded, "writes_stalled",
+                  "writes get 503, because garbage collection frees no zone for them",
+                  "If this persists, check for slow targets, and delete objects or add drives.");
+    }
     if (fill <= kWarningFill && !refuses_writes) return;
     // A small cluster is full below kWarningFill.
     const double growth_factor = std::max(fill, kWarningFill) / kRecommendedFill;
@@ -150,7 +156,8 @@ class StatusBuilder {
                 fmt::format("three copies of the live data need {:.1f}% of the usable capacity{}", 100 * fill,
                             refuses_writes ? ", and writes get 507" : ""),
                 fmt::format("Delete objects, or add {:.0f} MiB of drives to the smallest failure domains to return "
-                            "to {:.0f}%.",
+                            "to {:.0f}%. The key of a deleted object that had appends keeps its space for 193 hours, "
+                            "or until its bucket is deleted.",
                             (growth_factor - 1) * usable_bytes / kBytesPerMebibyte, 100 * fill / growth_factor));
   }
 

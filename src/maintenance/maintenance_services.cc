@@ -32,6 +32,7 @@ void MaintenanceServices::fill_report(pb::NodeReport& report) const {
   }
   if (throttle_.has_reported_no_space()) report.mutable_gc()->set_is_out_of_space(true);
   if (throttle_.has_recent_backlog()) report.mutable_gc()->set_has_space_backlog(true);
+  if (throttle_.has_stalled_writes()) report.mutable_gc()->set_has_stalled_writes(true);
 }
 
 void MaintenanceServices::apply_directives(const pb::Directives& directives) {

@@ -29,6 +29,8 @@ class WriteThrottle {
   bool has_reported_no_space() const { return services_.runtime.get_time() < no_space_end_time_; }
   // The same after a write has waited for a quarter of its limit.
   bool has_recent_backlog() const { return services_.runtime.get_time() < backlog_end_time_; }
+  // The same after a write has failed with kOverloaded, if none has been admitted since or in the seconds before.
+  bool has_stalled_writes() const { return services_.runtime.get_time() < stall_end_time_; }
 
  private:
   struct Wait {
@@ -55,6 +57,7 @@ class WriteThrottle {
   TimePoint admission_time_ = TimePoint::min();  // Of the last write with a payload.
   TimePoint no_space_end_time_ = TimePoint::min();
   TimePoint backlog_end_time_ = TimePoint::min();
+  TimePoint stall_end_time_ = TimePoint::min();
   ArrivalTimes arrival_times_;
   std::multimap<TimePoint, Condition*> queue_;  // The waiting writes, by the arrival of their first attempt.
 };

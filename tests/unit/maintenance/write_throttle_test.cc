@@ -93,6 +93,19 @@ TEST_F(WriteThrottleTest, WriteNeedsReservedSpaceWhateverTheEstimate) {
   EXPECT_TRUE(admit_write());
 }
 
+TEST_F(WriteThrottleTest, LastingRefusalsAreReportedAsAStall) {
+  EXPECT_TRUE(admit_write());
+  reserved.is_exhausted = true;
+  for (int index = 0; index < 5; ++index) {
+    EXPECT_FALSE(throttle.has_stalled_writes());
+    EXPECT_TRUE(has_error(admit_write(std::to_string(index)), ErrorCode::kOverloaded));
+  }
+  EXPECT_TRUE(throttle.has_stalled_writes());
+  reserved.is_exhausted = false;
+  EXPECT_TRUE(admit_write());
+  EXPECT_FALSE(throttle.has_stalled_writes());
+}
+
 TEST_F(WriteThrottleTest, RetriesWithoutThreeFailureDomainsDoNotCause507) {
   pb::ClusterSpace cluster = space.get_cluster_space();
   cluster.set_live_bytes(0);

@@ -1,0 +1,76 @@
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "simulation/runner/test_harness.h"
+#include "simulation/tests/scenario_seed.h"
+#include "simulation/workload/workload.h"
+
+namespace zonestore::simulation {
+namespace {
+
+// Trips with long keys and tiny bodies, whose tombstones take almost as much of the index as the trips did.
+class DeletedTripsTest : public testing::Test, public TestHarness {
+ protected:
+  DeletedTripsTest()
+      : TestHarness(get_scenario_seed(/*default_seed=*/3),
+                    {.gateway_count = 1,
+                     .target_count = 3,
+                     .failure_domain_count = 3,
+                     .geometry{.zone_count = 24, .zone_capacity_bytes = 256 << 10}},
+                    get_scenario_trace_level()) {
+    run_task(create_bucket(kMainBucket));
+  }
+
+  void TearDown() override { EXPECT_EQ(simulator.get_violation().value_or(""), ""); }
+
+  static Task<> run_clients(std::function<Task<>()> run_client) {
+    TaskScope scope;
+    for (int count = 0; count < 8; ++count) scope.spawn(run_client());
+    co_await scope.join_tasks();
+  }
+
+  // Like devices that start new trips, the clients repeat no key.
+  void fill_cluster() {
+    Duration success_time = simulator.get_time();
+    run_task(run_clients([&]() -> Task<> {
+      while (true) {
+        names.push_back({kMainBucket, fmt::format("{:x<1000}", simulator.get_random().draw_bits())});
+        const Request append{.kind = RequestKind::kAppend, .body = make_body(client.allocate_id(), 10)};
+        const Response response = co_await client.execute_request(names.back(), append);
+        if (response.has_error(ErrorCode::kNoSpace)) co_return;
+        if (!response.error) success_time = simulator.get_time();
+        if (simulator.get_time() < success_time + 15s) continue;
+        ADD_FAILURE() << "neither a success nor kNoSpace for 15 s: " << response.error.value_or(Error()).message;
+        co_return;
+      }
+    }));
+  }
+
+  void delete_trips() {
+    run_task(run_clients([&]() -> Task<> {
+      while (!names.empty()) {
+        const ObjectName name = std::move(names.back());
+        names.pop_back();
+        co_await retry_until_definite("delete a trip", 10s,
+                                      [&] { return client.execute_request(name, {.kind = RequestKind::kDelete}); });
+      }
+    }));
+  }
+
+  double get_fill() { return run_task(cluster.get_admin_client().get_status()).value().fill(); }
+
+  std::vector<ObjectName> names;
+};
+
+TEST_F(DeletedTripsTest, AppendsSucceedOrGet507) {
+  for (int round = 0; round < 6 && !HasFailure(); ++round) {
+    for (int count = 0; count < 2 && !HasFailure(); ++count) {
+      fill_cluster();
+      simulator.run_for(500ms);
+    }
+    delete_trips();
+  }
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
