@@ -161,6 +161,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A suspended owner executed a delayed mutation](suspended-owner-executes-late-mutation.md)
 - [Tags used up a full cluster's reserve, and no DELETE succeeded again](tags-block-deletes.md)
 - [The key of TLS session tickets was never replaced](ticket-key-never-replaced.md)
+- [Tombstones keep an empty cluster full (open for buckets that still exist)](tombstones-keep-cluster-full.md)
 - [The health was `ok` while a replaced etcd member was still a learner](unpromoted-learner-is-healthy.md)
 - [A full cluster answered 503 for minutes, with health `ok`](unreclaimable-garbage-prevents-507.md)
 - [A rolling upgrade refused changes of buckets](upgrade-refuses-bucket-changes.md)

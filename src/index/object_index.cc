@@ -138,6 +138,12 @@ void ObjectIndex::remove_recent_object(std::string_view key, int64_t modified_ms
                                         .flags = lsm::kHasModificationTime});
 }
 
+void ObjectIndex::add_deleted_bucket(uint64_t bucket_id) { implementation_->runs.add_deleted_bucket(bucket_id); }
+
+bool ObjectIndex::is_bucket_deleted(uint64_t bucket_id) const {
+  return implementation_->runs.is_bucket_deleted(bucket_id);
+}
+
 void ObjectIndex::put_chunk(std::string_view key, StreamId id, uint64_t offset, RecordLocation location,
                             const RecordLocation* earlier_location) {
   Implementation& state = *implementation_;

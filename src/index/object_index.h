@@ -111,6 +111,9 @@ class ObjectIndex {
   void remove_object(std::string_view key, std::optional<int64_t> deleted_ms, uint64_t append_stamp = 0);
   // find_key() reports `modified_ms` at least until its second has passed, or until the next put_object().
   void remove_recent_object(std::string_view key, int64_t modified_ms);
+  // Ends the retention of the bucket's deletion times. An IndexCheckpoint does not store that.
+  void add_deleted_bucket(uint64_t bucket_id);
+  bool is_bucket_deleted(uint64_t bucket_id) const;
   // Adds a chunk, or changes the location of the chunk at `offset`. It may precede the put_object() of its version.
   // `earlier_location`, if not null, is one that the chunk has had. If it is still live, it saves a search.
   void put_chunk(std::string_view key, StreamId id, uint64_t offset, RecordLocation location,

@@ -26,6 +26,21 @@ Task<Result<void>> load_pending_blocks(TableStore& store, BlockList& pending) {
   co_return {};
 }
 
+// Omits the blocks that span buckets, so a merge discards every entry that this counts.
+uint64_t count_timed_deletions(const Table& table, const std::set<uint64_t>& bucket_ids) {
+  const BlockList& blocks = table.sections[kContentSection];
+  if (bucket_ids.empty() || table.summary.timed_deletion_count == 0) return 0;
+  const auto first_id = bucket_ids.lower_bound(get_bucket_id(blocks.front()->metadata.first_name));
+  if (first_id == bucket_ids.end() || *first_id > get_bucket_id(blocks.back()->metadata.last_name)) return 0;
+  uint64_t deletion_count = 0;
+  for (const auto& block : blocks) {
+    const uint64_t bucket_id = get_bucket_id(block->metadata.first_name);
+    if (bucket_id == get_bucket_id(block->metadata.last_name) && bucket_ids.contains(bucket_id))
+      deletion_count += block->metadata.summary.timed_deletion_count;
+  }
+  return deletion_count;
+}
+
 }  // namespace
 
 RunSet::RunSet(Runtime& runtime, TableStore& store, pb::KeyInterval interval, IndexOptions options,
@@ -53,7 +68,7 @@ IndexCheckpoint RunSet::create_checkpoint() const {
 
 Task<Result<void>> RunSet::open_runs(std::vector<IndexSource> sources) {
   ZS_CO_ASSIGN(runs_, co_await store_.open_runs(std::move(sources), interval_));
-  on_change_();
+  notify_change();
   co_return {};
 }
 
@@ -74,7 +89,10 @@ Task<Result<void>> RunSet::load_all_blocks() {
 }
 
 Task<Result<void>> RunSet::add_run(LayerList memtables) {
-  MergeInput input{.layers = std::move(memtables), .interval = interval_, .includes_oldest_layer = runs_.empty()};
+  MergeInput input{.layers = std::move(memtables),
+                   .interval = interval_,
+                   .includes_oldest_layer = runs_.empty(),
+                   .deleted_bucket_ids = &deleted_bucket_ids_};
   TableList tables;
   while (tables.empty() || tables.back()->interval.end() != interval_.end()) {
     ZS_CO_ASSIGN(TablePointer table, co_await store_.write_table(co_await build_table(runtime_, input, options_)));
@@ -83,7 +101,7 @@ Task<Result<void>> RunSet::add_run(LayerList memtables) {
   }
   auto run = std::make_shared<Run>(std::move(tables));
   if (!run->get_tables().empty()) runs_.push_back(std::move(run));
-  on_change_();
+  notify_change();
   co_return {};
 }
 
@@ -114,7 +132,7 @@ Task<Result<bool>> RunSet::relocate_blocks(SegmentId segment_id) {
       if (!table->segment_ids.contains(segment_id)) continue;
       ZS_CO_ASSIGN(const TablePointer copy, co_await store_.relocate_table(*table, segment_id));
       runs_[index] = runs_[index]->replace_interval(copy->interval, copy);
-      on_change_();
+      notify_change();
       ZS_PROBE("index.table_relocated");
       has_relocated = true;
     }
@@ -129,7 +147,8 @@ Task<Result<void>> RunSet::merge_next_table(size_t max_table_bytes) {
   options.table_bytes = std::min(options.table_bytes, max_table_bytes);
   const MergeJob job = jobs_.back();
   MergeInput input{.interval = make_interval(job.next_name, interval_.end()),
-                   .includes_oldest_layer = job.first_index == 0};
+                   .includes_oldest_layer = job.first_index == 0,
+                   .deleted_bucket_ids = &deleted_bucket_ids_};
   for (size_t index = job.end_index; index > job.first_index; --index) input.layers.push_back(runs_[index - 1]);
   ZS_CO_ASSIGN(const TablePointer table,
                co_await store_.write_table(co_await build_table(runtime_, std::move(input), options)));
@@ -146,7 +165,7 @@ Task<Result<void>> RunSet::merge_next_table(size_t max_table_bytes) {
     jobs_.back().next_name = table->interval.end();
     schedule_size_merge(job.end_index);
   }
-  on_change_();
+  notify_change();
   ZS_PROBE("index.table_merged");
   co_return {};
 }
@@ -162,13 +181,35 @@ void RunSet::schedule_size_merge(size_t min_index) {
   }
 }
 
+void RunSet::add_deleted_bucket(uint64_t bucket_id) {
+  deleted_bucket_ids_.insert(bucket_id);
+  obsolete_deletion_counts_.clear();
+}
+
+void RunSet::notify_change() {
+  obsolete_deletion_counts_.clear();
+  on_change_();
+}
+
+const std::vector<uint64_t>& RunSet::get_obsolete_deletion_counts() const {
+  if (!obsolete_deletion_counts_.empty()) return obsolete_deletion_counts_;
+  for (const auto& run : runs_) {
+    for (const TablePointer& table : run->get_tables())
+      obsolete_deletion_counts_.push_back(count_timed_deletions(*table, deleted_bucket_ids_));
+  }
+  return obsolete_deletion_counts_;
+}
+
 RunSet::EntryCounts RunSet::count_entries(uint64_t live_count) const {
   const EntrySummary total = get_summary();
   const int64_t expiry_cutoff_ms = runtime_.get_min_unix_time_ms() - kDeletionRetentionMs;
   uint64_t expired_count = 0;
+  auto obsolete_count = get_obsolete_deletion_counts().begin();
   for (const auto& run : runs_) {
     for (const TablePointer& table : run->get_tables()) {
-      if (table->summary.latest_deletion_ms < expiry_cutoff_ms) expired_count += table->summary.timed_deletion_count;
+      const EntrySummary& summary = table->summary;
+      expired_count += summary.latest_deletion_ms < expiry_cutoff_ms ? summary.timed_deletion_count : *obsolete_count;
+      ++obsolete_count;
     }
   }
   const uint64_t stored_count = total.object_count + total.chunk_count;

@@ -35,6 +35,8 @@ class RunSet {
   uint64_t count_unmerged_bytes() const;
   void request_relocation(SegmentId segment_id) { relocated_segments_.insert(segment_id); }
   void cancel_relocations() { relocated_segments_.clear(); }
+  void add_deleted_bucket(uint64_t bucket_id);
+  bool is_bucket_deleted(uint64_t bucket_id) const { return deleted_bucket_ids_.contains(bucket_id); }
 
  private:
   // Moves the entries of the runs in [first_index, end_index) into the first of them, one table at a time.
@@ -52,6 +54,8 @@ class RunSet {
   Task<Result<bool>> relocate_blocks(SegmentId segment_id);
   Task<Result<void>> merge_next_table(size_t max_table_bytes);
   void schedule_size_merge(size_t min_index);
+  void notify_change();
+  const std::vector<uint64_t>& get_obsolete_deletion_counts() const;
   EntryCounts count_entries(uint64_t live_count) const;
   bool has_excess_garbage(uint64_t live_count) const;
 
@@ -64,6 +68,9 @@ class RunSet {
   // A stack: a merge of newer runs preempts a long merge, so that checkpoints do not accumulate behind it.
   std::vector<MergeJob> jobs_;
   std::set<SegmentId> relocated_segments_;
+  std::set<uint64_t> deleted_bucket_ids_;
+  // For each table of each run, the timed deletions in blocks of a deleted bucket. Empty after a change.
+  mutable std::vector<uint64_t> obsolete_deletion_counts_;
 };
 
 }  // namespace zonestore::lsm

@@ -62,11 +62,17 @@ class TableBuilder {
   }
 
  private:
+  bool is_deletion_expired(const Entry& entry) const {
+    return entry.value.time_ms < expiry_cutoff_ms_ ||
+           (input_.deleted_bucket_ids != nullptr && entry.key.name.size() >= kBucketIdSize &&
+            input_.deleted_bucket_ids->contains(get_bucket_id(entry.key.name)));
+  }
+
   bool is_obsolete(const Entry& entry) {
     const EntryValue& value = entry.value;
     if (value.type == ValueType::kChunk) return false;
     if (is_tombstone(value)) return input_.includes_oldest_layer;
-    if (value.type == ValueType::kDeletion) return input_.includes_oldest_layer && value.time_ms < expiry_cutoff_ms_;
+    if (value.type == ValueType::kDeletion) return input_.includes_oldest_layer && is_deletion_expired(entry);
     return value.type == ValueType::kUpload &&
            Lookup(input_.layers, missing_).is_stream_dropped(entry.key.name, entry.key.position.id);
   }

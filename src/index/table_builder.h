@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "index/layer.h"
 #include "index/table.h"
 
@@ -12,6 +14,7 @@ struct MergeInput {
   LayerList layers;  // Consecutive in age, immutable and resident.
   pb::KeyInterval interval;
   bool includes_oldest_layer = false;  // If so, tombstones have nothing left to hide and are omitted.
+  const std::set<uint64_t>* deleted_bucket_ids = nullptr;  // Their deletion times count as expired.
 };
 
 // Merges the entries from the start of the interval into one table of about `options.table_bytes`, in short steps. The

@@ -57,6 +57,7 @@ bool CommittedState::is_bucket_closed(uint64_t bucket_id, uint64_t generation) c
 void CommittedState::close_bucket(const pb::ClosedBucket& bucket) {
   uint64_t& generation = closed_generations_[bucket.bucket_id()];
   generation = std::max(generation, bucket.generation());
+  if (bucket.is_deleted()) index_.add_deleted_bucket(bucket.bucket_id());
 }
 
 void CommittedState::load_tables(pb::Manifest& manifest, const pb::KeyInterval& interval) {
@@ -74,6 +75,7 @@ void CommittedState::save_closed_buckets(pb::Manifest& manifest) const {
     pb::ClosedBucket& bucket = *manifest.add_closed_buckets();
     bucket.set_bucket_id(bucket_id);
     bucket.set_generation(generation);
+    bucket.set_is_deleted(index_.is_bucket_deleted(bucket_id));
   }
 }
 

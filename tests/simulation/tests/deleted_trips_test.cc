@@ -8,6 +8,8 @@
 namespace zonestore::simulation {
 namespace {
 
+constexpr double kMaxEmptyFill = 0.02;
+
 // Trips with long keys and tiny bodies, whose tombstones take almost as much of the index as the trips did.
 class DeletedTripsTest : public testing::Test, public TestHarness {
  protected:
@@ -70,6 +72,29 @@ TEST_F(DeletedTripsTest, AppendsSucceedOrGet507) {
     }
     delete_trips();
   }
+}
+
+TEST_F(DeletedTripsTest, DeleteBucketFreesTombstones) {
+  fill_cluster();
+  delete_trips();
+  simulator.run_for(40s);
+  ASSERT_GT(get_fill(), kMaxEmptyFill);
+  ASSERT_EQ(run_task(client.execute_bucket_request(kMainBucket, RequestKind::kDelete)).outcome, Outcome::kSucceeded);
+  Process& owner = get_gateway(/*is_owner=*/true).process;
+  owner.crash_process();
+  owner.start_process();
+  simulator.run_for(40s);
+  EXPECT_LE(get_fill(), kMaxEmptyFill);
+}
+
+// An expected failure: journal/bugs/tombstones-keep-cluster-full.md
+TEST_F(DeletedTripsTest, TombstonesOfALiveBucketKeepTheirSpace) {
+  fill_cluster();
+  delete_trips();
+  simulator.run_for(40s);
+  const double fill = get_fill();
+  EXPECT_LT(fill, 0.3);  // The records of the trips are freed.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(fill, kMaxEmptyFill), "kMaxEmptyFill");
 }
 
 }  // namespace
