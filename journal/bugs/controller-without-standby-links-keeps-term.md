@@ -8,7 +8,10 @@
 
 **Fix.** It also resigns if no standby answers while fewer than three failure domains are writable, provided that etcd shows a running standby. The tester's script then waited 3.0 s.
 
+An independent tester (a model) of that fix showed a regression. While only two domains were up, a connected controller alternated with an isolated one, and their terms doubled.
+Writes resumed 58 s after the third domain's return. The timeout of a controller that reaches no standby, and misses most nodes or all gateways, now doubles only once.
+
 **Rejected.** Resigning for any silent node: a standby that is cut off with one failure domain would take the term from a controller that can work.
 So such a controller still declares targets down if writes continue without them.
 
-**Test.** `ResignationTest.ControllerThatReachesNoStandbyAndTooFewTargetsResigns`.
+**Tests.** `ResignationTest.ControllerThatReachesNoStandbyAndTooFewTargetsResigns` and `IsolatedStandbyGetsOnlyShortTerms`.

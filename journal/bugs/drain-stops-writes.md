@@ -8,6 +8,8 @@
 
 **Fix.** The controller refuses a drain after which fewer than three failure domains would have a writable drive. `undrain` is never refused.
 
+An independent tester (a model) of that fix passed its check with two concurrent drains. The controller now executes such commands one at a time.
+
 **Cost.** No target can be drained while writes are stopped for another reason.
 
-**Test.** `MembershipTest.RefusesADrainThatWouldStopWrites`.
+**Tests.** `MembershipTest.RefusesADrainThatWouldStopWrites` and `RefusesOneOfTwoConcurrentDrains`.

@@ -99,8 +99,10 @@ std::optional<uint32_t> ActiveController::decide_resignation() {
   // A controller that hears no node has no work that a resignation would interrupt, so this timeout never doubles.
   if (detector_.get_silence_time() >= detector_.get_isolation_timeout()) return 0;
   const uint32_t resignation_count = election_.get_record().resignation_count();
-  // No other controller may be better connected. The doubling then lets terms become long.
-  const int factor = 1 << std::min(resignation_count, kMaxResignationDoublings);
+  // No other controller may be better connected. The doubling then lets terms become long. An isolated controller
+  // is unlikely to be the best one, so its terms only suffice for a failover.
+  const bool is_isolated = connectivity_.is_isolated(/*hears_most_nodes=*/detector_.get_isolation_time() == Duration());
+  const int factor = 1 << std::min(resignation_count, is_isolated ? 1 : kMaxResignationDoublings);
   if (disconnected_time < factor * detector_.get_isolation_timeout()) return std::nullopt;
   log_warning("this controller {}", state_.link_failure_time ? "is not connected to nodes that another one reaches"
                                                              : "hears too few gateways or targets");

@@ -114,7 +114,7 @@ std::vector<Member> ConnectivityCheck::select_suspects() {
 Task<> ConnectivityCheck::check_suspects(std::vector<Member> suspects) {
   if (suspects.empty()) {
     disconnected_ids_.clear();
-    are_failures_confirmed_ = false;
+    are_failures_confirmed_ = are_standbys_silent_ = false;
     node_loss_time_.reset();
     co_return;
   }
@@ -151,12 +151,17 @@ Task<> ConnectivityCheck::check_suspects(std::vector<Member> suspects) {
     if (is_running && (!is_reached || loses_heartbeats)) disconnected_ids_.push_back(suspect.id);
   }
   are_failures_confirmed_ = has_answer && !has_silent_standby && disconnected_ids_.empty();
+  are_standbys_silent_ = has_silent_standby && !has_answer;
   const bool misses_required_nodes = misses_all_gateways(state_) || (!has_answer && !can_commit_records(state_));
   if (!has_silent_standby || !misses_required_nodes) {
     node_loss_time_.reset();
   } else if (!node_loss_time_) {
     node_loss_time_ = state_.uptime;
   }
+}
+
+bool ConnectivityCheck::is_isolated(bool hears_most_nodes) const {
+  return are_standbys_silent_ && (!hears_most_nodes || misses_all_gateways(state_));
 }
 
 void ConnectivityCheck::add_problems(pb::ClusterStatus& status) const {

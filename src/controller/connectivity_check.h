@@ -24,6 +24,8 @@ class ConnectivityCheck {
   // Returns for how long it has heard no gateway, or too few targets for a write, while a standby that might hear them
   // has not answered.
   Duration get_node_loss_duration() const { return state_.uptime - node_loss_time_.value_or(state_.uptime); }
+  // Returns whether no standby answers, and this controller also misses most nodes or all gateways.
+  bool is_isolated(bool hears_most_nodes) const;
   // Reports the failed links of this controller, and those between gateways and etcd.
   void add_problems(pb::ClusterStatus& status) const;
 
@@ -38,6 +40,7 @@ class ConnectivityCheck {
   std::vector<MemberId> disconnected_ids_;  // The last round's members that are connected only to a standby.
   uint32_t last_suspect_node_id_ = 0;
   bool are_failures_confirmed_ = false;
+  bool are_standbys_silent_ = false;
   std::optional<Duration> node_loss_time_;
 };
 

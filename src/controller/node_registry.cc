@@ -178,6 +178,7 @@ Task<bool> NodeRegistry::is_process_running(std::string address, uint64_t boot_i
 }
 
 Task<Result<pb::AdministerNodeResponse>> NodeRegistry::administer_node(pb::AdministerNodeRequest request) {
+  const Semaphore::Permit permit = co_await administration_lock_.acquire();
   const uint32_t node_id = compute_node_id(request.node_name());
   ZS_CO_TRY(co_await reload_node(node_id));
   if (!state_.nodes.contains(node_id) || state_.nodes[node_id].record.name() != request.node_name()) {

@@ -36,6 +36,7 @@ class NodeRegistry {
   static constexpr uint64_t kMaxConcurrentRegistrations = 32;
 
   ClusterState& state_;
+  Semaphore administration_lock_{1};  // A drain's check depends on the other nodes.
   Semaphore registration_slots_{kMaxConcurrentRegistrations};
   // The threads of a gateway write one record, so their concurrent registrations would conflict.
   std::map<uint32_t, Semaphore> registration_mutexes_;

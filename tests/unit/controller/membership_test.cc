@@ -254,6 +254,14 @@ TEST_F(MembershipTest, RefusesADrainThatWouldStopWrites) {
   EXPECT_NE(get_status().health(), "unavailable");
 }
 
+TEST_F(MembershipTest, RefusesOneOfTwoConcurrentDrains) {
+  start_cluster({.target_count = 4});
+  std::vector<Task<Result<void>>> drains;
+  for (const char* name : {"target-0", "target-1"}) drains.push_back(admin_.drain_node(name));
+  const std::vector<Result<void>> results = runtime_.run_task(when_all(std::move(drains)));
+  EXPECT_NE(results[0].has_value(), results[1].has_value());
+}
+
 TEST_F(MembershipTest, DrainsOneDrive) {
   start_cluster({});
   const pb::Replica replica = make_replica("target-1");

@@ -109,6 +109,20 @@ TEST_F(ResignationTest, ControllerThatReachesNoStandbyAndTooFewTargetsResigns) {
   EXPECT_EQ(get_node_state("target-0"), "up");
 }
 
+TEST_F(ResignationTest, IsolatedStandbyGetsOnlyShortTerms) {
+  start_cluster({.target_count = 4, .controller_count = 2, .range_count = 3});
+  const std::string standby = get_active_controller() == "controller-0" ? "controller-1" : "controller-0";
+  const std::set<std::string> isolated = {standby, "target-3"};
+  network_.select_fault = [&](const std::string& source, const std::string& destination, uint16_t) {
+    return isolated.contains(source) == isolated.contains(destination) ? Fault::kNone : Fault::kDropRequest;
+  };
+  kill_node("target-2");
+  for (int count = 0; count < 100; ++count) {
+    runtime_.run_for(1s);
+    ASSERT_TRUE(wait_until([&] { return get_active_controller() != standby; }, 6s));
+  }
+}
+
 TEST_F(ResignationTest, ControllerKeepsItsTermIfStandbysConfirmThatMostNodesHaveCrashed) {
   start_cluster({.gateway_count = 9, .target_count = 5, .controller_count = 3, .range_count = 20});
   const uint64_t term = get_status().controller_term();
