@@ -105,8 +105,8 @@ def test_stalled_clients_do_not_starve_others(start_cluster):
             return stack.enter_context(raw_client.start_request(method, f"/{BUCKET}/trip", headers))
 
         oldest_sender = start_stalled_request("PUT", len(content))
-        # Together these exceed the default large_body_budget_bytes.
-        for arguments in [("GET", 0)] * 30 + [("PUT", len(content))] * 270:
+        # Together these exceed the default large_body_budget_bytes. The GETs are last, so that they use up its reserve.
+        for arguments in [("PUT", len(content))] * 270 + [("GET", 0)] * 30:
             start_stalled_request(*arguments)
         assert append_object(client, BUCKET, "open", 0, b"a")["ResponseMetadata"]["RetryAttempts"] == 0
         assert read_object(client, BUCKET, "trip") == content
