@@ -85,7 +85,9 @@ TEST_F(RollbackSpaceTest, RebuildSucceedsAfterTheResets) {
   run_until_probe("recovery.records_rewritten", [](Process&) {});
   lose_coordinator();
   // The replicas that the old drive lacks could also be on a target that the count omits.
-  EXPECT_TRUE(has_error(command.run_command(options), ErrorCode::kInvalidArgument));
+  const auto refusal = command.run_command(options);
+  ASSERT_TRUE(has_error(refusal, ErrorCode::kInvalidArgument));
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr("a log replica on an unknown target"));
   options.declares_loss = true;
   expect_rebuild();
   expect_recovery();
