@@ -10,8 +10,9 @@
 
 An independent tester (a model) of that fix showed a regression. While only two domains were up, a connected controller alternated with an isolated one, and their terms doubled.
 Writes resumed 58 s after the third domain's return. The timeout of a controller that reaches no standby, and misses most nodes or all gateways, now doubles only once.
+The next tester showed that two such controllers then alternated every 5 s, so no grace period ended and nothing was repaired. The limit now applies only to one that lacks all gateways or a third domain.
 
 **Rejected.** Resigning for any silent node: a standby that is cut off with one failure domain would take the term from a controller that can work.
 So such a controller still declares targets down if writes continue without them.
 
-**Tests.** `ResignationTest.ControllerThatReachesNoStandbyAndTooFewTargetsResigns` and `IsolatedStandbyGetsOnlyShortTerms`.
+**Tests.** `ResignationTest.ControllerThatReachesNoStandbyAndTooFewTargetsResigns`, `IsolatedStandbyGetsOnlyShortTerms` and `TermsBecomeLongIfDisconnectedControllersCanBothWork`.

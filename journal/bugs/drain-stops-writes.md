@@ -9,7 +9,8 @@
 **Fix.** The controller refuses a drain after which fewer than three failure domains would have a writable drive. `undrain` is never refused.
 
 An independent tester (a model) of that fix passed its check with two concurrent drains. The controller now executes such commands one at a time.
+The next tester passed it again by dropping etcd's reply to the first drain, so each command first reloads the previous one's node. A write that etcd applies after that reload is not seen.
 
 **Cost.** No target can be drained while writes are stopped for another reason.
 
-**Tests.** `MembershipTest.RefusesADrainThatWouldStopWrites` and `RefusesOneOfTwoConcurrentDrains`.
+**Tests.** `MembershipTest.RefusesADrainThatWouldStopWrites`, `RefusesOneOfTwoConcurrentDrains` and `DrainWithAnUnknownOutcomeCountsForTheNextOne`.

@@ -161,7 +161,7 @@ Task<> ConnectivityCheck::check_suspects(std::vector<Member> suspects) {
 }
 
 bool ConnectivityCheck::is_isolated(bool hears_most_nodes) const {
-  return are_standbys_silent_ && (!hears_most_nodes || misses_all_gateways(state_));
+  return are_standbys_silent_ && (misses_all_gateways(state_) || (!hears_most_nodes && !can_commit_records(state_)));
 }
 
 void ConnectivityCheck::add_problems(pb::ClusterStatus& status) const {

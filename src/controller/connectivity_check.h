@@ -24,7 +24,8 @@ class ConnectivityCheck {
   // Returns for how long it has heard no gateway, or too few targets for a write, while a standby that might hear them
   // has not answered.
   Duration get_node_loss_duration() const { return state_.uptime - node_loss_time_.value_or(state_.uptime); }
-  // Returns whether no standby answers, and this controller also misses most nodes or all gateways.
+  // Returns whether no standby answers, and this controller also misses all gateways, or most nodes and a third failure
+  // domain.
   bool is_isolated(bool hears_most_nodes) const;
   // Reports the failed links of this controller, and those between gateways and etcd.
   void add_problems(pb::ClusterStatus& status) const;

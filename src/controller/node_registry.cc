@@ -179,7 +179,9 @@ Task<bool> NodeRegistry::is_process_running(std::string address, uint64_t boot_i
 
 Task<Result<pb::AdministerNodeResponse>> NodeRegistry::administer_node(pb::AdministerNodeRequest request) {
   const Semaphore::Permit permit = co_await administration_lock_.acquire();
-  const uint32_t node_id = compute_node_id(request.node_name());
+  // The previous command's write may have had an unknown outcome.
+  if (last_administered_id_ != 0) ZS_CO_TRY(co_await reload_node(last_administered_id_));
+  const uint32_t node_id = last_administered_id_ = compute_node_id(request.node_name());
   ZS_CO_TRY(co_await reload_node(node_id));
   if (!state_.nodes.contains(node_id) || state_.nodes[node_id].record.name() != request.node_name()) {
     co_return make_error(ErrorCode::kNotFound, "no node has name={}", request.node_name());

@@ -37,6 +37,7 @@ class NodeRegistry {
 
   ClusterState& state_;
   Semaphore administration_lock_{1};  // A drain's check depends on the other nodes.
+  uint32_t last_administered_id_ = 0;
   Semaphore registration_slots_{kMaxConcurrentRegistrations};
   // The threads of a gateway write one record, so their concurrent registrations would conflict.
   std::map<uint32_t, Semaphore> registration_mutexes_;

@@ -27,12 +27,15 @@ class MemoryCoordinator : public Coordinator {
   Task<Result<int64_t>> commit_transaction(CoordinatorTransaction transaction) override {
     CoordinatorState::check_etcd_limits(transaction);  // Also without a quorum.
     ZS_CO_TRY(co_await wait_for_quorum());
-    co_return state_.commit_transaction(transaction);
+    const Result<int64_t> revision = state_.commit_transaction(transaction);
+    if (transaction.writes.empty() || transaction.writes.front().key != lost_reply_key_) co_return revision;
+    co_return make_error(ErrorCode::kTimeout, "the reply for key={} was lost", std::exchange(lost_reply_key_, {}));
   }
 
   CoordinatorEntry get_entry(const std::string& key) const { return state_.read_key(key); }
   CoordinatorState& get_state() { return state_; }
   void set_available(bool is_available) { is_available_ = is_available; }
+  void drop_next_write_reply(std::string key) { lost_reply_key_ = std::move(key); }
 
  private:
   Task<Result<void>> wait_for_quorum() {
@@ -45,6 +48,7 @@ class MemoryCoordinator : public Coordinator {
   Duration latency_;
   CoordinatorState state_;
   bool is_available_ = true;
+  std::string lost_reply_key_;
 };
 
 }  // namespace zonestore

@@ -1,3 +1,5 @@
+#include "cluster/coordinator_keys.h"
+#include "cluster/node_id.h"
 #include "unit/controller/controller_fixture.h"
 
 namespace zonestore {
@@ -260,6 +262,19 @@ TEST_F(MembershipTest, RefusesOneOfTwoConcurrentDrains) {
   for (const char* name : {"target-0", "target-1"}) drains.push_back(admin_.drain_node(name));
   const std::vector<Result<void>> results = runtime_.run_task(when_all(std::move(drains)));
   EXPECT_NE(results[0].has_value(), results[1].has_value());
+}
+
+TEST_F(MembershipTest, DrainWithAnUnknownOutcomeCountsForTheNextOne) {
+  start_cluster({.target_count = 4});
+  coordinator_.drop_next_write_reply(make_node_key(compute_node_id("target-0")));
+  const auto drain_later = [&]() -> Task<Result<void>> {
+    co_await runtime_.sleep_for(2ms);
+    co_return co_await admin_.drain_node("target-1");
+  };
+  std::vector<Task<Result<void>>> drains;
+  drains.push_back(admin_.drain_node("target-0"));
+  drains.push_back(drain_later());
+  EXPECT_TRUE(has_error(runtime_.run_task(when_all(std::move(drains)))[1], ErrorCode::kInvalidArgument));
 }
 
 TEST_F(MembershipTest, DrainsOneDrive) {

@@ -123,6 +123,15 @@ TEST_F(ResignationTest, IsolatedStandbyGetsOnlyShortTerms) {
   }
 }
 
+TEST_F(ResignationTest, TermsBecomeLongIfDisconnectedControllersCanBothWork) {
+  start_cluster({.gateway_count = 6, .target_count = 4, .controller_count = 2, .range_count = 3});
+  partition_nodes("controller-0", "controller-1");
+  for (int index = 1; index < 6; ++index) kill_node(fmt::format("gateway-{}", index));
+  kill_node("target-3");
+  runtime_.run_for(5min);
+  EXPECT_LT(get_status().controller_term(), 12);
+}
+
 TEST_F(ResignationTest, ControllerKeepsItsTermIfStandbysConfirmThatMostNodesHaveCrashed) {
   start_cluster({.gateway_count = 9, .target_count = 5, .controller_count = 3, .range_count = 20});
   const uint64_t term = get_status().controller_term();
