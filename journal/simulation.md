@@ -311,6 +311,9 @@ seed=30013200 FAILED at time=246.889396s: failed to restore three copies within 
 | The same | 15,000 from 110,015,000 | 110019694, 110019798, 110020910, 110029669, 110029845 |
 | d3ec1f0, with those and [the blocked merge](bugs/deletes-wait-for-a-blocked-merge.md) | 2,000 `--full` from 110,110,000 | None |
 | dc80403, with those and [foreign drives](bugs/foreign-drive-excuses-a-replica.md) | 4,000 from 110,030,000 | None |
+| 1ca45ff | 25,000 from 140,000,000; 1,500 `--full` from 141,000,000; 4,000 `--takeovers` from 142,000,000 | 140003423 |
+| 242aae1 | 6,000 `--rebuilds` from 143,000,000 | None |
+| 4a65e11 | 20,000 from 150,000,000; 2,000 `--full` from 151,000,000 | 151000320 |
 
 No failure lost data or gave a wrong answer.
 
