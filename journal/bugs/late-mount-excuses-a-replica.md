@@ -15,5 +15,8 @@ Repair likewise no longer takes a gap in two restarted replicas for an uncommitt
 **Cost.** If a drive is replaced while the other two targets of an open log segment also restart, as in a total power loss, its ranges need that
 command, which the status names. That [stopped ordinary replacements](one-replaced-drive-needs-operator.md), so two undamaged replicas now excuse the third after all.
 
+**Open.** Two replaced drives beside a restarted third replica still need the command. The nodes see the same as in this bug, so a rule that serves them loses writes here.
+
 **Tests.** `AwaitedTargetTest.DisksThatAreMountedLateAreAwaited`. `ReplacedDrivesAreNotAwaited` required the bug, because its nodes see exactly the same;
 `ReplacedDrivesAreAwaitedUntilTheyAreDeclaredLost` replaces it. The operator of the random schedules runs the command within the same 10 s.
+`TwoReplacedDrivesAreKnownToNeedAnOperator` is the expected failure.

@@ -12,7 +12,9 @@ that return empty or old. The simulated operator acts only if two targets have l
 
 **Rejected.** Telling a late mount from a replacement: the nodes see the same. Answering that the drive has failed: repair would excuse two of them.
 
-**Cost.** Two unnoticed rollbacks beside a late mount of the third replica lose writes, as in 0.2.0. That looks exactly like one replacement after a power loss.
-Two replaced drives beside a restarted third replica still need the command.
+**Open.** Two unnoticed rollbacks beside a late mount of the third replica lose writes, as in 0.2.0. The drives and etcd are then byte for byte those of one replacement after
+an earlier power loss, so no rule can serve that and wait here. Both rules were built. This one stays, because the loss takes three failed drives, which promise P1 does not cover,
+and the other stops an ordinary replacement. Once the disk is mounted, the status shows `writes_discarded`, and its records are not erased.
 
 **Tests.** `OneReplacedDriveIsNotAwaitedAfterARollbackAndAPowerLoss`, `CopyTest.RepairExcusesOneReplacedDriveButNotTwo`.
+`AwaitedTargetKnownIssueTest` is the expected failure.
