@@ -7,6 +7,7 @@
 
 #include "protocol/hex.h"
 #include "protocol/object_attributes.h"
+#include "protocol/upload_filter.h"
 
 namespace zonestore {
 namespace {
@@ -52,9 +53,11 @@ bool matches_current_or_earlier_etag(const pb::ObjectInfo& message, std::string_
   const ObjectFields object = message;
   const std::optional<uint64_t> size = find_size_of_etag(message, etag);
   if (object.md5.empty() || etag != format_uploaded_etag(object)) return size.has_value();
-  // An MD5 names no version, and the replaced trip may have begun with the same upload. The client's earlier bytes
+  // An MD5 names no version, so if an earlier trip began with the same upload, the client's earlier bytes
   // are this version's only if they lie within that upload.
-  return !size || !object.replaces_trip || start_offset < *size;
+  if (!size || start_offset < *size) return true;
+  const pb::ObjectAttributes attributes = decode_object_attributes(message).value_or(pb::ObjectAttributes());
+  return !UploadFilter::read_attributes(object, attributes).may_contain(object.md5);
 }
 
 }  // namespace zonestore

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "protocol/keys.h"
 #include "protocol/object_attributes.h"
+#include "protocol/upload_filter.h"
 #include "range/object_queries.h"
 #include "range/replay_guard.h"
 #include "range/write_rules.h"
@@ -63,6 +64,7 @@ class MutationPlanner {
     if (has_held_trip_) append_stamp_ = current_ ? current_->append_stamp : state_.deleted_append_stamp;
     const int64_t changed_ms = current_ ? current_->modified_ms : state_.deleted_ms.value_or(0);
     widened_stamp_ = widen_append_stamp(append_stamp_, std::chrono::milliseconds(now_ms_ - changed_ms));
+    committed_state_ = state_;
     if (uncommitted_version_ != 0) {
       state_.object.emplace().version = uncommitted_version_;
       state_.object->modified_ms = uncommitted_modified_ms_;
@@ -179,22 +181,35 @@ class MutationPlanner {
     return upload;
   }
 
-  pb::ObjectAttributes decode_current_attributes() const {
+  static pb::ObjectAttributes decode_attributes(const KeyState& state) {
     pb::ObjectAttributes attributes;
-    return attributes.ParseFromString(std::string(state_.attributes)) ? attributes : pb::ObjectAttributes();
+    return attributes.ParseFromString(std::string(state.attributes)) ? attributes : pb::ObjectAttributes();
   }
 
-  // Returns the serialized attributes that protect a new version from late appends and from moves in progress.
+  // Returns the UploadFilter of the key's trips, including the current one. Requires: `has_held_trip_`.
+  uint64_t compute_upload_filter() const {
+    const std::optional<ObjectFields>& object = committed_state_.object;
+    if (!object) return committed_state_.deleted_upload_filter;
+    UploadFilter filter = UploadFilter::read_attributes(*object, decode_attributes(committed_state_));
+    if (object->is_appended && !object->md5.empty()) filter.add_upload(object->md5);
+    return filter.get_value();
+  }
+
+  // Returns the serialized attributes that protect a new version from late appends, moves in progress and earlier trips' ETags.
   // `signed_s` is 0 unless an append creates the version. A self-copy continues its trip.
-  std::string make_guard_attributes(bool is_self_copy, uint32_t signed_s) const {
+  std::string make_guard_attributes(uint64_t version, bool is_self_copy, uint32_t signed_s) const {
     if (!is_self_copy && !has_held_trip_) return {};
     pb::ObjectAttributes guards;
     if (is_self_copy) {
-      const pb::ObjectAttributes source = decode_current_attributes();
+      const pb::ObjectAttributes source = decode_attributes(state_);
       guards.set_min_signed_s(source.min_signed_s());
       if (source.has_moved_size()) guards.set_moved_size(source.moved_size());
     } else {
       guards.set_min_signed_s(signed_s != 0 ? signed_s : get_min_signing_time(widened_stamp_));
+    }
+    if (has_held_trip_) {
+      guards.set_upload_filter(compute_upload_filter());
+      guards.set_upload_filter_version(version);
     }
     return guards.SerializeAsString();
   }
@@ -202,7 +217,7 @@ class MutationPlanner {
   bool may_belong_to_earlier_trip(const WriteRequest& write) const {
     if (!current_) return matches_append_stamp(widened_stamp_, write);
     return current_->replaces_trip && write.signed_s != 0 &&
-           write.signed_s < decode_current_attributes().min_signed_s();
+           write.signed_s < decode_attributes(state_).min_signed_s();
   }
 
   // Completes `object`, and makes it the key's new version.
@@ -283,7 +298,7 @@ class MutationPlanner {
     }
     object.is_appended = write.is_append;
     object.is_final = write.is_final || (write.is_self_copy && is_current_final());
-    put_object(object, write.attributes, make_guard_attributes(write.is_self_copy, write.signed_s));
+    put_object(object, write.attributes, make_guard_attributes(object.version, write.is_self_copy, write.signed_s));
     if (write.continues_body()) *get_last_message().mutable_remove_upload() = make_stream_id(id.version, id.stream);
     return {};
   }
@@ -372,7 +387,7 @@ class MutationPlanner {
     object.checksum = operation.checksum();
     *response.mutable_object() = put_object(
         object, uploads.front().attributes() + operation.extra_attributes().SerializeAsString(),
-        make_guard_attributes(std::ranges::any_of(listed_parts, &pb::UploadInfo::is_self_copy), /*signed_s=*/0));
+        make_guard_attributes(object.version, std::ranges::any_of(listed_parts, &pb::UploadInfo::is_self_copy), /*signed_s=*/0));
     *get_last_message().mutable_remove_upload() = uploads.front().id();
     return {};
   }
@@ -396,6 +411,7 @@ class MutationPlanner {
       record.set_removed_modified_ms(current_->modified_ms);
     // The tombstone keeps the fingerprint, which an owner of version 0.2.0 compares.
     record.set_removed_append_stamp(raise_signing_time(append_stamp_, get_min_signing_time(widened_stamp_)));
+    if (has_held_trip_) record.set_removed_upload_filter(compute_upload_filter());
     *record.add_drop_streams() = make_stream_id(current_->version);
     return {};
   }
@@ -431,6 +447,7 @@ class MutationPlanner {
   const std::string& key_;
   MutationPlan& plan_;
   KeyState state_;
+  KeyState committed_state_;  // `state_` without an uncommitted PUT.
   const std::optional<ObjectFields>& current_ = state_.object;
   // The key has a trip or an object that replaced one, or had either in the last 8 days. No PUT changes it.
   bool has_held_trip_ = false;

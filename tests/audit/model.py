@@ -20,8 +20,9 @@ class State(NamedTuple):
     writes: tuple[Write, ...] = ()  # Empty if the key is missing.
     is_final: bool = False
     is_held: bool = False
-    has_had_trip: bool = False  # An append to this key has succeeded.
-    replaces_trip: bool = False  # The object was uploaded after that.
+    upload_bits: int = 0  # compute_upload_bits() of the upload that created the object, if one did.
+    upload_size: int = 0
+    upload_filter: int = 0  # The union of the `upload_bits` of the key's earlier trips.
 
     @property
     def size(self) -> int:
@@ -48,6 +49,16 @@ def iterate_content(state: State, offset: int, length: int) -> Iterator[memoryvi
 @functools.lru_cache(maxsize=4096)
 def compute_crc32(state: State, offset: int, length: int) -> int:
     return functools.reduce(lambda crc, block: zlib.crc32(block, crc), iterate_content(state, offset, length), 0)
+
+
+def compute_upload_bits(etag: str) -> int:
+    """Returns the bits that an upload sets in the upload filter of docs/on-disk-format.md."""
+    number = int(etag.partition("-")[0], 16) % 2**64
+    return sum({2 << (number // 59**index % 59) for index in range(4)})
+
+
+def remove_object(state: State) -> State:
+    return State(upload_filter=state.upload_filter | (state.upload_bits if state.size > state.upload_size else 0))
 
 
 def find_failed_condition(state: State, request: Request) -> Outcome | None:
@@ -83,7 +94,7 @@ def predict_append_below_size(state: State, request: Request) -> Outcome:
     end = request.offset + request.length
     state, index = split_write(state, end)
     is_final = state.is_final or (request.is_final and end == state.size)
-    return Outcome(state._replace(is_final=is_final, has_had_trip=True), 200, end, index)
+    return Outcome(state._replace(is_final=is_final), 200, end, index)
 
 
 def predict_append(state: State, request: Request) -> Outcome:
@@ -99,7 +110,7 @@ def predict_append(state: State, request: Request) -> Outcome:
         return Outcome(state, 400, state.size, offset_error="gap") if state.writes else Outcome(state, 404)
     if request.length or not state.writes:
         state = state._replace(writes=(*state.writes, Write(request.content_id, request.length, "")))
-    return Outcome(state._replace(is_final=request.is_final, has_had_trip=True), 200, state.size, len(state.writes) - 1)
+    return Outcome(state._replace(is_final=request.is_final), 200, state.size, len(state.writes) - 1)
 
 
 def predict_read(state: State, request: Request) -> Outcome:
@@ -118,11 +129,12 @@ def predict_outcome(state: State, request: Request) -> Outcome:
     if request.operation == "append":
         return predict_append(state, request)
     if request.operation == "delete":
-        deleted = State(has_had_trip=state.has_had_trip)
+        deleted = remove_object(state)
         return (find_replacement_failure(state, request) if state.writes else None) or Outcome(deleted, 204)
     if request.operation in ("put", "complete_upload"):
         upload = Write(request.content_id, request.length, request.expected_etag)
-        replaced = State((upload,), has_had_trip=state.has_had_trip, replaces_trip=state.has_had_trip)
+        bits = compute_upload_bits(upload.etag)
+        replaced = remove_object(state)._replace(writes=(upload,), upload_bits=bits, upload_size=upload.length)
         return find_replacement_failure(state, request) or Outcome(replaced, 200, etag_index=0)
     if request.operation in ("set_hold", "lift_hold", "put_tags"):
         is_held = state.is_held if request.operation == "put_tags" else request.operation == "set_hold"
@@ -147,10 +159,10 @@ def has_ambiguous_etag(state: State, request: Request) -> bool:
         request.operation == "get"
         and request.length > 0
         and request.if_match != ""
-        and state.replaces_trip
-        and (len(state.writes) > 1 or state.is_final)
-        and request.if_match == state.writes[0].etag
-        and request.offset >= state.writes[0].length
+        and state.size > state.upload_size
+        and request.offset >= state.upload_size
+        and compute_upload_bits(request.if_match) == state.upload_bits
+        and state.upload_bits & ~state.upload_filter == 0
     )
 
 

@@ -57,8 +57,12 @@ CONFLICT = Response(400, "InvalidWriteOffset", offset_error="conflict", size=10)
 CLOSE_FIRST = make_append((0, 0), 10, "a", is_final=True)
 SET_HOLD, LIFT_HOLD, PUT_TAGS = ((Request(name, KEY), Response(200)) for name in ("set_hold", "lift_hold", "put_tags"))
 DELETE_DENIED = Request("delete", KEY), Response(403, "AccessDenied")
+TRIP, OTHER_TRIP = [PUT_FIRST, APPEND_SECOND], [PUT_SECOND, make_append(FIRST, 20, "c")]
+APPENDS_REFUSED = Request("get", KEY, offset=10, length=5, if_match="a"), Response(412, "PreconditionFailed")
+UPLOAD_REFUSED = Request("get", KEY, offset=9, length=5, if_match="a"), Response(412, "PreconditionFailed")
 
 VALID_HISTORIES = {
+    "ETag of two trips refused": [*TRIP, DELETE, *OTHER_TRIP, *TRIP, APPENDS_REFUSED],
     "repeated close": [APPEND_FIRST, CLOSE_FIRST, CLOSE_FIRST, make_get([FIRST], "a", is_final=True)],
     "hold until lifted": [APPEND_FIRST, SET_HOLD, PUT_TAGS, APPEND_SECOND, DELETE_DENIED, LIFT_HOLD, DELETE],
     "hold reported": [PUT_FIRST, SET_HOLD, make_get([FIRST], "a", is_held=True)],
@@ -71,6 +75,10 @@ VALID_HISTORIES = {
     "key after a truncated page": [PUT_FIRST, make_list(is_truncated=True)],
 }
 INVALID_HISTORIES = {
+    "ETag of two trips refused within its upload": [*TRIP, *TRIP, UPLOAD_REFUSED],
+    "ETag refused after a trip with another upload": [*OTHER_TRIP, *TRIP, APPENDS_REFUSED],
+    "ETag refused after a trip without an upload": [APPEND_FIRST, DELETE, *TRIP, APPENDS_REFUSED],
+    "ETag refused after an upload without appends": [PUT_FIRST, *TRIP, APPENDS_REFUSED],
     "append after an empty final one": [APPEND_FIRST, CLOSE_FIRST, APPEND_SECOND],
     "closed trip reported as open": [APPEND_FIRST, CLOSE_FIRST, GET_FIRST],
     "close below the size": [APPEND_FIRST, APPEND_SECOND, CLOSE_FIRST],

@@ -76,20 +76,24 @@ def test_last_range_of_the_aws_cli_ends_at_the_size_of_its_etag(raw_client, buck
     assert (response.body, response.headers["Content-Range"]) == (b"bc", "bytes 1-2/3")
 
 
-class RefusedEtagError(Exception):
-    pass
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_md5_etag_of_a_successor_matches_its_appends_unless_an_earlier_trip_had_it(s3, bucket, is_deleted):
+    def follow_new_trip(head):
+        if is_deleted:
+            s3.delete_object(Bucket=bucket, Key="trip")
+        etag = s3.put_object(Bucket=bucket, Key="trip", Body=head)["ETag"]
+        append_object(s3, bucket, "trip", 1, b"new")
+        return read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=1-")
 
-
-@pytest.mark.xfail(strict=True, raises=RefusedEtagError, reason="journal/bugs/md5-etag-matches-recreated-trip.md")
-def test_md5_etag_of_a_successor_matches_its_appends(s3, bucket):
     append_object(s3, bucket, "trip", 0, b"old")
-    etag = s3.put_object(Bucket=bucket, Key="trip", Body=b"head")["ETag"]
-    append_object(s3, bucket, "trip", 4, b"new")
-    try:
-        assert read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=4-") == b"new"
-    except s3.exceptions.ClientError as error:
-        assert error.response["Error"]["Code"] == "PreconditionFailed"
-        raise RefusedEtagError from error
+    for head in (b"a", b"b", b"c"):
+        assert follow_new_trip(head) == b"new"
+    s3.copy_object(Bucket=bucket, Key="trip", CopySource=f"{bucket}/trip", MetadataDirective="REPLACE")
+    s3.delete_object(Bucket=bucket, Key="trip")
+    append_object(s3, bucket, "trip", 0, b"old")
+    for head in (b"a", b"b", b"c"):
+        with expect_error(412, "PreconditionFailed"):
+            follow_new_trip(head)
 
 
 def test_append_invalidates_md5_in_metadata(s3, bucket):

@@ -116,6 +116,8 @@ Result<WriteRequest> make_copy_operation(const S3Request& request, const ObjectN
   attributes.clear_uploaded_size();
   attributes.clear_min_signed_s();
   attributes.clear_moved_size();
+  attributes.clear_upload_filter();
+  attributes.clear_upload_filter_version();
   attributes.set_is_held(replacement.is_held());
   if (replaces_metadata) *attributes.mutable_headers() = replacement.headers();
   if (replaces_tags) *attributes.mutable_tags() = replacement.tags();

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/object_fields.h"
+
+namespace zonestore {
+
+// A Bloom filter of the MD5s of the uploads with which a key's trips began. Its value is stored.
+class UploadFilter {
+ public:
+  // The unused flags of a tombstone.
+  static constexpr int kValueBitCount = 60;
+
+  // The value 0 means that the uploads are unknown, as after version 0.2.0 has replaced or deleted a trip.
+  explicit UploadFilter(uint64_t value = kIsKnown) : value_(value) {}
+
+  // Returns the filter of the trips that preceded `object`.
+  static UploadFilter read_attributes(const ObjectFields& object, const pb::ObjectAttributes& attributes) {
+    if (!object.replaces_trip) return UploadFilter();
+    return UploadFilter(attributes.upload_filter_version() == object.version ? attributes.upload_filter() : 0);
+  }
+
+  uint64_t get_value() const { return value_; }
+  void add_upload(const Md5Digest& md5) {
+    if (value_ != 0) value_ |= compute_bits(md5);
+  }
+  bool may_contain(const Md5Digest& md5) const { return value_ == 0 || (compute_bits(md5) & ~value_) == 0; }
+
+ private:
+  static constexpr uint64_t kIsKnown = 1;
+  static constexpr int kFilterBitCount = kValueBitCount - 1;
+  static constexpr int kBitsPerUpload = 4;
+
+  static uint64_t compute_bits(const Md5Digest& md5) {
+    uint64_t hash = 0;
+    for (const char byte : md5.view()) hash = (hash << 8) | static_cast<uint8_t>(byte);
+    uint64_t bits = 0;
+    for (int count = 0; count < kBitsPerUpload; ++count, hash /= kFilterBitCount)
+      bits |= uint64_t{2} << (hash % kFilterBitCount);
+    return bits;
+  }
+
+  uint64_t value_;
+};
+
+}  // namespace zonestore
