@@ -1,11 +1,12 @@
 #pragma once
 
-#include <array>
 #include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
+
+#include "base/line_queue.h"
 
 namespace zonestore {
 
@@ -18,22 +19,21 @@ class BackgroundWriter {
 
   struct Options {
     std::string dropped_lines_metric;
-    size_t max_pending_bytes = 0;
+    std::unique_ptr<LineQueue> queue;
     std::chrono::milliseconds min_write_interval{};
   };
 
   BackgroundWriter(Options options, WriteFunction write_lines);
   BackgroundWriter(const BackgroundWriter&) = delete;
-  // Calls flush_lines().
+  // Calls flush_lines(). The queue's file stays if lines remain.
   ~BackgroundWriter();
 
   // `line` ends with a line feed.
   void add_line(std::string_view line);
   // Waits for the queued lines to be written, but for at most a second.
   void flush_lines();
-  // Returns the lines whose write has not returned, in two parts. It takes no lock, so it also works in a process that
-  // shares this memory after a crash.
-  std::array<std::string_view, 2> get_unwritten_text() const;
+  // See LineQueue::move_lines_to_log(). It takes no lock. Requires: the threads that used this object are dead.
+  void write_lines_after_crash() const;
 
  private:
   struct State;

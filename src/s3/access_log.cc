@@ -1,11 +1,7 @@
 #include "s3/access_log.h"
 
-#include <fcntl.h>
 #include <fmt/compile.h>
 #include <spdlog/sinks/rotating_file_sink.h>
-#include <sys/syscall.h>
-#include <sys/uio.h>
-#include <unistd.h>
 
 #include <utility>
 
@@ -24,6 +20,7 @@ constexpr std::chrono::milliseconds kWriteInterval{50};
 constexpr size_t kMaxFileSize = size_t{256} << 20;
 constexpr size_t kRotatedFileCount = 7;
 constexpr size_t kRotatedExcessFileCount = 1;
+constexpr const char* kExcessFileSuffix = ".unauthenticated";
 // Well below kMaxPendingBytes, so that a burst makes the writer drop no other line.
 constexpr int64_t kMaxUnauthenticatedBurstBytes = int64_t{8} << 20;
 
@@ -61,9 +58,9 @@ BackgroundWriter::WriteFunction open_excess_file_later(std::string path) {
   };
 }
 
-BackgroundWriter::Options make_writer_options() {
+BackgroundWriter::Options make_writer_options(const std::string& path, const char* suffix) {
   return {.dropped_lines_metric = "zonestore_s3_access_log_dropped_lines",
-          .max_pending_bytes = kMaxPendingBytes,
+          .queue = path.empty() ? std::make_unique<LineQueue>(kMaxPendingBytes) : std::make_unique<LineQueue>(kMaxPendingBytes, path + suffix),
           .min_write_interval = kWriteInterval};
 }
 
@@ -72,15 +69,15 @@ BackgroundWriter::Options make_writer_options() {
 Result<std::shared_ptr<AccessLog>> AccessLog::open_file(const std::string& path) {
   try {
     return std::make_shared<AccessLog>(open_rotating_file(path, kRotatedFileCount),
-                                       open_excess_file_later(path + ".unauthenticated"));
+                                       open_excess_file_later(path + kExcessFileSuffix), path);
   } catch (const spdlog::spdlog_ex& exception) {
     return make_error(ErrorCode::kIoError, "cannot open the access log: {}", exception.what());
   }
 }
 
-AccessLog::AccessLog(BackgroundWriter::WriteFunction write_lines, BackgroundWriter::WriteFunction write_excess_lines)
-    : writer_(make_writer_options(), std::move(write_lines)),
-      excess_writer_(make_writer_options(), std::move(write_excess_lines)),
+AccessLog::AccessLog(BackgroundWriter::WriteFunction write_lines, BackgroundWriter::WriteFunction write_excess_lines, const std::string& path)
+    : writer_(make_writer_options(path, ""), std::move(write_lines)),
+      excess_writer_(make_writer_options(path, kExcessFileSuffix), std::move(write_excess_lines)),
       unauthenticated_budget_bytes_(kMaxUnauthenticatedBurstBytes) {}
 
 // Concurrent calls may move the budget beyond its limits by one line each.
@@ -113,17 +110,9 @@ void AccessLog::write_record(const AccessRecord& record) {
   select_writer(record.is_authenticated, std::ssize(line)).add_line(line);
 }
 
-void AccessLog::write_lines_after_crash(const char* path) const {
-  const auto [first_part, second_part] = writer_.get_unwritten_text();
-  if (first_part.empty()) return;
-  const int64_t descriptor = syscall(SYS_open, path, O_RDWR | O_APPEND | O_CREAT, 0666);
-  // The crash may have interrupted a write within a line.
-  char last_byte = '\n';
-  syscall(SYS_pread64, descriptor, &last_byte, size_t{1}, syscall(SYS_lseek, descriptor, off_t{-1}, SEEK_END));
-  const auto make_iovec = [](std::string_view text) { return iovec{const_cast<char*>(text.data()), text.size()}; };
-  const std::array parts = {make_iovec(last_byte == '\n' ? "" : "\n"), make_iovec(first_part), make_iovec(second_part)};
-  syscall(SYS_writev, descriptor, parts.data(), parts.size());
-  syscall(SYS_close, descriptor);
+void AccessLog::write_lines_after_crash() const {
+  writer_.write_lines_after_crash();
+  excess_writer_.write_lines_after_crash();
 }
 
 }  // namespace zonestore

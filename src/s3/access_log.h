@@ -32,12 +32,13 @@ struct AccessRecord {
 class AccessLog {
  public:
   static Result<std::shared_ptr<AccessLog>> open_file(const std::string& path);
-  AccessLog(BackgroundWriter::WriteFunction write_lines, BackgroundWriter::WriteFunction write_excess_lines);
+  // With the `path` of the log, the queued lines outlast the process.
+  AccessLog(BackgroundWriter::WriteFunction write_lines, BackgroundWriter::WriteFunction write_excess_lines, const std::string& path = {});
 
   void write_record(const AccessRecord& record);
-  // Appends the queued lines to the log at `path`. Requires: the threads that used this object are dead. It makes only
+  // Appends the queued lines to the log. Requires: the threads that used this object are dead. It makes only
   // raw system calls.
-  void write_lines_after_crash(const char* path) const;
+  void write_lines_after_crash() const;
 
  private:
   BackgroundWriter& select_writer(bool is_authenticated, int64_t line_bytes);

@@ -115,6 +115,35 @@ def list_child_pids(parent_pid):
     return pids
 
 
+def list_queue_files(cluster):
+    mappings = Path(f"/proc/{cluster.get_node('gateway-0')['pid']}/maps").read_text()
+    return [Path(word) for word in mappings.split() if word.startswith("/dev/shm/zonestore-log-")]
+
+
+def kill_gateway_and_helper_after_requests(cluster, key):
+    for pid in list_child_pids(cluster.get_node("gateway-0")["pid"]):
+        os.kill(pid, signal.SIGKILL)
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    for _ in range(20):
+        assert client.send_request("HEAD", f"/trips/{key}").status == 404
+    cluster.signal_node("gateway-0", signal.SIGKILL)
+
+
+@pytest.mark.skipif(shutil.disk_usage("/dev/shm").total < 1 << 30, reason="concurrent clusters may fill /dev/shm")
+def test_next_start_completes_the_access_log_after_a_kill_of_both_processes(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE | {"gateways": 1})
+    queue_files = []
+    for trial in range(3):
+        queue_files += list_queue_files(cluster)
+        kill_gateway_and_helper_after_requests(cluster, trial)
+        cluster.start_node("gateway-0")
+        assert count_log_lines(cluster, trial) == 20
+    queue_files += list_queue_files(cluster)
+    assert len(queue_files) == 8
+    cluster.signal_node("gateway-0", signal.SIGINT)
+    wait_until(lambda: not any(path.exists() for path in queue_files), "the queue files are removed")
+
+
 class MissingLogLineError(AssertionError):
     pass
 
@@ -122,16 +151,13 @@ class MissingLogLineError(AssertionError):
 @pytest.mark.xfail(strict=True, raises=MissingLogLineError, reason="journal/bugs/kill-omits-access-log-lines.md")
 def test_request_that_precedes_the_loss_of_all_memory_is_in_the_access_log(start_cluster):
     cluster = start_cluster(**SMALL_SHAPE | {"gateways": 1})
-    client = RawClient(cluster.endpoints[0], cluster.credentials)
     for trial in range(10):  # A kill may directly follow a write of the log.
-        for pid in list_child_pids(cluster.get_node("gateway-0")["pid"]):
-            os.kill(pid, signal.SIGKILL)
-        for _ in range(20):
-            assert client.send_request("HEAD", f"/trips/{trial}").status == 404
-        cluster.signal_node("gateway-0", signal.SIGKILL)
+        for path in list_queue_files(cluster):
+            path.unlink()
+        kill_gateway_and_helper_after_requests(cluster, trial)
+        cluster.start_node("gateway-0")
         if count_log_lines(cluster, trial) < 20:
             raise MissingLogLineError
-        cluster.start_node("gateway-0")
 
 
 def test_idle_connections_do_not_block_the_health_probe(shared_cluster):
