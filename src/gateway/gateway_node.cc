@@ -37,7 +37,8 @@ struct GatewayNode::Components {
   ChunkCache chunk_cache{config.chunk_cache_bytes};
   Semaphore read_ahead_bytes{config.read_ahead_bytes};
   ReadWindow read_window{runtime, reader};
-  GatewayService service{{runtime, read_window, chunk_cache, read_ahead_bytes}, membership, catalog, buckets, ranges};
+  ClockCheck clock_check{environment, membership};
+  GatewayService service{{runtime, read_window, chunk_cache, read_ahead_bytes}, membership, catalog, buckets, ranges, clock_check};
 
   UtilizationMeter utilization{};
   std::optional<Result<void>> join_result{};
