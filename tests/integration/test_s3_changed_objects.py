@@ -1,6 +1,7 @@
 """Dates, earlier ETags, stored digests and moves must not treat a changed object as the one that a client read."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.process import run_command, run_failing_command
@@ -69,11 +70,31 @@ def test_md5_etag_of_a_deleted_trip_matches_only_the_bytes_that_it_covers(s3, bu
 def test_last_range_of_the_aws_cli_ends_at_the_size_of_its_etag(raw_client, bucket, first_headers):
     path = f"/{bucket}/trip"
     etag = raw_client.send_request("PUT", path, first_headers, b"abc").headers["ETag"]
-    raw_client.send_request("PUT", path, {OFFSET: "3"}, b"d")
+    raw_client.send_request("PUT", path, {OFFSET: "3", FINAL: "true"}, b"d")
     headers = {"If-Match": etag, "Range": "bytes=1-"}
     assert raw_client.send_request("GET", path, headers).body == b"bcd"
     response = raw_client.send_request("GET", path, headers | {"User-Agent": "aws-cli/2 md/command#s3.cp"})
     assert (response.body, response.headers["Content-Range"]) == (b"bc", "bytes 1-2/3")
+    assert (response.headers["ETag"], response.headers.get(FINAL)) == (etag, None)
+
+
+@pytest.mark.parametrize("is_multipart", [False, True])
+def test_only_part_includes_a_concurrent_append(s3, raw_client, bucket, is_multipart):
+    with ThreadPoolExecutor(1) as executor:
+        for key in map(str, range(40)):
+            name = {"Bucket": bucket, "Key": key}
+            if is_multipart:
+                name["UploadId"] = s3.create_multipart_upload(**name)["UploadId"]
+                etag = s3.upload_part(**name, PartNumber=1, Body=b"a")["ETag"]
+                parts = {"Parts": [{"PartNumber": 1, "ETag": etag}]}
+                etag = s3.complete_multipart_upload(**name, MultipartUpload=parts)["ETag"]
+            else:
+                etag = s3.put_object(**name, Body=b"a")["ETag"]
+            append = executor.submit(append_object, s3, bucket, key, 1, b"b")
+            while not append.done():
+                response = raw_client.send_request("GET", f"/{bucket}/{key}?partNumber=1")
+                assert response.body == (b"a" if response.headers["ETag"] == etag else b"ab")
+            append.result()
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])

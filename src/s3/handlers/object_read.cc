@@ -18,9 +18,10 @@ constexpr int kMaxReadAttempts = 4;
 
 struct Selection {
   std::optional<ByteRange> range;
-  uint64_t version = 0;  // If not 0, `range` is a part of this version.
+  uint64_t version = 0;  // If not 0, `range` is a part of this version while it has `part_count` parts.
+  uint32_t part_count = 0;
   uint32_t part_index = 0;
-  std::optional<uint64_t> earlier_size;  // The response describes the object at this size, where `range` ends.
+  std::optional<uint64_t> earlier_size;  // The response describes the object at this size of its If-Match, where `range` ends.
 };
 
 // An append turns a multipart object into a single part.
@@ -48,17 +49,18 @@ Task<Result<Selection>> select_part(S3Request& request) {
   if (part_number > sizes.size()) {
     co_return make_error(S3Error::kInvalidPart, "partNumber={} exceeds the part count {}", part_number, sizes.size());
   }
-  if (object.size() == 0) co_return Selection{.version = object.version()};
+  Selection selection{.version = object.version(), .part_count = get_part_count(object), .part_index = part_number - 1};
+  if (object.size() == 0) co_return selection;
   const uint64_t end = std::accumulate(sizes.begin(), sizes.begin() + part_number, uint64_t{0});
-  co_return Selection{.range = ByteRange{.start_offset = end - sizes[part_number - 1], .end_offset = end},
-                      .version = object.version(),
-                      .part_index = part_number - 1};
+  // The only part of a trip includes the appends that precede the read.
+  selection.range = selection.part_count == 0 ? ByteRange() : ByteRange{.start_offset = end - sizes[part_number - 1], .end_offset = end};
+  co_return selection;
 }
 
-HttpHeaders make_object_headers(const S3Request& request, const pb::ObjectInfo& object) {
+HttpHeaders make_object_headers(const S3Request& request, const pb::ObjectInfo& object, bool is_at_earlier_size = false) {
   HttpHeaders headers = request.make_headers();
   headers.add_header("Last-Modified", format_http_time(object.modified_ms() / 1000));
-  if (object.is_final()) headers.add_header(kFinalHeader, "true");
+  if (object.is_final() && !is_at_earlier_size) headers.add_header(kFinalHeader, "true");
   return headers;
 }
 
@@ -76,8 +78,8 @@ struct ResponseHead {
 };
 
 Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo& object, const Selection& selection) {
-  if (selection.version != 0 && selection.version != object.version()) {
-    return make_error(ErrorCode::kObjectChanged, "the object was replaced during the request");
+  if (selection.version != 0 && (selection.version != object.version() || selection.part_count != get_part_count(object))) {
+    return make_error(ErrorCode::kObjectChanged, "the object's parts changed during the request");
   }
   ReadConditions conditions = parse_read_conditions(request);
   if (request.http.method == "GET" && selection.range && !is_part_of_move(request)) {
@@ -86,8 +88,9 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
   }
   ZS_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, object));
   ZS_ASSIGN(const pb::ObjectAttributes& attributes, decode_valid_attributes(object));
-  ResponseHead head{.headers = make_object_headers(request, object), .content_length = object.size()};
-  head.headers.add_header("ETag", quote_etag(format_etag(object))).add_header("Accept-Ranges", "bytes");
+  ResponseHead head{.headers = make_object_headers(request, object, selection.earlier_size.has_value()), .content_length = object.size()};
+  const std::string etag = selection.earlier_size ? std::string(unquote_etag(conditions.if_match.value_or(""))) : format_etag(object);
+  head.headers.add_header("ETag", quote_etag(etag)).add_header("Accept-Ranges", "bytes");
   add_attribute_headers(request, attributes, head.headers);
   if (!is_modified) return ResponseHead{.status = 304, .headers = std::move(head.headers)};
 
