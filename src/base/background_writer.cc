@@ -61,7 +61,8 @@ void BackgroundWriter::write_lines_after_crash() const { state_->queue.move_line
 void BackgroundWriter::flush_lines() {
   std::unique_lock lock(state_->mutex);
   const uint64_t end_offset = state_->queue.get_added_bytes();
-  state_->changed.wait_for(lock, std::chrono::seconds(1), [&] { return state_->queue.get_removed_bytes() >= end_offset; });
+  state_->changed.wait_for(lock, std::chrono::seconds(1),
+                           [&] { return state_->queue.get_removed_bytes() >= end_offset; });
 }
 
 }  // namespace zonestore

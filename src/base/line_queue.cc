@@ -116,7 +116,7 @@ bool LineQueue::try_move_to_file(std::string path_template) {
 // The file of another log is removed only if it has no lines.
 void LineQueue::recover_file(const std::string& path, bool is_for_same_log) const {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
-  struct stat status {};
+  struct stat status{};
   // Every user can create files in the directory. A queue has a size only once it is locked.
   if (fstat(file.get(), &status) != 0 || !S_ISREG(status.st_mode) || status.st_uid != geteuid() ||
       status.st_size == 0 || flock(file.get(), LOCK_SH | LOCK_NB) != 0) {

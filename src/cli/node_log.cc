@@ -29,9 +29,9 @@ class BackgroundSink final : public spdlog::sinks::base_sink<std::mutex> {
   }
   void flush_() override { writer_.flush_lines(); }
 
-  BackgroundWriter writer_{
-      {.dropped_lines_metric = "zonestore_node_log_dropped_lines", .queue = std::make_unique<LineQueue>(size_t{1} << 20)},
-      write_to_standard_error};
+  BackgroundWriter writer_{{.dropped_lines_metric = "zonestore_node_log_dropped_lines",
+                            .queue = std::make_unique<LineQueue>(size_t{1} << 20)},
+                           write_to_standard_error};
 };
 
 }  // namespace

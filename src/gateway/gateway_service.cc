@@ -54,7 +54,8 @@ Task<Result<WriteResponse>> GatewayService::write_object(const ObjectName& name,
   return write_after_clock_check(write, std::move(writing));
 }
 
-Task<Result<WriteResponse>> GatewayService::write_after_clock_check(WriteRequest& write, Task<Result<WriteResponse>> writing) {
+Task<Result<WriteResponse>> GatewayService::write_after_clock_check(WriteRequest& write,
+                                                                    Task<Result<WriteResponse>> writing) {
   ZS_CO_ASSIGN(const uint32_t time_s, co_await clock_check_.read_target_time());
   write.received_s = std::max(write.received_s, time_s);
   co_return co_await writing;

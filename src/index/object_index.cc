@@ -122,7 +122,8 @@ void ObjectIndex::set_attributes(std::string_view key, std::string_view attribut
   implementation_->memtable->put_value({.name = key}, {.type = ValueType::kObjectAttributes, .data = attributes});
 }
 
-void ObjectIndex::remove_object(std::string_view key, std::optional<int64_t> deleted_ms, uint64_t append_stamp, uint64_t upload_filter) {
+void ObjectIndex::remove_object(std::string_view key, std::optional<int64_t> deleted_ms, uint64_t append_stamp,
+                                uint64_t upload_filter) {
   EntryValue value{.type = ValueType::kDeletion};
   if (deleted_ms) {
     value.time_ms = *deleted_ms;

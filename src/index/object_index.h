@@ -110,7 +110,7 @@ class ObjectIndex {
   void set_attributes(std::string_view key, std::string_view attributes);
   // With `deleted_ms`, find_key() reports the last three arguments for at least 8 days or until the next put_object().
   void remove_object(std::string_view key, std::optional<int64_t> deleted_ms, uint64_t append_stamp = 0,
- uint64_t upload_filter = 0);
+                     uint64_t upload_filter = 0);
   // find_key() reports `modified_ms` at least until its second has passed, or until the next put_object().
   void remove_recent_object(std::string_view key, int64_t modified_ms);
   // Ends the retention of the bucket's deletion times. An IndexCheckpoint does not store that.

@@ -195,8 +195,8 @@ class MutationPlanner {
     return filter.get_value();
   }
 
-  // Returns the serialized attributes that protect a new version from late appends, moves in progress and earlier trips' ETags.
-  // `signed_s` is 0 unless an append creates the version. A self-copy continues its trip.
+  // Returns the serialized attributes that protect a new version from late appends, moves in progress and earlier
+  // trips' ETags. `signed_s` is 0 unless an append creates the version. A self-copy continues its trip.
   std::string make_guard_attributes(uint64_t version, bool is_self_copy, uint32_t signed_s) const {
     if (!is_self_copy && !has_held_trip_) return {};
     pb::ObjectAttributes guards;
@@ -216,8 +216,7 @@ class MutationPlanner {
 
   bool may_belong_to_earlier_trip(const WriteRequest& write) const {
     if (!current_) return matches_append_stamp(widened_stamp_, write);
-    return current_->replaces_trip && write.signed_s != 0 &&
-           write.signed_s < decode_attributes(state_).min_signed_s();
+    return current_->replaces_trip && write.signed_s != 0 && write.signed_s < decode_attributes(state_).min_signed_s();
   }
 
   // Completes `object`, and makes it the key's new version.
@@ -387,7 +386,8 @@ class MutationPlanner {
     object.checksum = operation.checksum();
     *response.mutable_object() = put_object(
         object, uploads.front().attributes() + operation.extra_attributes().SerializeAsString(),
-        make_guard_attributes(object.version, std::ranges::any_of(listed_parts, &pb::UploadInfo::is_self_copy), /*signed_s=*/0));
+        make_guard_attributes(object.version, std::ranges::any_of(listed_parts, &pb::UploadInfo::is_self_copy),
+                              /*signed_s=*/0));
     *get_last_message().mutable_remove_upload() = uploads.front().id();
     return {};
   }

@@ -60,7 +60,8 @@ BackgroundWriter::WriteFunction open_excess_file_later(std::string path) {
 
 BackgroundWriter::Options make_writer_options(const std::string& path, const char* suffix) {
   return {.dropped_lines_metric = "zonestore_s3_access_log_dropped_lines",
-          .queue = path.empty() ? std::make_unique<LineQueue>(kMaxPendingBytes) : std::make_unique<LineQueue>(kMaxPendingBytes, path + suffix),
+          .queue = path.empty() ? std::make_unique<LineQueue>(kMaxPendingBytes)
+                                : std::make_unique<LineQueue>(kMaxPendingBytes, path + suffix),
           .min_write_interval = kWriteInterval};
 }
 
@@ -75,7 +76,8 @@ Result<std::shared_ptr<AccessLog>> AccessLog::open_file(const std::string& path)
   }
 }
 
-AccessLog::AccessLog(BackgroundWriter::WriteFunction write_lines, BackgroundWriter::WriteFunction write_excess_lines, const std::string& path)
+AccessLog::AccessLog(BackgroundWriter::WriteFunction write_lines, BackgroundWriter::WriteFunction write_excess_lines,
+                     const std::string& path)
     : writer_(make_writer_options(path, ""), std::move(write_lines)),
       excess_writer_(make_writer_options(path, kExcessFileSuffix), std::move(write_excess_lines)),
       unauthenticated_budget_bytes_(kMaxUnauthenticatedBurstBytes) {}

@@ -33,7 +33,8 @@ class AccessLog {
  public:
   static Result<std::shared_ptr<AccessLog>> open_file(const std::string& path);
   // With the `path` of the log, the queued lines outlast the process.
-  AccessLog(BackgroundWriter::WriteFunction write_lines, BackgroundWriter::WriteFunction write_excess_lines, const std::string& path = {});
+  AccessLog(BackgroundWriter::WriteFunction write_lines, BackgroundWriter::WriteFunction write_excess_lines,
+            const std::string& path = {});
 
   void write_record(const AccessRecord& record);
   // Appends the queued lines to the log. Requires: the threads that used this object are dead. It makes only

@@ -21,7 +21,8 @@ struct Selection {
   uint64_t version = 0;  // If not 0, `range` is a part of this version while it has `part_count` parts.
   uint32_t part_count = 0;
   uint32_t part_index = 0;
-  std::optional<uint64_t> earlier_size;  // The response describes the object at this size of its If-Match, where `range` ends.
+  std::optional<uint64_t>
+      earlier_size;  // The response describes the object at this size of its If-Match, where `range` ends.
 };
 
 // An append turns a multipart object into a single part.
@@ -53,11 +54,14 @@ Task<Result<Selection>> select_part(S3Request& request) {
   if (object.size() == 0) co_return selection;
   const uint64_t end = std::accumulate(sizes.begin(), sizes.begin() + part_number, uint64_t{0});
   // The only part of a trip includes the appends that precede the read.
-  selection.range = selection.part_count == 0 ? ByteRange() : ByteRange{.start_offset = end - sizes[part_number - 1], .end_offset = end};
+  selection.range = selection.part_count == 0
+                        ? ByteRange()
+                        : ByteRange{.start_offset = end - sizes[part_number - 1], .end_offset = end};
   co_return selection;
 }
 
-HttpHeaders make_object_headers(const S3Request& request, const pb::ObjectInfo& object, bool is_at_earlier_size = false) {
+HttpHeaders make_object_headers(const S3Request& request, const pb::ObjectInfo& object,
+                                bool is_at_earlier_size = false) {
   HttpHeaders headers = request.make_headers();
   headers.add_header("Last-Modified", format_http_time(object.modified_ms() / 1000));
   if (object.is_final() && !is_at_earlier_size) headers.add_header(kFinalHeader, "true");
@@ -78,7 +82,8 @@ struct ResponseHead {
 };
 
 Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo& object, const Selection& selection) {
-  if (selection.version != 0 && (selection.version != object.version() || selection.part_count != get_part_count(object))) {
+  if (selection.version != 0 &&
+      (selection.version != object.version() || selection.part_count != get_part_count(object))) {
     return make_error(ErrorCode::kObjectChanged, "the object's parts changed during the request");
   }
   ReadConditions conditions = parse_read_conditions(request);
@@ -88,8 +93,10 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
   }
   ZS_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, object));
   ZS_ASSIGN(const pb::ObjectAttributes& attributes, decode_valid_attributes(object));
-  ResponseHead head{.headers = make_object_headers(request, object, selection.earlier_size.has_value()), .content_length = object.size()};
-  const std::string etag = selection.earlier_size ? std::string(unquote_etag(conditions.if_match.value_or(""))) : format_etag(object);
+  ResponseHead head{.headers = make_object_headers(request, object, selection.earlier_size.has_value()),
+                    .content_length = object.size()};
+  const std::string etag =
+      selection.earlier_size ? std::string(unquote_etag(conditions.if_match.value_or(""))) : format_etag(object);
   head.headers.add_header("ETag", quote_etag(etag)).add_header("Accept-Ranges", "bytes");
   add_attribute_headers(request, attributes, head.headers);
   if (!is_modified) return ResponseHead{.status = 304, .headers = std::move(head.headers)};

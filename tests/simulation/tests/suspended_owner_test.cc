@@ -36,8 +36,9 @@ class SuspendedOwnerTest : public ScenarioTest {
     const uint64_t id = client.allocate_id();
     Request request{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 100)};
     request.tags = {.id = id, .matches_expiry_rule = true};
-    run_task(retry_until_definite("put an object", 10s,
-                                  [&] { return client.execute_request(trip, request, {.gateway = &receiver, .clock_offset = client_clock_offset}); }));
+    run_task(retry_until_definite("put an object", 10s, [&] {
+      return client.execute_request(trip, request, {.gateway = &receiver, .clock_offset = client_clock_offset});
+    }));
     owner.set_wall_clock_offset(0s);
     for (Node* controller : cluster.get_nodes(Role::kController)) controller->process.start_process();
     simulator.run_for(kMinExpiryAge);

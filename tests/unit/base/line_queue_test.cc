@@ -22,7 +22,9 @@ struct LineQueueTest : testing::Test {
     return {kCapacity, directory / log_name, queue_directory};
   }
   void recover_queues(const std::string& log_name = "log") const { open_queue(log_name).remove_file_if_empty(); }
-  std::vector<fs::path> list_queue_files() const { return {fs::directory_iterator(queue_directory), fs::directory_iterator()}; }
+  std::vector<fs::path> list_queue_files() const {
+    return {fs::directory_iterator(queue_directory), fs::directory_iterator()};
+  }
   std::string read_log() const { return (std::ostringstream() << std::ifstream(directory / "log").rdbuf()).str(); }
 
   const fs::path directory = fs::temp_directory_path() / ("line_queue_test_" + std::to_string(getpid()));
