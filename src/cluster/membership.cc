@@ -40,6 +40,7 @@ void Membership::register_handlers(RpcDispatcher& dispatcher) {
     }
     pb::ProbeNodeResponse response;
     response.set_boot_id(config_.boot_id);
+    response.set_calls_controller(identity_.node_id == 0 || !scope_.empty());
     response.set_unix_time_ms(environment_.runtime.get_unix_time_ms());
     co_return response;
   });
