@@ -1,4 +1,4 @@
-# A slightly old drive had no zone for recovery's rewrite (partly open)
+# A slightly old drive had no zone for recovery's rewrite
 
 **Found by** an independent tester (a model) of full clusters, on real processes. Version 0.2.0 fails too.
 
@@ -14,13 +14,17 @@ later recovery and rebuild must already tolerate. An unconfirmed release does no
 
 **Cost.** One more scan of the tail per step, in a recovery whose rewrite has failed or needs several steps.
 
-**Not fixed.** If a checkpoint follows the release, the tail does not name the segment. Recovery resets such a log segment, but keeps a survivor segment or a repair copy,
-and enough of those still stop it. By reading, so can releases that were not logged because the log lacked a zone. Neither option below was built.
+**Second fix.** If a checkpoint follows the release, the tail does not name the segment, and survivor segments and repair copies stayed.
+The root's reference to a manifest now has the lowest segment id that was still pinned outside the table, or unallocated, when the manifest was started.
+Recovery resets an unlisted segment below that bound or of an earlier epoch. That is the rule of orphan collection, as the manifest's owner could have applied it.
 
-| Option | Why not |
+| Other option | Why not |
 | --- | --- |
 | Reset survivor segments that neither the table nor the tail names | One may be the destination of a move that this recovery dropped or never saw, and that a rebuild replays |
-| Only those whose header is older than the manifest | That needs a proof that the manifest lists every segment to which a later move can refer, also one whose first copy was in progress |
+| Only those whose header is older than the manifest | The manifest omits a destination whose first copy was in progress |
 
-**Tests.** `RollbackSpaceTest`, also with a rebuild after the resets, and `CommittedReleasesTest`. `RollbackSpaceKnownIssueTest` is the expected failure.
-Its first version passed, with 31 s instead of 5 s between the deletes and the writes.
+It costs 9 bytes in each root. A root from a rebuild or an earlier version has no bound until its next checkpoint.
+By reading, a release that was not logged, because the log lacked a zone, stays unknown to recovery until the next checkpoint. No run has shown that.
+
+**Tests.** `RollbackSpaceTest`, also with a rebuild after the resets, `CommittedReleasesTest` and `ReleasedSegmentsTest`.
+The first version of `...ReleasedBeforeTheCheckpoint` passed without the second fix, with 31 s instead of 5 s between the deletes and the writes.

@@ -43,6 +43,9 @@ Task<Result<std::vector<BufferChain>>> CheckpointStore::read_blocks(std::vector<
 
 Task<Result<pb::ManifestReference>> CheckpointStore::write_manifest(pb::Manifest manifest, pb::ManifestPart part,
                                                                     std::vector<SegmentId> omitted_ids) {
+  // The table changes while it is encoded, so the bound must be computed first.
+  pb::ManifestReference reference;
+  reference.set_first_pending_segment_id(allocator_.find_first_pending_id(state_.get_segments()));
   state_.save_closed_buckets(manifest);
   BufferChain bytes =
       co_await encode_manifest(services_.runtime, std::move(manifest), state_.get_segments(), std::move(omitted_ids));
@@ -56,7 +59,6 @@ Task<Result<pb::ManifestReference>> CheckpointStore::write_manifest(pb::Manifest
   }
   ZS_CO_ASSIGN(const std::vector<RecordLocation> locations, co_await writer_.write_records(std::move(records)));
 
-  pb::ManifestReference reference;
   for (const RecordLocation& location : locations) {
     if (reference.segments().empty() || reference.segments().rbegin()->segment_id() != location.segment_id) {
       ZS_CO_ASSIGN(const pb::Segment* segment, state_.find_segment(location.segment_id));

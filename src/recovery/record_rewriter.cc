@@ -71,8 +71,10 @@ Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& roo
     const bool is_abandoned = header.kind() != pb::SEGMENT_KIND_SURVIVOR && !header.is_repair_copy() &&
                               (header.creator_range_id() == root.range_id() || is_predecessor) &&
                               !has_checkpointed_records(table, header.segment_id());
-    const bool is_eligible = (is_abandoned || released_ids.contains(header.segment_id())) &&
-                             header.creator_epoch() <= root.epoch() && header.root_sequence() <= root.sequence();
+    const bool is_released =
+        released_ids.contains(header.segment_id()) || is_released_before_checkpoint(root, table, header);
+    const bool is_eligible = (is_abandoned || is_released) && header.creator_epoch() <= root.epoch() &&
+                             header.root_sequence() <= root.sequence();
     const auto is_same_segment = [&](const pb::LogSegment& listing) {
       return listing.segment().segment_id() == header.segment_id();
     };
@@ -107,6 +109,17 @@ bool has_checkpointed_records(const SegmentMap& table, SegmentId segment_id) {
   if (entry == table.end()) return false;
   // A rebuilt root gives no record_limit for the segments of its manifest.
   return entry->second.kind() != pb::SEGMENT_KIND_LOG || entry->second.record_limit() > 0;
+}
+
+bool is_released_before_checkpoint(const pb::RangeRoot& root, const SegmentMap& table,
+                                   const pb::ReplicaHeader& header) {
+  if (table.contains(header.segment_id())) return false;
+  return std::ranges::any_of(root.manifests(), [&](const pb::ManifestReference& manifest) {
+    // Only the primary range lists a segment for as long as any range needs it.
+    return contains_key(manifest.interval(), header.interval().start()) && manifest.first_pending_segment_id() != 0 &&
+           std::pair(header.segment_epoch(), header.segment_id()) <
+               std::pair(manifest.segments(0).epoch(), manifest.first_pending_segment_id());
+  });
 }
 
 Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const SegmentMap& table,

@@ -18,10 +18,14 @@ Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& 
 // Whether the checkpoint whose segment table is `table` may refer to a record of the segment.
 bool has_checkpointed_records(const SegmentMap& table, SegmentId segment_id);
 
+// Whether the replica's segment was dead when a manifest of `root` was written. That manifest's owner was entitled to
+// reset it as an orphan, so no later recovery or rebuild needs it. `table` is that of the checkpoint.
+bool is_released_before_checkpoint(const pb::RangeRoot& root, const SegmentMap& table, const pb::ReplicaHeader& header);
+
 // Resets the range's log and checkpoint segments that neither `root` nor its checkpoint needs, so that failed rounds
-// and failed rewrites cannot use up a full cluster's reserve. Also resets the segments of `released_ids`, which a
-// drive that returned old may hold again. Requires: `table` is exactly that of the checkpoint, and the caller holds no
-// segment that it will list.
+// and failed rewrites cannot use up a full cluster's reserve. Also resets the segments of `released_ids` and those
+// released before the checkpoint, which a drive that returned old may hold again. Requires: `table` is exactly that of
+// the checkpoint, and the caller holds no segment that it will list.
 Task<> reset_unlisted_segments(SegmentServices& services, pb::RangeRoot root, const SegmentMap& table,
                                std::set<SegmentId> released_ids);
 

@@ -111,6 +111,11 @@ SegmentPin SegmentAllocator::pin_segment(SegmentId segment_id) {
   return {&*entry, [pinned_ids = pinned_ids_, entry](const SegmentId*) { pinned_ids->erase(entry); }};
 }
 
+SegmentId SegmentAllocator::find_first_pending_id(const SegmentMap& table) const {
+  const auto pending = std::ranges::find_if(*pinned_ids_, [&](SegmentId id) { return !table.contains(id); });
+  return pending == pinned_ids_->end() ? next_segment_id_ : std::min(*pending, next_segment_id_);
+}
+
 void SegmentAllocator::seal_segment(const pb::Segment& segment) {
   for (const pb::Replica& replica : segment.replicas()) {
     pb::SealSegmentRequest request;

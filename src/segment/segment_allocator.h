@@ -43,6 +43,8 @@ class SegmentAllocator {
 
   SegmentPin pin_segment(SegmentId segment_id);
   bool is_pinned(SegmentId segment_id) const { return pinned_ids_->contains(segment_id); }
+  // Returns a lower bound for the ids of this epoch's segments that may still be added to `table`.
+  SegmentId find_first_pending_id(const SegmentMap& table) const;
 
   // The last RangeRoot.sequence that is known to be committed. It never decreases.
   void set_root_sequence(uint64_t sequence) { root_sequence_ = std::max(root_sequence_, sequence); }

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/tests/rebuild_fixture.h"
 
 namespace zonestore::simulation {
@@ -61,6 +59,28 @@ class RollbackSpaceTest : public RebuildTest {
     run_task(wait_for_redundancy(60s));
   }
 
+  void expect_rebuild_after_resets() {
+    run_until_probe("recovery.abandoned_zone_reset", [](Process&) {});
+    run_until_probe("recovery.records_rewritten", [](Process&) {});
+    lose_coordinator();
+    // The replicas that the old drive lacks could also be on a target that the count omits.
+    const auto refusal = command.run_command(options);
+    ASSERT_TRUE(has_error(refusal, ErrorCode::kInvalidArgument));
+    EXPECT_THAT(refusal.error().message, testing::HasSubstr("a log replica on an unknown target"));
+    options.declares_loss = true;
+    expect_rebuild();
+    expect_recovery();
+  }
+
+  void release_survivors_before_checkpoint_and_roll_back() {
+    move_objects_to_survivor_segments();
+    wait_for_checkpoint();
+    put_objects(1);
+    run_until_probe("checkpoint.installed", [](Process&) {});
+    simulator.run_for(checkpoint_interval - 5s);
+    replace_objects_and_roll_back(/*write_delay=*/5s);
+  }
+
   const Duration checkpoint_interval = RangeConfig().max_tail_age + 1s;
   std::vector<std::string> keys;  // Oldest first.
 };
@@ -81,32 +101,17 @@ TEST_F(RollbackSpaceTest, RecoveryResetsSurvivorSegmentsThatTheTailHasReleased) 
 TEST_F(RollbackSpaceTest, RebuildSucceedsAfterTheResets) {
   wait_for_checkpoint();
   replace_objects_and_roll_back();
-  run_until_probe("recovery.abandoned_zone_reset", [](Process&) {});
-  run_until_probe("recovery.records_rewritten", [](Process&) {});
-  lose_coordinator();
-  // The replicas that the old drive lacks could also be on a target that the count omits.
-  const auto refusal = command.run_command(options);
-  ASSERT_TRUE(has_error(refusal, ErrorCode::kInvalidArgument));
-  EXPECT_THAT(refusal.error().message, testing::HasSubstr("a log replica on an unknown target"));
-  options.declares_loss = true;
-  expect_rebuild();
+  expect_rebuild_after_resets();
+}
+
+TEST_F(RollbackSpaceTest, RecoveryResetsSurvivorSegmentsReleasedBeforeTheCheckpoint) {
+  release_survivors_before_checkpoint_and_roll_back();
   expect_recovery();
 }
 
-using RollbackSpaceKnownIssueTest = RollbackSpaceTest;
-
-// An expected failure: journal/bugs/old-drive-stops-recovery.md
-TEST_F(RollbackSpaceKnownIssueTest, SurvivorSegmentsReleasedBeforeTheCheckpointStopReads) {
-  move_objects_to_survivor_segments();
-  wait_for_checkpoint();
-  put_objects(1);
-  run_until_probe("checkpoint.installed", [](Process&) {});
-  simulator.run_for(checkpoint_interval - 5s);
-  replace_objects_and_roll_back(/*write_delay=*/5s);
-  simulator.run_for(30s);
-  const std::string read_error =
-      run_task(client.get_object({kMainBucket, keys.back()})).error.value_or(Error()).message;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_error, ""), "has free_zone_count=0");
+TEST_F(RollbackSpaceTest, RebuildSucceedsAfterResetsOfSegmentsReleasedBeforeTheCheckpoint) {
+  release_survivors_before_checkpoint_and_roll_back();
+  expect_rebuild_after_resets();
 }
 
 }  // namespace
