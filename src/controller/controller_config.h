@@ -30,7 +30,8 @@ struct BalancerConfig {
   Duration merge_delay = 30s;
 
   // A range costs about six segments, open or below the floors, so a small cluster cannot afford one per thread.
-  uint32_t required_segments_per_range = 64;
+  // This limits that cost to 7% of the zones. At 85% fill, targets' fixed floors and garbage need the other 8%.
+  uint32_t required_segments_per_range = 85;
   // Further limits on the range count, beyond one range per gateway thread.
   uint32_t min_segments_per_range = 300;
   uint32_t active_segments_per_range = 4;  // 0 ignores the drives' active zone limit.

@@ -298,5 +298,15 @@ TEST_P(LargeBalancerTest, SpreadsEachNewDateWithin30Seconds) {
   }
 }
 
+using SmallClusterBalancerTest = ControllerFixture;
+
+// journal/bugs/few-zones-refuse-writes.md: with two ranges, this cluster refuses writes below 85% fill.
+TEST_F(SmallClusterBalancerTest, ThreeTargetsOf160ZonesKeepOneRange) {
+  start_cluster({.gateway_count = 3, .thread_count = 1, .target_count = 3, .drive_count = 1, .zones_per_drive = 160});
+  for (int index = 0; index < kKeyCount; ++index) workload_.keys[make_key(index)].request_rate = 10;
+  runtime_.run_for(60s);
+  EXPECT_EQ(get_status().ranges_size(), 1);
+}
+
 }  // namespace
 }  // namespace zonestore
