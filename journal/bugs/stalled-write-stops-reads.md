@@ -15,8 +15,8 @@ A stall can now last as long as the outage. So a mutation no longer waits for it
 The reassignment had also ended the mutations in progress. Without it, those from the owner's own thread, which have no RPC timeout, waited for the whole outage, and `credential list-revoked`
 hung for over 90 s. The range now answers them with an unknown outcome after a stall of 6 s.
 
-**What remains.** If the owner fails too, its range [still waits](failover-needs-three-domains.md). An independent tester (a model) of the fix showed that
-the controller also reassigns it if only the gateways miss the third domain. Within the 1 s that a partitioned owner gets, that looks like the owner's
-own fault. Waiting for the other gateways' vote would delay every such failover, and was not built. `DomainThatOnlyTheControllerReachesStopsReads` is the expected failure.
+An independent tester (a model) of the fix showed that the controller still reassigns the range if only the gateways miss the third domain. Within the 1 s that a
+partitioned owner gets, that looks like the owner's own fault. Waiting for the other gateways' vote would delay every such failover, and was not built.
+Instead, each new owner now [serves reads without its rewrite](failover-needs-three-domains.md).
 
-**Test.** `TwoDomainsTest`.
+**Tests.** `TwoDomainsTest` and `ReadOnlyFailoverTest.ReadsContinueIfOnlyTheControllerReachesTheThirdDomain`.

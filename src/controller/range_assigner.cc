@@ -85,6 +85,7 @@ void RangeAssigner::record_report(const Member& owner, const pb::RangeReport& re
     // Only a serving range knows its sizes, so the last ones remain.
     range->report.set_epoch(report.epoch());
     range->report.set_state(report.state());
+    range->report.set_is_read_only(report.is_read_only());
     range->report.set_scrub_id(report.scrub_id());
     range->report.set_stalled_ms(report.stalled_ms());
     range->report.set_stall_reason(report.stall_reason());

@@ -36,13 +36,14 @@ bool can_commit_records(const ClusterState& state, const NodeEntry* changed_node
 }
 
 bool awaits_absent_replicas(const ClusterState& state, const RangeEntry& range) {
-  // This owner still serves reads, but the next one's recovery would have to commit the pending records first.
-  if (range.has_report() && range.report.state() == pb::RANGE_STATE_SERVING) {
+  const auto& replicas = range.report.awaited_replicas();
+  // This owner still serves reads, and the next one could not commit the pending records either.
+  const bool serves_reads = range.report.state() == pb::RANGE_STATE_SERVING || range.report.is_read_only();
+  if (range.has_report() && serves_reads && replicas.empty()) {
     const Member* owner = state.find_owner(range);
     return range.report.stalled_ms() > 0 && !can_commit_records(state) && owner != nullptr &&
            !state.has_unreachable_target(*owner);
   }
-  const auto& replicas = range.report.awaited_replicas();
   return range.has_report() && !replicas.empty() &&
          std::ranges::all_of(replicas, [&](const pb::Replica& replica) { return is_absent(state, replica); });
 }

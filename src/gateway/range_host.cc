@@ -95,7 +95,8 @@ void RangeHost::start_request(HostedRequest& request) {
   request.range = find_range_of_key(request.operation.get_call().get_key());
   if (!request.range) {
     request.operation.finish(make_error(ErrorCode::kNotOwner, "it is being assigned to a gateway"));
-  } else if (request.range->get_state() == pb::RANGE_STATE_RECOVERING) {
+  } else if (request.range->get_state() == pb::RANGE_STATE_RECOVERING &&
+             !(request.range->is_read_only() && request.operation.get_call().is_query())) {
     request.operation.start_task(start_after_recovery(request));
   } else {
     request.range->start_operation(request.operation);

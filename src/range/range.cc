@@ -18,6 +18,18 @@ namespace {
 
 constexpr Duration kCopyVerificationInterval = 1s;
 
+// Drops the reference. If it is the last one, `state`, which `owner` contains, is freed in steps.
+Task<> release_state(Runtime& runtime, std::shared_ptr<void> owner, CommittedState& state) {
+  constexpr size_t kSegmentsPerStep = 256;
+  if (owner.use_count() > 1) co_await runtime.yield();  // The requests that a stop has failed end first.
+  if (owner.use_count() > 1) co_return;
+  auto tables = state.get_index().retain_tables();
+  auto segments = state.get_segment_table().take_segments();
+  owner.reset();
+  co_await destroy_in_steps(runtime, std::move(tables), /*elements_per_step=*/1);
+  co_await destroy_in_steps(runtime, std::move(segments), kSegmentsPerStep);
+}
+
 }  // namespace
 
 struct Range::Components {
@@ -55,7 +67,8 @@ struct Range::Components {
   RangeLog log{services, config, root_store, pool, log_space, state};
   IndexCompactor compactor{services, root_store, checkpoint_store, state};
   Checkpointer checkpointer{services, config, root_store, checkpoint_store, compactor, state, pool, log_space, log};
-  Recovery recovery{services, allocator, root_store, state.get_segments()};
+  Recovery recovery{services, allocator, root_store, state.get_segments(),
+                    std::bind_front(&Components::serve_reads, this)};
   CopyVerifier copy_verifier{services};
   RebuildGuard rebuild_guard{root_store, state, log};
   RequestExecutor executor{
@@ -68,6 +81,22 @@ struct Range::Components {
   uint64_t request_count = 0;
   uint64_t written_bytes = 0;
   KeySampler key_sampler{};
+  TaskScope release_scope{};
+
+  Task<> serve_reads(std::span<const RecoveredRecord> tail) {
+    if (range.is_read_only() && executor.get_read_only_state()->matches_tail(tail)) co_return;
+    auto read_only = std::make_shared<ReadOnlyState>(services, allocator, assigned_root.interval(), config.index);
+    if (!co_await read_only->load_state(root_store.get_root(), tail)) co_return;
+    ZS_PROBE("read_only.state_loaded");
+    if (!range.is_read_only())
+      log_info("range={:016x} serves only reads in epoch={}", assigned_root.range_id(), assigned_root.epoch());
+    replace_read_only_state(std::move(read_only));
+  }
+
+  void replace_read_only_state(std::shared_ptr<ReadOnlyState> read_only) {
+    if (const auto previous = executor.exchange_read_only_state(std::move(read_only)))
+      release_scope.spawn(release_state(runtime, previous, previous->get_state()));
+  }
 
   // Maintenance does not run during a close. Until the epoch is recorded, it takes retained segments that GC has
   // already reset for lost ones. A replica with a gap counts there only after its repair, which needs a segment.
@@ -96,15 +125,8 @@ Range::Range(SegmentServices& services, Coordinator& coordinator, WriteAdmission
 Range::~Range() = default;
 
 Task<> Range::release_in_steps(std::shared_ptr<Range> range) {
-  constexpr size_t kSegmentsPerStep = 256;
-  Runtime& runtime = range->parts_->runtime;
-  if (range.use_count() > 1) co_await runtime.yield();  // The requests that the stop has failed end first.
-  if (range.use_count() > 1) co_return;
-  auto tables = range->get_index().retain_tables();
-  auto segments = range->parts_->state.get_segment_table().take_segments();
-  range.reset();
-  co_await destroy_in_steps(runtime, std::move(tables), /*elements_per_step=*/1);
-  co_await destroy_in_steps(runtime, std::move(segments), kSegmentsPerStep);
+  Components& parts = *range->parts_;
+  return release_state(parts.runtime, std::move(range), parts.state);
 }
 
 Task<> Range::run() {
@@ -134,15 +156,16 @@ Task<Result<void>> Range::recover_state(TaskScope* scope) {
 }
 
 Task<> Range::recover_and_serve(TaskScope* scope) {
+  scope->spawn(parts_->log.send_rounds());  // A read-only range needs the barrier.
   if (const Result<void> recovered = co_await recover_state(scope); !recovered) {
     stop(recovered.error().message);
     co_return;
   }
-  scope->spawn(parts_->log.send_rounds());
   scope->spawn(parts_->supplier.supply_standbys([this] {
     parts_->log_space.retry_reservations();
     parts_->log.notify_segments_added();
   }));
+  scope->spawn(parts_->log.report_last_commits());
   scope->spawn(parts_->log_space.reserve_zones());
   scope->spawn(parts_->compactor.maintain_index([this] { parts_->checkpointer.notify_tables_rewritten(); }));
   scope->spawn(parts_->checkpointer.write_due_checkpoints());
@@ -150,6 +173,7 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
   scope->spawn(verify_excused_replicas(parts_->services, parts_->root_store));
   scope->spawn(parts_->verify_copies_while_blocked());
   parts_->checkpointer.request_checkpoint();
+  parts_->replace_read_only_state(nullptr);
   parts_->advance_phase(pb::RANGE_STATE_SERVING);
   log_info("range={:016x} serves epoch={} after {:.3f} s; replayed record_count={}", get_root().range_id(),
            get_root().epoch(), to_seconds(parts_->runtime.get_time() - parts_->start_time),
@@ -209,7 +233,9 @@ void Range::stop(std::string_view reason) {
 
 void Range::start_operation(RangeOperation& operation) {
   const std::string& key = operation.get_call().get_key();
-  if (parts_->phase != pb::RANGE_STATE_SERVING || !contains_key(get_root().interval(), key)) {
+  const bool is_served =
+      parts_->phase == pb::RANGE_STATE_SERVING || (is_read_only() && operation.get_call().is_query());
+  if (!is_served || !contains_key(get_root().interval(), key)) {
     operation.finish(make_error(ErrorCode::kNotOwner, "the key's range is moving to another owner"));
   } else if (Result<void> accepted = parts_->executor.accept_operation(operation); !accepted) {
     operation.finish(std::move(accepted));
@@ -232,6 +258,9 @@ Task<Result<pb::RangeResponse>> Range::execute_request(const pb::RangeRequest& r
 }
 
 pb::RangeState Range::get_state() const { return parts_->phase; }
+bool Range::is_read_only() const {
+  return parts_->phase == pb::RANGE_STATE_RECOVERING && parts_->executor.get_read_only_state() != nullptr;
+}
 const pb::RangeRoot& Range::get_root() const { return parts_->root_store.get_root(); }
 std::vector<std::string> Range::get_sampled_keys() const { return parts_->key_sampler.get_keys(); }
 
@@ -242,7 +271,9 @@ pb::RangeReport Range::make_report() const {
   report.set_state(parts_->phase);
   if (parts_->phase == pb::RANGE_STATE_RECOVERING) {
     report.set_stalled_ms((parts_->runtime.get_time() - parts_->start_time) / 1ms);
+    report.set_is_read_only(is_read_only());
     parts_->recovery.fill_report(report);
+    if (is_read_only()) report.set_stall_reason("it serves reads, but no writes: " + report.stall_reason());
     return report;
   }
   for (const pb::ExcusedReplica& excused : get_root().excused_replicas()) {

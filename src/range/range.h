@@ -44,6 +44,8 @@ class Range {
   Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request);
 
   pb::RangeState get_state() const;
+  // Whether the range is recovering, but answers queries. See ReadOnlyState.
+  bool is_read_only() const;
   // The last root known to be stored.
   const pb::RangeRoot& get_root() const;
   // Without the fields about segments.

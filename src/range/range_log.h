@@ -43,6 +43,9 @@ class RangeLog {
   void stop();
   // Sends rounds until the log stops.
   Task<> send_rounds();
+  // Follows the last write of an idle log with an empty record, which reports it as committed. A recovery that misses
+  // a replica can then serve its key without a rewrite. Runs until it is cancelled.
+  Task<> report_last_commits();
   // Resumes sending, and resends the records that wait for a silent target because there was no healthy segment.
   void notify_segments_added();
 
@@ -140,6 +143,8 @@ class RangeLog {
   bool is_accepting_ = false;
   bool is_stopped_ = false;
   uint64_t committed_lsn_ = 0;
+  uint64_t reported_lsn_ = 0;  // The highest that a record reports as committed.
+  uint64_t last_key_lsn_ = 0;  // Of the last record with a key.
   uint64_t index_bytes_ = 0;
   uint64_t next_send_lsn_ = 1;  // Every lower LSN is durable or in a timely round.
   std::deque<Entry> entries_;   // From committed_lsn_ + 1.

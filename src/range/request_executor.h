@@ -3,6 +3,7 @@
 #include "range/checkpointer.h"
 #include "range/mutation_plan.h"
 #include "range/range_operation.h"
+#include "range/read_only_state.h"
 #include "range/rebuild_guard.h"
 #include "range/replay_guard.h"
 #include "range/write_admission.h"
@@ -21,6 +22,13 @@ class RequestExecutor {
   Result<void> accept_operation(RangeOperation& operation);
   // Requires: accept_operation() has succeeded.
   void start_operation(RangeOperation& operation);
+
+  // Unless it is null, queries use it instead of the constructor's `state`, and no mutation may be started.
+  const std::shared_ptr<ReadOnlyState>& get_read_only_state() const { return read_only_state_; }
+  // Returns the previous one.
+  std::shared_ptr<ReadOnlyState> exchange_read_only_state(std::shared_ptr<ReadOnlyState> state) {
+    return std::exchange(read_only_state_, std::move(state));
+  }
 
  private:
   // A stall can last as long as an outage, and a caller on this thread has no timeout.
@@ -46,7 +54,6 @@ class RequestExecutor {
   void revise_write_plan(RangeOperation& operation, MutationPlan& plan);
   // Passes the read barrier, unless `status` is an error that says nothing about the range's objects.
   Task<> confirm_answer(RangeOperation& operation, Result<void> status);
-  Result<void> check_bucket_is_open(const RangeCall& call) const;
   Result<void> check_expiration_fence(const RangeCall& call) const;
   // Like a step of a mutation.
   void execute_query(RangeOperation& operation, Result<void> wait_status);
@@ -68,6 +75,7 @@ class RequestExecutor {
   KeyLocks& locks_;
   RangeLog& log_;
   const RebuildGuard& rebuild_guard_;
+  std::shared_ptr<ReadOnlyState> read_only_state_;
   ReplayGuard replay_guard_;
   std::map<uint64_t, uint64_t> min_settings_versions_;  // Of expirations, by bucket id.
   // By a hash of the key: no mutation has joined its queue later, here or at an earlier owner.

@@ -142,6 +142,8 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
     for (RecoveredRecord& record : tail.records) {
       if (is_last_step && !record.rewrite_sources.empty()) records.push_back(&record);
     }
+    if (!records.empty() && (has_failed_rewrite_ || !services_.targets.can_place_segment(pb::ZONE_CLASS_CHECKPOINT)))
+      co_await on_blocked_(tail.records);
     const pb::ZoneClass zone_class = is_borrowing_ ? pb::ZONE_CLASS_CHECKPOINT : pb::ZONE_CLASS_OVERFLOW;
     const Result<void> outcome =
         co_await rewrite_records(services_, allocator_, zone_class, records, copy_timeout_, tail.rewrite_segments);
@@ -166,6 +168,7 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
     co_await reset_unlisted_segments(services_, root_store_.get_root(), table_,
                                      list_committed_releases(root_store_.get_root().checkpoint_lsn(), tail.records));
     if (has_progressed) continue;
+    has_failed_rewrite_ = true;
     is_borrowing_ |= lacks_zones;
     co_return outcome;
   }

@@ -22,9 +22,17 @@ class Recovery {
     std::vector<pb::ExcusedReplica> excused_replicas;
   };
   using CheckpointLoader = std::function<Task<Result<void>>()>;
+  // Is called before each rewrite that is unlikely to succeed. The earlier owners are then fenced, the records include
+  // every committed one, and the root lists their segments.
+  using BlockedTailHandler = std::function<Task<>(std::span<const RecoveredRecord>)>;
 
-  Recovery(SegmentServices& services, SegmentAllocator& allocator, RootStore& root_store, const SegmentMap& table)
-      : services_(services), allocator_(allocator), root_store_(root_store), table_(table) {}
+  Recovery(SegmentServices& services, SegmentAllocator& allocator, RootStore& root_store, const SegmentMap& table,
+           BlockedTailHandler on_blocked)
+      : services_(services),
+        allocator_(allocator),
+        root_store_(root_store),
+        table_(table),
+        on_blocked_(std::move(on_blocked)) {}
 
   // Returns the records after the checkpoint, each with three copies. Meanwhile it calls `load_checkpoint`, which fills
   // the constructor's `table`. Retries both until they succeed or ownership is lost.
@@ -48,10 +56,12 @@ class Recovery {
   SegmentAllocator& allocator_;
   RootStore& root_store_;
   const SegmentMap& table_;
+  BlockedTailHandler on_blocked_;
   LogSealer sealer_{services_};
   CopyVerifier copy_verifier_{services_};
   std::vector<uint32_t> unchecked_target_ids_;  // Those for which the restore check waits.
   Duration copy_timeout_ = 1s;
+  bool has_failed_rewrite_ = false;
   bool is_borrowing_ = false;  // A rewrite got no zone of ZONE_CLASS_OVERFLOW.
   std::string stall_reason_ = "waiting for targets";
 };

@@ -127,6 +127,15 @@ void choose_location(RecoveredRecord& recovered, std::span<const RecordCopy> cop
 bool is_inline(const RecoveredRecord& record) { return record.location.segment_id == 0; }
 bool is_replicated(const RecoveredRecord& record) { return !is_inline(record) && record.rewrite_sources.empty(); }
 
+// Later records report the first `reported_count` as committed.
+void mark_committed_records(std::span<RecoveredRecord> records, size_t reported_count) {
+  size_t count = reported_count;
+  for (size_t index = count; index < records.size() && is_replicated(records[index]); ++index) {
+    if (!records[index].record.continues()) count = index + 1;
+  }
+  for (RecoveredRecord& record : records.first(count)) record.is_committed = true;
+}
+
 // Returns the indexes of the `records` for which a later recovery or a rebuild may read `segment`, at most
 // `max_count`.
 std::set<size_t> list_needed_records(const SealedSegment& segment, const pb::RangeRoot& root,
@@ -210,11 +219,10 @@ Task<Result<RecoveryPlan>> plan_recovery(Runtime& runtime, const pb::RangeRoot& 
     choose_location(records[index], record_copies[index], record_copies[index].front().lsn <= replicated_lsn, segments,
                     root.recovered_epoch());
   }
+  mark_committed_records(records, std::max(replicated_lsn, root.checkpoint_lsn()) - root.checkpoint_lsn());
   co_return plan;
 }
 
-// A second complete copy of a record does not supersede the first: a manifest that was never installed may refer to
-// either, and a rebuild may select it. A rewritten copy does, because it shows the rebuild that the manifest is void.
 std::set<SegmentId> list_committed_releases(uint64_t checkpoint_lsn, std::span<const RecoveredRecord> records) {
   // A later epoch also reports as committed what its recovery has kept, and a rebuild may decide that differently.
   std::map<uint64_t, uint64_t> committed_lsn_by_epoch;
@@ -231,6 +239,8 @@ std::set<SegmentId> list_committed_releases(uint64_t checkpoint_lsn, std::span<c
   return segment_ids;
 }
 
+// A second complete copy of a record does not supersede the first: a manifest that was never installed may refer to
+// either, and a rebuild may select it. A rewritten copy does, because it shows the rebuild that the manifest is void.
 bool is_superseded(const SealedSegment& segment, const pb::RangeRoot& root, std::span<const RecoveredRecord> records) {
   // Recovery does not wait for the summaries of a closed segment. One suffices if every record has three copies.
   const bool has_witness =

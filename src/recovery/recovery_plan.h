@@ -27,6 +27,8 @@ struct RecoveredRecord {
   // If not empty, the record may have fewer than three copies at `location`, and must be rewritten from these replicas.
   std::vector<pb::Replica> rewrite_sources;
   bool is_rewritten = false;  // `location` is a copy that was made after the last epoch that served.
+  // It, its group and all earlier records have had three copies, so no later recovery or rebuild drops it.
+  bool is_committed = false;
 };
 
 struct RecoveryPlan {

@@ -56,6 +56,9 @@ class FaultInjector {
   // Call it after stop_faults(). Cuts the power of every node, and may roll drives back to a time since start_faults().
   // The nodes boot in any order, up to kMaxBootDelay apart. Returns the time until all of that has ended.
   Duration inject_outage();
+  // Call it after start_faults(). After `delay`, all but two failure domains are down until the faults stop,
+  // and gateways fail repeatedly.
+  void schedule_two_domain_failovers(Duration delay);
   // A target must refuse a drive whose zone headers are all destroyed. The operator replaces it like a failed one.
   void replace_unidentifiable_drives();
 
@@ -99,6 +102,7 @@ class FaultInjector {
   static constexpr size_t kMaxDamagedTargetCount = 2;
 
   void schedule_next_fault();
+  void schedule_gateway_fault();
   void inject_at_probe(Process& process, std::string_view probe_name);
   // Runs `action` after `delay`, unless the faults stop first.
   void schedule_step(Duration delay, Simulator::Action action);

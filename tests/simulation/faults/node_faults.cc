@@ -39,6 +39,34 @@ void FaultInjector::cut_power() {
   }
 }
 
+void FaultInjector::schedule_two_domain_failovers(Duration delay) {
+  schedule_step(delay, [this] { cluster_.get_client_process().deliver_input(start_burst_); });
+  schedule_step(delay + random_.draw_duration(100us, 4ms), [this] {
+    simulator_.write_trace(TraceLevel::kEvents, "fault two_domain_failovers");
+    std::set<size_t> kept_domains;
+    while (kept_domains.size() < 2) kept_domains.insert(cluster_.draw_node(Role::kTarget).failure_domain);
+    for (Node* target : cluster_.get_nodes(Role::kTarget)) {
+      if (kept_domains.contains(target->failure_domain)) continue;
+      random_.draw_boolean() ? cluster_.cut_power(*target) : target->process.crash_process();
+      pending_undos_.emplace(next_undo_id_++, [this, target] { start_node(*target); });
+    }
+    schedule_gateway_fault();
+  });
+}
+
+void FaultInjector::schedule_gateway_fault() {
+  schedule_step(random_.draw_duration(random_.draw_boolean(0.3) ? 100us : 1s, 6s), [this] {
+    Node& gateway = cluster_.draw_node(Role::kGateway);
+    if (random_.draw_boolean(0.3)) {
+      pause_temporarily(gateway);
+    } else {
+      gateway.process.crash_process();
+      gateway.process.start_process();
+    }
+    schedule_gateway_fault();
+  });
+}
+
 void FaultInjector::restart_node_gracefully() {
   Node& node = cluster_.draw_node(random_.draw_value({Role::kGateway, Role::kGateway, Role::kTarget}));
   cluster_.shut_down_node(node);

@@ -30,6 +30,7 @@ struct RunConfig {
   double fill_fraction = 0;  // Of the usable capacity. At 1, the cluster is filled until it refuses writes.
   bool restores_coordinator = false;
   int rebuild_count = 0;
+  bool has_two_domain_round = false;
 };
 
 RunConfig draw_run_config(uint64_t seed, RunFocus focus) {
@@ -47,6 +48,8 @@ RunConfig draw_run_config(uint64_t seed, RunFocus focus) {
   index.block_bytes = std::max(index.block_bytes, 8 * config.workload.key_padding_size);
   index.table_bytes = std::max(index.table_bytes, 64 * config.workload.key_padding_size);
   config.rebuild_count = random.draw_boolean(0.15) || focus.loses_coordinator ? random.draw_value({1, 1, 2}) : 0;
+  // With more failure domains, that round would take all replicas of some segments.
+  config.has_two_domain_round = config.cluster.failure_domain_count <= kReplicaCount + 1 && random.draw_boolean(0.4);
   return config;
 }
 
@@ -61,7 +64,8 @@ class RandomRun {
   RunResult execute_phases() {
     trace_config();
     harness_.run_task(prepare_bucket());
-    for (int round = 0; round < config_.round_count; ++round) run_fault_round();
+    for (int round = 0; round < config_.round_count; ++round) run_fault_round(/*keeps_two_domains=*/false);
+    if (config_.has_two_domain_round) run_fault_round(/*keeps_two_domains=*/true);
     for (int round = 0; round < config_.rebuild_count; ++round) run_rebuild_round();
     if (config_.restores_coordinator && config_.rebuild_count == 0) {
       restore_coordinator();
@@ -124,11 +128,17 @@ class RandomRun {
     }
   }
 
-  void run_fault_round() {
+  void start_faults(bool keeps_two_domains) {
+    injector_.start_faults();
+    if (keeps_two_domains)
+      injector_.schedule_two_domain_failovers(Duration(random_.draw_integer(0, config_.fault_duration.count() / 2)));
+  }
+
+  void run_fault_round(bool keeps_two_domains) {
     begin_phase("faults");
     simulator_.schedule_event(Duration(random_.draw_integer(0, config_.fault_duration.count())),
                               [this] { coordinator_snapshot_ = cluster_.get_coordinator_store().get_snapshot(); });
-    injector_.start_faults();
+    start_faults(keeps_two_domains);
     Condition faults_stopped;
     simulator_.schedule_event(config_.fault_duration, [&] {
       injector_.stop_faults();
@@ -147,7 +157,7 @@ class RandomRun {
          "recovery.root_installed", "recovery.records_rewritten", "checkpoint.manifest_written", "close.root_written",
          "gc.release_committed", "orphans.reset", "gc.survivors_copied", "repair.replica_copied", "log.hedged"});
     bool is_step_reached = false;
-    injector_.start_faults();
+    start_faults(config_.has_two_domain_round && random_.draw_boolean());
     simulator_.on_probe = [&, inject_fault = simulator_.on_probe](Process& process, std::string_view name) {
       is_step_reached |= name == step && random_.draw_boolean();
       inject_fault(process, name);

@@ -35,19 +35,20 @@ class ThreeDomainKnownIssueTest : public ScenarioTest {
 };
 
 // journal/bugs/failover-needs-three-domains.md
-TEST_F(ThreeDomainKnownIssueTest, FailoverWithTwoDomainsStopsReads) {
+TEST_F(ThreeDomainKnownIssueTest, FailoverWithTwoDomainsStopsReadsOfTheLastWrite) {
   append_chunks(1);
-  simulator.run_for(5s);
-  get_gateway(/*is_owner=*/true).process.crash_process();
+  Node& owner = get_gateway(/*is_owner=*/true);
+  owner.process.crash_process();
+  owner.process.start_process();
   target.process.crash_process();
   const std::string read_error = retry_request(trip, RequestKind::kRead);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_error, ""), "fewer than 3 failure domains are usable");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_error, ""), "the key's last write still needs three copies");
   target.process.start_process();
   expect_complete_trip();
 }
 
 // journal/bugs/offline-zones-stop-deletes.md
-TEST_F(ThreeDomainKnownIssueTest, FaultsWhileTheLogHoldsTheLastZoneStopReads) {
+TEST_F(ThreeDomainKnownIssueTest, FaultsWhileTheLogHoldsTheLastZoneStopDeletes) {
   const std::vector<ObjectName> names = fill_cluster();
   simulator.run_for(5s);
   disable_empty_zones(target, /*kept_count=*/1);
@@ -68,20 +69,9 @@ TEST_F(ThreeDomainKnownIssueTest, FaultsWhileTheLogHoldsTheLastZoneStopReads) {
   Node& wiped_target = *cluster.get_nodes(Role::kTarget).back();
   destroy_target(wiped_target);
   wiped_target.process.start_process();
-  const std::string read_error = retry_request(names.front(), RequestKind::kRead);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_error, ""), "has free_zone_count=0");
-}
-
-// journal/bugs/stalled-write-stops-reads.md
-TEST_F(ThreeDomainKnownIssueTest, DomainThatOnlyTheControllerReachesStopsReads) {
-  append_chunks(1);
-  put_object("other", 1000);
-  for (const Node* gateway : cluster.get_nodes(Role::kGateway))
-    cluster.get_network().set_link_state(gateway->process, target.process, LinkState::kDropping);
-  delete_object("other");
-  simulator.run_for(10s);
-  const std::string read_error = retry_request(trip, RequestKind::kRead);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_error, ""), "it is failing over");
+  EXPECT_EQ(retry_request(names.front(), RequestKind::kRead), "");
+  const std::string delete_error = retry_request(names.front(), RequestKind::kDelete);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delete_error, ""), "has free_zone_count=0");
 }
 
 // journal/bugs/offline-zones-stop-deletes.md

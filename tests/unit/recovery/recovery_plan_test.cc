@@ -76,6 +76,24 @@ TEST(RecoveryPlanTest, DropsARecordOnlyIfEachOfItsSegmentsHasARunningReplicaWith
   EXPECT_THAT(plan_locations({first, second}), ElementsAre(7, kRewritten, 7));
 }
 
+TEST(RecoveryPlanTest, MarksOnlyReportedOrFullyReplicatedGroupsAsCommitted) {
+  const auto count_committed = [](const std::vector<SealedSegment>& segments, const pb::RangeRoot& root = {}) {
+    return std::ranges::count_if(plan_recovery(root, segments).value(), &RecoveredRecord::is_committed);
+  };
+  const Reply reported = make_reply({{1}, {2}, {3, 1}});
+  EXPECT_EQ(count_committed({make_segment(7, {reported, reported, kSilent})}), 1);
+  EXPECT_EQ(count_committed({make_segment(7, {reported, reported, reported})}), 3);
+  pb::RangeRoot rebuilt_root;
+  rebuilt_root.set_committed_lsn(3);
+  EXPECT_EQ(count_committed({make_segment(7, {reported, reported, kSilent})}, rebuilt_root), 1);
+
+  const Reply complete = make_reply({{1}, {.lsn = 2, .continues = true}, {4}});
+  const Reply partial = make_reply({{3}});
+  EXPECT_EQ(
+      count_committed({make_segment(7, {complete, complete, complete}), make_segment(8, {partial, partial, kSilent})}),
+      1);
+}
+
 TEST(RecoveryPlanTest, SegmentIsSupersededOnlyOnceEachOfItsRecordsIsRewritten) {
   std::vector segments{make_segment(7, {make_reply({{1}, {2}}), make_reply({{1}, {2}}), kSilent}),
                        make_segment(8, {make_reply({{1}}), kSilent, kSilent})};

@@ -1,0 +1,34 @@
+"""With one of three failure domains down, a gateway's crash stops writes, but not reads."""
+
+from support.faults import kill_nodes, list_names, start_nodes, wait_until_healthy
+from support.operations import SMALL_SHAPE, connect_client, list_problem_codes
+from support.process import wait_until
+from support.s3 import append_object, expect_error, list_keys, read_object
+
+BUCKET = "trips"
+
+
+def test_restarted_gateways_serve_reads_with_two_failure_domains(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE)
+    s3 = connect_client(cluster)
+    s3.create_bucket(Bucket=BUCKET)
+    append_object(s3, BUCKET, "car/trip", 0, b"first")
+    # Its record reports the append as committed.
+    s3.put_object(Bucket=BUCKET, Key="last", Body=b"last")
+    target = list_names(cluster, "target")[0]
+    gateways = list_names(cluster, "gateway")
+    kill_nodes(cluster, [target, *gateways])
+    start_nodes(cluster, gateways)
+
+    assert read_object(s3, BUCKET, "car/trip") == b"first"
+    assert list_keys(s3, BUCKET, Prefix="car/") == ["car/trip"]
+    assert [bucket["Name"] for bucket in s3.list_buckets()["Buckets"]] == [BUCKET]
+    with expect_error(404, "NoSuchKey"):
+        read_object(s3, BUCKET, "absent")
+    wait_until(lambda: "range_stalled" in list_problem_codes(cluster), "the status shows the stopped writes")
+
+    start_nodes(cluster, [target])
+    wait_until_healthy(cluster)
+    append_object(s3, BUCKET, "car/trip", 5, b"second")
+    assert read_object(s3, BUCKET, "car/trip") == b"firstsecond"
+    assert read_object(s3, BUCKET, "last") == b"last"
