@@ -58,11 +58,16 @@ class RangeReplay {
     ZS_CO_TRY(co_await load_checkpoint());
     ZS_CO_TRY(co_await replay_log());
     ZS_CO_TRY(check_index_segments_are_listed());
-    read_tables();
+    read_closed_buckets();
+    const std::vector<const pb::Segment*> segments = list_primary_segments();
+    for (const pb::Segment* segment : segments) {
+      add_drives(*segment);
+      add_outdated_drives(*segment);
+    }
     // Only the whole index shows which segments are dead. If it cannot be loaded, the drives stay outdated.
     if (!range_.outdated_drive_ids.empty() && co_await state_.get_index().load_all_blocks()) {
       range_.outdated_drive_ids.clear();
-      read_tables();
+      for (const pb::Segment* segment : segments) add_outdated_drives(*segment);
     }
     ZS_CO_TRY(co_await find_buckets());
     co_return std::move(range_);
@@ -231,20 +236,24 @@ class RangeReplay {
     }
   }
 
-  void read_tables() {
+  void read_closed_buckets() {
     pb::Manifest tables;
     state_.save_closed_buckets(tables);
-    for (const auto& [segment_id, segment] : state_.get_segments()) *tables.add_segments() = segment;
     for (const pb::ClosedBucket& bucket : tables.closed_buckets()) {
       range_.buckets[bucket.bucket_id()].closed_generation = bucket.generation();
     }
+  }
+
+  // Returns the segments with records of which this range is the primary.
+  std::vector<const pb::Segment*> list_primary_segments() const {
+    std::vector<const pb::Segment*> segments;
+    const auto add_if_primary = [&](const pb::Segment& segment) {
+      if (segment.record_limit() > 0 && is_primary_range(range_.root, segment)) segments.push_back(&segment);
+    };
+    for (const auto& [segment_id, segment] : state_.get_segments()) add_if_primary(segment);
     for (const pb::ManifestReference& reference : range_.root.manifests())
-      tables.mutable_segments()->MergeFrom(reference.segments());
-    for (const pb::Segment& segment : tables.segments()) {
-      if (segment.record_limit() == 0 || !is_primary_range(range_.root, segment)) continue;
-      add_drives(segment);
-      add_outdated_drives(segment);
-    }
+      std::ranges::for_each(reference.segments(), add_if_primary);
+    return segments;
   }
 
   // Visits the first entries of each bucket, and skips the others.
