@@ -9,8 +9,8 @@ succeeded, and the next still failed after 20 s. The status shows `range_stalled
 exhausted target.
 
 Seed 110007747 at 4226bb6 reached that state without an offline zone on the exhausted targets. After two drive faults on four full targets, a merge and a checkpoint left one zone.
-The owner crashed while its log held it, and a replica of that log was then lost. Recovery had no zone for its rewrite, so reads stopped too.
+The owner crashed while its log held it, and a replica of that log was then lost. Recovery had no zone for its rewrite, so reads stopped too. Such a range now [serves reads](failover-needs-three-domains.md).
 
 **Not fixed.** [One related wait](deletes-wait-for-a-blocked-merge.md) is fixed. For a target without any free zone, [three sources of one](tags-block-deletes.md) were rejected on paper. A larger reserve only moves the limit, since any number of zones can go offline. Added capacity ends it.
 
-**Tests.** `ThreeDomainKnownIssueTest.OfflineZonesStopDeletesOnAFullCluster` and `FaultsWhileTheLogHoldsTheLastZoneStopReads`, both expected failures.
+**Tests.** `ThreeDomainKnownIssueTest.OfflineZonesStopDeletesOnAFullCluster` and `FaultsWhileTheLogHoldsTheLastZoneStopDeletes`, both expected failures.
