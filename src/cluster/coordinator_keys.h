@@ -20,6 +20,7 @@ inline constexpr const char* kControllerKeyPrefix = "/zonestore/controllers/";
 // Followed by a target's name; the value is pb::DriveGenerations.
 inline constexpr const char* kDriveGenerationsKeyPrefix = "/zonestore/drive-generations/";
 inline constexpr const char* kDriveReplacementsKey = "/zonestore/drive-replacements";  // pb::DriveReplacements
+inline constexpr const char* kTargetListKey = "/zonestore/target-list";                // pb::TargetListRecord
 // Written by a node that finds etcd older than the zones; the value is the reason. While it exists, nothing is served
 // and no zone is reset.
 inline constexpr const char* kHaltKey = "/zonestore/halt";

@@ -35,6 +35,7 @@ Task<Result<void>> ActiveController::load_cluster() {
   ZS_CO_ASSIGN(state_.halt_reason, co_await read_halt_reason());
   ZS_CO_TRY(co_await state_.load_roots());
   ZS_CO_TRY(co_await registry_.load_nodes());
+  ZS_CO_TRY(co_await target_list_publisher_.load_record());
   publish_targets(state_);
   update_summary();
   co_return {};
@@ -58,6 +59,7 @@ Task<uint32_t> ActiveController::manage_cluster() {
   scope_.spawn(record_usage());
   scope_.spawn(registry_.persist_watermarks());
   scope_.spawn(registry_.persist_loss_states());
+  scope_.spawn(target_list_publisher_.publish_changes());
   scope_.spawn(settle_drive_replacements(state_));
   scope_.spawn(balancer_.balance_ranges());
   Runtime& runtime = state_.environment.runtime;

@@ -9,6 +9,7 @@
 #include "controller/node_registry.h"
 #include "controller/range_assigner.h"
 #include "controller/stale_drives.h"
+#include "controller/target_list_publisher.h"
 
 namespace zonestore {
 
@@ -61,6 +62,7 @@ class ActiveController {
   bool has_ended_ = false;
 
   NodeRegistry registry_{state_};
+  TargetListPublisher target_list_publisher_{state_, election_, registry_};
   StaleDrivePolicy stale_drive_policy_{state_};
   ConnectivityCheck connectivity_{state_};
   FailureDetector detector_{state_, scope_};

@@ -197,6 +197,7 @@ struct ClusterState {
   std::string halt_reason;
   UsageEstimator usage;
   std::map<uint32_t, NodeEntry> nodes;
+  std::optional<std::set<uint32_t>> joined_target_ids;  // Absent until etcd has a pb::TargetListRecord.
   std::map<MemberId, Member> members;
   // The same members by node id and thread index, for the loops that look up the owner of every range.
   boost::unordered_flat_map<std::pair<uint32_t, uint32_t>, const Member*> member_index;

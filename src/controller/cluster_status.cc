@@ -265,6 +265,12 @@ class StatusBuilder {
       add_problem(Health::kDegraded, status.role() + "_" + status.state(),
                   fmt::format("{} {} at {} is {}", status.role(), status.name(), status.address(), status.state()),
                   "Start it, or repair its network. If it will not return, remove it.");
+    } else if (node.is_target() && is_target_joining(state_, node_id)) {
+      status.set_state("joining");
+      add_problem(
+          Health::kDegraded, "target_joining",
+          fmt::format("target {} gets no replica until the drives of the earlier targets list it", status.name()),
+          "Wait a few seconds. If no earlier target can write, start one, or declare them all lost.");
     } else if (node.record.is_draining()) {
       const bool is_drained = node.is_target() ? summary_.is_evacuated() : status.range_count() == 0;
       status.set_state(is_drained ? "drained" : "draining");

@@ -72,6 +72,10 @@ bool has_exceeded_grace_period(const ClusterState& state, const Member& member) 
           member.down_duration >= get_restart_grace_period(state, member.id.node_id));
 }
 
+bool is_target_joining(const ClusterState& state, uint32_t target_id) {
+  return state.halt_reason.empty() && state.joined_target_ids && !state.joined_target_ids->contains(target_id);
+}
+
 pb::TargetState get_target_state(const ClusterState& state, uint32_t target_id) {
   // A target that has returned is not up before etcd says so, or the next controller would not await its new records.
   const pb::NodeRecord& record = state.nodes.at(target_id).record;
@@ -80,6 +84,7 @@ pb::TargetState get_target_state(const ClusterState& state, uint32_t target_id) 
   if (member.liveness == Liveness::kDown) {
     return has_exceeded_grace_period(state, member) ? pb::TARGET_STATE_LOST : pb::TARGET_STATE_DOWN;
   }
+  if (is_target_joining(state, target_id)) return pb::TARGET_STATE_DOWN;
   if (member.report_count == 0) return pb::TARGET_STATE_UNKNOWN;
   return member.is_departing || member.is_partitioned ? pb::TARGET_STATE_DOWN : pb::TARGET_STATE_UP;
 }

@@ -9,6 +9,8 @@ namespace zonestore {
 Duration get_restart_grace_period(const ClusterState& state, uint32_t node_id);
 // Whether the member has been down for that long, in this term or an earlier one, and has not returned.
 bool has_exceeded_grace_period(const ClusterState& state, const Member& member);
+// Whether the target counts as down because the other targets' drives do not yet list it. See TargetListPublisher.
+bool is_target_joining(const ClusterState& state, uint32_t target_id);
 pb::TargetState get_target_state(const ClusterState& state, uint32_t target_id);
 // Returns whether the target's current process sends heartbeats and has reported its drives.
 bool is_target_reporting(const ClusterState& state, uint32_t target_id);

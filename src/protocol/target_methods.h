@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/drive_description.pb.h"
+#include "protocol/target_list.pb.h"
 #include "protocol/target_messages.h"
 #include "rpc/rpc.h"
 
@@ -45,6 +46,8 @@ inline constexpr RpcMethod<pb::GetRootSequenceRequest, pb::GetRootSequenceRespon
 inline constexpr RpcMethod<pb::ReserveZoneRequest, pb::ReserveZoneResponse> kReserveZone{112, RpcLane::kAppend};
 inline constexpr RpcMethod<pb::DescribeDrivesRequest, pb::DescribeDrivesResponse> kDescribeDrives{113, RpcLane::kBulk};
 inline constexpr RpcMethod<pb::ScrubReplicaRequest, pb::ScrubReplicaResponse> kScrubReplica{114, RpcLane::kBulk};
+inline constexpr RpcMethod<pb::StoreTargetListRequest, pb::StoreTargetListResponse> kStoreTargetList{115,
+                                                                                                     RpcLane::kControl};
 inline constexpr RpcMethod<pb::ChargeCopyBatchRequest, pb::ChargeCopyBatchResponse> kChargeCopyBatch{120,
                                                                                                      RpcLane::kBulk};
 

@@ -26,6 +26,19 @@ bool is_mounted(const pb::ClusterStatus::Node& node, const pb::DescribeDrivesRes
   return description.cluster_id() == cluster_id && std::ranges::all_of(description.drives(), is_reported);
 }
 
+// The newest list omits only removed targets. But that of a rehearsal has a higher version than the later ones of the
+// original cluster, so only drives with the same last rebuild are compared.
+TargetNames find_listed_targets(const DriveSurvey& survey) {
+  std::map<uint64_t, const pb::TargetList*> newest_lists;  // By rebuild id.
+  for (const auto& [node, drive] : list_surveyed_drives(survey)) {
+    const pb::TargetList*& newest = newest_lists[drive->rebuild_ids().empty() ? 0 : *drive->rebuild_ids().rbegin()];
+    if (newest == nullptr || drive->target_list().version() > newest->version()) newest = &drive->target_list();
+  }
+  TargetNames names;
+  for (const auto& [rebuild_id, list] : newest_lists) add_listed_targets(names, *list);
+  return names;
+}
+
 }  // namespace
 
 Task<Result<DriveSurvey>> survey_drives(NodeEnvironment environment, uint64_t cluster_id) {
@@ -47,6 +60,7 @@ Task<Result<DriveSurvey>> survey_drives(NodeEnvironment environment, uint64_t cl
   ZS_CO_ASSIGN(const auto records, co_await environment.coordinator.read_prefix(kDriveGenerationsKeyPrefix));
   for (const CoordinatorEntry& record : records)
     survey.recorded_target_names.insert(record.key.substr(std::string_view(kDriveGenerationsKeyPrefix).size()));
+  survey.listed_targets = find_listed_targets(survey);
   co_return survey;
 }
 

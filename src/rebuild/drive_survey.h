@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/node_environment.h"
+#include "cluster/target_list.h"
 #include "protocol/controller.pb.h"
 #include "protocol/drive_description.pb.h"
 
@@ -17,6 +18,7 @@ struct DriveSurvey {
   pb::ClusterStatus status;
   std::map<uint32_t, pb::DescribeDrivesResponse> descriptions;  // Of the running targets, by target id.
   std::set<std::string> recorded_target_names;                  // Those that have served with this etcd.
+  TargetNames listed_targets;                                   // Those that the drives expect.
 };
 
 // Errors: kUnavailable, unless every running target has mounted its drives for `cluster_id` (0 if etcd has none), and

@@ -67,23 +67,21 @@ class RebuildAttempt {
     for (const auto& [node, drive] : list_surveyed_drives(survey_))
       previous_ids.insert(drive->rebuild_ids().begin(), drive->rebuild_ids().end());
     cluster.mutable_previous_rebuild_ids()->Add(previous_ids.begin(), previous_ids.end());
+    pb::TargetListRecord list_record;
+    // kSequenceMargin also exceeds the changes of the list since the previous rebuild.
+    *list_record.mutable_list() = make_target_list(cluster.rebuild_sequence(), coverage_.targets);
+    pb::RebuildTargets targets;
+    *targets.mutable_target_ids() = list_record.list().target_ids();
     pb::LeaderRecord leader;
     leader.set_term(survey_.status.controller_term() + 1);
     return commit_writes({.writes = {{kClusterKey, cluster.SerializeAsString()},
                                      {kLeaderKey, leader.SerializeAsString()},
-                                     {kRebuildTargetsKey, serialize_read_targets()},
+                                     {kRebuildTargetsKey, targets.SerializeAsString()},
+                                     {kTargetListKey, list_record.SerializeAsString()},
                                      {kHaltKey, std::nullopt}}});
   }
 
  private:
-  // Returns nothing if the operator has given up targets, because those may return.
-  std::optional<std::string> serialize_read_targets() const {
-    if (!coverage_.incomplete_domains.empty()) return std::nullopt;
-    pb::RebuildTargets targets;
-    for (const auto& [target_id, description] : survey_.descriptions) targets.add_target_ids(target_id);
-    return targets.SerializeAsString();
-  }
-
   Task<Result<void>> claim_halt_key() {
     ZS_CO_ASSIGN(CoordinatorEntry halt, co_await environment_.coordinator.read_key(kHaltKey));
     if (halt.revision == 0 && !options_.halts_cluster) {
@@ -161,13 +159,19 @@ class RebuildAttempt {
                          report_.cluster_id);
   }
 
+  bool has_all_targets(const DriveSurvey& survey) const {
+    const auto is_running = [&](const auto& target) { return survey.descriptions.contains(target.first); };
+    return survey.descriptions.size() >= options_.target_count &&
+           std::ranges::all_of(survey.listed_targets, is_running);
+  }
+
   Task<Result<void>> wait_for_targets() {
     const TimePoint mount_deadline = environment_.runtime.get_time() + options_.target_timeout;
     while (true) {
       Result<DriveSurvey> survey = co_await survey_drives(environment_, report_.cluster_id);
       const TimePoint now = environment_.runtime.get_time();
       if (!survey && now >= mount_deadline) co_return std::unexpected(survey.error());
-      if (survey && (survey->descriptions.size() >= options_.target_count || now >= target_deadline_)) {
+      if (survey && (has_all_targets(*survey) || now >= target_deadline_)) {
         survey_ = *std::move(survey);
         co_return {};
       }

@@ -8,7 +8,8 @@
 namespace zonestore {
 
 struct RebuildOptions {
-  // The number of targets that the cluster had. The zones cannot prove that no other target exists.
+  // The number of targets that the cluster had. It is a lower bound beside the list on the drives, which versions
+  // before 0.3.0 did not write.
   size_t target_count = 0;
   // How long to wait for all of them before continuing with fewer.
   Duration target_timeout = 30s;

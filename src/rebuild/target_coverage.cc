@@ -27,10 +27,13 @@ bool has_unread_drive(const DriveSurvey& survey, const pb::ClusterStatus::Node& 
   });
 }
 
+bool has_identified_drive(const DriveSurvey& survey, uint32_t target_id) {
+  const auto description = survey.descriptions.find(target_id);
+  return description != survey.descriptions.end() && !description->second.drives().empty();
+}
+
 bool has_served(const DriveSurvey& survey, const pb::ClusterStatus::Node& node) {
-  const auto description = survey.descriptions.find(node.node_id());
-  return survey.recorded_target_names.contains(node.name()) ||
-         (description != survey.descriptions.end() && !description->second.drives().empty());
+  return survey.recorded_target_names.contains(node.name()) || has_identified_drive(survey, node.node_id());
 }
 
 // A target without data may be one of the missing ones, or a new one while those are in any domains.
@@ -57,9 +60,12 @@ TargetCoverage compute_target_coverage(const DriveSurvey& survey, size_t expecte
       if (!read_drive_ids.contains(drive_id)) incomplete_ids.insert(target_id);
     }
   }
+  for (const auto& [target_id, name] : survey.listed_targets) {
+    if (!has_identified_drive(survey, target_id)) incomplete_ids.insert(target_id);
+  }
+  TargetCoverage coverage{.targets = survey.listed_targets};
   NamesByDomain incomplete_targets;
   NamesByDomain targets_without_data;
-  size_t target_count = 0;
   for (const pb::ClusterStatus::Node& node : survey.status.nodes()) {
     if (node.role() != "target") continue;
     const bool lacks_required_drive = incomplete_ids.erase(node.node_id()) > 0;
@@ -67,17 +73,17 @@ TargetCoverage compute_target_coverage(const DriveSurvey& survey, size_t expecte
       targets_without_data[node.failure_domain()].push_back(node.name());
       continue;
     }
-    ++target_count;
+    add_target_name(coverage.targets, node.name());
     if (lacks_required_drive || has_unread_drive(survey, node, read_drive_ids))
       incomplete_targets[node.failure_domain()].push_back(node.name());
   }
 
-  TargetCoverage coverage{.unregistered_target_ids = std::move(incomplete_ids)};
+  coverage.unregistered_target_ids = std::move(incomplete_ids);
   for (const uint32_t target_id : coverage.unregistered_target_ids) {
-    coverage.incomplete_domains.push_back(make_unknown_node_name(target_id));
-    ++target_count;
+    add_target_name(coverage.targets, make_unknown_node_name(target_id));
+    coverage.incomplete_domains.push_back(coverage.targets.at(target_id));
   }
-  size_t missing_count = expected_target_count - std::min(target_count, expected_target_count);
+  size_t missing_count = expected_target_count - std::min(coverage.targets.size(), expected_target_count);
   for (auto& [domain, names] : incomplete_targets) {
     if (const auto entry =
             required_drives == nullptr ? targets_without_data.extract(domain) : NamesByDomain::node_type()) {

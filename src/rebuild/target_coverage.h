@@ -14,7 +14,9 @@ struct TargetCoverage {
   // A description of each failure domain with a missing target or drive. A target whose domain is unknown counts as
   // one.
   std::vector<std::string> incomplete_domains;
-  // The targets that hold replicas and are not registered in etcd.
+  // The targets that are known to have served, whether they were read or not.
+  TargetNames targets;
+  // Those of them that are not registered in etcd.
   std::set<uint32_t> unregistered_target_ids;
 };
 

@@ -24,6 +24,11 @@ Task<Result<void>> AdmissionRecord::read_keys(Coordinator& coordinator, std::str
     if (!rebuild_targets.ParseFromString(targets.value))
       co_return make_error(ErrorCode::kCorruption, "etcd key={} is malformed", kRebuildTargetsKey);
   }
+  ZS_CO_ASSIGN(const CoordinatorEntry list_entry, co_await coordinator.read_key(kTargetListKey));
+  pb::TargetListRecord list_record;
+  if (!list_record.ParseFromString(list_entry.value))
+    co_return make_error(ErrorCode::kCorruption, "etcd key={} is malformed", kTargetListKey);
+  target_list = list_record.list();
   ZS_CO_ASSIGN(const CoordinatorEntry later_cluster_entry, co_await coordinator.read_key(kClusterKey));
   if (later_cluster_entry.revision != cluster_entry.revision)
     co_return make_error(ErrorCode::kConflict, "etcd key={} has just changed", kClusterKey);

@@ -25,6 +25,7 @@ struct AdmissionRecord {
   int64_t revision = 0;
   uint64_t cluster_id = 0;
   int64_t cluster_revision = 0;
+  pb::TargetList target_list;
   uint64_t rebuild_id = 0;
   std::set<uint64_t> known_rebuild_ids;  // Empty unless a rebuild with an id has completed in this etcd.
   pb::RebuildTargets rebuild_targets;

@@ -18,6 +18,29 @@ constexpr int kMaxRebuildIdCount = 16;
 // In DriveMembership::target_drives, it represents the previous drives of a target that has started without any.
 constexpr uint64_t kUnknownDriveId = 0;
 
+uint64_t find_lowest_log_epoch(const DriveInventory& inventory) {
+  uint64_t epoch = UINT64_MAX;
+  for (const auto& [zone_id, header] : inventory.replica_zones) {
+    if (header.replica().kind() == pb::SEGMENT_KIND_LOG) epoch = std::min(epoch, header.replica().creator_epoch());
+  }
+  return epoch;
+}
+
+void update_target_list(pb::DriveMembership& membership, const pb::TargetList& list) {
+  if (list.version() > membership.target_list().version()) *membership.mutable_target_list() = list;
+}
+
+Task<Result<void>> write_superblock_with_retries(DriveStore& store) {
+  constexpr int kMaxAttemptCount = 64;
+  for (int attempt = 1;; ++attempt) {
+    const Result<void> written = co_await store.get_superblock_log().write_superblock();
+    if (written) co_return {};
+    if (attempt < kMaxAttemptCount) continue;
+    log_warning("cannot write the superblock of drive={}: {}", store.get_name(), written.error().message);
+    co_return written;
+  }
+}
+
 }  // namespace
 
 // One update of the target's pb::DriveGenerations. A drive stores a generation before etcd does, and confirms it
@@ -151,10 +174,14 @@ class DriveMounter::Admission {
 
   // NOLINTNEXTLINE(readability-convert-member-functions-to-static): it is a Step.
   Task<Result<void>> load_inventory(DriveCandidate& candidate) {
-    if (candidate.classification == DriveClassification::kServing) co_return {};
+    if (candidate.classification == DriveClassification::kServing) {
+      if (state_.is_halted) candidate.lowest_log_epoch = state_.lowest_log_epochs.at(candidate.store);
+      co_return {};
+    }
     ZS_CO_TRY(candidate.store->get_scheduler().get_status());
     ZS_CO_ASSIGN(candidate.inventory, co_await read_drive_inventory(candidate.store->get_scheduler()));
     candidate.store->get_superblock_log().load_inventory(candidate.inventory);
+    candidate.lowest_log_epoch = state_.lowest_log_epochs[candidate.store] = find_lowest_log_epoch(candidate.inventory);
     co_return {};
   }
 
@@ -330,7 +357,9 @@ class DriveMounter::Admission {
       auto& rebuild_ids = *membership.mutable_rebuild_ids();
       if (rebuild_ids.size() >= kMaxRebuildIdCount) rebuild_ids.erase(rebuild_ids.begin());
       rebuild_ids.Add(record_.rebuild_id);
+      membership.clear_target_list();
     }
+    update_target_list(membership, record_.target_list);
     if (superblock.unidentified_loss() != pb::REPLICA_LOSS_NONE &&
         !absl::c_linear_search(superblock.boot_ids_after_loss(), context_.boot_id)) {
       auto& boot_ids = *superblock.mutable_boot_ids_after_loss();
@@ -357,15 +386,8 @@ class DriveMounter::Admission {
 
   // A drive with data must serve even if it has no zone for the superblock. It then stays listed at its old generation.
   static Task<Result<void>> write_superblock(const DriveCandidate& candidate) {
-    constexpr int kMaxAttemptCount = 64;
-    Result<void> written;
-    for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-      written = co_await candidate.store->get_superblock_log().write_superblock();
-      if (written) co_return {};
-    }
-    if (candidate.classification == DriveClassification::kEmpty) co_return written;
-    log_warning("cannot write the superblock of drive={}: {}", candidate.store->get_name(), written.error().message);
-    co_return {};
+    const Result<void> written = co_await write_superblock_with_retries(*candidate.store);
+    co_return candidate.classification == DriveClassification::kEmpty ? written : Result<void>();
   }
 
   Task<Result<int64_t>> commit_record() {
@@ -395,6 +417,16 @@ pb::DescribeDrivesResponse DriveMounter::describe_drives() const {
   pb::DescribeDrivesResponse description;
   description.set_cluster_id(state_.cluster_id);
   description.mutable_drives()->Add(state_.identified_drives.begin(), state_.identified_drives.end());
+  std::set<std::pair<uint64_t, uint64_t>> described_versions;
+  for (pb::DescribeDrivesResponse::Drive& drive : *description.mutable_drives()) {
+    for (const auto& store : stores_) {
+      if (store->get_drive_id() != drive.drive_id() || store->get_state() == pb::DRIVE_STATE_FOREIGN) continue;
+      const pb::Superblock& superblock = store->get_superblock_log().get_superblock();
+      const pb::TargetList& list = superblock.membership().target_list();
+      if (described_versions.emplace(get_last_rebuild_id(superblock), list.version()).second)
+        *drive.mutable_target_list() = list;
+    }
+  }
   description.set_lacks_drives(!state_.absent_drive_ids.empty());
   description.set_has_complete_drive_list(state_.has_complete_drive_list);
   return description;
@@ -428,6 +460,32 @@ Task<Result<void>> DriveMounter::store_rebuild_id() {
   const Semaphore::Permit permit = co_await mutex_.acquire();
   Admission admission(*this);
   co_return co_await admission.store_rebuild_id();
+}
+
+Task<Result<void>> DriveMounter::store_target_list(pb::TargetList list) {
+  if (state_.is_halted) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted");
+  const auto has_list = [&](const std::unique_ptr<DriveStore>& store) {
+    return store->is_healthy() &&
+           store->get_superblock_log().get_superblock().membership().target_list().version() >= list.version();
+  };
+  // An earlier call may hold the mutex while it waits for a drive that hangs.
+  if (std::ranges::any_of(stores_, has_list)) co_return {};
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  std::vector<Task<Result<void>>> writes;
+  for (const auto& store : stores_) {
+    if (!store->is_healthy() || has_list(store)) continue;
+    // If it is not written now, the drive's next superblock has it.
+    update_target_list(*store->get_superblock_log().get_next_superblock().mutable_membership(), list);
+    if (store->get_scheduler().get_stall_duration() > Duration::zero()) continue;
+    writes.push_back(
+        run_with_timeout(context_.runtime, context_.config.drive_timeout, write_superblock_with_retries(*store)));
+  }
+  const std::vector<Result<void>> results = co_await when_all(std::move(writes));
+  if (std::ranges::any_of(stores_, has_list)) co_return {};
+  const bool lacks_zone =
+      std::ranges::any_of(results, [](const Result<void>& result) { return has_error(result, ErrorCode::kNoSpace); });
+  co_return make_error(lacks_zone ? ErrorCode::kNoSpace : ErrorCode::kIoError,
+                       "no drive has stored target_list_version={}", list.version());
 }
 
 Task<> DriveMounter::forget_absent_drives() {

@@ -29,7 +29,8 @@ class DriveMounter {
     std::set<uint64_t> absent_drive_ids;
     // The drives that the superblocks may omit although they have served since the start. They must get no replica.
     std::set<uint64_t> removed_drive_ids;
-    bool has_complete_drive_list = false;  // See DescribeDrivesResponse.
+    std::map<const DriveStore*, uint64_t> lowest_log_epochs;  // See DriveCandidate.
+    bool has_complete_drive_list = false;                     // See DescribeDrivesResponse.
     std::vector<pb::DescribeDrivesResponse::Drive> identified_drives;
   };
 
@@ -54,6 +55,8 @@ class DriveMounter {
   Task<Result<void>> reformat_drive(DriveStore& store);
   // Gives the serving drives a new generation if they lack the id of etcd's last rebuild. It fails during a halt.
   Task<Result<void>> store_rebuild_id();
+  // See pb::StoreTargetListRequest. Errors: kUnavailable during a halt; kNoSpace or kIoError if no drive stores it.
+  Task<Result<void>> store_target_list(pb::TargetList list);
   // Requires: no segment needs a replica on the drives of State::absent_drive_ids.
   Task<> forget_absent_drives();
   // Omits exactly these drives from the superblocks. Requires: no segment needs a replica on them.

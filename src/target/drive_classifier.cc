@@ -44,7 +44,11 @@ bool DriveClassifier::is_of_cluster(const DriveCandidate& candidate) const {
 DriveClassification DriveClassifier::classify_drive(const DriveCandidate& candidate) const {
   const DriveInventory& inventory = candidate.inventory;
   if (!candidate.store->get_scheduler().get_status()) return DriveClassification::kFailed;
-  if (candidate.classification == DriveClassification::kServing) return DriveClassification::kServing;
+  // A drive that was mounted during a halt may have come too late for the rebuild.
+  if (candidate.classification == DriveClassification::kServing) {
+    return candidate.lowest_log_epoch && is_excluded_by_rebuild(candidate) ? DriveClassification::kForeign
+                                                                           : DriveClassification::kServing;
+  }
   if (inventory.has_foreign_content) return DriveClassification::kForeign;
   if (!inventory.identity) return DriveClassification::kEmpty;
   if (!has_own_name(candidate) || is_duplicate(candidate)) return DriveClassification::kForeign;
@@ -57,8 +61,12 @@ DriveClassification DriveClassifier::classify_drive(const DriveCandidate& candid
   if (is_behind_report(candidate) || (is_listed && is_behind(inventory.superblock, *listed)))
     return DriveClassification::kStale;
   if (is_ahead(inventory.superblock)) return DriveClassification::kAhead;
-  if (has_other_history(inventory.superblock) || has_omitted_log(candidate)) return DriveClassification::kForeign;
+  if (is_excluded_by_rebuild(candidate)) return DriveClassification::kForeign;
   return DriveClassification::kCurrent;
+}
+
+bool DriveClassifier::is_excluded_by_rebuild(const DriveCandidate& candidate) const {
+  return has_other_history(candidate.inventory.superblock) || has_omitted_log(candidate);
 }
 
 // Whether the last rebuild was unaware of this target, and the drive has an older log replica. It may hold
@@ -66,10 +74,7 @@ DriveClassification DriveClassifier::classify_drive(const DriveCandidate& candid
 bool DriveClassifier::has_omitted_log(const DriveCandidate& candidate) const {
   const auto& target_ids = record_.rebuild_targets.target_ids();
   if (target_ids.empty() || absl::c_linear_search(target_ids, node_.node_id)) return false;
-  return std::ranges::any_of(candidate.inventory.replica_zones, [&](const auto& zone) {
-    const auto& [zone_id, header] = zone;
-    return header.replica().kind() == pb::SEGMENT_KIND_LOG && header.replica().creator_epoch() < record_.rebuild_epoch;
-  });
+  return candidate.lowest_log_epoch.value_or(UINT64_MAX) < record_.rebuild_epoch;
 }
 
 // Whether the drive has served after a rebuild that this cluster never had, as a copy does in a rehearsal.
@@ -81,8 +86,10 @@ bool DriveClassifier::has_other_history(const pb::Superblock& superblock) const 
 // A rebuild does not restore the generations, so only those from the same period between rebuilds are comparable.
 bool DriveClassifier::is_ahead(const pb::Superblock& superblock) const {
   const auto& rebuild_ids = superblock.membership().rebuild_ids();
-  if (get_last_rebuild_id(superblock) == record_.rebuild_id)
-    return superblock.confirmed_generation() > record_.generations.generation();
+  if (get_last_rebuild_id(superblock) == record_.rebuild_id) {
+    return superblock.confirmed_generation() > record_.generations.generation() ||
+           superblock.membership().target_list().version() > record_.target_list.version();
+  }
   return record_.rebuild_id == 0 || absl::c_linear_search(rebuild_ids, record_.rebuild_id);
 }
 
@@ -128,8 +135,8 @@ void DriveClassifier::apply_classification(DriveCandidate& candidate, DriveClass
           store.get_name(), identity.target_name(), candidate.get_cluster_id());
     } else if (is_of_cluster(candidate) && has_omitted_log(candidate)) {
       log_error(
-          "drive={} is refused: the last rebuild of etcd omitted this target, and the drive may hold acknowledged "
-          "writes; see \"Rebuild etcd\" in docs/runbook.md",
+          "drive={} is refused: the last rebuild of etcd omitted this target. Unless the target had been removed, "
+          "the drive may hold acknowledged writes; see \"Rebuild etcd\" in docs/runbook.md",
           store.get_name());
     } else {
       log_error(
@@ -160,9 +167,12 @@ void DriveClassifier::apply_classification(DriveCandidate& candidate, DriveClass
     ZS_PROBE("target.drive_ahead_of_coordinator");
     halt_reason_ = fmt::format(
         "etcd was lost or restored from a snapshot: drive={} of target={} has cluster_id={:016x} "
-        "generation={}, and etcd has {}",
+        "generation={} target_list_version={}, and etcd has {}",
         store.get_name(), target_name_, candidate.get_cluster_id(), candidate.inventory.superblock.generation(),
-        record_.cluster_id == 0 ? "no cluster" : fmt::format("generation={}", record_.generations.generation()));
+        candidate.inventory.superblock.membership().target_list().version(),
+        record_.cluster_id == 0 ? "no cluster"
+                                : fmt::format("generation={} target_list_version={}", record_.generations.generation(),
+                                              record_.target_list.version()));
     log_error("{}", halt_reason_);
   }
 }

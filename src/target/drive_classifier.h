@@ -26,6 +26,8 @@ struct DriveCandidate {
   DriveStore* store = nullptr;
   DriveInventory inventory;
   DriveClassification classification = DriveClassification::kWaiting;
+  // The lowest creator_epoch of its log replicas. Absent if it has served outside a halt.
+  std::optional<uint64_t> lowest_log_epoch{};
 
   bool is_accepted() const {
     return store->get_scheduler().get_status() &&
@@ -64,6 +66,7 @@ class DriveClassifier {
   std::map<uint64_t, uint64_t> list_missing_drives(size_t attached_drive_count) const;
 
  private:
+  bool is_excluded_by_rebuild(const DriveCandidate& candidate) const;
   bool has_omitted_log(const DriveCandidate& candidate) const;
   bool has_other_history(const pb::Superblock& superblock) const;
   bool is_ahead(const pb::Superblock& superblock) const;

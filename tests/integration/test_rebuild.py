@@ -120,6 +120,22 @@ def test_three_missing_targets_are_refused_until_they_return(cluster):
     assert_contents(enable_key(cluster, cluster.credentials), {"object": b"content"})
 
 
+def test_added_targets_are_named_although_the_count_omits_them(cluster):
+    create_gateway_client(cluster).put_object(Bucket=BUCKET, Key="object", Body=b"content")
+    cluster.start(targets=8)
+    lose_etcd(cluster)
+    names = [node["name"] for node in cluster.list_nodes("target")[5:]]
+    for name in names:
+        cluster.signal_node(name, signal.SIGKILL)
+    with pytest.raises(AssertionError) as refusal:
+        cluster.run_command("rebuild", "--targets=5")
+    assert all(name in str(refusal.value) for name in names)
+    for name in names:
+        cluster.start_node(name)
+    cluster.run_command("rebuild", "--targets=5")
+    assert_contents(enable_key(cluster, cluster.credentials), {"object": b"content"})
+
+
 def test_restored_etcd_neither_loses_writes_nor_revives_keys(cluster, tmp_path):
     client = create_gateway_client(cluster)
     client.put_object(Bucket=BUCKET, Key="deleted", Body=b"old")

@@ -14,6 +14,7 @@ struct ClusterConfig {
   size_t gateway_count = 2;
   size_t gateway_thread_count = 1;
   size_t target_count = 6;
+  size_t stopped_target_count = 0;  // The last ones, which the test starts itself.
   size_t failure_domain_count = 6;  // Nodes are assigned round-robin.
   size_t drive_count = 1;           // Per target.
   DriveGeometry geometry{.zone_count = 64, .zone_capacity_bytes = 256 << 10};

@@ -60,6 +60,7 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, const ClusterConfig& co
     std::optional<CpuModel> cpu = config.cpu;
     if (cpu && node.role == Role::kGateway) cpu->core_count = config.gateway_thread_count;
     node.process.set_cpu_model(cpu);
+    if (std::ranges::count(std::span(get_nodes(Role::kTarget)).last(config.stopped_target_count), &node) > 0) continue;
     simulator.schedule_event(simulator.get_random().draw_duration(10us, 50ms),
                              [&node] { node.process.start_process(); });
   }

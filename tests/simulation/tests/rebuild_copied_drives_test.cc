@@ -40,12 +40,6 @@ class CopiedDrivesTest : public RebuildTest {
     return previous;
   }
 
-  // Returns an empty string if the rebuild succeeds.
-  std::string get_rebuild_error() {
-    const Result<RebuildReport> report = command.run_command(options);
-    return report ? "" : report.error().message;
-  }
-
   // Rebuilds copies of all drives, and returns those of `nodes`. The original cluster then accepts more appends.
   Images rehearse_rebuild(std::span<Node* const> nodes) {
     const CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();

@@ -20,6 +20,22 @@ class RebuildTest : public ScenarioTest {
     return report.value_or(RebuildReport());
   }
 
+  // Returns an empty string if the rebuild succeeds.
+  std::string get_rebuild_error() {
+    const Result<RebuildReport> report = command.run_command(options);
+    return report ? "" : report.error().message;
+  }
+
+  void start_nodes(std::span<Node* const> nodes) {
+    for (Node* node : nodes) node->process.start_process();
+    simulator.run_for(5s);
+  }
+
+  static size_t count_written_zones(const Node& target) {
+    return std::ranges::count_if(target.drives.front().get_state().zones,
+                                 [](const SimulatedMedia::Zone& zone) { return !zone.writes.empty(); });
+  }
+
   std::string read_value(const std::string& key) { return cluster.get_coordinator_store().read_key(key).value; }
 
   RebuildCommand command{cluster};

@@ -1,7 +1,5 @@
 // Rebuilds without targets that hold replicas of the log tail, which no segment table names.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/tests/rebuild_fixture.h"
 
 namespace zonestore::simulation {
@@ -43,11 +41,6 @@ class OutdatedTargetCountTest : public RebuildTest {
     options.target_count = old_targets.size();
   }
 
-  static size_t count_written_zones(const Node& target) {
-    return std::ranges::count_if(target.drives.front().get_state().zones,
-                                 [](const SimulatedMedia::Zone& zone) { return !zone.writes.empty(); });
-  }
-
   // Appends two chunks with `old_replica_count` replicas on old targets. Only those targets start with the empty etcd.
   void append_and_lose_coordinator(size_t old_replica_count) {
     fail_appends(std::span(old_targets).subspan(old_replica_count));
@@ -59,12 +52,10 @@ class OutdatedTargetCountTest : public RebuildTest {
     lose_coordinator();
   }
 
-  void start_nodes(std::span<Node* const> nodes) {
-    for (Node* node : nodes) node->process.start_process();
-    simulator.run_for(5s);
-  }
-
-  void expect_rebuild_with_all_targets() {
+  void expect_refusal_until_all_targets_run() {
+    ASSERT_THAT(get_rebuild_error(),
+                testing::HasSubstr(fmt::format("missing in up to {} failure domains", new_targets.size())));
+    start_nodes(new_targets);
     options.target_count = kTargetCount;
     expect_rebuild();
     start_nodes(cluster.get_nodes(Role::kGateway));
@@ -77,29 +68,12 @@ class OutdatedTargetCountTest : public RebuildTest {
 
 TEST_F(OutdatedTargetCountTest, RefusesIfTheTailLacksReplicas) {
   append_and_lose_coordinator(/*old_replica_count=*/1);
-  const Result<RebuildReport> report = command.run_command(options);
-  ASSERT_FALSE(report);
-  EXPECT_THAT(report.error().message, testing::HasSubstr("missing in up to 2 failure domains"));
-  start_nodes(new_targets);
-  expect_rebuild_with_all_targets();
+  expect_refusal_until_all_targets_run();
 }
 
-TEST_F(OutdatedTargetCountTest, OmittedTargetsKeepTheirZones) {
+TEST_F(OutdatedTargetCountTest, RefusesIfTheTailIsOnlyOnOmittedTargets) {
   append_and_lose_coordinator(/*old_replica_count=*/0);
-  expect_rebuild();
-  start_nodes(new_targets);
-  const auto is_refused = [](const Node* target) {
-    return target->get_reported_state(target->drives.front()) == pb::DRIVE_STATE_FOREIGN;
-  };
-  EXPECT_GE(std::ranges::count_if(new_targets, is_refused), kReplicaCount);
-  lose_coordinator();
-  expect_rebuild_with_all_targets();
-}
-
-// Expected failure: journal/bugs/rebuild-with-outdated-count.md
-TEST_F(OutdatedTargetCountTest, AcceptsATailThatIsOnlyOnOmittedTargets) {
-  append_and_lose_coordinator(/*old_replica_count=*/0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(command.run_command(options)) << "no refusal", "no refusal");
+  expect_refusal_until_all_targets_run();
 }
 
 }  // namespace

@@ -1,0 +1,161 @@
+#include "controller/target_list_publisher.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "cluster/coordinator_keys.h"
+#include "cluster/target_list.h"
+#include "controller/target_map.h"
+#include "format/record_limits.h"
+#include "protocol/target_methods.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kRequestTimeout = 1s;
+constexpr Duration kRetryInterval = 500ms;
+
+}  // namespace
+
+Task<Result<void>> TargetListPublisher::load_record() {
+  ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await state_.environment.coordinator.read_key(kTargetListKey));
+  ZS_CO_ASSIGN(pb::TargetListRecord record, parse_entry<pb::TargetListRecord>(entry));
+  if (entry.revision != 0) install_record(std::move(record), entry.revision);
+  co_return {};
+}
+
+void TargetListPublisher::install_record(pb::TargetListRecord record, int64_t revision) {
+  record_ = std::move(record);
+  revision_ = revision;
+  std::set<uint32_t> joined_ids(record_.list().target_ids().begin(), record_.list().target_ids().end());
+  for (const uint32_t target_id : record_.joining_target_ids()) joined_ids.erase(target_id);
+  state_.joined_target_ids = std::move(joined_ids);
+}
+
+Task<> TargetListPublisher::publish_changes() {
+  TaskScope scope;
+  while (true) {
+    co_await state_.environment.runtime.sleep_for(kTickInterval);
+    if (!state_.halt_reason.empty()) continue;
+    if (!co_await update_record()) std::ignore = co_await load_record();
+    for (const uint32_t target_id : record_.list().target_ids()) {
+      if (needs_delivery(target_id) && pending_target_ids_.insert(target_id).second)
+        scope.spawn(deliver_list(target_id));
+    }
+  }
+}
+
+Task<Result<void>> TargetListPublisher::write_record(pb::TargetListRecord record) {
+  ZS_CO_ASSIGN(const int64_t revision,
+               co_await state_.environment.coordinator.commit_transaction(
+                   {.comparisons = {{kTargetListKey, revision_}, {kHaltKey, 0}, election_.make_term_comparison()},
+                    .writes = {{kTargetListKey, record.SerializeAsString()}}}));
+  ZS_PROBE("controller.target_list_written");
+  install_record(std::move(record), revision);
+  co_return {};
+}
+
+Task<Result<void>> TargetListPublisher::update_record() {
+  if (!record_.joining_target_ids().empty()) {
+    if (!may_targets_join()) co_return {};
+    pb::TargetListRecord record = record_;
+    record.clear_joining_target_ids();
+    co_return co_await write_record(std::move(record));
+  }
+  if (std::ranges::equal(list_registered_targets(), record_.list().target_ids())) co_return {};
+
+  TargetNames names;
+  add_listed_targets(names, record_.list());
+  // A rebuild that this controller has not yet noticed may have registered them.
+  for (const auto& [target_id, name] : names) {
+    if (!state_.nodes.contains(target_id)) ZS_CO_TRY(co_await registry_.reload_node(target_id));
+  }
+  const std::set<uint32_t> target_ids = list_registered_targets();
+  std::erase_if(names, [&](const auto& entry) { return !target_ids.contains(entry.first); });
+  pb::TargetListRecord record;
+  std::set<std::string> domains;
+  for (const uint32_t target_id : target_ids) {
+    // The targets of the first list may already have replicas.
+    if (revision_ != 0 && !names.contains(target_id)) record.add_joining_target_ids(target_id);
+    add_target_name(names, state_.nodes.at(target_id).record.name());
+    domains.insert(state_.nodes.at(target_id).failure_domain);
+  }
+  // Such a cluster has not yet stored anything.
+  if (revision_ == 0 && domains.size() < kReplicaCount) co_return {};
+  *record.mutable_list() = make_target_list(record_.list().version() + 1, names);
+  co_return co_await write_record(std::move(record));
+}
+
+std::set<uint32_t> TargetListPublisher::list_registered_targets() const {
+  std::set<uint32_t> target_ids;
+  for (const auto& [node_id, node] : state_.nodes) {
+    if (node.is_target()) target_ids.insert(target_ids.end(), node_id);
+  }
+  return target_ids;
+}
+
+bool TargetListPublisher::has_serving_drive(uint32_t target_id) const {
+  const NodeEntry* node = find_value(state_.nodes, target_id);
+  return node != nullptr && node->is_target() && is_target_reporting(state_, target_id) &&
+         std::ranges::any_of(node->drives, [](const pb::DriveReport& drive) {
+           return drive.state() == pb::DRIVE_STATE_HEALTHY && !drive.is_stalled();
+         });
+}
+
+const TargetListPublisher::Delivery* TargetListPublisher::find_delivery(uint32_t target_id) const {
+  const Delivery* delivery = find_value(deliveries_, target_id);
+  const bool is_current = delivery != nullptr && delivery->version == record_.list().version() &&
+                          delivery->boot_id == state_.nodes.at(target_id).record.boot_id();
+  return is_current ? delivery : nullptr;
+}
+
+bool TargetListPublisher::needs_delivery(uint32_t target_id) const {
+  if (!has_serving_drive(target_id)) return false;
+  // A drive repeats a failed write by itself, so only joining targets need the result.
+  const Delivery* delivery = find_delivery(target_id);
+  return delivery == nullptr || (delivery->outcome == Outcome::kFailed && !record_.joining_target_ids().empty());
+}
+
+Task<> TargetListPublisher::deliver_list(uint32_t target_id) {
+  Semaphore::Permit slot = co_await request_slots_.acquire();
+  if (has_serving_drive(target_id)) {
+    const pb::NodeRecord node = state_.nodes.at(target_id).record;
+    pb::StoreTargetListRequest request;
+    request.set_boot_id(node.boot_id());
+    *request.mutable_list() = record_.list();
+    const auto reply =
+        co_await call_rpc(state_.environment.transport, node.addresses(0), kStoreTargetList, request, kRequestTimeout);
+    slot.reset();
+    const auto record_outcome = [&](Outcome outcome) {
+      deliveries_[target_id] = {node.boot_id(), request.list().version(), outcome};
+    };
+    if (reply) record_outcome(Outcome::kStored);
+    if (has_error(reply, ErrorCode::kNotImplemented) || has_error(reply, ErrorCode::kNoSpace))
+      record_outcome(Outcome::kUnable);
+    if (has_error(reply, ErrorCode::kIoError)) record_outcome(Outcome::kFailed);
+    if (!reply) co_await state_.environment.runtime.sleep_for(kRetryInterval);
+  }
+  pending_target_ids_.erase(target_id);
+}
+
+// A rebuild may lack two failure domains, so three must have the list. If fewer can store it, the new targets may be
+// their replacements, and every target that can store it suffices.
+bool TargetListPublisher::may_targets_join() const {
+  std::set<std::string_view> storing_domains;
+  bool has_answer = false;
+  bool awaits_answer = false;
+  bool are_all_lost = true;
+  for (const auto& [target_id, node] : state_.nodes) {
+    if (!node.is_target() || is_target_joining(state_, target_id)) continue;
+    are_all_lost &= node.record.is_declared_lost();
+    if (const Delivery* delivery = find_delivery(target_id)) {
+      has_answer |= delivery->outcome != Outcome::kFailed;
+      if (delivery->outcome == Outcome::kStored) storing_domains.insert(node.failure_domain);
+    } else {
+      awaits_answer |= has_serving_drive(target_id) || get_target_state(state_, target_id) == pb::TARGET_STATE_UNKNOWN;
+    }
+  }
+  return storing_domains.size() >= kReplicaCount || (!awaits_answer && (has_answer || are_all_lost));
+}
+
+}  // namespace zonestore

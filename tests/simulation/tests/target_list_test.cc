@@ -1,0 +1,228 @@
+// Targets that join or leave a cluster before it loses etcd.
+
+#include <gtest/gtest-spi.h>
+
+#include "cluster/coordinator_keys.h"
+#include "simulation/tests/rebuild_fixture.h"
+#include "target/target_node.h"
+
+namespace zonestore::simulation {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+using Nodes = std::span<Node* const>;
+
+// The cluster has had three targets so far, which is the count that the operator passes.
+class ExpansionTest : public RebuildTest {
+ protected:
+  ExpansionTest()
+      : RebuildTest({.target_count = 6, .stopped_target_count = 3, .failure_domain_count = 6, .drive_count = 1}) {
+    options.target_count = old_targets.size();
+    options.target_timeout = 5s;
+    append_chunks(1);
+    simulator.run_for(2s);
+  }
+
+  static void stop_nodes(Nodes nodes) {
+    for (Node* node : nodes) node->process.crash_process();
+  }
+
+  // Returns whether a chunk was acknowledged, which is then only on the new targets.
+  bool append_to_new_targets() {
+    fail_appends(old_targets);
+    const uint64_t previous_size = trip_size;
+    for (int attempt = 0; attempt < 10 && trip_size == previous_size; ++attempt) append_chunk();
+    return trip_size > previous_size;
+  }
+
+  void expand_and_lose_coordinator(CoordinatorStore::Snapshot snapshot = {}) {
+    start_nodes(new_targets);
+    ASSERT_TRUE(append_to_new_targets());
+    stop_nodes(new_targets);
+    stop_nodes(gateways);
+    lose_coordinator(std::move(snapshot));
+  }
+
+  // Only a target that was down during the expansion starts with the empty etcd.
+  void lose_all_targets_that_saw_the_expansion() {
+    stop_nodes(old_targets.first(1));
+    expand_and_lose_coordinator();
+    stop_nodes(old_targets);
+    lose_coordinator();
+    start_nodes(old_targets.first(1));
+  }
+
+  void expect_complete_rebuild() {
+    EXPECT_THAT(expect_rebuild().incomplete_domains, IsEmpty());
+    start_nodes(gateways);
+    expect_complete_trip();
+  }
+
+  void expect_new_targets_to_wait() {
+    for (const Node* target : new_targets) EXPECT_EQ(count_written_zones(*target), 1);
+    EXPECT_THAT(run_task(admin.get_status()).value().SerializeAsString(), HasSubstr("target_joining"));
+  }
+
+  void expect_new_targets_to_await_another_rebuild() {
+    start_nodes(new_targets);
+    for (const Node* target : new_targets)
+      ASSERT_EQ(target->get_reported_state(target->drives.front()), pb::DRIVE_STATE_FOREIGN);
+    start_nodes(old_targets);
+    lose_coordinator();
+    expect_complete_rebuild();
+  }
+
+  void remove_target(const Node& target) {
+    ASSERT_TRUE(run_task(admin.drain_node(target.process.get_name())));
+    run_task(retry_until_success("remove a target", 120s, [&]() -> Task<Problem> {
+      const Result<void> removed = co_await admin.remove_node(target.process.get_name());
+      co_return removed ? Problem() : removed.error().message;
+    }));
+    simulator.run_for(2s);
+  }
+
+  const Nodes old_targets = Nodes(cluster.get_nodes(Role::kTarget)).first(3);
+  const Nodes new_targets = Nodes(cluster.get_nodes(Role::kTarget)).last(3);
+  const Nodes gateways = cluster.get_nodes(Role::kGateway);
+  const testing::Matcher<std::string> names_new_targets =
+      AllOf(HasSubstr("target3"), HasSubstr("target4"), HasSubstr("target5"));
+  AdminClient& admin = cluster.get_admin_client();
+};
+
+TEST_F(ExpansionTest, RebuildNamesTheTargetsThatTheCountOmits) {
+  expand_and_lose_coordinator();
+  ASSERT_THAT(get_rebuild_error(), names_new_targets);
+  start_nodes(new_targets);
+  expect_complete_rebuild();
+}
+
+TEST_F(ExpansionTest, DeclaredLossDoesNotCoverThreeOmittedTargets) {
+  expand_and_lose_coordinator();
+  stop_nodes(old_targets.first(2));
+  lose_coordinator();
+  options.declares_loss = true;
+  EXPECT_THAT(get_rebuild_error(), names_new_targets);
+}
+
+TEST_F(ExpansionTest, RebuildAwaitsNewTargetsThatAreStillMounting) {
+  expand_and_lose_coordinator();
+  for (Node* target : new_targets) simulator.schedule_event(3s, [target] { target->process.start_process(); });
+  expect_complete_rebuild();
+}
+
+TEST_F(ExpansionTest, SnapshotFromBeforeItHaltsTheCluster) {
+  expand_and_lose_coordinator(cluster.get_coordinator_store().get_snapshot());
+  ASSERT_THAT(read_value(kHaltKey), HasSubstr("etcd was lost or restored"));
+  ASSERT_THAT(get_rebuild_error(), names_new_targets);
+  start_nodes(new_targets);
+  expect_complete_rebuild();
+}
+
+TEST_F(ExpansionTest, NewTargetsGetNoReplicaWhileNoOldOneRuns) {
+  stop_nodes(old_targets);
+  start_nodes(new_targets);
+  simulator.run_for(60s);
+  expect_new_targets_to_wait();
+  start_nodes(old_targets);
+  EXPECT_TRUE(append_to_new_targets());
+}
+
+TEST_F(ExpansionTest, NewTargetsWaitAcrossTermsUntilTheOldOnesCanWrite) {
+  fail_appends(old_targets);
+  start_nodes(new_targets);
+  stop_nodes(cluster.get_nodes(Role::kController));
+  start_nodes(cluster.get_nodes(Role::kController));
+  expect_new_targets_to_wait();
+  fail_appends(old_targets, /*probability=*/0);
+  simulator.run_for(5s);
+  EXPECT_TRUE(append_to_new_targets());
+}
+
+TEST_F(ExpansionTest, NewTargetsServeIfNoOldDriveHasAZoneForItsSuperblock) {
+  for (Node* target : old_targets) {
+    SimulatedMedia& drive = target->drives.front();
+    for (ZoneId zone_id = 1; zone_id < drive.get_state().zones.size(); ++zone_id) {
+      if (drive.get_state().zones[zone_id].writes.empty()) drive.force_zone_state(zone_id, ZoneState::kOffline);
+    }
+    drive.force_zone_state(/*zone_id=*/0, ZoneState::kFull);
+  }
+  start_nodes(new_targets);
+  EXPECT_TRUE(append_to_new_targets());
+}
+
+TEST_F(ExpansionTest, TargetThatWasDownStoresTheListAfterItsReturn) {
+  stop_nodes(old_targets.first(1));
+  start_nodes(new_targets);
+  start_nodes(old_targets);
+  stop_nodes(new_targets);
+  stop_nodes(old_targets.last(2));
+  lose_coordinator();
+  options.declares_loss = true;
+  EXPECT_THAT(get_rebuild_error(), names_new_targets);
+}
+
+TEST_F(ExpansionTest, TargetsThatADeclaredLossDidNotNameKeepTheirZones) {
+  lose_all_targets_that_saw_the_expansion();
+  ASSERT_THAT(get_rebuild_error(), HasSubstr("missing in up to 2 failure domains"));
+  options.declares_loss = true;
+  expect_rebuild();
+  expect_new_targets_to_await_another_rebuild();
+}
+
+TEST_F(ExpansionTest, TargetsThatMountTooLateForTheRebuildKeepTheirZones) {
+  lose_all_targets_that_saw_the_expansion();
+  options.declares_loss = true;
+  // The rebuild has then read the zones, and has not yet ended the halt.
+  for (Node* target : new_targets)
+    simulator.schedule_event(options.target_timeout + 2s, [target] { target->process.start_process(); });
+  expect_rebuild();
+  for (const Node* target : new_targets) ASSERT_TRUE(target->process.is_running() && target->target->is_ready());
+  expect_new_targets_to_await_another_rebuild();
+}
+
+// Expected failure: journal/bugs/rebuild-with-outdated-count.md
+TEST_F(ExpansionTest, DeclaredLossAcceptsAnExpansionThatNoPresentDriveSaw) {
+  lose_all_targets_that_saw_the_expansion();
+  options.declares_loss = true;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_rebuild_error(), "") << "no refusal", "no refusal");
+}
+
+TEST_F(ExpansionTest, RemovedTargetsAreNotMissing) {
+  start_nodes(new_targets);
+  for (const Node* target : old_targets) remove_target(*target);
+  // The drive of the first one still lists the other two.
+  stop_nodes(old_targets.last(2));
+  lose_coordinator();
+  expect_complete_rebuild();
+}
+
+TEST_F(ExpansionTest, RemovedTargetDoesNotCountForAMissingOne) {
+  start_nodes(new_targets.first(1));
+  remove_target(*new_targets[0]);
+  stop_nodes(gateways);
+  start_nodes(new_targets.last(1));
+  stop_nodes(new_targets.last(1));
+  lose_coordinator();
+  options.target_count = 4;
+  EXPECT_THAT(get_rebuild_error(), HasSubstr("target5"));
+}
+
+TEST_F(ExpansionTest, EmptyDrivesSupplyTheDomainOfTargetsWithoutReplicas) {
+  stop_nodes(gateways);
+  for (Node* target : new_targets) target->failure_domain = 3;
+  start_nodes(new_targets);
+  for (Node* target : new_targets) destroy_target(*target);
+  lose_coordinator();
+  start_nodes(new_targets);
+  options.target_count = 6;
+  options.declares_loss = true;
+  ASSERT_THAT(expect_rebuild().incomplete_domains, SizeIs(1));
+  start_nodes(gateways);
+  expect_complete_trip();
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
