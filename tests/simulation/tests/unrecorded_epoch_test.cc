@@ -97,11 +97,17 @@ class UnrecordedEpochTest : public RebuildTest {
         {.writes = {{make_root_key(root.range_id()), root.SerializeAsString()}}}));
   }
 
+  void store_delete_on_first_target(std::string key) {
+    // A gateway that has not yet loaded the bucket would not forward the request.
+    for (Node* gateway : cluster.get_nodes(Role::kGateway)) expect_complete_trip({.gateway = gateway});
+    for (Node* target : targets.subspan(1)) target->process.pause_process();
+    ASSERT_FALSE(delete_object(std::move(key)).is_definite());
+  }
+
   void open_root_with_inlined_delete() {
     put_object("large", 1 << 20);
     simulator.run_for(5s);
-    fail_appends(targets.subspan(1));
-    ASSERT_FALSE(delete_object("large").is_definite());
+    store_delete_on_first_target("large");
     // A replica that has restarted cannot prove that the delete is uncommitted.
     for (Node* node : {&get_gateway(/*is_owner=*/false), &get_gateway(/*is_owner=*/true), targets[1], targets[2]})
       node->process.crash_process();
@@ -209,10 +215,7 @@ TEST_F(UnrecordedEpochTest, UsesTheLastIntactCopyOfTheNewestCheckpoint) {
 
 TEST_F(UnrecordedEpochTest, ObservedDeleteOutlivesTheOnlyCopyThatARebuildFound) {
   put_object("deleted", 1000);
-  // A gateway that has not yet loaded the bucket would not forward the request.
-  for (Node* gateway : cluster.get_nodes(Role::kGateway)) expect_complete_trip({.gateway = gateway});
-  for (Node* target : targets.subspan(1)) target->process.pause_process();
-  ASSERT_FALSE(delete_object("deleted").is_definite());
+  store_delete_on_first_target("deleted");
   lose_coordinator();
   expect_rebuild();
   ASSERT_THAT(run_task(read_all_objects(10s)), SizeIs(0));
