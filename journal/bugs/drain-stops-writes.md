@@ -10,7 +10,8 @@
 
 An independent tester (a model) of that fix passed its check with two concurrent drains. The controller now executes such commands one at a time.
 The next tester passed it again by dropping etcd's reply to the first drain, so each command first reloads the previous one's node. A write that etcd applies after that reload is not seen.
+A third passed it with a target that no gateway reached. Only targets that the cluster map shows as up count now.
 
 **Cost.** No target can be drained while writes are stopped for another reason.
 
-**Tests.** `MembershipTest.RefusesADrainThatWouldStopWrites`, `RefusesOneOfTwoConcurrentDrains` and `DrainWithAnUnknownOutcomeCountsForTheNextOne`.
+**Tests.** `MembershipTest.RefusesADrainThatWouldStopWrites`, `RefusesOneOfTwoConcurrentDrains`, `DrainDoesNotCountOnATargetThatNoGatewayReaches` and `DrainWithAnUnknownOutcomeCountsForTheNextOne`.

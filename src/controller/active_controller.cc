@@ -33,8 +33,8 @@ ActiveController::ActiveController(NodeEnvironment environment, const Controller
 
 Task<Result<void>> ActiveController::load_cluster() {
   ZS_CO_ASSIGN(state_.halt_reason, co_await read_halt_reason());
-  ZS_CO_TRY(co_await state_.load_roots());
   ZS_CO_TRY(co_await registry_.load_nodes());
+  ZS_CO_TRY(co_await state_.load_roots());  // Each route names its owner's node.
   ZS_CO_TRY(co_await target_list_publisher_.load_record());
   publish_targets(state_);
   update_summary();
@@ -96,15 +96,16 @@ std::optional<uint32_t> ActiveController::decide_resignation() {
   disconnected_time = std::max(disconnected_time, connectivity_.get_node_loss_duration());
   if (disconnected_time > Duration()) disconnection_time_ = state_.uptime;
   if (state_.uptime - disconnection_time_ >= kStableConnectionTime) election_.clear_resignation_count();
-  election_.set_seeks_standby(disconnected_time > Duration() || detector_.get_silence_time() > Duration());
+  election_.set_seeks_standby(disconnected_time > Duration() || detector_.get_silence_time() > Duration() ||
+                              connectivity_.has_silent_standby());
   if (!connectivity_.has_running_standby()) return std::nullopt;
   // A controller that hears no node has no work that a resignation would interrupt, so this timeout never doubles.
   if (detector_.get_silence_time() >= detector_.get_isolation_timeout()) return 0;
   const uint32_t resignation_count = election_.get_record().resignation_count();
-  // No other controller may be better connected. The doubling then lets terms become long. An isolated controller
-  // is unlikely to be the best one, so its terms only suffice for a failover.
-  const bool is_isolated = connectivity_.is_isolated(/*hears_most_nodes=*/detector_.get_isolation_time() == Duration());
-  const int factor = 1 << std::min(resignation_count, is_isolated ? 1 : kMaxResignationDoublings);
+  // No other controller may be better connected. The doubling then lets terms become long. One that misses required
+  // nodes cannot repair anything, so its terms only suffice for a failover.
+  const int factor =
+      1 << std::min(resignation_count, connectivity_.misses_required_nodes() ? 1 : kMaxResignationDoublings);
   if (disconnected_time < factor * detector_.get_isolation_timeout()) return std::nullopt;
   log_warning("this controller {}", state_.link_failure_time ? "is not connected to nodes that another one reaches"
                                                              : "hears too few gateways or targets");

@@ -61,7 +61,7 @@ class ActiveController {
   bool was_halt_cleared_ = false;
   bool has_ended_ = false;
 
-  NodeRegistry registry_{state_};
+  NodeRegistry registry_{state_, election_.make_term_comparison()};
   TargetListPublisher target_list_publisher_{state_, election_, registry_};
   StaleDrivePolicy stale_drive_policy_{state_};
   ConnectivityCheck connectivity_{state_};

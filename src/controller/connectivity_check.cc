@@ -28,9 +28,10 @@ void add_problem(pb::ClusterStatus& status, const char* code, std::string_view d
   if (status.health() == "ok") status.set_health("degraded");
 }
 
-// A target sends no heartbeat while it mounts its drives.
-bool should_send_heartbeats(const Member& member) {
-  return !member.is_departing && (member.role == pb::NODE_ROLE_GATEWAY || member.report_count > 0);
+// A target sends no heartbeat while it mounts its drives, and one of version 0.2.0 does not say whether it does.
+bool should_send_heartbeats(const Member& member, const pb::ProbePeersResponse& probes) {
+  return !member.is_departing && (member.role == pb::NODE_ROLE_GATEWAY || member.report_count > 0 ||
+                                  absl::c_linear_search(probes.calling_addresses(), member.address));
 }
 
 bool misses_all_gateways(const ClusterState& state) {
@@ -43,6 +44,12 @@ bool misses_all_gateways(const ClusterState& state) {
   return has_gateway;
 }
 
+bool misses_required_target(const ClusterState& state) {
+  return !can_commit_records(state) && absl::c_any_of(state.members, [&](const auto& entry) {
+    return entry.second.role == pb::NODE_ROLE_TARGET && state.is_overdue(entry.second);
+  });
+}
+
 }  // namespace
 
 Task<Result<pb::ProbePeersResponse>> probe_peers(RpcTransport& transport, pb::ProbePeersRequest request) {
@@ -50,7 +57,9 @@ Task<Result<pb::ProbePeersResponse>> probe_peers(RpcTransport& transport, pb::Pr
   TaskScope scope;
   for (const std::string& address : request.addresses()) {
     scope.spawn([&, address]() -> Task<> {
-      if (co_await call_rpc(transport, address, kProbeNode, {}, kProbeTimeout)) response.add_reached_addresses(address);
+      const auto reply = co_await call_rpc(transport, address, kProbeNode, {}, kProbeTimeout);
+      if (reply) response.add_reached_addresses(address);
+      if (reply && reply->message.calls_controller()) response.add_calling_addresses(address);
     });
   }
   co_await scope.join_tasks();
@@ -58,21 +67,43 @@ Task<Result<pb::ProbePeersResponse>> probe_peers(RpcTransport& transport, pb::Pr
 }
 
 void ConnectivityCheck::set_controllers(const std::vector<CoordinatorEntry>& entries) {
-  standby_addresses_.clear();
+  auto previous = std::exchange(standbys_, {});
   int64_t revision = 0;
   for (const CoordinatorEntry& entry : entries) {
     if (entry.value == state_.environment.transport.get_address()) continue;
-    standby_addresses_.push_back(entry.value);
+    Standby& standby = standbys_.try_emplace(entry.value, previous[entry.value]).first->second;
+    if (entry.revision > standby_revision_.value_or(entry.revision))
+      standby.expiry_time = state_.uptime + kStandbyAnswerLifetime;
     revision = std::max(revision, entry.revision);
   }
-  if (revision > standby_revision_.value_or(revision)) standby_expiry_time_ = state_.uptime + kStandbyAnswerLifetime;
   standby_revision_ = revision;
+}
+
+bool ConnectivityCheck::has_running_standby() const {
+  return absl::c_any_of(standbys_, [&](const auto& entry) { return state_.uptime < entry.second.expiry_time; });
+}
+
+bool ConnectivityCheck::has_silent_standby() const {
+  return absl::c_any_of(standbys_, [](const auto& entry) { return entry.second.is_silent; });
+}
+
+bool ConnectivityCheck::has_silent_running_standby() const {
+  return absl::c_any_of(
+      standbys_, [&](const auto& entry) { return entry.second.is_silent && state_.uptime < entry.second.expiry_time; });
+}
+
+bool ConnectivityCheck::are_failures_confirmed() const {
+  return has_answer_ && !has_silent_running_standby() && disconnected_ids_.empty();
+}
+
+Duration ConnectivityCheck::get_node_loss_duration() const {
+  return node_loss_time_ && has_silent_running_standby() ? state_.uptime - *node_loss_time_ : Duration();
 }
 
 Task<> ConnectivityCheck::check_links() {
   while (true) {
     co_await state_.environment.runtime.sleep_for(kRoundInterval);
-    co_await check_suspects(has_standby() ? select_suspects() : std::vector<Member>());
+    co_await check_suspects(standbys_.empty() ? std::vector<Member>() : select_suspects());
     if (disconnected_ids_.empty()) {
       state_.link_failure_time.reset();
     } else if (!state_.link_failure_time) {
@@ -114,7 +145,8 @@ std::vector<Member> ConnectivityCheck::select_suspects() {
 Task<> ConnectivityCheck::check_suspects(std::vector<Member> suspects) {
   if (suspects.empty()) {
     disconnected_ids_.clear();
-    are_failures_confirmed_ = are_standbys_silent_ = false;
+    has_answer_ = false;
+    for (auto& [address, standby] : standbys_) standby.is_silent = false;
     node_loss_time_.reset();
     co_return;
   }
@@ -123,13 +155,13 @@ Task<> ConnectivityCheck::check_suspects(std::vector<Member> suspects) {
   for (const Member& suspect : suspects) request.add_addresses(suspect.address);
   std::set<std::string> standby_reached_addresses;
   bool has_answer = false;
-  bool has_silent_standby = false;
+  std::set<std::string> silent_addresses;
   TaskScope scope;
-  for (const std::string& address : standby_addresses_) {
+  for (const auto& [address, standby] : standbys_) {
     scope.spawn([&, address]() -> Task<> {
       const auto reply = co_await call_rpc(transport, address, kProbePeers, request, kStandbyTimeout);
       has_answer |= reply.has_value();
-      has_silent_standby |= !reply && !has_error(reply, ErrorCode::kUnreachable);
+      if (!reply && !has_error(reply, ErrorCode::kUnreachable)) silent_addresses.insert(address);
       if (!reply) co_return;
       for (const std::string& reached : reply->message.reached_addresses()) standby_reached_addresses.insert(reached);
     });
@@ -144,24 +176,19 @@ Task<> ConnectivityCheck::check_suspects(std::vector<Member> suspects) {
     const bool is_reached = absl::c_linear_search(own.reached_addresses(), suspect.address);
     const bool is_running = standby_reached_addresses.contains(suspect.address);
     // A congested controller loses heartbeats, and so would the next one.
-    const bool loses_heartbeats = should_send_heartbeats(*member) && state_.is_overdue(*member) &&
+    const bool loses_heartbeats = should_send_heartbeats(*member, own) && state_.is_overdue(*member) &&
                                   member->heartbeat_time == suspect.heartbeat_time && !state_.is_congested;
     if (is_reached || !is_running) member->has_failed_call = false;
     member->is_reached_by_standby = is_running && !is_reached;
     if (is_running && (!is_reached || loses_heartbeats)) disconnected_ids_.push_back(suspect.id);
   }
-  are_failures_confirmed_ = has_answer && !has_silent_standby && disconnected_ids_.empty();
-  are_standbys_silent_ = has_silent_standby && !has_answer;
-  const bool misses_required_nodes = misses_all_gateways(state_) || (!has_answer && !can_commit_records(state_));
-  if (!has_silent_standby || !misses_required_nodes) {
+  has_answer_ = has_answer;
+  for (auto& [address, standby] : standbys_) standby.is_silent = silent_addresses.contains(address);
+  if (!misses_all_gateways(state_) && !misses_required_target(state_)) {
     node_loss_time_.reset();
   } else if (!node_loss_time_) {
     node_loss_time_ = state_.uptime;
   }
-}
-
-bool ConnectivityCheck::is_isolated(bool hears_most_nodes) const {
-  return are_standbys_silent_ && (misses_all_gateways(state_) || (!hears_most_nodes && !can_commit_records(state_)));
 }
 
 void ConnectivityCheck::add_problems(pb::ClusterStatus& status) const {

@@ -15,33 +15,36 @@ class ConnectivityCheck {
 
   // `entries` are those of kControllerKeyPrefix.
   void set_controllers(const std::vector<CoordinatorEntry>& entries);
-  bool has_standby() const { return !standby_addresses_.empty(); }
   // Returns whether a standby has recently answered LeaderRecord.seeks_standby.
-  bool has_running_standby() const { return state_.uptime < standby_expiry_time_; }
+  bool has_running_standby() const;
+  // Returns whether a standby neither answered nor refused the last round. Only etcd can show whether it runs.
+  bool has_silent_standby() const;
   Task<> check_links();
   // Returns whether a standby has answered, and no running one reaches the nodes that were last probed.
-  bool are_failures_confirmed() const { return are_failures_confirmed_; }
-  // Returns for how long it has heard no gateway, or too few targets for a write, while a standby that might hear them
-  // has not answered.
-  Duration get_node_loss_duration() const { return state_.uptime - node_loss_time_.value_or(state_.uptime); }
-  // Returns whether no standby answers, and this controller also misses all gateways, or most nodes and a third failure
-  // domain.
-  bool is_isolated(bool hears_most_nodes) const;
+  bool are_failures_confirmed() const;
+  // Returns whether it hears no gateway, or too few targets for a write.
+  bool misses_required_nodes() const { return node_loss_time_.has_value(); }
+  // Returns for how long it has missed them, if a running standby that might hear them has not answered.
+  Duration get_node_loss_duration() const;
   // Reports the failed links of this controller, and those between gateways and etcd.
   void add_problems(pb::ClusterStatus& status) const;
 
  private:
+  struct Standby {
+    Duration expiry_time{};  // It counts as running until this uptime.
+    bool is_silent = false;
+  };
+
+  bool has_silent_running_standby() const;
   std::vector<Member> select_suspects();
   Task<> check_suspects(std::vector<Member> suspects);
 
   ClusterState& state_;
+  std::map<std::string, Standby> standbys_;  // By address.
   std::optional<int64_t> standby_revision_;  // The highest of the standbys' keys.
-  Duration standby_expiry_time_{};
-  std::vector<std::string> standby_addresses_;
-  std::vector<MemberId> disconnected_ids_;  // The last round's members that are connected only to a standby.
+  std::vector<MemberId> disconnected_ids_;   // The last round's members that are connected only to a standby.
   uint32_t last_suspect_node_id_ = 0;
-  bool are_failures_confirmed_ = false;
-  bool are_standbys_silent_ = false;
+  bool has_answer_ = false;  // From a standby, in the last round.
   std::optional<Duration> node_loss_time_;
 };
 

@@ -220,7 +220,7 @@ Task<Result<pb::AdministerNodeResponse>> NodeRegistry::administer_node(pb::Admin
            request.drive_id());
 
   if (is_removal && !request.has_drive_id()) {
-    ZS_CO_TRY(co_await state_.environment.coordinator.compare_and_swap(make_node_key(node_id), node.revision, {}));
+    ZS_CO_TRY(co_await commit_record(node_id, node.revision, {}));
     state_.remove_node(node_id);
   } else {
     ZS_CO_TRY(co_await store_node(node_id, std::move(node)));
@@ -307,11 +307,25 @@ Task<> NodeRegistry::persist_loss_states() {
 Task<Result<void>> NodeRegistry::store_node(uint32_t node_id, NodeEntry node) {
   node.record.clear_drives();
   for (const auto& [drive_id, drive] : node.drive_watermarks) *node.record.add_drives() = drive;
-  ZS_CO_ASSIGN(const int64_t revision, co_await state_.environment.coordinator.compare_and_swap(
-                                           make_node_key(node_id), node.revision, node.record.SerializeAsString()));
+  ZS_CO_ASSIGN(const int64_t revision, co_await commit_record(node_id, node.revision, node.record.SerializeAsString()));
   state_.install_node(node_id, std::move(node.record), revision);
   publish_target(state_, node_id);
   co_return {};
+}
+
+// The next controller reads the records once, and would decide without a later change by this one.
+Task<Result<int64_t>> NodeRegistry::commit_record(uint32_t node_id, int64_t revision,
+                                                  std::optional<std::string> value) {
+  Coordinator& coordinator = state_.environment.coordinator;
+  const std::string key = make_node_key(node_id);
+  const Result<int64_t> result = co_await coordinator.commit_transaction(
+      {.comparisons = {{key, revision}, term_comparison_}, .writes = {{key, std::move(value)}}});
+  if (has_error(result, ErrorCode::kConflict)) {
+    ZS_CO_ASSIGN(const CoordinatorEntry term, co_await coordinator.read_key(term_comparison_.key));
+    if (term.revision != term_comparison_.revision)
+      co_return make_error(ErrorCode::kNotOwner, "term={} of controller={} has ended", state_.term, state_.config.name);
+  }
+  co_return result;
 }
 
 }  // namespace zonestore

@@ -28,7 +28,7 @@ bool can_commit_records(const ClusterState& state, const NodeEntry* changed_node
     const auto is_writable = [&](const pb::DriveReport& drive) {
       return node.is_drive_writable(drive) && !drive.is_stalled();
     };
-    if (std::ranges::any_of(node.drives, is_writable) && is_target_reporting(state, node_id))
+    if (std::ranges::any_of(node.drives, is_writable) && get_target_state(state, node_id) == pb::TARGET_STATE_UP)
       domains.insert(node.failure_domain);
     if (domains.size() == kReplicaCount) return true;
   }

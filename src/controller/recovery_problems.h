@@ -7,7 +7,7 @@
 // What recovering ranges wait for, and what an operator can do about it.
 namespace zonestore {
 
-// Returns whether three failure domains have a writable drive that is not stalled.
+// Returns whether three failure domains have a target that is up, with a writable drive that is not stalled.
 // `changed_node` replaces the entry with its name.
 bool can_commit_records(const ClusterState& state, const NodeEntry* changed_node = nullptr);
 

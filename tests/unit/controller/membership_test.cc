@@ -277,6 +277,39 @@ TEST_F(MembershipTest, DrainWithAnUnknownOutcomeCountsForTheNextOne) {
   EXPECT_TRUE(has_error(runtime_.run_task(when_all(std::move(drains)))[1], ErrorCode::kInvalidArgument));
 }
 
+TEST_F(MembershipTest, DrainDoesNotCountOnATargetThatNoGatewayReaches) {
+  start_cluster({.target_count = 4});
+  partition_nodes("gateway", "target-3");
+  for (const auto& [name, gateway] : gateways_) gateway->get_membership().report_unresponsive_peer("target-3");
+  ASSERT_TRUE(
+      wait_until([&] { return get_view().get_replica_state(make_replica("target-3")) != ReplicaState::kHealthy; }, 5s));
+  ASSERT_EQ(get_node_state("target-3"), "unreachable");
+  EXPECT_TRUE(has_error(runtime_.run_task(admin_.drain_node("target-0")), ErrorCode::kInvalidArgument));
+}
+
+TEST_F(MembershipTest, ReplacedControllerStoresNoDrain) {
+  start_cluster({.target_count = 4});
+  ASSERT_TRUE(coordinator_.get_state().commit_transaction({.writes = {{kTermKey, "2"}}}));
+  pb::AdministerNodeRequest request;
+  request.set_node_name("target-0");
+  request.set_action(pb::ADMIN_ACTION_DRAIN);
+  const std::string key = make_node_key(compute_node_id("target-0"));
+  const int64_t revision = coordinator_.get_entry(key).revision;
+  const auto reply =
+      runtime_.run_task(call_rpc(*transports_.at("admin"), "controller-0", kAdministerNode, request, 1s));
+  EXPECT_TRUE(has_error(reply, ErrorCode::kNotOwner));
+  EXPECT_EQ(coordinator_.get_entry(key).revision, revision);
+}
+
+TEST_F(MembershipTest, RoutesNameTheirOwnerInTheNextTerm) {
+  start_cluster({.controller_count = 2});
+  const std::string owner_name = get_view().find_route("")->owner_name;
+  ASSERT_NE(owner_name, "");
+  kill_node(get_active_controller());
+  runtime_.run_for(5s);
+  EXPECT_EQ(get_view().find_route("")->owner_name, owner_name);
+}
+
 TEST_F(MembershipTest, DrainsOneDrive) {
   start_cluster({});
   const pb::Replica replica = make_replica("target-1");

@@ -20,6 +20,13 @@ class ResignationTest : public ControllerFixture {
     for (int index = 0; index < shape_.target_count; ++index) start_target(fmt::format("target-{}", index));
   }
 
+  void cut_power(const std::set<std::string>& names) {
+    for (const std::string& name : names) {
+      kill_node(name);
+      network_.set_fault(name.starts_with("gateway") ? name + ":0" : name, Fault::kDropRequest);
+    }
+  }
+
   void partition_each_controller_from_a_target() {
     network_.select_fault = [&](const std::string& source, const std::string& destination, uint16_t) {
       const bool is_cut = std::min(source, destination).starts_with("controller") &&
@@ -123,6 +130,72 @@ TEST_F(ResignationTest, IsolatedStandbyGetsOnlyShortTerms) {
   }
 }
 
+TEST_F(ResignationTest, StandbyThatMissesOnlyTheThirdDomainGetsOnlyShortTerms) {
+  start_cluster({.target_count = 3, .controller_count = 2, .range_count = 3});
+  const std::string standby = get_active_controller() == "controller-0" ? "controller-1" : "controller-0";
+  network_.select_fault = [&](const std::string& source, const std::string& destination, uint16_t) {
+    const std::string& peer = source == standby ? destination : source;
+    const bool is_cut =
+        (source == standby || destination == standby) && (peer == "target-2" || peer.starts_with("controller"));
+    return is_cut ? Fault::kDropRequest : Fault::kNone;
+  };
+  kill_node("target-2");
+  for (int count = 0; count < 100; ++count) {
+    runtime_.run_for(1s);
+    ASSERT_TRUE(wait_until([&] { return get_active_controller() != standby; }, 6s));
+  }
+}
+
+TEST_F(ResignationTest, TwoControllersWithoutAThirdDomainLeaveTheTermToTheThird) {
+  start_cluster({.target_count = 3, .controller_count = 3, .range_count = 3});
+  const std::string connected = get_active_controller() == "controller-2" ? "controller-1" : "controller-2";
+  network_.select_fault = [&](const std::string& source, const std::string& destination, uint16_t) {
+    const auto is_cut = [&](const std::string& controller, const std::string& peer) {
+      return controller.starts_with("controller") && controller != connected &&
+             (peer == connected || peer == "target-0");
+    };
+    return is_cut(source, destination) || is_cut(destination, source) ? Fault::kDropRequest : Fault::kNone;
+  };
+  ASSERT_TRUE(wait_until([&] { return get_active_controller() == connected; }, 10s));
+  const uint64_t term = get_status().controller_term();
+  runtime_.run_for(30s);
+  EXPECT_EQ(get_status().controller_term(), term);
+  EXPECT_EQ(get_node_state("target-0"), "up");
+}
+
+TEST_F(ResignationTest, ControllerKeepsItsTermIfAStandbyLosesPowerWithMostNodes) {
+  start_cluster({.target_count = 3, .controller_count = 3, .range_count = 3});
+  const uint64_t term = get_status().controller_term();
+  const std::string standby = get_active_controller() == "controller-0" ? "controller-1" : "controller-0";
+  cut_power({standby, "gateway-1", "gateway-2", "target-0", "target-1"});
+  runtime_.run_for(60s);
+  EXPECT_EQ(get_status().controller_term(), term);
+}
+
+// The parameter is whether the targets restart too, so that they cannot register.
+class NewTermTest : public ResignationTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(RestartsTargets, NewTermTest, testing::Bool());
+
+TEST_P(NewTermTest, ControllerThatNoTargetCanCallResigns) {
+  start_cluster({.controller_count = 2, .range_count = 3});
+  const std::string active = get_active_controller();
+  const std::string standby = active == "controller-0" ? "controller-1" : "controller-0";
+  network_.select_fault = [&](const std::string& source, const std::string& destination, uint16_t) {
+    return source.starts_with("target") && destination == standby ? Fault::kDropRequest : Fault::kNone;
+  };
+  kill_node(active);
+  ASSERT_TRUE(wait_until([&] { return get_active_controller() == standby; }, 5s));
+  start_controller(active);
+  for (int index = 0; GetParam() && index < shape_.target_count; ++index) {
+    kill_node(fmt::format("target-{}", index));
+    start_target(fmt::format("target-{}", index));
+  }
+  runtime_.run_for(8s);
+  EXPECT_EQ(get_active_controller(), active);
+  EXPECT_EQ(get_node_state("target-0"), "up");
+}
+
 TEST_F(ResignationTest, TermsBecomeLongIfDisconnectedControllersCanBothWork) {
   start_cluster({.gateway_count = 6, .target_count = 4, .controller_count = 2, .range_count = 3});
   partition_nodes("controller-0", "controller-1");
@@ -158,11 +231,7 @@ TEST_F(ResignationTest, LastRunningControllerKeepsItsTerm) {
   const uint64_t term = get_status().controller_term();
   const std::string active = get_active_controller();
   const std::string standby = active == "controller-0" ? "controller-1" : "controller-0";
-  const std::set<std::string> names = {active, standby, "gateway-1", "gateway-2", "gateway-3", "target-0", "target-1"};
-  for (const std::string& name : names) {
-    kill_node(name);
-    network_.set_fault(name.starts_with("gateway") ? name + ":0" : name, Fault::kDropRequest);
-  }
+  cut_power({active, standby, "gateway-1", "gateway-2", "gateway-3", "target-0", "target-1"});
   EXPECT_TRUE(wait_until([&] { return count_ranges("gateway-0") == 4; }, 6s));
   runtime_.run_for(30s);
   EXPECT_EQ(get_status().controller_term(), term + 1);
@@ -183,6 +252,16 @@ TEST_F(ResignationTest, EarlierResignationsDoNotDelayThatOfANewController) {
     return controller == isolated && is_node(node) && node != "target-0" ? Fault::kDropRequest : Fault::kNone;
   };
   EXPECT_TRUE(wait_until([&] { return get_active_controller() != isolated; }, 3s));
+}
+
+TEST_F(ResignationTest, DoubledTermEndsWhenItsControllerLosesAllGateways) {
+  start_cluster({.controller_count = 3});
+  partition_each_controller_from_a_target();
+  runtime_.run_for(80s);
+  const std::string controller = get_active_controller();
+  ASSERT_NE(controller, "");
+  partition_nodes(controller, "gateway");
+  EXPECT_TRUE(wait_until([&] { return get_active_controller() != controller; }, 6s));
 }
 
 TEST_F(ResignationTest, TermsBecomeLongIfEachControllerMissesATarget) {
