@@ -17,6 +17,8 @@ constexpr Duration kMaintenanceTimeout = 180s;
 constexpr uint64_t kMaxFillBytes = uint64_t{24} << 20;
 // That a round of faults ends with a power loss on every node.
 constexpr double kOutageProbability = 0.2;
+constexpr std::array kDestructiveFaults{"drive_failure",       "wipe",          "target_loss", "rollback",
+                                        "undetected_rollback", "foreign_drive", "bit_rot",     "offline_zone"};
 
 using Problem = TestHarness::Problem;
 using TargetDrive = std::pair<Node*, SimulatedMedia*>;
@@ -142,7 +144,9 @@ class RandomRun {
     Condition faults_stopped;
     simulator_.schedule_event(config_.fault_duration, [&] {
       injector_.stop_faults();
-      simulator_.schedule_event(random_.draw_boolean(kOutageProbability) ? injector_.inject_outage() : 0s, [&] {
+      const bool has_outage = random_.draw_boolean(kOutageProbability);
+      may_have_old_drives_ |= has_outage;
+      simulator_.schedule_event(has_outage ? injector_.inject_outage() : 0s, [&] {
         begin_phase("recovery");
         cluster_.get_client_process().deliver_input([&] { faults_stopped.notify_all(); });
       });
@@ -208,17 +212,7 @@ class RandomRun {
     if (repeats_rebuild) rebuild_and_lose_coordinator();
 
     begin_phase("rebuild");
-    // Failed drives and targets of earlier rounds count as missing, although their replicas were repaired.
-    RebuildOptions options{.target_count = config_.cluster.target_count,
-                           .target_timeout = 5s,
-                           .halts_cluster = restores_snapshot,
-                           .ignores_missing_targets = true};
-    Result<RebuildReport> report = rebuild_.run_command(options, random_.draw_integer(1, 30));
-    if (has_error(report, ErrorCode::kConnectionLost)) report = rebuild_.run_command(options);
-    // etcd may have been lost before every target had seen the end of the previous rebuild.
-    options.accepts_old_drives = repeats_rebuild && !report && report.error().message.contains("--accept-old-drives");
-    if (options.accepts_old_drives) report = rebuild_.run_command(options);
-    if (!report) simulator_.report_violation("the rebuild failed: " + report.error().message);
+    rebuild_with_required_options(restores_snapshot, repeats_rebuild, serving_drives.size());
     // A snapshot from before a rebuild does not list the drives that were formatted during it.
     coordinator_snapshot_ = cluster_.get_coordinator_store().get_snapshot();
     for (Node* gateway : cluster_.get_nodes(Role::kGateway)) gateway->process.start_process();
@@ -232,6 +226,35 @@ class RandomRun {
     // A rebuild may change the cluster id, so an earlier snapshot is that of another cluster.
     coordinator_snapshot_ = cluster_.get_coordinator_store().get_snapshot();
   }
+
+  // The operator adds an option only when a refusal names it.
+  void rebuild_with_required_options(bool restores_snapshot, bool repeats_rebuild, size_t serving_drive_count) {
+    RebuildOptions options{
+        .target_count = draw_target_count(), .target_timeout = 5s, .halts_cluster = restores_snapshot};
+    const uint64_t crash_probe_count = random_.draw_integer(1, 30);
+    // Failed drives and targets of earlier rounds count as missing, although their replicas were repaired.
+    const bool may_lack_data =
+        may_have_old_drives_ || serving_drive_count < config_.cluster.target_count * config_.cluster.drive_count ||
+        std::ranges::any_of(kDestructiveFaults, std::bind_front(&FaultConfig::has_type, &config_.faults));
+    while (true) {
+      Result<RebuildReport> report = rebuild_.run_command(options, crash_probe_count);
+      if (has_error(report, ErrorCode::kConnectionLost)) report = rebuild_.run_command(options);
+      if (report) return;
+      const auto add_option = [&](bool& option, std::string_view name) {
+        return report.error().message.contains(name) && !std::exchange(option, true);
+      };
+      if (may_lack_data && (add_option(options.declares_loss, "--declare-lost") ||
+                            add_option(options.ignores_missing_targets, "--ignore-missing-targets")))
+        continue;
+      // etcd may have been lost before every target had seen the end of the previous rebuild.
+      if (repeats_rebuild && add_option(options.accepts_old_drives, "--accept-old-drives")) continue;
+      simulator_.report_violation("the rebuild failed: " + report.error().message);
+      return;
+    }
+  }
+
+  // The drives must correct a count that is too low.
+  size_t draw_target_count() { return random_.draw_boolean() ? config_.cluster.target_count : kReplicaCount; }
 
   std::vector<TargetDrive> list_serving_drives() const {
     std::vector<TargetDrive> drives;
@@ -260,9 +283,8 @@ class RandomRun {
       if (random_.draw_boolean(0.8)) target->process.start_process();
     }
     simulator_.run_for(5s);
-    const RebuildOptions options{.target_count = config_.cluster.target_count,
-                                 .target_timeout = 5s,
-                                 .declares_loss = domains.size() == kReplicaCount};
+    const RebuildOptions options{
+        .target_count = draw_target_count(), .target_timeout = 5s, .declares_loss = domains.size() == kReplicaCount};
     if (!domains.empty() && !has_error(rebuild_.run_command(options), ErrorCode::kInvalidArgument))
       simulator_.report_violation("the rebuild did not refuse, although disks are missing");
     for (auto& [target, drive, image] : disks) {
@@ -424,6 +446,7 @@ class RandomRun {
   HealthChecker health_checker_{cluster_, harness_.durability};
   RebuildCommand rebuild_{cluster_};
   CoordinatorStore::Snapshot coordinator_snapshot_;
+  bool may_have_old_drives_ = false;
 };
 
 }  // namespace
