@@ -16,14 +16,18 @@ target, because GC resets two replicas of a victim that stays listed. `RebuildTe
 
 One drive that lacks the id of a rebuild is now enough to refuse the records written after that rebuild.
 
+Drives in three failure domains with an older [list of targets](../target-list.md) than another drive are refused too. That reveals copies from before
+any addition or removal of a target, although no checkpoint names them.
+
 **Rejected.** Refusing only if the originals have higher epochs than the rehearsal saw. A cluster can write for weeks in one epoch, and a target that missed a
 real rebuild can have higher ones too.
 
-**Cost.** If a target misses a real rebuild and first returns for the next one, that needs `--accept-old-drives`. Unrepaired lost zones in three domains look like old copies.
+**Cost.** If a target misses a real rebuild and first returns for the next one, that needs `--accept-old-drives`. So do targets in three domains that
+have missed the last change of the list, because they were down or etcd was lost at that moment. Unrepaired lost zones in three domains look like old copies.
 
 **Open.** Suppose that no attached drive was written after the copies were made, except by a rehearsal. The drives are then byte for byte those of a
 cluster that lost etcd at that time, or that really had that rebuild. A rebuild must succeed for such a cluster, and has no other input, so no check can exist.
 Between these cases, newer drives may hold no checkpoint that lists the copies' replicas. A zone header does not name the other replicas, so
-that is refused only if a log has a gap.
+that is refused only if a log has a gap, or the list of targets has changed.
 
-**Tests.** `CopiedDrivesTest`. Those named `RebuildAccepts...` are the expected failures.
+**Tests.** `ExpansionTest.RebuildRefusesCopiesFromBeforeIt` and `CopiedDrivesTest`. Those named `RebuildAccepts...` are the expected failures.

@@ -201,7 +201,7 @@ void add_rebuild_command(CLI::App& app) {
   rebuild->add_flag("--ignore-missing-targets", options->ignores_missing_targets,
                     "Continue with three or more incomplete failure domains. This may lose acknowledged writes");
   rebuild->add_flag("--accept-old-drives", options->accepts_old_drives,
-                    "Continue with drives that missed an earlier rebuild. Never use it if that was a rehearsal");
+                    "Continue with drives that missed a rebuild or a change of the targets. Never use it for copies");
 }
 
 void add_key_commands(CLI::App& app) {

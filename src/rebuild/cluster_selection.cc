@@ -93,9 +93,8 @@ Result<uint64_t> find_cluster_id(const DriveSurvey& survey) {
 Result<void> check_rebuild_ids(const DriveSurvey& survey, const ZoneInventory& inventory) {
   const std::vector<SurveyedDrive> drives = list_surveyed_drives(survey);
   std::set<uint64_t> last_ids;
-  for (const auto& [node, drive] : drives) {
-    if (!drive->rebuild_ids().empty()) last_ids.insert(*drive->rebuild_ids().rbegin());
-  }
+  for (const SurveyedDrive& entry : drives) last_ids.insert(entry.get_last_rebuild_id());
+  last_ids.erase(0);
   for (const uint64_t rebuild_id : last_ids) {
     DriveGroup rebuilt;
     DriveGroup others;
@@ -110,6 +109,31 @@ Result<void> check_rebuild_ids(const DriveSurvey& survey, const ZoneInventory& i
         format_drives(rebuilt.drives), rebuild_id, format_drives(others.drives));
   }
   return {};
+}
+
+Result<void> check_target_lists(const DriveSurvey& survey) {
+  const auto newest_lists = find_newest_lists(survey);
+  std::vector<SurveyedDrive> drives = list_surveyed_drives(survey);
+  std::set<uint32_t> current_target_ids;
+  for (const SurveyedDrive& entry : drives) {
+    if (entry.drive->target_list().version() == newest_lists.at(entry.get_last_rebuild_id())->version())
+      current_target_ids.insert(entry.node->node_id());
+  }
+  // Neither a removed target nor a version before 0.3.0 receives the list.
+  std::erase_if(drives, [&](const SurveyedDrive& entry) {
+    const uint32_t target_id = entry.node->node_id();
+    return current_target_ids.contains(target_id) || !survey.listed_targets.contains(target_id) ||
+           entry.drive->target_list().version() == 0;
+  });
+  std::set<std::string> domains;
+  for (const SurveyedDrive& entry : drives) domains.insert(entry.node->failure_domain());
+  if (domains.size() < kReplicaCount) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "drives in {} failure domains predate the addition or removal of a target: {}. If they are copies, stop all "
+      "nodes, attach the originals, start with an empty etcd, and repeat this command. Pass --accept-old-drives only "
+      "if they are the originals, and their targets were down",
+      domains.size(), format_drives(drives));
 }
 
 }  // namespace zonestore

@@ -20,4 +20,8 @@ Result<uint64_t> find_cluster_id(const DriveSurvey& survey);
 // lacks. A rehearsal on copies of the drives is such a rebuild.
 Result<void> check_rebuild_ids(const DriveSurvey& survey, const ZoneInventory& inventory);
 
+// Errors: kInvalidArgument if targets in three failure domains have missed a change of the pb::TargetList, as copies of
+// their drives from before that change have.
+Result<void> check_target_lists(const DriveSurvey& survey);
+
 }  // namespace zonestore

@@ -26,19 +26,6 @@ bool is_mounted(const pb::ClusterStatus::Node& node, const pb::DescribeDrivesRes
   return description.cluster_id() == cluster_id && std::ranges::all_of(description.drives(), is_reported);
 }
 
-// The newest list omits only removed targets. But that of a rehearsal has a higher version than the later ones of the
-// original cluster, so only drives with the same last rebuild are compared.
-TargetNames find_listed_targets(const DriveSurvey& survey) {
-  std::map<uint64_t, const pb::TargetList*> newest_lists;  // By rebuild id.
-  for (const auto& [node, drive] : list_surveyed_drives(survey)) {
-    const pb::TargetList*& newest = newest_lists[drive->rebuild_ids().empty() ? 0 : *drive->rebuild_ids().rbegin()];
-    if (newest == nullptr || drive->target_list().version() > newest->version()) newest = &drive->target_list();
-  }
-  TargetNames names;
-  for (const auto& [rebuild_id, list] : newest_lists) add_listed_targets(names, *list);
-  return names;
-}
-
 }  // namespace
 
 Task<Result<DriveSurvey>> survey_drives(NodeEnvironment environment, uint64_t cluster_id) {
@@ -60,7 +47,7 @@ Task<Result<DriveSurvey>> survey_drives(NodeEnvironment environment, uint64_t cl
   ZS_CO_ASSIGN(const auto records, co_await environment.coordinator.read_prefix(kDriveGenerationsKeyPrefix));
   for (const CoordinatorEntry& record : records)
     survey.recorded_target_names.insert(record.key.substr(std::string_view(kDriveGenerationsKeyPrefix).size()));
-  survey.listed_targets = find_listed_targets(survey);
+  for (const auto& [rebuild_id, list] : find_newest_lists(survey)) add_listed_targets(survey.listed_targets, *list);
   co_return survey;
 }
 
@@ -81,6 +68,16 @@ std::vector<SurveyedDrive> list_surveyed_drives(const DriveSurvey& survey) {
       drives.push_back({&node, &drive});
   }
   return drives;
+}
+
+std::map<uint64_t, const pb::TargetList*> find_newest_lists(const DriveSurvey& survey) {
+  std::map<uint64_t, const pb::TargetList*> lists;
+  for (const SurveyedDrive& entry : list_surveyed_drives(survey)) {
+    const pb::TargetList& list = entry.drive->target_list();
+    const pb::TargetList*& newest = lists[entry.get_last_rebuild_id()];
+    if (newest == nullptr || list.version() > newest->version()) newest = &list;
+  }
+  return lists;
 }
 
 std::string format_drives(std::span<const SurveyedDrive> drives) {

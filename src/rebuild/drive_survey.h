@@ -29,11 +29,17 @@ std::set<uint64_t> list_identified_drive_ids(const DriveSurvey& survey);
 
 // It points into a DriveSurvey.
 struct SurveyedDrive {
+  uint64_t get_last_rebuild_id() const { return drive->rebuild_ids().empty() ? 0 : *drive->rebuild_ids().rbegin(); }
+
   const pb::ClusterStatus::Node* node = nullptr;
   const pb::DescribeDrivesResponse::Drive* drive = nullptr;
 };
 
 std::vector<SurveyedDrive> list_surveyed_drives(const DriveSurvey& survey);
+
+// The newest list omits only removed targets. But that of a rehearsal has a higher version than the later ones of the
+// original cluster, so there is one for each last rebuild id. The result points into `survey`.
+std::map<uint64_t, const pb::TargetList*> find_newest_lists(const DriveSurvey& survey);
 
 // For an error message: the count, and the first names.
 std::string format_drives(std::span<const SurveyedDrive> drives);

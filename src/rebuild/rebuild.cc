@@ -202,7 +202,10 @@ class RebuildAttempt {
     ZS_CO_ASSIGN(inventory_, co_await seal_and_list_zones(services));
     ZS_CO_TRY(check_drives_are_listed());
     ZS_CO_TRY(check_coverage(inventory_.drive_ids, /*has_segment_tables=*/false));
-    if (!options_.accepts_old_drives) ZS_CO_TRY(check_rebuild_ids(survey_, inventory_));
+    if (!options_.accepts_old_drives) {
+      ZS_CO_TRY(check_rebuild_ids(survey_, inventory_));
+      ZS_CO_TRY(check_target_lists(survey_));
+    }
     Result<std::vector<RebuiltRange>> ranges = co_await replay_ranges(services, inventory_);
     // Missing drives are the likelier cause, and have a remedy.
     if (has_error(ranges, ErrorCode::kCorruption))

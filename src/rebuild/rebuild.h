@@ -20,8 +20,8 @@ struct RebuildOptions {
   bool declares_loss = false;
   // Continues with drives missing or outdated in any number of failure domains, which may lose acknowledged writes.
   bool ignores_missing_targets = false;
-  // Continues although drives have missed an earlier rebuild. If that was a rehearsal on copies, it loses every
-  // write since they were made.
+  // Continues although drives have missed an earlier rebuild, or a change of the targets. If copies are the cause, it
+  // loses the writes since they were made.
   bool accepts_old_drives = false;
 };
 

@@ -190,6 +190,28 @@ TEST_F(ExpansionTest, DeclaredLossAcceptsAnExpansionThatNoPresentDriveSaw) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_rebuild_error(), "") << "no refusal", "no refusal");
 }
 
+TEST_F(ExpansionTest, RebuildRefusesCopiesFromBeforeIt) {
+  std::vector<SimulatedMedia::Snapshot> images;
+  for (const Node* target : old_targets) images.push_back(target->drives.front().take_snapshot());
+  const auto exchange_drives = [&] {
+    stop_nodes(old_targets);
+    for (size_t index = 0; index < images.size(); ++index) {
+      SimulatedMedia& drive = old_targets[index]->drives.front();
+      durability.replace_drive(drive,
+                               [&] { drive.restore_snapshot(std::exchange(images[index], drive.take_snapshot())); });
+    }
+    lose_coordinator();
+    start_nodes(old_targets);
+  };
+  append_chunks(3);
+  stop_nodes(gateways);
+  start_nodes(new_targets.first(1));
+  exchange_drives();
+  ASSERT_THAT(get_rebuild_error(), HasSubstr("(drive0 of target0, drive0 of target1, drive0 of target2)"));
+  exchange_drives();
+  expect_complete_rebuild();
+}
+
 TEST_F(ExpansionTest, RemovedTargetsAreNotMissing) {
   start_nodes(new_targets);
   for (const Node* target : old_targets) remove_target(*target);
@@ -197,6 +219,28 @@ TEST_F(ExpansionTest, RemovedTargetsAreNotMissing) {
   stop_nodes(old_targets.last(2));
   lose_coordinator();
   expect_complete_rebuild();
+}
+
+TEST_F(ExpansionTest, RemovedTargetsThatStillRunAreNotCopies) {
+  start_nodes(new_targets);
+  for (const Node* target : old_targets) remove_target(*target);
+  lose_coordinator();
+  expect_complete_rebuild();
+}
+
+TEST_F(ExpansionTest, RemovedTargetWithAnOldLogRejoinsOnlyWithAnEmptyDrive) {
+  Node& target = *old_targets[0];
+  start_nodes(new_targets);
+  target.process.crash_process();
+  remove_target(target);
+  lose_coordinator();
+  expect_complete_rebuild();
+  start_nodes(old_targets);
+  EXPECT_EQ(target.get_reported_state(target.drives.front()), pb::DRIVE_STATE_FOREIGN);
+  destroy_target(target);
+  start_nodes(old_targets);
+  EXPECT_EQ(target.get_reported_state(target.drives.front()), pb::DRIVE_STATE_HEALTHY);
+  expect_complete_trip();
 }
 
 TEST_F(ExpansionTest, RemovedTargetDoesNotCountForAMissingOne) {

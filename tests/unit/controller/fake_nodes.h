@@ -41,6 +41,7 @@ class FakeNode {
   virtual ~FakeNode() = default;
 
   Membership& get_membership() { return membership_; }
+  RpcDispatcher& get_dispatcher() { return dispatcher_; }
 
   std::optional<Error> registration_error;
 

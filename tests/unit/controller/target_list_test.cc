@@ -1,0 +1,81 @@
+#include "cluster/target_list.h"
+
+#include "cluster/coordinator_keys.h"
+#include "protocol/target_methods.h"
+#include "unit/controller/controller_fixture.h"
+
+namespace zonestore {
+namespace {
+
+class TargetListTest : public ControllerFixture {
+ protected:
+  // Without this, a FakeTarget answers as version 0.2.0 does.
+  void enable_storing() {
+    for (const auto& [name, target] : targets_) {
+      target->get_dispatcher().register_handler(
+          kStoreTargetList, [](pb::StoreTargetListRequest) -> Task<Result<pb::StoreTargetListResponse>> {
+            co_return pb::StoreTargetListResponse();
+          });
+    }
+  }
+
+  void deliver_only_to(std::set<std::string> names) {
+    network_.select_fault = [names = std::move(names)](const std::string&, const std::string& receiver,
+                                                       uint16_t method_id) {
+      return method_id == kStoreTargetList.id && !names.contains(receiver) ? Fault::kDropRequest : Fault::kNone;
+    };
+  }
+
+  bool wait_until_joined(const std::string& name) {
+    return wait_until([&] { return get_view().get_replica_state(make_replica(name)) == ReplicaState::kHealthy; }, 5s);
+  }
+};
+
+TEST_F(TargetListTest, TargetJoinsOnceThreeDomainsListIt) {
+  start_cluster({});
+  enable_storing();
+  deliver_only_to({"target-0", "target-1"});
+  start_target("added", "added");
+  EXPECT_FALSE(wait_until_joined("added"));
+  EXPECT_EQ(get_node_state("added"), "joining");
+  deliver_only_to({"target-2"});
+  EXPECT_TRUE(wait_until_joined("added"));
+}
+
+TEST_F(TargetListTest, ReplacementJoinsOnceTheLastSurvivorListsIt) {
+  start_cluster({.target_count = 3});
+  enable_storing();
+  kill_node("target-0");
+  kill_node("target-1");
+  start_target("added", "added");
+  EXPECT_TRUE(wait_until_joined("added"));
+}
+
+TEST_F(TargetListTest, TargetJoinsOthersOfAnEarlierVersion) {
+  start_cluster({});
+  start_target("added", "added");
+  EXPECT_TRUE(wait_until_joined("added"));
+}
+
+TEST_F(TargetListTest, TargetsThatStartTogetherShareVersions) {
+  start_cluster({.target_count = 320});
+  enable_storing();
+  for (int index = 320; index < 1000; ++index) {
+    start_target(fmt::format("target-{}", index), fmt::format("rack-{}", index % 10));
+    runtime_.run_for(2ms);
+  }
+  ASSERT_TRUE(wait_until_joined("target-999"));
+  pb::TargetListRecord record;
+  ASSERT_TRUE(record.ParseFromString(runtime_.run_task(coordinator_.read_key(kTargetListKey)).value().value));
+  EXPECT_EQ(record.list().target_ids_size(), 1000);
+  EXPECT_LT(record.list().version(), 15);
+  EXPECT_LT(record.list().ByteSizeLong(), 16 << 10);
+  RecordProperty("version", std::to_string(record.list().version()));
+  RecordProperty("list_bytes", std::to_string(record.list().ByteSizeLong()));
+  TargetNames names;
+  add_listed_targets(names, record.list());
+  EXPECT_EQ(names.size(), 1000);
+}
+
+}  // namespace
+}  // namespace zonestore
