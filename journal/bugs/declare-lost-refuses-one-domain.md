@@ -8,8 +8,9 @@
 
 **Fix.** The refusal is right, and stays: the three might hold every replica of the newest log segment. It now says how to supply the missing fact: start
 those targets with empty drives and their previous names and domains. With real processes, `--declare-lost` then succeeded.
-A target that no segment table names still counts separately.
+At first a target that no segment table names still counted separately, so the remedy was refused when little data was stored. The
+[list of targets](../target-list.md) now shows that such a target is one of the missing ones.
 
 **Rejected.** Storing all targets' domains on the drives: an outdated list would turn a refusal into a loss.
 
-**Test.** `RefusalSaysHowToSupplyTheDomainsOfLostTargets`.
+**Tests.** `RefusalSaysHowToSupplyTheDomainsOfLostTargets` and `EmptyDrivesSupplyTheDomainOfTargetsWithoutReplicas`.
