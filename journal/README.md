@@ -13,6 +13,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [range-balancing.md](range-balancing.md) | Balancing load with few ranges |
 | | [large-failover.md](large-failover.md) | Failover time against index size |
 | | [etcd-rebuild.md](etcd-rebuild.md) | Reconstructing etcd from the zones |
+| | [target-list.md](target-list.md) | How the drives tell a rebuild which targets exist |
 | | [cluster-identity.md](cluster-identity.md) | Which drives belong to a cluster when etcd is empty |
 | Storage | [zone-format.md](zone-format.md) | Torn writes, footers, superblocks and packed records |
 | | [zns-backend.md](zns-backend.md) | NVMe passthrough, and its test on QEMU |
