@@ -122,9 +122,17 @@ def get_state_digest(backup: Bucket, response: Any) -> str:
     return str(response["Metadata"][STATE_DIGEST_NAME])
 
 
+def may_be_interrupted_restore(head: Any) -> bool:
+    size = int(head["ContentLength"])
+    return size > 0 and size % MAX_WRITE_SIZE == 0 and FINAL_HEADER not in head["ResponseMetadata"]["HTTPHeaders"]
+
+
 def check_complete(size: int, saved_state: ObjectState) -> None:
     if size < saved_state.size:
-        raise ValueError(f"it exists with {size} of {saved_state.size} bytes; delete it, and restore it again")
+        raise ValueError(
+            f"it exists with {size} of {saved_state.size} bytes; "
+            "if an interrupted restore wrote it, delete it and restore it again, and otherwise delete its backup"
+        )
 
 
 def read_saved_state(body: Any) -> ObjectState:
@@ -140,8 +148,7 @@ def back_up_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
     digest = hashlib.sha256(state_line).hexdigest()
     if (previous := backup.find_object(key)) is not None and get_state_digest(backup, previous) == digest:
         return False
-    if previous is not None and state.size > 0 and state.size % MAX_WRITE_SIZE == 0 and not state.is_closed:
-        # An interrupted restore leaves such an object.
+    if previous is not None and may_be_interrupted_restore(head):
         with backup.client.get_object(Bucket=backup.name, Key=key)["Body"] as body:
             check_complete(state.size, read_saved_state(body))
     with tempfile.TemporaryFile() as file:
@@ -174,7 +181,8 @@ def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
         get_state_digest(backup, response)
         state = read_saved_state(body)
         if (head := bucket.find_object(key)) is not None:
-            check_complete(head["ContentLength"], state)
+            if may_be_interrupted_restore(head):
+                check_complete(head["ContentLength"], state)
             return False
         # The ETag of an appended object ends with its size.
         is_appended = state.is_closed or state.etag.endswith(f'{state.size:016x}-1"') or state.size > MAX_WRITE_SIZE

@@ -24,6 +24,19 @@ Task<Result<void>> remove_controller(NodeEnvironment environment, CoordinatorEnt
   co_return {};
 }
 
+// A controller may have the name of a gateway or target. Each is then removed unless it is needed.
+Task<Result<void>> remove_named_nodes(NodeEnvironment environment, std::string name) {
+  ZS_CO_ASSIGN(const auto controller, co_await environment.coordinator.read_key(kControllerKeyPrefix + name));
+  AdminClient admin(environment);
+  const Result<void> node_result = co_await admin.remove_node(name);
+  if (controller.revision == 0) co_return node_result;
+  const Result<void> controller_result = co_await remove_controller(environment, controller);
+  if (has_error(node_result, ErrorCode::kNotFound) || (node_result && controller_result)) co_return controller_result;
+  const auto describe_result = [](const Result<void>& result) { return result ? "removed" : result.error().message; };
+  co_return make_error(ErrorCode::kInvalidArgument, "name={} has two roles. Controller: {}. Gateway or target: {}",
+                       name, describe_result(controller_result), describe_result(node_result));
+}
+
 }  // namespace
 
 Task<pb::ClusterStatus> fetch_status(NodeEnvironment environment, Duration timeout) {
@@ -64,10 +77,7 @@ Task<Result<void>> administer_node(NodeEnvironment environment, pb::AdminAction 
     co_return make_error(ErrorCode::kInvalidArgument, "--drive {}: expected a drive id from `zonestore status --json`",
                          drive_id);
   }
-  if (action == pb::ADMIN_ACTION_REMOVE && !drive) {
-    ZS_CO_ASSIGN(const auto controller, co_await environment.coordinator.read_key(kControllerKeyPrefix + node_name));
-    if (controller.revision != 0) co_return co_await remove_controller(environment, controller);
-  }
+  if (action == pb::ADMIN_ACTION_REMOVE && !drive) co_return co_await remove_named_nodes(environment, node_name);
   AdminClient admin(environment);
   if (action == pb::ADMIN_ACTION_UNDRAIN) co_return co_await admin.undrain_node(node_name, drive);
   if (action == pb::ADMIN_ACTION_REMOVE) co_return co_await admin.remove_node(node_name, drive);

@@ -12,6 +12,7 @@
 #include "controller/recovery_problems.h"
 #include "controller/target_map.h"
 #include "protocol/controller_methods.h"
+#include "protocol/fill_ceiling.h"
 
 namespace zonestore {
 namespace {
@@ -49,6 +50,18 @@ bool has_ambiguous_domain(const ClusterState& state, const NodeEntry& node) {
   });
 }
 
+// No segment can be placed in fewer than three failure domains, and no removal leaves fewer.
+bool may_have_segments(const ClusterState& state) {
+  std::set<std::string_view> domains;
+  for (const auto& [node_id, node] : state.nodes) {
+    if (node.is_target()) domains.insert(node.failure_domain);
+  }
+  return domains.size() >= kRequiredFailureDomainCount || std::ranges::any_of(state.ranges, [](const auto& range) {
+           // A rebuild may have done without a domain.
+           return !range.second.root.manifests().empty() || !range.second.root.log_segments().empty();
+         });
+}
+
 Result<void> check_same_node(const ClusterState& state, const NodeEntry& node, const pb::RegisterNodeRequest& request) {
   const pb::NodeRecord& record = node.record;
   if (record.name() != request.name() || record.role() != request.role()) {
@@ -56,7 +69,8 @@ Result<void> check_same_node(const ClusterState& state, const NodeEntry& node, c
                       request.name(), record.name(), pb::NodeRole_Name(record.role()));
   }
   // Existing segments were placed with the registered value.
-  if (node.failure_domain != normalize_failure_domain(request.failure_domain()) && !has_ambiguous_domain(state, node)) {
+  if (node.failure_domain != normalize_failure_domain(request.failure_domain()) && may_have_segments(state) &&
+      !has_ambiguous_domain(state, node)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "node={} is registered with failure_domain={}; drain and remove it before changing that to {}",
                       record.name(), record.failure_domain(), request.failure_domain());
@@ -73,6 +87,22 @@ void set_listed(google::protobuf::RepeatedField<uint64_t>& ids, uint64_t id, boo
 const pb::DriveReport* find_drive(const NodeEntry& node, uint64_t drive_id) {
   const auto drive = std::ranges::find(node.drives, drive_id, &pb::DriveReport::drive_id);
   return drive == node.drives.end() ? nullptr : &*drive;
+}
+
+// `record` is the target's record after the drain. `state` is unchanged on return.
+Result<void> check_drain(ClusterState& state, uint32_t target_id, pb::NodeRecord record) {
+  const uint64_t usable_bytes = get_usable_bytes(make_cluster_space(state, summarize_cluster(state)));
+  std::swap(state.nodes.at(target_id).record, record);
+  const bool allows_writes = can_commit_records(state);
+  const pb::ClusterSpace space = make_cluster_space(state, summarize_cluster(state));
+  std::swap(state.nodes.at(target_id).record, record);
+  if (allows_writes && (!exceeds_fill_ceiling(space) || get_usable_bytes(space) >= usable_bytes)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "this drain of target={} would leave {}; start or add a target, or add a drive, first",
+                    record.name(),
+                    allows_writes ? fmt::format("usable_bytes={} for live_bytes={}, so writes would get 507",
+                                                get_usable_bytes(space), space.live_bytes() + space.missing_bytes())
+                                  : "fewer than three failure domains with a writable drive, which stops all writes");
 }
 
 }  // namespace
@@ -210,12 +240,7 @@ Task<Result<pb::AdministerNodeResponse>> NodeRegistry::administer_node(pb::Admin
   } else {
     node.record.set_is_draining(is_drain);
   }
-  if (is_drain && node.is_target() && !can_commit_records(state_, &node)) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "this drain of target={} would leave fewer than three failure domains with a writable drive, "
-                         "which stops all writes; start or add a target, or add a drive, first",
-                         request.node_name());
-  }
+  if (is_drain && node.is_target()) ZS_CO_TRY(check_drain(state_, node_id, node.record));
   log_info("action={} node={} drive_id={:016x}", pb::AdminAction_Name(request.action()), request.node_name(),
            request.drive_id());
 

@@ -20,11 +20,9 @@ bool is_absent(const ClusterState& state, const pb::Replica& replica) {
 
 }  // namespace
 
-bool can_commit_records(const ClusterState& state, const NodeEntry* changed_node) {
+bool can_commit_records(const ClusterState& state) {
   std::set<std::string_view> domains;
-  for (const auto& [node_id, entry] : state.nodes) {
-    const bool is_changed = changed_node != nullptr && changed_node->record.name() == entry.record.name();
-    const NodeEntry& node = is_changed ? *changed_node : entry;
+  for (const auto& [node_id, node] : state.nodes) {
     const auto is_writable = [&](const pb::DriveReport& drive) {
       return node.is_drive_writable(drive) && !drive.is_stalled();
     };

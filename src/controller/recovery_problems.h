@@ -8,8 +8,7 @@
 namespace zonestore {
 
 // Returns whether three failure domains have a target that is up, with a writable drive that is not stalled.
-// `changed_node` replaces the entry with its name.
-bool can_commit_records(const ClusterState& state, const NodeEntry* changed_node = nullptr);
+bool can_commit_records(const ClusterState& state);
 
 // Returns whether the range's recovery or log waits only for targets and drives that no other owner could reach either.
 bool awaits_absent_replicas(const ClusterState& state, const RangeEntry& range);

@@ -2,6 +2,7 @@
 
 import base64
 
+import pytest
 import requests
 from support.faults import crash_nodes, kill_nodes, wait_until_healthy
 from support.operations import SMALL_SHAPE, connect_client, list_problem_codes
@@ -19,6 +20,18 @@ def test_failed_standbys_degrade_health(start_cluster):
         assert cluster.sum_metric("controller-0", "zonestore_cluster_problems", code="controller_down") == 2
         cluster.run_command("remove", "controller-2")
     wait_until_healthy(cluster)
+
+
+def test_remove_reports_each_role_of_a_shared_name(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE)
+    url = cluster.get_node("etcd-0")["client_url"]
+    key, shared_key = (
+        base64.b64encode(b"/zonestore/controllers/" + name).decode() for name in (b"controller-0", b"target-0")
+    )
+    [entry] = requests.post(f"{url}/v3/kv/range", json={"key": key}, timeout=60).json()["kvs"]
+    requests.post(f"{url}/v3/kv/put", json={"key": shared_key, "value": entry["value"]}, timeout=60).raise_for_status()
+    with pytest.raises(AssertionError, match=r"is running: stop it first.*node=target-0 is in service"):
+        cluster.run_command("remove", "target-0")
 
 
 def test_remedy_for_full_etcd_restores_service(start_cluster, monkeypatch):

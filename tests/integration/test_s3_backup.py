@@ -123,6 +123,19 @@ def test_interrupted_restore_does_not_replace_its_backup(start_cluster):
     with pytest.raises(ValueError, match="4 of 8 bytes"):
         program["back_up_object"](bucket, backup, TRIP)
     assert read_object(backup.client, BACKUP_BUCKET, TRIP).endswith(b"complete")
+    with pytest.raises(ValueError, match="4 of 8 bytes"):
+        program["restore_object"](bucket, backup, TRIP)
+
+
+def test_restore_skips_a_newer_and_shorter_object(start_cluster, run_runbook_command):
+    cluster = start_cluster(**SMALL_SHAPE)
+    client = create_bucket(cluster, BUCKET)
+    create_bucket(cluster, BACKUP_BUCKET)
+    client.put_object(Bucket=BUCKET, Key=TRIP, Body=b"first version")
+    assert run_runbook_command("backup", cluster, cluster) == "1 copied, 0 skipped, 0 failed"
+    client.put_object(Bucket=BUCKET, Key=TRIP, Body=b"second")
+    assert run_runbook_command("restore", cluster, cluster) == "0 copied, 1 skipped, 0 failed"
+    assert read_object(client, BUCKET, TRIP) == b"second"
 
 
 def test_restore_reproduces_objects_at_the_limits(start_cluster, run_runbook_command):

@@ -1,5 +1,6 @@
 #include "cluster/coordinator_keys.h"
 #include "cluster/node_id.h"
+#include "controller/cluster_creation.h"
 #include "unit/controller/controller_fixture.h"
 
 namespace zonestore {
@@ -202,6 +203,19 @@ TEST_F(MembershipTest, RejectsChangeOfFailureDomain) {
   EXPECT_EQ(target.registration_error.value_or(Error()).code, ErrorCode::kInvalidArgument);
 }
 
+TEST_F(MembershipTest, AcceptsChangeOfFailureDomainUntilThereAreThree) {
+  ASSERT_TRUE(runtime_.run_task(create_cluster(runtime_, coordinator_)));
+  start_controller("controller-0");
+  start_gateway("gateway-0");
+  start_target("target-0", "rack-0");
+  for (const char* name : {"target-1", "target-2"}) start_target(name, "rack-1");
+  runtime_.run_for(3s);
+  ASSERT_EQ(get_node_state("target-2"), "up");
+  kill_node("target-2");
+  start_target("target-2", "rack-2");
+  EXPECT_TRUE(wait_until([&] { return get_status().health() == "ok"; }, 5s));
+}
+
 TEST_F(MembershipTest, SecondProcessWithSameNameWaitsForFirstToExit) {
   start_cluster({});
   FakeGateway duplicate(make_environment("duplicate"), {.name = "gateway-1", .boot_id = 7}, workload_);
@@ -254,6 +268,18 @@ TEST_F(MembershipTest, RefusesADrainThatWouldStopWrites) {
   EXPECT_TRUE(has_error(runtime_.run_task(admin_.drain_node("target-1", make_replica("target-1", 1).drive_id())),
                         ErrorCode::kInvalidArgument));
   EXPECT_NE(get_status().health(), "unavailable");
+}
+
+TEST_F(MembershipTest, RefusesADrainAfterWhichTheDataWouldNotFit) {
+  workload_.keys["key"] = {.index_bytes = uint64_t{290} << 20};
+  start_cluster({.target_count = 3, .zones_per_drive = 100});
+  const uint64_t drive_id = make_replica("target-0").drive_id();
+  const Result<void> refused = runtime_.run_task(admin_.drain_node("target-0", drive_id));
+  ASSERT_TRUE(has_error(refused, ErrorCode::kInvalidArgument));
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("507"));
+  start_target("target-3");
+  runtime_.run_for(2s);
+  EXPECT_TRUE(runtime_.run_task(admin_.drain_node("target-0", drive_id)));
 }
 
 TEST_F(MembershipTest, RefusesOneOfTwoConcurrentDrains) {
