@@ -25,3 +25,4 @@ These suspicions came from reading the code, or from single observations of inde
 | A removed target is logged as omitted by a rebuild | `RemovedTargetWithAnOldLogRejoinsOnlyWithAnEmptyDrive` | It is, if it was down during its removal and kept a log replica. No data is at risk, and its drive cannot show the removal, so it stays refused. The log and the runbook now name the case |
 | The remedy of empty drives is refused when little data is stored | A scenario | [Fixed](bugs/declare-lost-refuses-one-domain.md) |
 | Random rebuilds always ignore missing targets | They now add an option only when a refusal names it, and half pass a count of three. 3,500 new seeds ran with `--rebuilds` | None failed. A refusal without a destructive fault or a stopped drive fails the seed |
+| A rebuild reports different histories after an interrupted erasure | One random seed, and `DriveWithoutASuperblockCountsAsHavingMissedTheLastRebuild` | Holds. The drive had only an old Read Only zone and no superblock, like a damaged original beside a rehearsal's copies. `--accept-old-drives` restores everything, and the random schedules pass it for such a drive |

@@ -4,7 +4,10 @@
 #include "cluster/node_id.h"
 #include "controller/cluster_creation.h"
 #include "format/zone.pb.h"
+#include "format/zone_header.h"
+#include "rebuild/cluster_selection.h"
 #include "simulation/tests/rebuild_fixture.h"
+#include "target/target_node.h"
 
 namespace zonestore::simulation {
 namespace {
@@ -578,6 +581,27 @@ TEST_F(FourTargetIdentityTest, RehearsalCopyThatReturnsAfterARebuildIsForeign) {
   restart_with_drive(*targets[0], originals.at(targets[0]));
   lose_coordinator();
   EXPECT_THAT(expect_refusal(), HasSubstr("drive_count=1 (drive0 of target0) did not"));
+  options.accepts_old_drives = true;
+  expect_rebuild();
+  expect_healthy_cluster();
+}
+
+TEST_F(ThreeTargetIdentityTest, DriveWithoutASuperblockCountsAsHavingMissedTheLastRebuild) {
+  lose_coordinator();
+  expect_rebuild();
+  expect_healthy_cluster();
+  lose_coordinator_and([&] {
+    SimulatedMedia& drive = targets[0]->drives.back();
+    for (ZoneId zone_id = 0; zone_id < drive.get_state().zones.size(); ++zone_id) {
+      const Result<pb::ZoneHeader> header = decode_zone_header(drive.read_durable_bytes(zone_id).view());
+      if (!header) continue;
+      const bool is_old_replica = header->has_replica() && header->replica().creator_epoch() < kEpochMargin;
+      drive.force_zone_state(zone_id, is_old_replica ? ZoneState::kReadOnly : ZoneState::kOffline);
+    }
+  });
+  options.declares_loss = true;
+  EXPECT_THAT(expect_refusal(), HasSubstr("drive_count=1 (drive0 of target0) did not"));
+  EXPECT_EQ(targets[0]->target->make_report().drives(0).generation(), 0);
   options.accepts_old_drives = true;
   expect_rebuild();
   expect_healthy_cluster();
