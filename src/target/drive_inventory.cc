@@ -1,6 +1,7 @@
 #include "target/drive_inventory.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include <absl/algorithm/container.h>
 #include "base/log.h"
@@ -205,8 +206,17 @@ class InventoryReader {
 }  // namespace
 
 Task<Result<DriveInventory>> read_drive_inventory(DriveScheduler& scheduler) {
-  InventoryReader reader(scheduler);
-  co_return co_await reader.read_inventory();
+  const ZonedDrive& drive = scheduler.get_drive();
+  const auto is_offline = [&](ZoneId zone_id) { return drive.get_zone_info(zone_id).state == ZoneState::kOffline; };
+  // If a zone goes offline after its header was read, the next pass counts it as destroyed.
+  for (ptrdiff_t previous_count = 0;;) {
+    InventoryReader reader(scheduler);
+    Result<DriveInventory> inventory = co_await reader.read_inventory();
+    if (!has_error(inventory, ErrorCode::kZoneOffline)) co_return inventory;
+    const ptrdiff_t offline_count =
+        std::ranges::count_if(std::views::iota(ZoneId{0}, drive.get_geometry().zone_count), is_offline);
+    if (offline_count <= std::exchange(previous_count, offline_count)) co_return inventory;
+  }
 }
 
 }  // namespace zonestore

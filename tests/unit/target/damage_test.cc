@@ -82,6 +82,23 @@ TEST_F(DamageTest, OfflineZoneMakesOnlyEarlierMissingReplicasUnknown) {
   EXPECT_EQ(get_drive_report(0).total_zone_count(), 23);
 }
 
+TEST_F(DamageTest, ZoneThatGoesOfflineDuringTheMountDoesNotFailTheDrive) {
+  create_replica(0, {0});
+  const ZoneId zone_id = locate_zone({}).zone_id;
+  targets[0].reset();
+  const SimulatedMedia::Snapshot image = media[0][0].take_snapshot();
+  media[0][0].get_faults().min_latency = media[0][0].get_faults().max_latency = 100ms;
+  for (Duration delay = 50ms; delay < 1s; delay += 100ms) {
+    launch_target(0);
+    runtime.run_for(delay);
+    media[0][0].force_zone_state(zone_id, ZoneState::kOffline);
+    runtime.run_for(5s);
+    EXPECT_NE(get_drive_report(0).state(), pb::DRIVE_STATE_FAILED) << "delay_ms=" << delay / 1ms;
+    targets[0].reset();
+    media[0][0].restore_snapshot(image);
+  }
+}
+
 TEST_F(DamageTest, ResetReplicaInAReadOnlyZoneDoesNotReturn) {
   const pb::Replica replica = create_replica(0, {0});
   media[0][0].force_zone_state(locate_zone(replica).zone_id, ZoneState::kReadOnly);
