@@ -20,6 +20,7 @@ These suspicions came from reading the code, or from single observations of inde
 | The only drive of a failure domain hangs | A scenario | [Reads stopped, fixed](bugs/hung-drive-stops-reads.md) |
 | `rebuild --declare-lost` refuses one lost domain without a remedy | A temporary scenario lost etcd and one domain, 6 of 24 targets, and started those with empty drives | It was accepted with 600 chunks stored, and [refused](bugs/declare-lost-refuses-one-domain.md) with 3 or 60, where each of the six counted separately. `--ignore-missing-targets` then restored the whole trip and three copies |
 | `LostCapacityTest` races the restart grace period | Both tests with seeds 1 to 8 before the fixes in the rows above, and `...UntilOneTargetIsReplaced` with 9 to 20 after them | All 28 runs passed, so the test is unchanged. The longest waits of the last 12 were 4.0 to 6.8 s, of the 10 s allowed. The race remains [by design](bugs/backlog-before-507.md): no write gets 507 during that period |
+| An absent replica counts as proof of a release | A scenario with an undetected rollback | [A loss, fixed](bugs/rollback-counts-as-a-release.md) |
 | A rebuild refuses a new target that is still mounting | Two scenarios | It omitted such a target, which was then erased: [a loss, fixed](bugs/rebuild-with-outdated-count.md) |
 | A removed target counts toward `--targets` | A scenario | [Fixed](bugs/rebuild-with-outdated-count.md): it still counts, but the drives name the missing one |
 | A removed target is logged as omitted by a rebuild | `RemovedTargetWithAnOldLogRejoinsOnlyWithAnEmptyDrive` | It is, if it was down during its removal and kept a log replica. No data is at risk, and its drive cannot show the removal, so it stays refused. The log and the runbook now name the case |

@@ -15,7 +15,7 @@
 | Ask the index whether the record is live | A recovery has not loaded it, and other ranges may refer to the segment |
 
 **What remains.** Segments from before 0.3.0 have no list, so such a gap in their last copy still keeps the stale drive until a drive is added.
-An undetected rollback looks like a reset. It permits a wrong erasure only if all three replicas have failed.
+An undetected rollback looks like a reset, which needed [another fix](rollback-counts-as-a-release.md).
 
 **Wrong guess.** The first scenario passed without the fix, because GC had collected the segment before the faults.
 

@@ -67,9 +67,13 @@ struct Range::Components {
   RangeLog log{services, config, root_store, pool, log_space, state};
   IndexCompactor compactor{services, root_store, checkpoint_store, state};
   Checkpointer checkpointer{services, config, root_store, checkpoint_store, compactor, state, pool, log_space, log};
-  Recovery recovery{services, allocator, root_store, state.get_segments(),
-                    std::bind_front(&Components::serve_reads, this)};
-  CopyVerifier copy_verifier{services};
+  Recovery recovery{services,
+                    allocator,
+                    root_store,
+                    state.get_segments(),
+                    std::bind_front(&Components::serve_reads, this),
+                    std::bind_front(&Components::may_be_referenced, this)};
+  CopyVerifier copy_verifier{services, std::bind_front(&Components::may_be_referenced, this)};
   RebuildGuard rebuild_guard{root_store, state, log};
   RequestExecutor executor{
       runtime, assigned_root.interval(), admission, state, locks, log_space, checkpointer, log, rebuild_guard};
@@ -96,6 +100,14 @@ struct Range::Components {
   void replace_read_only_state(std::shared_ptr<ReadOnlyState> read_only) {
     if (const auto previous = executor.exchange_read_only_state(std::move(read_only)))
       release_scope.spawn(release_state(runtime, previous, previous->get_state()));
+  }
+
+  // During a recovery, `state` has no usage counts, and so refers to every segment.
+  Task<bool> may_be_referenced(SegmentId segment_id) const {
+    const std::shared_ptr<ReadOnlyState> read_only = executor.get_read_only_state();
+    if (!read_only) co_return state.is_referenced(segment_id);
+    std::ignore = co_await read_only->get_state().get_index().load_all_blocks();
+    co_return read_only->get_state().is_referenced(segment_id);
   }
 
   // Maintenance does not run during a close. Until the epoch is recorded, it takes retained segments that GC has

@@ -19,7 +19,7 @@ constexpr int kConcurrentSegmentCount = 8;
 
 enum class CopyState : uint8_t {
   kUnknown,    // Its drive is not inspected, or may have lost it.
-  kAbsent,     // Its drive has reset it.
+  kAbsent,     // Its drive has reset it, or has rolled back to before its first record.
   kDefective,  // Short or damaged.
   kIntact,
 };
@@ -103,14 +103,19 @@ class CopySearch {
     for (const auto& [target_id, target] : services_.view.get_targets()) {
       if (target.is_up) scope.spawn(add_target_report(services_.targets, target_id, request, &inventory_));
     }
+    if (scrub_id_ != 0) request_shared_reports(root, scope);
     co_await scope.join_tasks();
     for (int index = 0; index < kConcurrentSegmentCount; ++index) {
       scope.spawn([&]() -> Task<> {
         while (!has_failed && next_segment != segments_.end()) {
           const pb::Segment& segment = (next_segment++)->second;
-          if (segment.record_limit() == 0 || !contains_key(root.interval(), segment.interval().start())) continue;
-          const bool has_copy = co_await is_intact_or_released(segment);
-          has_failed |= !has_copy || topology_version != services_.view.get_topology_version();
+          const bool is_primary = contains_key(root.interval(), segment.interval().start());
+          if (segment.record_limit() == 0 || (!is_primary && scrub_id_ == 0)) continue;
+          const CopyState state = co_await find_copy(segment);
+          if (state == CopyState::kAbsent) absent_ids_.push_back(segment.segment_id());
+          // Only the primary range is sure to list the current replicas.
+          has_failed |= (is_primary && state == CopyState::kDefective) ||
+                        topology_version != services_.view.get_topology_version();
         }
       });
     }
@@ -118,7 +123,27 @@ class CopySearch {
     co_return !has_failed && topology_version == services_.view.get_topology_version();
   }
 
+  // The segments without an intact copy that find_copies() has accepted, because they may have been released.
+  const std::vector<SegmentId>& get_absent_ids() const { return absent_ids_; }
+
  private:
+  // The primary range of a shared segment cannot tell whether this one refers to it.
+  void request_shared_reports(const pb::RangeRoot& root, TaskScope& scope) {
+    std::set<std::pair<std::string, uint32_t>> start_keys_and_target_ids;
+    for (const auto& [segment_id, segment] : segments_) {
+      if (contains_key(root.interval(), segment.interval().start())) continue;
+      for (const pb::Replica& replica : segment.replicas()) {
+        if (is_readable(services_.view.get_replica_state(replica)))
+          start_keys_and_target_ids.emplace(segment.interval().start(), replica.target_id());
+      }
+    }
+    for (const auto& [start_key, target_id] : start_keys_and_target_ids) {
+      pb::ReportZonesRequest request;
+      *request.mutable_interval() = make_interval(start_key, start_key + '\0');
+      scope.spawn(add_target_report(services_.targets, target_id, request, &inventory_));
+    }
+  }
+
   Task<CopyState> verify_copy(const Inventory& inventory, const pb::Replica& replica, const pb::Segment& segment) {
     const CopyState state = co_await inspect_copy(services_.targets, inventory, replica, segment);
     if (state != CopyState::kIntact || scrub_id_ == 0) co_return state;
@@ -127,7 +152,8 @@ class CopySearch {
   }
 
   // The backing replicas may belong to another range, whose zones are not in the inventory.
-  Task<bool> has_intact_or_released_backing(const pb::Segment& segment) {
+  Task<CopyState> verify_backing_replicas(const pb::Segment& segment) {
+    CopyState result = segment.backing_extents().empty() ? CopyState::kDefective : CopyState::kIntact;
     for (const pb::BackingExtent& extent : segment.backing_extents()) {
       pb::ReportZonesRequest request;
       request.set_segment_id(extent.source_segment_id());
@@ -140,27 +166,30 @@ class CopySearch {
       unlisted.set_record_limit(last_copy.record_number + 1);
       const CopyState state =
           co_await verify_copy(inventory, extent.source(), listed == segments_.end() ? unlisted : listed->second);
-      if (state != CopyState::kIntact && state != CopyState::kAbsent) co_return false;
+      if (state != CopyState::kIntact && state != CopyState::kAbsent) co_return CopyState::kDefective;
+      if (state == CopyState::kAbsent) result = state;
     }
-    co_return !segment.backing_extents().empty();
+    co_return result;
   }
 
-  // A release need not be logged, so a segment that a drive has reset counts as released. Another
-  // replica may remain, as a backing replica or because its reset was lost.
-  Task<bool> is_intact_or_released(const pb::Segment& segment) {
-    bool is_reset = false;
+  // Returns kIntact if any copy is, or else kAbsent if any is, or else kDefective. A release need not be logged, and
+  // a replica may outlast it, as a backing replica or because its reset was lost.
+  Task<CopyState> find_copy(const pb::Segment& segment) {
+    bool has_absent_replica = false;
     for (const pb::Replica& replica : segment.replicas()) {
       const CopyState state = co_await verify_copy(inventory_, replica, segment);
-      if (state == CopyState::kIntact) co_return true;
-      is_reset |= state == CopyState::kAbsent;
+      if (state == CopyState::kIntact) co_return state;
+      has_absent_replica |= state == CopyState::kAbsent;
     }
-    co_return is_reset || co_await has_intact_or_released_backing(segment);
+    const CopyState backing_state = co_await verify_backing_replicas(segment);
+    co_return has_absent_replica&& backing_state != CopyState::kIntact ? CopyState::kAbsent : backing_state;
   }
 
   SegmentServices& services_;
   const SegmentMap& segments_;
   uint64_t scrub_id_;
   Inventory inventory_;
+  std::vector<SegmentId> absent_ids_;
 };
 
 }  // namespace
@@ -175,6 +204,7 @@ Task<> CopyVerifier::verify_copies(pb::RangeRoot root, SegmentMap segments) {
 Task<> CopyVerifier::scrub_copies(pb::RangeRoot root, const SegmentMap& segments) {
   if (!needs_scrub()) co_return;
   const uint64_t scrub_id = services_.scrub_id;
+  const uint64_t topology_version = services_.view.get_topology_version();
   const auto is_present = [&](const pb::Replica& replica) {
     return !is_deferred(replica) && is_readable(services_.view.get_replica_state(replica));
   };
@@ -184,9 +214,12 @@ Task<> CopyVerifier::scrub_copies(pb::RangeRoot root, const SegmentMap& segments
   }
   CopySearch search(services_, under_replicated, scrub_id);
   if (!under_replicated.empty() && !co_await search.find_copies(root)) co_return;
+  for (const SegmentId segment_id : search.get_absent_ids()) {
+    if (co_await may_be_referenced_(segment_id)) co_return;
+  }
   ZS_PROBE("recovery.copies_scrubbed");
   scrub_id_ = scrub_id;
-  scrubbed_topology_version_ = services_.view.get_topology_version();
+  scrubbed_topology_version_ = topology_version;
 }
 
 Task<bool> CopyVerifier::scrub_tail_replicas(std::vector<pb::Replica> replicas) {

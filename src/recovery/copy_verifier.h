@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <set>
 
@@ -11,17 +12,22 @@ namespace zonestore {
 // capacity that a stale drive occupies. This class supplies the evidence on which the controller erases that drive.
 class CopyVerifier {
  public:
-  explicit CopyVerifier(SegmentServices& services) : services_(services) {}
+  // Returns false only if the range's committed state is known not to refer to the segment.
+  using ReferenceCheck = std::function<Task<bool>(SegmentId)>;
+
+  CopyVerifier(SegmentServices& services, ReferenceCheck may_be_referenced)
+      : services_(services), may_be_referenced_(std::move(may_be_referenced)) {}
 
   // Asks the targets whether each of the `segments` of which `root` is the primary range has a full-length replica,
-  // without reported damage, on a healthy drive. Does nothing while has_verified_copies().
+  // without reported damage, on a healthy drive, or may have been released. Does nothing while has_verified_copies().
   Task<> verify_copies(pb::RangeRoot root, SegmentMap segments);
 
   // Returns whether that has succeeded since the last change of the topology.
   bool has_verified_copies() const { return verified_topology_version_ == services_.view.get_topology_version(); }
 
   // Like verify_copies() for the segments that lack a replica, but a copy counts only once its target has read every
-  // record. Does nothing unless needs_scrub(). It uses `segments` only before it first suspends.
+  // record, and a release only if the range does not refer to the segment. An erasure requires this evidence.
+  // Does nothing unless needs_scrub(). It uses `segments` only before it first suspends.
   Task<> scrub_copies(pb::RangeRoot root, const SegmentMap& segments);
   // Has `replicas` read, and returns whether earlier calls had already done that. A summary that was fetched after
   // those calls lists only intact records.
@@ -34,6 +40,7 @@ class CopyVerifier {
 
  private:
   SegmentServices& services_;
+  ReferenceCheck may_be_referenced_;
   std::optional<uint64_t> verified_topology_version_;
   uint64_t scrub_id_ = 0;
   uint64_t scrubbed_topology_version_ = 0;

@@ -27,12 +27,13 @@ class Recovery {
   using BlockedTailHandler = std::function<Task<>(std::span<const RecoveredRecord>)>;
 
   Recovery(SegmentServices& services, SegmentAllocator& allocator, RootStore& root_store, const SegmentMap& table,
-           BlockedTailHandler on_blocked)
+           BlockedTailHandler on_blocked, CopyVerifier::ReferenceCheck may_be_referenced)
       : services_(services),
         allocator_(allocator),
         root_store_(root_store),
         table_(table),
-        on_blocked_(std::move(on_blocked)) {}
+        on_blocked_(std::move(on_blocked)),
+        copy_verifier_(services, std::move(may_be_referenced)) {}
 
   // Returns the records after the checkpoint, each with three copies. Meanwhile it calls `load_checkpoint`, which fills
   // the constructor's `table`. Retries both until they succeed or ownership is lost.
@@ -58,7 +59,7 @@ class Recovery {
   const SegmentMap& table_;
   BlockedTailHandler on_blocked_;
   LogSealer sealer_{services_};
-  CopyVerifier copy_verifier_{services_};
+  CopyVerifier copy_verifier_;
   std::vector<uint32_t> unchecked_target_ids_;  // Those for which the restore check waits.
   Duration copy_timeout_ = 1s;
   bool has_failed_rewrite_ = false;

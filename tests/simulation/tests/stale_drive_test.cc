@@ -150,6 +150,39 @@ TEST_P(UndiscoveredDamageTest, BeforeTheCheckpointPreventsErasure) {
 
 INSTANTIATE_TEST_SUITE_P(OwnerFails, UndiscoveredDamageTest, testing::Bool());
 
+using UndetectedRollbackTest = StaleDriveOwnerTest;
+
+// The drive that has rolled back lacks the trip's segment, as it would after a release.
+TEST_P(UndetectedRollbackTest, AbsentReplicaOfALiveSegmentDoesNotPermitErasure) {
+  std::map<const Node*, SimulatedMedia::Snapshot> recent_images;
+  for (Node* target : cluster.get_nodes(Role::kTarget))
+    recent_images.emplace(target, target->drives.front().take_snapshot());
+  put_object("filler", 4 * kChunkSize);  // It fills the segment that those images have.
+  append_chunks(1);
+  EXPECT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
+  const std::vector<Node*> holders = locate_trip();
+  images.at(holders[2]) = holders[2]->drives.front().take_snapshot();
+  holders[2]->process.crash_process();
+  holders[2]->process.start_process();
+  // The controller forgets the first drive's write count, and the next checkpoint goes to the other three targets.
+  Process& controller = cluster.get_nodes(Role::kController).front()->process;
+  controller.crash_process();
+  holders[0]->process.crash_process();
+  controller.start_process();
+  simulator.run_for(60s);
+
+  SimulatedMedia& drive = holders[0]->drives.front();
+  durability.replace_drive(drive, [&] { drive.restore_snapshot(recent_images.at(holders[0])); });
+  if (GetParam()) get_gateway(/*is_owner=*/true).process.crash_process();
+  fail_targets(*holders[1], *holders[2]);
+  holders[0]->process.start_process();
+  simulator.run_for(90s);
+  ASSERT_EQ(holders[0]->get_reported_state(drive), pb::DRIVE_STATE_HEALTHY);
+  EXPECT_EQ(holders[2]->get_reported_state(holders[2]->drives.front()), pb::DRIVE_STATE_STALE);
+}
+
+INSTANTIATE_TEST_SUITE_P(OwnerFails, UndetectedRollbackTest, testing::Bool());
+
 // After the erasure, recovery may need several attempts, which must all fit in the 10 s of a failover.
 TEST_F(StaleDriveTest, RepeatedRecoveryAttemptsDoNotAwaitATargetThatIsDown) {
   append_chunks(2);

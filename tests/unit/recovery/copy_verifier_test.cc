@@ -36,8 +36,23 @@ class CopyVerifierTest : public testing::Test, public SegmentServicesFixture {
     return verifier.has_verified_copies();
   }
 
+  void expect_scrub_only_without_references(const pb::RangeRoot& root) {
+    for (const uint32_t target_id : {2, 3}) {
+      view.add_target(/*domain_index=*/target_id, /*zone_count=*/100);
+      view.edit_target(target_id).is_up = false;
+    }
+    services.scrub_id = 1;
+    const SegmentMap segments{{1, segment}};
+    runtime.run_task(verifier.scrub_copies(root, segments));
+    EXPECT_EQ(verifier.get_scrub_id(), 0);
+    is_referenced = false;
+    runtime.run_task(verifier.scrub_copies(root, segments));
+    EXPECT_EQ(verifier.get_scrub_id(), 1);
+  }
+
   RpcDispatcher dispatcher{network.get_transport("target-1")};
-  CopyVerifier verifier{services};
+  bool is_referenced = true;
+  CopyVerifier verifier{services, [this](SegmentId) -> Task<bool> { co_return is_referenced; }};
   pb::Segment segment;
   pb::ReportZonesResponse report;
   pb::ReadSummaryResponse summary;
@@ -60,6 +75,27 @@ TEST_F(CopyVerifierTest, SegmentCountsAsReleasedOnlyIfAnInspectedDriveLacksIt) {
   EXPECT_FALSE(verify_copies());
   report.add_healthy_drive_ids(1);
   EXPECT_TRUE(verify_copies());
+}
+
+TEST_F(CopyVerifierTest, AbsentReplicaOfAReferencedSegmentFailsTheScrub) {
+  report.clear_entries();
+  expect_scrub_only_without_references({});
+}
+
+TEST_F(CopyVerifierTest, AbsentReplicaFailsTheScrubOfEveryRangeThatRefersToIt) {
+  report.clear_entries();
+  pb::RangeRoot root;
+  root.mutable_interval()->set_start("m");
+  expect_scrub_only_without_references(root);
+}
+
+TEST_F(CopyVerifierTest, AbsentBackingReplicaOfAReferencedSegmentFailsTheScrub) {
+  report.clear_entries();
+  pb::BackingExtent& extent = *segment.add_backing_extents();
+  extent.set_record_count(5);
+  *extent.mutable_source() = std::exchange(*segment.mutable_replicas(0), {});
+  extent.add_source_bitmap(0b11111);
+  expect_scrub_only_without_references({});
 }
 
 TEST_F(CopyVerifierTest, DamagedReplicaDoesNotSuffice) {
