@@ -13,4 +13,14 @@ The owner crashed while its log held it, and a replica of that log was then lost
 
 **Not fixed.** [One related wait](deletes-wait-for-a-blocked-merge.md) is fixed. For a target without any free zone, [three sources of one](tags-block-deletes.md) were rejected on paper. A larger reserve only moves the limit, since any number of zones can go offline. Added capacity ends it.
 
+Two attempts were built, run and withdrawn:
+
+| Attempt | Result |
+| --- | --- |
+| The log never takes the last zone, so that recovery always has one | With one free zone, deletes then stop without any further fault: `OneFreeZoneSufficesForFailoversAndThenForDeletes` fails. With none, they stop as before |
+| A target without a free zone resets one or four sealed replicas, and leaves them to repair | The durability checker fails the run: an acknowledged PUT is left in two failure domains |
+
+No rule for zones can fix the first case: if every usable zone of the third domain holds live data, it can store a record only by destroying a third copy.
+A fix needs deletes and moves that commit without that domain, for example on two targets and in etcd. That changes the commit rule, and was not built.
+
 **Tests.** `ThreeDomainKnownIssueTest.OfflineZonesStopDeletesOnAFullCluster` and `FaultsWhileTheLogHoldsTheLastZoneStopDeletes`, both expected failures.
