@@ -1,4 +1,4 @@
-# Targets with few zones refuse writes below 85% (open)
+# Targets with few zones refuse writes below 85% (partly open)
 
 **Found by** the main job on three targets with 104 zones of 128 MiB.
 
@@ -15,7 +15,35 @@ Two independent testers (models) also got 507 at 78 to 84% on real targets of 16
 
 **Cause.** The [floors](../zone-classes.md) and a range's open segments take a number of zones that does not shrink with the target.
 
-**Not fixed.** No change was tried. The floors are what keeps deletes and failovers possible on a full cluster, and
-`zone_class_model_test.cc` checks that they suffice. Smaller zones avoid it, and production's targets have 94,000.
+In the simulator, about 14 zones per target were not live at the first 507 with one range, and 25 with three. The balancer allowed a range per 64 segments,
+so three targets of 160 zones got two.
 
-**Test.** `FewZonesKnownIssueTest.WritesGet507Below85Percent`, an expected failure.
+**Fix.** It now allows one per 85, which limits the ranges' share to 7%. A higher value would leave the fault tests' cluster fewer than its three ranges.
+
+These are real processes with memory drives, three gateways and three targets. Six clients wrote objects of up to 4 MB, half of them overwrites. Each figure is one run.
+
+| Zones per target | Fill at the first 507: before | After |
+| --- | --- | --- |
+| 160 of 1 MiB, run alternately | 82.9, 82.8, 83.3% | 88.7, 87.7, 87.2% |
+| 160 of 4 MiB | 88.8% | |
+| 170 of 4 MiB; of 1 MiB. Both get two ranges | | 89.4%; **82.0%** |
+| 128, 104 and 64 of 4 MiB | | 89.1%, 87.0% and **80.8%** |
+| The defaults of `cluster up`: six targets with 512 of 4 MiB | | 95.8% |
+| `scripts/run`: six targets with 256 of 2 MiB | 91.5% | |
+
+In each run, the status's fill was at most 1.6 points above the clients' own count of their bytes. `capacity_missing` says that writes get 507, and
+its remedy aims at 5 points below the fill that was reached, if that is below 90%. The alert `AlmostFull` needs 88%, so on such a cluster only `WritesRefused` can fire.
+
+**Cost.** A cluster with fewer than 255 zones per gateway thread has fewer threads that own a range. Its throughput was not measured.
+
+**Not fixed.** With one range, 14 zones exceed 15% of fewer than 94. The second attempt removed a range's quota of three segments from the floors:
+
+| Zones per target, in the simulator | Fill at the first 507 | Without the quota |
+| --- | --- | --- |
+| 48 | 72.1% | 79.2% |
+| 64 | 78.2% | 83.3% |
+| 104 | 86.4% | 89.4% |
+
+That still misses 85%, and `ZoneClassModelTest` then finds a stall with one range and with two, so it was withdrawn. Production's targets have 94,000 zones.
+
+**Tests.** `SmallClusterBalancerTest`. `FewZonesKnownIssueTest.WritesGet507Below85Percent` is the expected failure.
