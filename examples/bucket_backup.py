@@ -8,6 +8,7 @@ ZoneStore's endpoint and credentials come from the AWS_* environment variables. 
 
 import argparse
 import hashlib
+import http.client
 import json
 import os
 import shutil
@@ -27,6 +28,7 @@ from urllib3.exceptions import HTTPError
 
 MIB = 1024 * 1024
 MAX_WRITE_SIZE = 5 * 1024 * MIB
+MAX_HEADER_COUNT = 4096
 STORED_HEADERS = {
     *("cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"),
     *("x-amz-object-lock-legal-hold", "x-amz-website-redirect-location"),
@@ -97,6 +99,10 @@ def add_headers_parameter(client: Any) -> None:
     client.meta.events.register("choose-signer.s3.PutObject", lambda **_: "header-value")
 
 
+def is_closed(head: Any) -> bool:
+    return FINAL_HEADER in head["ResponseMetadata"]["HTTPHeaders"]
+
+
 def read_state(bucket: Bucket, key: str, head: Any) -> ObjectState:
     headers = head["ResponseMetadata"]["HTTPHeaders"]
     if "ExpiresString" in head:  # botocore removes the header if it is not a date.
@@ -106,7 +112,7 @@ def read_state(bucket: Bucket, key: str, head: Any) -> ObjectState:
     return ObjectState(
         size=head["ContentLength"],
         etag=head["ETag"],
-        is_closed=FINAL_HEADER in headers,
+        is_closed=is_closed(head),
         headers={
             name: value.encode("latin-1").decode(errors="surrogateescape")
             for name, value in headers.items()
@@ -124,7 +130,7 @@ def get_state_digest(backup: Bucket, response: Any) -> str:
 
 def may_be_interrupted_restore(head: Any) -> bool:
     size = int(head["ContentLength"])
-    return size > 0 and size % MAX_WRITE_SIZE == 0 and FINAL_HEADER not in head["ResponseMetadata"]["HTTPHeaders"]
+    return size > 0 and size % MAX_WRITE_SIZE == 0 and not is_closed(head)
 
 
 def check_complete(size: int, saved_state: ObjectState) -> None:
@@ -175,7 +181,7 @@ def quote_ascii(text: str) -> str:
 
 
 def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
-    """Returns whether it has written the object. Up to MAX_WRITE_SIZE, it does so with one atomic request."""
+    """Returns whether it has written the object. Up to MAX_WRITE_SIZE, one atomic request has all bytes."""
     response = backup.client.get_object(Bucket=backup.name, Key=key)
     with response["Body"] as body:
         get_state_digest(backup, response)
@@ -183,9 +189,13 @@ def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
         if (head := bucket.find_object(key)) is not None:
             if may_be_interrupted_restore(head):
                 check_complete(head["ContentLength"], state)
+            if state.is_closed and head["ETag"] == state.etag and not is_closed(head):
+                raise ValueError("it exists with the bytes of its backup, but is not closed")
             return False
         # The ETag of an appended object ends with its size.
-        is_appended = state.is_closed or state.etag.endswith(f'{state.size:016x}-1"') or state.size > MAX_WRITE_SIZE
+        is_appended = state.etag.endswith(f'{state.size:016x}-1"') or state.size > MAX_WRITE_SIZE
+        # Closing a PUT takes a second request, which is justified only if it preserves an MD5.
+        is_appended |= state.is_closed and "-" in state.etag
         # botocore finds the headers that it extends, such as Content-Encoding, only by these names.
         headers = {name.title(): value for name, value in state.headers.items()} | {"If-None-Match": "*"}
         if headers.get("Content-Type") == DEFAULT_CONTENT_TYPE:  # It would count toward the limit of stored headers.
@@ -196,17 +206,22 @@ def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
             length = min(state.size - offset, MAX_WRITE_SIZE)
             if is_appended:
                 headers["x-amz-write-offset-bytes"] = str(offset)
-            if state.is_closed and offset + length == state.size:
+            if is_appended and state.is_closed and offset + length == state.size:
                 headers[FINAL_HEADER] = "true"
             with tempfile.TemporaryFile() as file:
                 copy_bytes(body, file, length)
                 file.seek(0)
                 bucket.client.put_object(Bucket=bucket.name, Key=key, Body=file, Headers=headers)
             headers = {}
+    if state.is_closed and not is_appended:
+        headers = {"x-amz-write-offset-bytes": str(state.size), FINAL_HEADER: "true", "If-Match": state.etag}
+        bucket.client.put_object(Bucket=bucket.name, Key=key, Headers=headers)
     return True
 
 
 def main() -> None:
+    # Each metadata entry is a header, and Python accepts only 100 by default.
+    http.client._MAXHEADERS = MAX_HEADER_COUNT  # type: ignore[attr-defined]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("command", choices=("backup", "restore"))
     parser.add_argument("bucket", help="the bucket in ZoneStore")

@@ -138,6 +138,37 @@ def test_restore_skips_a_newer_and_shorter_object(start_cluster, run_runbook_com
     assert read_object(client, BUCKET, TRIP) == b"second"
 
 
+def test_restore_reproduces_hundreds_of_metadata_entries(start_cluster, run_runbook_command, monkeypatch):
+    monkeypatch.setattr("http.client._MAXHEADERS", 1000)
+    cluster = start_cluster(**SMALL_SHAPE)
+    client = create_bucket(cluster, BUCKET)
+    create_bucket(cluster, BACKUP_BUCKET)
+    metadata = {f"{index:03}": "x" for index in range(300)}
+    client.put_object(Bucket=BUCKET, Key=TRIP, Metadata=metadata)
+    assert run_runbook_command("backup", cluster, cluster) == "1 copied, 0 skipped, 0 failed"
+    client.delete_object(Bucket=BUCKET, Key=TRIP)
+    assert run_runbook_command("restore", cluster, cluster) == "1 copied, 0 skipped, 0 failed"
+    assert client.head_object(Bucket=BUCKET, Key=TRIP)["Metadata"] == metadata
+
+
+def test_restore_keeps_the_etag_of_an_upload_that_was_only_closed(start_cluster, run_runbook_command):
+    cluster = start_cluster(**SMALL_SHAPE)
+    client = create_bucket(cluster, BUCKET)
+    create_bucket(cluster, BACKUP_BUCKET)
+    client.put_object(Bucket=BUCKET, Key=TRIP, Body=b"upload", Metadata={"md5chksum": "digest"})
+    headers = {"x-amz-write-offset-bytes": "6", "x-zonestore-final": "true"}
+    raw_client = RawClient(cluster.endpoints[0], cluster.credentials)
+    assert raw_client.send_request("PUT", f"/{BUCKET}/{TRIP}", headers=headers).status == 200
+    expected_objects = describe_objects(client)
+    assert run_runbook_command("backup", cluster, cluster) == "1 copied, 0 skipped, 0 failed"
+    client.delete_object(Bucket=BUCKET, Key=TRIP)
+    assert run_runbook_command("restore", cluster, cluster) == "1 copied, 0 skipped, 0 failed"
+    assert describe_objects(client) == expected_objects
+
+    client.put_object(Bucket=BUCKET, Key=TRIP, Body=b"upload")  # The first request of a restore.
+    assert "is not closed" in run_runbook_command("restore", cluster, cluster, expected_status=1)
+
+
 def test_restore_reproduces_objects_at_the_limits(start_cluster, run_runbook_command):
     cluster = start_cluster(**SMALL_SHAPE)
     client = create_bucket(cluster, BUCKET)
