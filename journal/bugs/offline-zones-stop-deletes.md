@@ -12,6 +12,7 @@ Seed 110007747 at 4226bb6 reached that state without an offline zone on the exha
 The owner crashed while its log held it, and a replica of that log was then lost. Recovery had no zone for its rewrite, so reads stopped too. Such a range now [serves reads](failover-needs-three-domains.md).
 
 **Not fixed.** [One related wait](deletes-wait-for-a-blocked-merge.md) is fixed. For a target without any free zone, [three sources of one](tags-block-deletes.md) were rejected on paper. A larger reserve only moves the limit, since any number of zones can go offline. Added capacity ends it.
+The remedy of `range_stalled` now says so; it had only named targets that are down.
 
 Two attempts were built, run and withdrawn:
 

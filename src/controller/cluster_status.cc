@@ -222,6 +222,14 @@ class StatusBuilder {
     if (status.state() != "serving") add_range_problem(range, status.state());
   }
 
+  std::string get_stall_remedy() const {
+    const bool lacks_zones = summary_.domain_capacity_bytes.size() >= kRequiredFailureDomainCount &&
+                             compute_placeable_space(summary_.domain_free_zone_counts) < 1;
+    return fmt::format(
+        "{}Start the targets that are down, and read the log of the range's owner.",
+        lacks_zones ? "Add drives until three failure domains have free zones, which deletes need too. " : "");
+  }
+
   void add_range_problem(const RangeEntry& range, const std::string& range_state) {
     std::string description = fmt::format("range_id={:016x} is {}", range.root.range_id(), range_state);
     if (!range.report.stall_reason().empty()) description += ": " + range.report.stall_reason();
@@ -229,8 +237,7 @@ class StatusBuilder {
       add_problem(Health::kUnavailable, "range_unassigned", std::move(description),
                   "Check that a gateway and a majority of the etcd members are running.");
     } else if (range.report.stalled_ms() * 1ms >= state_.config.partitioned_stall_timeout || range.abort_count > 1) {
-      add_problem(Health::kUnavailable, "range_stalled", std::move(description),
-                  "Start the targets that are down, and read the log of the range's owner.");
+      add_problem(Health::kUnavailable, "range_stalled", std::move(description), get_stall_remedy());
     } else if (!was_recently_replicated_) {
       add_problem(Health::kDegraded, "range_in_transition", std::move(description), "Wait a few seconds.");
     }

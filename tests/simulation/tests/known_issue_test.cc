@@ -84,6 +84,9 @@ TEST_F(ThreeDomainKnownIssueTest, OfflineZonesStopDeletesOnAFullCluster) {
   const auto is_deleted = [&](const ObjectName& name) { return retry_request(name, RequestKind::kDelete).empty(); };
   const bool are_all_deleted = std::ranges::all_of(names, is_deleted);
   const pb::ClusterStatus status = run_task(cluster.get_admin_client().get_status()).value();
+  EXPECT_THAT(status.problems(),
+              testing::Contains(testing::Property(&pb::ClusterStatus::Problem::remedy,
+                                                  testing::HasSubstr("Add drives until three failure domains"))));
   std::string problems;
   for (const auto& problem : status.problems()) problems += problem.code() + ": " + problem.description() + '\n';
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_all_deleted) << problems,
