@@ -2,9 +2,7 @@
 
 #include <set>
 
-#include "base/probe.h"
 #include "protocol/controller_methods.h"
-#include "runtime/task_scope.h"
 
 namespace zonestore {
 namespace {
@@ -12,19 +10,19 @@ namespace {
 // One of them may share the suspended host, or have a clock that is ahead.
 constexpr size_t kAgreeingDomainCount = 2;
 constexpr size_t kQueriedDomainCount = 3;
-// The resolution of a signing time, and of the date that a mutation carries.
+// The resolution of the date that a mutation carries.
 constexpr Duration kTimeResolution = 1s;
 constexpr Duration kHedgeDelay = 50ms;
 constexpr Duration kQueryTimeout = 2s;
 // Gateway threads have connections to targets on the append lane anyway.
 constexpr RpcMethod<pb::ProbeNodeRequest, pb::ProbeNodeResponse> kReadTime{kProbeNode.id, RpcLane::kAppend};
 
-// Returns random targets in different failure domains outside `excluded_domains`.
+// Returns random targets in different failure domains outside `excluded_domains` and `pending_ids`.
 std::vector<const TargetInfo*> select_targets(const ClusterView& view, std::set<std::string> excluded_domains,
-                                              uint64_t random) {
+                                              const std::set<uint32_t>& pending_ids, uint64_t random) {
   std::vector<const TargetInfo*> candidates;
   for (const auto& [target_id, target] : view.get_targets()) {
-    if (target.is_up) candidates.push_back(&target);
+    if (target.is_up && !pending_ids.contains(target_id)) candidates.push_back(&target);
   }
   std::vector<const TargetInfo*> selected;
   for (size_t index = 0; index < candidates.size() && selected.size() < kQueriedDomainCount; ++index) {
@@ -36,42 +34,42 @@ std::vector<const TargetInfo*> select_targets(const ClusterView& view, std::set<
 
 }  // namespace
 
-bool ClockCheck::is_confirmed_by(const Caller* caller) const {
-  if (caller == nullptr) return true;
-  const std::optional<int64_t> sent_s = caller->get_send_time_s();
-  if (!sent_s) return false;
-  const Runtime& runtime = environment_.runtime;
-  const Duration apparent_age = (runtime.get_unix_time_ms() * 1ms) - (*sent_s * 1s);
-  const Duration wait = runtime.get_time() - caller->get_arrival_time();
-  return apparent_age >= 0s && apparent_age - wait < 2 * kTimeResolution;
-}
-
-Task<Result<uint32_t>> ClockCheck::read_target_time() {
-  const Result<uint32_t> time_s = co_await run_with_timeout(environment_.runtime, kQueryTimeout, share_query());
-  if (time_s) co_return time_s;
-  co_return make_error(ErrorCode::kUnavailable, "targets in two failure domains have not confirmed the time");
-}
-
-Task<Result<uint32_t>> ClockCheck::share_query() {
+uint64_t ClockCheck::request_query() {
+  const bool is_idle = is_answered(requested_query_number_);
   // The replies to a query in progress may precede a suspension.
-  const uint64_t min_query_number = started_query_count_ + 1;
-  const Semaphore::Permit lock = co_await query_lock_.acquire();
-  if (answered_query_number_ < min_query_number) {
-    ++started_query_count_;
-    answer_s_ = co_await query_targets();
-    answered_query_number_ = started_query_count_;
+  requested_query_number_ = started_query_number_ + 1;
+  if (is_idle) scope_.spawn(run_queries());
+  return requested_query_number_;
+}
+
+Task<Result<void>> ClockCheck::wait_for_answer(uint64_t query_number, TimePoint deadline) {
+  while (!is_answered(query_number)) {
+    if (environment_.runtime.get_time() >= deadline)
+      co_return make_error(ErrorCode::kUnavailable, "writes need three failure domains, and the gateway reaches targets in fewer than two");
+    co_await query_answered_.wait_until(environment_.runtime, deadline);
   }
-  co_return answer_s_;
+  co_return {};
+}
+
+Task<> ClockCheck::run_queries() {
+  while (!is_answered(requested_query_number_)) {
+    ++started_query_number_;
+    answer_s_ = co_await query_targets();
+    answered_query_number_ = started_query_number_;
+    query_answered_.notify_all();
+  }
 }
 
 Task<uint32_t> ClockCheck::query_targets() {
-  ZS_PROBE("clock.targets_queried");
   Runtime& runtime = environment_.runtime;
   std::set<std::string> answered_domains;
   std::vector<int64_t> later_times_ms;
+  std::set<uint32_t> pending_ids;
   Condition answered;
-  const auto query_target = [&](std::string address, std::string failure_domain) -> Task<> {
+  const auto query_target = [&](uint32_t target_id, std::string address, std::string failure_domain) -> Task<> {
+    pending_ids.insert(target_id);
     const auto reply = co_await call_rpc(environment_.transport, std::move(address), kReadTime, {}, kQueryTimeout);
+    pending_ids.erase(target_id);
     if (!reply || !answered_domains.insert(std::move(failure_domain)).second) co_return;
     const int64_t time_ms = reply->message.unix_time_ms();
     if ((time_ms - runtime.get_unix_time_ms()) * 1ms >= kTimeResolution) later_times_ms.push_back(time_ms);
@@ -81,8 +79,8 @@ Task<uint32_t> ClockCheck::query_targets() {
   for (TimePoint send_time = runtime.get_time(); later_times_ms.size() < kAgreeingDomainCount;) {
     if (answered_domains.size() - later_times_ms.size() >= kAgreeingDomainCount) co_return 0;
     if (runtime.get_time() >= send_time) {
-      for (const TargetInfo* target : select_targets(view_, answered_domains, runtime.generate_random()))
-        scope.spawn(query_target(target->address, target->failure_domain));
+      for (const TargetInfo* target : select_targets(view_, answered_domains, pending_ids, runtime.generate_random()))
+        scope.spawn(query_target(target->target_id, target->address, target->failure_domain));
       send_time = runtime.get_time() + kHedgeDelay;
     }
     co_await answered.wait_until(runtime, send_time);

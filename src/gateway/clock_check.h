@@ -2,32 +2,36 @@
 
 #include "cluster/cluster_view.h"
 #include "cluster/node_environment.h"
-#include "gateway/caller.h"
+#include "runtime/task_scope.h"
 
 namespace zonestore {
 
-// Confirms the time of a write by a clock of another host. A suspension stops all clocks of this one, so only a message
-// that was sent after it reveals it: the request itself, or a reply to a query that follows the request.
+// Confirms the time of a write by the clocks of targets. A suspension stops all clocks of this host, and possibly the
+// client's, so only the reply to a query that follows the request reveals it.
 class ClockCheck {
  public:
   ClockCheck(NodeEnvironment environment, ClusterView& view) : environment_(environment), view_(view) {}
 
-  // Whether the client's clock agrees with the local one. True without a `caller`.
-  bool is_confirmed_by(const Caller* caller) const;
-  // Returns a Unix time in seconds that targets in two failure domains have reached, or 0 once two are not ahead of the
-  // local clock. Concurrent calls share a query. Errors: kUnavailable.
-  Task<Result<uint32_t>> read_target_time();
+  // Returns the number of a query that starts no earlier than this call. Concurrent calls share one.
+  uint64_t request_query();
+  bool is_answered(uint64_t query_number) const { return query_number <= answered_query_number_; }
+  // Errors: kUnavailable.
+  Task<Result<void>> wait_for_answer(uint64_t query_number, TimePoint deadline);
+  // Returns a Unix time that targets in two failure domains have reached, or 0 if two were not ahead of the local clock.
+  uint32_t get_answer_s() const { return answer_s_; }
 
  private:
-  Task<Result<uint32_t>> share_query();
+  Task<> run_queries();
   Task<uint32_t> query_targets();
 
   NodeEnvironment environment_;
   ClusterView& view_;
-  Semaphore query_lock_{1};
-  uint64_t started_query_count_ = 0;
+  uint64_t requested_query_number_ = 0;
+  uint64_t started_query_number_ = 0;
   uint64_t answered_query_number_ = 0;
   uint32_t answer_s_ = 0;
+  Condition query_answered_;
+  TaskScope scope_;
 };
 
 }  // namespace zonestore

@@ -37,9 +37,7 @@ struct GatewayNode::Components {
   ChunkCache chunk_cache{config.chunk_cache_bytes};
   Semaphore read_ahead_bytes{config.read_ahead_bytes};
   ReadWindow read_window{runtime, reader};
-  ClockCheck clock_check{environment, membership};
-  GatewayService service{
-      {runtime, read_window, chunk_cache, read_ahead_bytes}, membership, catalog, buckets, ranges, clock_check};
+  GatewayService service{{runtime, read_window, chunk_cache, read_ahead_bytes}, membership, catalog, buckets, ranges};
 
   UtilizationMeter utilization{};
   std::optional<Result<void>> join_result{};

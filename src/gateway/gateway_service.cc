@@ -49,16 +49,7 @@ uint32_t get_confirmed_unix_time_s(const Runtime& runtime) {
 Task<Result<WriteResponse>> GatewayService::write_object(const ObjectName& name, WriteRequest& write,
                                                          BodySource& body) {
   write.received_s = get_confirmed_unix_time_s(reads_.runtime);
-  auto writing = ObjectWriter(reads_, make_client(name.bucket, name.caller), name.key, write, body).write_object();
-  if (clock_check_.is_confirmed_by(name.caller)) return writing;
-  return write_after_clock_check(write, std::move(writing));
-}
-
-Task<Result<WriteResponse>> GatewayService::write_after_clock_check(WriteRequest& write,
-                                                                    Task<Result<WriteResponse>> writing) {
-  ZS_CO_ASSIGN(const uint32_t time_s, co_await clock_check_.read_target_time());
-  write.received_s = std::max(write.received_s, time_s);
-  co_return co_await writing;
+  return ObjectWriter(reads_, make_client(name.bucket, name.caller), name.key, write, body).write_object();
 }
 
 Task<Result<pb::ObjectInfo>> GatewayService::head_object(ObjectName name) {
@@ -190,11 +181,6 @@ std::optional<std::string> GatewayService::get_unready_reason() const {
 
 Task<Result<pb::RangeResponse>> GatewayService::send_request(ObjectName name, pb::RangeRequest request) {
   if (!request.has_read()) request.set_received_s(get_confirmed_unix_time_s(reads_.runtime));
-  const bool starts_lifetime = request.has_create_multipart() || request.has_complete_multipart();
-  if (starts_lifetime && !clock_check_.is_confirmed_by(name.caller)) {
-    ZS_CO_ASSIGN(const uint32_t time_s, co_await clock_check_.read_target_time());
-    request.set_received_s(std::max(request.received_s(), time_s));
-  }
   BucketClient client = make_client(std::move(name.bucket), name.caller);
   co_return co_await client.send_request(name.key, request);
 }

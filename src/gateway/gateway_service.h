@@ -2,7 +2,6 @@
 
 #include "gateway/bucket_manager.h"
 #include "gateway/chunk_reader.h"
-#include "gateway/clock_check.h"
 
 namespace zonestore {
 
@@ -10,8 +9,8 @@ namespace zonestore {
 class GatewayService final : public ObjectService {
  public:
   GatewayService(ReadServices reads, ClusterView& view, BucketCatalog& catalog, BucketManager& buckets,
-                 RangeClient& ranges, ClockCheck& clock_check)
-      : reads_(reads), view_(view), catalog_(catalog), buckets_(buckets), ranges_(ranges), clock_check_(clock_check) {}
+                 RangeClient& ranges)
+      : reads_(reads), view_(view), catalog_(catalog), buckets_(buckets), ranges_(ranges) {}
 
   void mark_departing() { is_departing_ = true; }
 
@@ -62,7 +61,6 @@ class GatewayService final : public ObjectService {
   BucketClient make_client(std::string bucket, const Caller* caller = nullptr) {
     return {catalog_, ranges_, std::move(bucket), caller};
   }
-  Task<Result<WriteResponse>> write_after_clock_check(WriteRequest& write, Task<Result<WriteResponse>> writing);
   Task<Result<pb::RangeResponse>> send_request(ObjectName name, pb::RangeRequest request);
   Task<Result<void>> send_mutation(ObjectName name, pb::RangeRequest request);
   Task<Result<ListPage>> list_entries(ListQuery query, bool lists_uploads);
@@ -72,7 +70,6 @@ class GatewayService final : public ObjectService {
   BucketCatalog& catalog_;
   BucketManager& buckets_;
   RangeClient& ranges_;
-  ClockCheck& clock_check_;
   bool is_departing_ = false;
 };
 

@@ -3,6 +3,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "gateway/clock_check.h"
 #include "gateway/credit_queue.h"
 #include "gateway/mutation_fence.h"
 #include "maintenance/arrival_times.h"
@@ -84,6 +85,7 @@ class RangeClient {
   RangeHost& host_;
   Incarnation& incarnation_;
   MutationFence& fence_;
+  ClockCheck clock_check_{environment_, view_};
   uint32_t gateway_thread_count_ = 1;
   std::set<std::string> backlogged_addresses_;
   std::set<std::string> late_owner_addresses_;

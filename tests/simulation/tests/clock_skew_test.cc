@@ -72,6 +72,12 @@ TEST_P(ClockSkewTest, ClockThatIsBehindDoesNotBackdateAWriteWithoutAController) 
   expect_expiry_after_one_day();
 }
 
+TEST_P(ClockSkewTest, TargetWhoseClockIsAheadDoesNotPostponeTheExpiry) {
+  cluster.get_nodes(Role::kTarget)[GetParam()]->process.set_wall_clock_offset(48h);
+  put_expiring_object();
+  expect_expiry_after_one_day();
+}
+
 INSTANTIATE_TEST_SUITE_P(, ClockSkewTest, testing::Values(0, 1, 2));
 
 }  // namespace

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
@@ -21,7 +19,7 @@ class SuspendedOwnerTest : public ScenarioTest {
   }
 
   // Returns the outcome of a GET just before the object is due.
-  Outcome put_after_suspension_and_get(bool is_sent_to_owner, std::optional<Duration> client_clock_offset = 0s) {
+  Outcome put_after_suspension_and_get(bool is_sent_to_owner) {
     Process& owner = get_gateway(/*is_owner=*/true).process;
     Node& receiver = get_gateway(is_sent_to_owner);
     for (Node* controller : cluster.get_nodes(Role::kController)) controller->process.crash_process();
@@ -36,9 +34,8 @@ class SuspendedOwnerTest : public ScenarioTest {
     const uint64_t id = client.allocate_id();
     Request request{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 100)};
     request.tags = {.id = id, .matches_expiry_rule = true};
-    run_task(retry_until_definite("put an object", 10s, [&] {
-      return client.execute_request(trip, request, {.gateway = &receiver, .clock_offset = client_clock_offset});
-    }));
+    run_task(retry_until_definite("put an object", 10s,
+                                  [&] { return client.execute_request(trip, request, {.gateway = &receiver}); }));
     owner.set_wall_clock_offset(0s);
     for (Node* controller : cluster.get_nodes(Role::kController)) controller->process.start_process();
     simulator.run_for(kMinExpiryAge);
@@ -55,21 +52,6 @@ TEST_F(SuspendedOwnerTest, ForwardedWriteDoesNotExpireEarly) {
 
 TEST_F(SuspendedOwnerTest, DirectWriteDoesNotExpireEarly) {
   EXPECT_EQ(put_after_suspension_and_get(/*is_sent_to_owner=*/true), Outcome::kSucceeded);
-}
-
-TEST_F(SuspendedOwnerTest, PresignedWriteDoesNotExpireEarly) {
-  EXPECT_EQ(put_after_suspension_and_get(/*is_sent_to_owner=*/true, std::nullopt), Outcome::kSucceeded);
-}
-
-TEST_F(SuspendedOwnerTest, ClientWhoseClockIsAheadDoesNotPostponeTheExpiry) {
-  EXPECT_EQ(put_after_suspension_and_get(/*is_sent_to_owner=*/true, 10min), Outcome::kSucceeded);
-}
-
-// An expected failure. See journal/bugs/suspended-owner-dates-writes-early.md.
-TEST_F(SuspendedOwnerTest, WriteOfAnEquallyLateClientIsKnownToExpireEarly) {
-  const Outcome outcome = put_after_suspension_and_get(/*is_sent_to_owner=*/true, -kSuspension);
-  ASSERT_TRUE(outcome == Outcome::kSucceeded || outcome == Outcome::kNotFound);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kSucceeded), "Outcome::kSucceeded");
 }
 
 }  // namespace

@@ -16,12 +16,10 @@ std::string get_listed_name(const ListQuery& query, const std::string& key) {
 // What a gateway's HTTP server would know of a request.
 struct SimulatedCaller final : Caller {
   TimePoint get_arrival_time() const override { return arrival_time; }
-  std::optional<int64_t> get_send_time_s() const override { return sent_s; }
   bool is_abandoned() const override { return is_closed; }
   uint64_t get_credential_hash() const override { return credential_hash; }
 
   TimePoint arrival_time;
-  std::optional<int64_t> sent_s;
   bool is_closed = false;
   uint64_t credential_hash = 0;
 };
@@ -82,8 +80,6 @@ Task<Response> Client::record_call(ObjectName name, Request request, CallOptions
   Node& gateway = options.gateway != nullptr ? *options.gateway : cluster_.draw_node(Role::kGateway);
   const auto caller = std::make_shared<SimulatedCaller>();
   caller->arrival_time = gateway.process.get_time();
-  if (options.clock_offset)
-    caller->sent_s = (cluster_.get_client_process().get_unix_time_ms() + (*options.clock_offset / 1ms)) / 1000;
   caller->credential_hash = options.credential_hash;
   const auto serve_call = [call = std::move(call), name, caller](GatewayThread thread) {
     return call(thread, {name.bucket, name.key, caller.get()});

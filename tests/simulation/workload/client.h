@@ -15,7 +15,6 @@ struct CallOptions {
   Duration transfer_delay{};  // Before each piece of a body that the client sends or receives.
   bool has_bad_digest = false;
   uint64_t credential_hash = 0;
-  std::optional<Duration> clock_offset = 0s;  // Of the client's clock. Absent for a presigned request.
 };
 
 struct Response {
