@@ -166,7 +166,7 @@ class HttpServerImpl final : public HttpServer {
       previous_start_time = context_.loop.get_time();
       keep_alive = co_await serve_request(connection, reader);
     }
-    co_await close_gracefully(*stream);
+    co_await close_gracefully(*stream, reader);
   }
 
   // Pipelined requests that complete without waiting would otherwise keep the thread from everything else.
@@ -193,8 +193,11 @@ class HttpServerImpl final : public HttpServer {
   }
 
   // Closing a socket with unread input resets it, which can destroy the response before the client reads it.
-  Task<> close_gracefully(Stream& stream) {
+  Task<> close_gracefully(Stream& stream, MessageReader& reader) {
     co_await stream.shutdown_write();
+    // A client may read only after it has sent its body, so a refused body gets as much time as an accepted one.
+    while (!reader.is_body_complete() && co_await reader.read_body()) {
+    }
     const TimePoint deadline = get_deadline(context_.options.stall_timeout);
     while (context_.loop.get_time() < deadline) {
       const Result<Buffer> bytes = co_await stream.read_some(get_deadline(kLingerSilenceTimeout));
