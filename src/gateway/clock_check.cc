@@ -46,7 +46,8 @@ Task<Result<void>> ClockCheck::wait_for_answer(uint64_t query_number, TimePoint 
   while (!is_answered(query_number)) {
     if (environment_.runtime.get_time() >= deadline)
       co_return make_error(ErrorCode::kUnavailable, "writes need three failure domains, and the gateway reaches targets in fewer than two");
-    co_await query_answered_.wait_until(environment_.runtime, deadline);
+    co_await query_answered_.wait_for(environment_.runtime, kHedgeDelay);
+    if (!is_answered(query_number)) incarnation_.record_missing_reply();
   }
   co_return {};
 }

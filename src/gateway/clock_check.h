@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_view.h"
 #include "cluster/node_environment.h"
+#include "gateway/incarnation.h"
 #include "runtime/task_scope.h"
 
 namespace zonestore {
@@ -10,7 +11,7 @@ namespace zonestore {
 // client's, so only the reply to a query that follows the request reveals it.
 class ClockCheck {
  public:
-  ClockCheck(NodeEnvironment environment, ClusterView& view) : environment_(environment), view_(view) {}
+  ClockCheck(NodeEnvironment environment, ClusterView& view, Incarnation& incarnation) : environment_(environment), view_(view), incarnation_(incarnation) {}
 
   // Returns the number of a query that starts no earlier than this call. Concurrent calls share one.
   uint64_t request_query();
@@ -26,6 +27,7 @@ class ClockCheck {
 
   NodeEnvironment environment_;
   ClusterView& view_;
+  Incarnation& incarnation_;
   uint64_t requested_query_number_ = 0;
   uint64_t started_query_number_ = 0;
   uint64_t answered_query_number_ = 0;

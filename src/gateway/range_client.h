@@ -85,7 +85,7 @@ class RangeClient {
   RangeHost& host_;
   Incarnation& incarnation_;
   MutationFence& fence_;
-  ClockCheck clock_check_{environment_, view_};
+  ClockCheck clock_check_{environment_, view_, incarnation_};
   uint32_t gateway_thread_count_ = 1;
   std::set<std::string> backlogged_addresses_;
   std::set<std::string> late_owner_addresses_;

@@ -99,6 +99,26 @@ TEST_F(LateMutationTest, IsolatedGatewayDoesNotConfirmItsForwardedMutation) {
   expect_no_effect();
 }
 
+TEST_F(LateMutationTest, GatewayNoticesItsIsolationWhileAWriteAwaitsTheTime) {
+  append_through(forwarder);
+  crash_controllers();
+  const auto set_links = [&](LinkState state) {
+    for (Node& node : cluster.get_nodes()) {
+      if (&node != forwarder) cluster.get_network().set_link_state(forwarder->process, node.process, state);
+    }
+  };
+  set_links(LinkState::kBuffering);
+  start_task(scope, [this]() -> Task<> {
+    const uint64_t id = client.allocate_id();
+    const Request put{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 1)};
+    response = co_await client.execute_request(trip, put, {forwarder});
+  });
+  simulator.run_for(1s);
+  append_through(owner);
+  set_links(LinkState::kConnected);
+  expect_no_effect();
+}
+
 TEST_F(LateMutationTest, DelayedMutationIsRefusedAfterItsClientTimedOut) {
   append_through(forwarder);
   set_forwarding_link(LinkState::kBuffering);
