@@ -57,7 +57,7 @@ class MutationPlanner {
   Result<void> load_key_state() {
     ZS_ASSIGN(state_, index_.find_key(key_));
     if (current_) {
-      has_held_trip_ = current_->is_appended || current_->replaces_trip;
+      has_held_trip_ = current_->is_appended || current_->is_final || current_->replaces_trip;
     } else {
       has_held_trip_ = is_trip_deleted_within(kDeletedTripRetention);
     }

@@ -201,6 +201,12 @@ TEST_F(MutationPlanTest, AppendOnlyCredentialRecreatesATripAfterADay) {
   EXPECT_TRUE(plan_write(append));
 }
 
+TEST_F(MutationPlanTest, UploadThatWasOnlyClosedLeavesATombstone) {
+  object.set_is_final(true);
+  index.put_object(key, object);
+  EXPECT_EQ(plan_delete(120'000).remove_object(), 120'000);
+}
+
 TEST_F(MutationPlanTest, Md5OfAnEarlierTripNeverMatchesAppends) {
   for (uint32_t seed = 0; seed < 300; seed += 3) {
     index.remove_object(key, std::nullopt);
