@@ -6,6 +6,12 @@
 
 **Cause.** A [move by HEAD alone](move-trusts-earlier-size.md) makes the HEAD of an empty object record its size, and the [first recorded size](move-loses-closing-append.md) stays.
 
-**Not fixed.** A DELETE does not say which move it belongs to, so it may be that of the move that read fewer bytes. The earlier version kept the latest size, and lost appends.
+**No fix exists.** A trace of the AWS CLI 2.34.24 shows that a dry run's HEAD equals that of a move, and that no header identifies a run. So these histories have the same requests:
+
+1. A dry run's HEAD, an append, and a move's HEAD, GET and DELETE.
+2. A move's HEAD of the empty object, an append, the HEAD and GET of a second move that is killed before it stores the file, and the first move's DELETE.
+
+The DELETE of the second must fail, or the append is lost. Keeping the latest size was built first, and lost it. A timeout loses it if the first move pauses.
+A later copy within the store proves no more than a download, because the first move's copy may overwrite it.
 
 **Test.** `test_s3_changed_objects.py::test_dry_run_does_not_block_a_later_move`, an expected failure.

@@ -14,9 +14,23 @@
 | Write to the file, or to a mapping of it, in the request | It can block on the disk, and the log must never delay a request |
 | Send each line to another process | A system call for each request, and one more process |
 
-**Cost.** A kill during a write repeats its lines. `sent_bytes` now includes the last piece of an aborted download. The file of excess unauthenticated requests is not completed.
+**Cost.** A kill during a write repeats its lines. `sent_bytes` now includes the last piece of an aborted download.
 
-**What remains.** The lines are lost with the memory: in a power loss, or if both processes are killed, as the OOM killer does. A queue in `/dev/shm` that the next start writes out would cover
-the latter, and was not built. No fix exists for a power loss: while the disk is blocked, a request must either wait or complete without a stored line.
+**Test.** `test_request_that_precedes_a_kill_is_in_the_access_log`.
 
-**Tests.** `test_request_that_precedes_a_kill_is_in_the_access_log`. `test_request_that_precedes_the_loss_of_all_memory_is_in_the_access_log` is the expected failure.
+## A kill of both processes
+
+The OOM killer and `systemctl kill` end the helper too. The log then had 19 of 20 lines.
+
+**Fix.** The ring buffer is a file in `/dev/shm` with mode 0600, which its gateway locks. Its name has a hash of the log's path and a random suffix, so nobody can occupy it.
+A starting gateway appends the unlocked queues that its user owns to their log if that is its own, discards those that are damaged, and removes the empty ones of other logs.
+The helper still writes at once, because a gateway may never start again, or start in a new container.
+
+**Cost.** 32 MiB of `/dev/shm` per gateway, allocated at its start so that no request can get SIGBUS. Without that space it warns, and only the helper protects the lines.
+
+**Tests.** `test_next_start_completes_the_access_log_after_a_kill_of_both_processes` and `LineQueueTest`.
+
+## What remains
+
+The lines are lost with `/dev/shm`, as in a power loss. No fix exists: while the disk is blocked, a request must either wait or complete without a stored line.
+`test_request_that_precedes_the_loss_of_all_memory_is_in_the_access_log` is the expected failure.

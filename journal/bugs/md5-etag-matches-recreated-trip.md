@@ -6,28 +6,45 @@
 
 **Cause.** A ranged GET accepts an earlier ETag of the object, but an MD5 names no version. The first guess was that this is harmless, as equal MD5s mean equal bytes; that holds only for the uploaded bytes.
 
-**Fix.** If an object replaces a trip, its first append records the uploaded size, and the MD5 matches only ranges that start within it. Refusing the MD5 of such an object altogether would fail the download of an open trip after each
+**Fix.** An object's first append records the uploaded size. If an earlier trip of the key may have had the same MD5, that matches only ranges that start within the upload. Refusing the MD5 of such an object altogether would fail the download of an open trip after each
 change of its metadata. Limiting every MD5 would break readers that follow a trip from its first PUT.
 
 The first version required the range to *end* within the upload. An independent tester (a model) of the fix showed that this failed those
 downloads after all, because boto3's last range is open-ended.
 
-**Cost.** On a key that had another trip, a reader that follows the new one by the ETag of its PUT gets 412 for a range of only appended bytes, even if the two began
-differently. It must take the ETag from a HEAD. Avoiding that needs the MD5 of every earlier trip. The fix stays, because joined trips are worse.
-The audit reported such a 412 once, and its model now permits it in exactly this case. `test_md5_etag_of_a_successor_matches_its_appends` is the expected failure.
+**Test.** `test_md5_etag_of_a_deleted_trip_matches_only_the_bytes_that_it_covers`.
 
-**What remains.** A deleted trip is remembered for 8 days. A reader that resumes later still gets the successor's bytes beyond the size that it saw with that ETag. While that time was a day, it got 206 on real processes whose clocks were advanced by 26 hours.
-Its request equals that of a reader who follows the successor, so only a tombstone that is kept for ever could refuse it.
-`MutationPlanTest.Md5IsKnownToMatchTheAppendsOfASuccessorAfterEightDays` is the expected failure.
+## 412 although the trips began differently
 
-Two alternatives were built and removed:
+At first the limit applied to every successor of a trip. The audit reported such a 412.
+
+**Fix.** Objects and tombstones carry a Bloom filter of the MD5s with which the key's trips began. It has no false negative, and forgets nothing while the key is in use.
+It has 59 bits, the unused flags of a tombstone, because 0.2.0 must read the index during an upgrade. A key whose trip 0.2.0 has removed counts as having had every MD5.
+0.2.0 also copies unknown attributes, so the filter names its version.
+
+| Earlier trips that began with other uploads | 0 | 1 | 3 | 10 | 20 | 50 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Calculated share of new MD5s that get the 412 | 0 | 0.002% | 0.1% | 6% | 31% | 88% |
+
+**Cost.** About 15 bytes for an object that replaces a trip, and up to 3 for the tombstone of a trip with signed appends.
+
+**Tests.** `test_md5_etag_of_a_successor_matches_its_appends_unless_an_earlier_trip_had_it` and `MutationPlanTest.*Md5*`. The audit's model computes the same filter, and permits no other 412.
+
+## What remains
+
+While a PUT's ETag is its MD5, the readers of two trips with equal uploads send the same request and need opposite answers. The later one gets 412, and must take the ETag from a HEAD.
+
+To answer all other readers correctly, the store must know every key and MD5 that ever began a trip. That set grows without bound, also in an empty cluster, so a finite store
+errs in one direction or the other:
+
+| Case | Error | Expected failure in `MutationPlanTest` |
+| --- | --- | --- |
+| A key has had many uploads that were appended to | 412. A larger filter would fill later, and one that forgets would join trips | `NewMd5IsKnownToBeRefusedAfterManyTrips` |
+| A key was unused for 8 days, and a reader of its earlier trip resumes | Joined trips, if both began with the same upload. While that time was a day, this gave 206 on real processes whose clocks were advanced by 26 hours | `Md5IsKnownToMatchTheAppendsOfASuccessorAfterEightDays` |
+
+Permanent tombstones would make [their 507](tombstones-keep-cluster-full.md) permanent. A filter of the expired ones fills up, and then equals the first of these attempts, which were built and removed:
 
 | Attempt | Result |
 | --- | --- |
-| Limit every MD5 to its upload, which needs no tombstone | A reader that follows a key's only trip by the ETag of its PUT gets 412, so the test below failed |
+| Limit every MD5 to its upload, which needs no tombstone | A reader that follows a key's only trip by the ETag of its PUT gets 412, so the first test above failed |
 | Give an object that replaces a trip an ETag that names its version | The 412 ended, but the audit failed. The PUT's ETag was no longer its MD5, which S3 clients may verify |
-
-While a PUT's ETag is its MD5, the readers of two trips with equal uploads send the same request and need opposite answers, so no fix serves both. For unequal
-uploads, a bounded record of the earlier trips' MD5s would make the 412 rarer. That was not built.
-
-**Test.** `test_md5_etag_of_a_deleted_trip_matches_only_the_bytes_that_it_covers`.

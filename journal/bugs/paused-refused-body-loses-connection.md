@@ -1,4 +1,4 @@
-# A client that pauses within a large refused body gets a reset (open)
+# A client that paused within a large refused body got a reset
 
 **Found by** a review of the gateway behind HAProxy, by reading.
 
@@ -9,9 +9,13 @@
 | 64 KiB | 403 | 403 |
 | 4 MiB | 403 | Broken pipe |
 
-**Cause.** The gateway discards at most 1 MiB of a refused body. Above that it answers, and closes the connection after
-`kLingerSilenceTimeout`, 2 s without input. A client that reads only after sending sees the reset instead of the 403. The request has no effect.
+**Cause.** The gateway answers at once if a refused body exceeds 1 MiB. It then closed the connection after 2 s without input, or 30 s in all.
+A client that reads only after sending saw the reset instead of the 403.
 
-**Not fixed.** Any timeout has this case, and a longer one lets unsigned requests hold connections for longer.
+**Fix.** After the response, the gateway discards the body under the limit of an accepted one, 30 s per 4 KiB.
 
-**Test.** `tests/integration/test_refused_body_behind_haproxy.py`, an expected failure.
+The first judgement was that this lets unsigned requests hold connections for longer. They could already idle for 120 s, and are the first to be evicted at the connection limit.
+
+**Cost.** A client that ignores the response transfers its whole body.
+
+**Test.** `tests/integration/test_refused_body_behind_haproxy.py`.

@@ -10,14 +10,24 @@ A suspension stops both, and only a heartbeat's reply corrects that.
 **Fix.** The gateway that has the client sends its own time with each mutation, and the owner dates it no earlier. That is the earlier of
 the sender's clock and its reference time, so one clock that is ahead postdates nothing at other owners. The field uses bytes that 0.2.0 leaves 0.
 
-| Option | Result |
+That left the writes that the suspended gateway itself received. Now each write also waits for a [query of targets](../../src/gateway/clock_check.h) that began after it arrived.
+If two failure domains are at least 1 s ahead, it gets the earlier of their times. Concurrent writes share a query.
+
+| Attempt | Result |
 | --- | --- |
-| Infer the lag from the sender's bound on the owner's monotonic clock | Not built. A sender without a recent reply has no such bound |
-| Date writes by the client's signing time | Built and removed. A client whose clock was 10 minutes ahead put `Last-Modified` 599 s in the future, also for another client's next PUT of the key. It cannot date a presigned request either |
-| Get the time from the targets | Not built. Before the write it adds a round trip to every append. Afterwards it needs a field in their replies, and a second record that changes a date which a reader may have seen |
-| Refuse writes without a recent heartbeat | Not built. A stopped clock cannot tell that the heartbeat is old |
+| Date writes by the client's signing time | A client whose clock was 10 minutes ahead put `Last-Modified` 599 s in the future, also for another client's next PUT of the key |
+| Query only for a presigned request, or if the signing time disagrees | No query for most writes, but the object of a client that shared the suspension still expired early |
+| Query before the wait for credit | Under overload, the longest wait exceeded the limit of `RefusedWritesDoNotStarve`. The two waits now overlap |
+| Wait for the answer without recording its absence | A gateway missed its own isolation of 1 s, and a PUT then replaced a later append |
 
-**Open.** A write that the suspended gateway itself receives, before its first heartbeat's reply or correction of its clock, is still early.
-It has heard from no running clock by then. The signature check limits that to 15 minutes, except for a presigned URL or form from before the suspension.
+A stopped clock cannot tell that a heartbeat is old. A correction after the commit is lost if the owner fails first, so the query precedes the write.
 
-**Tests.** `SuspendedOwnerTest.ForwardedWriteDoesNotExpireEarly`; `DirectWriteIsKnownToExpireEarly` is the expected failure.
+**Cost.** A write takes one more round trip, and gets 503 at a gateway that reaches targets in fewer than two failure domains.
+With `bench fleet --fill 0.6 --duration 10`, 4 gateways of 2 threads and 6 targets with memory drives on 16 cores, built without a profile and run alternately:
+
+| | Appends/s | Server CPU per append, µs |
+| --- | --- | --- |
+| Query only if the signing time disagrees | 23,747; 24,240; 25,428 | 411; 411; 390 |
+| Query for every write | 23,204; 23,662; 23,252 | 461; 453; 458 |
+
+**Tests.** `SuspendedOwnerTest`, `ClockSkewTest.TargetWhoseClockIsAheadDoesNotPostponeTheExpiry` and `LateMutationTest.GatewayNoticesItsIsolationWhileAWriteAwaitsTheTime`.
