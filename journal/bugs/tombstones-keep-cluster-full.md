@@ -11,10 +11,15 @@ After DeleteBucket, the cluster took 4 to 8 MiB in five reruns and then answered
 **Fix.** The request that follows a bucket's removal from etcd logs `ClosedBucket.is_deleted`, and manifests keep it. A new bucket of the same name has another id,
 so these tombstones guard nothing. They count as dead entries, which starts a merge, and the merge discards them. The status's remedy names the retention.
 
-**Cost.** Two bytes per deleted bucket in a manifest, and one more merge.
+At first, only the bucket's first range was told if the gateway failed after the removal from etcd. Now that range's answer leaves a key in etcd,
+and the owner of the catalog's range repeats the request until the last range has logged it.
 
-**Not fixed.** The tombstones of an existing bucket must stay, because a wrong answer is worse than a 507. Storing hashes instead of keys would change the index's format, and was not tried.
-Tombstones also stay for the 193 hours in a range that misses the request, because the gateway of the DeleteBucket failed after the removal from etcd.
-Only the bucket's first range is then told later.
+**Cost.** Two bytes per deleted bucket in a manifest, one more merge, and one read of etcd every 2 s in the cluster.
 
-**Tests.** `DeletedTripsTest.DeleteBucketFreesTombstones`. `DeletedTripsTest.TombstonesOfALiveBucketKeepTheirSpace` is an expected failure.
+**No fix exists for an existing bucket.** An append-only credential must get 403 for a deleted trip's key and 200 for a new one, so each deletion must leave some bits,
+and the number of deletions in 8 days does not depend on the capacity. Hashes of the keys would therefore only raise the number of trips that it takes. A summary of
+bounded size would answer new keys with 403 or 412, and a wrong answer is worse than a 507.
+
+Production deletes about 17 trips of 1.5 GB per second, or 12 million in 193 hours. With keys of 40 bytes, their tombstones take a calculated 0.8 GB at most: 0.05% of the index, in a cluster of 9 PB.
+
+**Tests.** `DeletedTripsTest.DeleteBucketFreesTombstones` and `SplitDeletedTripsTest`. `DeletedTripsTest.TombstonesOfALiveBucketKeepTheirSpace` is an expected failure.

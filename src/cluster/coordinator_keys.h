@@ -34,6 +34,8 @@ inline constexpr const char* kCatalogRevisionKey = "/zonestore/catalog-revision"
 inline constexpr const char* kBucketRemovalKeyPrefix = "/zonestore/bucket-removals/";
 // Followed by the id of a removed bucket; the value is the index key of its definition, which is yet to be removed.
 inline constexpr const char* kBucketTombstoneKeyPrefix = "/zonestore/bucket-tombstones/";
+// Replaces a tombstone; the value is the index key from which the bucket's ranges are yet to be told of its removal.
+inline constexpr const char* kBucketCleanupKeyPrefix = "/zonestore/bucket-cleanups/";
 // Written with every change to the validity of access keys.
 inline constexpr const char* kAccessRevisionKey = "/zonestore/access/revision";
 

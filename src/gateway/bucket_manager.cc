@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "cluster/coordinator_keys.h"
 #include "protocol/keys.h"
 
 namespace zonestore {
@@ -112,13 +113,30 @@ Task<> BucketManager::refresh_buckets(Duration interval) {
     co_await catalog_.refresh_cache();
     const auto previous_versions = std::exchange(recorded_versions, {});
     for (const BucketCatalog::BucketPointer& bucket : catalog_.list_cached_buckets()) {
-      const RangeRoute* route = view_.find_route(make_index_key(bucket->bucket_id(), ""));
-      if (route == nullptr || route->owner_address != environment_.transport.get_address()) continue;
+      if (!owns_definition(bucket->bucket_id())) continue;
       const std::pair version(bucket->bucket_id(), bucket->settings_version());
       if (previous_versions.contains(version) || co_await record_bucket(bucket)) recorded_versions.insert(version);
     }
+    if (owns_definition(kCatalogBucketId)) co_await finish_deletions();
     co_await environment_.runtime.sleep_for(interval);
   }
+}
+
+Task<Result<void>> BucketManager::finish_deletions() {
+  ZS_CO_ASSIGN(const auto cleanups, co_await environment_.coordinator.read_prefix(kBucketCleanupKeyPrefix));
+  pb::RangeRequest request;
+  request.set_forget_bucket(true);
+  for (const CoordinatorEntry& cleanup : cleanups) {
+    const std::string end_key = get_prefix_end(cleanup.value.substr(0, kBucketIdSize));
+    ZS_CO_TRY(co_await send_to_ranges(make_interval(cleanup.value, end_key), request));
+    ZS_CO_TRY(co_await environment_.coordinator.commit_transaction({.writes = {{.key = cleanup.key}}}));
+  }
+  co_return {};
+}
+
+bool BucketManager::owns_definition(uint64_t bucket_id) const {
+  const RangeRoute* route = view_.find_route(make_index_key(bucket_id, ""));
+  return route != nullptr && route->owner_address == environment_.transport.get_address();
 }
 
 Task<Result<void>> BucketManager::admit_definition(uint64_t bucket_id, size_t byte_count) {

@@ -18,8 +18,13 @@ Task<Result<void>> forget_removed_buckets(Coordinator& coordinator, RangeClient&
     pb::RangeRequest request;
     request.set_key(tombstone.value);
     request.set_forget_bucket(true);
-    ZS_CO_TRY(co_await ranges.send_request(request));
-    ZS_CO_TRY(co_await coordinator.commit_transaction({.writes = {{.key = tombstone.key}}}));
+    ZS_CO_ASSIGN(const pb::RangeResponse response, co_await ranges.send_request(request));
+    CoordinatorTransaction transaction{.writes = {{.key = tombstone.key}}};
+    if (response.has_next_key()) {
+      transaction.writes.push_back(
+          {fmt::format("{}{:016x}", kBucketCleanupKeyPrefix, get_bucket_id(tombstone.value)), response.next_key()});
+    }
+    ZS_CO_TRY(co_await coordinator.commit_transaction(std::move(transaction)));
   }
   co_return {};
 }

@@ -13,12 +13,12 @@ constexpr double kMaxEmptyFill = 0.02;
 // Trips with long keys and tiny bodies, whose tombstones take almost as much of the index as the trips did.
 class DeletedTripsTest : public testing::Test, public TestHarness {
  protected:
-  DeletedTripsTest()
+  explicit DeletedTripsTest(uint32_t zone_count = 24, const ControllerConfig& controller = {})
       : TestHarness(get_scenario_seed(/*default_seed=*/3),
                     {.gateway_count = 1,
                      .target_count = 3,
                      .failure_domain_count = 3,
-                     .geometry{.zone_count = 24, .zone_capacity_bytes = 256 << 10}},
+                     .geometry{.zone_count = zone_count, .zone_capacity_bytes = 256 << 10}, .controller = controller},
                     get_scenario_trace_level()) {
     run_task(create_bucket(kMainBucket));
   }
@@ -32,10 +32,10 @@ class DeletedTripsTest : public testing::Test, public TestHarness {
   }
 
   // Like devices that start new trips, the clients repeat no key.
-  void fill_cluster() {
+  void fill_cluster(size_t max_trip_count = SIZE_MAX) {
     Duration success_time = simulator.get_time();
     run_task(run_clients([&]() -> Task<> {
-      while (true) {
+      while (names.size() < max_trip_count) {
         names.push_back({kMainBucket, fmt::format("{:x<1000}", simulator.get_random().draw_bits())});
         const Request append{.kind = RequestKind::kAppend, .body = make_body(client.allocate_id(), 10)};
         const Response response = co_await client.execute_request(names.back(), append);
@@ -85,6 +85,42 @@ TEST_F(DeletedTripsTest, DeleteBucketFreesTombstones) {
   owner.start_process();
   simulator.run_for(40s);
   EXPECT_LE(get_fill(), kMaxEmptyFill);
+}
+
+class SplitDeletedTripsTest : public DeletedTripsTest {
+ protected:
+  SplitDeletedTripsTest() : DeletedTripsTest(/*zone_count=*/200, {.balancer{.split_index_bytes = 600 << 10, .merge_index_bytes = 0, .required_segments_per_range = 32, .min_segments_per_range = 32, .active_segments_per_range = 0}}) {}
+};
+
+TEST_F(SplitDeletedTripsTest, InterruptedDeleteBucketFreesTheTombstonesOfEveryRange) {
+  fill_cluster(/*max_trip_count=*/3000);
+  delete_trips();
+  simulator.run_for(40s);
+  ASSERT_GE(run_task(cluster.get_admin_client().get_status()).value().ranges_size(), 3);
+  const double initial_fill = get_fill();
+  simulator.on_probe = [](Process& process, std::string_view name) {
+    if (name == "bucket.removed") process.crash_process();
+  };
+  EXPECT_FALSE(run_task(client.execute_bucket_request(kMainBucket, RequestKind::kDelete)).is_definite());
+  cluster.get_nodes(Role::kGateway).front()->process.start_process();
+  simulator.run_for(60s);
+  EXPECT_LE(get_fill(), initial_fill / 10);
+}
+
+TEST_F(SplitDeletedTripsTest, DeleteBucketDuringASplitFreesTheTombstones) {
+  bool is_splitting = false;
+  simulator.on_probe = [&](Process&, std::string_view name) { is_splitting |= name == "controller.ranges_closed"; };
+  Process& controller = cluster.get_nodes(Role::kController).front()->process;
+  fill_cluster(/*max_trip_count=*/1);
+  controller.crash_process();
+  fill_cluster(/*max_trip_count=*/3000);
+  delete_trips();
+  controller.start_process();
+  ASSERT_TRUE(simulator.run_until([&] { return is_splitting; }, 60s));
+  simulator.on_probe = nullptr;
+  ASSERT_EQ(run_task(client.execute_bucket_request(kMainBucket, RequestKind::kDelete)).outcome, Outcome::kSucceeded);
+  simulator.run_for(60s);
+  EXPECT_LE(get_fill(), kMaxEmptyFill / 5);
 }
 
 // An expected failure: journal/bugs/tombstones-keep-cluster-full.md
