@@ -15,3 +15,15 @@ its own upload. Ending a step only between keys was rejected, because one key ca
 **Cost.** A pass over those parts takes at least 50 s (calculated), which delays the expiry of idle bodies and old uploads by as much.
 
 **Tests.** `BoundedScanTest.ExpirationYieldsAmongThePartsOfOneUpload`. `ListingContinuesAfterManyAbortedUploads` guards the new continuation.
+
+## Concurrent ListParts
+
+A later tester (a model) had 128 clients list uploads of 10,000 parts. That caused 24 and 36 failovers in 30 s, and appends waited 14 and 28 s.
+
+**Cause.** Parts are stored in the order of their arrival, so each page and each Complete visits all of them, in about 50 ms. The owner ran all received listings without yielding.
+
+**Fix.** A range runs them in turn, 12 µs apart per listed part, and answers 503 to those that would wait over 0.3 s. With 8 µs and a limit of 1 s, the case still had two failovers.
+
+**Cost.** A range lists at most 83,000 parts per second.
+
+**Test.** `BoundedScanTest.ListingsOfManyPartsArePacedAndTheirExcessIsRefused`.

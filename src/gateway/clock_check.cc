@@ -45,7 +45,8 @@ uint64_t ClockCheck::request_query() {
 Task<Result<void>> ClockCheck::wait_for_answer(uint64_t query_number, TimePoint deadline) {
   while (!is_answered(query_number)) {
     if (environment_.runtime.get_time() >= deadline)
-      co_return make_error(ErrorCode::kUnavailable, "writes need three failure domains, and the gateway reaches targets in fewer than two");
+      co_return make_error(ErrorCode::kUnavailable,
+                           "writes need three failure domains, and the gateway reaches targets in fewer than two");
     co_await query_answered_.wait_for(environment_.runtime, kHedgeDelay);
     if (!is_answered(query_number)) incarnation_.record_missing_reply();
   }

@@ -11,14 +11,16 @@ namespace zonestore {
 // client's, so only the reply to a query that follows the request reveals it.
 class ClockCheck {
  public:
-  ClockCheck(NodeEnvironment environment, ClusterView& view, Incarnation& incarnation) : environment_(environment), view_(view), incarnation_(incarnation) {}
+  ClockCheck(NodeEnvironment environment, ClusterView& view, Incarnation& incarnation)
+      : environment_(environment), view_(view), incarnation_(incarnation) {}
 
   // Returns the number of a query that starts no earlier than this call. Concurrent calls share one.
   uint64_t request_query();
   bool is_answered(uint64_t query_number) const { return query_number <= answered_query_number_; }
   // Errors: kUnavailable.
   Task<Result<void>> wait_for_answer(uint64_t query_number, TimePoint deadline);
-  // Returns a Unix time that targets in two failure domains have reached, or 0 if two were not ahead of the local clock.
+  // Returns a Unix time that targets in two failure domains have reached, or 0 if two were not ahead of the local
+  // clock.
   uint32_t get_answer_s() const { return answer_s_; }
 
  private:

@@ -75,6 +75,22 @@ TEST_F(BoundedScanTest, ExpirationYieldsAmongThePartsOfOneUpload) {
   EXPECT_GE(measure_probe_interval("lifecycle.upload_aborted", client.enable_expiry(kMainBucket)), 20ms);
 }
 
+TEST_F(BoundedScanTest, ListingsOfManyPartsArePacedAndTheirExcessIsRefused) {
+  const uint64_t upload_id = create_upload("key");
+  for (uint32_t number = 1; number <= 2000; ++number)
+    ASSERT_TRUE(run_task(client.upload_part({kMainBucket, "key"}, upload_id, number, make_body(number, 1))));
+  const auto list_parts = [&](GatewayThread thread) -> Task<Result<void>> {
+    ZS_CO_TRY(co_await thread.service.list_parts({kMainBucket, "key"}, upload_id));
+    co_return {};
+  };
+  std::vector<Task<Result<void>>> listings;
+  while (listings.size() < 100) listings.push_back(cluster.call_gateway<void>(list_parts));
+  const std::vector<Result<void>> results = run_task(when_all(std::move(listings)));
+  const auto is_refused = [](const Result<void>& result) { return has_error(result, ErrorCode::kOverloaded); };
+  EXPECT_GT(std::ranges::count_if(results, is_refused), 0);
+  EXPECT_GT(std::ranges::count_if(results, &Result<void>::has_value), 10);
+}
+
 TEST_F(BoundedScanTest, ListingContinuesAfterManyAbortedUploads) {
   create_upload("a");
   for (size_t index = 0; index <= 2 * kMaxSkippedKeyCount; ++index) {

@@ -18,7 +18,8 @@ class DeletedTripsTest : public testing::Test, public TestHarness {
                     {.gateway_count = 1,
                      .target_count = 3,
                      .failure_domain_count = 3,
-                     .geometry{.zone_count = zone_count, .zone_capacity_bytes = 256 << 10}, .controller = controller},
+                     .geometry{.zone_count = zone_count, .zone_capacity_bytes = 256 << 10},
+                     .controller = controller},
                     get_scenario_trace_level()) {
     run_task(create_bucket(kMainBucket));
   }
@@ -89,7 +90,12 @@ TEST_F(DeletedTripsTest, DeleteBucketFreesTombstones) {
 
 class SplitDeletedTripsTest : public DeletedTripsTest {
  protected:
-  SplitDeletedTripsTest() : DeletedTripsTest(/*zone_count=*/200, {.balancer{.split_index_bytes = 600 << 10, .merge_index_bytes = 0, .required_segments_per_range = 32, .min_segments_per_range = 32, .active_segments_per_range = 0}}) {}
+  SplitDeletedTripsTest()
+      : DeletedTripsTest(/*zone_count=*/200, {.balancer{.split_index_bytes = 600 << 10,
+                                                        .merge_index_bytes = 0,
+                                                        .required_segments_per_range = 32,
+                                                        .min_segments_per_range = 32,
+                                                        .active_segments_per_range = 0}}) {}
 };
 
 TEST_F(SplitDeletedTripsTest, InterruptedDeleteBucketFreesTheTombstonesOfEveryRange) {
