@@ -144,6 +144,15 @@ Task<Result<void>> delete_objects(S3Request& request) {
     }
   }
 
+  // SDKs retry only whole requests, and s3fs ignores the errors of keys.
+  const auto retryable_count = std::ranges::count_if(results, [](const Result<void>& result) {
+    return !result && get_http_status(to_s3_error(result.error())) == 503;
+  });
+  if (retryable_count > 0) {
+    co_return make_error(ErrorCode::kUnknownOutcome, "the deletion of {} of {} keys is unconfirmed; repeat the request",
+                         retryable_count, results.size());
+  }
+
   XmlWriter xml("DeleteResult");
   for (size_t index = 0; index < results.size(); ++index) {
     const Result<void>& result = results[index];
