@@ -33,6 +33,9 @@ TEST_F(FullClusterRepairTest, RepairOfOneDriveOutranksIngest) {
   TaskScope writers;
   for (int count = 0; count < 4; ++count) start_task(writers, [this] { return put_objects(); });
   ASSERT_TRUE(simulator.run_until([&] { return is_full; }, 10min));
+  ASSERT_GT(get_status().fill(), 0.85);
+  // The first refusal may precede the last admitted writes.
+  for (int count = 0; count < 60 && get_status().fill() <= 0.9; ++count) simulator.run_for(1s);
   ASSERT_GT(get_status().fill(), 0.9);
 
   cluster.get_nodes(Role::kTarget).front()->drives.front().get_faults().is_failed = true;
