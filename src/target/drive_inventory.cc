@@ -17,7 +17,7 @@ constexpr ZoneId kHeaderBatchSize = 64;
 constexpr ZoneId kZonesPerStep = 512;
 constexpr int kMaxLostReplicaCount = 256;
 constexpr uint64_t kMinSuperblockScanBytes = uint64_t{64} << 10;
-constexpr uint64_t kMaxSuperblockVersionBytes = uint64_t{16} << 10;  // Both copies. More would only cost hints.
+constexpr uint64_t kMaxSuperblockVersionBytes = uint64_t{16} << 10;  // Both copies, with a small TargetList.
 
 class InventoryReader {
  public:
@@ -145,13 +145,14 @@ class InventoryReader {
   // and the blocks below it may hold versions from an earlier use of the zone. Those are older than its first ones.
   Task<Result<ZoneScan>> scan_superblock_tail(const pb::DriveIdentity& identity, ZoneId zone_id) {
     const uint64_t end = drive_.get_zone_info(zone_id).write_pointer;
-    uint64_t length = kMinSuperblockScanBytes +
-                      (FooterHints::count_slices(drive_.get_geometry().zone_count) * kMaxSuperblockVersionBytes);
+    const size_t slice_count = FooterHints::count_slices(drive_.get_geometry().zone_count);
+    uint64_t length = kMinSuperblockScanBytes + (slice_count * kMaxSuperblockVersionBytes);
     if (length < end) {
       ZS_CO_ASSIGN(const ZoneScan head, co_await scan_for_superblocks(identity, zone_id, 0, kMinSuperblockScanBytes));
       for (; length < end && !head.summary.records.empty(); length *= 8) {
         ZS_CO_ASSIGN(ZoneScan tail, co_await scan_for_superblocks(identity, zone_id, end - length, end));
-        if (tail.summary.get_record_limit() >= head.summary.get_record_limit()) co_return tail;
+        const bool has_all_slices = tail.summary.records.size() >= 2 * slice_count;
+        if (has_all_slices && tail.summary.get_record_limit() >= head.summary.get_record_limit()) co_return tail;
       }
     }
     co_return co_await scan_for_superblocks(identity, zone_id, 0, end);

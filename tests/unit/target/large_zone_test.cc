@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "target/drive_store.h"
 #include "target/target_context.h"
 #include "unit/target/target_fixture.h"
 
@@ -69,6 +70,22 @@ TEST_F(LargeZoneTest, RestartReadsTwoBlocksPerFinishedZone) {
   for (int index = 0; index < 3; ++index) create_finished_replica();
   EXPECT_LT(count_read_bytes([&] { restart_and_inspect(); }), 256 << 10);
   for (const auto& entry : report_zones(0).entries()) EXPECT_EQ(entry.record_limit(), kRecordCount);
+}
+
+TEST_F(LargeZoneTest, RestartFindsEveryFooterHintBesideALongTargetList) {
+  geometry.zone_count = 10 * FooterHints::kZonesPerSlice;
+  SimulatedMedia large_media("large", geometry, /*seed=*/1);
+  const std::unique_ptr<ZonedDrive> drive = large_media.open_drive(runtime);
+  TargetContext context{.runtime = runtime};
+  DriveStore store(context, *drive);
+  ASSERT_THAT(runtime.run_task(store.format_drive(/*cluster_id=*/1)), is_successful());
+  SuperblockLog& log = store.get_superblock_log();
+  log.get_next_superblock().mutable_membership()->mutable_target_list()->add_names(std::string(14 << 10, 'n'));
+  for (ZoneId zone_id = 0; zone_id < geometry.zone_count; ++zone_id) log.get_footer_hints().set_offset(zone_id, 1);
+  for (int count = 0; count < 100; ++count) ASSERT_THAT(runtime.run_task(log.write_superblock()), is_successful());
+  const DriveInventory inventory = runtime.run_task(read_drive_inventory(store.get_scheduler())).value();
+  for (ZoneId zone_id = 0; zone_id < geometry.zone_count; ++zone_id)
+    ASSERT_EQ(inventory.footer_hints.get_offset(zone_id), 1) << "zone_id=" << zone_id;
 }
 
 TEST_F(LargeZoneTest, SummaryPagesCoverEveryRecordOnce) {
