@@ -138,7 +138,9 @@ Range::~Range() = default;
 
 Task<> Range::release_in_steps(std::shared_ptr<Range> range) {
   Components& parts = *range->parts_;
-  return release_state(parts.runtime, std::move(range), parts.state);
+  parts.replace_read_only_state(nullptr);
+  co_await parts.release_scope.join_tasks();
+  co_await release_state(parts.runtime, std::move(range), parts.state);
 }
 
 Task<> Range::run() {

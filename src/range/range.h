@@ -29,6 +29,7 @@ class Range {
         pb::RangeRoot root, int64_t revision);
   ~Range();
   // Drops the reference. If it is the last one, the index and the segment table are freed in steps.
+  // Requires: the range has stopped.
   static Task<> release_in_steps(std::shared_ptr<Range> range);
 
   // Recovers the range and runs its background work. Ends when the range has stopped.
