@@ -182,6 +182,7 @@ Task<Result<WriteResponse>> ObjectWriter::resolve_possible_retry(WriteResponse r
   if (end_offset > object.size)
     co_return make_offset_error(ErrorCode::kOffsetOverlap, object, "the stored bytes are a prefix of the body");
   ZS_PROBE("write.retry_recognized");
+  if (write_.append_offset == 0) ZS_CO_TRY(co_await record_signing_time(object));
   if (end_offset < object.size) {
     object.size = end_offset;
     object.is_appended = true;
@@ -191,6 +192,22 @@ Task<Result<WriteResponse>> ObjectWriter::resolve_possible_retry(WriteResponse r
     co_return co_await close_object(response);
   }
   co_return response;
+}
+
+// It follows the comparison, because a refused append must have no effect. See is_retry_confirmation().
+Task<Result<void>> ObjectWriter::record_signing_time(const ObjectFields& object) {
+  if (raise_signing_time(object.append_stamp, write_.signed_s) == object.append_stamp) co_return {};
+  WriteRequest request;
+  request.is_append = true;
+  request.signed_s = write_.signed_s;
+  pb::WriteConditions conditions;
+  conditions.add_if_match("*");
+  conditions.set_if_version(object.version);
+  request.conditions = conditions.SerializeAsString();
+  const Result<WriteResponse> response = co_await client_.send_request(key_, request);
+  if (response && response->object.version == object.version) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "cannot record the signing time of the retry: {}",
+                       response ? "the object was replaced" : response.error().message);
 }
 
 // Completes a final append whose bytes an earlier append, which was not final, has stored.

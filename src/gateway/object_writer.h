@@ -24,6 +24,7 @@ class ObjectWriter {
   // Handles every response but a plain success.
   Task<Result<WriteResponse>> resolve_outcome(Result<WriteResponse> response);
   Task<Result<WriteResponse>> resolve_possible_retry(WriteResponse response);
+  Task<Result<void>> record_signing_time(const ObjectFields& object);
   Task<Result<WriteResponse>> close_object(WriteResponse retry);
   std::unexpected<Error> make_offset_error(ErrorCode code, const ObjectFields& object, std::string_view reason) const;
   Task<Result<BufferChain>> read_body(size_t length);

@@ -41,9 +41,9 @@ class MutationPlanner {
   }
 
   Result<void> plan_request(const pb::RangeRequest& request, pb::RangeResponse& response) {
-    if (request.has_create_multipart()) return plan_create_multipart(request.create_multipart(), response);
     if (request.has_abort_upload()) return plan_abort(request.abort_upload());
     ZS_TRY(load_key_state());
+    if (request.has_create_multipart()) return plan_create_multipart(request.create_multipart(), response);
     if (request.has_complete_multipart()) return plan_complete_multipart(request.complete_multipart(), response);
     if (request.has_delete_object()) return plan_delete(request.delete_object());
     if (request.has_set_tags() || request.has_set_legal_hold() || request.has_record_moved_size())
@@ -134,7 +134,7 @@ class MutationPlanner {
     if (write.is_append && current_ && write.append_offset < current_->size) {
       return_unchanged_object(write, *current_, response);
       response.is_possible_retry = true;
-      if (write.append_offset == 0) record_signing_time(*current_, write.signed_s);
+      if (is_retry_confirmation(write)) record_signing_time(*current_, write.signed_s);
       return {};
     }
     ZS_TRY(check_write_conditions(write));
@@ -344,6 +344,7 @@ class MutationPlanner {
     pb::UploadInfo& upload = put_upload(pb::UPLOAD_KIND_MULTIPART, {.version = make_version()});
     upload.set_attributes(requested.attributes());
     *upload.mutable_checksum() = requested.checksum();
+    upload.set_source_fingerprint(compute_tag_fingerprint(state_.attributes));
     *response.mutable_upload()->mutable_id() = upload.id();
     return {};
   }

@@ -16,6 +16,12 @@ namespace zonestore {
 // A gateway answers a possible replay this late, so that the client's retry has a later signing time.
 inline constexpr Duration kReplayRefusalDelay = 1s;
 
+// Whether a gateway reports by `write` that it has found the bytes of a first append to be stored. No client can send
+// an append that is empty and not final.
+inline bool is_retry_confirmation(const WriteRequest& write) {
+  return write.step == WriteStep::kCommit && write.append_offset == 0 && write.payload.empty() && !write.is_final;
+}
+
 // Returns the key's stamp after the append `write`.
 uint64_t advance_append_stamp(uint64_t stamp, const WriteFields& write);
 // Returns `stamp` with a signing time of at least `signed_s`, unless it is 0.

@@ -57,6 +57,8 @@ class RequestExecutor {
   Result<void> check_expiration_fence(const RangeCall& call) const;
   // Precedes execute_query() for a listing of parts, which visits all parts of its upload without yielding.
   Task<> pace_part_listing(RangeOperation& operation);
+  // Precedes execute_query() for a LIST, so that a burst of them does not share one iteration of the event loop.
+  Task<> pace_key_listing(RangeOperation& operation);
   // Like a step of a mutation.
   void execute_query(RangeOperation& operation, Result<void> wait_status);
   Task<> execute_bucket_request(RangeOperation& operation);
@@ -82,6 +84,7 @@ class RequestExecutor {
   std::map<uint64_t, uint64_t> min_settings_versions_;  // Of expirations, by bucket id.
   // By a hash of the key: no mutation has joined its queue later, here or at an earlier owner.
   std::vector<TimePoint> queue_times_;
+  Semaphore key_listing_lock_{1};
   Semaphore part_listing_lock_{1};
   TimePoint next_part_listing_time_;
   uint64_t active_request_count_ = 0;

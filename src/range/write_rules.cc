@@ -29,6 +29,17 @@ uint64_t compute_state_fingerprint(const ObjectFields& object, std::string_view 
   return XXH3_64bits(fields.data(), sizeof(fields));
 }
 
+uint64_t compute_tag_fingerprint(std::string_view attributes) {
+  pb::ObjectAttributes message;
+  uint64_t hash = 0;
+  if (!message.ParseFromString(std::string(attributes))) message.Clear();
+  for (const pb::NameValue& tag : message.tags()) {
+    const std::string bytes = tag.SerializeAsString();
+    hash += XXH3_64bits(bytes.data(), bytes.size());
+  }
+  return hash | 1;
+}
+
 Result<void> check_conditions(const pb::WriteConditions& conditions, const KeyState& state) {
   const std::optional<ObjectFields>& current = state.object;
   const auto fail = [](std::string_view name) {
@@ -77,6 +88,9 @@ Result<void> check_self_copied_parts(const pb::UploadInfo& upload, std::span<con
                                      const pb::WriteConditions& conditions, const KeyState& state) {
   if (std::ranges::none_of(parts, &pb::UploadInfo::is_self_copy)) return {};
   if (!state.object) return make_error(ErrorCode::kPreconditionFailed, "the object was deleted during its copy");
+  // The client chose the copy's tags before it copied the first part.
+  if (upload.source_fingerprint() != 0 && upload.source_fingerprint() != compute_tag_fingerprint(state.attributes))
+    return make_error(ErrorCode::kPreconditionFailed, "the object's tags changed after its copy began");
   const ObjectFields& current = *state.object;
   const uint64_t fingerprint = compute_state_fingerprint(current, state.attributes);
   uint64_t size = 0;

@@ -12,6 +12,8 @@ namespace zonestore {
 
 // Identifies the version, size, modification time, closed state and attributes of an object. The value is stored.
 uint64_t compute_state_fingerprint(const ObjectFields& object, std::string_view attributes);
+// Identifies the tags in serialized `attributes`. The value is stored, and is not 0.
+uint64_t compute_tag_fingerprint(std::string_view attributes);
 
 // Errors: kPreconditionFailed; kNoSuchKey if `if_match` is set and there is no object; those of check_movable().
 Result<void> check_conditions(const pb::WriteConditions& conditions, const KeyState& state);

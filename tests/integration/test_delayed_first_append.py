@@ -108,6 +108,12 @@ def test_two_equally_delayed_attempts_do_not_recreate_the_trip(s3, bucket, send_
             raise RecreatedTripError("an attempt that was signed before the trip's latest append recreated it")
 
 
+def test_refused_append_does_not_delay_the_next_trip(s3, bucket, send_append):
+    assert [send_append(0, b"first", age_s=60), send_append(0, b"other", age_s=-600)] == [200, 400]
+    s3.delete_object(Bucket=bucket, Key="trip")
+    assert send_append(0, b"second", age_s=0) == 200
+
+
 def test_recognized_retry_and_overwrite_keep_the_protection(s3, bucket, send_append):
     assert [send_append(0, b"first", age_s) for age_s in (60, 20)] == [200, 200]
     s3.put_object(Bucket=bucket, Key="trip", Body=b"replacement")

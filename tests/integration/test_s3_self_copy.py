@@ -58,6 +58,16 @@ def test_put_before_first_part_is_kept(s3, bucket):
     assert read_object(s3, bucket, "trip") == b"longer"
 
 
+def test_tag_before_first_part_is_kept(s3, bucket):
+    name, tagging = {"Bucket": bucket, "Key": "trip"}, {"TagSet": [{"Key": "keep", "Value": "yes"}]}
+    s3.put_object(**name, Body=b"abcd")
+    completion = copy_part(s3, bucket, before_part=lambda: s3.put_object_tagging(**name, Tagging=tagging))
+    with expect_error(412, "PreconditionFailed"):
+        s3.complete_multipart_upload(**completion)
+    assert s3.get_object_tagging(**name)["TagSet"] == tagging["TagSet"]
+    s3.complete_multipart_upload(**copy_part(s3, bucket))
+
+
 def test_part_from_another_object_does_not_hide_an_append(s3, bucket):
     content = bytes(5 << 20)
     s3.put_object(Bucket=bucket, Key="other", Body=b"other")

@@ -91,6 +91,21 @@ TEST_F(BoundedScanTest, ListingsOfManyPartsArePacedAndTheirExcessIsRefused) {
   EXPECT_GT(std::ranges::count_if(results, &Result<void>::has_value), 10);
 }
 
+TEST_F(BoundedScanTest, BurstOfListingsYields) {
+  std::vector<TimePoint> times;
+  simulator.on_probe = [&](Process& process, std::string_view name) {
+    if (name == "query.listing_started") times.push_back(process.get_time());
+  };
+  std::vector<Task<Result<ListPage>>> listings;
+  put_first_and_last_object();
+  while (listings.size() < 100) listings.push_back(client.list_objects({.bucket = kMainBucket}));
+  run_task(when_all(std::move(listings)));
+  simulator.on_probe = nullptr;
+  ASSERT_EQ(times.size(), 100);
+  // That is one iteration of a simulated event loop.
+  for (size_t index = 1; index < times.size(); ++index) ASSERT_GE(times[index] - times[index - 1], 20us);
+}
+
 TEST_F(BoundedScanTest, ListingContinuesAfterManyAbortedUploads) {
   create_upload("a");
   for (size_t index = 0; index <= 2 * kMaxSkippedKeyCount; ++index) {
