@@ -56,6 +56,7 @@ struct RangeRoute {
 
 inline constexpr const char* kRemovedNodeReason =
     "this node was removed, or another process has taken its name; restart it with a unique name to join again";
+inline constexpr const char* kIsolatedGatewayReason = "the gateway is partitioned from targets or other gateways";
 
 // One thread's copy of the cluster map. Everything in it is a hint. References and pointers that it returns are valid
 // until the caller suspends.
@@ -73,6 +74,8 @@ class ClusterView {
   virtual const std::string& get_halt_reason() const = 0;
   // Returns whether the node was removed, or another process has taken its name. The map is then no longer updated.
   virtual bool is_removed() const { return false; }
+  // See IsolationMonitor.
+  virtual bool is_isolated() const { return false; }
 
   // Notified after each change of the topology, the routes or the halt reason.
   virtual Condition& get_change_condition() = 0;

@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
 #include "cluster/jitter.h"
+#include "cluster/node_id.h"
 
 namespace zonestore {
 namespace {
@@ -15,7 +16,6 @@ constexpr Duration kMinReportInterval = 150ms;
 // Spreads the reports of a failure that every gateway observes. It adds to the failover time.
 constexpr Duration kMaxUrgentHeartbeatDelay = 200ms;
 constexpr Duration kCoordinatorCheckInterval = 1s;
-constexpr Duration kCoordinatorCheckTimeout = 1500ms;  // Suffices to pass over one silent etcd member.
 constexpr Duration kWarningInterval = 10s;
 constexpr std::chrono::milliseconds kMaxClockSkew = 5min;
 constexpr uint64_t kSkewWarningReadingCount = 10;  // The first readings after a pause of a process are old.
@@ -27,6 +27,7 @@ Membership::Membership(NodeEnvironment environment, MembershipConfig config)
       config_(std::move(config)),
       locator_(environment),
       peer_monitor_(environment, [this] { schedule_early_heartbeat(kMaxUrgentHeartbeatDelay); }),
+      isolation_monitor_(environment, map_, config_.role, compute_node_id(config_.name)),
       map_relay_(environment.transport) {
   environment_.runtime.reference_time.require_reading();
 }
@@ -42,6 +43,7 @@ void Membership::register_handlers(RpcDispatcher& dispatcher) {
     response.set_boot_id(config_.boot_id);
     response.set_calls_controller(identity_.node_id == 0 || !scope_.empty());
     response.set_unix_time_ms(environment_.runtime.get_unix_time_ms());
+    isolation_monitor_.fill_probe_response(response);
     co_return response;
   });
   dispatcher.register_handler(kUpdateMap, [this](pb::UpdateMapRequest request) -> Task<Result<pb::UpdateMapResponse>> {
@@ -220,6 +222,7 @@ void Membership::apply_response(const pb::HeartbeatResponse& response) {
   if (map_.apply_delta(response.map()) || halt_reason_ != response.halt_reason()) changed_.notify_all();
   halt_reason_ = response.halt_reason();
   for (const std::string& address : response.suspect_addresses()) peer_monitor_.suspect_peer(address);
+  isolation_monitor_.record_response(response);
 
   pb::Directives directives = response.directives();
   if (!directives.has_space() && directives_.has_space()) *directives.mutable_space() = directives_.space();

@@ -7,6 +7,7 @@
 #include "cluster/cluster_map.h"
 #include "cluster/cluster_view.h"
 #include "cluster/controller_locator.h"
+#include "cluster/isolation_monitor.h"
 #include "cluster/map_relay.h"
 #include "cluster/node_environment.h"
 #include "cluster/peer_monitor.h"
@@ -74,10 +75,14 @@ class Membership final : public ClusterView {
   const RangeRoute* find_route(std::string_view key) const override { return map_.find_route(key); }
   const std::string& get_halt_reason() const override { return halt_reason_; }
   bool is_removed() const override { return is_removed_; }
+  bool is_isolated() const override { return isolation_monitor_.is_isolated(); }
   Condition& get_change_condition() override { return changed_; }
   // The controller broadcasts each change of the map, so there is nothing to request.
-  void request_refresh() override {}
-  void report_unresponsive_peer(const std::string& address) override { peer_monitor_.suspect_peer(address); }
+  void request_refresh() override { isolation_monitor_.record_late_request(); }
+  void report_unresponsive_peer(const std::string& address) override {
+    peer_monitor_.suspect_peer(address);
+    isolation_monitor_.record_late_request();
+  }
 
  private:
   Task<> supervise_heartbeats();
@@ -125,6 +130,7 @@ class Membership final : public ClusterView {
 
   ControllerLocator locator_;
   PeerMonitor peer_monitor_;
+  IsolationMonitor isolation_monitor_;
   MapRelay map_relay_;
   TaskScope early_heartbeat_scope_;
   TaskScope scope_;

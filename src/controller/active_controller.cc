@@ -254,6 +254,7 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
   response.set_interval_extension_ms(member.interval_extension / 1ms);
   for (std::string& address : detector_.list_suspect_addresses(member))
     response.add_suspect_addresses(std::move(address));
+  detector_.get_isolation_detector().fill_response(member, response);
   return response;
 }
 

@@ -129,6 +129,7 @@ void FailureDetector::check_members(Duration elapsed) {
     }
   }
   detect_partitioned_members();
+  isolation_detector_.check_gateways(state_, suspect_addresses_);
   mark_slow_threads(state_);
   detect_starved_threads(state_, elapsed);
 }

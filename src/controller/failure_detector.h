@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "controller/cluster_state.h"
+#include "controller/isolation_detector.h"
 #include "runtime/task_scope.h"
 
 namespace zonestore {
@@ -23,6 +24,7 @@ class FailureDetector {
 
   // Returns the members that `witness` should probe.
   std::vector<std::string> list_suspect_addresses(const Member& witness) const;
+  const IsolationDetector& get_isolation_detector() const { return isolation_detector_; }
   // How long the controller has heard fewer than half of the nodes.
   Duration get_isolation_time() const { return isolation_time_; }
   // How long it has heard no node.
@@ -59,6 +61,7 @@ class FailureDetector {
   Duration silence_time_{};
   Duration congestion_end_time_{};
   bool suspects_itself_ = false;  // If so, it declares no member down.
+  IsolationDetector isolation_detector_;
   ProbeBudget suspected_gateway_budget_;
   ProbeBudget general_budget_;
 };

@@ -176,6 +176,7 @@ std::optional<std::string> GatewayService::get_unready_reason() const {
   if (view_.is_removed()) return kRemovedNodeReason;
   if (!view_.get_halt_reason().empty()) return view_.get_halt_reason();
   if (view_.find_route("") == nullptr) return "the gateway has not received the cluster map";
+  if (view_.is_isolated()) return kIsolatedGatewayReason;
   return std::nullopt;
 }
 

@@ -56,6 +56,7 @@ class GatewayService final : public ObjectService {
   Task<Result<pb::ObjectPlacement>> locate_object(ObjectName name) override;
   std::string_view find_owner_endpoint(const ObjectName& name) const override;
   std::optional<std::string> get_unready_reason() const override;
+  bool is_isolated() const override { return view_.is_isolated(); }
 
  private:
   BucketClient make_client(std::string bucket, const Caller* caller = nullptr) {

@@ -127,6 +127,8 @@ class ObjectService {
   virtual std::string_view find_owner_endpoint(const ObjectName& name) const = 0;
   // Returns why this thread should not receive requests, or nothing if it should.
   virtual std::optional<std::string> get_unready_reason() const = 0;
+  // Whether the service is unready because of a partition.
+  virtual bool is_isolated() const { return false; }
 };
 
 }  // namespace zonestore

@@ -33,6 +33,8 @@ class HttpExchange : public HttpBodyReader {
   virtual bool detect_transit_delay(Duration apparent_age) = 0;
   // Exempts the connection from `evicts_unauthenticated_connections`.
   virtual void mark_authenticated() {}
+  // Closes the connection without a response when the handler returns. Requires: no response has started.
+  virtual void abort_exchange() {}
 
   // Sends a complete response with one write.
   virtual ReadyOrTask<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) = 0;

@@ -45,6 +45,7 @@ class ServerExchange final : public HttpExchange {
   bool is_abandoned() const override;
   bool detect_transit_delay(Duration apparent_age) override;
   void mark_authenticated() override { connection_.eviction_hook.unlink(); }
+  void abort_exchange() override { is_aborted_ = true; }
   ReadyOrTask<Result<BufferChain>> read_body() override;
   ReadyOrTask<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) override;
   void start_response(int status, HttpHeaders headers, std::optional<uint64_t> content_length) override;
@@ -79,6 +80,7 @@ class ServerExchange final : public HttpExchange {
   bool is_continue_expected_ = false;
   bool keep_alive_ = false;
   bool is_head_sent_ = false;
+  bool is_aborted_ = false;
   bool is_stream_intact_ = true;  // False during a write, and after one that failed or was cancelled.
   int status_ = 0;
   HttpHeaders headers_;

@@ -1,12 +1,14 @@
 """Gateways behind nginx and HAProxy."""
 
 import http.client
+import signal
 import socket
 import struct
 import time
 from urllib.parse import urlsplit
 
 import pytest
+import requests
 from support.operations import SMALL_SHAPE, connect_client
 from support.process import wait_until
 from support.proxy import run_proxy
@@ -47,6 +49,31 @@ def test_connection_survives_refusal_of_body_that_arrives_late(shared_cluster, b
             connection.send(bytes(64 * KIB))
             assert b"AccessDenied" in connection.getresponse().read()
         connection.close()
+
+
+def test_proxies_avoid_gateway_that_reaches_no_controller_and_no_target(start_cluster, shared_cluster, tmp_path):
+    cluster = start_cluster(**SMALL_SHAPE | {"gateways": 1})
+    peer_names = [node["name"] for role in ("controller", "target") for node in cluster.list_nodes(role)]
+
+    def fetch_status(url):
+        return requests.get(url, timeout=20).status_code
+
+    def wait_for_readiness_status(expected_status):
+        url = f"{cluster.endpoints[0]}/_zonestore/ready"
+        wait_until(lambda: {fetch_status(url) for _ in range(20)} == {expected_status}, f"status={expected_status}")
+
+    wait_for_readiness_status(200)
+    for name in peer_names:
+        cluster.signal_node(name, signal.SIGSTOP)
+    wait_for_readiness_status(503)
+    for proxy in ("haproxy", "nginx"):
+        with run_proxy(proxy, tmp_path, [cluster.endpoints[0], shared_cluster.endpoints[0]]) as endpoint:
+            # Only the connected gateway accepts these credentials.
+            url = create_client(endpoint, shared_cluster.credentials).generate_presigned_url("list_buckets")
+            wait_until(lambda url=url: {fetch_status(url) for _ in range(6)} == {200}, f"{proxy} avoids the gateway")
+    for name in peer_names:
+        cluster.signal_node(name, signal.SIGCONT)
+    wait_for_readiness_status(200)
 
 
 def test_error_names_signed_header_that_was_removed(shared_cluster, bucket):

@@ -1,0 +1,29 @@
+# A partitioned gateway stayed ready
+
+**Found by** an independent tester (a model) of the core.
+
+**Symptom.** One of three gateways lost its links to all nodes, while the proxy still reached it. For as long as that lasted, a third of the requests waited 4 s for a 503, and 5% of boto3's appends took 10 to 32 s, behind both documented proxies.
+
+**Cause.** Readiness ignored connectivity. nginx has no health checks, and does not count a 503 as a failure.
+
+**Fix.** The opposite error is worse, because HAProxy stops everything if all gateways are unready. So the node with the most information decides:
+- A controller that renews its term (`IsolationDetector`) uses the existing reports of unresponsive peers. A gateway is isolated if most gateways cannot reach it, or if it misses a range's owner, or targets in three or all domains, after the gateways have had time to vote on those. None is isolated unless another has no such fault.
+- Without that decision, a gateway thread (`IsolationMonitor`) probes one target in each of at most 16 domains: every second while requests are late, and otherwise every 2.5 s. It is isolated if, twice in a row, none answers, a target relays that the controller has declared it down, or only a minority answers and etcd is unavailable.
+- An isolated gateway is unready, holds requests for 0.5 s instead of 4 s, and closes the connection of a request with `X-Forwarded-For`.
+
+The longest request of 40 boto3 clients, in one run each on a loaded machine, with three gateways and five targets:
+
+| The gateway loses | HAProxy | nginx |
+| --- | --- | --- |
+| All nodes, measured from 12 s later (the tester's case; before: 32 s and 31 s) | ORIG | ORIG--nginx |
+| All nodes | CUT_ | CUT_--nginx |
+| All nodes but one target, which loses the others too | CUT_DOMAIN | CUT_DOMAIN--nginx |
+| The targets | CUT_TARGET | CUT_TARGET--nginx |
+| The other gateways | GATEWAY | GATEWAY--nginx |
+| The controller | CONTROLLER | CONTROLLER--nginx |
+
+**Attempts.** A purely local rule (fewer than two domains answer) was not built: it makes every gateway unready if two of three domains fail while no controller runs, although reads work then, and it misses the last two rows. The first version probed as soon as the controller had been silent for 1 s, which tripled the probes in `ScaleTest.ProbesDoNotAmplifyControllerOverload`.
+
+**Cost and limits.** If only the link between two owners fails, both become unready. If all controllers and all targets fail, or etcd and most domains, every gateway is unready, because each sees what a partitioned one would. Without a controller, a gateway that misses only other gateways cannot tell that from their crash, and stays ready. The only two gateways may exchange roles after their link fails, because votes are per thread (1 of 20 seeds).
+
+**Tests.** `GatewayReadinessTest`, `TwoGatewayReadinessTest` and `ManyDomainReadinessTest` in the simulator, and `test_proxies_avoid_gateway_that_reaches_no_controller_and_no_target`.
