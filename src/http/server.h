@@ -20,6 +20,8 @@ class HttpExchange : public HttpBodyReader {
   virtual bool is_encrypted() const = 0;
   // The client's HOST:PORT.
   virtual std::string_view get_peer_address() const = 0;
+  // Whether a proxy forwarded the request, so that many clients may share the connection.
+  bool is_proxied() const { return get_request().find_header("x-forwarded-for").has_value(); }
   // Whether the request waited to be read beyond the server's `backlog_limits`. The handler should then refuse it.
   virtual bool is_backlogged() const = 0;
   // When the request's first byte arrived, at the earliest. See HttpServer::backdate_input().

@@ -27,7 +27,7 @@ struct HttpConnectionState {
   std::string peer_address;
   TimePoint idle_start_time;
   TimePoint request_arrival_time;
-  Duration usual_apparent_age{};  // How far the client's clock is behind.
+  Duration min_apparent_age{};  // Negative if the client's clock is ahead.
   bool has_previous_request = false;
   // Linked while the server may close the connection for a newer one.
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> eviction_hook;

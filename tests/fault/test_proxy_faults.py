@@ -21,6 +21,7 @@ PROXIES = ["haproxy", "nginx"]
 CLIENT_TIMEOUT_S = 0.5
 # An abandoned mutation may still execute for 1 s.
 DELAY_AFTER_CLOSE_S = 1.5
+MIN_CLOSE_WAIT_S = 0.25
 
 
 @pytest.fixture
@@ -153,6 +154,26 @@ def test_paused_proxy_does_not_forward_abandoned_appends(cluster, s3, tmp_path, 
         resume_proxy(process, connections.values())
     wait_until_requests_end(cluster, s3)
     assert list_keys(s3, BUCKET) == []
+
+
+@pytest.mark.parametrize(("proxy", "idle_s"), [(None, 1), ("haproxy", 0), ("nginx", 0)])
+def test_delayed_mutation_waits_for_its_close_after_any_earlier_request(cluster, tmp_path, proxy, idle_s):
+    """A proxy's connection carries the requests of other clients, so it need not have been idle."""
+    endpoint = cluster.endpoints[0]
+    with run_proxy(proxy, tmp_path, [endpoint]) if proxy else contextlib.nullcontext(endpoint) as url:
+        client = RawClient(url, cluster.credentials)
+        delayed_head = client.format_head("HEAD", f"/{BUCKET}", {})
+        delayed_delete = client.format_head("DELETE", f"/{BUCKET}/key", {})
+        time.sleep(DELAY_AFTER_CLOSE_S)
+        with client.open_connection() as connection:
+            for earlier_request in (delayed_head, client.format_head("HEAD", f"/{BUCKET}", {})):
+                connection.sendall(earlier_request)
+                assert read_response(connection, "HEAD").status == 200
+                time.sleep(idle_s)
+                start_time = time.monotonic()
+                connection.sendall(delayed_delete)
+                assert read_response(connection).status == 204
+                assert time.monotonic() - start_time > MIN_CLOSE_WAIT_S
 
 
 @pytest.mark.parametrize("proxy", PROXIES)
