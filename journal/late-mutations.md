@@ -46,6 +46,7 @@ and the close looked like a half-close.
 Two signs together mark such a request: its connection was idle, and its age by `x-amz-date` differs by 1.1 s from what is usual for that
 connection. The gateway then waits 0.3 s, and refuses the request if the connection has closed. A wrong client clock or a presigned URL
 therefore costs only that wait. Refusing by the signing time alone would have locked out both.
+A [later fix](bugs/busy-proxy-skips-close-wait.md) stopped trusting a connection's usual age, and a proxy's idle time.
 
 ## What no gateway can see
 

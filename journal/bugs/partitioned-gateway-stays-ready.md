@@ -15,14 +15,14 @@ The longest request of 40 boto3 clients, in one run each on a loaded machine, wi
 
 | The gateway loses | HAProxy | nginx |
 | --- | --- | --- |
-| All nodes, measured from 12 s later (the tester's case; before: 32 s and 31 s) | ORIG | ORIG--nginx |
-| All nodes | CUT_ | CUT_--nginx |
-| All nodes but one target, which loses the others too | CUT_DOMAIN | CUT_DOMAIN--nginx |
-| The targets | CUT_TARGET | CUT_TARGET--nginx |
-| The other gateways | GATEWAY | GATEWAY--nginx |
-| The controller | CONTROLLER | CONTROLLER--nginx |
+| All nodes, measured from 12 s later (the tester's case; before: 32 s and 31 s) | 0.1 s | 1.0 s |
+| All nodes | 4.8 s | 4.8 s |
+| All nodes but one target, which loses the others too | 6.3 s | 5.6 s |
+| The targets | 5.8 s | 6.1 s |
+| The other gateways | 3.5 s | 2.7 s |
+| The controller | 2.3 s | 1.7 s |
 
-**Attempts.** A purely local rule (fewer than two domains answer) was not built: it makes every gateway unready if two of three domains fail while no controller runs, although reads work then, and it misses the last two rows. The first version probed as soon as the controller had been silent for 1 s, which tripled the probes in `ScaleTest.ProbesDoNotAmplifyControllerOverload`.
+**Attempts.** A purely local rule (fewer than two domains answer) was not built: it makes every gateway unready if two of three domains fail while no controller runs, although reads work then, and it misses the last two rows. The first version probed as soon as the controller had been silent for 1 s, which tripled the probes in `ScaleTest.ProbesDoNotAmplifyControllerOverload`. Waiting 5 s before the first round, or reading etcd only after the probes, took over 6 s to notice a partition.
 
 **Cost and limits.** If only the link between two owners fails, both become unready. If all controllers and all targets fail, or etcd and most domains, every gateway is unready, because each sees what a partitioned one would. Without a controller, a gateway that misses only other gateways cannot tell that from their crash, and stays ready. The only two gateways may exchange roles after their link fails, because votes are per thread (1 of 20 seeds).
 
