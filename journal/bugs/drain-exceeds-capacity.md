@@ -8,6 +8,9 @@
 
 **Fix.** It also refuses a drain that reduces the usable capacity so far that the live data would exceed 90% of it.
 
+The next tester passed that check with a stopped target, whose capacity was in neither figure, and during a gateway's restart, when a range reports no data.
+Only a running target is now exempt for having no usable capacity. The data is taken from the status's steady estimate, or from the used zones if the term has none.
+
 **Cost.** A nearly full cluster needs the replacement before the drain. Data written after the check can still fill the cluster, and `undrain` ends that.
 
-**Test.** `MembershipTest.RefusesADrainAfterWhichTheDataWouldNotFit`.
+**Tests.** `MembershipTest.RefusesADrainAfterWhichTheDataWouldNotFit` and `DrainCapacityTest`.

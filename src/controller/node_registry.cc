@@ -89,20 +89,38 @@ const pb::DriveReport* find_drive(const NodeEntry& node, uint64_t drive_id) {
   return drive == node.drives.end() ? nullptr : &*drive;
 }
 
+// Returns the size of three copies of the live data. Until each range has counted its own in this term, it includes
+// garbage.
+uint64_t estimate_required_bytes(const ClusterState& state, const ClusterSummary& summary) {
+  uint64_t live_bytes = 0;
+  for (const auto& [start_key, usage] : state.usage.estimate_usage(collect_usage(state))) {
+    if (!usage.is_exact) return summary.capacity_bytes - summary.free_bytes + summary.missing_bytes;
+    live_bytes += usage.live_bytes;
+  }
+  return live_bytes + summary.missing_bytes;
+}
+
 // `record` is the target's record after the drain. `state` is unchanged on return.
 Result<void> check_drain(ClusterState& state, uint32_t target_id, pb::NodeRecord record) {
-  const uint64_t usable_bytes = get_usable_bytes(make_cluster_space(state, summarize_cluster(state)));
+  const ClusterSummary summary = summarize_cluster(state);
   std::swap(state.nodes.at(target_id).record, record);
   const bool allows_writes = can_commit_records(state);
-  const pb::ClusterSpace space = make_cluster_space(state, summarize_cluster(state));
+  const uint64_t usable_bytes = get_usable_bytes(make_cluster_space(state, summarize_cluster(state)));
   std::swap(state.nodes.at(target_id).record, record);
-  if (allows_writes && (!exceeds_fill_ceiling(space) || get_usable_bytes(space) >= usable_bytes)) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "this drain of target={} would leave {}; start or add a target, or add a drive, first",
-                    record.name(),
-                    allows_writes ? fmt::format("usable_bytes={} for live_bytes={}, so writes would get 507",
-                                                get_usable_bytes(space), space.live_bytes() + space.missing_bytes())
-                                  : "fewer than three failure domains with a writable drive, which stops all writes");
+  const auto make_refusal = [&](std::string_view remainder) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "this drain of target={} would leave {}; start or add a target, or add a drive, first",
+                      record.name(), remainder);
+  };
+  if (!allows_writes)
+    return make_refusal("fewer than three failure domains with a writable drive, which stops all writes");
+  const bool keeps_capacity = get_target_state(state, target_id) == pb::TARGET_STATE_UP &&
+                              usable_bytes >= get_usable_bytes(make_cluster_space(state, summary));
+  const uint64_t required_bytes = estimate_required_bytes(state, summary);
+  if (keeps_capacity || static_cast<double>(required_bytes) <= kFillCeiling * static_cast<double>(usable_bytes))
+    return {};
+  return make_refusal(
+      fmt::format("usable_bytes={} for required_bytes={}, so writes would get 507", usable_bytes, required_bytes));
 }
 
 }  // namespace

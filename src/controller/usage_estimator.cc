@@ -50,6 +50,7 @@ UsageMap UsageEstimator::estimate_usage(UsageMap reported) const {
     for (auto count = std::distance(begin, end); begin != end; ++begin, --count) {
       begin->second.live_bytes = total.live_bytes / count;
       begin->second.object_count = total.object_count / count;
+      begin->second.is_exact = true;
       total.live_bytes -= begin->second.live_bytes;
       total.object_count -= begin->second.object_count;
     }

@@ -21,7 +21,7 @@ class UsageEstimator {
  public:
   // Remembers the figures of each key interval whose ranges are all exact.
   void record_usage(const UsageMap& reported);
-  // Replaces the other figures with equal shares of the remembered ones.
+  // Replaces the other figures with equal shares of the remembered ones, which count as exact.
   UsageMap estimate_usage(UsageMap reported) const;
 
  private:

@@ -282,6 +282,33 @@ TEST_F(MembershipTest, RefusesADrainAfterWhichTheDataWouldNotFit) {
   EXPECT_TRUE(runtime_.run_task(admin_.drain_node("target-0", drive_id)));
 }
 
+// The parameter is the nodes that stop just before the drain.
+class DrainCapacityTest : public MembershipTest, public testing::WithParamInterface<std::vector<std::string>> {};
+
+INSTANTIATE_TEST_SUITE_P(StoppedNodes, DrainCapacityTest,
+                         testing::ValuesIn(std::vector<std::vector<std::string>>{
+                             {"target-0"}, {"gateway-0"}, {"gateway-0", "controller-0"}}));
+
+TEST_P(DrainCapacityTest, RefusesADrainThatWouldNotFit) {
+  workload_.keys["key"] = {.index_bytes = uint64_t{600} << 20};
+  start_cluster({.gateway_count = 1, .target_count = 4, .zones_per_drive = 100});
+  for (const auto& [name, target] : targets_) {
+    for (pb::DriveReport& drive : *target->report.mutable_drives()) drive.set_free_zone_count(20);
+  }
+  start_controller("controller-1");
+  runtime_.run_for(2s);
+  for (const std::string& name : GetParam()) kill_node(name);
+  runtime_.run_for(4s);
+  if (GetParam().back() == "gateway-0") {
+    workload_.keys.clear();  // The new owner has not yet counted its data.
+    start_gateway("gateway-0");
+    runtime_.run_for(400ms);
+  }
+  const Result<void> refused = runtime_.run_task(admin_.drain_node("target-0"));
+  ASSERT_TRUE(has_error(refused, ErrorCode::kInvalidArgument));
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("507"));
+}
+
 TEST_F(MembershipTest, RefusesOneOfTwoConcurrentDrains) {
   start_cluster({.target_count = 4});
   std::vector<Task<Result<void>>> drains;
