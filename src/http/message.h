@@ -13,6 +13,9 @@
 
 namespace zonestore {
 
+// The lines between a body's chunks cost far more per byte than its data. Decoding this many takes about 100 us.
+inline constexpr size_t kChunkFramingBytesPerStep = 4096;
+
 // Whether a response with `status` can have a body (RFC 9112, section 6.3).
 constexpr bool can_have_body(int status) { return status >= 200 && status != 204 && status != 304; }
 

@@ -84,6 +84,7 @@ Result<Buffer> MessageReader::take_through(std::string_view delimiter, size_t ma
 
 void MessageReader::start_body(HttpMessageType type, const HttpHead& head) {
   stall_time_ = {};
+  step_framing_bytes_ = 0;
   if (type == HttpMessageType::kRequest) request_head_time_ = loop_.get_time();
   state_ = State::kComplete;
   if (type == HttpMessageType::kResponse && !can_have_body(head.status)) return;
@@ -114,11 +115,16 @@ ReadyOrTask<Result<BufferChain>> MessageReader::read_body() {
 Task<Result<BufferChain>> MessageReader::wait_for_body() {
   BufferChain body;
   while (body_status_ && body.empty() && !is_body_complete()) {
-    const TimePoint start_time = loop_.get_time();
-    is_read_unfinished_ = true;
-    Result<Buffer> bytes = co_await stream_.read_some(start_time + limits_.stall_timeout - stall_time_);
-    is_read_unfinished_ = false;
-    body_status_ = add_body_input(std::move(bytes), loop_.get_time() - start_time);
+    if (is_step_complete()) {
+      co_await limits_.decoding_queue->wait_for_step();
+      step_framing_bytes_ = 0;
+    } else {
+      const TimePoint start_time = loop_.get_time();
+      is_read_unfinished_ = true;
+      Result<Buffer> bytes = co_await stream_.read_some(start_time + limits_.stall_timeout - stall_time_);
+      is_read_unfinished_ = false;
+      body_status_ = add_body_input(std::move(bytes), loop_.get_time() - start_time);
+    }
     if (body_status_) body_status_ = decode_input(body);
   }
   ZS_CO_TRY(body_status_);
@@ -146,7 +152,7 @@ Result<void> MessageReader::add_body_input(Result<Buffer> bytes, Duration wait_t
 }
 
 Result<void> MessageReader::decode_input(BufferChain& body) {
-  while (!input_.empty() && !is_body_complete()) {
+  while (!input_.empty() && !is_body_complete() && !is_step_complete()) {
     if (state_ == State::kFixedLength || state_ == State::kUntilClose || state_ == State::kChunkData) {
       const size_t size = std::min<uint64_t>(input_.size(), remaining_bytes_);
       Buffer bytes = input_.take_prefix(size);
@@ -157,6 +163,7 @@ Result<void> MessageReader::decode_input(BufferChain& body) {
     } else {
       const size_t max_bytes = state_ == State::kTrailer ? remaining_bytes_ : limits_.max_header_bytes;
       ZS_ASSIGN(const Buffer line, take_through(kLineEnd, max_bytes));
+      step_framing_bytes_ += line.size();
       if (!line.empty()) ZS_TRY(decode_chunk_line(line.view().substr(0, line.size() - kLineEnd.size())));
     }
   }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "http/head_parser.h"
+#include "runtime/steps.h"
 #include "runtime/stream.h"
 
 namespace zonestore {
@@ -21,6 +22,8 @@ class MessageReader {
     // The waits for each `min_progress_bytes` of a body may total `stall_timeout`.
     Duration stall_timeout{};
     size_t min_progress_bytes = 1;
+    // If set, a body awaits it after each kChunkFramingBytesPerStep.
+    StepQueue* decoding_queue = nullptr;
   };
 
   MessageReader(EventLoop& loop, Stream& stream, Limits limits) : loop_(loop), stream_(stream), limits_(limits) {}
@@ -50,6 +53,9 @@ class MessageReader {
   // Returns a copy of the input up to and including `delimiter`, or an empty buffer if more input is needed.
   Result<Buffer> take_through(std::string_view delimiter, size_t max_bytes);
   void start_body(HttpMessageType type, const HttpHead& head);
+  bool is_step_complete() const {
+    return limits_.decoding_queue != nullptr && step_framing_bytes_ >= kChunkFramingBytesPerStep;
+  }
   Result<void> decode_input(BufferChain& body);
   Result<void> decode_chunk_line(std::string_view line);
   Result<void> add_body_input(Result<Buffer> bytes, Duration wait_time);
@@ -62,6 +68,7 @@ class MessageReader {
   size_t empty_line_bytes_ = 0;  // Before the next head.
   State state_ = State::kComplete;
   uint64_t remaining_bytes_ = 0;  // Of the body, the chunk or the trailer's size limit.
+  size_t step_framing_bytes_ = 0;
   Result<void> body_status_;
   bool is_read_unfinished_ = false;  // Stays set if the caller cancels a read, as it does to evict a slow sender.
   Duration stall_time_{};

@@ -151,7 +151,8 @@ class HttpServerImpl final : public HttpServer {
     MessageReader reader(context_.loop, *stream,
                          {.max_header_bytes = options.max_header_bytes,
                           .stall_timeout = options.stall_timeout,
-                          .min_progress_bytes = kMinBodyProgressBytes});
+                          .min_progress_bytes = kMinBodyProgressBytes,
+                          .decoding_queue = &decoding_queue_});
     TimePoint previous_start_time;
     for (bool keep_alive = true; keep_alive;) {
       const Duration idle_timeout = connection.is_admitted ? options.idle_timeout : kLingerSilenceTimeout;
@@ -196,12 +197,13 @@ class HttpServerImpl final : public HttpServer {
   Task<> close_gracefully(Stream& stream, MessageReader& reader) {
     co_await stream.shutdown_write();
     // A client may read only after it has sent its body, so a refused body gets as much time as an accepted one.
-    while (!reader.is_body_complete() && co_await reader.read_body()) {
-    }
+    // No admission limit covers discarded input, so it is background work.
+    while (!reader.is_body_complete() && co_await reader.read_body()) co_await discard_queue_.wait_for_step();
     const TimePoint deadline = get_deadline(context_.options.stall_timeout);
     while (context_.loop.get_time() < deadline) {
       const Result<Buffer> bytes = co_await stream.read_some(get_deadline(kLingerSilenceTimeout));
       if (!bytes || bytes->empty()) break;
+      co_await discard_queue_.wait_for_step();
     }
   }
 
@@ -215,6 +217,8 @@ class HttpServerImpl final : public HttpServer {
   EvictionQueue refused_queue_;
   CpuThrottle handshake_throttle_{context_.loop};
   Semaphore pipelined_request_slots_{kMaxPipelinedRequestsPerIteration};
+  StepQueue decoding_queue_{context_.loop};
+  StepQueue discard_queue_{context_.loop};
   Condition connection_closed_;
   std::unique_ptr<Listener> listener_;
   TaskScope scope_;

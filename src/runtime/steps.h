@@ -5,9 +5,25 @@
 #include <span>
 
 #include "runtime/runtime.h"
+#include "runtime/sync.h"
 #include "runtime/task.h"
 
 namespace zonestore {
+
+// Runs the steps of any number of tasks in FIFO order, at the rate of one task of background work.
+class StepQueue {
+ public:
+  explicit StepQueue(Runtime& runtime) : runtime_(runtime) {}
+
+  Task<> wait_for_step() {
+    const Semaphore::Permit lock = co_await lock_.acquire();
+    co_await runtime_.wait_for_step();
+  }
+
+ private:
+  Runtime& runtime_;
+  Semaphore lock_{1};
+};
 
 // Destroys `elements_per_step` elements in each step of background work. See Runtime::wait_for_step().
 template <typename Container>

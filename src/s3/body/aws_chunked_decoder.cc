@@ -17,9 +17,9 @@ constexpr size_t kMaxTrailerLineCount = 16;
 AwsChunkedDecoder::AwsChunkedDecoder(const SigningContext& signing, std::string_view seed_signature)
     : signing_(signing), previous_signature_(seed_signature) {}
 
-Result<void> AwsChunkedDecoder::decode_buffer(const Buffer& input, BufferChain& output) {
+Result<size_t> AwsChunkedDecoder::decode_buffer(const Buffer& input, BufferChain& output, uint64_t max_framing_size) {
   std::string_view remainder = input.view();
-  while (!remainder.empty()) {
+  while (!remainder.empty() && framing_size_ < max_framing_size) {
     if (state_ == State::kData) {
       const size_t length = std::min(remaining_chunk_size_, remainder.size());
       if (signing_) chunk_hash_.add_bytes(remainder.substr(0, length));
@@ -36,11 +36,12 @@ Result<void> AwsChunkedDecoder::decode_buffer(const Buffer& input, BufferChain& 
     }
     if (has_line_end) ZS_TRY(parse_line());
   }
-  return {};
+  return input.size() - remainder.size();
 }
 
 Result<void> AwsChunkedDecoder::parse_line() {
   const std::string raw_line = std::exchange(line_, {});
+  framing_size_ += raw_line.size() + 1;
   const std::string_view line = trim_whitespace(raw_line);
   if (state_ == State::kChunkHeader) return parse_chunk_header(line);
   if (state_ == State::kTrailer) return parse_trailer(line);

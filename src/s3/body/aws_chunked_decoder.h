@@ -19,7 +19,10 @@ class AwsChunkedDecoder {
   AwsChunkedDecoder(const SigningContext& signing, std::string_view seed_signature);
 
   // A chunk's data is appended to `output` before its signature is verified.
-  Result<void> decode_buffer(const Buffer& input, BufferChain& output);
+  // Returns the number of bytes consumed, which is all of `input` unless get_framing_size() reaches `max_framing_size`.
+  Result<size_t> decode_buffer(const Buffer& input, BufferChain& output, uint64_t max_framing_size = UINT64_MAX);
+  // The consumed bytes that were not data.
+  uint64_t get_framing_size() const { return framing_size_; }
   // Verifies that the input was complete.
   Result<void> finish_input();
   std::optional<std::string_view> find_trailer(std::string_view lowercase_name) const;
@@ -35,6 +38,7 @@ class AwsChunkedDecoder {
   State state_ = State::kChunkHeader;
   std::string line_;
   uint64_t remaining_chunk_size_ = 0;
+  uint64_t framing_size_ = 0;
   size_t trailer_line_count_ = 0;
   std::string trailers_;  // One `name:value\n` each, as they are signed.
 

@@ -134,7 +134,7 @@ Task<Result<void>> RequestBody::buffer_unsized_body(uint64_t max_size) {
 
 ReadyOrTask<Result<void>> RequestBody::receive_bytes(uint64_t length) {
   while (pending_.size() < length && !has_ended_) {
-    ReadyOrTask<Result<BufferChain>> reading = request_.exchange.read_body();
+    ReadyOrTask<Result<BufferChain>> reading = read_input();
     if (!reading.await_ready()) return wait_for_bytes(std::move(reading), length);
     ZS_TRY(add_received_bytes(reading.await_resume()));
   }
@@ -144,20 +144,31 @@ ReadyOrTask<Result<void>> RequestBody::receive_bytes(uint64_t length) {
 Task<Result<void>> RequestBody::wait_for_bytes(ReadyOrTask<Result<BufferChain>> reading, uint64_t length) {
   ZS_CO_TRY(add_received_bytes(co_await request_.ticket.wait_for_client(std::move(reading))));
   while (pending_.size() < length && !has_ended_)
-    ZS_CO_TRY(add_received_bytes(co_await request_.ticket.wait_for_client(request_.exchange.read_body())));
+    ZS_CO_TRY(add_received_bytes(co_await request_.ticket.wait_for_client(read_input())));
   co_return {};
+}
+
+ReadyOrTask<Result<BufferChain>> RequestBody::read_input() {
+  if (undecoded_.empty()) return request_.exchange.read_body();
+  max_framing_size_ = decoder_->get_framing_size() + kChunkFramingBytesPerStep;
+  return return_after(request_.context.decoding_queue.wait_for_step(), std::exchange(undecoded_, {}));
 }
 
 Result<void> RequestBody::add_received_bytes(Result<BufferChain> received) {
   if (!received) return translate_read_error(received.error());
-  request_.ticket.record_progress(received->size());
-  received_size_ += received->size();
-  has_ended_ = received->empty() || received_size_ == request_.http.content_length;
+  const size_t input_size = received->size();
   if (decoder_) {
-    for (const Buffer& buffer : *received) ZS_TRY(decoder_->decode_buffer(buffer, pending_));
+    for (const Buffer& buffer : *received) {
+      ZS_ASSIGN(const size_t offset, decoder_->decode_buffer(buffer, pending_, max_framing_size_));
+      if (offset < buffer.size()) undecoded_.append(buffer.slice(offset, buffer.size() - offset));
+    }
   } else {
     pending_.append(*std::move(received));
   }
+  const size_t consumed_size = input_size - undecoded_.size();
+  request_.ticket.record_progress(consumed_size);
+  received_size_ += consumed_size;
+  has_ended_ = input_size == 0 || received_size_ == request_.http.content_length;
   compact_fragments(pending_);
   return {};
 }

@@ -43,6 +43,8 @@ class RequestBody final : public BodySource {
   // Reads until `pending_` has `length` bytes or the body ends.
   ReadyOrTask<Result<void>> receive_bytes(uint64_t length);
   Task<Result<void>> wait_for_bytes(ReadyOrTask<Result<BufferChain>> reading, uint64_t length);
+  // Returns `undecoded_` in a later step, or else the next bytes from the client.
+  ReadyOrTask<Result<BufferChain>> read_input();
   Result<void> add_received_bytes(Result<BufferChain> received);
   Task<Result<BufferChain>> wait_and_take_bytes(ReadyOrTask<Result<void>> receiving, size_t length);
   ReadyOrTask<Result<BufferChain>> take_bytes(size_t length);
@@ -55,6 +57,8 @@ class RequestBody final : public BodySource {
   bool has_ended_ = false;
   BufferChain pending_;
   std::unique_ptr<AwsChunkedDecoder> decoder_;
+  BufferChain undecoded_;
+  uint64_t max_framing_size_ = kChunkFramingBytesPerStep;  // Until the next step.
   std::optional<Sha256> payload_hash_;
   BodyHasher hasher_;
   BodyDigests digests_;  // Those that the client sent, until finish_body().

@@ -40,6 +40,41 @@ TEST_F(HttpServerFairnessTest, ManyPipeliningConnectionsDoNotLengthenAnIteration
   EXPECT_LE(count_requests_per_iteration(300, 20), 128);
 }
 
+TEST_F(HttpServerFairnessTest, BodiesOfTinyChunksAlternateWithBackgroundWork) {
+  constexpr size_t kConnectionCount = 8;
+  constexpr size_t kChunkCount = 5000;
+  constexpr std::string_view kChunk = "1\r\nx\r\n";
+  size_t started_count = 0;
+  size_t decoded_count = 0;
+  server = require_value(HttpServer::create(loop, options, [&](HttpExchange& exchange) -> Task<> {
+    decoded_count += require_value(co_await exchange.read_body()).size();
+    ++started_count;
+    co_await unblocked.wait();
+    while (const size_t size = require_value(co_await exchange.read_body()).size()) decoded_count += size;
+  }));
+  std::string text = "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  for (size_t index = 0; index < kChunkCount; ++index) text += kChunk;
+  std::vector<std::unique_ptr<Stream>> streams(kConnectionCount);
+  for (auto& stream : streams) {
+    stream = open_stream(server->get_address());
+    write_text(*stream, text + "0\r\n\r\n");
+  }
+  wait_until([&] { return started_count == kConnectionCount; });
+  constexpr size_t kMaxChunksPerStep = (kChunkFramingBytesPerStep / (kChunk.size() - 1)) + 1;
+  EXPECT_LE(decoded_count, kConnectionCount * kMaxChunksPerStep);
+
+  unblocked.notify_all();
+  const auto run_background_work = [&]() -> Task<> {
+    while (decoded_count < kConnectionCount * kChunkCount) {
+      const size_t previous_count = decoded_count;
+      co_await loop.wait_for_step();
+      EXPECT_LE(decoded_count - previous_count, kMaxChunksPerStep);
+    }
+  };
+  loop.run_task(run_background_work());
+  server.reset();
+}
+
 TEST_F(HttpServerFairnessTest, EmptyLinesCountAgainstTheHeadLimit) {
   const auto stream = open_stream(start_server());
   write_text(*stream, std::string(options.max_header_bytes + 1, '\n') + "GET / HTTP/1.1\r\n\r\n");

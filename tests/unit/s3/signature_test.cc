@@ -44,7 +44,8 @@ std::string decode_body(AwsChunkedDecoder decoder, std::string_view body, size_t
   BufferChain output;
   Result<void> result;
   for (size_t offset = 0; result && offset < body.size(); offset += read_size) {
-    result = decoder.decode_buffer(Buffer::copy_from(body.substr(offset, read_size)), output);
+    const Result<size_t> size = decoder.decode_buffer(Buffer::copy_from(body.substr(offset, read_size)), output);
+    if (!size) result = std::unexpected(size.error());
   }
   if (result) result = decoder.finish_input();
   return result ? output.to_string() : std::string(get_error_name(to_s3_error(result.error())));
