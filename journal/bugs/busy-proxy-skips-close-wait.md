@@ -10,6 +10,6 @@
 
 **Cost.** A mutation that is presigned, or whose client's or gateway's clock is wrong, now waits 0.3 s whenever it comes through a proxy or on a connection that was idle for 0.5 s.
 
-**What remains.** Behind a proxy, or on a new connection, a client's clock that is ahead by the delay, within 1.1 s, hides that delay. The request is then identical to a timely one.
+**What remains.** Behind a proxy, or on a new connection, a client's clock that is ahead by the delay, within 1.1 s, hides that delay. The request is then identical to a timely one, so only a wait of 0.3 s in every PUT and DELETE could cover it. That was not built.
 
-**Test.** `test_delayed_mutation_waits_for_its_close_after_any_earlier_request`.
+**Tests.** `test_delayed_mutation_waits_for_its_close_after_any_earlier_request`. `test_delay_that_a_fast_client_clock_hides_causes_a_wait_for_the_close` is the expected failure.

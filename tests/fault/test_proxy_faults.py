@@ -251,3 +251,14 @@ def test_request_whose_close_a_relay_withholds_does_not_execute(cluster, s3):
         read_response(connection)
     if list_keys(s3, BUCKET) == []:
         raise LateMutationError("the delayed DELETE removed the later object")
+
+
+@pytest.mark.xfail(strict=True, raises=LateMutationError, reason="journal/bugs/busy-proxy-skips-close-wait.md")
+def test_delay_that_a_fast_client_clock_hides_causes_a_wait_for_the_close(cluster):
+    """A request that is as late as its client's clock is ahead has the current time as its signing time."""
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    for _ in range(20):
+        start_time = time.monotonic()
+        assert client.send_request("DELETE", f"/{BUCKET}/key").status == 204
+        if time.monotonic() - start_time < MIN_CLOSE_WAIT_S:
+            raise LateMutationError("the DELETE executed without a wait")
