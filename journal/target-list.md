@@ -18,7 +18,9 @@ A starting target takes it from etcd. A new target is `joining`, and down in the
 | All earlier targets are declared lost | None is left to store it |
 
 Targets that register while others are joining share the next version. The first list is written once three failure domains have registered, and nobody waits for it.
-A rebuild believes the highest version among the drives with the same last rebuild, so a removed target is forgotten. It writes a version above all earlier ones.
+No target is added [while all gateways are stopped](bugs/refused-rebuild-lists-spare-target.md).
+A rebuild takes the highest version among the drives with the same last rebuild, and [each target of another list whose removal that version does not record](bugs/snapshot-reuses-list-version.md).
+It writes a version above all earlier ones.
 
 ## Alternatives, all rejected by reasoning
 

@@ -15,6 +15,18 @@ namespace {
 constexpr Duration kRequestTimeout = 1s;
 constexpr Duration kRetryInterval = 500ms;
 
+// Only gateways create replicas. While all are stopped, etcd may be a restored snapshot that awaits its rebuild, and
+// that rebuild would count each newly listed target as one that may have data.
+bool are_all_gateways_stopped(const ClusterState& state) {
+  bool has_gateway = false;
+  for (const auto& [id, member] : state.members) {
+    if (member.role != pb::NODE_ROLE_GATEWAY) continue;
+    if (member.liveness == Liveness::kUp && member.report_count > 0) return false;
+    has_gateway = true;
+  }
+  return has_gateway;
+}
+
 }  // namespace
 
 Task<Result<void>> TargetListPublisher::load_record() {
@@ -82,14 +94,16 @@ Task<Result<void>> TargetListPublisher::update_record() {
   }
   // Such a cluster has not yet stored anything.
   if (revision_ == 0 && domains.size() < kReplicaCount) co_return {};
-  *record.mutable_list() = make_target_list(record_.list().version() + 1, names);
+  *record.mutable_list() = make_next_target_list(record_.list(), names);
   co_return co_await write_record(std::move(record));
 }
 
 std::set<uint32_t> TargetListPublisher::list_registered_targets() const {
+  const bool defers_additions = are_all_gateways_stopped(state_);
   std::set<uint32_t> target_ids;
   for (const auto& [node_id, node] : state_.nodes) {
-    if (node.is_target()) target_ids.insert(target_ids.end(), node_id);
+    if (node.is_target() && !(defers_additions && is_target_joining(state_, node_id)))
+      target_ids.insert(target_ids.end(), node_id);
   }
   return target_ids;
 }
@@ -133,6 +147,9 @@ Task<> TargetListPublisher::deliver_list(uint32_t target_id) {
     if (has_error(reply, ErrorCode::kNotImplemented) || has_error(reply, ErrorCode::kNoSpace))
       record_outcome(Outcome::kUnable);
     if (has_error(reply, ErrorCode::kIoError)) record_outcome(Outcome::kFailed);
+    // If a standby reaches the target, this controller resigns, so that the new targets can join.
+    if (Member* member = find_value(state_.members, {.node_id = target_id}))
+      member->has_failed_call |= !reply && !record_.joining_target_ids().empty();
     if (!reply) co_await state_.environment.runtime.sleep_for(kRetryInterval);
   }
   pending_target_ids_.erase(target_id);

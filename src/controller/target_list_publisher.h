@@ -33,6 +33,7 @@ class TargetListPublisher {
   void install_record(pb::TargetListRecord record, int64_t revision);
   Task<Result<void>> write_record(pb::TargetListRecord record);
   Task<Result<void>> update_record();
+  // The targets that the next version has.
   std::set<uint32_t> list_registered_targets() const;
   bool has_serving_drive(uint32_t target_id) const;
   // Returns null unless the target's current process has answered for the current version.

@@ -116,7 +116,9 @@ Result<void> check_target_lists(const DriveSurvey& survey) {
   std::vector<SurveyedDrive> drives = list_surveyed_drives(survey);
   std::set<uint32_t> current_target_ids;
   for (const SurveyedDrive& entry : drives) {
-    if (entry.drive->target_list().version() == newest_lists.at(entry.get_last_rebuild_id())->version())
+    const pb::TargetList& list = entry.drive->target_list();
+    const pb::TargetList& newest = *newest_lists.at(entry.get_last_rebuild_id());
+    if (list.version() == newest.version() || !find_omitted_targets(list, newest).empty())
       current_target_ids.insert(entry.node->node_id());
   }
   // Neither a removed target nor a version before 0.3.0 receives the list.

@@ -6,6 +6,7 @@
 
 #include "cluster/admin_client.h"
 #include "cluster/coordinator_keys.h"
+#include "cluster/node_id.h"
 #include "protocol/target_methods.h"
 #include "rebuild/target_access.h"
 #include "rebuild/zone_inventory.h"
@@ -26,6 +27,30 @@ bool is_mounted(const pb::ClusterStatus::Node& node, const pb::DescribeDrivesRes
   return description.cluster_id() == cluster_id && std::ranges::all_of(description.drives(), is_reported);
 }
 
+// A target that has mounted drives has had no replica unless etcd also lists it, or has no list.
+Task<Result<std::set<std::string>>> read_recorded_target_names(Coordinator& coordinator) {
+  ZS_CO_ASSIGN(const auto records, co_await coordinator.read_prefix(kDriveGenerationsKeyPrefix));
+  ZS_CO_ASSIGN(const pb::TargetList list, co_await read_target_list(coordinator));
+  std::set<std::string> names;
+  for (const CoordinatorEntry& record : records) {
+    const std::string name = record.key.substr(std::string_view(kDriveGenerationsKeyPrefix).size());
+    if (list.version() == 0 || has_target(list, compute_node_id(name))) names.insert(name);
+  }
+  co_return names;
+}
+
+TargetNames merge_target_lists(const DriveSurvey& survey) {
+  TargetNames names;
+  const auto newest_lists = find_newest_lists(survey);
+  for (const auto& [rebuild_id, list] : newest_lists) add_listed_targets(names, *list);
+  for (const SurveyedDrive& entry : list_surveyed_drives(survey)) {
+    const pb::TargetList& newest = *newest_lists.at(entry.get_last_rebuild_id());
+    for (const auto& [target_id, name] : find_omitted_targets(entry.drive->target_list(), newest))
+      add_target_name(names, name);
+  }
+  return names;
+}
+
 }  // namespace
 
 Task<Result<DriveSurvey>> survey_drives(NodeEnvironment environment, uint64_t cluster_id) {
@@ -44,10 +69,8 @@ Task<Result<DriveSurvey>> survey_drives(NodeEnvironment environment, uint64_t cl
     co_return {};
   };
   ZS_CO_TRY(co_await run_concurrently(survey.status.nodes_size(), describe_target));
-  ZS_CO_ASSIGN(const auto records, co_await environment.coordinator.read_prefix(kDriveGenerationsKeyPrefix));
-  for (const CoordinatorEntry& record : records)
-    survey.recorded_target_names.insert(record.key.substr(std::string_view(kDriveGenerationsKeyPrefix).size()));
-  for (const auto& [rebuild_id, list] : find_newest_lists(survey)) add_listed_targets(survey.listed_targets, *list);
+  ZS_CO_ASSIGN(survey.recorded_target_names, co_await read_recorded_target_names(environment.coordinator));
+  survey.listed_targets = merge_target_lists(survey);
   co_return survey;
 }
 

@@ -37,8 +37,8 @@ struct SurveyedDrive {
 
 std::vector<SurveyedDrive> list_surveyed_drives(const DriveSurvey& survey);
 
-// The newest list omits only removed targets. But that of a rehearsal has a higher version than the later ones of the
-// original cluster, so there is one for each last rebuild id. The result points into `survey`.
+// The list of a rehearsal has a higher version than the later ones of the original cluster, so there is a newest one
+// for each last rebuild id. The result points into `survey`.
 std::map<uint64_t, const pb::TargetList*> find_newest_lists(const DriveSurvey& survey);
 
 // For an error message: the count, and the first names.

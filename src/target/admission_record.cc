@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/coordinator_keys.h"
+#include "cluster/target_list.h"
 #include "protocol/controller.pb.h"
 
 namespace zonestore {
@@ -24,11 +25,7 @@ Task<Result<void>> AdmissionRecord::read_keys(Coordinator& coordinator, std::str
     if (!rebuild_targets.ParseFromString(targets.value))
       co_return make_error(ErrorCode::kCorruption, "etcd key={} is malformed", kRebuildTargetsKey);
   }
-  ZS_CO_ASSIGN(const CoordinatorEntry list_entry, co_await coordinator.read_key(kTargetListKey));
-  pb::TargetListRecord list_record;
-  if (!list_record.ParseFromString(list_entry.value))
-    co_return make_error(ErrorCode::kCorruption, "etcd key={} is malformed", kTargetListKey);
-  target_list = list_record.list();
+  ZS_CO_ASSIGN(target_list, co_await read_target_list(coordinator));
   ZS_CO_ASSIGN(const CoordinatorEntry later_cluster_entry, co_await coordinator.read_key(kClusterKey));
   if (later_cluster_entry.revision != cluster_entry.revision)
     co_return make_error(ErrorCode::kConflict, "etcd key={} has just changed", kClusterKey);

@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
 #include "cluster/drive_replacements.h"
+#include "cluster/target_list.h"
 #include "target/drive_classifier.h"
 
 namespace zonestore {
@@ -417,13 +418,13 @@ pb::DescribeDrivesResponse DriveMounter::describe_drives() const {
   pb::DescribeDrivesResponse description;
   description.set_cluster_id(state_.cluster_id);
   description.mutable_drives()->Add(state_.identified_drives.begin(), state_.identified_drives.end());
-  std::set<std::pair<uint64_t, uint64_t>> described_versions;
+  std::set<std::pair<uint64_t, std::string>> described_lists;
   for (pb::DescribeDrivesResponse::Drive& drive : *description.mutable_drives()) {
     for (const auto& store : stores_) {
       if (store->get_drive_id() != drive.drive_id() || store->get_state() == pb::DRIVE_STATE_FOREIGN) continue;
       const pb::Superblock& superblock = store->get_superblock_log().get_superblock();
       const pb::TargetList& list = superblock.membership().target_list();
-      if (described_versions.emplace(get_last_rebuild_id(superblock), list.version()).second)
+      if (described_lists.emplace(get_last_rebuild_id(superblock), list.SerializeAsString()).second)
         *drive.mutable_target_list() = list;
     }
   }
@@ -464,6 +465,13 @@ Task<Result<void>> DriveMounter::store_rebuild_id() {
 
 Task<Result<void>> DriveMounter::store_target_list(pb::TargetList list) {
   if (state_.is_halted) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted");
+  for (const auto& store : stores_) {
+    const pb::TargetList& stored = store->get_superblock_log().get_superblock().membership().target_list();
+    if (!store->is_healthy() || stored.version() > list.version() || find_omitted_targets(stored, list).empty())
+      continue;
+    co_return make_error(ErrorCode::kConflict, "target_list_version={} omits targets that drive={} lists",
+                         list.version(), store->get_name());
+  }
   const auto has_list = [&](const std::unique_ptr<DriveStore>& store) {
     return store->is_healthy() &&
            store->get_superblock_log().get_superblock().membership().target_list().version() >= list.version();

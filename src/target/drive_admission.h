@@ -55,7 +55,8 @@ class DriveMounter {
   Task<Result<void>> reformat_drive(DriveStore& store);
   // Gives the serving drives a new generation if they lack the id of etcd's last rebuild. It fails during a halt.
   Task<Result<void>> store_rebuild_id();
-  // See pb::StoreTargetListRequest. Errors: kUnavailable during a halt; kNoSpace or kIoError if no drive stores it.
+  // See pb::StoreTargetListRequest. Errors: kUnavailable during a halt; kNoSpace or kIoError if no drive stores it;
+  // kConflict if `list` would replace one from which it does not descend.
   Task<Result<void>> store_target_list(pb::TargetList list);
   // Requires: no segment needs a replica on the drives of State::absent_drive_ids.
   Task<> forget_absent_drives();

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "cluster/target_list.h"
 #include "protocol/target_methods.h"
 
 namespace zonestore {
@@ -87,8 +88,9 @@ bool DriveClassifier::has_other_history(const pb::Superblock& superblock) const 
 bool DriveClassifier::is_ahead(const pb::Superblock& superblock) const {
   const auto& rebuild_ids = superblock.membership().rebuild_ids();
   if (get_last_rebuild_id(superblock) == record_.rebuild_id) {
+    const pb::TargetList& list = superblock.membership().target_list();
     return superblock.confirmed_generation() > record_.generations.generation() ||
-           superblock.membership().target_list().version() > record_.target_list.version();
+           list.version() > record_.target_list.version() || !find_omitted_targets(list, record_.target_list).empty();
   }
   return record_.rebuild_id == 0 || absl::c_linear_search(rebuild_ids, record_.rebuild_id);
 }

@@ -18,8 +18,11 @@ using Nodes = std::span<Node* const>;
 // The cluster has had three targets so far, which is the count that the operator passes.
 class ExpansionTest : public RebuildTest {
  protected:
-  ExpansionTest()
-      : RebuildTest({.target_count = 6, .stopped_target_count = 3, .failure_domain_count = 6, .drive_count = 1}) {
+  explicit ExpansionTest(size_t spare_count = 0)
+      : RebuildTest({.target_count = 6 + spare_count,
+                     .stopped_target_count = 3 + spare_count,
+                     .failure_domain_count = 6 + spare_count,
+                     .drive_count = 1}) {
     options.target_count = old_targets.size();
     options.target_timeout = 5s;
     append_chunks(1);
@@ -85,7 +88,7 @@ class ExpansionTest : public RebuildTest {
   }
 
   const Nodes old_targets = Nodes(cluster.get_nodes(Role::kTarget)).first(3);
-  const Nodes new_targets = Nodes(cluster.get_nodes(Role::kTarget)).last(3);
+  const Nodes new_targets = Nodes(cluster.get_nodes(Role::kTarget)).subspan(3, 3);
   const Nodes gateways = cluster.get_nodes(Role::kGateway);
   const testing::Matcher<std::string> names_new_targets =
       AllOf(HasSubstr("target3"), HasSubstr("target4"), HasSubstr("target5"));
@@ -266,6 +269,88 @@ TEST_F(ExpansionTest, EmptyDrivesSupplyTheDomainOfTargetsWithoutReplicas) {
   ASSERT_THAT(expect_rebuild().incomplete_domains, SizeIs(1));
   start_nodes(gateways);
   expect_complete_trip();
+}
+
+// The last two targets first start after etcd was restored from a snapshot.
+class SpareTargetTest : public ExpansionTest {
+ protected:
+  SpareTargetTest() : ExpansionTest(/*spare_count=*/2) {}
+
+  // The restored etcd lists each of `spares` in a further version while only a target runs that missed the expansion.
+  void expect_rebuild_after_reused_versions(Nodes spares) {
+    stop_nodes(old_targets.first(1));
+    CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
+    start_nodes(new_targets);
+    ASSERT_TRUE(append_to_new_targets());
+    const uint64_t stored_version = read_list_version();
+    stop_nodes(cluster.get_nodes(Role::kTarget));
+    lose_coordinator(std::move(snapshot));
+    start_nodes(old_targets.first(1));
+    for (size_t index = 0; index < spares.size(); ++index) start_nodes(spares.subspan(index, 1));
+    ASSERT_EQ(read_list_version(), stored_version + spares.size() - 1);
+    stop_nodes(gateways);
+    start_nodes(old_targets);
+    ASSERT_THAT(read_value(kHaltKey), HasSubstr("etcd was lost or restored"));
+    options.declares_loss = true;
+    ASSERT_THAT(get_rebuild_error(), names_new_targets);
+    lose_coordinator();
+    ASSERT_THAT(get_rebuild_error(), names_new_targets);
+    start_nodes(new_targets);
+    expect_rebuild();
+    start_nodes(gateways);
+    expect_complete_trip();
+  }
+
+  uint64_t read_list_version() {
+    pb::TargetListRecord record;
+    EXPECT_TRUE(record.ParseFromString(read_value(kTargetListKey)));
+    return record.list().version();
+  }
+
+  // Two of five targets are destroyed, and the empty drive of a spare one counts as a third failure domain.
+  void run_refused_rebuild() {
+    start_nodes(new_targets.first(2));
+    append_chunks(1);
+    stop_nodes(gateways);
+    for (Node* target : new_targets.first(2)) destroy_target(*target);
+    lose_coordinator(cluster.get_coordinator_store().get_snapshot());
+    start_nodes(spare_targets.first(1));
+    options.target_count = 5;
+    options.halts_cluster = true;
+    options.declares_loss = true;
+    ASSERT_THAT(get_rebuild_error(), HasSubstr("missing in up to 3 failure domains"));
+    stop_nodes(spare_targets);
+    simulator.run_for(5s);
+  }
+
+  void expect_spare_to_join_after_rebuild() {
+    ASSERT_THAT(expect_rebuild().incomplete_domains, SizeIs(2));
+    start_nodes(spare_targets.first(1));
+    start_nodes(gateways);
+    expect_complete_trip();
+    stop_nodes(old_targets.first(1));
+    append_chunks(1);
+    EXPECT_GT(count_written_zones(*spare_targets[0]), 1);
+  }
+
+  const Nodes spare_targets = Nodes(cluster.get_nodes(Role::kTarget)).last(2);
+};
+
+TEST_F(SpareTargetTest, ListWithTheSameVersionHidesNoTarget) {
+  expect_rebuild_after_reused_versions(spare_targets.first(1));
+}
+
+TEST_F(SpareTargetTest, ListWithAHigherVersionHidesNoTarget) { expect_rebuild_after_reused_versions(spare_targets); }
+
+TEST_F(SpareTargetTest, RefusedRebuildSucceedsWithoutIt) {
+  run_refused_rebuild();
+  expect_spare_to_join_after_rebuild();
+}
+
+TEST_F(SpareTargetTest, RefusedRebuildSucceedsWithAnEmptyEtcd) {
+  run_refused_rebuild();
+  lose_coordinator();
+  expect_spare_to_join_after_rebuild();
 }
 
 }  // namespace

@@ -26,8 +26,9 @@ class TargetListTest : public ControllerFixture {
     };
   }
 
-  bool wait_until_joined(const std::string& name) {
-    return wait_until([&] { return get_view().get_replica_state(make_replica(name)) == ReplicaState::kHealthy; }, 5s);
+  bool wait_until_joined(const std::string& name, Duration timeout = 5s) {
+    return wait_until([&] { return get_view().get_replica_state(make_replica(name)) == ReplicaState::kHealthy; },
+                      timeout);
   }
 };
 
@@ -49,6 +50,18 @@ TEST_F(TargetListTest, ReplacementJoinsOnceTheLastSurvivorListsIt) {
   kill_node("target-1");
   start_target("added", "added");
   EXPECT_TRUE(wait_until_joined("added"));
+}
+
+TEST_F(TargetListTest, ControllerThatCannotDeliverTheListResigns) {
+  start_cluster({.target_count = 3, .controller_count = 3});
+  enable_storing();
+  network_.select_fault = [controller = get_active_controller()](const std::string& sender, const std::string& receiver,
+                                                                 uint16_t) {
+    return sender == controller && receiver == "target-0" ? Fault::kDropRequest : Fault::kNone;
+  };
+  kill_node("target-2");
+  start_target("added", "added");
+  EXPECT_TRUE(wait_until_joined("added", 15s));
 }
 
 TEST_F(TargetListTest, TargetJoinsOthersOfAnEarlierVersion) {
