@@ -247,7 +247,7 @@ class RandomRun {
                             add_option(options.ignores_missing_targets, "--ignore-missing-targets")))
         continue;
       // etcd may have been lost before every target had seen the end of the previous rebuild.
-      if ((repeats_rebuild || has_drive_without_superblock()) &&
+      if ((repeats_rebuild || names_drive_without_superblock(report.error().message)) &&
           add_option(options.accepts_old_drives, "--accept-old-drives"))
         continue;
       simulator_.report_violation("the rebuild failed: " + report.error().message);
@@ -256,10 +256,11 @@ class RandomRun {
   }
 
   // Such a drive cannot show which rebuilds it has had.
-  bool has_drive_without_superblock() const {
-    return std::ranges::any_of(list_serving_drives(), [](const TargetDrive& entry) {
-      return std::ranges::any_of(entry.first->target->make_report().drives(), [](const pb::DriveReport& drive) {
-        return drive.state() == pb::DRIVE_STATE_HEALTHY && drive.generation() == 0;
+  bool names_drive_without_superblock(std::string_view refusal) const {
+    return std::ranges::any_of(list_serving_drives(), [&](const TargetDrive& entry) {
+      return std::ranges::any_of(entry.first->target->make_report().drives(), [&](const pb::DriveReport& drive) {
+        return drive.state() == pb::DRIVE_STATE_HEALTHY && drive.generation() == 0 &&
+               refusal.contains(" of " + entry.first->process.get_name());
       });
     });
   }

@@ -508,6 +508,8 @@ TEST_F(DriveIdentityTest, RebuildRefusesUnmountedTargetsThatTheSnapshotPredates)
         {.writes = {{.key = kDriveGenerationsKeyPrefix + name}, {.key = make_node_key(compute_node_id(name))}}}));
     images.emplace(target, exchange_drive(*target));
   }
+  // With the current list, the controller would take the deleted keys for a removal.
+  ASSERT_TRUE(cluster.get_coordinator_store().commit_transaction({.writes = {{.key = kTargetListKey}}}));
   lose_coordinator_and([] {}, cluster.get_coordinator_store().get_snapshot(), /*starts_gateways=*/false);
   restart_target(*added_targets[0]);
   options.halts_cluster = true;
@@ -516,7 +518,6 @@ TEST_F(DriveIdentityTest, RebuildRefusesUnmountedTargetsThatTheSnapshotPredates)
   lose_coordinator_and([&] {
     for (Node* target : added_targets) exchange_drive(*target, images.at(target));
   });
-  options.accepts_old_drives = true;  // The controller may have taken the deleted keys for a removal.
   expect_rebuild();
   expect_healthy_cluster();
 }
