@@ -17,19 +17,28 @@ constexpr Duration kQueryTimeout = 2s;
 // Gateway threads have connections to targets on the append lane anyway.
 constexpr RpcMethod<pb::ProbeNodeRequest, pb::ProbeNodeResponse> kReadTime{kProbeNode.id, RpcLane::kAppend};
 
-// Returns random targets in different failure domains outside `excluded_domains` and `pending_ids`.
+// Returns up to `max_count` random targets in different failure domains outside `excluded_domains` and `pending_ids`.
 std::vector<const TargetInfo*> select_targets(const ClusterView& view, std::set<std::string> excluded_domains,
-                                              const std::set<uint32_t>& pending_ids, uint64_t random) {
+                                              const std::set<uint32_t>& pending_ids, size_t max_count,
+                                              uint64_t random) {
   std::vector<const TargetInfo*> candidates;
   for (const auto& [target_id, target] : view.get_targets()) {
     if (target.is_up && !pending_ids.contains(target_id)) candidates.push_back(&target);
   }
   std::vector<const TargetInfo*> selected;
-  for (size_t index = 0; index < candidates.size() && selected.size() < kQueriedDomainCount; ++index) {
+  for (size_t index = 0; index < candidates.size() && selected.size() < max_count; ++index) {
     const TargetInfo* target = candidates[(random + index) % candidates.size()];
     if (excluded_domains.insert(target->failure_domain).second) selected.push_back(target);
   }
   return selected;
+}
+
+size_t count_up_domains(const ClusterView& view) {
+  std::set<std::string_view> domains;
+  for (const auto& [target_id, target] : view.get_targets()) {
+    if (target.is_up) domains.insert(target.failure_domain);
+  }
+  return domains.size();
 }
 
 }  // namespace
@@ -78,10 +87,18 @@ Task<uint32_t> ClockCheck::query_targets() {
     answered.notify_all();
   };
   TaskScope scope;
-  for (TimePoint send_time = runtime.get_time(); later_times_ms.size() < kAgreeingDomainCount;) {
+  for (TimePoint send_time = runtime.get_time();;) {
+    size_t queried_count = kQueriedDomainCount;
+    if (later_times_ms.size() >= kAgreeingDomainCount) {
+      // A time that the reference time does not confirm must be shown not to exceed the median.
+      if ((std::ranges::min(later_times_ms) - runtime.get_max_unix_time_ms()) * 1ms < kTimeResolution) break;
+      queried_count = count_up_domains(view_);
+      if (2 * later_times_ms.size() >= queried_count) break;
+    }
     if (answered_domains.size() - later_times_ms.size() >= kAgreeingDomainCount) co_return 0;
     if (runtime.get_time() >= send_time) {
-      for (const TargetInfo* target : select_targets(view_, answered_domains, pending_ids, runtime.generate_random()))
+      for (const TargetInfo* target :
+           select_targets(view_, answered_domains, pending_ids, queried_count, runtime.generate_random()))
         scope.spawn(query_target(target->target_id, target->address, target->failure_domain));
       send_time = runtime.get_time() + kHedgeDelay;
     }

@@ -19,7 +19,7 @@ class ClockCheck {
   bool is_answered(uint64_t query_number) const { return query_number <= answered_query_number_; }
   // Errors: kUnavailable.
   Task<Result<void>> wait_for_answer(uint64_t query_number, TimePoint deadline);
-  // Returns a Unix time that targets in two failure domains have reached, or 0 if two were not ahead of the local
+  // Returns a Unix time that the median of the failure domains has reached, or 0 if two were not ahead of the local
   // clock.
   uint32_t get_answer_s() const { return answer_s_; }
 

@@ -49,6 +49,7 @@ class RangeClient {
 
   struct Owner {
     std::string address;
+    bool is_on_this_host = false;
     MutationFence::OwnerState fence_state;
     // Requests without a payload have their own credits, because writes may wait for free zones.
     Lane payloads;

@@ -10,9 +10,9 @@ constexpr Duration kMinExpiryAge = kDayLength - 1s;
 // One host has a wrong wall clock. It runs the range's owner, the controller and a target.
 class ClockSkewTest : public ScenarioTest, public testing::WithParamInterface<size_t> {
  protected:
-  ClockSkewTest()
-      : ScenarioTest({.target_count = 3,
-                      .failure_domain_count = 3,
+  explicit ClockSkewTest(size_t domain_count = 3)
+      : ScenarioTest({.target_count = domain_count,
+                      .failure_domain_count = domain_count,
                       .gateway{.maintenance{.lifecycle{.interval = 1s, .day_length = kDayLength}}}}) {
     min_expiry_age = kMinExpiryAge;
     EXPECT_TRUE(run_task(client.enable_expiry(kMainBucket)));
@@ -24,11 +24,13 @@ class ClockSkewTest : public ScenarioTest, public testing::WithParamInterface<si
     }
   }
 
-  void put_expiring_object() {
+  void put_expiring_object() { put_expiring_object(trip); }
+  void put_expiring_object(const ObjectName& name, Node* gateway = nullptr) {
     const uint64_t id = client.allocate_id();
     Request request{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 100)};
     request.tags = {.id = id, .matches_expiry_rule = true};
-    run_task(retry_until_definite("put an object", 10s, [&] { return client.execute_request(trip, request); }));
+    run_task(retry_until_definite("put an object", 10s,
+                                  [&] { return client.execute_request(name, request, {.gateway = gateway}); }));
   }
 
   void expect_expiry_after_one_day() {
@@ -79,6 +81,28 @@ TEST_P(ClockSkewTest, TargetWhoseClockIsAheadDoesNotPostponeTheExpiry) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, ClockSkewTest, testing::Values(0, 1, 2));
+
+class SixDomainClockSkewTest : public ClockSkewTest {
+ protected:
+  SixDomainClockSkewTest() : ClockSkewTest(/*domain_count=*/6) {}
+};
+
+TEST_F(SixDomainClockSkewTest, TwoClocksThatAreAheadPostdateNoWrite) {
+  constexpr Duration kOffset = 48h;
+  const std::span<Node* const> targets = cluster.get_nodes(Role::kTarget);
+  std::vector<ObjectName> names;
+  targets[0]->process.set_wall_clock_offset(kOffset);
+  for (Node* target : targets.subspan(1)) {
+    target->process.set_wall_clock_offset(kOffset);
+    for (int count = 0; count < 20; ++count) {
+      names.push_back({kMainBucket, std::to_string(names.size())});
+      put_expiring_object(names.back(), &get_gateway(/*is_owner=*/true));
+    }
+    target->process.set_wall_clock_offset(0h);
+  }
+  simulator.run_for(kDayLength + 5s);
+  for (const ObjectName& name : names) ASSERT_EQ(run_task(client.get_object(name)).outcome, Outcome::kNotFound);
+}
 
 }  // namespace
 }  // namespace zonestore::simulation

@@ -51,6 +51,24 @@ class LateMutationTest : public ScenarioTest {
     owner->process.resume_process();
   }
 
+  void set_all_links(const Node* gateway, LinkState state) {
+    for (Node& node : cluster.get_nodes()) {
+      if (&node != gateway) cluster.get_network().set_link_state(gateway->process, node.process, state);
+    }
+  }
+
+  void hold_put_in_isolation(Node* gateway) {
+    append_through(gateway);
+    crash_controllers();
+    set_all_links(gateway, LinkState::kBuffering);
+    start_task(scope, [this, gateway]() -> Task<> {
+      const uint64_t id = client.allocate_id();
+      const Request put{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 1)};
+      response = co_await client.execute_request(trip, put, {gateway});
+    });
+    simulator.run_for(1s);
+  }
+
   void expect_no_effect() {
     simulator.run_for(2s);
     EXPECT_TRUE(scope.empty());
@@ -99,23 +117,16 @@ TEST_F(LateMutationTest, IsolatedGatewayDoesNotConfirmItsForwardedMutation) {
   expect_no_effect();
 }
 
-TEST_F(LateMutationTest, GatewayNoticesItsIsolationWhileAWriteAwaitsTheTime) {
-  append_through(forwarder);
-  crash_controllers();
-  const auto set_links = [&](LinkState state) {
-    for (Node& node : cluster.get_nodes()) {
-      if (&node != forwarder) cluster.get_network().set_link_state(forwarder->process, node.process, state);
-    }
-  };
-  set_links(LinkState::kBuffering);
-  start_task(scope, [this]() -> Task<> {
-    const uint64_t id = client.allocate_id();
-    const Request put{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 1)};
-    response = co_await client.execute_request(trip, put, {forwarder});
-  });
-  simulator.run_for(1s);
+TEST_F(LateMutationTest, GatewayNoticesItsIsolationWhileItForwardsAPut) {
+  hold_put_in_isolation(forwarder);
   append_through(owner);
-  set_links(LinkState::kConnected);
+  set_all_links(forwarder, LinkState::kConnected);
+  expect_no_effect();
+}
+
+TEST_F(LateMutationTest, OwnerNoticesItsIsolationWhileAWriteAwaitsTheTime) {
+  hold_put_in_isolation(owner);
+  set_all_links(owner, LinkState::kConnected);
   expect_no_effect();
 }
 

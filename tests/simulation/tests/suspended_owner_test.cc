@@ -54,5 +54,19 @@ TEST_F(SuspendedOwnerTest, DirectWriteDoesNotExpireEarly) {
   EXPECT_EQ(put_after_suspension_and_get(/*is_sent_to_owner=*/true), Outcome::kSucceeded);
 }
 
+using ForwardedWriteTest = ScenarioTest;
+
+TEST_F(ForwardedWriteTest, NeedsNoLinkFromTheSenderToTargets) {
+  append_chunks(1);
+  Node& forwarder = get_gateway(/*is_owner=*/false);
+  ASSERT_EQ(append_chunk({.gateway = &forwarder}).outcome, Outcome::kSucceeded);
+  for (const Node* target : cluster.get_nodes(Role::kTarget))
+    cluster.get_network().set_link_state(forwarder.process, target->process, LinkState::kDropping);
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_EQ(append_chunk({.gateway = &forwarder}).outcome, Outcome::kSucceeded);
+    simulator.run_for(1s);
+  }
+}
+
 }  // namespace
 }  // namespace zonestore::simulation
