@@ -21,6 +21,7 @@ If two failure domains are at least 1 s ahead, it gets the earlier of their time
 | Wait for the answer without recording its absence | A gateway missed its own isolation of 1 s, and a PUT then replaced a later append |
 | Query also if the owner is on another host, whose clock has kept running | An independent tester (a model) partitioned a gateway without ranges from the targets. It stayed ready, and 28 of 407 appends through a proxy took over 10 s. Now 0 of 1,339 do, with a loopback address for each gateway |
 | Believe any two domains | The same tester set the clocks of two of seven targets a year ahead, and 28 of 100 PUTs got that date and outlived their lifecycle rule. Now 0 of 300 do |
+| Copy the request for each new date | The same tester found by reading that a retry then freed the key that its attempt still used. It has no test, because no effect was observed |
 
 A stopped clock cannot tell that a heartbeat is old. A correction after the commit is lost if the owner fails first, so the query precedes the write.
 
