@@ -5,7 +5,6 @@
 #include "base/crc.h"
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
-#include "gateway/catalog_guard.h"
 #include "gateway/range_client.h"
 #include "protocol/keys.h"
 
@@ -28,12 +27,16 @@ std::unexpected<Error> make_write_error(const Error& error) {
   return make_error(ErrorCode::kUnknownOutcome, "etcd did not confirm the change of the bucket: {}", error.message);
 }
 
-Task<Result<void>> log_confirmed_definition(Coordinator& coordinator, RangeClient& ranges, const pb::Bucket& bucket) {
-  ZS_CO_ASSIGN(const std::optional<uint64_t> logged_version, co_await read_logged_version(ranges, bucket));
-  if (logged_version >= bucket.settings_version()) co_return {};
-  // An interrupted creation may not have logged the catalog's version. A snapshot without the bucket would then pass.
-  if (!logged_version) ZS_CO_TRY(co_await confirm_catalog_version(coordinator, ranges));
-  co_return co_await log_definition(ranges, bucket);
+// Returns a settings_version that has committed. Unless `needs_settings`, any earlier definition suffices.
+Task<Result<uint64_t>> log_confirmed_definition(Coordinator& coordinator, RangeClient& ranges, const pb::Bucket& bucket,
+                                                bool needs_settings) {
+  ZS_CO_ASSIGN(const LoggedVersions logged, co_await read_logged_versions(ranges, bucket));
+  if (logged.committed >= bucket.settings_version()) co_return bucket.settings_version();
+  if (logged.committed && !needs_settings) co_return *logged.committed;
+  // An interrupted change may not have logged the catalog's version. A snapshot without the change would then pass.
+  ZS_CO_TRY(co_await confirm_catalog_version(coordinator, ranges));
+  ZS_CO_TRY(co_await log_definition(ranges, bucket, logged));
+  co_return bucket.settings_version();
 }
 
 }  // namespace
@@ -53,13 +56,13 @@ std::vector<BucketCatalog::BucketPointer> BucketCatalog::list_cached_buckets() c
 Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::load_bucket(std::string name, bool is_hint) {
   ZS_CO_ASSIGN(const Entry entry, co_await read_entry(std::move(name)));
   if (is_hint) co_return entry.bucket;
-  ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
+  ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_, CatalogDependency::kNoChange));
   ZS_CO_TRY(co_await ensure_recorded(entry.bucket));
   co_return entry.bucket;
 }
 
 Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets() {
-  ZS_CO_ASSIGN(std::vector<pb::Bucket> buckets, co_await read_all_entries());
+  ZS_CO_ASSIGN(std::vector<pb::Bucket> buckets, co_await read_all_entries(CatalogDependency::kRemovals));
   for (auto bucket = buckets.begin(); bucket != buckets.end();) {
     std::vector<Task<Result<void>>> recordings;
     for (; bucket != buckets.end() && recordings.size() < kMaxConcurrentRecordings; ++bucket) {
@@ -79,13 +82,13 @@ Task<Result<void>> BucketCatalog::refresh_cache() {
   co_return {};
 }
 
-Task<Result<std::vector<pb::Bucket>>> BucketCatalog::read_all_entries() {
+Task<Result<std::vector<pb::Bucket>>> BucketCatalog::read_all_entries(CatalogDependency dependency) {
   const uint64_t read_number = ++read_count_;
   // A creation with a lower read_number may commit after this read, so only these entries can be found deleted.
   const std::vector<BucketPointer> earlier_buckets = list_cached_buckets();
   const auto stored = co_await coordinator_.read_buckets();
   if (!stored) co_return make_read_error(stored.error());
-  ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
+  ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_, dependency));
   last_full_read_number_ = std::max(last_full_read_number_, read_number);
   std::vector<pb::Bucket> buckets;
   for (const CoordinatorEntry& stored_entry : *stored) {
@@ -169,16 +172,17 @@ bool BucketCatalog::has_recorded_settings(const pb::Bucket& bucket) const {
   return bucket_id == bucket.bucket_id() && settings_version >= bucket.settings_version();
 }
 
-Task<Result<void>> BucketCatalog::record_bucket(BucketPointer bucket) {
+Task<Result<void>> BucketCatalog::record_bucket(BucketPointer bucket, bool needs_settings) {
   ZS_PROBE("bucket.recording_started");
-  const Result<void> response = co_await log_confirmed_definition(coordinator_, ranges_, *bucket);
+  const Result<uint64_t> response = co_await log_confirmed_definition(coordinator_, ranges_, *bucket, needs_settings);
   // A deletion records the bucket before it closes any range.
   if (!has_error(response, ErrorCode::kBucketClosed)) ZS_CO_TRY(response);
   if (const auto entry = entries_.find(bucket->name()); entry != entries_.end()) {
     entry->second.recorded_bucket_id = bucket->bucket_id();
-    if (response) entry->second.recorded_settings = {bucket->bucket_id(), bucket->settings_version()};
+    if (response) entry->second.recorded_settings = {bucket->bucket_id(), *response};
   }
-  co_return response;
+  ZS_CO_TRY(response);
+  co_return {};
 }
 
 Task<Result<void>> BucketCatalog::ensure_recorded(BucketPointer bucket) {
@@ -207,7 +211,7 @@ Task<Result<void>> BucketCatalog::ensure_recorded(BucketPointer bucket) {
 
 Task<> BucketCatalog::run_shared_recording(BucketPointer bucket) {
   const auto recording = recordings_.find({bucket->bucket_id(), bucket->generation()});
-  recording->second->result = co_await record_bucket(bucket);
+  recording->second->result = co_await record_bucket(bucket, /*needs_settings=*/false);
   recording->second->ended.notify_all();
   recordings_.erase(recording);
 }
@@ -243,7 +247,7 @@ Task<Result<int64_t>> BucketCatalog::commit_change(CoordinatorTransaction transa
 Task<Result<BucketCatalog::Entry>> BucketCatalog::read_entry(std::string name) {
   Result<Entry> entry = co_await run_with_timeout(runtime_, kRequestHoldTimeout, read_entry_in_turn(std::move(name)));
   if (!entry && entry.error().code != ErrorCode::kNoSuchBucket) co_return make_read_error(entry.error());
-  if (!entry) ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
+  if (!entry) ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_, CatalogDependency::kRemovals));
   co_return entry;
 }
 

@@ -8,6 +8,7 @@
 
 #include "cluster/catalog_revision.h"
 #include "cluster/coordinator.h"
+#include "gateway/catalog_guard.h"
 #include "protocol/object.pb.h"
 #include "range/key_locks.h"
 #include "runtime/task_scope.h"
@@ -49,8 +50,9 @@ class BucketCatalog {
   // Called after kBucketClosed. Returns the current definition, first cancelling a deletion that has not finished.
   Task<Result<BucketPointer>> reopen_bucket(BucketPointer closed);
 
-  // Logs the definition in the bucket's first range, from which etcd can be rebuilt.
-  Task<Result<void>> record_bucket(BucketPointer bucket);
+  // Logs the definition in the bucket's first range, from which etcd can be rebuilt. Unless `needs_settings`, an
+  // earlier definition suffices.
+  Task<Result<void>> record_bucket(BucketPointer bucket, bool needs_settings = true);
   // True if this thread knows that a definition of the bucket has been logged.
   bool is_recorded(const pb::Bucket& bucket) const;
   // The same for a definition with these or later settings.
@@ -77,7 +79,7 @@ class BucketCatalog {
   Task<> run_shared_recording(BucketPointer bucket);
   // Requires: the first comparison is that of the bucket's key.
   Task<Result<int64_t>> commit_change(CoordinatorTransaction transaction, Precondition precondition);
-  Task<Result<std::vector<pb::Bucket>>> read_all_entries();
+  Task<Result<std::vector<pb::Bucket>>> read_all_entries(CatalogDependency dependency = CatalogDependency::kAllChanges);
   Task<Result<Entry>> read_entry(std::string name);
   Task<Result<Entry>> read_entry_in_turn(std::string name);
   // Stores the result of `modify`, unless it returns false.

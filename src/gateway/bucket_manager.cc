@@ -10,6 +10,7 @@ namespace zonestore {
 namespace {
 
 constexpr uint64_t kMaxConcurrentRangeRequests = 32;
+constexpr Duration kDomainCheckInterval = 100ms;
 // Lifecycle rules free space, so they may use a full cluster's reserve. Together they stay within half of the margin
 // that a checkpoint leaves in its segment.
 constexpr uint64_t kZoneBytesPerLifecycleByte = 12;
@@ -79,6 +80,7 @@ Task<Result<void>> BucketManager::update_bucket(std::string name, std::function<
       ZS_CO_TRY(admitted);
     }
   }
+  ZS_CO_TRY(co_await check_failure_domains(current->bucket_id()));
   ZS_CO_ASSIGN(const auto bucket, co_await catalog_.update_settings(std::move(name), std::move(modify), check_caller,
                                                                     max_lifecycle_bytes));
   Result<void> completion = co_await record_bucket(bucket);
@@ -92,6 +94,7 @@ Task<Result<void>> BucketManager::delete_bucket(std::string name, const Caller* 
   const TimePoint deadline = environment_.runtime.get_time() + kRequestHoldTimeout;
   while (environment_.runtime.get_time() < deadline) {
     ZS_CO_ASSIGN(const auto bucket, co_await catalog_.load_bucket(name));
+    ZS_CO_TRY(co_await check_failure_domains(bucket->bucket_id()));
     pb::RangeRequest request;
     request.set_bucket_generation(bucket->generation());
     request.set_close_bucket(true);
@@ -146,6 +149,19 @@ Task<Result<void>> BucketManager::admit_definition(uint64_t bucket_id, size_t by
   const Result<pb::RangeResponse> response = co_await ranges_.send_request(request);
   if (response || is_unknown_to_owner(response.error())) co_return {};
   co_return std::unexpected(response.error());
+}
+
+Task<Result<void>> BucketManager::check_failure_domains(uint64_t bucket_id) {
+  const TimePoint deadline = environment_.runtime.get_time() + kRequestHoldTimeout;
+  while (!targets_.can_place_segment(pb::ZONE_CLASS_LOG) && !targets_.lacks_zones(pb::ZONE_CLASS_LOG)) {
+    if (environment_.runtime.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "a change of bucket_id={:016x} needs responsive targets in three failure domains",
+                           bucket_id);
+    }
+    co_await environment_.runtime.sleep_for(kDomainCheckInterval);
+  }
+  co_return {};
 }
 
 Task<Result<void>> BucketManager::record_bucket(BucketCatalog::BucketPointer bucket) {

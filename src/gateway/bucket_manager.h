@@ -34,6 +34,9 @@ class BucketManager {
   // too. It asks the range of `bucket_id`, whose reserved zones the change must then use. Errors: those of
   // WriteAdmission::admit_write().
   Task<Result<void>> admit_definition(uint64_t bucket_id, size_t byte_count);
+  // Holds, and then refuses, a change that no range could log. It would stop the reads that depend on it.
+  // Errors: kUnavailable.
+  Task<Result<void>> check_failure_domains(uint64_t bucket_id);
   // Logs the definition, first cancelling a deletion that has closed the bucket. Errors: kNoSuchBucket, kUnavailable.
   Task<Result<void>> record_bucket(BucketCatalog::BucketPointer bucket);
   // Tells all ranges of removed buckets to free their tombstones, which an interrupted delete_bucket() has not done.

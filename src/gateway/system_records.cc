@@ -1,6 +1,5 @@
 #include "gateway/system_records.h"
 
-#include "gateway/catalog_guard.h"
 #include "gateway/range_client.h"
 #include "protocol/keys.h"
 #include "protocol/list_entries.h"
@@ -55,8 +54,8 @@ Task<Result<void>> SystemRecords::remove_record(std::string name) {
   co_return {};
 }
 
-Task<Result<void>> SystemRecords::confirm_coordinator() {
-  return confirm_catalog_version(environment_.coordinator, ranges_);
+Task<Result<void>> SystemRecords::confirm_coordinator(CatalogDependency dependency) {
+  return confirm_catalog_version(environment_.coordinator, ranges_, dependency);
 }
 
 bool SystemRecords::is_owned_locally() const {

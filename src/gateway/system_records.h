@@ -5,6 +5,7 @@
 
 #include "cluster/cluster_view.h"
 #include "cluster/node_environment.h"
+#include "gateway/catalog_guard.h"
 
 namespace zonestore {
 
@@ -20,7 +21,7 @@ class RecordStore {
   virtual Task<Result<void>> add_record(std::string name) = 0;
   virtual Task<Result<void>> remove_record(std::string name) = 0;
   // See confirm_catalog_version().
-  virtual Task<Result<void>> confirm_coordinator() = 0;
+  virtual Task<Result<void>> confirm_coordinator(CatalogDependency dependency) = 0;
   // Whether this thread owns the first range. That selects one thread for periodic work, without mutual exclusion.
   virtual bool is_owned_locally() const = 0;
 };
@@ -34,7 +35,7 @@ class SystemRecords final : public RecordStore {
   Task<Result<std::vector<std::string>>> list_records(std::string prefix) override;
   Task<Result<void>> add_record(std::string name) override;
   Task<Result<void>> remove_record(std::string name) override;
-  Task<Result<void>> confirm_coordinator() override;
+  Task<Result<void>> confirm_coordinator(CatalogDependency dependency) override;
   bool is_owned_locally() const override;
 
  private:

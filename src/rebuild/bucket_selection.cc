@@ -28,6 +28,7 @@ std::vector<Candidate> list_candidates(std::span<const RebuiltRange> ranges) {
   for (const auto& [bucket_id, total] : totals) {
     pb::Bucket bucket = total.definition.value_or(pb::Bucket());
     bucket.set_bucket_id(bucket_id);
+    bucket.clear_previous_settings_version();
     bucket.set_generation(std::max(bucket.generation(), total.closed_generation + 1));
     candidates.push_back({std::move(bucket), total.has_objects});
   }

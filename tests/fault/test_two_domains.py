@@ -3,7 +3,7 @@
 from support.faults import kill_nodes, list_names, start_nodes, wait_until_healthy
 from support.operations import SMALL_SHAPE, connect_client, list_problem_codes
 from support.process import wait_until
-from support.s3 import append_object, expect_error, list_keys, read_object
+from support.s3 import append_object, create_client, expect_error, list_keys, read_object
 
 BUCKET = "trips"
 
@@ -32,3 +32,23 @@ def test_restarted_gateways_serve_reads_with_two_failure_domains(start_cluster):
     append_object(s3, BUCKET, "car/trip", 5, b"second")
     assert read_object(s3, BUCKET, "car/trip") == b"firstsecond"
     assert read_object(s3, BUCKET, "last") == b"last"
+
+
+def test_unlogged_key_change_does_not_stop_restarted_gateways(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE)
+    s3 = connect_client(cluster)
+    s3.create_bucket(Bucket=BUCKET)
+    s3.put_object(Bucket=BUCKET, Key="old", Body=b"old")
+    removed_key = cluster.run_json_command("key", "add")
+    kill_nodes(cluster, list_names(cluster, "target")[:1])
+    # This advances the catalog's version in etcd, and leaves an undecided record of it.
+    cluster.run_command("key", "enable", removed_key["access_key_id"])
+    cluster.run_command("key", "remove", removed_key["access_key_id"])
+    gateways = list_names(cluster, "gateway")
+    kill_nodes(cluster, gateways)
+    start_nodes(cluster, gateways)
+
+    assert read_object(s3, BUCKET, "old") == b"old"
+    assert [bucket["Name"] for bucket in s3.list_buckets()["Buckets"]] == [BUCKET]
+    with expect_error(403, "InvalidAccessKeyId"):
+        read_object(create_client(cluster.endpoints[0], removed_key), BUCKET, "old")

@@ -35,7 +35,7 @@ class MemoryRecordStore final : public RecordStore {
     co_return {};
   }
 
-  Task<Result<void>> confirm_coordinator() override {
+  Task<Result<void>> confirm_coordinator(CatalogDependency /*dependency*/) override {
     if (is_halted) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted");
     co_return {};
   }

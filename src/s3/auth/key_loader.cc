@@ -85,7 +85,7 @@ Task<Result<void>> KeyLoader::load_keys() {
   if (is_rebuilt || !cache_.is_loaded()) cache_.set_secrets(keys.secrets, /*is_confirmed=*/false);
   ZS_CO_TRY(co_await apply_change_log());
   if (closed_gap_count_ != gap_count_) ZS_CO_TRY(co_await load_all_revocations());
-  ZS_CO_TRY(co_await records_.confirm_coordinator());
+  ZS_CO_TRY(co_await records_.confirm_coordinator(CatalogDependency::kNoChange));
   ZS_CO_ASSIGN(const int64_t rebuild_revision, co_await registry_.read_rebuild_revision());
   if (rebuild_revision != keys.rebuild_revision) {
     co_return make_error(ErrorCode::kUnavailable, "etcd was rebuilt while the keys were read");

@@ -103,7 +103,7 @@ Task<Result<void>> KeyRecorder::synchronize_records(bool compares_all_revocation
   ZS_CO_ASSIGN(const RecordedPosition recorded, co_await registry_.read_recorded_position());
   ZS_CO_ASSIGN(const KeyChangeLog log, co_await registry_.read_change_log());
   // Otherwise the write of the position could conceal that etcd was restored.
-  ZS_CO_TRY(co_await records_.confirm_coordinator());
+  ZS_CO_TRY(co_await records_.confirm_coordinator(CatalogDependency::kAllChanges));
   ZS_CO_ASSIGN(const std::vector<std::string> unrecorded_secrets, co_await restore_secrets());
   const KeyChanges changes = log.list_changes_since(recorded.position);
   PendingWork work{.unrecorded_ids = changes.revoked_ids};
@@ -119,7 +119,7 @@ Task<Result<void>> KeyRecorder::synchronize_records(bool compares_all_revocation
   ZS_CO_TRY(co_await registry_.delete_replaced_revocations(std::move(work.replaced_stored_ids)));
   if (recorded.position == log.position) co_return {};
   ZS_CO_TRY(co_await registry_.store_recorded_position(recorded, log.position));
-  co_return co_await records_.confirm_coordinator();
+  co_return co_await records_.confirm_coordinator(CatalogDependency::kAllChanges);
 }
 
 Task<Result<std::vector<std::string>>> KeyRecorder::restore_secrets() {
