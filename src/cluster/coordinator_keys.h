@@ -15,6 +15,8 @@ inline constexpr const char* kClusterKey = "/zonestore/cluster";        // pb::C
 inline constexpr const char* kLeaderKey = "/zonestore/leader";          // pb::LeaderRecord
 // Written with the first LeaderRecord of each term. A controller writes roots only while the revision is its own.
 inline constexpr const char* kTermKey = "/zonestore/term";
+// Written by a range's read barrier, so that its comparison of the root passes through etcd's log. Nothing reads it.
+inline constexpr const char* kBarrierKey = "/zonestore/barrier";
 // Followed by a controller's name; the value is its RPC address.
 inline constexpr const char* kControllerKeyPrefix = "/zonestore/controllers/";
 // Followed by a target's name; the value is pb::DriveGenerations.

@@ -72,6 +72,15 @@ Task<Result<void>> RootStore::update_root(std::function<void(pb::RangeRoot&)> mo
   co_return {};
 }
 
+Task<Result<void>> RootStore::confirm_root() {
+  {
+    const Semaphore::Permit permit = co_await update_lock_.acquire();
+    if (co_await coordinator_.commit_transaction({.comparisons = {{key_, revision_}}, .writes = {{kBarrierKey, "1"}}}))
+      co_return {};
+  }
+  co_return co_await update_root([](pb::RangeRoot&) {});
+}
+
 Task<> RootStore::report_newer_zone(uint64_t zone_sequence) {
   co_await halt_cluster(revision_, root_.sequence(), zone_sequence);
   callbacks_.on_ownership_lost("a zone is newer than its root");

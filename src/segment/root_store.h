@@ -31,6 +31,10 @@ class RootStore {
   // kNotOwner. Cancel it only when the range stops.
   Task<Result<void>> update_root(std::function<void(pb::RangeRoot&)> modify);
 
+  // Confirms that the root is still the stored one. It leaves the root unchanged unless etcd fails, so that continuous
+  // reads cannot defeat the controller's compare-and-swap. Errors and cancellation are those of update_root().
+  Task<Result<void>> confirm_root();
+
   // Called when a zone names `zone_sequence`, which is above the root's. Either another owner has taken over, or etcd
   // was restored: if the root is unchanged, halts the cluster. Ownership is lost in both cases.
   Task<> report_newer_zone(uint64_t zone_sequence);

@@ -177,7 +177,15 @@ TEST_F(ReadOnlyFailoverTest, ReplacedOwnerGivesNoStaleAnswer) {
   run_task(scope.join_tasks());
 }
 
-// Each barrier changes the root, which the controller must read and then swap.
+// The controller reads a root and then swaps it, so it would lose the race against an owner that is closer to etcd.
+TEST_F(ReadOnlyFailoverTest, ReadsDoNotChangeTheRoot) {
+  fail_over_without_target();
+  simulator.run_for(10s);
+  const uint64_t sequence = cluster.read_roots().front().sequence();
+  expect_complete_trip();
+  EXPECT_EQ(cluster.read_roots().front().sequence(), sequence);
+}
+
 TEST_F(ReadOnlyFailoverTest, ContinuousReadsDoNotPreventAReassignment) {
   set_links_to_target(LinkState::kDropping);
   fail_over();
