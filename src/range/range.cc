@@ -72,7 +72,8 @@ struct Range::Components {
                     root_store,
                     state.get_segments(),
                     std::bind_front(&Components::serve_reads, this),
-                    std::bind_front(&Components::may_be_referenced, this)};
+                    std::bind_front(&Components::may_be_referenced, this),
+                    std::bind_front(&Components::find_freeing_lsn, this)};
   CopyVerifier copy_verifier{services, std::bind_front(&Components::may_be_referenced, this)};
   RebuildGuard rebuild_guard{root_store, state, log};
   RequestExecutor executor{
@@ -108,6 +109,14 @@ struct Range::Components {
     if (!read_only) co_return state.is_referenced(segment_id);
     std::ignore = co_await read_only->get_state().get_index().load_all_blocks();
     co_return read_only->get_state().is_referenced(segment_id);
+  }
+
+  Task<Result<uint64_t>> find_freeing_lsn(std::span<const RecoveredRecord> tail,
+                                          std::span<const SegmentId> segment_ids) {
+    const auto replay = std::make_shared<ReadOnlyState>(services, allocator, assigned_root.interval(), config.index);
+    const Result<uint64_t> lsn = co_await replay->find_freeing_lsn(root_store.get_root(), tail, segment_ids);
+    release_scope.spawn(release_state(runtime, replay, replay->get_state()));
+    co_return lsn;
   }
 
   // Maintenance does not run during a close. Until the epoch is recorded, it takes retained segments that GC has

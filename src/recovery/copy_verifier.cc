@@ -201,7 +201,8 @@ Task<> CopyVerifier::verify_copies(pb::RangeRoot root, SegmentMap segments) {
   verified_topology_version_ = services_.view.get_topology_version();
 }
 
-Task<> CopyVerifier::scrub_copies(pb::RangeRoot root, const SegmentMap& segments) {
+Task<> CopyVerifier::scrub_copies(pb::RangeRoot root, const SegmentMap& segments,
+                                  ReleaseConfirmation confirm_releases) {
   if (!needs_scrub()) co_return;
   const uint64_t scrub_id = services_.scrub_id;
   const uint64_t topology_version = services_.view.get_topology_version();
@@ -217,6 +218,8 @@ Task<> CopyVerifier::scrub_copies(pb::RangeRoot root, const SegmentMap& segments
   for (const SegmentId segment_id : search.get_absent_ids()) {
     if (co_await may_be_referenced_(segment_id)) co_return;
   }
+  if (confirm_releases && !search.get_absent_ids().empty() && !co_await confirm_releases(search.get_absent_ids()))
+    co_return;
   ZS_PROBE("recovery.copies_scrubbed");
   scrub_id_ = scrub_id;
   scrubbed_topology_version_ = topology_version;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 #include <set>
+#include <span>
 
 #include "segment/segment_allocator.h"
 
@@ -12,8 +13,10 @@ namespace zonestore {
 // capacity that a stale drive occupies. This class supplies the evidence on which the controller erases that drive.
 class CopyVerifier {
  public:
-  // Returns false only if the range's committed state is known not to refer to the segment.
+  // Returns false only if the range's index is known not to refer to the segment.
   using ReferenceCheck = std::function<Task<bool>(SegmentId)>;
+  // Succeeds once no later recovery can refer to the segments either. An index with undecided records needs it.
+  using ReleaseConfirmation = std::function<Task<Result<void>>(std::span<const SegmentId>)>;
 
   CopyVerifier(SegmentServices& services, ReferenceCheck may_be_referenced)
       : services_(services), may_be_referenced_(std::move(may_be_referenced)) {}
@@ -28,7 +31,7 @@ class CopyVerifier {
   // Like verify_copies() for the segments that lack a replica, but a copy counts only once its target has read every
   // record, and a release only if the range does not refer to the segment. An erasure requires this evidence.
   // Does nothing unless needs_scrub(). It uses `segments` only before it first suspends.
-  Task<> scrub_copies(pb::RangeRoot root, const SegmentMap& segments);
+  Task<> scrub_copies(pb::RangeRoot root, const SegmentMap& segments, ReleaseConfirmation confirm_releases = {});
   // Has `replicas` read, and returns whether earlier calls had already done that. A summary that was fetched after
   // those calls lists only intact records.
   Task<bool> scrub_tail_replicas(std::vector<pb::Replica> replicas);

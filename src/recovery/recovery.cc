@@ -117,9 +117,19 @@ Task<Result<Recovery::Tail>> Recovery::try_recover_tail(TaskScope& checkpoint_sc
   if (copy_verifier_.needs_scrub() &&
       co_await copy_verifier_.scrub_tail_replicas(list_remaining_replicas(tail.sealed_segments))) {
     const SegmentMap table = predict_segment_table(tail);
-    co_await copy_verifier_.scrub_copies(root_store_.get_root(), table);
+    co_await copy_verifier_.scrub_copies(root_store_.get_root(), table,
+                                         std::bind_front(&Recovery::confirm_releases, this, std::cref(tail)));
   }
   co_return std::unexpected(rewritten.error());
+}
+
+// If the segments were released, the record that freed them has committed. If a drive has rolled back instead, a later
+// recovery could drop that record, and need a segment whose last copy was erased. The root's bound suits both cases.
+Task<Result<void>> Recovery::confirm_releases(const Tail& tail, std::span<const SegmentId> segment_ids) {
+  ZS_CO_ASSIGN(const uint64_t lsn, co_await find_freeing_lsn_(tail.records, segment_ids));
+  if (lsn <= root_store_.get_root().committed_lsn()) co_return {};
+  ZS_PROBE("recovery.freeing_record_kept");
+  co_return co_await root_store_.update_root([lsn](pb::RangeRoot& root) { root.set_committed_lsn(lsn); });
 }
 
 // The tail's own records need no entry, because their summaries have just been read. Requires: the checkpoint is

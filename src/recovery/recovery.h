@@ -25,14 +25,19 @@ class Recovery {
   // Is called before each rewrite that is unlikely to succeed. The earlier owners are then fenced, the records include
   // every committed one, and the root lists their segments.
   using BlockedTailHandler = std::function<Task<>(std::span<const RecoveredRecord>)>;
+  // See ReadOnlyState::find_freeing_lsn().
+  using FreeingLsnSearch =
+      std::function<Task<Result<uint64_t>>(std::span<const RecoveredRecord>, std::span<const SegmentId>)>;
 
   Recovery(SegmentServices& services, SegmentAllocator& allocator, RootStore& root_store, const SegmentMap& table,
-           BlockedTailHandler on_blocked, CopyVerifier::ReferenceCheck may_be_referenced)
+           BlockedTailHandler on_blocked, CopyVerifier::ReferenceCheck may_be_referenced,
+           FreeingLsnSearch find_freeing_lsn)
       : services_(services),
         allocator_(allocator),
         root_store_(root_store),
         table_(table),
         on_blocked_(std::move(on_blocked)),
+        find_freeing_lsn_(std::move(find_freeing_lsn)),
         copy_verifier_(services, std::move(may_be_referenced)) {}
 
   // Returns the records after the checkpoint, each with three copies. Meanwhile it calls `load_checkpoint`, which fills
@@ -51,6 +56,7 @@ class Recovery {
   std::vector<RecoveredRecord*> plan_next_segment_rewrite(Tail& tail) const;
   std::vector<SegmentId> take_superseded_segments(Tail& tail, bool includes_checkpointed) const;
   SegmentMap predict_segment_table(const Tail& tail) const;
+  Task<Result<void>> confirm_releases(const Tail& tail, std::span<const SegmentId> segment_ids);
   Task<> wait_to_retry(Error error);
 
   SegmentServices& services_;
@@ -58,6 +64,7 @@ class Recovery {
   RootStore& root_store_;
   const SegmentMap& table_;
   BlockedTailHandler on_blocked_;
+  FreeingLsnSearch find_freeing_lsn_;
   LogSealer sealer_{services_};
   CopyVerifier copy_verifier_;
   std::vector<uint32_t> unchecked_target_ids_;  // Those for which the restore check waits.

@@ -6,8 +6,8 @@ namespace {
 // Of four targets, one is destroyed and one returns with a stale drive, so no write commits until that is erased.
 class StaleDriveTest : public ScenarioTest {
  protected:
-  StaleDriveTest()
-      : ScenarioTest({.target_count = 4,
+  explicit StaleDriveTest(uint32_t target_count = 4)
+      : ScenarioTest({.target_count = target_count,
                       .failure_domain_count = 4,
                       .controller{.restart_grace_period = 10min},
                       .gateway{.chunk_cache_bytes = 0, .maintenance{.gc_free_fraction = 8}}}) {
@@ -60,7 +60,40 @@ class StaleDriveTest : public ScenarioTest {
     }
   }
 
+  // Returns the targets of the trip. The first is down, and the stale image of the third has the trip.
+  // If one shares its failure domain with a fifth target, it is the second.
+  std::vector<Node*> write_trip_after_recent_images() {
+    for (Node* target : cluster.get_nodes(Role::kTarget))
+      recent_images.emplace(target, target->drives.front().take_snapshot());
+    put_object("filler", 4 * kChunkSize);  // It fills the segment that those images have.
+    append_chunks(1);
+    EXPECT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
+    std::vector<Node*> holders = locate_trip();
+    const std::vector<Node*> targets = cluster.get_nodes(Role::kTarget);
+    for (Node*& holder : holders) {
+      if (targets.size() == 5 && (holder == targets.front() || holder == targets.back())) std::swap(holder, holders[1]);
+    }
+    images.at(holders[2]) = holders[2]->drives.front().take_snapshot();
+    holders[2]->process.crash_process();
+    holders[2]->process.start_process();
+    // The controller forgets the first drive's write count.
+    Process& controller = cluster.get_nodes(Role::kController).front()->process;
+    controller.crash_process();
+    holders[0]->process.crash_process();
+    controller.start_process();
+    return holders;
+  }
+
+  // The first rolls back to its recent image, the second is destroyed, and the third becomes stale.
+  void fail_all_holders(const std::vector<Node*>& holders) {
+    SimulatedMedia& drive = holders[0]->drives.front();
+    durability.replace_drive(drive, [&] { drive.restore_snapshot(recent_images.at(holders[0])); });
+    fail_targets(*holders[1], *holders[2]);
+    holders[0]->process.start_process();
+  }
+
   std::map<const Node*, SimulatedMedia::Snapshot> images;
+  std::map<const Node*, SimulatedMedia::Snapshot> recent_images;  // Of the current generation.
 };
 
 TEST_F(StaleDriveTest, DeferredReplicaCountsAsTheCopyThatPermitsErasure) {
@@ -150,38 +183,83 @@ TEST_P(UndiscoveredDamageTest, BeforeTheCheckpointPreventsErasure) {
 
 INSTANTIATE_TEST_SUITE_P(OwnerFails, UndiscoveredDamageTest, testing::Bool());
 
-using UndetectedRollbackTest = StaleDriveOwnerTest;
+class UndetectedRollbackTest : public StaleDriveOwnerTest {
+ protected:
+  void expect_stale_drive_kept(const std::vector<Node*>& holders) {
+    if (GetParam()) get_gateway(/*is_owner=*/true).process.crash_process();
+    fail_all_holders(holders);
+    simulator.run_for(90s);
+    ASSERT_EQ(holders[0]->get_reported_state(holders[0]->drives.front()), pb::DRIVE_STATE_HEALTHY);
+    EXPECT_EQ(holders[2]->get_reported_state(holders[2]->drives.front()), pb::DRIVE_STATE_STALE);
+  }
+};
 
 // The drive that has rolled back lacks the trip's segment, as it would after a release.
 TEST_P(UndetectedRollbackTest, AbsentReplicaOfALiveSegmentDoesNotPermitErasure) {
-  std::map<const Node*, SimulatedMedia::Snapshot> recent_images;
-  for (Node* target : cluster.get_nodes(Role::kTarget))
-    recent_images.emplace(target, target->drives.front().take_snapshot());
-  put_object("filler", 4 * kChunkSize);  // It fills the segment that those images have.
-  append_chunks(1);
-  EXPECT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
-  const std::vector<Node*> holders = locate_trip();
-  images.at(holders[2]) = holders[2]->drives.front().take_snapshot();
-  holders[2]->process.crash_process();
-  holders[2]->process.start_process();
-  // The controller forgets the first drive's write count, and the next checkpoint goes to the other three targets.
-  Process& controller = cluster.get_nodes(Role::kController).front()->process;
-  controller.crash_process();
-  holders[0]->process.crash_process();
-  controller.start_process();
-  simulator.run_for(60s);
+  const std::vector<Node*> holders = write_trip_after_recent_images();
+  simulator.run_for(60s);  // The next checkpoint goes to the other three targets.
+  expect_stale_drive_kept(holders);
+}
 
-  SimulatedMedia& drive = holders[0]->drives.front();
-  durability.replace_drive(drive, [&] { drive.restore_snapshot(recent_images.at(holders[0])); });
-  if (GetParam()) get_gateway(/*is_owner=*/true).process.crash_process();
-  fail_targets(*holders[1], *holders[2]);
-  holders[0]->process.start_process();
-  simulator.run_for(90s);
-  ASSERT_EQ(holders[0]->get_reported_state(drive), pb::DRIVE_STATE_HEALTHY);
-  EXPECT_EQ(holders[2]->get_reported_state(holders[2]->drives.front()), pb::DRIVE_STATE_STALE);
+TEST_P(UndetectedRollbackTest, AbsentReplicaInTheTailDoesNotPermitErasure) {
+  const uint64_t checkpoint_lsn = cluster.read_roots().front().checkpoint_lsn();
+  const std::vector<Node*> holders = write_trip_after_recent_images();
+  holders[1]->process.crash_process();  // Two targets cannot store a checkpoint.
+  simulator.run_for(10s);
+  ASSERT_EQ(cluster.read_roots().front().checkpoint_lsn(), checkpoint_lsn);
+  expect_stale_drive_kept(holders);
 }
 
 INSTANTIATE_TEST_SUITE_P(OwnerFails, UndetectedRollbackTest, testing::Bool());
+
+class UndecidedDeleteTest : public StaleDriveTest {
+ protected:
+  UndecidedDeleteTest() : StaleDriveTest(/*target_count=*/5) {}
+
+  void set_links(const Node& target, LinkState state) {
+    for (const Node& node : cluster.get_nodes()) {
+      if (&node == &target) continue;
+      cluster.get_network().set_link_state(node.process, target.process, state);
+      cluster.get_network().set_link_state(target.process, node.process, state);
+    }
+  }
+};
+
+// The partitioned target lacks the delete, so its return proves that the delete has not committed.
+TEST_F(UndecidedDeleteTest, RecoveryKeepsTheDeleteThatPermittedAnErasure) {
+  const std::vector<Node*> holders = write_trip_after_recent_images();
+  simulator.run_for(60s);
+  // The delete goes to a segment that has both other targets.
+  std::vector<Node*> other_targets;
+  for (int count = 0; other_targets.size() < 2; ++count) {
+    ASSERT_LT(count, 100);
+    put_object("latest", kChunkSize / 4);
+    other_targets = locate_first_segment({kMainBucket, "latest"});
+    std::erase_if(other_targets, [&](Node* node) { return std::ranges::count(holders, node) > 0; });
+  }
+  ASSERT_THAT(locate_trip(), testing::UnorderedElementsAreArray(holders));
+  // Every segment of the root then has a replica on the last target.
+  const Node& witness = *other_targets[other_targets[0]->failure_domain == holders[1]->failure_domain ? 0 : 1];
+  Node& owner = get_gateway(/*is_owner=*/true);
+  set_links(witness, LinkState::kDropping);
+  holders[1]->process.crash_process();
+  ASSERT_FALSE(run_task(client.execute_request(trip, {.kind = RequestKind::kDelete}, {&owner, 100ms})).is_definite());
+  owner.process.crash_process();
+  fail_all_holders(holders);
+  const auto is_stale = [&] {
+    return holders[2]->get_reported_state(holders[2]->drives.front()) == pb::DRIVE_STATE_STALE;
+  };
+  ASSERT_TRUE(simulator.run_until(is_stale, 10s));
+  ASSERT_TRUE(simulator.run_until([&] { return !is_stale(); }, 10s));
+
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  set_links(witness, LinkState::kConnected);
+  simulator.run_for(5s);
+  owner.process.start_process();
+  simulator.run_for(10s);
+  const Response response = run_task(client.get_object(trip, {}, {.gateway = &owner}));
+  EXPECT_TRUE(response.has_error(ErrorCode::kNoSuchKey)) << response.error.value_or(Error()).message;
+}
 
 // After the erasure, recovery may need several attempts, which must all fit in the 10 s of a failover.
 TEST_F(StaleDriveTest, RepeatedRecoveryAttemptsDoNotAwaitATargetThatIsDown) {
