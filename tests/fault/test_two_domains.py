@@ -40,10 +40,10 @@ def test_unlogged_key_change_does_not_stop_restarted_gateways(start_cluster):
     s3.create_bucket(Bucket=BUCKET)
     s3.put_object(Bucket=BUCKET, Key="old", Body=b"old")
     removed_key = cluster.run_json_command("key", "add")
+    cluster.run_command("key", "remove", removed_key["access_key_id"])
     kill_nodes(cluster, list_names(cluster, "target")[:1])
     # This advances the catalog's version in etcd, and leaves an undecided record of it.
-    cluster.run_command("key", "enable", removed_key["access_key_id"])
-    cluster.run_command("key", "remove", removed_key["access_key_id"])
+    cluster.run_command("key", "enable", cluster.credentials["access_key_id"])
     gateways = list_names(cluster, "gateway")
     kill_nodes(cluster, gateways)
     start_nodes(cluster, gateways)
