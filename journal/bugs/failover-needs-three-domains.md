@@ -29,7 +29,7 @@ The controller leaves a read-only range with its owner while no other could writ
 **Cost.** One block of the log after each burst of writes. A read-only range reads its manifest twice, loads index blocks only on demand, and needs one write to etcd per batch of reads.
 
 **What remains.** The keys of the last records get 503 until a third domain is usable, and so do the listings that reach them. Those are the writes in progress, and those of the last second before the first fault.
-If one changed a bucket, a key or a revocation, then bucket requests and starting gateways wait too. No owner can distinguish two cases: the silent replica has the record and it was acknowledged,
+If one changed a bucket, then [the answers that show that change](refused-bucket-change-stops-reads.md) wait too. No owner can distinguish two cases: the silent replica has the record and it was acknowledged,
 or it lacks it. The old value is stale in the first. In the second, the new value has two copies, so two later failures remove what a client has read. Fixing the log's end in etcd instead would let those
 two failures stop the whole range for good. Either breaks a stronger promise than the wait does.
 

@@ -9,6 +9,7 @@ unnoticed to before the trip's segment. The stale drive was erased. That takes t
 
 **Fix.** The scrub before an erasure accepts such a segment only if the index does not refer to it. A stalled recovery loads the index of its
 [read-only state](failover-needs-three-domains.md) for that. Every range that shares the segment checks its own index.
+That state's undecided records needed [another fix](undecided-delete-permits-an-erasure.md).
 
 | Other option | Why not |
 | --- | --- |
