@@ -27,3 +27,7 @@ These suspicions came from reading the code, or from single observations of inde
 | The remedy of empty drives is refused when little data is stored | A scenario | [Fixed](bugs/declare-lost-refuses-one-domain.md) |
 | Random rebuilds always ignore missing targets | They now add an option only when a refusal names it, and half pass a count of three. 3,500 new seeds ran with `--rebuilds` | None failed. A refusal without a destructive fault or a stopped drive fails the seed |
 | A rebuild reports different histories after an interrupted erasure | One random seed, and `DriveWithoutASuperblockCountsAsHavingMissedTheLastRebuild` | Holds. The drive had only an old Read Only zone and no superblock, like a damaged original beside a rehearsal's copies. `--accept-old-drives` restores everything, and the random schedules pass it for such a drive |
+| An undecided delete or move makes a segment look dead before an erasure | A scenario with a delete | [A loss, fixed](bugs/undecided-delete-permits-an-erasure.md) |
+| A rollback, a destroyed target and a stale drive hit records in the tail | `AbsentReplicaInTheTailDoesNotPermitErasure`, with and without a failover, and 20 seeds | Holds: the stale drive is kept. A later `declare-lost` of the destroyed target was not run |
+| An undecided repair supplies the only copy that permits an erasure, and is dropped later | Nothing | By reading it can, if all three earlier replicas fail before the repair commits |
+| With two failure domains, `key` and `credential` commands are slow | `credential revoke` on real processes | It failed after 17 s, and said that the change is in effect. Restarted gateways refused the credential. A tester saw over 60 s: by reading, each "in progress" reply restarts the command's timeout. Not fixed |
