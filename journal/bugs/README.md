@@ -10,15 +10,19 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The documented backup deleted the earlier copy of a growing trip](backup-deletes-growing-trip.md)
 - [The documented backup dropped tags, holds and the closed state](backup-drops-holds.md)
 - [With an older boto3, the backup dropped all tags](backup-drops-tags-with-older-boto3.md)
+- [The backup failed for an object with 95 metadata entries](backup-fails-on-many-metadata-entries.md)
 - [The backup verified the other store with ZoneStore's authority](backup-uses-wrong-authority.md)
 - [One bad drive file stopped its whole target](bad-drive-file-stops-target.md)
 - [A new bucket lacked its location](bucket-lacks-its-location.md)
+- [Behind a busy proxy, a delayed PUT or DELETE undid a later write](busy-proxy-skips-close-wait.md)
 - [SIGHUP and check-config accepted a certificate without the node's own address](certificate-without-own-address.md)
+- [Append-only credentials recreated a trip that had only been closed](closed-upload-has-no-tombstone.md)
 - [Clocks that were ahead made valid credentials invalid](cluster-clock-invalidates-credentials.md)
 - [A part from another object disabled the check of a self-copy](concatenation-loses-append.md)
 - [Concurrent removals of holds used up a full cluster's reserve](concurrent-removals-block-deletes.md)
 - [A controller that could not do its work kept its term](controller-keeps-term-without-nodes.md)
 - [A controller that reached only the targets and etcd kept its term](controller-reaches-only-targets.md)
+- [A controller without gateways or a third failure domain kept long terms](controller-without-required-nodes-keeps-term.md)
 - [A controller that reached no standby and too few targets kept its term](controller-without-standby-links-keeps-term.md)
 - [`test_corrupted_drives_of_two_targets` failed in its own `fsync`](corruption-test-fails-in-fsync.md)
 - [One damaged page of a zone table stopped all writes](damaged-zone-table-stops-writes.md)
@@ -28,11 +32,14 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A delayed append joined the key's next trip](delayed-append-joins-next-trip.md)
 - [A delayed first append recreated a deleted trip](delayed-first-append.md)
 - [DeleteObjects answered 404 after it had deleted objects](delete-objects-404-with-effect.md)
+- [DeleteObjects answered 200 during a failover](delete-objects-hides-failover.md)
 - [A deleted lifecycle rule deleted objects that were written afterwards](deleted-rule-deletes-objects.md)
 - [Deletes waited for a merge that had no zone](deletes-wait-for-a-blocked-merge.md)
 - [Below the overflow floor, deletes wait for the index after a failover (partly open)](deletes-wait-for-the-index.md)
+- [A replaced controller stored a drain that its successor did not see](deposed-controller-admits-drain.md)
 - [A replaced controller assigned ranges, and the active one never noticed](deposed-controller-assigns-ranges.md)
 - [The AWS CLI 2.36 could not download a growing trip](download-exceeds-its-checksum.md)
+- [A drain of a half-empty cluster made every write fail](drain-exceeds-capacity.md)
 - [The documented drain stopped a cluster of three drives](drain-stops-writes.md)
 - [An unfinished move blocks later moves of a grown object (open)](earlier-move-blocks-later-ones.md)
 - [An empty last part could not be read](empty-last-part.md)
@@ -41,8 +48,8 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A process ended when epoll watches ran out](epoll-watches-end-process.md)
 - [The S3 certificate gave write access to etcd](etcd-accepts-s3-certificate.md)
 - [A failed allocation ended a process without a message](failed-allocation-has-no-message.md)
-- [Reads stop after a failover with two usable failure domains (open)](failover-needs-three-domains.md)
-- [Targets with few zones refuse writes below 85% (open)](few-zones-refuse-writes.md)
+- [Reads stopped after a failover with two usable failure domains (partly open)](failover-needs-three-domains.md)
+- [Targets with few zones refuse writes below 85% (partly open)](few-zones-refuse-writes.md)
 - [Writes got 507 at a fill of 35% if objects had much metadata](fill-ignores-metadata.md)
 - [A foreign or unopened drive excused the only current replica](foreign-drive-excuses-a-replica.md)
 - [After the rebuild of a full cluster, only one key could be enabled](full-cluster-refuses-key-enable.md)
@@ -65,41 +72,51 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A killed gateway omitted completed requests from its access log](kill-omits-access-log-lines.md)
 - [A large body waited behind the whole backlog again for each piece](large-body-requeues.md)
 - [The only running controller resigned during a failover](last-controller-resigns.md)
+- [A PUT with a late body undid a later write](late-body-shortens-close-wait.md)
 - [A stalled CreateBucket undid a later DeleteBucket](late-bucket-change.md)
 - [A disk that was mounted late counted as replaced](late-mount-excuses-a-replica.md)
 - [An abandoned PUT or DELETE executed if its close directly followed it](late-mutation-behind-its-close.md)
 - [A rehearsal's copy was admitted after a rebuild](late-rehearsal-copy-is-admitted.md)
 - [A target that started as a rebuild ended refused its own drive](late-target-refuses-its-drive.md)
 - [The lifecycle scan stalled a range with many deleted trips](lifecycle-scan-of-deleted-trips.md)
+- [Concurrent LISTs made a range fail over](listings-cause-failovers.md)
 - [Near 85% full, writes wait over 10 s while a target is down or after a power loss](long-waits-at-high-fill.md)
 - [A repaired loss of a zone header later aborted downloads](lost-header-aborts-downloads.md)
 - [With thousands of buckets, reading the catalog saturated etcd](many-buckets-stop-catalog-reads.md)
 - [The MD5 ETag of a deleted trip matched its successor](md5-etag-matches-recreated-trip.md)
+- [A new cluster's mistyped failure domain could not be corrected](mistyped-domain-is-permanent.md)
 - [Moving an open trip lost appends](move-loses-appends.md)
 - [`aws s3 mv` lost a closing append](move-loses-closing-append.md)
 - [`aws s3 mv` lost the appends that followed its listing or HEAD](move-trusts-earlier-size.md)
 - [A stale drive that writes needed was never erased](needed-stale-drive-never-erased.md)
+- [A new controller that no target could call kept its term](new-controller-takes-targets-for-mounting.md)
+- [After a change of term, responses did not name the owner](new-term-omits-owner-names.md)
 - [Behind nginx, an abandoned append followed a later DELETE](nginx-executes-abandoned-append.md)
 - [nginx executed a mutation twice when a gateway died](nginx-repeats-mutations.md)
+- [A zone that went offline during the mount failed its drive](offline-zone-fails-the-mount.md)
 - [Offline zones stop deletes on a full cluster (open)](offline-zones-stop-deletes.md)
-- [A slightly old drive had no zone for recovery's rewrite (partly open)](old-drive-stops-recovery.md)
+- [A slightly old drive had no zone for recovery's rewrite](old-drive-stops-recovery.md)
 - [An empty or restored etcd made removed keys and revoked credentials valid](old-etcd-revives-credentials.md)
 - [One drive halted a cluster whose etcd was intact](one-drive-halts-the-cluster.md)
 - [One replaced drive stopped all requests until `declare-lost`](one-replaced-drive-needs-operator.md)
+- [A replacement target never joined while the controller could not connect to an earlier one](one-way-link-blocks-replacement.md)
 - [One zone header of another drive made a whole drive foreign](one-zone-makes-a-drive-foreign.md)
 - [An open request changed objects after its credentials had become invalid](open-request-outlives-revocation.md)
 - [After one start on old copies, the original drives were stale for ever](original-drives-stay-stale.md)
 - [DeleteObjects quoted oversized keys](oversized-delete-key.md)
 - [A rebuild took a cluster's own drives for several clusters](own-drives-are-several-clusters.md)
 - [The cluster's own drives became foreign around a rebuild](own-drives-become-foreign.md)
+- [A GET of a trip's only part mixed two sizes](part-read-mixes-two-sizes.md)
+- [A partitioned gateway stayed ready](partitioned-gateway-stays-ready.md)
 - [Partitioned gateways voted every healthy target out of service](partitioned-gateways-disable-targets.md)
 - [Behind a proxy, a paused gateway stalled uploads for a minute](paused-gateway-behind-proxy.md)
-- [A client that pauses within a large refused body gets a reset (open)](paused-refused-body-loses-connection.md)
+- [A client that paused within a large refused body got a reset](paused-refused-body-loses-connection.md)
 - [Unsigned, pipelined requests stopped a gateway's appends](pipelined-requests-stall-gateway.md)
 - [`s5cmd mv` lost a key that contains a space](plus-in-copy-source.md)
 - [Behind nginx, one GET with large metadata took all gateways out of service](proxy-refuses-large-head.md)
 - [A failover assigned ranges to gateways that could not reach etcd](ranges-assigned-to-gateways-without-etcd.md)
 - [The example reader failed when one gateway died](reader-fails-on-gateway-loss.md)
+- [Reads at a partitioned owner prevented its failover](reads-block-a-failover.md)
 - [A rebuild adopted another cluster's drive, and erased the real data](rebuild-adopts-foreign-drive.md)
 - [A rebuild adopted a drive from a rehearsal](rebuild-adopts-rehearsal-drive.md)
 - [A rebuild believed copies of drives in three failure domains (partly open)](rebuild-believes-copied-drives.md)
@@ -113,8 +130,12 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A rebuild could select a discarded checkpoint that had one copy](rebuild-selects-discarded-checkpoint.md)
 - [A rebuild undid a change of bucket settings that a client had seen](rebuild-undoes-observed-settings.md)
 - [A rebuild with an outdated `--targets` erased acknowledged writes (partly open)](rebuild-with-outdated-count.md)
+- [A first append that got 400 delayed the key's next trip](refused-append-blocks-next-trip.md)
+- [A bucket change that got 503 stopped reads with two failure domains](refused-bucket-change-stops-reads.md)
 - [A DeleteBucket that got 409 stopped the bucket's expiration](refused-delete-bucket-stops-expiration.md)
+- [A refused rebuild listed a spare target, and every later rebuild was refused](refused-rebuild-lists-spare-target.md)
 - [SIGHUP and check-config accepted an expired or wrongly signed certificate](reload-accepts-invalid-certificate.md)
+- [`remove` reported success for a target that had a controller's name](remove-ignores-shared-name.md)
 - [`remove --drive 0` hid every later unreadable drive](removed-drive-0-hides-failures.md)
 - [Removed drives counted as missing in a rebuild](removed-drives-block-rebuild.md)
 - [Removing holds or tags, or completing uploads, used up a full cluster's reserve](removed-holds-block-deletes.md)
@@ -128,6 +149,8 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A replaced part kept its space until the upload ended](replaced-part-keeps-space.md)
 - [Responses were not XML 1.0](responses-not-xml.md)
 - [A restart forgot reported damage](restart-forgets-damage.md)
+- [The restore advised deleting a newer object](restore-advises-deleting-newer-object.md)
+- [The restore changed the ETag of an upload that had only been closed](restore-changes-closed-upload.md)
 - [The restore failed for objects at the limits of tags and headers](restore-fails-at-the-limits.md)
 - [The restore failed for metadata with a non-ASCII space](restore-fails-on-unicode-space.md)
 - [A root from an etcd snapshot served without its tail, and reset live data](restored-root-misses-reset-tail.md)
@@ -136,7 +159,9 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A replaced node's address made healthy controllers resign](reused-address-causes-resignations.md)
 - [With many revocations, a new one never applied](revocations-stop-applying.md)
 - [A drain onto smaller zones filled the remaining old targets](rewrites-fill-old-targets.md)
+- [An undetected rollback permitted the erasure of the last copy](rollback-counts-as-a-release.md)
 - [Many parts of open uploads made a range fail over every 5 s](scans-of-many-parts.md)
+- [A multipart self-copy discarded tags that preceded its first part](self-copy-discards-early-tags.md)
 - [A multipart self-copy truncated a concurrent PUT](self-copy-truncates-put.md)
 - [A copy onto its own key undid other mutations](self-copy-undoes-mutations.md)
 - [Nodes trusted an etcd member that had formed a cluster of its own](separate-etcd-member-is-trusted.md)
@@ -148,6 +173,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A slow first append could not recreate a deleted trip](slow-recreation-is-refused.md)
 - [A rebuild from a snapshot counted unmounted targets as complete](snapshot-rebuild-counts-empty-targets.md)
 - [`rebuild --halt` left no id on the drives](snapshot-rebuild-leaves-no-id.md)
+- [A restored snapshot reused a version of the list of targets, and the rebuild lost writes](snapshot-reuses-list-version.md)
 - [A stale drive was erased before anything had read the remaining copy](stale-drive-erased-before-a-scrub.md)
 - [A stale drive with the last intact copy was erased](stale-drive-erased-with-last-copy.md)
 - [Two stale drives stayed unused for a minute while writes got 507](stale-drives-idle-during-507.md)
@@ -161,11 +187,14 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A suspended owner executed a delayed mutation](suspended-owner-executes-late-mutation.md)
 - [Tags used up a full cluster's reserve, and no DELETE succeeded again](tags-block-deletes.md)
 - [The key of TLS session tickets was never replaced](ticket-key-never-replaced.md)
+- [Bodies of tiny chunks stalled a gateway](tiny-chunks-stall-gateway.md)
 - [Tombstones keep an empty cluster full (open for buckets that still exist)](tombstones-keep-cluster-full.md)
+- [A delete that permitted an erasure was dropped afterwards](undecided-delete-permits-an-erasure.md)
 - [The health was `ok` while a replaced etcd member was still a learner](unpromoted-learner-is-healthy.md)
 - [A full cluster answered 503 for minutes, with health `ok`](unreclaimable-garbage-prevents-507.md)
 - [A rolling upgrade refused changes of buckets](upgrade-refuses-bucket-changes.md)
 - [The example uploader misjudged whether the trip equals the recording](uploader-misjudges-trip.md)
 - [Open or aborted multipart uploads blocked every DELETE on a full cluster](uploads-block-deletes.md)
+- [Writes wait while the data of a stale drive is read elsewhere (open)](writes-wait-for-a-stale-drive.md)
 - [A wrong clock pruned revocations of unexpired credentials](wrong-clock-prunes-revocations.md)
 - [Targets with other zone or block sizes stopped writes, repairs and drains](zone-geometries-differ.md)

@@ -17,7 +17,7 @@ so it directly follows them however long ago the client gave up.
 Four further changes make sure that the close is seen before the commit:
 
 - The check asks the kernel, because the event loop may not have the event yet.
-- After the last byte of a body that took over 0.5 s, the gateway waits a tenth of that time, at most 0.3 s. A proxy sends the close in a
+- After the last byte of a body that took over 0.5 s, the gateway waits 0.3 s ([at first less](late-body-shortens-close-wait.md)). A proxy sends the close in a
   separate system call, and TCP may retransmit it a round trip later.
 - The existing wait of 0.3 s for a request with an unusual signing time now also covers a connection's first request.
 - With all of that, 2 of 10 abandoned PUTs still executed behind nginx 1.22, which does not pass on a close that arrives while it streams a body.
@@ -26,7 +26,7 @@ Four further changes make sure that the close is seen before the commit:
 A gateway ignores the close while it is reading the body, so that a truncated one still gets `IncompleteBody`. A form upload therefore reads
 its request to the end before it commits.
 
-**Cost.** A client that half-closes gets 503 for mutations. Each check is one `poll` call. Slow uploads take up to 10% or 0.3 s longer. A presigned
+**Cost.** A client that half-closes gets 503 for mutations. Each check is one `poll` call. Slow uploads take 0.3 s longer. A presigned
 or wrongly dated mutation on a new connection waits 0.3 s.
 
 **Tests.** `test_abandoned_large_puts_do_not_execute` and `test_paused_proxy_does_not_forward_abandoned_mutations` in

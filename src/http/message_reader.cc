@@ -13,8 +13,6 @@ constexpr std::string_view kLineEnd = "\r\n";
 constexpr std::string_view kHeadEnd = "\r\n\r\n";
 // Shorter chunks are copied, so that a short body with long chunk extensions does not pin the input.
 constexpr size_t kMinChunkSliceBytes = 4096;
-// Limits what the wait for a close adds to the duration of an upload.
-constexpr int kRequestAgePerCloseWait = 10;
 
 }  // namespace
 
@@ -130,8 +128,7 @@ Task<Result<BufferChain>> MessageReader::wait_for_body() {
   ZS_CO_TRY(body_status_);
   // The client may have timed out while the body waited in buffers. Its close is then queued behind the last byte.
   const Duration request_age = request_head_time_ ? loop_.get_time() - *request_head_time_ : Duration();
-  if (is_body_complete() && request_age >= kMinHarmfulDelay)
-    co_await loop_.sleep_for(std::min(request_age / kRequestAgePerCloseWait, kCloseArrivalTimeout));
+  if (is_body_complete() && request_age >= kMinHarmfulDelay) co_await loop_.sleep_for(kCloseArrivalTimeout);
   co_return body;
 }
 

@@ -176,6 +176,16 @@ def test_delayed_mutation_waits_for_its_close_after_any_earlier_request(cluster,
                 assert time.monotonic() - start_time > MIN_CLOSE_WAIT_S
 
 
+def test_late_body_waits_for_its_close(cluster):
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    with client.start_request("PUT", f"/{BUCKET}/key", {"Content-Length": "4"}) as connection:
+        time.sleep(DELAY_AFTER_CLOSE_S)
+        start_time = time.monotonic()
+        connection.sendall(b"late")
+        assert read_response(connection).status == 200
+        assert time.monotonic() - start_time > MIN_CLOSE_WAIT_S
+
+
 @pytest.mark.parametrize("proxy", PROXIES)
 def test_request_of_killed_gateway_is_not_sent_again(cluster, s3, tmp_path, proxy):
     min_signed_request_bytes = 300  # A health check is shorter.
