@@ -19,6 +19,7 @@ A starting target takes it from etcd. A new target is `joining`, and down in the
 
 Targets that register while others are joining share the next version. The first list is written once three failure domains have registered, and nobody waits for it.
 No target is added [while all gateways are stopped](bugs/refused-rebuild-lists-spare-target.md).
+A target is added once it has mounted, and the earlier ones have [confirmed the current version](bugs/added-targets-count-as-incomplete.md) by the same conditions.
 A rebuild takes the highest version among the drives with the same last rebuild, and [each target of another list whose removal that version does not record](bugs/snapshot-reuses-list-version.md).
 It writes a version above all earlier ones.
 
@@ -35,6 +36,11 @@ It writes a version above all earlier ones.
 - At first a failed write also let the new targets join. That gave up data for availability, so now only a lack of zones does.
 - I expected a target that mounts late to be refused needlessly. The scenario showed the opposite: it was accepted, and its zones were reset.
 - A restart read a fixed length of the superblock zone, which with a long list no longer held every slice of the footer hints. It now counts the versions.
+
+## What remains
+
+By reading: a drive that has not served since before the last rebuild still lists targets that were removed later, and a rebuild counts them as missing until that drive is detached.
+Applying the removals of another rebuild's list would let a rehearsal hide a target of the original cluster, so I did not try it.
 
 ## Cost
 

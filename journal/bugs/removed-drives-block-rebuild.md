@@ -15,4 +15,7 @@ attached drives. Unless that has grown, the list alone decides what is missing, 
 
 **Cost.** After `undrain --drive` of a removed drive, its target refuses new replicas for about 0.5 s.
 
-**Tests.** `RemovedDriveTest` in `drive_identity_test.cc`.
+**Second fix.** A tester (a model) of the operator's tools saw the refusal when etcd was lost 2 s after a removal. The command returned before the target had heard of it. It now waits until the
+target's superblocks omit the drive, and warns if it cannot reach the target, or after 10 s. It does not wait for a drive without an id, which leaves the list after its repair.
+
+**Tests.** `RemovedDriveTest` and `DriveRemovalTest`.

@@ -11,6 +11,6 @@ The first controller term of a cluster is exempt, because a restore begins a fur
 
 **Rejected.** Ignoring targets that have their first generation and no replica: a second start defeats that, and a small cluster has such targets.
 
-**Cost.** A rebuild counts a target that was added since the cluster was last fully replicated as incomplete. A snapshot from before any controller ran is not covered.
+**Cost.** A rebuild counted a target that was added since the cluster was last fully replicated as incomplete, [which is fixed](added-targets-count-as-incomplete.md). A snapshot from before any controller ran is not covered.
 
 **Test.** `RebuildRefusesUnmountedTargetsThatTheSnapshotPredates`.

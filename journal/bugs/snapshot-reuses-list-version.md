@@ -11,7 +11,7 @@ After `--declare-lost`, five acknowledged objects got 404, in 4 of 4 runs, altho
 the cluster, a serving drive refuses the list, and the rebuild awaits the targets of both lists. A removal explains a target only if the older list lacks that removal, which covers a name that registers again.
 Besides, [no target is listed while the gateways are stopped](refused-rebuild-lists-spare-target.md).
 
-**Rejected.** A command that halts the restored etcd: it protects only the operator who runs it. Requiring the earlier targets to confirm the current version first: one that missed the expansion confirms it.
+**Rejected.** A command that halts the restored etcd: it protects only the operator who runs it. Only requiring the earlier targets to confirm the current version first: one that missed the expansion confirms it.
 
 **Wrong guess.** I expected two spares alone to reach a higher version. The first stays joining until an earlier target answers, so the scenario needs one that missed the expansion.
 

@@ -1,9 +1,15 @@
 #include "cluster/admin_client.h"
 
+#include <absl/algorithm/container.h>
+
+#include "base/log.h"
+#include "protocol/target_methods.h"
+
 namespace zonestore {
 namespace {
 
 constexpr Duration kAttemptTimeout = 2s;
+constexpr Duration kPollInterval = 100ms;
 
 }  // namespace
 
@@ -35,7 +41,32 @@ Task<Result<void>> AdminClient::undrain_node(std::string name, std::optional<uin
 }
 
 Task<Result<void>> AdminClient::remove_node(std::string name, std::optional<uint64_t> drive_id) {
-  return administer_node(pb::ADMIN_ACTION_REMOVE, std::move(name), drive_id);
+  ZS_CO_TRY(co_await administer_node(pb::ADMIN_ACTION_REMOVE, name, drive_id));
+  if (drive_id.value_or(0) == 0) co_return {};
+  if (const Result<void> stored = co_await wait_for_stored_removal(name, *drive_id); !stored) {
+    log_warning("drive_id={:016x} is removed, but a rebuild of etcd expects it until target={} has stored that: {}",
+                *drive_id, name, stored.error().message);
+  }
+  co_return {};
+}
+
+Task<Result<void>> AdminClient::wait_for_stored_removal(std::string name, uint64_t drive_id) {
+  const TimePoint deadline = environment_.runtime.get_time() + timeout_;
+  ZS_CO_ASSIGN(const pb::ClusterStatus status, co_await get_status());
+  const auto node = absl::c_find_if(status.nodes(), [&](const auto& entry) { return entry.name() == name; });
+  if (node == status.nodes().end()) co_return {};
+  pb::DescribeDrivesRequest request;
+  request.set_is_outside_rebuild(true);
+  while (environment_.runtime.get_time() < deadline) {
+    const auto reply =
+        co_await call_rpc(environment_.transport, node->address(), kDescribeDrives, request, kAttemptTimeout);
+    // Version 0.2.0 lists no drives in its superblocks.
+    if (has_error(reply, ErrorCode::kNotImplemented)) co_return {};
+    if (!reply) co_return std::unexpected(reply.error());
+    if (!absl::c_linear_search(reply->message.expected_drive_ids(), drive_id)) co_return {};
+    co_await environment_.runtime.sleep_for(kPollInterval);
+  }
+  co_return make_error(ErrorCode::kTimeout, "its drives still list it after timeout={}s", to_seconds(timeout_));
 }
 
 Task<Result<void>> AdminClient::declare_lost(std::string name, std::optional<uint64_t> drive_id) {

@@ -36,6 +36,7 @@ class AdminClient {
   template <typename Request, typename Response>
   Task<Result<Response>> call_controller(RpcMethod<Request, Response> method, Request request);
   Task<Result<void>> administer_node(pb::AdminAction action, std::string name, std::optional<uint64_t> drive_id);
+  Task<Result<void>> wait_for_stored_removal(std::string name, uint64_t drive_id);
 
   NodeEnvironment environment_;
   Duration timeout_;

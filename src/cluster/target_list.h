@@ -11,7 +11,7 @@ namespace zonestore {
 using TargetNames = std::map<uint32_t, std::string>;  // By target id.
 
 // The version is 0 if etcd has no list.
-Task<Result<pb::TargetList>> read_target_list(Coordinator& coordinator);
+Task<Result<pb::TargetListRecord>> read_target_list(Coordinator& coordinator);
 
 bool has_target(const pb::TargetList& list, uint32_t target_id);
 

@@ -231,7 +231,10 @@ Task<Result<pb::AdministerNodeResponse>> NodeRegistry::administer_node(pb::Admin
   if (last_administered_id_ != 0) ZS_CO_TRY(co_await reload_node(last_administered_id_));
   const uint32_t node_id = last_administered_id_ = compute_node_id(request.node_name());
   ZS_CO_TRY(co_await reload_node(node_id));
-  if (!state_.nodes.contains(node_id) || state_.nodes[node_id].record.name() != request.node_name()) {
+  // A rebuild registers a missing target under its id alone.
+  const NodeEntry* entry = find_value(state_.nodes, node_id);
+  if (entry == nullptr ||
+      (entry->record.name() != request.node_name() && !is_unknown_node_name(entry->record.name()))) {
     co_return make_error(ErrorCode::kNotFound, "no node has name={}", request.node_name());
   }
   NodeEntry node = state_.nodes[node_id];

@@ -27,6 +27,12 @@ bool are_all_gateways_stopped(const ClusterState& state) {
   return has_gateway;
 }
 
+// A target must find itself unlisted when it mounts. See DriveMounter::confirm_new_target().
+bool has_mounted_drives(const ClusterState& state, uint32_t target_id) {
+  return is_target_reporting(state, target_id) &&
+         std::ranges::count(state.nodes.at(target_id).drives, pb::DRIVE_STATE_WAITING, &pb::DriveReport::state) == 0;
+}
+
 }  // namespace
 
 Task<Result<void>> TargetListPublisher::load_record() {
@@ -99,10 +105,12 @@ Task<Result<void>> TargetListPublisher::update_record() {
 }
 
 std::set<uint32_t> TargetListPublisher::list_registered_targets() const {
-  const bool defers_additions = are_all_gateways_stopped(state_);
+  // The earlier targets first confirm the current version, so their drives halt a restored etcd before it changes.
+  const bool may_add_targets = !are_all_gateways_stopped(state_) && may_targets_join();
   std::set<uint32_t> target_ids;
   for (const auto& [node_id, node] : state_.nodes) {
-    if (node.is_target() && !(defers_additions && is_target_joining(state_, node_id)))
+    if (node.is_target() &&
+        (!is_target_joining(state_, node_id) || (may_add_targets && has_mounted_drives(state_, node_id))))
       target_ids.insert(target_ids.end(), node_id);
   }
   return target_ids;
@@ -127,7 +135,7 @@ bool TargetListPublisher::needs_delivery(uint32_t target_id) const {
   if (!has_serving_drive(target_id)) return false;
   // A drive repeats a failed write by itself, so only joining targets need the result.
   const Delivery* delivery = find_delivery(target_id);
-  return delivery == nullptr || (delivery->outcome == Outcome::kFailed && !record_.joining_target_ids().empty());
+  return delivery == nullptr || (delivery->outcome == Outcome::kFailed && has_joining_target());
 }
 
 Task<> TargetListPublisher::deliver_list(uint32_t target_id) {
@@ -149,10 +157,19 @@ Task<> TargetListPublisher::deliver_list(uint32_t target_id) {
     if (has_error(reply, ErrorCode::kIoError)) record_outcome(Outcome::kFailed);
     // If a standby reaches the target, this controller resigns, so that the new targets can join.
     if (Member* member = find_value(state_.members, {.node_id = target_id}))
-      member->has_failed_call |= !reply && !record_.joining_target_ids().empty();
+      member->has_failed_call |= !reply && has_joining_target();
     if (!reply) co_await state_.environment.runtime.sleep_for(kRetryInterval);
   }
   pending_target_ids_.erase(target_id);
+}
+
+bool TargetListPublisher::has_joining_target() const {
+  return std::ranges::any_of(state_.nodes,
+                             [&](const auto& node) {
+                               return node.second.is_target() && is_target_joining(state_, node.first) &&
+                                      has_mounted_drives(state_, node.first);
+                             }) ||
+         !record_.joining_target_ids().empty();
 }
 
 // A rebuild may lack two failure domains, so three must have the list. If fewer can store it, the new targets may be

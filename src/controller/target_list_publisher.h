@@ -40,6 +40,7 @@ class TargetListPublisher {
   const Delivery* find_delivery(uint32_t target_id) const;
   bool needs_delivery(uint32_t target_id) const;
   Task<> deliver_list(uint32_t target_id);
+  bool has_joining_target() const;
   bool may_targets_join() const;
 
   static constexpr uint64_t kMaxConcurrentRequests = 32;

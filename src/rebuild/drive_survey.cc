@@ -30,7 +30,8 @@ bool is_mounted(const pb::ClusterStatus::Node& node, const pb::DescribeDrivesRes
 // A target that has mounted drives has had no replica unless etcd also lists it, or has no list.
 Task<Result<std::set<std::string>>> read_recorded_target_names(Coordinator& coordinator) {
   ZS_CO_ASSIGN(const auto records, co_await coordinator.read_prefix(kDriveGenerationsKeyPrefix));
-  ZS_CO_ASSIGN(const pb::TargetList list, co_await read_target_list(coordinator));
+  ZS_CO_ASSIGN(const pb::TargetListRecord list_record, co_await read_target_list(coordinator));
+  const pb::TargetList& list = list_record.list();
   std::set<std::string> names;
   for (const CoordinatorEntry& record : records) {
     const std::string name = record.key.substr(std::string_view(kDriveGenerationsKeyPrefix).size());

@@ -31,6 +31,7 @@ struct AdmissionRecord {
   pb::RebuildTargets rebuild_targets;
   uint64_t rebuild_epoch = 0;
   uint64_t rebuild_sequence = 0;
+  bool has_joined = false;  // Whether `target_list` lets the target have replicas.
   bool has_halt_key = false;
   bool is_certainly_new_target = false;
 };

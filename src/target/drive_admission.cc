@@ -59,6 +59,9 @@ class DriveMounter::Admission {
   Task<Result<void>> mount_drives() {
     ZS_CO_TRY(co_await classify_drives([](const DriveStore& /*store*/) { return true; }));
     if (!is_halted_) {
+      if (record_.target_list.version() != 0 && !has_target(record_.target_list, node_.node_id) &&
+          record_.generations.drives().empty())
+        state_.unlisted_cluster_revision = record_.cluster_revision;
       ZS_CO_ASSIGN(state_.replacements_revision, co_await register_replacements());
       ZS_CO_TRY(co_await admit_drives());
     } else {
@@ -428,6 +431,14 @@ pb::DescribeDrivesResponse DriveMounter::describe_drives() const {
         *drive.mutable_target_list() = list;
     }
   }
+  std::set<uint64_t> expected_ids;
+  for (const auto& store : stores_) {
+    if (!store->is_healthy()) continue;
+    for (const auto& drive : store->get_superblock_log().get_superblock().membership().target_drives()) {
+      if (drive.drive_id() != store->get_drive_id()) expected_ids.insert(drive.drive_id());
+    }
+  }
+  description.mutable_expected_drive_ids()->Add(expected_ids.begin(), expected_ids.end());
   description.set_lacks_drives(!state_.absent_drive_ids.empty());
   description.set_has_complete_drive_list(state_.has_complete_drive_list);
   return description;
@@ -501,6 +512,19 @@ Task<> DriveMounter::forget_absent_drives() {
   co_await update_drive_lists(state_.absent_drive_ids, {});
   ZS_PROBE("target.absent_drives_forgotten");
   state_.absent_drive_ids.clear();
+}
+
+Task<> DriveMounter::confirm_new_target() {
+  AdmissionRecord record;
+  if (!co_await record.read_keys(coordinator_, context_.config.name)) co_return;
+  // A rebuild lists targets that have not joined.
+  if (record.cluster_revision != state_.unlisted_cluster_revision || !state_.absent_drive_ids.contains(kUnknownDriveId))
+    state_.unlisted_cluster_revision = 0;
+  if (state_.unlisted_cluster_revision == 0 || record.has_halt_key || !record.has_joined) co_return;
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  co_await update_drive_lists(std::set{kUnknownDriveId}, {});
+  state_.absent_drive_ids.erase(kUnknownDriveId);
+  state_.unlisted_cluster_revision = 0;
 }
 
 Task<> DriveMounter::set_removed_drives(std::set<uint64_t> drive_ids) {

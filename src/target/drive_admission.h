@@ -27,6 +27,8 @@ class DriveMounter {
     std::map<uint64_t, uint64_t> missing_drives;
     // The drives that have not served since the target started, and may hold replicas that are not yet repaired.
     std::set<uint64_t> absent_drive_ids;
+    // The revision of kClusterKey with which the target mounted while etcd had neither its id nor a drive of it, or 0.
+    int64_t unlisted_cluster_revision = 0;
     // The drives that the superblocks may omit although they have served since the start. They must get no replica.
     std::set<uint64_t> removed_drive_ids;
     std::map<const DriveStore*, uint64_t> lowest_log_epochs;  // See DriveCandidate.
@@ -60,6 +62,9 @@ class DriveMounter {
   Task<Result<void>> store_target_list(pb::TargetList list);
   // Requires: no segment needs a replica on the drives of State::absent_drive_ids.
   Task<> forget_absent_drives();
+  // A target that etcd does not know may be new, or unmounted and newer than a restored snapshot. It is new if it
+  // joins, because the drives of the earlier targets would otherwise halt the cluster. It then lacks no previous drive.
+  Task<> confirm_new_target();
   // Omits exactly these drives from the superblocks. Requires: no segment needs a replica on them.
   Task<> set_removed_drives(std::set<uint64_t> drive_ids);
 

@@ -271,6 +271,49 @@ TEST_F(ExpansionTest, EmptyDrivesSupplyTheDomainOfTargetsWithoutReplicas) {
   expect_complete_trip();
 }
 
+TEST_F(ExpansionTest, TargetsThatJoinADegradedClusterAreComplete) {
+  // A target of the first controller term is known to be new.
+  stop_nodes(cluster.get_nodes(Role::kController));
+  start_nodes(cluster.get_nodes(Role::kController));
+  stop_nodes(old_targets.first(1));
+  start_nodes(new_targets);
+  append_chunks(1);
+  stop_nodes(gateways);
+  lose_coordinator();
+  start_nodes(old_targets);
+  expect_complete_rebuild();
+}
+
+TEST_F(ExpansionTest, UnmountedTargetsDoNotJoinARestoredEtcdAsNewOnes) {
+  const SimulatedMedia::Snapshot empty_image = new_targets[0]->drives.front().take_snapshot();
+  CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
+  start_nodes(new_targets);
+  ASSERT_TRUE(append_to_new_targets());
+  stop_nodes(cluster.get_nodes(Role::kTarget));
+  for (Node* target : new_targets) {
+    SimulatedMedia& drive = target->drives.front();
+    durability.replace_drive(drive, [&] { drive.restore_snapshot(empty_image); });
+  }
+  lose_coordinator(std::move(snapshot));
+  start_nodes(new_targets);
+  stop_nodes(gateways);
+  start_nodes(old_targets);
+  EXPECT_THAT(read_value(kHaltKey), HasSubstr("etcd was lost or restored"));
+  options.halts_cluster = true;
+  EXPECT_THAT(get_rebuild_error(), names_new_targets);
+}
+
+TEST_F(ExpansionTest, TargetThatARebuildLackedIsDeclaredLostByName) {
+  start_nodes(new_targets);
+  destroy_target(*old_targets[1]);
+  lose_coordinator();
+  options.declares_loss = true;
+  expect_rebuild();
+  simulator.run_for(10s);
+  const Result<void> declared = run_task(admin.declare_lost("target1"));
+  EXPECT_TRUE(declared) << declared.error().message;
+}
+
 // The last two targets first start after etcd was restored from a snapshot.
 class SpareTargetTest : public ExpansionTest {
  protected:

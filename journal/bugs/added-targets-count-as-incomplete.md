@@ -1,0 +1,16 @@
+# Targets that were added to a degraded cluster counted as missing in a rebuild
+
+**Found by** an independent tester (a model) of the rebuild.
+
+**How it showed.** One target was down, three were added, and etcd was lost before the repair ended. With every drive present, only `--ignore-missing-targets` passed, in 3 of 3 runs.
+
+**Cause.** A target with only empty drives [may be unmounted and newer than a snapshot](snapshot-rebuild-counts-empty-targets.md), so it listed an unknown drive until the cluster was fully replicated.
+
+**Fix.** If etcd had neither its id nor a drive of it at its mount, it forgets the unknown drive once it has joined. Had it served before, the earlier targets' drives would list it, and halt the cluster.
+
+That needed two changes to the controller. It lists a target only after that target's mount. And the earlier targets confirm the current version before it writes the next:
+a restored etcd could otherwise write the same version with the same targets, which no drive can tell from its own.
+
+**Cost.** A target that restarts between its first mount and its joining still counts as incomplete until the cluster is fully replicated.
+
+**Tests.** `ExpansionTest.TargetsThatJoinADegradedClusterAreComplete` and `UnmountedTargetsDoNotJoinARestoredEtcdAsNewOnes`.
