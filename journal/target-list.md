@@ -20,6 +20,7 @@ A starting target takes it from etcd. A new target is `joining`, and down in the
 Targets that register while others are joining share the next version. The first list is written once three failure domains have registered, and nobody waits for it.
 No target is added [while all gateways are stopped](bugs/refused-rebuild-lists-spare-target.md).
 A target is added once it has mounted, and the earlier ones have [confirmed the current version](bugs/added-targets-count-as-incomplete.md) by the same conditions.
+The cluster's first term, which no restore precedes, is exempt from these rules.
 A rebuild takes the highest version among the drives with the same last rebuild, and [each target of another list whose removal that version does not record](bugs/snapshot-reuses-list-version.md).
 It writes a version above all earlier ones.
 

@@ -105,12 +105,15 @@ Task<Result<void>> TargetListPublisher::update_record() {
 }
 
 std::set<uint32_t> TargetListPublisher::list_registered_targets() const {
-  // The earlier targets first confirm the current version, so their drives halt a restored etcd before it changes.
+  // A restore of etcd begins a further term. The earlier targets then first confirm the current version, so that their
+  // drives halt the cluster before the list changes.
+  const bool is_first_term = election_.get_record().term() <= 1;
   const bool may_add_targets = !are_all_gateways_stopped(state_) && may_targets_join();
   std::set<uint32_t> target_ids;
   for (const auto& [node_id, node] : state_.nodes) {
-    if (node.is_target() &&
-        (!is_target_joining(state_, node_id) || (may_add_targets && has_mounted_drives(state_, node_id))))
+    if (!node.is_target()) continue;
+    if (is_first_term || !is_target_joining(state_, node_id) ||
+        (may_add_targets && has_mounted_drives(state_, node_id)))
       target_ids.insert(target_ids.end(), node_id);
   }
   return target_ids;
