@@ -11,7 +11,7 @@
 That needed two changes to the controller. It lists a target only after that target's mount. And the earlier targets confirm the current version before it writes the next:
 a restored etcd could otherwise write the same version with the same targets, which no drive can tell from its own.
 
-My first version also applied both in a cluster's first term. `BoundsControlTrafficAtProductionCounts` then measured 665 RPCs per second after the start, above its limit of 650.
+My first version also applied both in a cluster's first term. That delayed the first targets, and `RepairOfOneDriveOutranksIngest` reached a fill of 0.895 instead of the 0.9 that it requires. I did not trace why.
 
 **Cost.** A target that restarts between its first mount and its joining still counts as incomplete until the cluster is fully replicated.
 

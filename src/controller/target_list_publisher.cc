@@ -160,7 +160,7 @@ Task<> TargetListPublisher::deliver_list(uint32_t target_id) {
     if (has_error(reply, ErrorCode::kIoError)) record_outcome(Outcome::kFailed);
     // If a standby reaches the target, this controller resigns, so that the new targets can join.
     if (Member* member = find_value(state_.members, {.node_id = target_id}))
-      member->has_failed_call |= !reply && has_joining_target();
+      member->has_failed_call |= !reply && find_delivery(target_id) == nullptr && has_joining_target();
     if (!reply) co_await state_.environment.runtime.sleep_for(kRetryInterval);
   }
   pending_target_ids_.erase(target_id);
