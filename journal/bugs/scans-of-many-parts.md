@@ -24,6 +24,9 @@ A later tester (a model) had 128 clients list uploads of 10,000 parts. That caus
 
 **Fix.** A range runs them in turn, 12 µs apart per listed part, and answers 503 to those that would wait over 0.3 s. With 8 µs and a limit of 1 s, the case still had two failovers.
 
+An independent tester (a model) showed that this backlog also refused another credential's completions of one-part uploads: 29 succeeded in 20 s instead of 519.
+An upload of fewer than 64 parts now takes the queue of key listings, which refuses nothing. Larger uploads still share one queue, whatever their credentials.
+
 **Cost.** A range lists at most 83,000 parts per second.
 
 **Test.** `BoundedScanTest.ListingsOfManyPartsArePacedAndTheirExcessIsRefused`.

@@ -180,6 +180,16 @@ Result<pb::UploadInfo> find_multipart_upload(ObjectIndex& index, const std::stri
   return *std::move(upload);
 }
 
+bool has_few_parts(ObjectIndex& index, const std::string& key, uint64_t multipart_id) {
+  constexpr size_t kMaxEntryCount = 64;
+  size_t entry_count = 0;
+  const auto count_entry = [&](std::string_view, StreamId id) {
+    return id.version == multipart_id && ++entry_count <= kMaxEntryCount ? UploadStep::kVisit : UploadStep::kStop;
+  };
+  const auto ignore_upload = [](std::string_view, const pb::UploadInfo&) { return true; };
+  return index.scan_uploads(make_interval(key, get_key_successor(key)), ignore_upload, count_entry, {.version = multipart_id}) && entry_count <= kMaxEntryCount;
+}
+
 Result<std::vector<pb::UploadInfo>> list_multipart_entries(ObjectIndex& index, const std::string& key,
                                                            uint64_t multipart_id) {
   ZS_TRY(find_multipart_upload(index, key, multipart_id));

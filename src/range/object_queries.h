@@ -23,6 +23,8 @@ pb::KeyInterval narrow_to_range(const pb::KeyInterval& range, const std::string&
 // Returns the multipart upload, then the other upload entries of its version. Errors: kNoSuchUpload.
 Result<std::vector<pb::UploadInfo>> list_multipart_entries(ObjectIndex& index, const std::string& key,
                                                            uint64_t multipart_id);
+// Whether a scan of loaded blocks shows that listing the upload's parts costs about as much as a page of keys, or less.
+bool has_few_parts(ObjectIndex& index, const std::string& key, uint64_t multipart_id);
 Result<pb::UploadInfo> find_multipart_upload(ObjectIndex& index, const std::string& key, uint64_t multipart_id);
 
 }  // namespace zonestore

@@ -76,6 +76,7 @@ TEST_F(BoundedScanTest, ExpirationYieldsAmongThePartsOfOneUpload) {
 }
 
 TEST_F(BoundedScanTest, ListingsOfManyPartsArePacedAndTheirExcessIsRefused) {
+  const uint64_t small_upload_id = create_upload("small");
   const uint64_t upload_id = create_upload("key");
   for (uint32_t number = 1; number <= 2000; ++number)
     ASSERT_TRUE(run_task(client.upload_part({kMainBucket, "key"}, upload_id, number, make_body(number, 1))));
@@ -85,7 +86,14 @@ TEST_F(BoundedScanTest, ListingsOfManyPartsArePacedAndTheirExcessIsRefused) {
   };
   std::vector<Task<Result<void>>> listings;
   while (listings.size() < 100) listings.push_back(cluster.call_gateway<void>(list_parts));
-  const std::vector<Result<void>> results = run_task(when_all(std::move(listings)));
+  const auto list_small_upload = [&](GatewayThread thread) -> Task<Result<void>> {
+    ZS_CO_TRY(co_await thread.service.list_parts({kMainBucket, "small"}, small_upload_id));
+    co_return {};
+  };
+  listings.push_back(cluster.call_gateway<void>(list_small_upload));
+  std::vector<Result<void>> results = run_task(when_all(std::move(listings)));
+  EXPECT_TRUE(results.back()) << "the listing of a small upload was refused";
+  results.pop_back();
   const auto is_refused = [](const Result<void>& result) { return has_error(result, ErrorCode::kOverloaded); };
   EXPECT_GT(std::ranges::count_if(results, is_refused), 0);
   EXPECT_GT(std::ranges::count_if(results, &Result<void>::has_value), 10);
