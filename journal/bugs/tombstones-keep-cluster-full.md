@@ -9,7 +9,7 @@ After DeleteBucket, the cluster took 4 to 8 MiB in five reruns and then answered
 [outdated ETags](md5-etag-matches-recreated-trip.md). A range knew only that a bucket was closed, which a later request can undo, so this also applied to deleted buckets.
 
 **Fix.** The request that follows a bucket's removal from etcd logs `ClosedBucket.is_deleted`, and manifests keep it. A new bucket of the same name has another id,
-so these tombstones guard nothing. They count as dead entries, which starts a merge, and the merge discards them. The status's remedy names the retention.
+so these tombstones [do not guard it](recreated-bucket-forgets-trips.md). They count as dead entries, which starts a merge, and the merge discards them. The status's remedy names the retention.
 
 At first, only the bucket's first range was told if the gateway failed after the removal from etcd. Now that range's answer leaves a key in etcd,
 and the owner of the catalog's range repeats the request until the last range has logged it.

@@ -1,10 +1,9 @@
 #include "gateway/bucket_catalog.h"
 
-#include <absl/strings/numbers.h>
-
 #include "base/crc.h"
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
+#include "gateway/bucket_removals.h"
 #include "gateway/range_client.h"
 #include "protocol/keys.h"
 
@@ -131,11 +130,16 @@ Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed, Preconditi
   }
   const std::string key = make_bucket_key(closed->name());
   const std::string tombstone_key = fmt::format("{}{:016x}", kBucketTombstoneKeyPrefix, closed->bucket_id());
+  const std::string removal_key = make_removal_key(key);
+  const Result<CoordinatorEntry> removal = co_await coordinator_.read_key(removal_key);
+  if (!removal) co_return make_read_error(removal.error());
+  BucketRemovals removals(removal->value);
+  removals.add_removal(closed->name(), runtime_.get_max_unix_time_ms());
   ZS_CO_TRY(
-      co_await commit_change({.comparisons = {{key, entry.revision}},
+      co_await commit_change({.comparisons = {{key, entry.revision}, {removal_key, removal->revision}},
                               .writes = {{key, std::nullopt},
                                          {tombstone_key, make_index_key(closed->bucket_id(), "")},
-                                         {make_removal_key(key), std::to_string(runtime_.get_max_unix_time_ms())}}},
+                                         {removal_key, removals.format_value()}}},
                              precondition));
   entries_.erase(closed->name());
   refreshed_revision_.reset();
@@ -217,22 +221,9 @@ Task<> BucketCatalog::run_shared_recording(BucketPointer bucket) {
 }
 
 Task<Result<int64_t>> BucketCatalog::commit_change(CoordinatorTransaction transaction, Precondition precondition) {
-  const bool is_creation = transaction.comparisons.front().revision == 0;
   transaction.comparisons.push_back({kHaltKey, 0});
   transaction.writes.push_back({kCatalogRevisionKey, "1"});
   ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
-  // The bucket's key has revision 0 again after a later creation and deletion.
-  if (is_creation) {
-    const std::string removal_key = make_removal_key(transaction.comparisons.front().key);
-    const Result<CoordinatorEntry> removal = co_await coordinator_.read_key(removal_key);
-    if (!removal) co_return make_read_error(removal.error());
-    transaction.comparisons.push_back({removal_key, removal->revision});
-    // An HTTP date has whole seconds, and must not identify objects of both the removed bucket and its successor.
-    if (int64_t removed_ms = 0; absl::SimpleAtoi(removal->value, &removed_ms)) {
-      const auto delay = ((removed_ms / 1000 + 1) * 1s) - (runtime_.get_min_unix_time_ms() * 1ms);
-      if (delay > 0s) co_await runtime_.sleep_for(std::min<Duration>(delay, 1s));
-    }
-  }
   if (precondition) ZS_CO_TRY(precondition());
   ZS_PROBE("bucket.change_checked");
   const Result<int64_t> new_revision = co_await coordinator_.commit_transaction(std::move(transaction));
@@ -305,8 +296,24 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::store_bucket(pb::Bucke
                                                                        Precondition precondition,
                                                                        std::optional<int64_t> catalog_revision) {
   const uint64_t read_number = ++read_count_;
-  CoordinatorEntry stored{.key = make_bucket_key(bucket.name()), .value = bucket.SerializeAsString()};
-  CoordinatorTransaction transaction{.comparisons = {{stored.key, revision}}, .writes = {{stored.key, stored.value}}};
+  CoordinatorEntry stored{.key = make_bucket_key(bucket.name())};
+  CoordinatorTransaction transaction{.comparisons = {{stored.key, revision}}};
+  // The bucket's key has revision 0 again after a later creation and deletion.
+  if (revision == 0) {
+    const std::string removal_key = make_removal_key(stored.key);
+    const Result<CoordinatorEntry> removal = co_await coordinator_.read_key(removal_key);
+    if (!removal) co_return make_read_error(removal.error());
+    transaction.comparisons.push_back({removal_key, removal->revision});
+    const BucketRemovals removals(removal->value);
+    bucket.set_predecessor_removed_ms(removals.find_time_ms(bucket.name()));
+    // An HTTP date has whole seconds, and must not identify objects of both the removed bucket and its successor.
+    if (const int64_t removed_ms = removals.find_latest_time_ms(); removed_ms != 0) {
+      const auto delay = ((removed_ms / 1000 + 1) * 1s) - (runtime_.get_min_unix_time_ms() * 1ms);
+      if (delay > 0s) co_await runtime_.sleep_for(std::min<Duration>(delay, 1s));
+    }
+  }
+  stored.value = bucket.SerializeAsString();
+  transaction.writes.push_back({stored.key, stored.value});
   if (catalog_revision) transaction.comparisons.push_back({kCatalogRevisionKey, *catalog_revision});
   ZS_CO_ASSIGN(stored.revision, co_await commit_change(std::move(transaction), std::move(precondition)));
   ZS_CO_ASSIGN(const Entry entry, cache_entry(stored, read_number));

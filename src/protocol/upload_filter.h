@@ -1,10 +1,14 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 
 #include "protocol/object_fields.h"
 
 namespace zonestore {
+
+// No signature from before a deletion outlasts it: a presigned URL is valid for 7 days, and clocks may differ.
+inline constexpr std::chrono::days kDeletedTripRetention{8};
 
 // A Bloom filter of the MD5s of the uploads with which a key's trips began. Its value is stored.
 class UploadFilter {

@@ -17,8 +17,6 @@ namespace {
 constexpr int kMaxStreamsPerRecord = 2000;
 constexpr int kVersionOffsetBitCount = 34;
 constexpr int64_t kUploadRefreshIntervalMs = 10'000;
-// No signature from before a deletion outlasts it: a presigned URL is valid for 7 days, and clocks may differ.
-constexpr Duration kDeletedTripRetention = 8 * 24h;
 
 class MutationPlanner {
  public:
