@@ -3,6 +3,7 @@
 #include "base/crc.h"
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
+#include "gateway/catalog_guard.h"
 #include "gateway/bucket_removals.h"
 #include "gateway/range_client.h"
 #include "protocol/keys.h"
@@ -135,12 +136,11 @@ Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed, Preconditi
   if (!removal) co_return make_read_error(removal.error());
   BucketRemovals removals(removal->value);
   removals.add_removal(closed->name(), runtime_.get_max_unix_time_ms());
-  ZS_CO_TRY(
-      co_await commit_change({.comparisons = {{key, entry.revision}, {removal_key, removal->revision}},
-                              .writes = {{key, std::nullopt},
-                                         {tombstone_key, make_index_key(closed->bucket_id(), "")},
-                                         {removal_key, removals.format_value()}}},
-                             precondition));
+  ZS_CO_TRY(co_await commit_change({.comparisons = {{key, entry.revision}, {removal_key, removal->revision}},
+                                    .writes = {{key, std::nullopt},
+                                               {tombstone_key, make_index_key(closed->bucket_id(), "")},
+                                               {removal_key, removals.format_value()}}},
+                                   precondition));
   entries_.erase(closed->name());
   refreshed_revision_.reset();
   co_return {};

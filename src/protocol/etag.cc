@@ -57,7 +57,8 @@ bool matches_current_or_earlier_etag(const pb::ObjectInfo& message, std::string_
   // are this version's only if they lie within that upload.
   if (!size || start_offset < *size) return true;
   const int64_t removed_ms = message.bucket_predecessor_removed_ms();
-  if (removed_ms != 0 && std::chrono::milliseconds(object.modified_ms - removed_ms) < kDeletedTripRetention) return false;
+  if (removed_ms != 0 && std::chrono::milliseconds(object.modified_ms - removed_ms) < kDeletedTripRetention)
+    return false;
   const pb::ObjectAttributes attributes = decode_object_attributes(message).value_or(pb::ObjectAttributes());
   return !UploadFilter::read_attributes(object, attributes).may_contain(object.md5);
 }

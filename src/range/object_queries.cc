@@ -187,7 +187,9 @@ bool has_few_parts(ObjectIndex& index, const std::string& key, uint64_t multipar
     return id.version == multipart_id && ++entry_count <= kMaxEntryCount ? UploadStep::kVisit : UploadStep::kStop;
   };
   const auto ignore_upload = [](std::string_view, const pb::UploadInfo&) { return true; };
-  return index.scan_uploads(make_interval(key, get_key_successor(key)), ignore_upload, count_entry, {.version = multipart_id}) && entry_count <= kMaxEntryCount;
+  return index.scan_uploads(make_interval(key, get_key_successor(key)), ignore_upload, count_entry,
+                            {.version = multipart_id}) &&
+         entry_count <= kMaxEntryCount;
 }
 
 Result<std::vector<pb::UploadInfo>> list_multipart_entries(ObjectIndex& index, const std::string& key,
