@@ -257,11 +257,15 @@ std::set<uint32_t> FailureDetector::find_isolated_gateways() const {
 // members that it reports, or its suspicions would expire and its vote would return.
 void FailureDetector::detect_partitioned_members() {
   const std::set<uint32_t> isolated_ids = find_isolated_gateways();
+  std::set<uint32_t> partitioned_ids;
+  for (const auto& [id, member] : state_.members) {
+    if (member.is_partitioned) partitioned_ids.insert(id.node_id);
+  }
   std::set<uint32_t> voters;
   std::map<MemberId, std::set<uint32_t>> votes;
   for (const auto& [id, member] : state_.members) {
     const bool is_isolated = isolated_ids.contains(id.node_id) && member.liveness == Liveness::kUp;
-    if (!is_voter(member) && !is_isolated) continue;
+    if ((!is_voter(member) || partitioned_ids.contains(id.node_id)) && !is_isolated) continue;
     if (!is_isolated) voters.insert(id.node_id);
     for (const std::string& address : member.unresponsive_addresses) {
       const Member* peer = state_.find_member(address);

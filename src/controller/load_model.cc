@@ -42,14 +42,19 @@ ResourceUsage get_range_usage(const RangeEntry& range) {
 }
 
 LoadModel::LoadModel(const ClusterState& state, bool includes_impaired) : state_(&state) {
-  // Only the best non-empty class is used: unimpaired threads, then those that cannot reach a target, then those of
+  // Only the best non-empty class is used: unimpaired threads, then those of gateways with a failed link, then those of
   // draining gateways, then those that are overdue or cannot reach etcd.
+  std::set<uint32_t> impaired_ids;  // Only the threads that have used a link notice its failure.
+  for (const auto& [id, member] : state.members) {
+    if (member.liveness == Liveness::kUp && (member.is_partitioned || state.has_unreachable_target(member)))
+      impaired_ids.insert(id.node_id);
+  }
   std::map<int, std::vector<MemberId>> classes;
   for (const auto& [id, member] : state.members) {
     if (can_own_ranges(state, member) && (state.is_overdue(member) || member.lacks_coordinator)) {
       classes[kOverdueClass].push_back(id);
     } else if (can_own_ranges(state, member)) {
-      classes[state.has_unreachable_target(member) ? 1 : 0].push_back(id);
+      classes[impaired_ids.contains(id.node_id) ? 1 : 0].push_back(id);
     } else if (member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_partitioned &&
                !member.is_starved && !member.is_departing) {
       classes[state.is_overdue(member) ? kOverdueClass + 1 : 2].push_back(id);

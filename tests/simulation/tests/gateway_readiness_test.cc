@@ -1,3 +1,4 @@
+#include "cluster/node_id.h"
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
@@ -242,6 +243,47 @@ TEST_P(ManyDomainReadinessTest, ReadyWithoutEtcdAndAThirdOfTheDomains) {
 INSTANTIATE_TEST_SUITE_P(IsOwner, ManyDomainReadinessTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(IsOwner, GatewayReadinessTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(IsOwner, TwoGatewayReadinessTest, testing::Bool());
+
+// Half of the gateways lose their links to the other nodes of the role in the parameter.
+class PartitionedThreadsTest : public ScenarioTest, public testing::WithParamInterface<Role> {
+ protected:
+  PartitionedThreadsTest() : ScenarioTest({.gateway_count = 4, .gateway_thread_count = 8}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(PeerRole, PartitionedThreadsTest, testing::Values(Role::kTarget, Role::kGateway));
+
+TEST_P(PartitionedThreadsTest, RangeTriesOneThreadOfEachGateway) {
+  append_chunks(3);
+  simulator.run_for(5s);
+  // Of equally loaded gateways, the controller prefers the lowest id.
+  Nodes gateways = cluster.get_nodes(Role::kGateway);
+  std::ranges::sort(gateways, {}, [&](const Node* node) {
+    return std::pair(node != &get_gateway(/*is_owner=*/true), compute_node_id(node->process.get_name()));
+  });
+  const Nodes peers = GetParam() == Role::kTarget ? cluster.get_nodes(Role::kTarget) : Nodes{gateways[2], gateways[3]};
+  for (const Node* gateway : {gateways[0], gateways[1]}) {
+    for (const Node* peer : peers) {
+      cluster.get_network().set_link_state(gateway->process, peer->process, LinkState::kDropping);
+      cluster.get_network().set_link_state(peer->process, gateway->process, LinkState::kDropping);
+    }
+  }
+  const uint64_t epoch = cluster.read_roots().at(0).epoch();
+  TaskScope readers;
+  for (Node* gateway : gateways) {
+    start_task(readers, [this, gateway]() -> Task<> {
+      for (int count = 0; count < 100; ++count) {
+        const uint64_t id = client.allocate_id();
+        const Request request{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 100)};
+        co_await client.execute_request({kMainBucket, std::to_string(id)}, request,
+                                        {.gateway = gateway, .timeout = 500ms});
+        co_await cluster.get_client_process().sleep_for(200ms);
+      }
+    });
+  }
+  run_task(readers.join_tasks());
+  EXPECT_LE(cluster.read_roots().at(0).epoch(), epoch + 2);
+  expect_complete_trip({.gateway = &get_gateway(/*is_owner=*/true)});
+}
 
 }  // namespace
 }  // namespace zonestore::simulation
