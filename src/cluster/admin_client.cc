@@ -9,6 +9,7 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kAttemptTimeout = 2s;
+constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kPollInterval = 100ms;
 
 }  // namespace
@@ -18,6 +19,11 @@ Task<Result<Response>> AdminClient::call_controller(RpcMethod<Request, Response>
   const TimePoint deadline = environment_.runtime.get_time() + timeout_;
   while (true) {
     auto response = co_await locator_.call_controller(method, request, std::min(timeout_, kAttemptTimeout));
+    if (has_error(response, ErrorCode::kInvalidArgument) && response.error().detail == kAwaitsReportsDetail &&
+        environment_.runtime.get_time() < deadline) {
+      co_await environment_.runtime.sleep_for(kRetryInterval);
+      continue;
+    }
     if (response || has_error(response, ErrorCode::kInvalidArgument) || has_error(response, ErrorCode::kNotFound)) {
       co_return response;
     }

@@ -291,12 +291,16 @@ Result<void> NodeRegistry::check_removal(uint32_t node_id, const pb::AdministerN
   }
   const bool owns_range = std::ranges::any_of(
       state_.ranges, [&](const auto& range) { return range.second.get_owner_id().node_id == node_id; });
-  if (node.is_target() ? !summarize_cluster(state_).is_evacuated() : owns_range && is_running) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "node={} may still be needed; wait until the status shows that draining and repair have finished",
-                      request.node_name());
-  }
-  return {};
+  const ClusterSummary summary = summarize_cluster(state_);
+  if (node.is_target() ? summary.is_evacuated() : !owns_range || !is_running) return {};
+  auto refusal =
+      make_error(ErrorCode::kInvalidArgument,
+                 "node={} may still be needed; wait until the status shows that draining and repair have finished",
+                 request.node_name());
+  if (node.is_target() && !summary.has_down_target &&
+      summary.under_replicated_segments + summary.draining_segments == 0)
+    refusal.error().detail = kAwaitsReportsDetail;
+  return refusal;
 }
 
 Task<> NodeRegistry::persist_watermarks() {

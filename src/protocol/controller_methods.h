@@ -19,4 +19,7 @@ inline constexpr RpcMethod<pb::UpdateMapRequest, pb::UpdateMapResponse> kUpdateM
 // Served by every controller.
 inline constexpr RpcMethod<pb::ProbePeersRequest, pb::ProbePeersResponse> kProbePeers{306};
 
+// The Error::detail of a refused kAdministerNode that lacks only the reports of ranges that are changing their owner.
+inline constexpr uint64_t kAwaitsReportsDetail = 1;
+
 }  // namespace zonestore

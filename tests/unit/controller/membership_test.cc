@@ -261,6 +261,23 @@ TEST_F(MembershipTest, RemovesTargetOnlyAfterItIsDrained) {
   EXPECT_EQ(get_status().health(), "ok");
 }
 
+TEST_F(MembershipTest, RemovalOfADrainedTargetOutlastsAFailover) {
+  start_cluster({.gateway_count = 1});
+  ASSERT_TRUE(runtime_.run_task(admin_.drain_node("target-1")));
+  ASSERT_TRUE(wait_until([&] { return get_node_state("target-1") == "drained"; }, 2s));
+  kill_node("gateway-0");
+  ASSERT_TRUE(wait_until([&] { return get_node_state("target-1") == "draining"; }, 2s));
+  const auto restart_later = [&]() -> Task<Result<void>> {
+    co_await runtime_.sleep_for(1s);
+    start_gateway("gateway-0");
+    co_return {};
+  };
+  std::vector<Task<Result<void>>> tasks;
+  tasks.push_back(admin_.remove_node("target-1"));
+  tasks.push_back(restart_later());
+  EXPECT_TRUE(runtime_.run_task(when_all(std::move(tasks)))[0]);
+}
+
 TEST_F(MembershipTest, RefusesADrainThatWouldStopWrites) {
   start_cluster({.target_count = 3});
   EXPECT_TRUE(has_error(runtime_.run_task(admin_.drain_node("target-0")), ErrorCode::kInvalidArgument));
