@@ -1,5 +1,9 @@
 """With one of three failure domains down, a gateway's crash stops writes, but not reads."""
 
+import subprocess
+
+import pytest
+from support.cluster import BINARY
 from support.faults import kill_nodes, list_names, start_nodes, wait_until_healthy
 from support.operations import SMALL_SHAPE, connect_client, list_problem_codes
 from support.process import wait_until
@@ -52,3 +56,30 @@ def test_unlogged_key_change_does_not_stop_restarted_gateways(start_cluster):
     assert [bucket["Name"] for bucket in s3.list_buckets()["Buckets"]] == [BUCKET]
     with expect_error(403, "InvalidAccessKeyId"):
         read_object(create_client(cluster.endpoints[0], removed_key), BUCKET, "old")
+
+
+class SlowKeyCommandError(Exception):
+    """A command neither succeeded nor failed within 10 s."""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=SlowKeyCommandError, reason="journal/bugs/key-commands-wait-for-three-domains.md"
+)
+def test_revocation_returns_within_ten_seconds(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE)
+    connect_client(cluster).create_bucket(Bucket=BUCKET)
+    credentials = cluster.issue_credentials(BUCKET, "car/", "list")
+    revoked_client = create_client(cluster.endpoints[0], credentials)
+    assert list_keys(revoked_client, BUCKET, Prefix="car/") == []
+    kill_nodes(cluster, list_names(cluster, "target")[:1])
+
+    try:
+        subprocess.run(
+            [BINARY, "credential", "revoke", credentials["access_key_id"], "--dir", cluster.directory],
+            timeout=10,
+            check=False,
+        )
+    except subprocess.TimeoutExpired as error:
+        with expect_error(403, "InvalidAccessKeyId"):
+            list_keys(revoked_client, BUCKET, Prefix="car/")
+        raise SlowKeyCommandError from error

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/node_id.h"
 #include "simulation/tests/scenario_fixture.h"
 
@@ -240,6 +242,37 @@ TEST_P(ManyDomainReadinessTest, ReadyWithoutEtcdAndAThirdOfTheDomains) {
   expect_all_ready();
 }
 
+// Expected failures: journal/bugs/partitioned-gateway-stays-ready.md
+class ReadinessKnownIssueTest : public GatewayReadinessTest {
+ protected:
+  ReadinessKnownIssueTest() : GatewayReadinessTest(/*gateway_count=*/3, /*failure_domain_count=*/7) {}
+};
+
+TEST_P(ReadinessKnownIssueTest, UnreadyWithoutControllersEtcdAndMostDomainsAlthoughReadsSucceed) {
+  const Nodes replica_targets = locate_trip();
+  crash_nodes(controllers);
+  disconnect_from_etcd(gateways);
+  for (Node* target : targets) {
+    if (std::ranges::count(replica_targets, target->failure_domain, &Node::failure_domain) == 0)
+      target->process.crash_process();
+  }
+  simulator.run_for(20s);
+  for (Node* gateway : gateways) {
+    expect_complete_trip({.gateway = gateway});
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_unready_threads(*gateway), 0), "Which is: 2");
+  }
+}
+
+TEST_P(ReadinessKnownIssueTest, ReadyWithoutControllersAndOtherGatewaysAlthoughReadsFail) {
+  crash_nodes(controllers);
+  set_link_states({faulty}, gateways, LinkState::kDropping);
+  simulator.run_for(20s);
+  expect_complete_trip({.gateway = &get_gateway(/*is_owner=*/true)});
+  ASSERT_FALSE(run_task(client.get_object(trip, {}, {.gateway = faulty})).is_definite());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_unready_threads(*faulty), kThreadCount), "Which is: 0");
+}
+
+INSTANTIATE_TEST_SUITE_P(IsOwner, ReadinessKnownIssueTest, testing::Values(false));
 INSTANTIATE_TEST_SUITE_P(IsOwner, ManyDomainReadinessTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(IsOwner, GatewayReadinessTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(IsOwner, TwoGatewayReadinessTest, testing::Bool());

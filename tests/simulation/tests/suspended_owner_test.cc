@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
@@ -19,24 +21,29 @@ class SuspendedOwnerTest : public ScenarioTest {
   }
 
   // Returns the outcome of a GET just before the object is due.
-  Outcome put_after_suspension_and_get(bool is_sent_to_owner) {
-    Process& owner = get_gateway(/*is_owner=*/true).process;
+  Outcome put_after_suspension_and_get(bool is_sent_to_owner, bool suspends_both_gateways = false) {
+    std::vector<Process*> suspended{&get_gateway(/*is_owner=*/true).process};
+    if (suspends_both_gateways) suspended.push_back(&get_gateway(/*is_owner=*/false).process);
     Node& receiver = get_gateway(is_sent_to_owner);
     for (Node* controller : cluster.get_nodes(Role::kController)) controller->process.crash_process();
     simulator.run_for(1s);
-    owner.stop_clock();
-    owner.pause_process();
+    for (Process* process : suspended) {
+      process->stop_clock();
+      process->pause_process();
+    }
     simulator.run_for(kSuspension);
-    owner.set_wall_clock_offset(-kSuspension);
-    owner.restart_clock();
-    owner.resume_process();
+    for (Process* process : suspended) {
+      process->set_wall_clock_offset(-kSuspension);
+      process->restart_clock();
+      process->resume_process();
+    }
 
     const uint64_t id = client.allocate_id();
     Request request{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 100)};
     request.tags = {.id = id, .matches_expiry_rule = true};
     run_task(retry_until_definite("put an object", 10s,
                                   [&] { return client.execute_request(trip, request, {.gateway = &receiver}); }));
-    owner.set_wall_clock_offset(0s);
+    for (Process* process : suspended) process->set_wall_clock_offset(0s);
     for (Node* controller : cluster.get_nodes(Role::kController)) controller->process.start_process();
     simulator.run_for(kMinExpiryAge);
     const Outcome outcome = run_task(client.get_object(trip)).outcome;
@@ -52,6 +59,14 @@ TEST_F(SuspendedOwnerTest, ForwardedWriteDoesNotExpireEarly) {
 
 TEST_F(SuspendedOwnerTest, DirectWriteDoesNotExpireEarly) {
   EXPECT_EQ(put_after_suspension_and_get(/*is_sent_to_owner=*/true), Outcome::kSucceeded);
+}
+
+using SuspensionKnownIssueTest = SuspendedOwnerTest;
+
+// Expected failure: journal/bugs/suspended-owner-dates-writes-early.md
+TEST_F(SuspensionKnownIssueTest, WriteFromAnotherAddressOfTheHostExpiresEarly) {
+  const Outcome outcome = put_after_suspension_and_get(/*is_sent_to_owner=*/false, /*suspends_both_gateways=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kNotFound) << "expired early", "expired early");
 }
 
 using ForwardedWriteTest = ScenarioTest;

@@ -314,6 +314,51 @@ TEST_F(ExpansionTest, TargetThatARebuildLackedIsDeclaredLostByName) {
   EXPECT_TRUE(declared) << declared.error().message;
 }
 
+using ExpansionKnownIssueTest = ExpansionTest;
+
+// Expected failure: journal/bugs/added-targets-count-as-incomplete.md
+TEST_F(ExpansionKnownIssueTest, TargetThatRestartsBeforeJoiningCountsAsIncomplete) {
+  stop_nodes(cluster.get_nodes(Role::kController));
+  start_nodes(cluster.get_nodes(Role::kController));
+  stop_nodes(old_targets.first(1));
+  // No target joins while the gateways are stopped.
+  stop_nodes(gateways);
+  simulator.run_for(5s);
+  start_nodes(new_targets);
+  stop_nodes(new_targets.first(1));
+  start_nodes(new_targets);
+  start_nodes(gateways);
+  append_chunks(1);
+  stop_nodes(gateways);
+  lose_coordinator();
+  start_nodes(old_targets);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_rebuild_error(), ""), "(target3 in rack3)");
+  options.declares_loss = true;
+  expect_rebuild();
+  start_nodes(gateways);
+  expect_complete_trip();
+}
+
+// Expected failure: journal/bugs/old-drive-lists-removed-targets.md
+TEST_F(ExpansionKnownIssueTest, DriveThatMissedARebuildMakesARemovedTargetMissing) {
+  start_nodes(new_targets);
+  stop_nodes(old_targets.first(1));
+  lose_coordinator();
+  options.declares_loss = true;
+  expect_rebuild();
+  start_nodes(gateways);
+  remove_target(*new_targets[0]);
+  stop_nodes(new_targets.first(1));
+  lose_coordinator();
+  start_nodes(old_targets);
+  options.declares_loss = false;
+  options.accepts_old_drives = true;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_rebuild_error(), ""), "(target3)");
+  stop_nodes(old_targets.first(1));
+  lose_coordinator();
+  EXPECT_THAT(get_rebuild_error(), AllOf(HasSubstr("up to 1 failure domains"), testing::Not(HasSubstr("target3"))));
+}
+
 // The last two targets first start after etcd was restored from a snapshot.
 class SpareTargetTest : public ExpansionTest {
  protected:

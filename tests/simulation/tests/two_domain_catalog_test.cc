@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/coordinator_keys.h"
 #include "simulation/tests/rebuild_fixture.h"
 
@@ -39,11 +41,13 @@ class TwoDomainCatalogTest : public RebuildTest {
     ASSERT_TRUE(simulator.run_until([&] { return read_value(make_bucket_key(kTemporaryBucket)) != definition; }, 1s));
   }
 
-  void disconnect_target() {
+  void set_target_links(LinkState state) {
     for (const Node* gateway : cluster.get_nodes(Role::kGateway))
-      cluster.get_network().set_link_state(gateway->process, target.process, LinkState::kDropping);
+      cluster.get_network().set_link_state(gateway->process, target.process, state);
     simulator.run_for(10s);
   }
+
+  void disconnect_target() { set_target_links(LinkState::kDropping); }
 
   void restart_gateways() {
     for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.crash_process();
@@ -104,6 +108,32 @@ TEST_F(TwoDomainCatalogTest, RemovalThatARebuildCouldUndoIsNotVisible) {
     EXPECT_FALSE(has_error(get_settings_version(kTemporaryBucket), ErrorCode::kNoSuchBucket));
     restart_gateways();
   }
+}
+
+// Expected failures: journal/bugs/refused-bucket-change-stops-reads.md
+using CatalogKnownIssueTest = TwoDomainCatalogTest;
+
+TEST_F(CatalogKnownIssueTest, InterruptedChangeStopsReadsOfTheSettings) {
+  start_task(scope, [&]() -> Task<> { co_await clear_settings(); });
+  run_until_etcd_changes();
+  disconnect_target();
+  const Result<uint64_t> version = get_settings_version(kTemporaryBucket);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(version) << version.error().message,
+                          "the bucket is not yet recorded on the drives");
+  set_target_links(LinkState::kConnected);
+  EXPECT_TRUE(get_settings_version(kTemporaryBucket));
+}
+
+TEST_F(CatalogKnownIssueTest, InterruptedRemovalStopsListBuckets) {
+  start_task(scope,
+             [&]() -> Task<> { co_await client.execute_bucket_request(kTemporaryBucket, RequestKind::kDelete); });
+  run_until_etcd_changes();
+  disconnect_target();
+  const Result<size_t> bucket_count = count_buckets();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(bucket_count) << bucket_count.error().message,
+                          "cannot confirm that etcd has the current buckets");
+  set_target_links(LinkState::kConnected);
+  EXPECT_TRUE(count_buckets());
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "cluster/target_list.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster/coordinator_keys.h"
 #include "protocol/target_methods.h"
 #include "unit/controller/controller_fixture.h"
@@ -61,6 +63,22 @@ TEST_F(TargetListTest, ControllerThatCannotDeliverTheListResigns) {
   };
   kill_node("target-2");
   start_target("added", "added");
+  EXPECT_TRUE(wait_until_joined("added", 15s));
+}
+
+using TargetListKnownIssueTest = TargetListTest;
+
+// Expected failure: journal/bugs/one-way-link-blocks-replacement.md
+TEST_F(TargetListKnownIssueTest, ReplacementWaitsWhileNoControllerConnectsToARunningTarget) {
+  start_cluster({.target_count = 3, .controller_count = 3});
+  enable_storing();
+  network_.select_fault = [](const std::string& sender, const std::string& receiver, uint16_t) {
+    return sender.starts_with("controller") && receiver == "target-0" ? Fault::kDropRequest : Fault::kNone;
+  };
+  kill_node("target-2");
+  start_target("added", "added");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_until_joined("added", 60s)) << get_node_state("added"), "joining");
+  deliver_only_to({"target-0", "target-1", "added"});
   EXPECT_TRUE(wait_until_joined("added", 15s));
 }
 
