@@ -40,8 +40,7 @@ It writes a version above all earlier ones.
 
 ## What remains
 
-By reading: a drive that has not served since before the last rebuild still lists targets that were removed later, and a rebuild counts them as missing until that drive is detached.
-Applying the removals of another rebuild's list would let a rehearsal hide a target of the original cluster, so I did not try it.
+A drive that has not served since before the last rebuild [still lists targets that were removed later](bugs/old-drive-lists-removed-targets.md).
 
 ## Cost
 

@@ -13,6 +13,8 @@ a restored etcd could otherwise write the same version with the same targets, wh
 
 My first version also applied both in a cluster's first term. That delayed the first targets, and `RepairOfOneDriveOutranksIngest` reached a fill of 0.895 instead of the 0.9 that it requires. I did not trace why.
 
-**Cost.** A target that restarts between its first mount and its joining still counts as incomplete until the cluster is fully replicated.
+**What remains.** A target that restarts between its first mount and its joining still counts as incomplete until the cluster is fully replicated.
+The rebuild then needs `--declare-lost`, which loses nothing in the scenario. No fix was attempted.
 
 **Tests.** `ExpansionTest.TargetsThatJoinADegradedClusterAreComplete` and `UnmountedTargetsDoNotJoinARestoredEtcdAsNewOnes`.
+`ExpansionKnownIssueTest.TargetThatRestartsBeforeJoiningCountsAsIncomplete` is the expected failure.

@@ -11,6 +11,8 @@
 My first version also probed targets that had answered with an error, as 0.2.0 does. `BoundsControlTrafficAtProductionCounts` measured 665 RPCs per second, above its limit of 650.
 
 **Rejected.** Counting a timeout as an answer. A target that serves would then lack the list, and a rebuild that reads only that target would lose the writes on the new ones.
-So a replacement still waits while no controller can connect to a running target, unless three failure domains have stored the list. Stopping that target ends the wait.
+
+**What remains.** A replacement still waits while no controller can connect to a running target, unless three failure domains have stored the list. Stopping that target ends the wait.
 
 **Test.** `TargetListTest.ControllerThatCannotDeliverTheListResigns`.
+`TargetListKnownIssueTest` is the expected failure.

@@ -24,6 +24,20 @@ The longest request of 40 boto3 clients, in one run each on a loaded machine, wi
 
 **Attempts.** A purely local rule (fewer than two domains answer) was not built: it makes every gateway unready if two of three domains fail while no controller runs, although reads work then, and it misses the last two rows. The first version probed as soon as the controller had been silent for 1 s, which tripled the probes in `ScaleTest.ProbesDoNotAmplifyControllerOverload`. Waiting 5 s before the first round, or reading etcd only after the probes, took over 6 s to notice a partition.
 
-**Cost and limits.** If only the link between two owners fails, both become unready. If all controllers and all targets fail, or etcd and most domains, every gateway is unready, because each sees what a partitioned one would. Without a controller, a gateway that misses only other gateways cannot tell that from their crash, and stays ready. The only two gateways may exchange roles after their link fails, because votes are per thread (1 of 20 seeds).
+**Cost and limits.** If only the link between two owners fails, both become unready. If all controllers and all targets fail, every gateway is unready. The only two gateways may exchange roles after their link fails, because votes are per thread (1 of 20 seeds).
 
 **Tests.** `GatewayReadinessTest`, `TwoGatewayReadinessTest` and `ManyDomainReadinessTest` in the simulator, and `test_proxies_avoid_gateway_that_reaches_no_controller_and_no_target`.
+
+## What remains
+
+Without a controller, a gateway that misses only other gateways cannot tell that from their crash. It stays ready, and answers 503 for their ranges.
+
+Without etcd, a gateway that reaches few failure domains sees what a partitioned one would. In the simulator, with etcd down:
+
+| Failed domains | Controllers | Gateways | A direct GET of a trip |
+| --- | --- | --- | --- |
+| 3 of 6, or 4 of 7 | Running | Ready | Succeeds |
+| 2 of 4 | Running | All unready | Fails, so readiness is right |
+| 4 of 7 | Down | All unready | Succeeds, but HAProxy would not send it |
+
+In the first and last row, the trip's three targets were among the survivors. No fix was attempted for either error. `ReadinessKnownIssueTest` has the two expected failures.

@@ -30,3 +30,4 @@ that lacks a recorded revocation still halts the cluster. Each definition also n
 a creation or a removal, so does ListBuckets. A rebuild could undo either answer.
 
 **Tests.** `TwoDomainCatalogTest` and `test_unlogged_key_change_does_not_stop_restarted_gateways`. All five fail without the fix.
+`CatalogKnownIssueTest` has the expected failures.

@@ -18,7 +18,7 @@ copy to its end. A recovery also has its tail's replicas read, and then fetches 
 | Use the stale drive's empty zones, and keep the others | Not built. Its new identity would make the old zones foreign, and a full drive has no empty ones |
 
 **Cost.** Where writes need the stale drive, as with three failure domains of one drive each, they now wait until as many bytes as it should hold have been read
-on the other targets. So do reads after a failover. For terabytes that [exceeds 10 s by far](writes-wait-for-a-stale-drive.md); adding a drive ends the wait. During an upgrade from 0.2.0, the erasure also waits
+on the other targets. After a failover, so do reads of the [keys that were written last](failover-needs-three-domains.md). For terabytes that [exceeds 10 s by far](writes-wait-for-a-stale-drive.md); adding a drive ends the wait. During an upgrade from 0.2.0, the erasure also waits
 until the gateways and the targets with the copies are upgraded.
 
 **Test.** `UndiscoveredDamageTest`. Three of its four cases fail without the fix.

@@ -25,7 +25,7 @@ If two failure domains are at least 1 s ahead, it gets the earlier of their time
 
 A stopped clock cannot tell that a heartbeat is old. A correction after the commit is lost if the owner fails first, so the query precedes the write.
 
-Only the address identifies a host, so two gateways with different addresses on one suspended host still date their forwarded writes early.
+**What remains.** Only the address identifies a host, so two gateways with different addresses on one suspended host still date their forwarded writes early. The attempt that queried for every owner would cover that, and caused the outage in the table.
 
 **Cost.** Such a write takes one more round trip, and gets 503 at a gateway that reaches targets in fewer than two failure domains.
 On one host that is every write; the cost on several was not measured. With `bench fleet --fill 0.6 --duration 10`, 4 gateways of 2 threads and 6 targets with memory drives on 16 cores, built without a profile and run alternately:
@@ -36,3 +36,4 @@ On one host that is every write; the cost on several was not measured. With `ben
 | Query for every write | 23,204; 23,662; 23,252 | 461; 453; 458 |
 
 **Tests.** `SuspendedOwnerTest`, `ForwardedWriteTest`, `SixDomainClockSkewTest`, `ClockSkewTest.TargetWhoseClockIsAheadDoesNotPostponeTheExpiry` and `LateMutationTest.OwnerNoticesItsIsolationWhileAWriteAwaitsTheTime`.
+`SuspensionKnownIssueTest` is the expected failure.
