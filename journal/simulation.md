@@ -325,6 +325,7 @@ No failure lost data or gave a wrong answer.
 | 110020910, 110029845 | A rebuild did not refuse three missing disks. d3ec1f0 describes a check that counted drives which no longer served. I did not confirm that for these seeds | They pass after d3ec1f0, but with other schedules |
 | 140003423, at 1ca45ff | An offline zone destroyed an unused drive's only superblock, a second replica was damaged, and the third had restarted. Recovery waited for `declare-lost --drive`, as documented, and the status asked for it | The simulated operator read the status only after a wipe or rollback. It now does so after offline zones too, and the same schedule passes |
 | 151000320 with `--full`, at 4a65e11 | A superblock zone went offline during its drive's mount, so the drive failed. The final check counted that drive's zones as leaked | [Fixed](bugs/offline-zone-fails-the-mount.md) |
+| 911093, on a draft after f9b3e77 | The last replica of a segment had intact records and a torn footer, so a stale drive that writes needed was never erased | [Fixed](bugs/torn-footer-keeps-a-stale-drive.md) |
 
 At 0127d60, none of these failed: 6,000 seeds from 120,000,000, 1,000 with `--rebuilds` from 121,000,000, 1,000 with `--full` from 122,000,000, and
 2,000 with `--takeovers` from 123,000,000.

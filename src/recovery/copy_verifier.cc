@@ -45,6 +45,22 @@ Task<> add_target_report(TargetMonitor& targets, uint32_t target_id, pb::ReportZ
     inventory->entries[entry.replica().replica_id()] = {entry.record_limit(), entry.damaged(), entry.has_only_gap()};
 }
 
+Task<Result<pb::ReadSummaryResponse>> fetch_replica_summary(TargetMonitor& targets, const pb::Replica& replica) {
+  pb::ReadSummaryRequest request;
+  *request.mutable_replica() = replica;
+  co_return co_await fetch_summary(targets, request, kReportTimeout);
+}
+
+Task<CopyState> verify_record_list(TargetMonitor& targets, const pb::Replica& replica, const pb::Segment& segment) {
+  const auto summary = co_await fetch_replica_summary(targets, replica);
+  const auto is_needed = [&](const pb::RecordHeader& record) {
+    return may_be_committed(segment, record.record_number());
+  };
+  const bool is_complete =
+      summary && std::ranges::count_if(summary->records(), is_needed) == count_committed_records(segment);
+  co_return is_complete ? CopyState::kIntact : CopyState::kDefective;
+}
+
 // The replica is intact if it has every committed record of `segment`.
 Task<CopyState> inspect_copy(TargetMonitor& targets, const Inventory& inventory, const pb::Replica& replica,
                              const pb::Segment& segment) {
@@ -58,21 +74,14 @@ Task<CopyState> inspect_copy(TargetMonitor& targets, const Inventory& inventory,
     co_return CopyState::kUnknown;
   }
   // A report shows neither where a gap is, nor whether a missing replica was in a zone that became unreadable.
-  pb::ReadSummaryRequest request;
-  *request.mutable_replica() = replica;
-  const auto summary = co_await fetch_summary(targets, request, kReportTimeout);
-  if (!is_reported)
-    co_return summary && !summary->damaged() && !summary->torn_tail() ? CopyState::kAbsent : CopyState::kUnknown;
-  const auto is_needed = [&](const pb::RecordHeader& record) {
-    return may_be_committed(segment, record.record_number());
-  };
-  const bool is_complete =
-      summary && std::ranges::count_if(summary->records(), is_needed) == count_committed_records(segment);
-  co_return is_complete ? CopyState::kIntact : CopyState::kDefective;
+  if (is_reported) co_return co_await verify_record_list(targets, replica, segment);
+  const auto summary = co_await fetch_replica_summary(targets, replica);
+  co_return summary && !summary->damaged() && !summary->torn_tail() ? CopyState::kAbsent : CopyState::kUnknown;
 }
 
-// Returns kUnknown after a change of the topology, which may allow the caller's recovery to proceed.
-Task<CopyState> scrub_replica(SegmentServices& services, const pb::Replica& replica, uint64_t scrub_id) {
+// Returns no value after an error or a change of the topology, which may allow the caller's recovery to proceed.
+Task<std::optional<pb::ScrubReplicaResponse>> scrub_replica(SegmentServices& services, const pb::Replica& replica,
+                                                            uint64_t scrub_id) {
   pb::ScrubReplicaRequest request;
   *request.mutable_replica() = replica;
   request.set_scrub_id(scrub_id);
@@ -81,9 +90,9 @@ Task<CopyState> scrub_replica(SegmentServices& services, const pb::Replica& repl
     const auto reply =
         co_await services.targets.call_target(replica.target_id(), kScrubReplica, request, kScrubTimeout);
     if (!reply) break;
-    if (reply->message.is_complete()) co_return reply->message.damaged() ? CopyState::kDefective : CopyState::kIntact;
+    if (reply->message.is_complete()) co_return reply->message;
   }
-  co_return CopyState::kUnknown;
+  co_return std::nullopt;
 }
 
 // One search for an intact copy of each segment. If `scrub_id` is not 0, a copy must also pass that scrub.
@@ -147,8 +156,10 @@ class CopySearch {
   Task<CopyState> verify_copy(const Inventory& inventory, const pb::Replica& replica, const pb::Segment& segment) {
     const CopyState state = co_await inspect_copy(services_.targets, inventory, replica, segment);
     if (state != CopyState::kIntact || scrub_id_ == 0) co_return state;
-    co_return co_await scrub_replica(services_, replica, scrub_id_) == CopyState::kIntact ? state
-                                                                                          : CopyState::kDefective;
+    const auto scrub = co_await scrub_replica(services_, replica, scrub_id_);
+    if (!scrub || scrub->damaged()) co_return CopyState::kDefective;
+    if (!scrub->has_damaged_footer()) co_return state;
+    co_return co_await verify_record_list(services_.targets, replica, segment);
   }
 
   // The backing replicas may belong to another range, whose zones are not in the inventory.
@@ -230,7 +241,7 @@ Task<bool> CopyVerifier::scrub_tail_replicas(std::vector<pb::Replica> replicas) 
   bool were_scrubbed = true;
   for (const pb::Replica& replica : replicas) {
     if (scrubbed_tail_replicas_.contains({scrub_id, replica.replica_id()})) continue;
-    if (co_await scrub_replica(services_, replica, scrub_id) == CopyState::kUnknown) co_return false;
+    if (!co_await scrub_replica(services_, replica, scrub_id)) co_return false;
     scrubbed_tail_replicas_.emplace(scrub_id, replica.replica_id());
     were_scrubbed = false;
   }

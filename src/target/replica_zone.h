@@ -64,7 +64,11 @@ class ReplicaZone {
   Task<Result<Buffer>> read_bytes(uint64_t offset, size_t length, IoPriority priority);
 
   // Whether any part of the zone is known to be unreadable, so that the replica must be replaced.
-  bool is_damaged() const;
+  bool is_damaged() const { return has_damaged_footer_ || has_damaged_data(); }
+  // The header or a record may be unreadable.
+  bool has_damaged_data() const;
+  // The footer or an offset page is corrupt, as after a torn append. A scan of the records replaces them.
+  bool has_damaged_footer() const { return has_damaged_footer_; }
   // Whether a record below the record limit is missing. It is known once the summary has been read, as the scrubber
   // does.
   bool has_gap() const { return has_gap_; }
@@ -97,6 +101,8 @@ class ReplicaZone {
   size_t get_max_append_bytes() const;
 
   Result<void> check_not_removed() const;
+  void mark_footer_damaged(std::string_view reason);
+  void report_damage(std::string_view reason);
   ZoneReadFunction make_read_function(IoPriority priority);
   Task<Result<void>> rebuild_summary(IoPriority priority);
   Task<Result<std::shared_ptr<const ZoneSummary>>> load_summary(IoPriority priority);
@@ -108,6 +114,7 @@ class ReplicaZone {
   ZoneId zone_id_;
   ZoneFormat format_;
   bool is_damaged_ = false;
+  bool has_damaged_footer_ = false;
   bool has_gap_ = false;
   bool is_removed_ = false;
 

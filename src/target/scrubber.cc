@@ -64,7 +64,7 @@ Task<Result<void>> scrub_zone(ScrubPacer& pacer, std::shared_ptr<ReplicaZone> zo
   }
   ZS_CO_ASSIGN(const auto summary, co_await zone->get_summary(IoPriority::kBackground));
   const uint32_t record_limit = summary->get_record_limit();
-  for (uint32_t next_record_number = 0; next_record_number < record_limit && !zone->is_damaged();) {
+  for (uint32_t next_record_number = 0; next_record_number < record_limit && !zone->has_damaged_data();) {
     ZS_CO_ASSIGN(const uint64_t size, co_await verify_batch(zone, *summary, &next_record_number));
     co_await pacer.record_read(size);
   }
@@ -106,16 +106,19 @@ Task<Result<pb::ScrubReplicaResponse>> continue_scrub(std::shared_ptr<StoredRepl
   const std::shared_ptr<ReplicaZone> zone = replica->zone;
   uint32_t next_record_number = replica->scrub_id == scrub_id ? replica->scrubbed_record_limit : 0;
   ZS_CO_ASSIGN(const auto summary, co_await zone->get_summary(IoPriority::kBackground));
-  const auto is_complete = [&] { return zone->is_damaged() || next_record_number >= summary->get_record_limit(); };
+  const auto is_complete = [&] {
+    return zone->has_damaged_data() || next_record_number >= summary->get_record_limit();
+  };
   for (int batch_index = 0; batch_index < kBatchesPerRequest && !is_complete(); ++batch_index) {
     const Result<uint64_t> size = co_await verify_batch(zone, *summary, &next_record_number);
-    if (!size && !zone->is_damaged()) co_return std::unexpected(size.error());
+    if (!size && !zone->has_damaged_data()) co_return std::unexpected(size.error());
     replica->scrub_id = scrub_id;
     replica->scrubbed_record_limit = next_record_number;
   }
   pb::ScrubReplicaResponse response;
   response.set_is_complete(is_complete());
-  response.set_damaged(zone->is_damaged());
+  response.set_damaged(zone->has_damaged_data());
+  response.set_has_damaged_footer(zone->has_damaged_footer());
   co_return response;
 }
 

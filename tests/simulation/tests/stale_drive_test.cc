@@ -183,6 +183,45 @@ TEST_P(UndiscoveredDamageTest, BeforeTheCheckpointPreventsErasure) {
 
 INSTANTIATE_TEST_SUITE_P(OwnerFails, UndiscoveredDamageTest, testing::Bool());
 
+class TornFooterTest : public UndiscoveredDamageTest {
+ protected:
+  // Leaves the trip's first replica with intact records, and a footer that has a valid envelope and corrupt entries.
+  void tear_footer_of_trip() {
+    append_chunks(3);
+    simulator.run_for(60s);
+    Node& target = *locate_trip().front();
+    target.process.crash_process();
+    target.process.start_process();
+    simulator.run_for(10s);  // It writes the footer, and finishes its first scrub.
+    SimulatedMedia& drive = target.drives.front();
+    const DriveGeometry geometry = drive.get_zone_table().get_geometry();
+    for (ZoneId zone_id = 0; zone_id < geometry.zone_count; ++zone_id) {
+      const uint64_t size = drive.get_zone_table().get_written_bytes(zone_id);
+      if (size < 2 * kChunkSize) continue;
+      EXPECT_TRUE(drive.corrupt_byte(zone_id, size - geometry.block_size + kRecordEnvelopeSize));
+    }
+  }
+};
+
+TEST_P(TornFooterTest, IntactRecordsPermitErasure) {
+  tear_footer_of_trip();
+  const std::vector<Node*> holders = locate_trip();
+  if (GetParam()) get_gateway(/*is_owner=*/true).process.crash_process();
+  fail_targets(*holders[1], *holders[2]);
+  run_until_probe("target.replica_damaged", [](Process&) {});
+  simulator.run_for(10s);
+  EXPECT_EQ(holders[2]->get_reported_state(holders[2]->drives.front()), pb::DRIVE_STATE_HEALTHY);
+  expect_complete_trip();
+  expect_deletion_within(1s);
+}
+
+TEST_P(TornFooterTest, DamagedRecordPreventsErasure) {
+  tear_footer_of_trip();
+  expect_stale_drive_kept();
+}
+
+INSTANTIATE_TEST_SUITE_P(OwnerFails, TornFooterTest, testing::Bool());
+
 class UndetectedRollbackTest : public StaleDriveOwnerTest {
  protected:
   void expect_stale_drive_kept(const std::vector<Node*>& holders) {

@@ -36,12 +36,16 @@ class CopyVerifierTest : public testing::Test, public SegmentServicesFixture {
     return verifier.has_verified_copies();
   }
 
-  void expect_scrub_only_without_references(const pb::RangeRoot& root) {
+  void request_scrub() {
     for (const uint32_t target_id : {2, 3}) {
       view.add_target(/*domain_index=*/target_id, /*zone_count=*/100);
       view.edit_target(target_id).is_up = false;
     }
     services.scrub_id = 1;
+  }
+
+  void expect_scrub_only_without_references(const pb::RangeRoot& root) {
+    request_scrub();
     const SegmentMap segments{{1, segment}};
     runtime.run_task(verifier.scrub_copies(root, segments));
     EXPECT_EQ(verifier.get_scrub_id(), 0);
@@ -96,6 +100,22 @@ TEST_F(CopyVerifierTest, AbsentBackingReplicaOfAReferencedSegmentFailsTheScrub) 
   *extent.mutable_source() = std::exchange(*segment.mutable_replicas(0), {});
   extent.add_source_bitmap(0b11111);
   expect_scrub_only_without_references({});
+}
+
+TEST_F(CopyVerifierTest, ScanThatReplacesAFooterMustFindEveryCommittedRecord) {
+  pb::ScrubReplicaResponse response;
+  response.set_is_complete(true);
+  response.set_has_damaged_footer(true);
+  dispatcher.register_handler(
+      kScrubReplica,
+      [&](const pb::ScrubReplicaRequest&) -> Task<Result<pb::ScrubReplicaResponse>> { co_return response; });
+  request_scrub();
+  const SegmentMap segments{{1, segment}};
+  for (uint32_t record_number = 0; record_number < 5; ++record_number) {
+    summary.add_records()->set_record_number(record_number);
+    runtime.run_task(verifier.scrub_copies({}, segments));
+    EXPECT_EQ(verifier.get_scrub_id(), record_number == 4 ? 1 : 0);
+  }
 }
 
 TEST_F(CopyVerifierTest, DamagedReplicaDoesNotSuffice) {

@@ -173,6 +173,24 @@ TEST_F(DamageTest, ScrubberFindsDamageInPayloadsHeadersAndFooters) {
   EXPECT_EQ(read_presences(replicas[3], 2), "PP");
 }
 
+TEST_F(DamageTest, CorruptFooterDoesNotCountAsUnreadableDataInAnyBoot) {
+  const pb::Replica replica = create_replica(0, {0, 1});
+  ASSERT_THAT(seal_replica(replica), is_successful());
+  runtime.run_for(5s);
+  const ZoneId zone_id = locate_zone(replica).zone_id;
+  const uint64_t footer_offset = media[0][0].get_zone_table().get_written_bytes(zone_id) - 512;
+  ASSERT_TRUE(media[0][0].corrupt_byte(zone_id, footer_offset + kRecordEnvelopeSize));
+  for (int restart = 0; restart < 2; ++restart) {
+    start_target(0);
+    runtime.run_for(2min);
+    EXPECT_TRUE(report_zones(0).entries(0).damaged());
+    EXPECT_TRUE(report_zones(0).entries(0).has_only_gap());
+  }
+  corrupt_payload(replica, 1);
+  runtime.run_for(config.scrub_interval);
+  EXPECT_FALSE(report_zones(0).entries(0).has_only_gap());
+}
+
 // The parameter is the block size.
 class PowerLossTest : public TargetFixture, public testing::WithParamInterface<uint32_t> {
  public:
