@@ -42,6 +42,17 @@ Task<Result<void>> record_change_on_drives(NodeEnvironment environment) {
                                  "to the drives, which it keeps trying");
 }
 
+// A gateway also reports success for an etcd that was restored or rebuilt meanwhile.
+Task<Result<void>> record_revocation_on_drives(NodeEnvironment environment, KeyRegistry& registry, std::string id) {
+  ZS_CO_TRY(co_await record_change_on_drives(environment));
+  ZS_CO_ASSIGN(const bool is_stored, co_await registry.is_revoked(id));
+  // The revocations of expired credentials are pruned.
+  if (is_stored || parse_credential_expiration(id).value_or(INT64_MAX) < environment.runtime.get_unix_time_ms() / 1000)
+    co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "etcd has lost the revocation of access_key_id={}; repeat this command",
+                       id);
+}
+
 void warn_on_error(const Result<void>& result) {
   if (!result) log_warning("{}", result.error().message);
 }
@@ -122,8 +133,8 @@ Task<Result<void>> enable_access_key(NodeEnvironment environment, const Settings
 
 Task<Result<void>> remove_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
   ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
-  ZS_CO_TRY(co_await registry.remove_key(std::move(access_key_id)));
-  co_return co_await record_change_on_drives(environment);
+  ZS_CO_TRY(co_await registry.remove_key(access_key_id));
+  co_return co_await record_revocation_on_drives(environment, registry, access_key_id);
 }
 
 Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings& settings, CredentialRequest request,
@@ -154,8 +165,8 @@ Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings&
 
 Task<Result<void>> revoke_credential(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
   ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
-  ZS_CO_TRY(co_await registry.revoke_credentials(std::move(access_key_id)));
-  co_return co_await record_change_on_drives(environment);
+  ZS_CO_TRY(co_await registry.revoke_credentials(access_key_id));
+  co_return co_await record_revocation_on_drives(environment, registry, access_key_id);
 }
 
 }  // namespace zonestore

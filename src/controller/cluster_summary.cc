@@ -30,13 +30,17 @@ void add_target(ClusterSummary& summary, const NodeEntry& node) {
       std::max<uint64_t>(summary.free_zone_count - previous_free_zone_count, floor) - floor;
 }
 
-int64_t compute_reference_time_ms(const std::map<std::string_view, int64_t>& domain_times_ms) {
+int64_t compute_median(std::vector<int64_t> values) {
+  std::ranges::sort(values);
+  return values[values.size() / 2];
+}
+
+int64_t compute_reference_time_ms(const std::map<std::string_view, std::vector<int64_t>>& domain_times_ms) {
   if (domain_times_ms.size() < kRequiredFailureDomainCount) return 0;
-  std::vector<int64_t> times_ms;
-  times_ms.reserve(domain_times_ms.size());
-  for (const auto& [domain, time_ms] : domain_times_ms) times_ms.push_back(time_ms);
-  std::ranges::sort(times_ms);
-  return times_ms[times_ms.size() / 2];
+  std::vector<int64_t> medians_ms;
+  medians_ms.reserve(domain_times_ms.size());
+  for (const auto& [domain, times_ms] : domain_times_ms) medians_ms.push_back(compute_median(times_ms));
+  return compute_median(std::move(medians_ms));
 }
 
 // A range's next scan of its segments follows the load of its index.
@@ -77,7 +81,7 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
   }
   ClusterSummary summary{.min_zone_capacity = choose_min_zone_capacity(target_zones),
                          .map_version = state.map.get_version()};
-  std::map<std::string_view, int64_t> domain_times_ms;
+  std::map<std::string_view, std::vector<int64_t>> domain_times_ms;
   for (const auto& [node_id, node] : state.nodes) {
     if (!node.is_target()) continue;
     const pb::TargetState target_state = get_target_state(state, node_id);
@@ -85,8 +89,7 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
     summary.has_down_target |= target_state == pb::TARGET_STATE_DOWN;
     if (target_state != pb::TARGET_STATE_UP) continue;
     add_target(summary, node);
-    int64_t& time_ms = domain_times_ms[node.failure_domain];
-    time_ms = std::max(time_ms, state.members.at({.node_id = node_id}).unix_time_ms);
+    domain_times_ms[node.failure_domain].push_back(state.members.at({.node_id = node_id}).unix_time_ms);
   }
   summary.reference_time_ms = compute_reference_time_ms(domain_times_ms);
   summary.is_complete = !summary.has_unknown_target && !state.ranges.empty() && state.halt_reason.empty();

@@ -3,8 +3,8 @@
 #include "base/crc.h"
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
-#include "gateway/catalog_guard.h"
 #include "gateway/bucket_removals.h"
+#include "gateway/catalog_guard.h"
 #include "gateway/range_client.h"
 #include "protocol/keys.h"
 
@@ -77,7 +77,9 @@ Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets() {
 Task<Result<void>> BucketCatalog::refresh_cache() {
   ZS_CO_ASSIGN(const CatalogRevision revision, co_await read_catalog_revision(coordinator_, &Coordinator::poll_key));
   if (revision == refreshed_revision_) co_return {};
-  ZS_CO_TRY(co_await read_all_entries());
+  // Preflights use only the cache, so it must not wait for a change that cannot be logged.
+  ZS_CO_TRY(co_await read_all_entries(CatalogDependency::kNoChange));
+  ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
   refreshed_revision_ = revision;
   co_return {};
 }

@@ -67,6 +67,7 @@ class KeyRegistry {
   Task<Result<void>> revoke_credentials(std::string access_key_id);
   // Returns whether the key is configured here or has a stored secret. A key of another gateway's file has neither.
   Task<Result<bool>> is_known_key(std::string access_key_id);
+  Task<Result<bool>> is_revoked(std::string id);
   // Encrypts every key's secret under each cluster secret.
   Task<Result<void>> encrypt_secrets();
   // Makes the next synchronization compare all revocations.
@@ -92,7 +93,6 @@ class KeyRegistry {
   Task<Result<void>> commit_change(Writes writes, std::string revoked_id = "",
                                    std::function<Task<Result<void>>()> precondition = {});
   Task<Result<void>> commit_in_batches(Writes writes);
-  Task<Result<bool>> is_revoked(std::string id);
   Task<Result<std::set<std::string>>> read_secret_records();
   Task<Result<bool>> has_secret_record(std::string access_key_id);
   bool is_configured(std::string_view access_key_id) const;

@@ -10,8 +10,8 @@ constexpr Duration kMinExpiryAge = kDayLength - 1s;
 // One host has a wrong wall clock. It runs the range's owner, the controller and a target.
 class ClockSkewTest : public ScenarioTest, public testing::WithParamInterface<size_t> {
  protected:
-  explicit ClockSkewTest(size_t domain_count = 3)
-      : ScenarioTest({.target_count = domain_count,
+  explicit ClockSkewTest(size_t domain_count = 3, size_t targets_per_domain = 1)
+      : ScenarioTest({.target_count = domain_count * targets_per_domain,
                       .failure_domain_count = domain_count,
                       .gateway{.maintenance{.lifecycle{.interval = 1s, .day_length = kDayLength}}}}) {
     min_expiry_age = kMinExpiryAge;
@@ -81,6 +81,19 @@ TEST_P(ClockSkewTest, TargetWhoseClockIsAheadDoesNotPostponeTheExpiry) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, ClockSkewTest, testing::Values(0, 1, 2));
+
+class NineTargetClockSkewTest : public ClockSkewTest {
+ protected:
+  NineTargetClockSkewTest() : ClockSkewTest(/*domain_count=*/3, /*targets_per_domain=*/3) {}
+};
+
+TEST_F(NineTargetClockSkewTest, ClocksThatAreAheadInTwoDomainsExpireNothingEarly) {
+  put_expiring_object();
+  const std::span<Node* const> targets = cluster.get_nodes(Role::kTarget);
+  ASSERT_NE(targets[0]->failure_domain, targets[1]->failure_domain);
+  for (Node* node : {targets[0], targets[1], &get_gateway(/*is_owner=*/true)}) node->process.set_wall_clock_offset(48h);
+  expect_expiry_after_one_day();
+}
 
 class SixDomainClockSkewTest : public ClockSkewTest {
  protected:
