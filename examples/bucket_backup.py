@@ -189,13 +189,11 @@ def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
         if (head := bucket.find_object(key)) is not None:
             if may_be_interrupted_restore(head):
                 check_complete(head["ContentLength"], state)
-            if state.is_closed and head["ETag"] == state.etag and not is_closed(head):
-                raise ValueError("it exists with the bytes of its backup, but is not closed")
+            if state.is_closed and head["ContentLength"] == state.size and not is_closed(head):
+                raise ValueError("it exists with the size of its closed backup, but is not closed")
             return False
         # The ETag of an appended object ends with its size.
         is_appended = state.etag.endswith(f'{state.size:016x}-1"') or state.size > MAX_WRITE_SIZE
-        # Closing a PUT takes a second request, which is justified only if it preserves an MD5.
-        is_appended |= state.is_closed and "-" in state.etag
         # botocore finds the headers that it extends, such as Content-Encoding, only by these names.
         headers = {name.title(): value for name, value in state.headers.items()} | {"If-None-Match": "*"}
         if headers.get("Content-Type") == DEFAULT_CONTENT_TYPE:  # It would count toward the limit of stored headers.
@@ -211,10 +209,10 @@ def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
             with tempfile.TemporaryFile() as file:
                 copy_bytes(body, file, length)
                 file.seek(0)
-                bucket.client.put_object(Bucket=bucket.name, Key=key, Body=file, Headers=headers)
+                written = bucket.client.put_object(Bucket=bucket.name, Key=key, Body=file, Headers=headers)
             headers = {}
     if state.is_closed and not is_appended:
-        headers = {"x-amz-write-offset-bytes": str(state.size), FINAL_HEADER: "true", "If-Match": state.etag}
+        headers = {"x-amz-write-offset-bytes": str(state.size), FINAL_HEADER: "true", "If-Match": written["ETag"]}
         bucket.client.put_object(Bucket=bucket.name, Key=key, Headers=headers)
     return True
 

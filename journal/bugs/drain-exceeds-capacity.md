@@ -10,7 +10,8 @@
 
 The next tester passed that check with a stopped target, whose capacity was in neither figure, and during a gateway's restart, when a range reports no data.
 Only a running target is now exempt for having no usable capacity. The data is taken from the status's steady estimate, or from the used zones if the term has none.
+A third combined the two cases, so the estimate now also remembers the missing copies.
 
 **Cost.** A nearly full cluster needs the replacement before the drain. Data written after the check can still fill the cluster, and `undrain` ends that.
 
-**Tests.** `MembershipTest.RefusesADrainAfterWhichTheDataWouldNotFit` and `DrainCapacityTest`.
+**Tests.** `MembershipTest.RefusesADrainAfterWhichTheDataWouldNotFit`, `DrainCountsTheMissingCopiesOfARangeInTransition` and `DrainCapacityTest`.

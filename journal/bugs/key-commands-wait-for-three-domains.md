@@ -3,7 +3,7 @@
 **Found by** an independent tester (a model), and reproduced on real processes.
 
 **Symptom.** With one of three targets down, `credential revoke` failed after 17 s, and said that the change is in effect. Gateways did refuse the credential, also after a restart.
-The tester saw a command take over 60 s.
+The tester saw a command take over 60 s, and another over 200 s, after an interrupted bucket change and a gateway's restart.
 
 **Cause.** Each of these commands, except `credential issue`, waits until a gateway has copied etcd's changes to the drives, which needs three failure domains.
 It retries for 15 s, to outlast a failover. By reading, each "in progress" reply restarts that timeout.

@@ -127,7 +127,8 @@ UsageMap collect_usage(const ClusterState& state) {
     usage.emplace_hint(usage.end(), start_key,
                        RangeUsage{.live_bytes = range.report.live_bytes(),
                                   .object_count = range.report.object_count(),
-                                  .is_exact = has_counted_segments(range) && state.is_serving(range)});
+                                  .is_exact = has_counted_segments(range) && state.is_serving(range),
+                                  .missing_bytes = range.report.missing_bytes()});
   }
   return usage;
 }

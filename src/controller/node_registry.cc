@@ -92,12 +92,12 @@ const pb::DriveReport* find_drive(const NodeEntry& node, uint64_t drive_id) {
 // Returns the size of three copies of the live data. Until each range has counted its own in this term, it includes
 // garbage.
 uint64_t estimate_required_bytes(const ClusterState& state, const ClusterSummary& summary) {
-  uint64_t live_bytes = 0;
+  uint64_t required_bytes = 0;
   for (const auto& [start_key, usage] : state.usage.estimate_usage(collect_usage(state))) {
     if (!usage.is_exact) return summary.capacity_bytes - summary.free_bytes + summary.missing_bytes;
-    live_bytes += usage.live_bytes;
+    required_bytes += usage.live_bytes + usage.missing_bytes;
   }
-  return live_bytes + summary.missing_bytes;
+  return required_bytes;
 }
 
 // `record` is the target's record after the drain. `state` is unchanged on return.

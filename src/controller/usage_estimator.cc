@@ -41,18 +41,14 @@ void UsageEstimator::record_usage(const UsageMap& reported) {
 UsageMap UsageEstimator::estimate_usage(UsageMap reported) const {
   visit_common_intervals(reported, exact_usage_, [](auto begin, auto end, auto old_begin, auto old_end) {
     if (is_exact(begin, end) || !is_exact(old_begin, old_end)) return;
-    RangeUsage total;
-    for (; old_begin != old_end; ++old_begin) {
-      const RangeUsage& old = old_begin->second;
-      total.live_bytes += old.live_bytes;
-      total.object_count += old.object_count;
-    }
-    for (auto count = std::distance(begin, end); begin != end; ++begin, --count) {
-      begin->second.live_bytes = total.live_bytes / count;
-      begin->second.object_count = total.object_count / count;
-      begin->second.is_exact = true;
-      total.live_bytes -= begin->second.live_bytes;
-      total.object_count -= begin->second.object_count;
+    for (const auto field : {&RangeUsage::live_bytes, &RangeUsage::object_count, &RangeUsage::missing_bytes}) {
+      uint64_t total = 0;
+      for (auto old = old_begin; old != old_end; ++old) total += old->second.*field;
+      for (auto entry = begin; entry != end; ++entry) {
+        entry->second.*field = total / std::distance(entry, end);
+        entry->second.is_exact = true;
+        total -= entry->second.*field;
+      }
     }
   });
   return reported;

@@ -11,6 +11,7 @@ struct RangeUsage {
   uint64_t object_count = 0;
   // A range that has just opened reports nothing, or all of its parent's data.
   bool is_exact = false;
+  uint64_t missing_bytes = 0;
 };
 
 // By the start key of each range.

@@ -169,6 +169,25 @@ def test_restore_keeps_the_etag_of_an_upload_that_was_only_closed(start_cluster,
     assert "is not closed" in run_runbook_command("restore", cluster, cluster, expected_status=1)
 
 
+def test_restore_keeps_the_checksum_entry_of_a_closed_multipart_upload(start_cluster, run_runbook_command):
+    cluster = start_cluster(**SMALL_SHAPE)
+    client = create_bucket(cluster, BUCKET)
+    create_bucket(cluster, BACKUP_BUCKET)
+    upload = {"Bucket": BUCKET, "Key": TRIP}
+    upload["UploadId"] = client.create_multipart_upload(**upload, Metadata={"md5chksum": "digest"})["UploadId"]
+    etag = client.upload_part(**upload, PartNumber=1, Body=b"upload")["ETag"]
+    client.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+    headers = {"x-amz-write-offset-bytes": "6", "x-zonestore-final": "true"}
+    raw_client = RawClient(cluster.endpoints[0], cluster.credentials)
+    assert raw_client.send_request("PUT", f"/{BUCKET}/{TRIP}", headers=headers).status == 200
+    assert run_runbook_command("backup", cluster, cluster) == "1 copied, 0 skipped, 0 failed"
+    client.delete_object(Bucket=BUCKET, Key=TRIP)
+    assert run_runbook_command("restore", cluster, cluster) == "1 copied, 0 skipped, 0 failed"
+    head = client.head_object(Bucket=BUCKET, Key=TRIP)
+    assert head["Metadata"] == {"md5chksum": "digest"}
+    assert "x-zonestore-final" in head["ResponseMetadata"]["HTTPHeaders"]
+
+
 def test_restore_reproduces_objects_at_the_limits(start_cluster, run_runbook_command):
     cluster = start_cluster(**SMALL_SHAPE)
     client = create_bucket(cluster, BUCKET)

@@ -326,6 +326,20 @@ TEST_P(DrainCapacityTest, RefusesADrainThatWouldNotFit) {
   EXPECT_THAT(refused.error().message, testing::HasSubstr("507"));
 }
 
+TEST_F(MembershipTest, DrainCountsTheMissingCopiesOfARangeInTransition) {
+  workload_.keys["key"] = {.index_bytes = uint64_t{450} << 20};
+  start_cluster({.gateway_count = 1, .target_count = 4, .zones_per_drive = 100});
+  kill_node("target-0");
+  workload_.missing_bytes = uint64_t{150} << 20;
+  runtime_.run_for(4s);
+  kill_node("gateway-0");
+  workload_.keys.clear();
+  workload_.missing_bytes = 0;
+  start_gateway("gateway-0");
+  runtime_.run_for(400ms);
+  EXPECT_TRUE(has_error(runtime_.run_task(admin_.drain_node("target-0")), ErrorCode::kInvalidArgument));
+}
+
 TEST_F(MembershipTest, RefusesOneOfTwoConcurrentDrains) {
   start_cluster({.target_count = 4});
   std::vector<Task<Result<void>>> drains;
