@@ -98,7 +98,10 @@ Task<Result<void>> BucketManager::delete_bucket(std::string name, const Caller* 
     pb::RangeRequest request;
     request.set_bucket_generation(bucket->generation());
     request.set_close_bucket(true);
-    ZS_CO_TRY(co_await send_to_ranges(get_bucket_interval(*bucket), request));
+    const Result<void> closed = co_await send_to_ranges(get_bucket_interval(*bucket), request);
+    // The next request would reopen the earlier ranges too, but an outage may prevent that by then.
+    if (has_error(closed, ErrorCode::kBucketNotEmpty)) co_await record_bucket(bucket);
+    ZS_CO_TRY(closed);
     const Result<void> removed = co_await catalog_.remove_bucket(bucket, check_caller);
     if (has_error(removed, ErrorCode::kConflict)) continue;
     ZS_CO_TRY(removed);

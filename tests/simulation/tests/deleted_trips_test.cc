@@ -113,6 +113,20 @@ TEST_F(SplitDeletedTripsTest, InterruptedDeleteBucketFreesTheTombstonesOfEveryRa
   EXPECT_LE(get_fill(), initial_fill / 10);
 }
 
+TEST_F(SplitDeletedTripsTest, RefusedDeleteBucketLeavesNoRangeClosed) {
+  fill_cluster(/*max_trip_count=*/3000);
+  delete_trips();
+  const uint64_t id = client.allocate_id();
+  const Request put{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 100)};
+  ASSERT_EQ(run_task(client.execute_request({kMainBucket, "~last"}, put)).outcome, Outcome::kSucceeded);
+  simulator.run_for(40s);
+  ASSERT_GE(cluster.read_roots().size(), 3);
+  ASSERT_TRUE(
+      run_task(client.execute_bucket_request(kMainBucket, RequestKind::kDelete)).has_error(ErrorCode::kBucketNotEmpty));
+  cluster.get_coordinator_store().has_quorum = false;
+  EXPECT_EQ(run_task(client.get_object({kMainBucket, "!first"})).outcome, Outcome::kNotFound);
+}
+
 TEST_F(SplitDeletedTripsTest, DeleteBucketDuringASplitFreesTheTombstones) {
   bool is_splitting = false;
   simulator.on_probe = [&](Process&, std::string_view name) { is_splitting |= name == "controller.ranges_closed"; };
