@@ -13,4 +13,6 @@ The rebuild also ignores etcd's record of a target's drives unless etcd lists th
 
 **Cost.** A new target stays `joining` while all gateways are stopped.
 
+**What remains.** The [first list after 0.2.0](first-list-includes-spare-target.md) can include the replacement, and the gateways [await one that stays stopped](unjoined-target-is-awaited.md).
+
 **Tests.** `SpareTargetTest.RefusedRebuildSucceedsWithoutIt` and `RefusedRebuildSucceedsWithAnEmptyEtcd`.

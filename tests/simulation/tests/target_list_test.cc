@@ -359,6 +359,29 @@ TEST_F(ExpansionKnownIssueTest, DriveThatMissedARebuildMakesARemovedTargetMissin
   EXPECT_THAT(get_rebuild_error(), AllOf(HasSubstr("up to 1 failure domains"), testing::Not(HasSubstr("target3"))));
 }
 
+// Expected failure: journal/bugs/mistyped-name-blocks-rebuild.md
+TEST_F(ExpansionKnownIssueTest, MistypedNamesCountAsMissingTargets) {
+  stop_nodes(cluster.get_nodes(Role::kController));
+  start_nodes(cluster.get_nodes(Role::kController));
+  // A new target with an old target's drive is that target with a mistyped name.
+  for (size_t index = 0; index < old_targets.size(); ++index) {
+    SimulatedMedia& drive = new_targets[index]->drives.front();
+    durability.replace_drive(drive,
+                             [&] { drive.restore_snapshot(old_targets[index]->drives.front().take_snapshot()); });
+  }
+  start_nodes(new_targets);
+  for (const Node* target : new_targets)
+    ASSERT_EQ(target->get_reported_state(target->drives.front()), pb::DRIVE_STATE_FOREIGN);
+  stop_nodes(new_targets);
+  start_nodes(old_targets);
+  stop_nodes(gateways);
+  lose_coordinator();
+  options.declares_loss = true;
+  const std::string error = get_rebuild_error();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "missing in up to 3 failure domains");
+  EXPECT_THAT(error, names_new_targets);
+}
+
 // The last two targets first start after etcd was restored from a snapshot.
 class SpareTargetTest : public ExpansionTest {
  protected:
@@ -389,10 +412,12 @@ class SpareTargetTest : public ExpansionTest {
     expect_complete_trip();
   }
 
-  uint64_t read_list_version() {
+  uint64_t read_list_version() { return read_list_record().list().version(); }
+
+  pb::TargetListRecord read_list_record() {
     pb::TargetListRecord record;
     EXPECT_TRUE(record.ParseFromString(read_value(kTargetListKey)));
-    return record.list().version();
+    return record;
   }
 
   // Two of five targets are destroyed, and the empty drive of a spare one counts as a third failure domain.
@@ -439,6 +464,39 @@ TEST_F(SpareTargetTest, RefusedRebuildSucceedsWithAnEmptyEtcd) {
   run_refused_rebuild();
   lose_coordinator();
   expect_spare_to_join_after_rebuild();
+}
+
+using SpareTargetKnownIssueTest = SpareTargetTest;
+
+// Expected failure: journal/bugs/first-list-includes-spare-target.md
+TEST_F(SpareTargetKnownIssueTest, FirstListIncludesItWhileAllGatewaysAreStopped) {
+  stop_nodes(cluster.get_nodes(Role::kController));
+  start_nodes(cluster.get_nodes(Role::kController));
+  // The etcd of 0.2.0 has no list. These drives have one, so their targets stay stopped.
+  stop_nodes(old_targets);
+  stop_nodes(gateways);
+  simulator.run_for(5s);
+  // It registers before the first tick of the controller that writes the first list.
+  start_nodes(spare_targets.first(1));
+  ASSERT_THAT(read_list_record().list().target_ids(), SizeIs(old_targets.size()));
+  stop_nodes(cluster.get_nodes(Role::kController));
+  ASSERT_TRUE(cluster.get_coordinator_store().commit_transaction({.writes = {{.key = kTargetListKey}}}));
+  start_nodes(cluster.get_nodes(Role::kController));
+  const std::string list = read_list_record().list().SerializeAsString();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list, testing::Not(HasSubstr("target6"))), "target6");
+}
+
+// Expected failure: journal/bugs/unjoined-target-is-awaited.md
+TEST_F(SpareTargetKnownIssueTest, RangesAwaitItAfterARebuildWithoutIt) {
+  run_refused_rebuild();
+  ASSERT_THAT(expect_rebuild().incomplete_domains, SizeIs(2));
+  start_nodes(gateways);
+  simulator.run_for(30s);
+  const std::string status = run_task(admin.get_status()).value().SerializeAsString();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(status, testing::Not(HasSubstr("a restored etcd lacks"))),
+                          "a restored etcd lacks: target3, target4, target6");
+  ASSERT_TRUE(run_task(admin.declare_lost("target6")));
+  expect_complete_trip();
 }
 
 }  // namespace
