@@ -67,6 +67,10 @@ detected, 17 of them within ten seeds.
 25 of the 26 bugs were detected within 250 seeds. `restart_does_not_seal` first failed at seed 2,274, so the search now tries 10,000. Why its
 schedule has become that much less effective is not known.
 
+## Rerun at 3d806a1
+
+26 of the 27 bugs were detected within 300 seeds. `ignore_zone_floor` was not detected within 3,400, and the cause is not known.
+
 ## The takeover schedules
 
 Fencing bugs need several faults on specific nodes at specific steps, which random faults rarely produce. With

@@ -314,6 +314,8 @@ seed=30013200 FAILED at time=246.889396s: failed to restore three copies within 
 | 1ca45ff | 25,000 from 140,000,000; 1,500 `--full` from 141,000,000; 4,000 `--takeovers` from 142,000,000 | 140003423 |
 | 242aae1 | 6,000 `--rebuilds` from 143,000,000 | None |
 | 4a65e11 | 20,000 from 150,000,000; 2,000 `--full` from 151,000,000 | 151000320 |
+| d255eb3 | 8,000 from 160,000,000; 3,000 `--rebuilds` from 161,000,000; 1,500 `--full` from 162,000,000; 3,000 `--takeovers` from 163,000,000 | None |
+| cab260d | 10,000 from 164,000,000; 3,000 each of `--rebuilds` from 165,000,000, `--full` from 166,000,000 and `--takeovers` from 167,000,000 | None |
 
 No failure lost data or gave a wrong answer.
 

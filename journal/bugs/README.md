@@ -4,6 +4,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 [known issues](../../README.md#known-issues) list those that are open, or have a remainder.
 
 - [Added drives were withheld after earlier losses](added-drives-are-withheld.md)
+- [Targets that were added to a degraded cluster counted as missing in a rebuild](added-targets-count-as-incomplete.md)
 - [An append with a hold could exceed the record limit](append-with-hold-exceeds-record.md)
 - [The AWS CLI reported a refused change of metadata as a success](aws-cli-ignores-412.md)
 - [After two targets were destroyed, writes waited over 10 s for their 507](backlog-before-507.md)
@@ -51,6 +52,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Reads stopped after a failover with two usable failure domains (partly open)](failover-needs-three-domains.md)
 - [Targets with few zones refuse writes below 85% (partly open)](few-zones-refuse-writes.md)
 - [Writes got 507 at a fill of 35% if objects had much metadata](fill-ignores-metadata.md)
+- [The first list of targets includes a spare target, which blocks a rebuild (open)](first-list-includes-spare-target.md)
 - [A foreign or unopened drive excused the only current replica](foreign-drive-excuses-a-replica.md)
 - [After the rebuild of a full cluster, only one key could be enabled](full-cluster-refuses-key-enable.md)
 - [A full cluster refused the lifecycle rule that would free it](full-cluster-refuses-lifecycle-rule.md)
@@ -68,6 +70,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Connections without credentials filled the S3 port](idle-connections-fill-s3-port.md)
 - [Elements and headers that restrict an operation were ignored](ignored-conditions.md)
 - [The next backup copied an interrupted restore over the complete object](interrupted-restore-replaces-backup.md)
+- [`key` and `credential` commands are slow with two failure domains (open)](key-commands-wait-for-three-domains.md)
 - [`key list` confirmed a change of the cluster secret without storing the keys](key-list-misses-unrestarted-gateway.md)
 - [A killed gateway omitted completed requests from its access log](kill-omits-access-log-lines.md)
 - [A large body waited behind the whole backlog again for each piece](large-body-requeues.md)
@@ -84,7 +87,9 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A repaired loss of a zone header later aborted downloads](lost-header-aborts-downloads.md)
 - [With thousands of buckets, reading the catalog saturated etcd](many-buckets-stop-catalog-reads.md)
 - [The MD5 ETag of a deleted trip matched its successor](md5-etag-matches-recreated-trip.md)
+- [A target that a rebuild had named could not be declared lost by that name](missing-target-has-no-name.md)
 - [A new cluster's mistyped failure domain could not be corrected](mistyped-domain-is-permanent.md)
+- [A mistyped target name counts as a missing target in a rebuild (open)](mistyped-name-blocks-rebuild.md)
 - [Moving an open trip lost appends](move-loses-appends.md)
 - [`aws s3 mv` lost a closing append](move-loses-closing-append.md)
 - [`aws s3 mv` lost the appends that followed its listing or HEAD](move-trusts-earlier-size.md)
@@ -95,6 +100,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [nginx executed a mutation twice when a gateway died](nginx-repeats-mutations.md)
 - [A zone that went offline during the mount failed its drive](offline-zone-fails-the-mount.md)
 - [Offline zones stop deletes on a full cluster (open)](offline-zones-stop-deletes.md)
+- [A drive that missed a rebuild makes removed targets count as missing (open)](old-drive-lists-removed-targets.md)
 - [A slightly old drive had no zone for recovery's rewrite](old-drive-stops-recovery.md)
 - [An empty or restored etcd made removed keys and revoked credentials valid](old-etcd-revives-credentials.md)
 - [One drive halted a cluster whose etcd was intact](one-drive-halts-the-cluster.md)
@@ -114,6 +120,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Unsigned, pipelined requests stopped a gateway's appends](pipelined-requests-stall-gateway.md)
 - [`s5cmd mv` lost a key that contains a space](plus-in-copy-source.md)
 - [Behind nginx, one GET with large metadata took all gateways out of service](proxy-refuses-large-head.md)
+- [A range tried every thread of two partitioned gateways](range-tries-every-partitioned-thread.md)
 - [A failover assigned ranges to gateways that could not reach etcd](ranges-assigned-to-gateways-without-etcd.md)
 - [The example reader failed when one gateway died](reader-fails-on-gateway-loss.md)
 - [Reads at a partitioned owner prevented its failover](reads-block-a-failover.md)
@@ -130,12 +137,15 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A rebuild could select a discarded checkpoint that had one copy](rebuild-selects-discarded-checkpoint.md)
 - [A rebuild undid a change of bucket settings that a client had seen](rebuild-undoes-observed-settings.md)
 - [A rebuild with an outdated `--targets` erased acknowledged writes (partly open)](rebuild-with-outdated-count.md)
+- [A recreated bucket forgot its deleted trips (open for append-only credentials)](recreated-bucket-forgets-trips.md)
 - [A first append that got 400 delayed the key's next trip](refused-append-blocks-next-trip.md)
 - [A bucket change that got 503 stopped reads with two failure domains](refused-bucket-change-stops-reads.md)
 - [A DeleteBucket that got 409 stopped the bucket's expiration](refused-delete-bucket-stops-expiration.md)
+- [A refused DeleteBucket stopped requests in a later outage](refused-deletion-leaves-ranges-closed.md)
 - [A refused rebuild listed a spare target, and every later rebuild was refused](refused-rebuild-lists-spare-target.md)
 - [SIGHUP and check-config accepted an expired or wrongly signed certificate](reload-accepts-invalid-certificate.md)
 - [`remove` reported success for a target that had a controller's name](remove-ignores-shared-name.md)
+- [`remove` refused a target that the status had shown as drained](remove-refuses-drained-target.md)
 - [`remove --drive 0` hid every later unreadable drive](removed-drive-0-hides-failures.md)
 - [Removed drives counted as missing in a rebuild](removed-drives-block-rebuild.md)
 - [Removing holds or tags, or completing uploads, used up a full cluster's reserve](removed-holds-block-deletes.md)
@@ -158,6 +168,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [An almost empty cluster answered 507 when its third failure domain returned](returning-domain-answers-507.md)
 - [A replaced node's address made healthy controllers resign](reused-address-causes-resignations.md)
 - [With many revocations, a new one never applied](revocations-stop-applying.md)
+- [A revocation succeeded although etcd had lost it](revoke-succeeds-after-etcd-loss.md)
 - [A drain onto smaller zones filled the remaining old targets](rewrites-fill-old-targets.md)
 - [An undetected rollback permitted the erasure of the last copy](rollback-counts-as-a-release.md)
 - [Many parts of open uploads made a range fail over every 5 s](scans-of-many-parts.md)
@@ -189,7 +200,11 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The key of TLS session tickets was never replaced](ticket-key-never-replaced.md)
 - [Bodies of tiny chunks stalled a gateway](tiny-chunks-stall-gateway.md)
 - [Tombstones keep an empty cluster full (open for buckets that still exist)](tombstones-keep-cluster-full.md)
+- [A torn footer kept a stale drive that writes needed](torn-footer-keeps-a-stale-drive.md)
+- [Two clocks that were ahead, among 12, expired new objects](two-fast-clocks-expire-objects.md)
 - [A delete that permitted an erasure was dropped afterwards](undecided-delete-permits-an-erasure.md)
+- [After a rebuild, all requests wait for a stopped target that never joined (open)](unjoined-target-is-awaited.md)
+- [With two failure domains, a restarted gateway refused preflights](unlogged-change-disables-cors.md)
 - [The health was `ok` while a replaced etcd member was still a learner](unpromoted-learner-is-healthy.md)
 - [A full cluster answered 503 for minutes, with health `ok`](unreclaimable-garbage-prevents-507.md)
 - [A rolling upgrade refused changes of buckets](upgrade-refuses-bucket-changes.md)
