@@ -69,7 +69,8 @@ schedule has become that much less effective is not known.
 
 ## Rerun at 3d806a1
 
-26 of the 27 bugs were detected within 300 seeds. `ignore_zone_floor` was not detected within 3,400, and the cause is not known.
+26 of the 27 bugs were detected within 300 seeds. `ignore_zone_floor` was not detected within 3,400, because the line that its patch replaced had moved to another function,
+where the change was harmless. The patch now replaces the signature of `get_zone_floor`, and seed 1 detects it.
 
 ## The takeover schedules
 
