@@ -6,6 +6,11 @@
 
 **Cause.** The ranges before the first object stayed closed. The next request reopens them, but that needs etcd and three failure domains.
 
-**Fix.** DeleteBucket reopens them before its 409. One that is interrupted still leaves that to the next request.
+**Fix.** At first, DeleteBucket reopened them before its 409. That missed a request that the outage or a crash interrupts, as the simulator showed.
+It now lists the bucket first, and closes nothing if that finds an object. It still reopens the ranges if an object is created between the two passes.
 
-**Test.** `SplitDeletedTripsTest.RefusedDeleteBucketLeavesNoRangeClosed`.
+A bucket that was empty stays closed after an interruption, until a request reaches etcd. That refusal is necessary: the deletion may have committed, and only etcd knows.
+
+**Cost.** DeleteBucket scans the keys of deleted trips three times instead of twice.
+
+**Tests.** `SplitDeletedTripsTest.RefusedDeleteBucketLeavesNoRangeClosed` and `OutageOfEtcdDuringDeleteBucketLeavesANonEmptyBucketOpen`.

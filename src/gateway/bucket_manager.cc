@@ -98,7 +98,8 @@ Task<Result<void>> BucketManager::delete_bucket(std::string name, const Caller* 
     pb::RangeRequest request;
     request.set_bucket_generation(bucket->generation());
     request.set_close_bucket(true);
-    const Result<void> closed = co_await send_to_ranges(get_bucket_interval(*bucket), request);
+    Result<void> closed = co_await check_bucket_is_empty(*bucket);
+    if (closed) closed = co_await send_to_ranges(get_bucket_interval(*bucket), request);
     // The next request would reopen the earlier ranges too, but an outage may prevent that by then.
     if (has_error(closed, ErrorCode::kBucketNotEmpty)) co_await record_bucket(bucket);
     ZS_CO_TRY(closed);
@@ -113,10 +114,25 @@ Task<Result<void>> BucketManager::delete_bucket(std::string name, const Caller* 
   co_return make_error(ErrorCode::kUnavailable, "other requests keep reopening bucket {}", name);
 }
 
+Task<Result<void>> BucketManager::check_bucket_is_empty(const pb::Bucket& bucket) {
+  pb::RangeRequest request;
+  request.set_bucket_generation(UINT64_MAX);  // An earlier attempt may have closed the bucket.
+  request.mutable_list()->set_prefix_length(kBucketIdSize);
+  request.mutable_list()->set_max_count(1);
+  return send_to_ranges(get_bucket_interval(bucket), request);
+}
+
 Task<> BucketManager::refresh_buckets(Duration interval) {
+  TaskScope scope;
+  // Preflights use only the cache, which therefore must not wait for the requests below.
+  scope.spawn([&]() -> Task<> {
+    while (true) {
+      co_await catalog_.refresh_cache();
+      co_await environment_.runtime.sleep_for(interval);
+    }
+  });
   std::set<std::pair<uint64_t, uint64_t>> recorded_versions;
   while (true) {
-    co_await catalog_.refresh_cache();
     const auto previous_versions = std::exchange(recorded_versions, {});
     for (const BucketCatalog::BucketPointer& bucket : catalog_.list_cached_buckets()) {
       if (!owns_definition(bucket->bucket_id())) continue;
@@ -211,6 +227,8 @@ Task<Result<void>> BucketManager::send_to_ranges(pb::KeyInterval interval, pb::R
   request.set_key(interval.start());
   while (true) {
     ZS_CO_ASSIGN(const pb::RangeResponse response, co_await ranges_.send_request(request));
+    if (!response.entries().end_offsets().empty())
+      co_return make_error(ErrorCode::kBucketNotEmpty, "the bucket is not empty");
     if (!response.has_next_key() || !contains_key(interval, response.next_key())) co_return {};
     request.set_key(response.next_key());
   }

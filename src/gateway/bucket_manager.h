@@ -39,11 +39,13 @@ class BucketManager {
   Task<Result<void>> check_failure_domains(uint64_t bucket_id);
   // Logs the definition, first cancelling a deletion that has closed the bucket. Errors: kNoSuchBucket, kUnavailable.
   Task<Result<void>> record_bucket(BucketCatalog::BucketPointer bucket);
+  // Precedes the closing of a bucket's ranges, because reopening them needs etcd. Errors: kBucketNotEmpty.
+  Task<Result<void>> check_bucket_is_empty(const pb::Bucket& bucket);
   // Tells all ranges of removed buckets to free their tombstones, which an interrupted delete_bucket() has not done.
   Task<Result<void>> finish_deletions();
   // Ends the expirations that earlier settings caused, in every range of the bucket.
   Task<Result<void>> fence_expirations(BucketCatalog::BucketPointer bucket);
-  // Sends `request` to every range that overlaps `interval`, in key order.
+  // Sends `request` to every range that overlaps `interval`, in key order. Errors: kBucketNotEmpty if it lists a key.
   Task<Result<void>> send_to_ranges(pb::KeyInterval interval, pb::RangeRequest request);
   bool owns_definition(uint64_t bucket_id) const;
 

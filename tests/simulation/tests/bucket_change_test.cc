@@ -1,5 +1,6 @@
 #include "cluster/coordinator_keys.h"
 #include "protocol/forwarding.h"
+#include "protocol/keys.h"
 #include "simulation/tests/rebuild_fixture.h"
 #include "simulation/workload/service_calls.h"
 
@@ -129,7 +130,7 @@ class SingleRangeBucketTest : public BucketChangeTest {
 };
 
 TEST_F(SingleRangeBucketTest, ObjectsExpireAfterARefusedDeletionOfTheirBucket) {
-  // The range closes the bucket after it has checked these deleted trips, and finds the object only then.
+  // A request to close the bucket would succeed for these deleted trips, before it finds the object.
   for (int index = 0; index < 4200; ++index) {
     const ObjectName name{kMainBucket, fmt::format("deleted-{}", index)};
     const Request append{.kind = RequestKind::kAppend, .body = make_body(client.allocate_id(), 1)};
@@ -158,6 +159,25 @@ TEST_F(BucketChangeTest, RebuildKeepsAnUnacknowledgedChangeThatAClientHasSeen) {
   expect_rebuild();
   expect_complete_trip();
   EXPECT_EQ(run_task(count_rules()), 0);
+}
+
+using BucketCacheTest = ScenarioTest;
+
+TEST_F(BucketCacheTest, RefreshDoesNotWaitForUnfinishedDeletions) {
+  CoordinatorStore& store = cluster.get_coordinator_store();
+  CoordinatorTransaction cleanups;
+  for (uint64_t bucket_id = 1; bucket_id <= 5000; ++bucket_id) {
+    cleanups.writes = {{fmt::format("{}{:016x}", kBucketCleanupKeyPrefix, bucket_id), make_index_key(bucket_id, "a")}};
+    ASSERT_TRUE(store.commit_transaction(cleanups));
+  }
+  simulator.run_for(2500ms);
+  ASSERT_FALSE(
+      run_task(client.execute_bucket_request(kTemporaryBucket, RequestKind::kPut, {&get_gateway(/*is_owner=*/false)}))
+          .error);
+  simulator.run_for(2500ms);
+  ASSERT_FALSE(store.read_prefix(kBucketCleanupKeyPrefix).empty());
+  for (GatewayNode* thread : get_gateway(/*is_owner=*/true).gateway_threads)
+    EXPECT_NE(thread->get_object_service().find_cached_bucket(kTemporaryBucket), nullptr);
 }
 
 }  // namespace

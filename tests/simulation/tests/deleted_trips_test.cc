@@ -96,6 +96,16 @@ class SplitDeletedTripsTest : public DeletedTripsTest {
                                                         .required_segments_per_range = 32,
                                                         .min_segments_per_range = 32,
                                                         .active_segments_per_range = 0}}) {}
+
+  void put_object_in_last_range() {
+    fill_cluster(/*max_trip_count=*/3000);
+    delete_trips();
+    const uint64_t id = client.allocate_id();
+    const Request put{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 100)};
+    ASSERT_EQ(run_task(client.execute_request({kMainBucket, "~last"}, put)).outcome, Outcome::kSucceeded);
+    simulator.run_for(40s);
+    ASSERT_GE(cluster.read_roots().size(), 3);
+  }
 };
 
 TEST_F(SplitDeletedTripsTest, InterruptedDeleteBucketFreesTheTombstonesOfEveryRange) {
@@ -114,16 +124,19 @@ TEST_F(SplitDeletedTripsTest, InterruptedDeleteBucketFreesTheTombstonesOfEveryRa
 }
 
 TEST_F(SplitDeletedTripsTest, RefusedDeleteBucketLeavesNoRangeClosed) {
-  fill_cluster(/*max_trip_count=*/3000);
-  delete_trips();
-  const uint64_t id = client.allocate_id();
-  const Request put{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 100)};
-  ASSERT_EQ(run_task(client.execute_request({kMainBucket, "~last"}, put)).outcome, Outcome::kSucceeded);
-  simulator.run_for(40s);
-  ASSERT_GE(cluster.read_roots().size(), 3);
+  put_object_in_last_range();
   ASSERT_TRUE(
       run_task(client.execute_bucket_request(kMainBucket, RequestKind::kDelete)).has_error(ErrorCode::kBucketNotEmpty));
   cluster.get_coordinator_store().has_quorum = false;
+  EXPECT_EQ(run_task(client.get_object({kMainBucket, "!first"})).outcome, Outcome::kNotFound);
+}
+
+TEST_F(SplitDeletedTripsTest, OutageOfEtcdDuringDeleteBucketLeavesANonEmptyBucketOpen) {
+  put_object_in_last_range();
+  bool& has_quorum = cluster.get_coordinator_store().has_quorum;
+  simulator.on_probe = [&](Process&, std::string_view name) { has_quorum &= name != "bucket.closed"; };
+  run_task(client.execute_bucket_request(kMainBucket, RequestKind::kDelete));
+  has_quorum = false;
   EXPECT_EQ(run_task(client.get_object({kMainBucket, "!first"})).outcome, Outcome::kNotFound);
 }
 
