@@ -1,29 +1,58 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/admin_client.h"
+#include "format/record_limits.h"
 
 namespace zonestore {
 
+inline bool has_domains_for_writes(const pb::ClusterStatus& status) {
+  std::set<std::string_view> domains;
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    if (node.role() == "target" && (node.state() == "up" || node.state() == "draining"))
+      domains.insert(node.failure_domain());
+  }
+  return std::ssize(domains) >= kReplicaCount;
+}
+
 // Calls an idempotent `method` on the running gateways in turn, until one gives a final answer. It outlasts a failover.
+// A reply with `is_in_progress` repeats the call, and does not count towards the timeout. With `needs_writes`, no call
+// is repeated while fewer than three failure domains are up.
 template <typename Request, typename Response>
 Task<Result<Response>> call_any_gateway(NodeEnvironment environment, RpcMethod<Request, Response> method,
-                                        Request request) {
+                                        Request request, bool needs_writes = false) {
   constexpr Duration kTimeout = 15s;
   constexpr Duration kRetryInterval = 250ms;
-  const TimePoint deadline = environment.runtime.get_time() + kTimeout;
+  Runtime& runtime = environment.runtime;
+  TimePoint deadline = runtime.get_time() + kTimeout;
   AdminClient admin(environment);
   Error error{.code = ErrorCode::kUnavailable, .message = "no gateway is up"};
-  while (environment.runtime.get_time() < deadline) {
+  for (size_t call_count = 0, failure_count = 0; runtime.get_time() < deadline;) {
     ZS_CO_ASSIGN(const pb::ClusterStatus status, co_await admin.get_status());
+    if (needs_writes && call_count > 0 && !has_domains_for_writes(status))
+      co_return make_error(ErrorCode::kUnavailable, "fewer than three failure domains have a target that is up");
+    std::vector<std::string> addresses;
     for (const pb::ClusterStatus::Node& node : status.nodes()) {
-      if (node.role() != "gateway" || node.state() != "up") continue;
-      auto reply = co_await call_rpc(environment.transport, node.address(), method, request, kTimeout);
-      if (reply) co_return std::move(reply->message);
-      error = reply.error();
-      const bool is_final = error.code == ErrorCode::kNoSuchBucket || error.code == ErrorCode::kNoSuchKey;
-      if (is_final || environment.runtime.get_time() >= deadline) co_return std::unexpected(error);
+      if (node.role() == "gateway" && node.state() == "up") addresses.push_back(node.address());
     }
-    co_await environment.runtime.sleep_for(kRetryInterval);
+    if (!addresses.empty()) {
+      ++call_count;
+      const TimePoint start_time = runtime.get_time();
+      const std::string& address = addresses[failure_count % addresses.size()];
+      auto reply = co_await call_rpc(environment.transport, address, method, request, kTimeout);
+      if constexpr (requires { reply->message.is_in_progress(); }) {
+        if (reply && reply->message.is_in_progress()) {
+          deadline += runtime.get_time() - start_time;
+          continue;
+        }
+      }
+      if (reply) co_return std::move(reply->message);
+      ++failure_count;
+      error = reply.error();
+      if (error.code == ErrorCode::kNoSuchBucket || error.code == ErrorCode::kNoSuchKey) break;
+    }
+    co_await runtime.sleep_for(kRetryInterval);
   }
   co_return std::unexpected(error);
 }

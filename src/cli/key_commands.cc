@@ -29,11 +29,10 @@ Task<Result<KeyRegistry>> open_registry(NodeEnvironment environment, const Setti
 // `consequence` starts the error message.
 Task<Result<void>> synchronize_with_drives(NodeEnvironment environment, std::string consequence,
                                            pb::SynchronizeKeysRequest request = {}) {
-  while (true) {
-    const auto reply = co_await call_any_gateway(environment, kSynchronizeKeys, request);
-    if (!reply) co_return make_error(ErrorCode::kUnavailable, "{}: {}", consequence, reply.error().message);
-    if (!reply->is_in_progress()) co_return {};
-  }
+  const auto reply =
+      co_await call_any_gateway(environment, kSynchronizeKeys, request, /*needs_writes=*/!request.needs_only_restore());
+  if (!reply) co_return make_error(ErrorCode::kUnavailable, "{}: {}", consequence, reply.error().message);
+  co_return {};
 }
 
 Task<Result<void>> record_change_on_drives(NodeEnvironment environment) {
@@ -133,7 +132,9 @@ Task<Result<void>> enable_access_key(NodeEnvironment environment, const Settings
 
 Task<Result<void>> remove_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
   ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
-  ZS_CO_TRY(co_await registry.remove_key(access_key_id));
+  // An earlier command may have removed the key from etcd only.
+  ZS_CO_ASSIGN(const bool is_removed, co_await registry.is_revoked(access_key_id));
+  if (!is_removed) ZS_CO_TRY(co_await registry.remove_key(access_key_id));
   co_return co_await record_revocation_on_drives(environment, registry, access_key_id);
 }
 

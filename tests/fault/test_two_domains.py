@@ -97,13 +97,13 @@ def test_revocation_that_etcd_loses_during_the_command_fails(start_cluster):
             command.result()
 
 
-class SlowKeyCommandError(Exception):
-    """A command neither succeeded nor failed within 10 s."""
+def expect_unrecorded_change(cluster, *arguments):
+    command = [BINARY, *arguments, "--dir", cluster.directory]
+    result = subprocess.run(command, timeout=10, check=False, capture_output=True, text=True)
+    assert result.returncode != 0
+    assert "the change is in effect, but would be lost with etcd" in result.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=SlowKeyCommandError, reason="journal/bugs/key-commands-wait-for-three-domains.md"
-)
 def test_revocation_returns_within_ten_seconds(start_cluster):
     cluster = start_cluster(**SMALL_SHAPE)
     connect_client(cluster).create_bucket(Bucket=BUCKET)
@@ -112,13 +112,18 @@ def test_revocation_returns_within_ten_seconds(start_cluster):
     assert list_keys(revoked_client, BUCKET, Prefix="car/") == []
     kill_nodes(cluster, list_names(cluster, "target")[:1])
 
-    try:
-        subprocess.run(
-            [BINARY, "credential", "revoke", credentials["access_key_id"], "--dir", cluster.directory],
-            timeout=10,
-            check=False,
-        )
-    except subprocess.TimeoutExpired as error:
-        with expect_error(403, "InvalidAccessKeyId"):
-            list_keys(revoked_client, BUCKET, Prefix="car/")
-        raise SlowKeyCommandError from error
+    expect_unrecorded_change(cluster, "credential", "revoke", credentials["access_key_id"])
+    with expect_error(403, "InvalidAccessKeyId"):
+        list_keys(revoked_client, BUCKET, Prefix="car/")
+
+
+def test_repeated_key_removal_reports_whether_the_drives_have_it(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE)
+    command = ("key", "remove", cluster.run_json_command("key", "add")["access_key_id"])
+    targets = list_names(cluster, "target")[:1]
+    kill_nodes(cluster, targets)
+    for _ in range(2):
+        expect_unrecorded_change(cluster, *command)
+    start_nodes(cluster, targets)
+    wait_until_healthy(cluster)
+    cluster.run_command(*command)

@@ -24,7 +24,7 @@ class MemoryRecordStore final : public RecordStore {
   }
 
   Task<Result<void>> add_record(std::string name) override {
-    co_await runtime_.sleep_for(1ms);
+    co_await runtime_.sleep_for(write_delay);
     if (is_full) co_return make_error(ErrorCode::kNoSpace, "the cluster is full");
     names.insert(std::move(name));
     co_return {};
@@ -44,6 +44,7 @@ class MemoryRecordStore final : public RecordStore {
 
   std::set<std::string> names;
   std::map<std::string, int> list_counts;  // By prefix.
+  Duration write_delay = 1ms;
   bool is_halted = false;
   bool is_full = false;
 

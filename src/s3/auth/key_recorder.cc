@@ -64,14 +64,20 @@ Task<Result<pb::SynchronizeKeysResponse>> KeyRecorder::request_synchronization(p
   const uint64_t request_number = ++request_count_;
   requested_.notify_all();
   const TimePoint deadline = runtime_.get_time() + kMaxReplyDelay;
-  while (answered_request_count_ < request_number && runtime_.get_time() < deadline) {
+  const uint64_t initial_round_count = round_count_;
+  while (true) {
+    if (request.needs_only_restore() && restored_request_count_ >= request_number) co_return {};
+    if (answered_request_count_ >= request_number || runtime_.get_time() >= deadline) break;
     co_await answered_.wait_until(runtime_, deadline);
   }
+  // The repeated request needs a new round. If it were also told to repeat after one has ended, slow rounds would never
+  // answer it.
   pb::SynchronizeKeysResponse response;
-  response.set_is_in_progress(answered_request_count_ < request_number);
-  const bool is_satisfied = request.needs_only_restore() && restored_request_count_ >= request_number;
-  if (!response.is_in_progress() && !is_satisfied) ZS_CO_TRY(last_result_);
-  co_return response;
+  response.set_is_in_progress(round_count_ == initial_round_count);
+  if (response.is_in_progress()) co_return response;
+  ZS_CO_TRY(last_result_);
+  if (answered_request_count_ >= request_number) co_return response;
+  co_return make_error(ErrorCode::kUnavailable, "the request has timed out behind an earlier synchronization");
 }
 
 Task<> KeyRecorder::run_synchronizations() {
@@ -94,6 +100,7 @@ Task<> KeyRecorder::run_synchronizations() {
     if (!result && last_result_) log_warning("cannot copy revocations to the drives: {}", result.error().message);
     last_result_ = std::move(result);
     answered_request_count_ = request_count;
+    ++round_count_;
     answered_.notify_all();
   }
 }
@@ -111,6 +118,7 @@ Task<Result<void>> KeyRecorder::synchronize_records(bool compares_all_revocation
     ZS_CO_ASSIGN(work, co_await restore_all_revocations());
   }
   restored_request_count_ = request_count;
+  answered_.notify_all();
 
   ZS_CO_TRY(co_await apply_to_records(&RecordStore::add_record, std::move(work.unrecorded_ids)));
   for (const std::string& record : unrecorded_secrets) ZS_CO_TRY(co_await records_.add_record(record));

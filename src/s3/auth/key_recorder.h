@@ -50,6 +50,7 @@ class KeyRecorder {
   uint64_t answered_request_count_ = 0;
   // The requests up to this number preceded a complete restore, whatever the result of the writes to the drives.
   uint64_t restored_request_count_ = 0;
+  uint64_t round_count_ = 0;  // Of the synchronizations that have ended.
   Result<void> last_result_;
   Condition requested_;
   Condition answered_;

@@ -69,6 +69,23 @@ TEST_F(RevocationTest, BurstLongerThanTheChangeLogIsAppliedAndRecorded) {
   EXPECT_EQ(records.names.size(), revoked.size());
 }
 
+TEST_F(RevocationTest, SlowFailuresAreNotReportedAsProgress) {
+  records.is_full = true;
+  records.write_delay = 6s;  // As in a range whose log is stalled.
+  revoke_new_credentials();
+  int progress_reply_count = 0;
+  while (progress_reply_count < 40 && runtime.run_task(recorder_.request_synchronization())) ++progress_reply_count;
+  EXPECT_EQ(progress_reply_count, 1);
+}
+
+TEST_F(RevocationTest, RestoreIsConfirmedBeforeSlowWritesEnd) {
+  records.write_delay = 6s;
+  revoke_new_credentials();
+  pb::SynchronizeKeysRequest request;
+  request.set_needs_only_restore(true);
+  EXPECT_FALSE(runtime.run_task(recorder_.request_synchronization(request)).value().is_in_progress());
+}
+
 TEST_F(RevocationTest, RevocationByAnEarlierVersionApplies) {
   revoke_new_credentials();
   const Credentials credentials = issue_scoped();
