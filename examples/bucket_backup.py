@@ -189,8 +189,6 @@ def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
         if (head := bucket.find_object(key)) is not None:
             if may_be_interrupted_restore(head):
                 check_complete(head["ContentLength"], state)
-            if state.is_closed and head["ContentLength"] == state.size and not is_closed(head):
-                raise ValueError("it exists with the size of its closed backup, but is not closed")
             return False
         # The ETag of an appended object ends with its size.
         is_appended = state.etag.endswith(f'{state.size:016x}-1"') or state.size > MAX_WRITE_SIZE
@@ -204,16 +202,13 @@ def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
             length = min(state.size - offset, MAX_WRITE_SIZE)
             if is_appended:
                 headers["x-amz-write-offset-bytes"] = str(offset)
-            if is_appended and state.is_closed and offset + length == state.size:
+            if state.is_closed and offset + length == state.size:
                 headers[FINAL_HEADER] = "true"
             with tempfile.TemporaryFile() as file:
                 copy_bytes(body, file, length)
                 file.seek(0)
-                written = bucket.client.put_object(Bucket=bucket.name, Key=key, Body=file, Headers=headers)
+                bucket.client.put_object(Bucket=bucket.name, Key=key, Body=file, Headers=headers)
             headers = {}
-    if state.is_closed and not is_appended:
-        headers = {"x-amz-write-offset-bytes": str(state.size), FINAL_HEADER: "true", "If-Match": written["ETag"]}
-        bucket.client.put_object(Bucket=bucket.name, Key=key, Headers=headers)
     return True
 
 

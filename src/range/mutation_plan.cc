@@ -248,7 +248,8 @@ class MutationPlanner {
 
   Result<void> plan_commit(const WriteRequest& write, WriteResponse& response) {
     const uint64_t length = write.body_offset + write.payload.size();
-    if (length == 0 && write.is_final && current_ && current_->is_final && write.append_offset == current_->size) {
+    if (length == 0 && write.is_append && write.is_final && current_ && current_->is_final &&
+        write.append_offset == current_->size) {
       return_unchanged_object(write, *current_, response);
       return {};
     }

@@ -180,6 +180,9 @@ Result<void> validate_request(const S3Request& request, const Operation& operati
   for (const auto& [name, value] : request.get_headers()) {
     ZS_TRY(check_restriction(request, {.name = name, .value = value}, operation));
     if (!name.starts_with("x-")) continue;
+    // Without that condition, a final append that lacks its offset would replace its trip.
+    if (name == kFinalHeader && operation.handler == put_object && request.find_header("if-none-match") == "*")
+      continue;
     if ((name == kWriteOffsetHeader || name == kFinalHeader) && operation.handler != append_object) {
       return make_error(S3Error::kInvalidRequest, "{} is valid only in an append, not in {}", name, operation.name);
     }

@@ -165,8 +165,39 @@ def test_restore_keeps_the_etag_of_an_upload_that_was_only_closed(start_cluster,
     assert run_runbook_command("restore", cluster, cluster) == "1 copied, 0 skipped, 0 failed"
     assert describe_objects(client) == expected_objects
 
-    client.put_object(Bucket=BUCKET, Key=TRIP, Body=b"upload")  # The first request of a restore.
-    assert "is not closed" in run_runbook_command("restore", cluster, cluster, expected_status=1)
+    client.put_object(Bucket=BUCKET, Key=TRIP, Body=b"second")
+    assert run_runbook_command("restore", cluster, cluster) == "0 copied, 1 skipped, 0 failed"
+
+
+@pytest.mark.parametrize("size", [0, 6, 3 * MIB])
+def test_interrupted_restore_keeps_the_closed_state(start_cluster, size):
+    cluster = start_cluster(**SMALL_SHAPE)
+    program = runpy.run_path(str(REPOSITORY_ROOT / "examples/bucket_backup.py"))
+    bucket, backup = (program["Bucket"](create_bucket(cluster, name), name) for name in (BUCKET, BACKUP_BUCKET))
+    bucket.client.put_object(Bucket=BUCKET, Key=TRIP, Body=bytes(size))
+    headers = {"x-amz-write-offset-bytes": str(size), "x-zonestore-final": "true"}
+    raw_client = RawClient(cluster.endpoints[0], cluster.credentials)
+    assert raw_client.send_request("PUT", f"/{BUCKET}/{TRIP}", headers=headers).status == 200
+    assert program["back_up_object"](bucket, backup, TRIP)
+    bucket.client.delete_object(Bucket=BUCKET, Key=TRIP)
+
+    def interrupt_restore(**_):
+        raise InterruptedError
+
+    program["add_headers_parameter"](bucket.client)
+    bucket.client.meta.events.register("after-call.s3.PutObject", interrupt_restore)
+    with pytest.raises(InterruptedError):
+        program["restore_object"](bucket, backup, TRIP)
+    assert not program["back_up_object"](bucket, backup, TRIP)
+
+
+def test_final_put_never_replaces_an_object(raw_client, bucket):
+    target, headers = f"/{bucket}/{TRIP}", {"x-zonestore-final": "true"}
+    assert raw_client.send_request("PUT", target, headers, b"").error == (400, "InvalidRequest")
+    headers["If-None-Match"] = "*"
+    assert raw_client.send_request("PUT", target, headers, b"").headers["x-zonestore-final"] == "true"
+    for body in b"", b"other":
+        assert raw_client.send_request("PUT", target, headers, body).error == (412, "PreconditionFailed")
 
 
 def test_restore_keeps_the_checksum_entry_of_a_closed_multipart_upload(start_cluster, run_runbook_command):

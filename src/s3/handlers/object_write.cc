@@ -22,6 +22,12 @@ Result<void> parse_object_write(const S3Request& request, WriteRequest& write) {
   // Only the first append stores attributes. A later one can set the legal hold.
   if (write.append_offset == 0 || has_legal_hold(attributes)) write.attributes = attributes.SerializeAsString();
   write.conditions = serialize_write_conditions(request);
+  for (const auto& [name, value] : request.get_headers()) {
+    if (name != kFinalHeader) continue;
+    write.is_final = equals_ignoring_case(value, "true");
+    if (!write.is_final && !equals_ignoring_case(value, "false"))
+      return make_error(S3Error::kInvalidArgument, "{}={} is not true or false", name, value);
+  }
   return {};
 }
 
@@ -34,11 +40,6 @@ Result<void> parse_append_headers(const S3Request& request, WriteRequest& write)
       }
       write.is_append = true;
       write.append_offset = *offset;
-    } else if (name == kFinalHeader) {
-      write.is_final = equals_ignoring_case(value, "true");
-      if (!write.is_final && !equals_ignoring_case(value, "false")) {
-        return make_error(S3Error::kInvalidArgument, "{}={} is not true or false", name, value);
-      }
     }
   }
   write.forbids_recreation = !request.allows_action(kActionWrite);
@@ -75,6 +76,7 @@ Task<Result<void>> put_object(S3Request& request) {
   const pb::ObjectInfo object = response.object.to_message(write.attributes);
   HttpHeaders headers = request.make_headers();
   headers.add_header("ETag", quote_etag(format_etag(object)));
+  if (object.is_final()) headers.add_trusted_header(kFinalHeader, "true");
   add_object_checksum_headers(object, headers);
   add_expiration_header(request, object, headers);
   co_return co_await request.send_response(200, std::move(headers));

@@ -24,6 +24,14 @@ class ClockSkewTest : public ScenarioTest, public testing::WithParamInterface<si
     }
   }
 
+  // The hosts run the range's owner, and targets in two failure domains.
+  void set_two_host_clock_offsets(Duration offset) {
+    const std::span<Node* const> targets = cluster.get_nodes(Role::kTarget);
+    ASSERT_NE(targets[0]->failure_domain, targets[1]->failure_domain);
+    for (Node* node : {targets[0], targets[1], &get_gateway(/*is_owner=*/true)})
+      node->process.set_wall_clock_offset(offset);
+  }
+
   void put_expiring_object() { put_expiring_object(trip); }
   void put_expiring_object(const ObjectName& name, Node* gateway = nullptr) {
     const uint64_t id = client.allocate_id();
@@ -89,9 +97,37 @@ class NineTargetClockSkewTest : public ClockSkewTest {
 
 TEST_F(NineTargetClockSkewTest, ClocksThatAreAheadInTwoDomainsExpireNothingEarly) {
   put_expiring_object();
-  const std::span<Node* const> targets = cluster.get_nodes(Role::kTarget);
-  ASSERT_NE(targets[0]->failure_domain, targets[1]->failure_domain);
-  for (Node* node : {targets[0], targets[1], &get_gateway(/*is_owner=*/true)}) node->process.set_wall_clock_offset(48h);
+  set_two_host_clock_offsets(48h);
+  expect_expiry_after_one_day();
+}
+
+class SixTargetClockSkewTest : public ClockSkewTest {
+ protected:
+  SixTargetClockSkewTest() : ClockSkewTest(/*domain_count=*/3, /*targets_per_domain=*/2) {}
+};
+
+TEST_F(SixTargetClockSkewTest, ClocksThatAreAheadInTwoDomainsExpireNothingEarly) {
+  put_expiring_object();
+  set_two_host_clock_offsets(48h);
+  expect_expiry_after_one_day();
+}
+
+TEST_F(SixTargetClockSkewTest, ClocksThatAreBehindInTwoDomainsBackdateNoWrite) {
+  set_two_host_clock_offsets(-48h);
+  simulator.run_for(2s);
+  put_expiring_object(trip, &get_gateway(/*is_owner=*/true));
+  set_two_host_clock_offsets(0h);
+  expect_expiry_after_one_day();
+}
+
+class FourDomainClockSkewTest : public ClockSkewTest {
+ protected:
+  FourDomainClockSkewTest() : ClockSkewTest(/*domain_count=*/4) {}
+};
+
+TEST_F(FourDomainClockSkewTest, ClocksThatAreAheadInTwoDomainsExpireNothingEarly) {
+  put_expiring_object();
+  set_two_host_clock_offsets(48h);
   expect_expiry_after_one_day();
 }
 
