@@ -29,5 +29,5 @@ These suspicions came from reading the code, or from single observations of inde
 | A rebuild reports different histories after an interrupted erasure | One random seed, and `DriveWithoutASuperblockCountsAsHavingMissedTheLastRebuild` | Holds. The drive had only an old Read Only zone and no superblock, like a damaged original beside a rehearsal's copies. `--accept-old-drives` restores everything, and the random schedules pass it for such a drive |
 | An undecided delete or move makes a segment look dead before an erasure | A scenario with a delete | [A loss, fixed](bugs/undecided-delete-permits-an-erasure.md) |
 | A rollback, a destroyed target and a stale drive hit records in the tail | `AbsentReplicaInTheTailDoesNotPermitErasure`, with and without a failover, and 20 seeds | Holds: the stale drive is kept. A later `declare-lost` of the destroyed target was not run |
-| An undecided repair supplies the only copy that permits an erasure, and is dropped later | Nothing | By reading it can, if all three earlier replicas fail before the repair commits |
+| An undecided repair supplies the only copy that permits an erasure, and is dropped later | A scenario | [A loss, fixed](bugs/undecided-repair-permits-an-erasure.md) |
 | With two failure domains, `key` and `credential` commands are slow | `credential revoke` on real processes | [Fixed](bugs/key-commands-wait-for-three-domains.md) |

@@ -19,8 +19,9 @@ After a rollback, a DELETE with an unknown outcome takes effect.
 
 **Cost.** Such a recovery loads its index a second time before the erasure, and holds both copies meanwhile.
 
-**Not covered.** The bound is only in the root. By reading, a rebuild of etcd before the recovery ends can still drop the record.
+**Second fix.** The bound is only in the root, and a rebuild of etcd before the recovery ended could still drop the record. A scenario showed that only if the target that lacks the record
+had not restarted, against the runbook's first step. A rebuild now treats every replica as restarted, so it keeps each readable record of the gap-free log.
 
 **Wrong guess.** The first scenarios never reached the erasure: a checkpoint was on the destroyed, the stale and the partitioned target.
 
-**Test.** `UndecidedDeleteTest.RecoveryKeepsTheDeleteThatPermittedAnErasure`.
+**Tests.** `UndecidedDeleteTest.RecoveryKeepsTheDeleteThatPermittedAnErasure` and `UndecidedDeleteRebuildTest`.

@@ -132,7 +132,8 @@ class RangeReplay {
     for (int index = 0; index < kReplicaCount; ++index) {
       const auto summary = found_.log_summaries.find(sealed.listing.segment().replicas(index).replica_id());
       if (summary == found_.log_summaries.end()) continue;
-      sealed.summaries[index] = summary->second;
+      // No replica may prove a record uncommitted, because the lost root may have kept it to permit an erasure.
+      sealed.summaries[index].emplace(summary->second).set_restarted(true);
       for (const pb::RecordHeader& record : summary->second.records()) {
         sealed.listing.set_last_lsn(std::max(sealed.listing.last_lsn(), record.lsn()));
       }

@@ -121,7 +121,7 @@ class CopySearch {
           const bool is_primary = contains_key(root.interval(), segment.interval().start());
           if (segment.record_limit() == 0 || (!is_primary && scrub_id_ == 0)) continue;
           const CopyState state = co_await find_copy(segment);
-          if (state == CopyState::kAbsent) absent_ids_.push_back(segment.segment_id());
+          if (state == CopyState::kAbsent) assumptions_.released_ids.push_back(segment.segment_id());
           // Only the primary range is sure to list the current replicas.
           has_failed |= (is_primary && state == CopyState::kDefective) ||
                         topology_version != services_.view.get_topology_version();
@@ -132,8 +132,7 @@ class CopySearch {
     co_return !has_failed && topology_version == services_.view.get_topology_version();
   }
 
-  // The segments without an intact copy that find_copies() has accepted, because they may have been released.
-  const std::vector<SegmentId>& get_absent_ids() const { return absent_ids_; }
+  const CopyVerifier::Assumptions& get_assumptions() const { return assumptions_; }
 
  private:
   // The primary range of a shared segment cannot tell whether this one refers to it.
@@ -187,8 +186,9 @@ class CopySearch {
   // a replica may outlast it, as a backing replica or because its reset was lost.
   Task<CopyState> find_copy(const pb::Segment& segment) {
     bool has_absent_replica = false;
-    for (const pb::Replica& replica : segment.replicas()) {
-      const CopyState state = co_await verify_copy(inventory_, replica, segment);
+    for (int index = 0; index < segment.replicas_size(); ++index) {
+      const CopyState state = co_await verify_copy(inventory_, segment.replicas(index), segment);
+      if (state == CopyState::kIntact && index >= kReplicaCount) assumptions_.repaired_ids.insert(segment.segment_id());
       if (state == CopyState::kIntact) co_return state;
       has_absent_replica |= state == CopyState::kAbsent;
     }
@@ -200,7 +200,7 @@ class CopySearch {
   const SegmentMap& segments_;
   uint64_t scrub_id_;
   Inventory inventory_;
-  std::vector<SegmentId> absent_ids_;
+  CopyVerifier::Assumptions assumptions_;
 };
 
 }  // namespace
@@ -212,8 +212,7 @@ Task<> CopyVerifier::verify_copies(pb::RangeRoot root, SegmentMap segments) {
   verified_topology_version_ = services_.view.get_topology_version();
 }
 
-Task<> CopyVerifier::scrub_copies(pb::RangeRoot root, const SegmentMap& segments,
-                                  ReleaseConfirmation confirm_releases) {
+Task<> CopyVerifier::scrub_copies(pb::RangeRoot root, const SegmentMap& segments, Confirmation confirm_assumptions) {
   if (!needs_scrub()) co_return;
   const uint64_t scrub_id = services_.scrub_id;
   const uint64_t topology_version = services_.view.get_topology_version();
@@ -226,11 +225,10 @@ Task<> CopyVerifier::scrub_copies(pb::RangeRoot root, const SegmentMap& segments
   }
   CopySearch search(services_, under_replicated, scrub_id);
   if (!under_replicated.empty() && !co_await search.find_copies(root)) co_return;
-  for (const SegmentId segment_id : search.get_absent_ids()) {
+  for (const SegmentId segment_id : search.get_assumptions().released_ids) {
     if (co_await may_be_referenced_(segment_id)) co_return;
   }
-  if (confirm_releases && !search.get_absent_ids().empty() && !co_await confirm_releases(search.get_absent_ids()))
-    co_return;
+  if (confirm_assumptions && !co_await confirm_assumptions(search.get_assumptions())) co_return;
   ZS_PROBE("recovery.copies_scrubbed");
   scrub_id_ = scrub_id;
   scrubbed_topology_version_ = topology_version;
@@ -240,12 +238,18 @@ Task<bool> CopyVerifier::scrub_tail_replicas(std::vector<pb::Replica> replicas) 
   const uint64_t scrub_id = services_.scrub_id;
   bool were_scrubbed = true;
   for (const pb::Replica& replica : replicas) {
-    if (scrubbed_tail_replicas_.contains({scrub_id, replica.replica_id()})) continue;
-    if (!co_await scrub_replica(services_, replica, scrub_id)) co_return false;
-    scrubbed_tail_replicas_.emplace(scrub_id, replica.replica_id());
-    were_scrubbed = false;
+    if (has_intact_header(replica)) continue;
+    const auto scrub = co_await scrub_replica(services_, replica, scrub_id);
+    if (!scrub) co_return false;
+    were_scrubbed &= scrubbed_tail_replicas_.contains({scrub_id, replica.replica_id()});
+    scrubbed_tail_replicas_[{scrub_id, replica.replica_id()}] = !scrub->has_damaged_header();
   }
   co_return were_scrubbed;
+}
+
+bool CopyVerifier::has_intact_header(const pb::Replica& replica) const {
+  const auto entry = scrubbed_tail_replicas_.find({services_.scrub_id, replica.replica_id()});
+  return entry != scrubbed_tail_replicas_.end() && entry->second;
 }
 
 }  // namespace zonestore

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -15,8 +16,14 @@ class CopyVerifier {
  public:
   // Returns false only if the range's index is known not to refer to the segment.
   using ReferenceCheck = std::function<Task<bool>(SegmentId)>;
-  // Succeeds once no later recovery can refer to the segments either. An index with undecided records needs it.
-  using ReleaseConfirmation = std::function<Task<Result<void>>(std::span<const SegmentId>)>;
+  // The evidence of a scrub that may depend on undecided records.
+  struct Assumptions {
+    std::vector<SegmentId> released_ids;  // They have no intact copy, and may have been released.
+    // Their only intact copy is one that an undecided repair adds. The caller lists those after kReplicaCount others.
+    std::set<SegmentId> repaired_ids;
+  };
+  // Succeeds once the assumptions also hold after every later recovery.
+  using Confirmation = std::function<Task<Result<void>>(const Assumptions&)>;
 
   CopyVerifier(SegmentServices& services, ReferenceCheck may_be_referenced)
       : services_(services), may_be_referenced_(std::move(may_be_referenced)) {}
@@ -31,10 +38,12 @@ class CopyVerifier {
   // Like verify_copies() for the segments that lack a replica, but a copy counts only once its target has read every
   // record, and a release only if the range does not refer to the segment. An erasure requires this evidence.
   // Does nothing unless needs_scrub(). It uses `segments` only before it first suspends.
-  Task<> scrub_copies(pb::RangeRoot root, const SegmentMap& segments, ReleaseConfirmation confirm_releases = {});
+  Task<> scrub_copies(pb::RangeRoot root, const SegmentMap& segments, Confirmation confirm_assumptions = {});
   // Has `replicas` read, and returns whether earlier calls had already done that. A summary that was fetched after
   // those calls lists only intact records.
   Task<bool> scrub_tail_replicas(std::vector<pb::Replica> replicas);
+  // Whether scrub_tail_replicas() has found that the replica's records will outlast a restart of its target.
+  bool has_intact_header(const pb::Replica& replica) const;
   // See pb::RangeReport.
   uint64_t get_scrub_id() const {
     return scrubbed_topology_version_ == services_.view.get_topology_version() ? scrub_id_ : 0;
@@ -47,7 +56,8 @@ class CopyVerifier {
   std::optional<uint64_t> verified_topology_version_;
   uint64_t scrub_id_ = 0;
   uint64_t scrubbed_topology_version_ = 0;
-  std::set<std::pair<uint64_t, uint64_t>> scrubbed_tail_replicas_;  // The scrub id and the replica id.
+  // Whether the zone header is intact, by scrub id and replica id.
+  std::map<std::pair<uint64_t, uint64_t>, bool> scrubbed_tail_replicas_;
 };
 
 }  // namespace zonestore

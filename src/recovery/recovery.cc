@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <map>
 #include <set>
 
 #include "base/log.h"
@@ -17,17 +18,51 @@ namespace {
 constexpr Duration kRetryInterval = 200ms;
 constexpr size_t kMaxNamedTargetCount = 8;
 
+bool has_all_summaries(const SealedSegment& segment) {
+  return std::ranges::all_of(segment.summaries, [](const auto& summary) { return summary.has_value(); });
+}
+
 // Returns the replicas that have listed records of a segment whose other replicas have not all answered.
 std::vector<pb::Replica> list_remaining_replicas(std::span<const SealedSegment> segments) {
   std::vector<pb::Replica> replicas;
   for (const SealedSegment& segment : segments) {
-    if (std::ranges::all_of(segment.summaries, [](const auto& summary) { return summary.has_value(); })) continue;
+    if (has_all_summaries(segment)) continue;
     for (int index = 0; index < kReplicaCount; ++index) {
       const auto& summary = segment.summaries[index];
       if (summary && !summary->records().empty()) replicas.push_back(segment.listing.segment().replicas(index));
     }
   }
   return replicas;
+}
+
+// Whether each record of `tail` in such a segment has a replica with an intact zone header.
+bool has_intact_headers(const Recovery::Tail& tail, const CopyVerifier& verifier) {
+  std::map<SegmentId, std::vector<pb::Replica>> remaining_replicas;
+  for (const SealedSegment& segment : tail.sealed_segments) {
+    if (!has_all_summaries(segment))
+      remaining_replicas[segment.listing.segment().segment_id()] = list_remaining_replicas({&segment, 1});
+  }
+  return std::ranges::all_of(tail.records, [&](const RecoveredRecord& record) {
+    const auto remaining = remaining_replicas.find(record.location.segment_id);
+    return remaining == remaining_replicas.end() ||
+           std::ranges::any_of(record.rewrite_sources.empty() ? remaining->second : record.rewrite_sources,
+                               std::bind_front(&CopyVerifier::has_intact_header, &verifier));
+  });
+}
+
+// Returns the entry that follows `previous` once a record puts `segment`. If that record is undecided, its new replicas
+// come last, as CopyVerifier::Assumptions requires. Those that it replaces become empty, because it may also be kept.
+pb::Segment predict_table_entry(const pb::Segment& previous, pb::Segment segment, bool is_committed) {
+  if (segment.replica_version() <= previous.replica_version()) {
+    segment.set_replica_version(previous.replica_version());
+    *segment.mutable_replicas() = previous.replicas();
+    *segment.mutable_backing_extents() = previous.backing_extents();
+  }
+  for (int index = 0; index < kReplicaCount && !is_committed; ++index) {
+    if (segment.replicas(index).replica_id() != previous.replicas(index).replica_id())
+      segment.add_replicas()->Swap(segment.mutable_replicas(index));
+  }
+  return segment;
 }
 
 }  // namespace
@@ -115,18 +150,33 @@ Task<Result<Recovery::Tail>> Recovery::try_recover_tail(TaskScope& checkpoint_sc
   if (rewritten) co_return tail;
   co_await copy_verifier_.verify_copies(root_store_.get_root(), predict_segment_table(tail));
   if (copy_verifier_.needs_scrub() &&
-      co_await copy_verifier_.scrub_tail_replicas(list_remaining_replicas(tail.sealed_segments))) {
+      co_await copy_verifier_.scrub_tail_replicas(list_remaining_replicas(tail.sealed_segments)) &&
+      has_intact_headers(tail, copy_verifier_)) {
     const SegmentMap table = predict_segment_table(tail);
     co_await copy_verifier_.scrub_copies(root_store_.get_root(), table,
-                                         std::bind_front(&Recovery::confirm_releases, this, std::cref(tail)));
+                                         std::bind_front(&Recovery::confirm_assumptions, this, std::cref(tail)));
   }
   co_return std::unexpected(rewritten.error());
 }
 
 // If the segments were released, the record that freed them has committed. If a drive has rolled back instead, a later
 // recovery could drop that record, and need a segment whose last copy was erased. The root's bound suits both cases.
-Task<Result<void>> Recovery::confirm_releases(const Tail& tail, std::span<const SegmentId> segment_ids) {
-  ZS_CO_ASSIGN(const uint64_t lsn, co_await find_freeing_lsn_(tail.records, segment_ids));
+// It likewise keeps the record of a repair that has supplied a segment's last copy.
+Task<Result<void>> Recovery::confirm_assumptions(const Tail& tail, const CopyVerifier::Assumptions& assumptions) {
+  uint64_t lsn = 0;
+  if (!assumptions.released_ids.empty()) {
+    ZS_CO_ASSIGN(lsn, co_await find_freeing_lsn_(tail.records, assumptions.released_ids));
+  }
+  const auto is_repaired = [&](const pb::Segment& segment) {
+    return assumptions.repaired_ids.contains(segment.segment_id());
+  };
+  bool has_repair_in_group = false;
+  for (size_t index = 0; index < tail.records.size(); ++index) {
+    const pb::LogRecord& record = tail.records[index].record;
+    has_repair_in_group |= std::ranges::any_of(record.put_segments(), is_repaired);
+    if (!record.continues() && std::exchange(has_repair_in_group, false))
+      lsn = std::max(lsn, root_store_.get_root().checkpoint_lsn() + index + 1);
+  }
   if (lsn <= root_store_.get_root().committed_lsn()) co_return {};
   ZS_PROBE("recovery.freeing_record_kept");
   co_return co_await root_store_.update_root([lsn](pb::RangeRoot& root) { root.set_committed_lsn(lsn); });
@@ -137,7 +187,10 @@ Task<Result<void>> Recovery::confirm_releases(const Tail& tail, std::span<const 
 SegmentMap Recovery::predict_segment_table(const Tail& tail) const {
   SegmentMap segments = table_;
   for (const RecoveredRecord& recovered : tail.records) {
-    for (const pb::Segment& segment : recovered.record.put_segments()) segments[segment.segment_id()] = segment;
+    for (const pb::Segment& segment : recovered.record.put_segments()) {
+      pb::Segment& entry = segments[segment.segment_id()];
+      entry = entry.replicas().empty() ? segment : predict_table_entry(entry, segment, recovered.is_committed);
+    }
     for (const SegmentId segment_id : recovered.record.released_segments()) segments.erase(segment_id);
   }
   return segments;

@@ -56,7 +56,7 @@ class Recovery {
   std::vector<RecoveredRecord*> plan_next_segment_rewrite(Tail& tail) const;
   std::vector<SegmentId> take_superseded_segments(Tail& tail, bool includes_checkpointed) const;
   SegmentMap predict_segment_table(const Tail& tail) const;
-  Task<Result<void>> confirm_releases(const Tail& tail, std::span<const SegmentId> segment_ids);
+  Task<Result<void>> confirm_assumptions(const Tail& tail, const CopyVerifier::Assumptions& assumptions);
   Task<> wait_to_retry(Error error);
 
   SegmentServices& services_;

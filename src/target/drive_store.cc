@@ -313,6 +313,17 @@ Task<Result<void>> DriveStore::reset_replica(std::shared_ptr<StoredReplica> repl
   co_return co_await allocator_.release_zone(replica->zone->get_zone_id());
 }
 
+Task<Result<void>> DriveStore::rewrite_metadata(uint64_t scrub_id) {
+  const Semaphore::Permit permit = co_await metadata_mutex_.acquire();
+  if (metadata_scrub_id_ == scrub_id) co_return {};
+  ZS_CO_TRY(co_await scheduler_.repair_metadata());
+  const Result<void> written = co_await superblock_log_.write_superblock();
+  // A full drive may get a free zone only after the erasure.
+  if (!written && written.error().code != ErrorCode::kNoSpace) co_return written;
+  metadata_scrub_id_ = scrub_id;
+  co_return {};
+}
+
 Task<> DriveStore::inspect_zones(std::vector<std::shared_ptr<ReplicaZone>> zones) {
   TaskScope workers;
   for (int index = 0; index < kInspectionConcurrency; ++index) {

@@ -90,6 +90,8 @@ class DriveStore {
   // Seals every written replica, and returns when each has its footer, so that the next start scans no zone.
   Task<> finish_open_replicas();
   Task<Result<void>> reset_replica(std::shared_ptr<StoredReplica> replica);
+  // Once per `scrub_id`, replaces what the next start needs besides the replicas' zones, in case it is damaged.
+  Task<Result<void>> rewrite_metadata(uint64_t scrub_id);
   // Bounds the memory of the copies to this drive. A stalled drive therefore delays no copy to another.
   Semaphore& get_copy_batch_slots() { return copy_batch_slots_; }
 
@@ -124,6 +126,8 @@ class DriveStore {
   uint32_t standby_count_ = 0;
   uint32_t finishing_zone_count_ = 0;
   uint64_t in_flight_append_bytes_ = 0;
+  uint64_t metadata_scrub_id_ = 0;
+  Semaphore metadata_mutex_{1};
   Semaphore copy_batch_slots_{8};
   Semaphore scan_slots_{3};  // For the zones that were active before the restart. Three scans saturate a drive.
   TaskScope scope_;

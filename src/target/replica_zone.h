@@ -53,6 +53,11 @@ class ReplicaZone {
                                                                        uint32_t record_count);
   // Omits the records that are no longer intact, and is then marked as damaged. Requires: no append is in flight.
   Task<Result<std::shared_ptr<const ZoneSummary>>> get_verified_summary();
+  // Makes the next lookups read the footer and the offset pages from the drive.
+  void evict_cached_footer() {
+    cached_summary_.evict_value();
+    cached_offsets_.evict_value();
+  }
   // Returns no value if the lookup needs find_record(), which may read from the drive.
   std::optional<RecordSpan> find_cached_record(uint32_t record_number);
   Task<Result<RecordSpan>> find_record(uint32_t record_number, IoPriority priority);

@@ -1,6 +1,7 @@
 #include "target/scrubber.h"
 
 #include <cmath>
+#include <utility>
 
 #include "base/log.h"
 #include "format/zone_header.h"
@@ -56,12 +57,20 @@ Task<Result<uint64_t>> verify_batch(std::shared_ptr<ReplicaZone> zone, const Zon
   co_return size;
 }
 
+// Without its own header, the replica is readable only until the target restarts.
+Task<Result<void>> verify_header(std::shared_ptr<ReplicaZone> zone) {
+  ZS_CO_ASSIGN(const Buffer bytes, co_await zone->read_bytes(0, kMaxZoneHeaderSize, IoPriority::kBackground));
+  Result<pb::ZoneHeader> header = decode_zone_header(bytes.view());
+  if (header && header->replica().replica_id() != zone->get_format().replica_id)
+    header = make_error(ErrorCode::kCorruption, "zone header has replica_id={:016x}", header->replica().replica_id());
+  if (header) co_return {};
+  zone->mark_damaged(header.error().message);
+  co_return std::unexpected(header.error());
+}
+
 Task<Result<void>> scrub_zone(ScrubPacer& pacer, std::shared_ptr<ReplicaZone> zone) {
   co_await pacer.record_read(kMaxZoneHeaderSize);
-  {
-    ZS_CO_ASSIGN(const Buffer bytes, co_await zone->read_bytes(0, kMaxZoneHeaderSize, IoPriority::kBackground));
-    if (const auto header = decode_zone_header(bytes.view()); !header) zone->mark_damaged(header.error().message);
-  }
+  ZS_CO_TRY(co_await verify_header(zone));
   ZS_CO_ASSIGN(const auto summary, co_await zone->get_summary(IoPriority::kBackground));
   const uint32_t record_limit = summary->get_record_limit();
   for (uint32_t next_record_number = 0; next_record_number < record_limit && !zone->has_damaged_data();) {
@@ -104,7 +113,13 @@ double compute_scrub_rate(const TargetConfig& config, const DriveGeometry& geome
 Task<Result<pb::ScrubReplicaResponse>> continue_scrub(std::shared_ptr<StoredReplica> replica, uint64_t scrub_id) {
   constexpr int kBatchesPerRequest = 8;
   const std::shared_ptr<ReplicaZone> zone = replica->zone;
-  uint32_t next_record_number = replica->scrub_id == scrub_id ? replica->scrubbed_record_limit : 0;
+  if (std::exchange(replica->scrub_id, scrub_id) != scrub_id) {
+    replica->scrubbed_record_limit = 0;
+    zone->evict_cached_footer();
+  }
+  uint32_t next_record_number = replica->scrubbed_record_limit;
+  const Result<void> header = co_await verify_header(zone);
+  if (!header && !zone->has_damaged_data()) co_return std::unexpected(header.error());
   ZS_CO_ASSIGN(const auto summary, co_await zone->get_summary(IoPriority::kBackground));
   const auto is_complete = [&] {
     return zone->has_damaged_data() || next_record_number >= summary->get_record_limit();
@@ -119,6 +134,7 @@ Task<Result<pb::ScrubReplicaResponse>> continue_scrub(std::shared_ptr<StoredRepl
   response.set_is_complete(is_complete());
   response.set_damaged(zone->has_damaged_data());
   response.set_has_damaged_footer(zone->has_damaged_footer());
+  response.set_has_damaged_header(!header);
   co_return response;
 }
 

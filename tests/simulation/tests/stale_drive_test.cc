@@ -1,3 +1,4 @@
+#include "simulation/runner/coordinator_loss.h"
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
@@ -60,8 +61,15 @@ class StaleDriveTest : public ScenarioTest {
     }
   }
 
+  // If one of `holders` shares its failure domain with a fifth target, it becomes the second.
+  void move_shared_domain_to_second(std::vector<Node*>& holders) {
+    const std::vector<Node*> targets = cluster.get_nodes(Role::kTarget);
+    for (Node*& holder : holders) {
+      if (targets.size() == 5 && (holder == targets.front() || holder == targets.back())) std::swap(holder, holders[1]);
+    }
+  }
+
   // Returns the targets of the trip. The first is down, and the stale image of the third has the trip.
-  // If one shares its failure domain with a fifth target, it is the second.
   std::vector<Node*> write_trip_after_recent_images() {
     for (Node* target : cluster.get_nodes(Role::kTarget))
       recent_images.emplace(target, target->drives.front().take_snapshot());
@@ -69,10 +77,7 @@ class StaleDriveTest : public ScenarioTest {
     append_chunks(1);
     EXPECT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
     std::vector<Node*> holders = locate_trip();
-    const std::vector<Node*> targets = cluster.get_nodes(Role::kTarget);
-    for (Node*& holder : holders) {
-      if (targets.size() == 5 && (holder == targets.front() || holder == targets.back())) std::swap(holder, holders[1]);
-    }
+    move_shared_domain_to_second(holders);
     images.at(holders[2]) = holders[2]->drives.front().take_snapshot();
     holders[2]->process.crash_process();
     holders[2]->process.start_process();
@@ -154,14 +159,16 @@ INSTANTIATE_TEST_SUITE_P(OwnerFails, StaleDriveOwnerTest, testing::Bool());
 
 class UndiscoveredDamageTest : public StaleDriveOwnerTest {
  protected:
-  // Damages a payload of the trip's only remaining replica, which neither a client nor the scrubber reads afterwards.
-  void expect_stale_drive_kept() {
+  static constexpr uint64_t kZoneHeaderOffset = 30;
+
+  // Damages a byte of the trip's only remaining replica, which neither a client nor the scrubber reads afterwards.
+  void expect_stale_drive_kept(uint64_t damaged_offset = kChunkSize / 2) {
     const std::vector<Node*> holders = locate_trip();
     SimulatedMedia& drive = holders[0]->drives.front();
     for (ZoneId zone_id = 0; zone_id < drive.get_zone_table().get_geometry().zone_count; ++zone_id) {
       if (drive.get_zone_table().get_written_bytes(zone_id) < 2 * kChunkSize) continue;
       durability.declare_zone_damaged(drive, zone_id);
-      EXPECT_TRUE(drive.corrupt_byte(zone_id, kChunkSize / 2));
+      EXPECT_TRUE(drive.corrupt_byte(zone_id, damaged_offset));
     }
     if (GetParam()) get_gateway(/*is_owner=*/true).process.crash_process();
     fail_targets(*holders[1], *holders[2]);
@@ -179,6 +186,18 @@ TEST_P(UndiscoveredDamageTest, BeforeTheCheckpointPreventsErasure) {
   append_chunks(3);
   simulator.run_for(60s);
   expect_stale_drive_kept();
+}
+
+// The replica is readable until its target restarts.
+TEST_P(UndiscoveredDamageTest, InAZoneHeaderOfTheTailPreventsErasure) {
+  append_chunks(3);
+  expect_stale_drive_kept(kZoneHeaderOffset);
+}
+
+TEST_P(UndiscoveredDamageTest, InAZoneHeaderBeforeTheCheckpointPreventsErasure) {
+  append_chunks(3);
+  simulator.run_for(60s);
+  expect_stale_drive_kept(kZoneHeaderOffset);
 }
 
 INSTANTIATE_TEST_SUITE_P(OwnerFails, UndiscoveredDamageTest, testing::Bool());
@@ -262,42 +281,107 @@ class UndecidedDeleteTest : public StaleDriveTest {
       cluster.get_network().set_link_state(target.process, node.process, state);
     }
   }
+
+  // Makes the next record go to a segment on both targets that are not `holders`, and returns one of those.
+  Node& choose_witness(const std::vector<Node*>& holders) {
+    simulator.run_for(60s);
+    std::vector<Node*> other_targets;
+    for (int count = 0; count < 100 && other_targets.size() < 2; ++count) {
+      put_object("latest", kChunkSize / 4);
+      other_targets = locate_first_segment({kMainBucket, "latest"});
+      std::erase_if(other_targets, [&](Node* node) { return std::ranges::count(holders, node) > 0; });
+    }
+    EXPECT_EQ(other_targets.size(), 2);
+    EXPECT_THAT(locate_trip(), testing::UnorderedElementsAreArray(holders));
+    // Every segment of the root then has a replica on the last target.
+    return *other_targets.at(other_targets.at(0)->failure_domain == holders[1]->failure_domain ? 0 : 1);
+  }
+
+  void expect_erasure(const Node& target) {
+    const auto is_stale = [&] { return target.get_reported_state(target.drives.front()) == pb::DRIVE_STATE_STALE; };
+    ASSERT_TRUE(simulator.run_until(is_stale, 10s));
+    ASSERT_TRUE(simulator.run_until([&] { return !is_stale(); }, 10s));
+  }
+
+  // Returns the partitioned target. It lacks the delete, so its return proves that the delete has not committed.
+  Node& erase_drive_during_delete() {
+    const std::vector<Node*> holders = write_trip_after_recent_images();
+    Node& witness = choose_witness(holders);
+    Node& owner = get_gateway(/*is_owner=*/true);
+    set_links(witness, LinkState::kDropping);
+    holders[1]->process.crash_process();
+    EXPECT_FALSE(run_task(client.execute_request(trip, {.kind = RequestKind::kDelete}, {&owner, 100ms})).is_definite());
+    owner.process.crash_process();
+    fail_all_holders(holders);
+    expect_erasure(*holders[2]);
+    return witness;
+  }
+
+  // Ends the partition between two recoveries, and returns the response to a GET of the trip.
+  Response read_trip_after_failover(const Node& witness) {
+    Node& next_owner = get_gateway(/*is_owner=*/false);
+    get_gateway(/*is_owner=*/true).process.crash_process();
+    set_links(witness, LinkState::kConnected);
+    simulator.run_for(5s);
+    next_owner.process.start_process();
+    simulator.run_for(10s);
+    return run_task(client.get_object(trip, {}, {.gateway = &next_owner}));
+  }
 };
 
-// The partitioned target lacks the delete, so its return proves that the delete has not committed.
 TEST_F(UndecidedDeleteTest, RecoveryKeepsTheDeleteThatPermittedAnErasure) {
-  const std::vector<Node*> holders = write_trip_after_recent_images();
-  simulator.run_for(60s);
-  // The delete goes to a segment that has both other targets.
-  std::vector<Node*> other_targets;
-  for (int count = 0; other_targets.size() < 2; ++count) {
-    ASSERT_LT(count, 100);
-    put_object("latest", kChunkSize / 4);
-    other_targets = locate_first_segment({kMainBucket, "latest"});
-    std::erase_if(other_targets, [&](Node* node) { return std::ranges::count(holders, node) > 0; });
-  }
-  ASSERT_THAT(locate_trip(), testing::UnorderedElementsAreArray(holders));
-  // Every segment of the root then has a replica on the last target.
-  const Node& witness = *other_targets[other_targets[0]->failure_domain == holders[1]->failure_domain ? 0 : 1];
-  Node& owner = get_gateway(/*is_owner=*/true);
-  set_links(witness, LinkState::kDropping);
-  holders[1]->process.crash_process();
-  ASSERT_FALSE(run_task(client.execute_request(trip, {.kind = RequestKind::kDelete}, {&owner, 100ms})).is_definite());
-  owner.process.crash_process();
-  fail_all_holders(holders);
-  const auto is_stale = [&] {
-    return holders[2]->get_reported_state(holders[2]->drives.front()) == pb::DRIVE_STATE_STALE;
-  };
-  ASSERT_TRUE(simulator.run_until(is_stale, 10s));
-  ASSERT_TRUE(simulator.run_until([&] { return !is_stale(); }, 10s));
-
-  get_gateway(/*is_owner=*/true).process.crash_process();
-  set_links(witness, LinkState::kConnected);
-  simulator.run_for(5s);
-  owner.process.start_process();
-  simulator.run_for(10s);
-  const Response response = run_task(client.get_object(trip, {}, {.gateway = &owner}));
+  const Response response = read_trip_after_failover(erase_drive_during_delete());
   EXPECT_TRUE(response.has_error(ErrorCode::kNoSuchKey)) << response.error.value_or(Error()).message;
+}
+
+// The parameter is whether the partitioned target restarts before the rebuild, as the runbook demands.
+class UndecidedDeleteRebuildTest : public UndecidedDeleteTest, public testing::WithParamInterface<bool> {
+ protected:
+  RebuildCommand command{cluster};
+};
+
+TEST_P(UndecidedDeleteRebuildTest, KeepsTheDeleteThatPermittedAnErasure) {
+  Node& witness = erase_drive_during_delete();
+  for (Node& node : cluster.get_nodes()) {
+    if (&node != &witness || GetParam()) cluster.cut_power(node);
+  }
+  set_links(witness, LinkState::kConnected);
+  for (const Role role : {Role::kController, Role::kTarget}) {
+    for (Node* node : cluster.get_nodes(role)) {
+      if (!node->process.is_running()) node->process.start_process();
+    }
+  }
+  simulator.run_for(5s);
+  const Result<RebuildReport> report =
+      command.run_command({.target_count = 5, .halts_cluster = true, .ignores_missing_targets = true});
+  ASSERT_TRUE(report) << report.error().message;
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.start_process();
+  simulator.run_for(20s);
+  const Response response = run_task(client.get_object(trip, {}, {}));
+  EXPECT_TRUE(response.has_error(ErrorCode::kNoSuchKey)) << response.error.value_or(Error()).message;
+}
+
+INSTANTIATE_TEST_SUITE_P(WitnessRestarts, UndecidedDeleteRebuildTest, testing::Bool());
+
+using UndecidedRepairTest = UndecidedDeleteTest;
+
+// The first target is replaced, and the other two fail before the record of its new replica has committed.
+TEST_F(UndecidedRepairTest, RecoveryKeepsTheRepairThatPermittedAnErasure) {
+  append_chunks(3);
+  std::vector<Node*> holders = locate_trip();
+  move_shared_domain_to_second(holders);
+  destroy_target(*holders[0]);
+  const Node& witness = choose_witness(holders);
+  holders[0]->process.start_process();
+  run_until_probe("repair.replica_copied", [&](Process&) { set_links(witness, LinkState::kDropping); });
+  holders[1]->process.crash_process();
+  holders[2]->process.crash_process();
+  simulator.run_for(20ms);
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  fail_targets(*holders[1], *holders[2]);
+  expect_erasure(*holders[2]);
+  const Response response = read_trip_after_failover(witness);
+  EXPECT_EQ(response.observation.bytes.size(), trip_size) << response.error.value_or(Error()).message;
 }
 
 // After the erasure, recovery may need several attempts, which must all fit in the 10 s of a failover.
