@@ -22,9 +22,7 @@ bool matches_size(const pb::LifecycleRule& rule, uint64_t size) {
          (!rule.has_size_less_than() || size < rule.size_less_than());
 }
 
-bool matches_tags(const pb::LifecycleRule& rule, const pb::ObjectInfo& object) {
-  pb::ObjectAttributes attributes;
-  if (!attributes.ParseFromString(object.attributes()) || has_legal_hold(attributes)) return false;
+bool matches_tags(const pb::LifecycleRule& rule, const pb::ObjectAttributes& attributes) {
   return std::ranges::all_of(rule.tags(), [&](const pb::NameValue& required) {
     return std::ranges::any_of(attributes.tags(), [&](const pb::NameValue& tag) {
       return tag.name() == required.name() && tag.value() == required.value();
@@ -34,19 +32,24 @@ bool matches_tags(const pb::LifecycleRule& rule, const pb::ObjectInfo& object) {
 
 }  // namespace
 
-bool matches_lifecycle_rule(const pb::LifecycleRule& rule, std::string_view object_key, const pb::ObjectInfo& object) {
-  return matches_key(rule, object_key) && matches_size(rule, object.size()) && matches_tags(rule, object);
+bool LifecycleRuleMatcher::matches_rule(const pb::LifecycleRule& rule) {
+  if (!matches_key(rule, object_key_) || !matches_size(rule, object_.size())) return false;
+  if (!attributes_) {
+    may_expire_ = attributes_.emplace().ParseFromString(object_.attributes()) && !has_legal_hold(*attributes_);
+  }
+  return may_expire_ && matches_tags(rule, *attributes_);
 }
 
 bool is_object_expired(const pb::BucketSettings& settings, std::string_view object_key, const pb::ObjectInfo& object,
                        LifecycleTime time) {
   // The entry with an empty key is the copy of the bucket's definition.
   if (object_key.empty()) return false;
+  LifecycleRuleMatcher matcher(object_key, object);
   return std::ranges::any_of(settings.lifecycle_rules(), [&](const pb::LifecycleRule& rule) {
     const bool is_due =
         (rule.has_expiration_days() && is_older_than(object.modified_ms(), rule.expiration_days(), time)) ||
         (rule.has_expiration_date_ms() && time.now_ms >= rule.expiration_date_ms());
-    return is_due && matches_lifecycle_rule(rule, object_key, object);
+    return is_due && matcher.matches_rule(rule);
   });
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string_view>
 #include <vector>
@@ -20,8 +21,22 @@ struct LifecycleTime {
   Duration day_length{};
 };
 
-// Whether the rule is enabled and its filter selects the object, which has no legal hold. Age is not considered.
-bool matches_lifecycle_rule(const pb::LifecycleRule& rule, std::string_view object_key, const pb::ObjectInfo& object);
+// Compares one object with any number of rules, and parses its attributes at most once.
+class LifecycleRuleMatcher {
+ public:
+  LifecycleRuleMatcher(std::string_view object_key, const pb::ObjectInfo& object)
+      : object_key_(object_key), object_(object) {}
+
+  // Whether the rule is enabled and its filter selects the object, which has no legal hold. Age is not considered.
+  bool matches_rule(const pb::LifecycleRule& rule);
+
+ private:
+  std::string_view object_key_;
+  const pb::ObjectInfo& object_;
+  std::optional<pb::ObjectAttributes> attributes_;
+  bool may_expire_ = false;  // Set with `attributes_`.
+};
+
 // Age counts from the last modification, and is not rounded to midnight.
 bool is_object_expired(const pb::BucketSettings& settings, std::string_view object_key, const pb::ObjectInfo& object,
                        LifecycleTime time);

@@ -160,11 +160,12 @@ Task<Result<void>> delete_bucket_lifecycle(S3Request& request) {
 void add_expiration_header(S3Request& request, const pb::ObjectInfo& object, HttpHeaders& headers) {
   const auto bucket = request.objects.find_cached_bucket(request.name.bucket);
   if (!bucket) return;
+  LifecycleRuleMatcher matcher(request.name.key, object);
   const pb::LifecycleRule* earliest_rule = nullptr;
   int64_t earliest_time_s = 253402300800;  // The year 10000, which an HTTP date cannot express.
   for (const pb::LifecycleRule& rule : bucket->settings().lifecycle_rules()) {
     const auto time_s = get_expiration_time_s(rule, object);
-    if (!time_s || *time_s >= earliest_time_s || !matches_lifecycle_rule(rule, request.name.key, object)) continue;
+    if (!time_s || *time_s >= earliest_time_s || !matcher.matches_rule(rule)) continue;
     earliest_rule = &rule;
     earliest_time_s = *time_s;
   }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/object_attributes.h"
+#include "runtime/thread_cpu_time.h"
 
 namespace zonestore {
 namespace {
@@ -76,6 +77,22 @@ TEST_F(LifecycleRulesTest, RequiresMatchingTagAndSize) {
   object.set_size(10);
   rule.set_size_greater_than(10);
   EXPECT_FALSE(is_expired());
+}
+
+TEST_F(LifecycleRulesTest, MetadataDoesNotMultiplyTheCostOfRules) {
+  constexpr int kRuleCount = 300;
+  pb::ObjectAttributes attributes;
+  for (int index = 0; index < 400; ++index) *attributes.add_headers() = make_tag(std::to_string(index), "value");
+  object.set_attributes(attributes.SerializeAsString());
+  *rule.add_tags() = make_tag("class", "absent");
+  const auto measure_cpu_time = [&] {
+    const Duration start_time = read_thread_cpu_time();
+    for (int count = 0; count < 200; ++count) EXPECT_FALSE(is_expired());
+    return read_thread_cpu_time() - start_time;
+  };
+  const Duration one_rule_time = measure_cpu_time();
+  while (settings.lifecycle_rules_size() < kRuleCount) *settings.add_lifecycle_rules() = rule;
+  EXPECT_LT(measure_cpu_time() / one_rule_time, kRuleCount / 10);
 }
 
 TEST_F(LifecycleRulesTest, AbortsUploadsOnlyWithAbortAction) {
