@@ -118,9 +118,15 @@ Task<Result<BufferChain>> MessageReader::wait_for_body() {
       step_framing_bytes_ = 0;
     } else {
       const TimePoint start_time = loop_.get_time();
+      const size_t start_record_bytes = stream_.get_incomplete_record_bytes();
       is_read_unfinished_ = true;
       Result<Buffer> bytes = co_await stream_.read_some(start_time + limits_.stall_timeout - stall_time_);
       is_read_unfinished_ = false;
+      // A TLS record can be larger than min_progress_bytes.
+      if (has_error(bytes, ErrorCode::kTimeout) &&
+          add_progress(stream_.get_incomplete_record_bytes() - start_record_bytes)) {
+        continue;
+      }
       body_status_ = add_body_input(std::move(bytes), loop_.get_time() - start_time);
     }
     if (body_status_) body_status_ = decode_input(body);
@@ -132,14 +138,18 @@ Task<Result<BufferChain>> MessageReader::wait_for_body() {
   co_return body;
 }
 
+bool MessageReader::add_progress(size_t byte_count) {
+  progress_bytes_ += byte_count;
+  if (progress_bytes_ < limits_.min_progress_bytes) return false;
+  stall_time_ = {};
+  progress_bytes_ = 0;
+  return true;
+}
+
 Result<void> MessageReader::add_body_input(Result<Buffer> bytes, Duration wait_time) {
   ZS_ASSIGN(input_, std::move(bytes));
   stall_time_ += wait_time;
-  progress_bytes_ += input_.size();
-  if (progress_bytes_ >= limits_.min_progress_bytes) {
-    stall_time_ = {};
-    progress_bytes_ = 0;
-  }
+  add_progress(input_.size());
   if (!input_.empty()) return {};
   if (state_ != State::kUntilClose) {
     return make_error(ErrorCode::kIncompleteBody, "peer closed the connection before the end of the body");

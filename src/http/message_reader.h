@@ -58,6 +58,8 @@ class MessageReader {
   }
   Result<void> decode_input(BufferChain& body);
   Result<void> decode_chunk_line(std::string_view line);
+  // Returns whether that has restarted the stall timeout.
+  bool add_progress(size_t byte_count);
   Result<void> add_body_input(Result<Buffer> bytes, Duration wait_time);
 
   EventLoop& loop_;

@@ -54,6 +54,8 @@ class Stream {
   virtual bool try_read(TimePoint deadline, Result<Buffer>& result) = 0;
   // Schedules the waiter of `timer` when try_read() should be repeated.
   virtual void notify_when_readable(Timer& timer, TimePoint deadline) = 0;
+  // About how many bytes have arrived that cannot be read until their TLS record is complete.
+  virtual size_t get_incomplete_record_bytes() const { return 0; }
 
   // After an error or a cancellation an unknown prefix has been written.
   // Errors: kTimeout (the peer accepted nothing for `stall_timeout`), kConnectionLost.

@@ -52,6 +52,7 @@ class TlsStream final : public Stream {
   TimePoint get_arrival_time() const override { return transport_->get_arrival_time(); }
   void backdate_input(TimePoint time) override { transport_->backdate_input(time); }
   bool has_peer_closed() const override { return transport_->has_peer_closed(); }
+  size_t get_incomplete_record_bytes() const override { return std::min(bytes_since_plaintext_, kMaxRecordBytes); }
 
   Task<Result<void>> perform_handshake(TimePoint deadline, CpuThrottle* throttle = nullptr) {
     while (true) {
@@ -88,10 +89,12 @@ class TlsStream final : public Stream {
   bool try_read(TimePoint deadline, Result<Buffer>& result) override {
     while (true) {
       result = decrypt_input();
+      if (result && !result->empty()) bytes_since_plaintext_ = 0;
       if (!result || !result->empty() || (SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0) return true;
       if (remaining_read_count_ == 0 || !transport_->try_read(deadline, result)) return false;
       // Many clients omit close_notify. HTTP and RPC framing detect truncation.
       if (!result || result->empty()) return true;
+      bytes_since_plaintext_ += result->size();
       input_.append(std::exchange(*result, {}));
     }
   }
@@ -194,6 +197,7 @@ class TlsStream final : public Stream {
   uint64_t current_key_bytes_ = 0;
   size_t remaining_read_count_ = kMaxBurstReadCount;
   BufferChain input_;
+  size_t bytes_since_plaintext_ = 0;  // Of ciphertext.
   BufferChain output_;
   Result<void> read_status_;
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;

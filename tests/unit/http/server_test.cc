@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "support/test_certificate.h"
 #include "unit/http/http_test_fixture.h"
 
 namespace zonestore {
@@ -125,6 +126,51 @@ TEST_F(HttpServerTest, TimesOutSenderBelowMinimumRate) {
     while (co_await stream->write_all(Buffer::copy_from("x"), kTestTimeout)) co_await loop.sleep_for(5ms);
   });
   EXPECT_THAT(read_text(*stream, "read timed out"), StartsWith("HTTP/1.1 400"));
+}
+
+// A relay delivers the ciphertext of a request whose body fills a TLS record.
+class SlowTlsSenderTest : public HttpTestFixture {
+ protected:
+  std::string send_request(size_t piece_bytes, Duration piece_interval) {
+    options.tls = TestCertificate().create_context();
+    const auto server_side = open_stream(start_server());
+    const std::string relay_address = start_listener();
+    std::unique_ptr<Stream> client;
+    std::unique_ptr<Stream> client_side;
+    const auto relay_bytes = [&](Stream& source, Stream& destination) -> Task<> {
+      while (true) {
+        Result<Buffer> bytes = co_await source.read_some(get_deadline());
+        if (!bytes || bytes->empty()) co_return;
+        while (!bytes->empty()) {
+          const bool is_slow = client && &source == client_side.get() && bytes->size() >= piece_bytes;
+          Buffer piece = bytes->take_prefix(is_slow ? piece_bytes : bytes->size());
+          if (!co_await destination.write_all(std::move(piece), kTestTimeout)) co_return;
+          if (is_slow) co_await loop.sleep_for(piece_interval);
+        }
+      }
+    };
+    TaskScope scope;
+    scope.spawn([&]() -> Task<> {
+      client = require_value(co_await connect_stream(loop, relay_address, kTestTimeout, options.tls));
+    });
+    client_side = accept_stream();
+    scope.spawn(relay_bytes(*client_side, *server_side));
+    scope.spawn(relay_bytes(*server_side, *client_side));
+    wait_until([&] { return client != nullptr; });
+    write_text(*client, "PUT / HTTP/1.1\r\nContent-Length: 16384\r\n\r\n");
+    write_text(*client, std::string(16384, '\n'));
+    return read_text(*client, "\n");
+  }
+};
+
+TEST_F(SlowTlsSenderTest, IncompleteRecordCountsTowardTheMinimumRate) {
+  options.stall_timeout = 2s;
+  EXPECT_THAT(send_request(4096, 600ms), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(SlowTlsSenderTest, IncompleteRecordBelowTheMinimumRateTimesOut) {
+  options.stall_timeout = 200ms;
+  EXPECT_THAT(send_request(1024, 150ms), StartsWith("HTTP/1.1 400"));
 }
 
 TEST_F(HttpServerTest, ClosesConnectionOfStalledReader) {
