@@ -19,7 +19,7 @@ uploaded part, could still replace the unseen bytes. Such a client also extended
 **Other operations that read and then replace.** Tags and holds are merged under the key's lock. Bucket settings change by CAS. Lifecycle deletions use `if_unchanged`. Closing
 by a retried append is conditional on the ETag. A retried append's hold was not conditional: see [hold-without-permission.md](hold-without-permission.md).
 
-**Cost.** Truncating a trip by UploadPartCopy needs `If-Match`. A self-copy whose parts version 0.2.0 stored gets 412, and must start again. An object that was never
+**Cost.** Truncating a trip by UploadPartCopy needs `If-Match`. A self-copy whose parts version 0.2.0 stored [must start again](upgrade-fails-self-copy-silently.md). An object that was never
 a trip can still be truncated, as in S3, which [can hit a concurrent PUT](self-copy-truncates-put.md).
 
 **Tests.** `tests/integration/test_s3_self_copy.py`, and `MutationPlanTest.SelfCopyFailsOnceItsSourceIsClosedOrDeleted`.

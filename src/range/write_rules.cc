@@ -96,6 +96,12 @@ Result<void> check_self_copied_parts(const pb::UploadInfo& upload, std::span<con
   uint64_t size = 0;
   bool includes_own_end = false;
   for (const pb::UploadInfo* part : parts) {
+    if (part->is_self_copy() && part->source_fingerprint() == 0) {
+      return make_error(ErrorCode::kInvalidPart,
+                        "a version before 0.3.0 copied part_number={} without recording its source; repeat the copy "
+                        "once all gateways are upgraded",
+                        part->part_number());
+    }
     if (part->is_self_copy() && part->source_fingerprint() != fingerprint) {
       return make_error(ErrorCode::kPreconditionFailed, "the object changed after part_number={} was copied from it",
                         part->part_number());

@@ -8,6 +8,7 @@
 #include "protocol/etag.h"
 #include "protocol/keys.h"
 #include "protocol/object_attributes.h"
+#include "range/write_rules.h"
 #include "s3/limits.h"
 #include "support/manual_runtime.h"
 #include "support/memory_block_store.h"
@@ -117,6 +118,14 @@ TEST_F(MutationPlanTest, SelfCopyFailsOnceItsSourceIsClosedOrDeleted) {
 
   index.remove_object(key, std::nullopt);
   EXPECT_TRUE(has_error(plan_write(copy), ErrorCode::kPreconditionFailed));
+}
+
+TEST_F(MutationPlanTest, SelfCopiedPartWithoutAFingerprintIsInvalid) {
+  index.put_object(key, object);
+  pb::UploadInfo part;
+  part.set_is_self_copy(true);
+  const std::array<const pb::UploadInfo*, 1> parts{&part};
+  EXPECT_TRUE(has_error(check_self_copied_parts({}, parts, {}, index.find_key(key).value()), ErrorCode::kInvalidPart));
 }
 
 TEST_F(MutationPlanTest, FullChunkWithHoldFitsInRecordsBesideTheLargestAttributes) {
