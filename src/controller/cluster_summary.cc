@@ -30,17 +30,17 @@ void add_target(ClusterSummary& summary, const NodeEntry& node) {
       std::max<uint64_t>(summary.free_zone_count - previous_free_zone_count, floor) - floor;
 }
 
-int64_t compute_median(std::vector<int64_t> values) {
-  std::ranges::sort(values);
-  return values[values.size() / 2];
-}
-
+// Each domain contributes both of its middle readings, so one of its two targets does not decide for it. A tie takes
+// the earlier time, because one that is too late expires existing objects.
 int64_t compute_reference_time_ms(const std::map<std::string_view, std::vector<int64_t>>& domain_times_ms) {
   if (domain_times_ms.size() < kRequiredFailureDomainCount) return 0;
   std::vector<int64_t> medians_ms;
-  medians_ms.reserve(domain_times_ms.size());
-  for (const auto& [domain, times_ms] : domain_times_ms) medians_ms.push_back(compute_median(times_ms));
-  return compute_median(std::move(medians_ms));
+  for (auto [domain, times_ms] : domain_times_ms) {
+    std::ranges::sort(times_ms);
+    medians_ms.insert(medians_ms.end(), {times_ms[(times_ms.size() - 1) / 2], times_ms[times_ms.size() / 2]});
+  }
+  std::ranges::sort(medians_ms);
+  return medians_ms[(medians_ms.size() - 1) / 2];
 }
 
 // A range's next scan of its segments follows the load of its index.
