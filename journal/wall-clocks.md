@@ -29,6 +29,6 @@ its first reading, since clocks are most often wrong after a power loss. In the 
 ## What remains
 
 - With a clock that is behind, a date is early by the age of the reading: a target's heartbeat interval, a controller tick and the network's delay.
-- A suspended host stops both of its clocks, so a write that arrives at its owner's host address also [asks targets for the time](bugs/suspended-owner-dates-writes-early.md). That date is early by up to 1 s.
+- A suspended host stops both of its clocks, so a write that arrives at its owner's host also [asks targets for the time](bugs/suspended-owner-dates-writes-early.md). That date is early by up to 1 s.
 - Signatures and the expiration of credentials use the local clock alone, so that wrong clocks on targets cannot lock clients out.
   Revocations are pruned by the lower bound, and leave a [cutoff](bugs/wrong-clock-prunes-revocations.md).

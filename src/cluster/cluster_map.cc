@@ -96,7 +96,8 @@ void ClusterMap::apply_route(const pb::MapEntry::Route& entry) {
   auto route = routes_.lower_bound(interval.start());
   // A new controller sends every route again, and a heartbeat's reply often repeats a broadcast.
   if (route != routes_.end() && route->second.range_id == entry.range_id() && route->second.epoch == entry.epoch() &&
-      route->second.owner_address == entry.owner_address() && route->second.owner_endpoint == entry.owner_endpoint()) {
+      route->second.owner_address == entry.owner_address() && route->second.owner_endpoint == entry.owner_endpoint() &&
+      route->second.owner_host_id == entry.owner_host_id()) {
     return;
   }
   while (route != routes_.end() && is_before_end(route->first, interval.end())) route = routes_.erase(route);
@@ -105,7 +106,8 @@ void ClusterMap::apply_route(const pb::MapEntry::Route& entry) {
                                                           .interval = interval,
                                                           .owner_address = entry.owner_address(),
                                                           .owner_name = entry.owner_name(),
-                                                          .owner_endpoint = entry.owner_endpoint()};
+                                                          .owner_endpoint = entry.owner_endpoint(),
+                                                          .owner_host_id = entry.owner_host_id()};
 }
 
 void ClusterMap::remove_unlisted_targets(const pb::MapEntries& list) {

@@ -52,6 +52,7 @@ struct RangeRoute {
   std::string owner_address;  // The RPC address of the owner's thread. Empty if the range has no owner.
   std::string owner_name;
   std::string owner_endpoint;  // The HOST:PORT at which the owner serves S3.
+  std::string owner_host_id;   // See GatewayConfig.
 };
 
 inline constexpr const char* kRemovedNodeReason =

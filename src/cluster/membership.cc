@@ -62,6 +62,7 @@ Task<Result<NodeIdentity>> Membership::register_node() {
   request.set_address(environment_.transport.get_address());
   request.set_failure_domain(config_.failure_domain);
   request.set_endpoint(config_.endpoint);
+  request.set_host_id(config_.host_id);
   request.set_thread_memory_limit_bytes(config_.thread_memory_limit_bytes);
   next_warning_time_ = environment_.runtime.get_time() + kWarningInterval;
   while (true) {

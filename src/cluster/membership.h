@@ -22,6 +22,7 @@ struct MembershipConfig {
   uint32_t thread_index = 0;
   std::string failure_domain;              // Targets only.
   std::string endpoint;                    // Gateways only: the HOST:PORT that serves S3.
+  std::string host_id;                     // Gateways only. See GatewayConfig.
   uint64_t thread_memory_limit_bytes = 0;  // See pb::NodeRecord.
 };
 

@@ -44,6 +44,7 @@ pb::MapEntry make_route(const ClusterState& state, const pb::RangeRoot& root) {
   if (const NodeEntry* node = find_value(state.nodes, root.owner().node_id())) {
     route.set_owner_name(node->record.name());
     route.set_owner_endpoint(node->record.endpoint());
+    route.set_owner_host_id(node->record.host_id());
   }
   return entry;
 }

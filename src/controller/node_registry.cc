@@ -213,6 +213,7 @@ Task<Result<void>> NodeRegistry::store_registration(uint32_t node_id, pb::Regist
     record.set_previous_failure_domain(record.failure_domain());
   record.set_failure_domain(request.failure_domain());
   record.set_endpoint(request.endpoint());
+  record.set_host_id(request.host_id());
   record.set_thread_memory_limit_bytes(request.thread_memory_limit_bytes());
   const int thread_index = static_cast<int>(request.thread_index());
   while (record.addresses_size() <= thread_index) record.add_addresses();

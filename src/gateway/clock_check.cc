@@ -97,6 +97,10 @@ Task<uint32_t> ClockCheck::query_targets() {
     }
     if (answered_domains.size() - later_times_ms.size() >= kAgreeingDomainCount) co_return 0;
     if (runtime.get_time() >= send_time) {
+      // A gateway that only forwards writes has no other request that would reveal its partition from the targets.
+      for (const uint32_t target_id : pending_ids) {
+        if (const TargetInfo* target = view_.find_target(target_id)) view_.report_unresponsive_peer(target->address);
+      }
       for (const TargetInfo* target :
            select_targets(view_, answered_domains, pending_ids, queried_count, runtime.generate_random()))
         scope.spawn(query_target(target->target_id, target->address, target->failure_domain));

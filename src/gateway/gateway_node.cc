@@ -20,6 +20,7 @@ struct GatewayNode::Components {
                          .boot_id = config.boot_id,
                          .thread_index = config.thread_index,
                          .endpoint = config.endpoint,
+                         .host_id = config.host_id,
                          .thread_memory_limit_bytes = config.index_memory_bytes}};
   TargetMonitor targets{runtime, environment.transport, membership};
   Placement placement{runtime, membership, targets};
@@ -30,7 +31,7 @@ struct GatewayNode::Components {
   MutationFence fence{environment, membership, incarnation};
   RangeHost host{segments, environment.coordinator, membership, maintenance, fence, config.range};
 
-  RangeClient ranges{environment, membership, host, incarnation, fence};
+  RangeClient ranges{environment, membership, host, incarnation, fence, config.host_id};
   BucketCatalog catalog{runtime, environment.coordinator, ranges};
   BucketManager buckets{environment, membership, catalog, ranges, incarnation, targets};
   SystemRecords system_records{environment, membership, ranges};

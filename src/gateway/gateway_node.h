@@ -17,6 +17,7 @@ namespace zonestore {
 struct GatewayConfig {
   std::string name;
   std::string endpoint;  // The HOST:PORT at which clients reach this gateway.
+  std::string host_id;   // Equal for gateways that share a kernel, and thus its clocks. Empty if it is unknown.
   uint64_t boot_id = 0;  // Random, not 0, new for each run of the process, and shared by its threads.
   uint32_t thread_index = 0;
 

@@ -21,8 +21,13 @@ inline constexpr uint64_t kMaxUnadmittedBodySize = uint64_t{256} << 10;
 class RangeClient {
  public:
   RangeClient(NodeEnvironment environment, ClusterView& view, RangeHost& host, Incarnation& incarnation,
-              MutationFence& fence)
-      : environment_(environment), view_(view), host_(host), incarnation_(incarnation), fence_(fence) {}
+              MutationFence& fence, std::string host_id)
+      : environment_(environment),
+        view_(view),
+        host_(host),
+        incarnation_(incarnation),
+        fence_(fence),
+        host_id_(std::move(host_id)) {}
 
   // Follows the range to a new owner. A mutation is sent again only if it provably did not execute.
   // Errors: kFenced (see Incarnation), kOverloaded (it queued too long for a working owner), and those of the request.
@@ -49,7 +54,6 @@ class RangeClient {
 
   struct Owner {
     std::string address;
-    bool is_on_this_host = false;
     MutationFence::OwnerState fence_state;
     // Requests without a payload have their own credits, because writes may wait for free zones.
     Lane payloads;
@@ -79,6 +83,7 @@ class RangeClient {
   void record_wait(const std::string& owner_address, TimePoint start_time);
 
   const std::string& find_owner_address(std::string_view key) const;
+  bool may_share_host_with_owner(std::string_view key) const;
   bool exceeds_guaranteed_request_count() const;
 
   NodeEnvironment environment_;
@@ -86,6 +91,7 @@ class RangeClient {
   RangeHost& host_;
   Incarnation& incarnation_;
   MutationFence& fence_;
+  const std::string host_id_;
   ClockCheck clock_check_{environment_, view_, incarnation_};
   uint32_t gateway_thread_count_ = 1;
   std::set<std::string> backlogged_addresses_;

@@ -13,6 +13,7 @@ struct ClusterConfig {
   size_t controller_count = 1;
   size_t gateway_count = 2;
   size_t gateway_thread_count = 1;
+  bool gateways_share_host = false;
   size_t target_count = 6;
   size_t stopped_target_count = 0;  // The last ones, which the test starts itself.
   size_t failure_domain_count = 6;  // Nodes are assigned round-robin.

@@ -106,19 +106,21 @@ void SimulatedCluster::add_target(const ClusterConfig& config, size_t index) {
 void SimulatedCluster::add_gateway(const ClusterConfig& config, size_t index) {
   Node& node = add_node(fmt::format("gateway{}", index), Role::kGateway);
   node.gateway_threads.resize(config.gateway_thread_count);
-  node.process.set_program([this, &node, node_config = config.gateway]() mutable {
-    node_config.name = node.process.get_name();
-    node_config.endpoint = node_config.name + ":80";
-    node_config.index_memory_bytes = node.index_memory_bytes;
-    node.gateway_boot_id = node_config.boot_id = simulator_.get_random().draw_integer(1, UINT64_MAX);
-    auto program = std::make_shared<Program<GatewayNode>>();
-    for (GatewayNode*& thread : node.gateway_threads) {
-      node_config.thread_index = program->threads.size();
-      thread = &program->threads.emplace_back(*this, node.process, node_config.thread_index, node_config).node;
-    }
-    node.request_scope = &program->request_scope;
-    return program;
-  });
+  node.process.set_program(
+      [this, &node, node_config = config.gateway, shares_host = config.gateways_share_host]() mutable {
+        node_config.name = node.process.get_name();
+        node_config.endpoint = node_config.name + ":80";
+        node_config.host_id = shares_host ? "host" : node_config.name;
+        node_config.index_memory_bytes = node.index_memory_bytes;
+        node.gateway_boot_id = node_config.boot_id = simulator_.get_random().draw_integer(1, UINT64_MAX);
+        auto program = std::make_shared<Program<GatewayNode>>();
+        for (GatewayNode*& thread : node.gateway_threads) {
+          node_config.thread_index = program->threads.size();
+          thread = &program->threads.emplace_back(*this, node.process, node_config.thread_index, node_config).node;
+        }
+        node.request_scope = &program->request_scope;
+        return program;
+      });
 }
 
 GatewayThread SimulatedCluster::draw_thread(Node& gateway) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
@@ -13,7 +11,9 @@ constexpr Duration kMinExpiryAge = kDayLength - 2s;
 // The owner's host is suspended, which stops both of its clocks, while no controller can move its range.
 class SuspendedOwnerTest : public ScenarioTest {
  protected:
-  SuspendedOwnerTest() : ScenarioTest({.gateway{.maintenance{.lifecycle{.interval = 1s, .day_length = kDayLength}}}}) {
+  explicit SuspendedOwnerTest(bool gateways_share_host = false)
+      : ScenarioTest({.gateways_share_host = gateways_share_host,
+                      .gateway{.maintenance{.lifecycle{.interval = 1s, .day_length = kDayLength}}}}) {
     min_expiry_age = kMinExpiryAge - kSuspension;
     EXPECT_TRUE(run_task(client.enable_expiry(kMainBucket)));
     append_chunks(1);
@@ -61,12 +61,24 @@ TEST_F(SuspendedOwnerTest, DirectWriteDoesNotExpireEarly) {
   EXPECT_EQ(put_after_suspension_and_get(/*is_sent_to_owner=*/true), Outcome::kSucceeded);
 }
 
-using SuspensionKnownIssueTest = SuspendedOwnerTest;
+// The gateways have different addresses.
+class SharedHostTest : public SuspendedOwnerTest {
+ protected:
+  SharedHostTest() : SuspendedOwnerTest(/*gateways_share_host=*/true) {}
+};
 
-// Expected failure: journal/bugs/suspended-owner-dates-writes-early.md
-TEST_F(SuspensionKnownIssueTest, WriteFromAnotherAddressOfTheHostExpiresEarly) {
-  const Outcome outcome = put_after_suspension_and_get(/*is_sent_to_owner=*/false, /*suspends_both_gateways=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kNotFound) << "expired early", "expired early");
+TEST_F(SharedHostTest, ForwardedWriteDoesNotExpireEarly) {
+  EXPECT_EQ(put_after_suspension_and_get(/*is_sent_to_owner=*/false, /*suspends_both_gateways=*/true),
+            Outcome::kSucceeded);
+}
+
+TEST_F(SharedHostTest, SenderThatCannotConfirmTheTimeBecomesUnready) {
+  Node& forwarder = get_gateway(/*is_owner=*/false);
+  ASSERT_EQ(append_chunk({.gateway = &forwarder}).outcome, Outcome::kSucceeded);
+  for (const Node* target : cluster.get_nodes(Role::kTarget))
+    cluster.get_network().set_link_state(forwarder.process, target->process, LinkState::kDropping);
+  EXPECT_EQ(append_chunk({.gateway = &forwarder}).outcome, Outcome::kNoEffect);
+  EXPECT_EQ(forwarder.gateway_threads.front()->get_object_service().get_unready_reason(), kIsolatedGatewayReason);
 }
 
 using ForwardedWriteTest = ScenarioTest;
