@@ -31,3 +31,7 @@ These suspicions came from reading the code, or from single observations of inde
 | A rollback, a destroyed target and a stale drive hit records in the tail | `AbsentReplicaInTheTailDoesNotPermitErasure`, with and without a failover, and 20 seeds | Holds: the stale drive is kept. A later `declare-lost` of the destroyed target was not run |
 | An undecided repair supplies the only copy that permits an erasure, and is dropped later | A scenario | [A loss, fixed](bugs/undecided-repair-permits-an-erasure.md) |
 | With two failure domains, `key` and `credential` commands are slow | `credential revoke` on real processes | [Fixed](bugs/key-commands-wait-for-three-domains.md) |
+| A rebuild drops the delete that permitted an erasure | A scenario, with and without the runbook's restart of every target | Holds with it. Without it, [a loss, fixed](bugs/undecided-delete-permits-an-erasure.md) |
+| A damaged dead record keeps a stale drive | A scenario | [Open](bugs/dead-record-keeps-a-stale-drive.md) |
+| Releases that were not logged exhaust an [old drive](bugs/old-drive-stops-recovery.md) | A temporary scenario filled three targets until 507, deleted 900 objects, wrote 480, and rolled one drive back in a power loss. In 24 of its 32 runs, offline zones left another drive at most three empty ones | Not reproduced: all recovered, but only two had a release while a drive was at the log's floor. By reading, a log that has borrowed the last zones starts a checkpoint, which records the release |
+| One tester's run stalled with four stale drives | Its logs were not available. A temporary scenario made both drives of two targets stale, under load at 70% fill, with 3, 4 and 6 targets and 20 seeds each, half with a failover | Not reproduced: all four were erased within 24.1 s, and no write waited over 7.0 s. With six targets, 13 runs had 507s |

@@ -21,7 +21,7 @@ taken its record limit from the footer.
 **Wrong guess.** The recent changes to [absent replicas](rollback-counts-as-a-release.md) were suspected, and so was the repeated probe
 `recovery.record_kept_with_silent_replica`, which only accompanies each retry. Logging the verifier's result for each segment showed the cause.
 
-**What remains.** Damage to a header or record of a last copy still keeps the stale drive, even if that record is dead.
+**What remains.** Damage to a header or record of a last copy still keeps the stale drive, even if [that record is dead](dead-record-keeps-a-stale-drive.md).
 
 **Tests.** `TornFooterTest.IntactRecordsPermitErasure` and `DamageTest.CorruptFooterDoesNotCountAsUnreadableDataInAnyBoot` failed without the fix.
 `TornFooterTest.DamagedRecordPreventsErasure` and `CopyVerifierTest.ScanThatReplacesAFooterMustFindEveryCommittedRecord` check that it erases no more than that.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/runner/coordinator_loss.h"
 #include "simulation/tests/scenario_fixture.h"
 
@@ -120,6 +122,35 @@ TEST_F(StaleDriveTest, DamagedBackingReplicaDoesNotPermitErasure) {
   get_gateway(/*is_owner=*/true).process.crash_process();
   simulator.run_for(90s);
   EXPECT_EQ(holders[2]->get_reported_state(holders[2]->drives.front()), pb::DRIVE_STATE_STALE);
+}
+
+using DamagedDeadRecordKnownIssueTest = StaleDriveTest;
+
+// An expected failure: journal/bugs/dead-record-keeps-a-stale-drive.md
+TEST_F(DamagedDeadRecordKnownIssueTest, KeepsTheStaleDrive) {
+  put_object("filler", kChunkSize / 16);
+  append_chunks(3);
+  EXPECT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
+  simulator.run_for(60s);
+  const std::vector<Node*> holders = locate_trip();
+  SimulatedMedia& drive = holders[0]->drives.front();
+  for (ZoneId zone_id = 0; zone_id < drive.get_zone_table().get_geometry().zone_count; ++zone_id) {
+    if (drive.get_zone_table().get_written_bytes(zone_id) < 2 * kChunkSize) continue;
+    durability.declare_zone_damaged(drive, zone_id);
+    EXPECT_TRUE(drive.corrupt_byte(zone_id, kChunkSize / 16));
+  }
+  fail_targets(*holders[1], *holders[2]);
+  simulator.run_for(90s);
+  expect_complete_trip();
+  const auto drive_state = holders[2]->get_reported_state(holders[2]->drives.front());
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(drive_state, pb::DRIVE_STATE_STALE), "drive_state");
+
+  // The runbook's remedy.
+  destroy_target(*holders[2]);
+  holders[2]->process.start_process();
+  simulator.run_for(10s);
+  put_object("new", 1);
+  expect_complete_trip();
 }
 
 // The parameter is whether the owner gateway fails with the targets.
