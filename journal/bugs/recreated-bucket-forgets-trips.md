@@ -1,18 +1,31 @@
-# A recreated bucket forgot its deleted trips (open for append-only credentials)
+# A recreated bucket forgot its deleted trips (two refusals remain open)
 
-**Found by** an independent tester (a model) of requests.
+**Found by** an independent tester (a model) of requests. The loss in a rebuild was found by reading the code.
 
 **Symptom.** 3 s after DeleteBucket and CreateBucket, a resumed download joined two trips that began with the same PUT, and an append-only credential recreated its deleted trip.
 
 **Cause.** Tombstones belong to a bucket's id, but ETags and credentials name only its name.
 
-**Fix for ETags.** etcd keeps the time of each name's removal, and a new bucket of that name stores it. An object that was last modified within 8 days of it
-counts as following a trip with [every MD5](md5-etag-matches-recreated-trip.md). Names share 256 keys of at most 64 removals each. Beyond that, a key's oldest time applies to all of its other names.
-A rebuild of etcd between the removal and the creation loses the time.
+**Fix.** Before it removes a bucket from etcd, DeleteBucket logs its name and id in the first range. A new bucket of that name stores the time of the latest such record.
+- An object that was last modified within 8 days of that time counts as following a trip with [every MD5](md5-etag-matches-recreated-trip.md).
+- For a day, an append-only credential's first append looks for the key's tombstone under each predecessor's id. If there is one, the append succeeds only on an existing object.
+- A range keeps a deleted bucket's tombstones, unless all of its tombstones take half a zone. It then [frees them](tombstones-keep-cluster-full.md), and answers the lookup with "unknown", which gives 507.
+  Production has a calculated 0.8 GB of tombstones in all ranges together, and zones of 1 GiB.
 
-**Cost.** A reader that follows such a trip by the ETag of its PUT gets 412. DeleteBucket reads one more key of etcd.
+**Attempts.** The first fix covered only ETags, and kept the times in etcd, so a rebuild between the removal and the creation lost them. The records replace that. Rejected on paper:
 
-**What remains.** The credential must get 403 for the deleted key and 200 for a new one, which needs the deleted keys. DeleteBucket frees them, because that is
-the only prompt remedy if [they fill the cluster](tombstones-keep-cluster-full.md). Without them, every new trip in the bucket would have to get 403 for a day, which is worse. Neither alternative was built.
+| Option | Reason |
+| --- | --- |
+| Reuse the bucket's id | A delayed request to forget the old bucket would remove the new one's definition |
+| Hashes of the deleted keys in the new definition | Production deletes 1.5 million trips in a day |
+| Refuse CreateBucket for a day | It breaks every program that recreates a bucket |
+| Always keep the tombstones | A cluster that they fill would have no remedy |
 
-**Tests.** `tests/integration/test_recreated_bucket.py`, whose test of the credential is an expected failure, and `BucketRemovalsTest`.
+**Cost.** DeleteBucket logs one more record, which only a creation of the same name over 8 days later removes. CreateBucket lists those records.
+For a day, the first append of an append-only credential needs the first range, and one read for each predecessor. A range may keep half a zone of deleted buckets' tombstones for 8 days.
+
+**What remains.** A reader that follows a trip in a recreated bucket by the ETag of its PUT gets 412.
+Where DeleteBucket has freed tombstones, append-only credentials get 507 for new trips for a day, while other credentials work. No fix exists that also frees the space, because an exact answer needs the deleted keys.
+
+**Tests.** `tests/integration/test_recreated_bucket.py`, `test_bucket_that_is_recreated_after_a_rebuild_knows_its_deleted_trips` and `DeletedTripsTest.TombstonesGuardARecreatedBucketAfterMerges`.
+`DeletedTripsTest.FreedTombstonesStopAppendOnlyCredentialsInARecreatedBucket` is an expected failure.

@@ -8,8 +8,8 @@ After DeleteBucket, the cluster took 4 to 8 MiB in five reruns and then answered
 **Cause.** A deleted trip's key stays in the index for 193 hours, to refuse [delayed appends](delayed-first-append.md) and
 [outdated ETags](md5-etag-matches-recreated-trip.md). A range knew only that a bucket was closed, which a later request can undo, so this also applied to deleted buckets.
 
-**Fix.** The request that follows a bucket's removal from etcd logs `ClosedBucket.is_deleted`, and manifests keep it. A new bucket of the same name has another id,
-so these tombstones [do not guard it](recreated-bucket-forgets-trips.md). They count as dead entries, which starts a merge, and the merge discards them. The status's remedy names the retention.
+**Fix.** The request that follows a bucket's removal from etcd logs `ClosedBucket.is_deleted`, and manifests keep it. It does so only if the range's tombstones take half a zone,
+because they [guard a new bucket of the same name](recreated-bucket-forgets-trips.md). They then count as dead entries, which starts a merge, and the merge discards them. The status's remedy names the retention.
 
 At first, only the bucket's first range was told if the gateway failed after the removal from etcd. Now that range's answer leaves a key in etcd,
 and the owner of the catalog's range repeats the request until the last range has logged it.

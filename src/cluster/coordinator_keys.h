@@ -32,7 +32,7 @@ inline constexpr const char* kRebuildKey = "/zonestore/rebuild";
 inline constexpr const char* kRebuildTargetsKey = "/zonestore/rebuild-targets";  // pb::RebuildTargets
 // Written with every change to a bucket. The catalog version is its revision plus the value of kRebuildKey.
 inline constexpr const char* kCatalogRevisionKey = "/zonestore/catalog-revision";
-// Followed by a hash of a bucket's name; the value is BucketRemovals.
+// Followed by a hash of a bucket's name. Written with each removal of such a bucket.
 inline constexpr const char* kBucketRemovalKeyPrefix = "/zonestore/bucket-removals/";
 // Followed by the id of a removed bucket; the value is the index key of its definition, which is yet to be removed.
 inline constexpr const char* kBucketTombstoneKeyPrefix = "/zonestore/bucket-tombstones/";

@@ -3,7 +3,7 @@
 #include "base/crc.h"
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
-#include "gateway/bucket_removals.h"
+#include "gateway/bucket_predecessors.h"
 #include "gateway/catalog_guard.h"
 #include "gateway/range_client.h"
 #include "protocol/keys.h"
@@ -131,17 +131,13 @@ Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed, Preconditi
   if (entry.bucket->bucket_id() != closed->bucket_id() || entry.bucket->generation() != closed->generation()) {
     co_return make_error(ErrorCode::kConflict, "bucket {} was used while it was being deleted", closed->name());
   }
+  ZS_CO_TRY(co_await record_predecessor(ranges_, *closed));
   const std::string key = make_bucket_key(closed->name());
   const std::string tombstone_key = fmt::format("{}{:016x}", kBucketTombstoneKeyPrefix, closed->bucket_id());
-  const std::string removal_key = make_removal_key(key);
-  const Result<CoordinatorEntry> removal = co_await coordinator_.read_key(removal_key);
-  if (!removal) co_return make_read_error(removal.error());
-  BucketRemovals removals(removal->value);
-  removals.add_removal(closed->name(), runtime_.get_max_unix_time_ms());
-  ZS_CO_TRY(co_await commit_change({.comparisons = {{key, entry.revision}, {removal_key, removal->revision}},
+  ZS_CO_TRY(co_await commit_change({.comparisons = {{key, entry.revision}},
                                     .writes = {{key, std::nullopt},
                                                {tombstone_key, make_index_key(closed->bucket_id(), "")},
-                                               {removal_key, removals.format_value()}}},
+                                               {make_removal_key(key), "1"}}},
                                    precondition));
   entries_.erase(closed->name());
   refreshed_revision_.reset();
@@ -306,10 +302,11 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::store_bucket(pb::Bucke
     const Result<CoordinatorEntry> removal = co_await coordinator_.read_key(removal_key);
     if (!removal) co_return make_read_error(removal.error());
     transaction.comparisons.push_back({removal_key, removal->revision});
-    const BucketRemovals removals(removal->value);
-    bucket.set_predecessor_removed_ms(removals.find_time_ms(bucket.name()));
+    ZS_CO_ASSIGN(const int64_t removed_ms,
+                 co_await prune_predecessors(ranges_, bucket.name(), runtime_.get_min_unix_time_ms()));
+    bucket.set_predecessor_removed_ms(removed_ms);
     // An HTTP date has whole seconds, and must not identify objects of both the removed bucket and its successor.
-    if (const int64_t removed_ms = removals.find_latest_time_ms(); removed_ms != 0) {
+    if (removed_ms != 0) {
       const auto delay = ((removed_ms / 1000 + 1) * 1s) - (runtime_.get_min_unix_time_ms() * 1ms);
       if (delay > 0s) co_await runtime_.sleep_for(std::min<Duration>(delay, 1s));
     }

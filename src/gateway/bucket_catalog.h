@@ -29,6 +29,7 @@ class BucketCatalog {
   BucketCatalog(Runtime& runtime, Coordinator& coordinator, RangeClient& ranges)
       : runtime_(runtime), coordinator_(coordinator), ranges_(ranges) {}
 
+  int64_t get_min_unix_time_ms() const { return runtime_.get_min_unix_time_ms(); }
   // Returns null if the cache has no such bucket.
   BucketPointer find_cached_bucket(std::string_view name) const;
   std::vector<BucketPointer> list_cached_buckets() const;

@@ -1,6 +1,8 @@
 #include "gateway/bucket_client.h"
 
+#include "gateway/bucket_predecessors.h"
 #include "protocol/keys.h"
+#include "protocol/upload_filter.h"
 
 namespace zonestore {
 namespace {
@@ -27,8 +29,13 @@ Task<Result<Response>> BucketClient::send_to_bucket(std::string_view object_key,
     set_index_key(request, *bucket, object_key);
     if (!is_read && !catalog_->is_recorded(*bucket)) ZS_CO_TRY(co_await catalog_->ensure_recorded(bucket));
     Result<Response> response;
-    if (Result<void> status = co_await ranges_->send_call({request, *response}, caller_); !status)
-      response = std::unexpected(std::move(status).error());
+    Result<void> status;
+    if constexpr (std::is_same_v<Request, WriteRequest>) {
+      status = co_await send_guarded_write(*bucket, request, *response);
+    } else {
+      status = co_await ranges_->send_call({request, *response}, caller_);
+    }
+    if (!status) response = std::unexpected(std::move(status).error());
     // An object proves that its bucket is recorded, so reading one does not depend on the bucket's first range.
     if (is_read && has_error(response, ErrorCode::kNoSuchKey)) ZS_CO_TRY(co_await catalog_->ensure_recorded(bucket));
     if constexpr (std::is_same_v<Response, pb::RangeResponse>) {
@@ -56,10 +63,34 @@ Task<Result<WriteResponse>> BucketClient::send_request(std::string_view object_k
 
 ReadyOrTask<Result<void>> BucketClient::try_send_write(std::string_view object_key, WriteRequest& request,
                                                        WriteResponse& response) {
-  if (!bucket_ || !catalog_->is_recorded(*bucket_))
+  if (!bucket_ || !catalog_->is_recorded(*bucket_) || depends_on_predecessors(*bucket_, request))
     return make_error(ErrorCode::kBucketClosed, "bucket {} is not known to be open", name_);
   set_index_key(request, *bucket_, object_key);
   return ranges_->send_call({request, response}, caller_);
+}
+
+bool BucketClient::depends_on_predecessors(const pb::Bucket& bucket, const WriteRequest& request) const {
+  return request.forbids_recreation && request.append_offset == 0 &&
+         prevents_recreation(bucket.predecessor_removed_ms(), catalog_->get_min_unix_time_ms());
+}
+
+Task<Result<void>> BucketClient::send_guarded_write(const pb::Bucket& bucket, WriteRequest& request,
+                                                    WriteResponse& response) {
+  std::optional<Error> error;
+  if (depends_on_predecessors(bucket, request)) {
+    ZS_CO_ASSIGN(error, co_await find_recreation_error(*ranges_, bucket, get_object_key(request.key),
+                                                       catalog_->get_min_unix_time_ms()));
+  }
+  pb::WriteConditions conditions;
+  if (!error || !conditions.ParseFromString(request.conditions) || !conditions.if_match().empty())
+    co_return co_await ranges_->send_call({request, response}, caller_);
+  // Another credential may have created the object.
+  conditions.add_if_match("*");
+  WriteRequest guarded = request;
+  guarded.conditions = conditions.SerializeAsString();
+  Result<void> status = co_await ranges_->send_call({guarded, response}, caller_);
+  if (has_error(status, ErrorCode::kNoSuchKey)) status = std::unexpected(*error);
+  co_return status;
 }
 
 Task<Result<void>> BucketClient::admit_body(std::string_view object_key) {

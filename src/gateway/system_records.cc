@@ -17,25 +17,32 @@ pb::RangeRequest make_request(std::string_view name) {
 
 }  // namespace
 
-Task<Result<std::vector<std::string>>> SystemRecords::list_records(std::string prefix) {
+Task<Result<void>> visit_system_records(RangeClient& ranges, std::string prefix,
+                                        std::function<void(const pb::ListEntry&)> visit) {
   pb::RangeRequest request = make_request(prefix);
   request.mutable_list()->set_prefix_length(kBucketIdSize + prefix.size());
   request.mutable_list()->set_max_count(kPageEntryCount);
-  std::vector<std::string> suffixes;
   while (true) {
-    ZS_CO_ASSIGN(pb::RangeResponse response, co_await ranges_.send_request(request));
+    ZS_CO_ASSIGN(pb::RangeResponse response, co_await ranges.send_request(request));
     ListEntries entries;
     entries.add_entries(std::move(*response.mutable_entries()));
-    for (const pb::ListEntry& entry : entries) suffixes.push_back(entry.key().substr(prefix.size()));
+    for (const pb::ListEntry& entry : entries) visit(entry);
     // After a full page, `next_key` is absent or lies beyond keys that were not returned.
     if (std::cmp_equal(entries.size(), kPageEntryCount)) {
       request.set_key(get_key_successor(make_index_key(kCatalogBucketId, entries.get_last_entry().key())));
     } else if (response.has_next_key()) {
       request.set_key(response.next_key());
     } else {
-      co_return suffixes;
+      co_return {};
     }
   }
+}
+
+Task<Result<std::vector<std::string>>> SystemRecords::list_records(std::string prefix) {
+  std::vector<std::string> suffixes;
+  const auto add_suffix = [&](const pb::ListEntry& entry) { suffixes.push_back(entry.key().substr(prefix.size())); };
+  ZS_CO_TRY(co_await visit_system_records(ranges_, prefix, add_suffix));
+  co_return suffixes;
 }
 
 Task<Result<void>> SystemRecords::add_record(std::string name) {

@@ -6,6 +6,7 @@
 #include "cluster/cluster_view.h"
 #include "cluster/node_environment.h"
 #include "gateway/catalog_guard.h"
+#include "protocol/range.pb.h"
 
 namespace zonestore {
 
@@ -25,6 +26,10 @@ class RecordStore {
   // Whether this thread owns the first range. That selects one thread for periodic work, without mutual exclusion.
   virtual bool is_owned_locally() const = 0;
 };
+
+// Visits the objects under kCatalogBucketId whose names start with `prefix`, in order.
+Task<Result<void>> visit_system_records(RangeClient& ranges, std::string prefix,
+                                        std::function<void(const pb::ListEntry&)> visit);
 
 // Each name is an empty object under kCatalogBucketId, which no S3 request can address.
 class SystemRecords final : public RecordStore {

@@ -332,6 +332,10 @@ IndexStatistics ObjectIndex::get_statistics() const {
     statistics.object_count += memtable->get_key_count();
     statistics.memory_bytes += memtable->get_memory_bytes();
   }
+  const uint64_t entry_count =
+      summary.object_count + summary.chunk_count + summary.tombstone_count + summary.timed_deletion_count;
+  statistics.deleted_trip_bytes =
+      summary.byte_count / std::max<uint64_t>(entry_count, 1) * summary.timed_deletion_count;
   if (has_exact_usage()) statistics.object_count = state.live.get_object_count();
   return statistics;
 }

@@ -72,6 +72,7 @@ struct IndexStatistics {
   uint64_t object_count = 0;  // Without entries with an empty object key. An estimate until has_exact_usage().
   uint64_t memory_bytes = 0;
   uint64_t run_count = 0;
+  uint64_t deleted_trip_bytes = 0;  // Of their tombstones in the runs, estimated by the mean size of an entry.
 };
 
 // What a scan does with a stored upload entry, which may be dead. The parts and bodies of a multipart upload follow it,

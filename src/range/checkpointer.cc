@@ -225,6 +225,10 @@ bool Checkpointer::has_large_memtable() const {
   return get_memtable_bytes() >= services_.targets.get_zone_capacity_bytes() / 2;
 }
 
+bool Checkpointer::has_many_deleted_trips() const {
+  return state_.get_index().get_statistics().deleted_trip_bytes >= services_.targets.get_zone_capacity_bytes() / 2;
+}
+
 bool Checkpointer::is_checkpoint_due() const {
   return has_reached_tail_bound() || holds_last_zones() || has_index_backlog();
 }

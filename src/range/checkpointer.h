@@ -31,6 +31,8 @@ class Checkpointer {
   // Whether checkpoints borrow, and half a zone of index entries awaits a checkpoint or a merge. The range has then
   // used its quota, so nothing may add entries.
   bool has_index_backlog() const;
+  // Whether the tombstones of deleted trips take half a zone. Discarding fewer would hardly ever free one.
+  bool has_many_deleted_trips() const;
   // Whether a mutation must call wait_for_index_backlog(). One that copies an object's attributes frees nothing, so
   // the others go first. It also waits before a shortage, which a burst would otherwise enter far above the quota.
   bool must_delay_mutation(bool copies_attributes) const;

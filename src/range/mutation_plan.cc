@@ -137,10 +137,8 @@ class MutationPlanner {
     }
     ZS_TRY(check_write_conditions(write));
     ZS_TRY(write.is_append ? check_append_offset(write.append_offset, current_) : check_no_legal_hold(state_));
-    if (!current_ && write.forbids_recreation && is_trip_deleted_within(24h)) {
-      return make_error(ErrorCode::kPermissionDenied,
-                        "an append-only credential cannot recreate a trip that was deleted in the last day");
-    }
+    if (!current_ && write.forbids_recreation && prevents_recreation(state_.deleted_ms.value_or(0), min_now_ms_))
+      return make_recreation_error();
     return {};
   }
 

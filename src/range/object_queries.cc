@@ -26,6 +26,12 @@ Result<pb::ObjectInfo> find_version(ObjectIndex& index, const std::string& key, 
 
 Result<pb::RangeResponse> read_object(CommittedState& state, const std::string& key, const pb::ReadOperation& read) {
   pb::RangeResponse response;
+  if (read.reads_tombstone()) {
+    ZS_ASSIGN(const KeyState key_state, state.get_index().find_key(key));
+    if (!state.get_index().is_bucket_deleted(get_bucket_id(key)))
+      response.set_deleted_ms(key_state.deleted_ms.value_or(0));
+    return response;
+  }
   ZS_ASSIGN(*response.mutable_object(), find_version(state.get_index(), key, read.version()));
 
   const uint64_t version = response.object().version();

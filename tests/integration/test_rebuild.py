@@ -1,5 +1,6 @@
 """`zonestore rebuild` after the loss of etcd, with real processes."""
 
+import contextlib
 import random
 import shutil
 import signal
@@ -51,6 +52,31 @@ def cluster(start_cluster):
     started = start_cluster(**SHAPE)
     create_gateway_client(started).create_bucket(Bucket=BUCKET)
     return started
+
+
+def test_bucket_that_is_recreated_after_a_rebuild_knows_its_deleted_trips(cluster):
+    client = create_gateway_client(cluster)
+    for key in ("car/trip", "other"):
+        etag = client.put_object(Bucket=BUCKET, Key=key, Body=b"head")["ETag"]
+        append_object(client, BUCKET, key, 4, b"old")
+        client.delete_object(Bucket=BUCKET, Key=key)
+    client.delete_bucket(Bucket=BUCKET)
+    lose_etcd(cluster)
+    cluster.run_command("rebuild")
+    cluster.run_command("key", "enable", cluster.credentials["access_key_id"])
+
+    def create_bucket():
+        with contextlib.suppress(ClientError):
+            return client.create_bucket(Bucket=BUCKET)
+
+    wait_until(create_bucket, "the key is valid")
+    vehicle = create_gateway_client(cluster, cluster.issue_credentials(BUCKET, "car/", "append"))
+    client.put_object(Bucket=BUCKET, Key="other", Body=b"head")
+    append_object(client, BUCKET, "other", 4, b"newer")
+    with expect_error(412, "PreconditionFailed"):
+        read_object(client, BUCKET, "other", IfMatch=etag, Range="bytes=7-")
+    with expect_error(403, "AccessDenied"):
+        append_object(vehicle, BUCKET, "car/trip", 0, b"head")
 
 
 def test_objects_and_settings_return_after_splits_gc_and_deletes(cluster):

@@ -1,11 +1,7 @@
-"""DeleteBucket frees the tombstones of its trips, but their ETags and credentials name only the bucket's name."""
+"""The tombstones of trips belong to a bucket's id, but their ETags and credentials name only the bucket's name."""
 
 import pytest
-from support.s3 import append_object, create_client, expect_error, read_object
-
-
-class RecreatedTripError(Exception):
-    pass
+from support.s3 import append_object, create_client, expect_error, list_keys, read_object
 
 
 def recreate_bucket(s3, bucket, key):
@@ -26,12 +22,24 @@ def test_md5_etag_does_not_match_the_appends_in_a_recreated_bucket(s3, bucket):
         read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=7-")
 
 
-@pytest.mark.xfail(strict=True, raises=RecreatedTripError, reason="journal/bugs/recreated-bucket-forgets-trips.md")
-def test_append_credential_cannot_recreate_its_trip_in_a_recreated_bucket(shared_cluster, s3, bucket):
-    scope = [f"--bucket={bucket}", "--prefix=car/", "--actions=append", "--expires-in=1h"]
-    vehicle = create_client(shared_cluster.endpoints[0], shared_cluster.run_json_command("credential", "issue", *scope))
-    append_object(vehicle, bucket, "car/trip", 0, b"first")
-    recreate_bucket(s3, bucket, "car/trip")
-    with expect_error(403, "AccessDenied"):
-        append_object(vehicle, bucket, "car/trip", 0, b"first")
-        raise RecreatedTripError
+def create_vehicle(cluster, bucket, gateway_index=0):
+    return create_client(cluster.endpoints[gateway_index], cluster.issue_credentials(bucket, "car/", "append"))
+
+
+@pytest.mark.parametrize("size", [5, 5 << 20])
+def test_append_credential_cannot_recreate_its_trip_in_a_recreated_bucket(shared_cluster, s3, bucket, size):
+    vehicles = [create_vehicle(shared_cluster, bucket, index) for index in (0, -1)]
+    keys = ["car/first", "car/second", "car/third"]
+    for index, key in enumerate(keys):
+        append_object(vehicles[index % 2], bucket, key, 0, bytes(size))
+        recreate_bucket(s3, bucket, key)
+        for vehicle in vehicles:
+            for deleted_key in keys[: index + 1]:
+                with expect_error(403, "AccessDenied"):
+                    append_object(vehicle, bucket, deleted_key, 0, bytes(size))
+    assert list_keys(s3, bucket) == []
+
+    s3.put_object(Bucket=bucket, Key=keys[0], Body=b"")
+    for vehicle in vehicles:
+        append_object(vehicle, bucket, keys[0], 0, b"again")
+    assert read_object(s3, bucket, keys[0]) == b"again"

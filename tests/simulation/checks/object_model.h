@@ -40,6 +40,7 @@ struct Request {
   Tags tags;
   bool if_absent = false;
   std::optional<ObjectIdentity> if_match;
+  bool forbids_recreation = false;
 };
 
 enum class Outcome : uint8_t {

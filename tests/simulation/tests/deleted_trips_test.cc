@@ -60,6 +60,21 @@ class DeletedTripsTest : public testing::Test, public TestHarness {
     }));
   }
 
+  void recreate_bucket() {
+    ASSERT_EQ(run_task(client.execute_bucket_request(kMainBucket, RequestKind::kDelete)).outcome, Outcome::kSucceeded);
+    Process& owner = get_gateway(/*is_owner=*/true).process;
+    owner.crash_process();
+    owner.start_process();
+    simulator.run_for(40s);
+    run_task(create_bucket(kMainBucket));
+  }
+
+  Response start_append_only_trip(const ObjectName& name) {
+    const Request append{
+        .kind = RequestKind::kAppend, .body = make_body(client.allocate_id(), 10), .forbids_recreation = true};
+    return run_task(client.execute_request(name, append));
+  }
+
   double get_fill() { return run_task(cluster.get_admin_client().get_status()).value().fill(); }
 
   std::vector<ObjectName> names;
@@ -86,6 +101,29 @@ TEST_F(DeletedTripsTest, DeleteBucketFreesTombstones) {
   owner.start_process();
   simulator.run_for(40s);
   EXPECT_LE(get_fill(), kMaxEmptyFill);
+}
+
+TEST_F(DeletedTripsTest, TombstonesGuardARecreatedBucketAfterMerges) {
+  fill_cluster(/*max_trip_count=*/20);
+  const std::vector<ObjectName> deleted_names = names;
+  delete_trips();
+  recreate_bucket();
+  fill_cluster(/*max_trip_count=*/500);
+  for (const ObjectName& name : deleted_names)
+    EXPECT_TRUE(start_append_only_trip(name).has_error(ErrorCode::kPermissionDenied));
+  EXPECT_EQ(start_append_only_trip({kMainBucket, "new"}).outcome, Outcome::kSucceeded);
+}
+
+// An expected failure: journal/bugs/recreated-bucket-forgets-trips.md
+TEST_F(DeletedTripsTest, FreedTombstonesStopAppendOnlyCredentialsInARecreatedBucket) {
+  fill_cluster();
+  const ObjectName deleted_name = names.front();
+  delete_trips();
+  simulator.run_for(40s);
+  recreate_bucket();
+  EXPECT_TRUE(start_append_only_trip(deleted_name).has_error(ErrorCode::kNoSpace));
+  const Response response = start_append_only_trip({kMainBucket, "new"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(response.error.value_or(Error()).message, ""), "DeleteBucket has freed the keys");
 }
 
 class SplitDeletedTripsTest : public DeletedTripsTest {

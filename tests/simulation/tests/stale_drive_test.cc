@@ -317,8 +317,14 @@ class UndecidedDeleteTest : public StaleDriveTest {
   Node& choose_witness(const std::vector<Node*>& holders) {
     simulator.run_for(60s);
     std::vector<Node*> other_targets;
-    for (int count = 0; count < 100 && other_targets.size() < 2; ++count) {
+    for (int count = 0; count <= 100 && other_targets.size() < 2; ++count) {
+      // The range may keep preferring the second holder to the other target in its failure domain.
+      if (count == 100) set_links(*holders[1], LinkState::kDropping);
       put_object("latest", kChunkSize / 4);
+      if (count == 100) {
+        set_links(*holders[1], LinkState::kConnected);
+        simulator.run_for(60s);
+      }
       other_targets = locate_first_segment({kMainBucket, "latest"});
       std::erase_if(other_targets, [&](Node* node) { return std::ranges::count(holders, node) > 0; });
     }

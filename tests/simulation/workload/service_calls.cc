@@ -87,6 +87,7 @@ Task<Result<Response>> serve_write(GatewayThread thread, ObjectName name, Reques
   write.conditions = encode_conditions(request).SerializeAsString();
   write.attributes = encode_attributes(request);
   write.is_final = request.is_final;
+  write.forbids_recreation = request.forbids_recreation;
   MemoryBody body(thread.runtime, request.body, is_append ? "" : make_digest(request.writer_id), options);
   ZS_CO_ASSIGN(const WriteResponse response, co_await thread.service.write_object(name, write, body));
   if (options.has_bad_digest) co_return make_error(ErrorCode::kInternal, "a body with a bad digest was accepted");
