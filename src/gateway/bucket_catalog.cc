@@ -61,12 +61,13 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::load_bucket(std::strin
   co_return entry.bucket;
 }
 
-Task<Result<std::vector<pb::Bucket>>> BucketCatalog::load_all_buckets() {
-  ZS_CO_ASSIGN(std::vector<pb::Bucket> buckets, co_await read_all_entries(CatalogDependency::kRemovals));
+Task<Result<BucketCatalog::BucketList>> BucketCatalog::load_all_buckets() {
+  ZS_CO_ASSIGN(BucketList buckets, co_await read_all_entries());
+  ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_, CatalogDependency::kRemovals));
   for (auto bucket = buckets.begin(); bucket != buckets.end();) {
     std::vector<Task<Result<void>>> recordings;
     for (; bucket != buckets.end() && recordings.size() < kMaxConcurrentRecordings; ++bucket) {
-      if (!is_recorded(*bucket)) recordings.push_back(ensure_recorded(std::make_shared<pb::Bucket>(*bucket)));
+      if (!is_recorded(**bucket)) recordings.push_back(ensure_recorded(*bucket));
     }
     const std::vector<Result<void>> results = co_await when_all(std::move(recordings));
     for (const Result<void>& result : results) ZS_CO_TRY(result);
@@ -78,24 +79,35 @@ Task<Result<void>> BucketCatalog::refresh_cache() {
   ZS_CO_ASSIGN(const CatalogRevision revision, co_await read_catalog_revision(coordinator_, &Coordinator::poll_key));
   if (revision == refreshed_revision_) co_return {};
   // Preflights use only the cache, so it must not wait for a change that cannot be logged.
-  ZS_CO_TRY(co_await read_all_entries(CatalogDependency::kNoChange));
+  ZS_CO_TRY(co_await read_all_entries());
   ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
   refreshed_revision_ = revision;
   co_return {};
 }
 
-Task<Result<std::vector<pb::Bucket>>> BucketCatalog::read_all_entries(CatalogDependency dependency) {
-  const uint64_t read_number = ++read_count_;
+// Concurrent callers share any read that started after they arrived, so a thread holds one copy of etcd's values.
+Task<Result<BucketCatalog::BucketList>> BucketCatalog::read_all_entries() {
+  const uint64_t earlier_read_count = read_count_;
+  const Semaphore::Permit lock = co_await full_read_lock_.acquire();
+  if (shared_read_number_ <= earlier_read_count) {
+    const uint64_t read_number = ++read_count_;
+    shared_read_ = co_await cache_all_entries(read_number);
+    shared_read_number_ = read_number;
+  }
+  co_return shared_read_;
+}
+
+Task<Result<BucketCatalog::BucketList>> BucketCatalog::cache_all_entries(uint64_t read_number) {
   // A creation with a lower read_number may commit after this read, so only these entries can be found deleted.
-  const std::vector<BucketPointer> earlier_buckets = list_cached_buckets();
+  const BucketList earlier_buckets = list_cached_buckets();
   const auto stored = co_await coordinator_.read_buckets();
   if (!stored) co_return make_read_error(stored.error());
-  ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_, dependency));
-  last_full_read_number_ = std::max(last_full_read_number_, read_number);
-  std::vector<pb::Bucket> buckets;
+  ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_, CatalogDependency::kNoChange));
+  last_full_read_number_ = read_number;
+  BucketList buckets;
   for (const CoordinatorEntry& stored_entry : *stored) {
     ZS_CO_ASSIGN(const Entry entry, cache_entry(stored_entry, read_number));
-    buckets.push_back(*entry.bucket);
+    buckets.push_back(entry.bucket);
   }
   for (const BucketPointer& bucket : earlier_buckets) {
     const auto entry = entries_.find(bucket->name());
@@ -277,11 +289,12 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::modify_bucket(std::str
 Task<Result<int64_t>> BucketCatalog::check_lifecycle_bytes(const pb::Bucket& changed, uint64_t max_lifecycle_bytes) {
   const Result<CoordinatorEntry> catalog = co_await coordinator_.read_key(kCatalogRevisionKey);
   if (!catalog) co_return make_read_error(catalog.error());
-  ZS_CO_ASSIGN(const std::vector<pb::Bucket> buckets, co_await read_all_entries());
+  ZS_CO_ASSIGN(const BucketList buckets, co_await read_all_entries());
+  ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
   uint64_t byte_count = changed.settings().ByteSizeLong();
-  for (const pb::Bucket& bucket : buckets) {
-    if (bucket.name() != changed.name() && !bucket.settings().lifecycle_rules().empty())
-      byte_count += bucket.settings().ByteSizeLong();
+  for (const BucketPointer& bucket : buckets) {
+    if (bucket->name() != changed.name() && !bucket->settings().lifecycle_rules().empty())
+      byte_count += bucket->settings().ByteSizeLong();
   }
   if (byte_count <= max_lifecycle_bytes) co_return catalog->revision;
   co_return make_error(
@@ -320,12 +333,20 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::store_bucket(pb::Bucke
 }
 
 Result<BucketCatalog::Entry> BucketCatalog::cache_entry(const CoordinatorEntry& stored, uint64_t read_number) {
-  auto bucket = std::make_shared<pb::Bucket>();
-  if (!bucket->ParseFromString(stored.value))
-    return make_error(ErrorCode::kCorruption, "the value of etcd key {} is malformed", stored.key);
+  // A restored etcd may reuse a revision for another value.
+  Entry entry{.value_hash = KeyHash()(stored.value), .revision = stored.revision, .read_number = read_number};
+  const auto previous = entries_.find(std::string_view(stored.key).substr(std::string_view(kBucketKeyPrefix).size()));
+  if (previous != entries_.end() && previous->second.revision == entry.revision &&
+      previous->second.value_hash == entry.value_hash) {
+    entry.bucket = previous->second.bucket;
+  } else {
+    auto bucket = std::make_shared<pb::Bucket>();
+    if (!bucket->ParseFromString(stored.value))
+      return make_error(ErrorCode::kCorruption, "the value of etcd key {} is malformed", stored.key);
+    entry.bucket = std::move(bucket);
+  }
   note_finished_read(read_number);
-  Entry entry{.bucket = bucket, .revision = stored.revision, .read_number = read_number};
-  if (Entry& cached = entries_[bucket->name()]; cached.read_number < read_number) {
+  if (Entry& cached = entries_[entry.bucket->name()]; cached.read_number < read_number) {
     entry.recorded_bucket_id = cached.recorded_bucket_id;
     entry.recorded_settings = cached.recorded_settings;
     cached = entry;

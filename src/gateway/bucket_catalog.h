@@ -22,6 +22,7 @@ class RangeClient;
 class BucketCatalog {
  public:
   using BucketPointer = std::shared_ptr<const pb::Bucket>;
+  using BucketList = std::vector<BucketPointer>;
   // Evaluated immediately before the compare-and-swap of a change. Its error cancels the change. Every change of the
   // bucket after the evaluation makes that compare-and-swap fail, however long it is delayed.
   using Precondition = std::function<Result<void>()>;
@@ -37,7 +38,7 @@ class BucketCatalog {
   // Both read etcd, and update the cache. Errors: kNoSuchBucket, kUnavailable.
   // A hint is for a request to a range, which validates it.
   Task<Result<BucketPointer>> load_bucket(std::string name, bool is_hint = false);
-  Task<Result<std::vector<pb::Bucket>>> load_all_buckets();
+  Task<Result<BucketList>> load_all_buckets();
   // Updates the cache if a bucket has changed since the last call.
   Task<Result<void>> refresh_cache();
 
@@ -65,6 +66,7 @@ class BucketCatalog {
  private:
   struct Entry {
     BucketPointer bucket;
+    size_t value_hash = 0;
     int64_t revision = 0;
     uint64_t read_number = 0;                         // Of the read that produced it.
     uint64_t recorded_bucket_id = 0;                  // Set by record_bucket().
@@ -80,7 +82,8 @@ class BucketCatalog {
   Task<> run_shared_recording(BucketPointer bucket);
   // Requires: the first comparison is that of the bucket's key.
   Task<Result<int64_t>> commit_change(CoordinatorTransaction transaction, Precondition precondition);
-  Task<Result<std::vector<pb::Bucket>>> read_all_entries(CatalogDependency dependency = CatalogDependency::kAllChanges);
+  Task<Result<BucketList>> read_all_entries();
+  Task<Result<BucketList>> cache_all_entries(uint64_t read_number);
   Task<Result<Entry>> read_entry(std::string name);
   Task<Result<Entry>> read_entry_in_turn(std::string name);
   // Stores the result of `modify`, unless it returns false.
@@ -105,6 +108,9 @@ class BucketCatalog {
   std::map<std::string, Entry, std::less<>> entries_;
   uint64_t read_count_ = 0;
   KeyLocks read_locks_;
+  Semaphore full_read_lock_{1};
+  Result<BucketList> shared_read_;  // The result of the last cache_all_entries().
+  uint64_t shared_read_number_ = 0;
   // By bucket id and generation.
   std::map<std::pair<uint64_t, uint64_t>, std::shared_ptr<SharedRecording>> recordings_;
   TaskScope scope_;

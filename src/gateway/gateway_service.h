@@ -20,7 +20,7 @@ class GatewayService final : public ObjectService {
   Task<Result<void>> delete_bucket(std::string name, const Caller* caller) override {
     return buckets_.delete_bucket(std::move(name), caller);
   }
-  Task<Result<std::vector<pb::Bucket>>> list_buckets() override { return catalog_.load_all_buckets(); }
+  Task<Result<BucketCatalog::BucketList>> list_buckets() override { return catalog_.load_all_buckets(); }
   Task<Result<std::shared_ptr<const pb::Bucket>>> get_bucket(std::string name) override {
     return buckets_.get_bucket(std::move(name));
   }

@@ -87,7 +87,7 @@ class ObjectService {
   virtual Task<Result<void>> create_bucket(std::string name, pb::BucketSettings settings, const Caller* caller) = 0;
   // Errors: kNoSuchBucket (from every operation below), kBucketNotEmpty.
   virtual Task<Result<void>> delete_bucket(std::string name, const Caller* caller) = 0;
-  virtual Task<Result<std::vector<pb::Bucket>>> list_buckets() = 0;
+  virtual Task<Result<std::vector<std::shared_ptr<const pb::Bucket>>>> list_buckets() = 0;
   virtual Task<Result<std::shared_ptr<const pb::Bucket>>> get_bucket(std::string name) = 0;
   // Returns the definition, or null, as of a few seconds ago. It sends no request, so unsigned requests may use it.
   virtual std::shared_ptr<const pb::Bucket> find_cached_bucket(std::string_view name) const = 0;

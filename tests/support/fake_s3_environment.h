@@ -33,7 +33,7 @@ class EmptyObjectService : public ObjectService {
   // NOLINTBEGIN(readability-named-parameter)
   Task<Result<void>> create_bucket(std::string, pb::BucketSettings, const Caller*) override { return NoSuchBucket(); }
   Task<Result<void>> delete_bucket(std::string, const Caller*) override { return NoSuchBucket(); }
-  Task<Result<std::vector<pb::Bucket>>> list_buckets() override { return NoSuchBucket(); }
+  Task<Result<std::vector<std::shared_ptr<const pb::Bucket>>>> list_buckets() override { return NoSuchBucket(); }
   Task<Result<std::shared_ptr<const pb::Bucket>>> get_bucket(std::string) override { return NoSuchBucket(); }
   std::shared_ptr<const pb::Bucket> find_cached_bucket(std::string_view) const override { return nullptr; }
   Task<Result<void>> update_bucket(std::string, std::function<void(pb::BucketSettings&)>, const Caller*) override {

@@ -27,23 +27,23 @@ Task<Result<void>> list_buckets(S3Request& request) {
   const std::string_view prefix = request.find_parameter("prefix").value_or("");
   const std::string_view start_after = request.find_parameter("continuation-token").value_or("");
   const auto region = request.find_parameter("bucket-region");
-  ZS_CO_ASSIGN(std::vector<pb::Bucket> buckets, co_await request.objects.list_buckets());
-  std::erase_if(buckets, [&](const pb::Bucket& bucket) {
-    return !bucket.name().starts_with(prefix) || bucket.name() <= start_after ||
-           (region && *region != get_bucket_region(bucket));
+  ZS_CO_ASSIGN(auto buckets, co_await request.objects.list_buckets());
+  std::erase_if(buckets, [&](const auto& bucket) {
+    return !bucket->name().starts_with(prefix) || bucket->name() <= start_after ||
+           (region && *region != get_bucket_region(*bucket));
   });
   XmlWriter xml("ListAllMyBucketsResult");
   xml.add_account("Owner");
   if (!prefix.empty()) xml.add_message("Prefix", prefix);
   if (buckets.size() > max_count) {
     buckets.resize(max_count);
-    xml.add_text("ContinuationToken", buckets.back().name());
+    xml.add_text("ContinuationToken", buckets.back()->name());
   }
   xml.open_element("Buckets");
-  for (const pb::Bucket& bucket : buckets) {
+  for (const auto& bucket : buckets) {
     xml.open_element("Bucket");
-    xml.add_text("Name", bucket.name());
-    xml.add_time("CreationDate", bucket.created_ms());
+    xml.add_text("Name", bucket->name());
+    xml.add_time("CreationDate", bucket->created_ms());
     xml.close_element("Bucket");
   }
   xml.close_element("Buckets");

@@ -163,6 +163,22 @@ TEST_F(BucketChangeTest, RebuildKeepsAnUnacknowledgedChangeThatAClientHasSeen) {
 
 using BucketCacheTest = ScenarioTest;
 
+TEST_F(BucketCacheTest, ConcurrentListingsShareReadsAndDefinitions) {
+  const size_t& read_count = cluster.get_coordinator_store().prefix_read_counts[kBucketKeyPrefix];
+  const size_t initial_read_count = read_count;
+  const auto count_definitions = [](GatewayThread thread) -> Task<Result<size_t>> {
+    std::set<std::shared_ptr<const pb::Bucket>> definitions;
+    TaskScope listings;
+    for (int count = 0; count < 100; ++count)
+      listings.spawn([&]() -> Task<> { definitions.insert((co_await thread.service.list_buckets()).value().at(0)); });
+    co_await listings.join_tasks();
+    definitions.insert((co_await thread.service.list_buckets()).value().at(0));
+    co_return definitions.size();
+  };
+  EXPECT_EQ(run_task(cluster.call_gateway<size_t>(count_definitions)), 1);
+  EXPECT_LT(read_count - initial_read_count, 10);
+}
+
 TEST_F(BucketCacheTest, RefreshDoesNotWaitForUnfinishedDeletions) {
   CoordinatorStore& store = cluster.get_coordinator_store();
   CoordinatorTransaction cleanups;
