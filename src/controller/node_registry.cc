@@ -102,6 +102,12 @@ uint64_t estimate_required_bytes(const ClusterState& state, const ClusterSummary
 
 // `record` is the target's record after the drain. `state` is unchanged on return.
 Result<void> check_drain(ClusterState& state, uint32_t target_id, pb::NodeRecord record) {
+  // Only a drain clears the problem writes_discarded.
+  for (const auto& [range_id, range] : state.ranges) {
+    for (const pb::ExcusedReplica& excused : range.report.discarded_writes()) {
+      if (excused.replica().target_id() == target_id) return {};
+    }
+  }
   const ClusterSummary summary = summarize_cluster(state);
   std::swap(state.nodes.at(target_id).record, record);
   const bool allows_writes = can_commit_records(state);

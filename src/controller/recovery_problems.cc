@@ -93,7 +93,7 @@ std::vector<pb::ClusterStatus::Problem> describe_discarded_writes(const ClusterS
           excused.replica().drive_id(), node->record.name()));
       problem.set_remedy(
           fmt::format("Have clients repeat their last writes, or copy the drive. Its zone is kept until you run "
-                      "`zonestore drain {}`; undrain it once this problem is gone.",
+                      "`zonestore drain {}`; undrain it once this problem is gone, because writes may need it.",
                       node->record.name()));
     }
   }

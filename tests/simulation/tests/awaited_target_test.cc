@@ -17,8 +17,9 @@ constexpr Duration kGracePeriod = 20s;
 // Every node loses power, and some targets of the trip's open log segment do not return as they were.
 class AwaitedTargetTest : public ScenarioTest {
  protected:
-  AwaitedTargetTest()
-      : ScenarioTest({.drive_count = 2,
+  explicit AwaitedTargetTest(size_t target_count = 6)
+      : ScenarioTest({.target_count = target_count,
+                      .drive_count = 2,
                       .geometry{.zone_count = 32, .zone_capacity_bytes = 4 << 20},
                       .controller{.restart_grace_period = kGracePeriod}}) {
     append_chunks(1);
@@ -327,6 +328,47 @@ TEST_F(AwaitedTargetTest, MistakenDeclarationIsReportedAndItsRecordsAreKept) {
   }
   simulator.run_for(5s);
   EXPECT_THAT(list_remedies("writes_discarded"), IsEmpty());
+}
+
+class DiscardedWritesTest : public AwaitedTargetTest {
+ protected:
+  DiscardedWritesTest() : AwaitedTargetTest(/*target_count=*/3) {}
+};
+
+TEST_F(DiscardedWritesTest, RemedyWorksWithThreeTargets) {
+  roll_back_target(0);
+  roll_back_target(1);
+  Node& target = *targets[2];
+  start_nodes_except({&target});
+  simulator.run_for(5s);
+  ASSERT_TRUE(declare_lost(target));
+  simulator.run_for(30s);
+  // The recovery needs a third failure domain, which the target supplies while its disks are not mounted.
+  std::vector<SimulatedMedia::Snapshot> originals;
+  for (SimulatedMedia& drive : target.drives) originals.push_back(drive.take_snapshot());
+  destroy_target(target);
+  target.process.start_process();
+  simulator.run_for(30s);
+  target.process.crash_process();
+  for (size_t index = 0; index < originals.size(); ++index) {
+    SimulatedMedia& drive = target.drives[index];
+    durability.replace_drive(drive, [&] { drive.restore_snapshot(originals[index]); });
+    drive.set_reset_observer([](ZoneId) {});
+  }
+  target.process.start_process();
+  simulator.run_for(30s);
+  ASSERT_THAT(list_remedies("writes_discarded"), testing::SizeIs(1));
+
+  AdminClient& admin = cluster.get_admin_client();
+  const Result<void> drained = run_task(admin.drain_node(target.process.get_name()));
+  ASSERT_TRUE(drained) << drained.error().message;
+  simulator.run_for(3s);
+  EXPECT_THAT(list_remedies("writes_discarded"), IsEmpty());
+  ASSERT_TRUE(run_task(admin.undrain_node(target.process.get_name())));
+  put_object("new", 1);
+  simulator.run_for(60s);
+  EXPECT_EQ(fetch_status().health(), "ok");
+  EXPECT_TRUE(has_error(run_task(admin.drain_node(target.process.get_name())), ErrorCode::kInvalidArgument));
 }
 
 }  // namespace
