@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "runtime/task_scope.h"
+
 namespace zonestore {
 namespace {
 
 // A credential gets no more of a limit once it holds this multiple of what remains.
 constexpr uint64_t kMaxUsagePerRemainingUnit = 15;
+constexpr uint64_t kMaxBatchesPerCredential = 8;
+constexpr Duration kMaxBatchWait = 4s;
 
 }  // namespace
 
@@ -79,6 +83,17 @@ Result<void> AdmissionTicket::reserve_body(uint64_t body_size) {
   reserved_bytes_ = required_bytes;
   restart_progress_interval();
   return {};
+}
+
+Task<Result<Semaphore::Permit>> AdmissionTicket::admit_batch() {
+  std::unique_ptr<Semaphore>& limit =
+      controller_.batch_limits_[get_credential_hash() % controller_.batch_limits_.size()];
+  if (!limit) limit = std::make_unique<Semaphore>(kMaxBatchesPerCredential);
+  const auto acquire_permit = [&]() -> Task<Result<Semaphore::Permit>> { co_return co_await limit->acquire(); };
+  Result<Semaphore::Permit> permit = co_await run_with_timeout(controller_.runtime_, kMaxBatchWait, acquire_permit());
+  if (permit) co_return permit;
+  co_return make_error(ErrorCode::kOverloaded,
+                       "the gateway is overloaded: the credential has a backlog of DeleteObjects requests");
 }
 
 void AdmissionTicket::record_progress(uint64_t byte_count) {

@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "runtime/ready_or_task.h"
 #include "runtime/runtime.h"
+#include "runtime/sync.h"
 #include "s3/read_pacer.h"
 
 namespace zonestore {
@@ -77,6 +78,9 @@ class AdmissionTicket : public ListHook {
   uint64_t get_credential_hash() const { return credential_hash_.value_or(0); }
   // Replaces the ticket's reservation by one for a request or response body. Errors: kOverloaded.
   Result<void> reserve_body(uint64_t body_size);
+  // Waits until few other DeleteObjects of the credential are executing. One refused key fails such a request, so an
+  // excess must wait, or be refused, as whole requests. Errors: kOverloaded.
+  Task<Result<Semaphore::Permit>> admit_batch();
 
   // Awaits `task`, which reads from or writes to the client. An eviction cancels it and returns kOverloaded.
   template <typename Awaitable>
@@ -125,7 +129,7 @@ struct BodyBudget {
   IntrusiveList<AdmissionTicket> tickets{};  // By the time of their last progress.
 };
 
-// Bounds the requests and the body memory of one thread. It refuses at once instead of queueing.
+// Bounds the requests and the body memory of one thread. Only admit_batch() queues.
 // One credential cannot use up a limit.
 class AdmissionController {
  public:
@@ -142,6 +146,7 @@ class AdmissionController {
   BodyBudget small_bodies_;
   BodyBudget large_bodies_;
   CredentialUsage request_counts_{};
+  std::array<std::unique_ptr<Semaphore>, std::tuple_size_v<CredentialUsage>> batch_limits_;
   ReadPacer read_pacer_{runtime_};
 };
 

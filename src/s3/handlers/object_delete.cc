@@ -128,11 +128,13 @@ Task<Result<void>> delete_objects(S3Request& request) {
   }
   // A refusal for overload must have no effect, so the response is charged before the first deletion.
   ZS_CO_TRY(request.ticket.reserve_body(std::max(text.size(), max_response_size)));
+  ZS_CO_ASSIGN(Semaphore::Permit batch_permit, co_await request.ticket.admit_batch());
   Semaphore concurrency(kMaxConcurrentDeletes);
   std::vector<Task<Result<void>>> deletes;
   deletes.reserve(elements.size());
   for (const pugi::xml_node element : elements) deletes.push_back(delete_and_log_object(request, element, concurrency));
   const std::vector<Result<void>> results = co_await when_all(std::move(deletes));
+  batch_permit.reset();  // The client may read the response slowly.
 
   // A 404 must have no effect, and these deletions may be what let DeleteBucket succeed.
   const auto is_refused = [](const Result<void>& result) {

@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <deque>
+
 #include "support/fake_s3_environment.h"
 
 namespace zonestore {
@@ -40,6 +43,52 @@ TEST(DeleteObjectsTest, RetryableErrorOfOneKeyFailsTheRequestWithAnUnknownOutcom
   const std::string response = delete_two_objects(objects);
   EXPECT_THAT(response, testing::HasSubstr("<Error><Code>SlowDown</Code>"));
   EXPECT_THAT(response, testing::Not(testing::HasSubstr("overloaded")));
+}
+
+// Like an overloaded owner, it refuses a fraction of the keys while too many are in progress.
+struct SheddingService : EmptyObjectService {
+  explicit SheddingService(Runtime& service_runtime) : runtime(service_runtime) {}
+
+  Task<Result<void>> delete_object(ObjectName /*name*/, pb::WriteConditions /*conditions*/) override {
+    const bool is_refused = ++active_count > 1024 && runtime.generate_random() % 10 == 0;
+    co_await runtime.sleep_for(100ms);
+    --active_count;
+    if (is_refused) co_return make_error(ErrorCode::kOverloaded, "the owner is overloaded");
+    ++deleted_count;
+    co_return {};
+  }
+
+  Runtime& runtime;
+  size_t active_count = 0;
+  size_t deleted_count = 0;
+};
+
+TEST(DeleteObjectsTest, ExcessIsRefusedAsWholeRequests) {
+  constexpr size_t kKeyCount = 1000;
+  constexpr size_t kRequestCount = 64;
+  FakeS3Environment environment;
+  SheddingService objects(environment.runtime);
+  environment.service = S3Service::create(environment.runtime, environment.keys, objects, environment.config);
+  std::string body = "<Delete>";
+  for (size_t index = 0; index < kKeyCount; ++index) body += fmt::format("<Object><Key>{}</Key></Object>", index);
+  const FakeRequest request = environment.sign_request(
+      {.method = "POST", .target = "/bucket?delete", .body = body + "</Delete>"}, environment.root_credentials);
+  std::deque<FakeExchange> exchanges;
+  TaskScope scope;
+  while (exchanges.size() < kRequestCount)
+    scope.spawn(environment.service->handle_request(exchanges.emplace_back(request)));
+  environment.runtime.run_task(scope.join_tasks());
+
+  const auto count_responses = [&](std::string_view text) -> size_t {
+    return std::ranges::count_if(exchanges,
+                                 [&](const auto& exchange) { return exchange.response_body.contains(text); });
+  };
+  const size_t success_count = count_responses("<DeleteResult");
+  EXPECT_GT(success_count, kRequestCount / 2);
+  EXPECT_LT(success_count, kRequestCount);
+  EXPECT_EQ(count_responses("overloaded"), kRequestCount - success_count);
+  EXPECT_EQ(objects.deleted_count, success_count * kKeyCount);
+  EXPECT_THAT(environment.send_request(request), testing::HasSubstr("<DeleteResult"));
 }
 
 }  // namespace
