@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/node_environment.h"
+#include "protocol/controller_methods.h"
 #include "rpc/rpc.h"
 
 namespace zonestore {
@@ -14,13 +15,15 @@ class ControllerLocator {
  public:
   explicit ControllerLocator(NodeEnvironment environment) : environment_(environment) {}
 
-  // Sends `request` to one controller. After an error, the next call tries another one.
+  // Sends `request` to one controller. After an error without kAwaitsReportsDetail, the next call tries another one.
   template <typename Request, typename Response>
   Task<Result<Response>> call_controller(RpcMethod<Request, Response> method, Request request, Duration timeout) {
     ZS_CO_ASSIGN(const std::string address, co_await find_controller());
     auto reply = co_await call_rpc(environment_.transport, address, method, request, timeout);
     if (!reply) {
-      record_failure(address);
+      const bool awaits_reports =
+          has_error(reply, ErrorCode::kInvalidArgument) && reply.error().detail == kAwaitsReportsDetail;
+      if (!awaits_reports) record_failure(address);
       co_return std::unexpected(add_cause(address, std::move(reply).error()));
     }
     set_active_controller(address);

@@ -278,6 +278,20 @@ TEST_F(MembershipTest, RemovalOfADrainedTargetOutlastsAFailover) {
   EXPECT_TRUE(runtime_.run_task(when_all(std::move(tasks)))[0]);
 }
 
+TEST_F(MembershipTest, RemovalThatTimesOutReturnsTheRefusal) {
+  start_cluster({.gateway_count = 1, .controller_count = 3});
+  ASSERT_TRUE(runtime_.run_task(admin_.drain_node("target-1")));
+  ASSERT_TRUE(wait_until([&] { return get_node_state("target-1") == "drained"; }, 2s));
+  kill_node("gateway-0");
+  runtime_.run_for(5s);
+  for (Duration timeout = 1s; timeout < 2s; timeout += 100ms) {
+    AdminClient admin(make_environment(fmt::format("admin-{}", timeout / 1ms)), timeout);
+    const Result<void> removed = runtime_.run_task(admin.remove_node("target-1"));
+    ASSERT_FALSE(removed);
+    EXPECT_THAT(removed.error().message, testing::StartsWith("node=target-1 may still be needed"));
+  }
+}
+
 TEST_F(MembershipTest, RefusesADrainThatWouldStopWrites) {
   start_cluster({.target_count = 3});
   EXPECT_TRUE(has_error(runtime_.run_task(admin_.drain_node("target-0")), ErrorCode::kInvalidArgument));
