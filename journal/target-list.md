@@ -17,12 +17,26 @@ A starting target takes it from etcd. A new target is `joining`, and down in the
 | The same, but that one runs 0.2.0, or has no zone for its superblock | Rolling upgrades; added capacity must end a stall |
 | All earlier targets are declared lost | None is left to store it |
 
-Targets that register while others are joining share the next version. The first list is written once three failure domains have registered, and nobody waits for it.
+Targets that register while others are joining share the next version. The first list is written once three failure domains have registered, [before a term accepts registrations](bugs/first-list-includes-spare-target.md) if they already have. Nobody waits for it.
 No target is added [while all gateways are stopped](bugs/refused-rebuild-lists-spare-target.md).
-A target is added once it has mounted, and the earlier ones have [confirmed the current version](bugs/added-targets-count-as-incomplete.md) by the same conditions.
-The cluster's first term, which no restore precedes, is exempt from these rules.
+A target is added once it has mounted [a usable drive](bugs/mistyped-name-blocks-rebuild.md), and the earlier ones have [confirmed the current version](bugs/added-targets-count-as-incomplete.md) by the same conditions.
 A rebuild takes the highest version among the drives with the same last rebuild, and [each target of another list whose removal that version does not record](bugs/snapshot-reuses-list-version.md).
 It writes a version above all earlier ones.
+
+## Which targets may have data
+
+Five bugs made a target without data count as one that may have some. One rule covers them: **once etcd has a list, a target has needed replicas only from its listing until its removal.** Registering, mounting and restarting show nothing.
+The rule holds because an unlisted target is down in the cluster map, a removal needs three replicas of every segment elsewhere, and a rebuild lists every target that a segment table names.
+
+| Use | Why no acknowledged write is overlooked |
+| --- | --- |
+| [A mistyped name](bugs/mistyped-name-blocks-rebuild.md) and [a spare target after 0.2.0](bugs/first-list-includes-spare-target.md) are not listed | They stay joining, and get no replica. The rebuild's checks are unchanged |
+| [A stopped target that a rebuild omits](bugs/unjoined-target-is-awaited.md) is declared lost | That follows all checks. No drive's list, no list in etcd and no segment table names it |
+| [A restart](bugs/added-targets-count-as-incomplete.md) keeps the fact that a target was unlisted | It must still join, and a start without its drives clears the fact |
+| [A removal](bugs/old-drive-lists-removed-targets.md) applies to the lists before a rebuild | Only if the operator states that the rebuild was the cluster's own. `--targets` is still checked |
+
+The cluster's first term, which no restore precedes, also lists only targets with a usable drive. It still awaits neither a gateway nor the confirmation of the current version.
+Without that exemption, five scenarios about clocks and stale drives failed, probably because they begin before the last targets have joined. So it stays.
 
 ## Alternatives, all rejected by reasoning
 
@@ -40,7 +54,7 @@ It writes a version above all earlier ones.
 
 ## What remains
 
-A drive that has not served since before the last rebuild [still lists targets that were removed later](bugs/old-drive-lists-removed-targets.md).
+A drive that has missed two rebuilds [still lists targets that were removed between them](bugs/old-drive-lists-removed-targets.md).
 
 ## Cost
 

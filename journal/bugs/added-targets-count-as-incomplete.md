@@ -13,8 +13,11 @@ a restored etcd could otherwise write the same version with the same targets, wh
 
 My first version also applied both in a cluster's first term. That delayed the first targets, and `RepairOfOneDriveOutranksIngest` reached a fill of 0.895 instead of the 0.9 that it requires. I did not trace why.
 
-**What remains.** A target that restarts between its first mount and its joining still counts as incomplete until the cluster is fully replicated.
-The rebuild then needs `--declare-lost`, which loses nothing in the scenario. No fix was attempted.
+**Second fix.** A target that restarted between its first mount and its joining still counted as incomplete, because only its memory knew that it had been unlisted.
+Its record in etcd now has that fact, `unlisted_cluster_revision`. A start without any of its drives clears the field, and a rebuild invalidates it, so a restarted target concludes only what it would have without the restart.
+A record of its drives no longer prevents this, since an unlisted target has no needed replica on them. Those drives still count as absent by their own ids.
 
-**Tests.** `ExpansionTest.TargetsThatJoinADegradedClusterAreComplete` and `UnmountedTargetsDoNotJoinARestoredEtcdAsNewOnes`.
-`ExpansionKnownIssueTest.TargetThatRestartsBeforeJoiningCountsAsIncomplete` is the expected failure.
+Only dropping that last condition would have missed a target that stops just after it was listed.
+
+**Tests.** In `ExpansionTest`: `TargetsThatJoinADegradedClusterAreComplete`, `TargetThatRestartsBeforeJoiningIsComplete` and `TargetThatJoinsWhileItRestartsIsComplete`.
+`UnmountedTargetsDoNotJoinARestoredEtcdAsNewOnes` and `JoinedTargetsThatRestartUnmountedAreIncomplete` check the refusals.

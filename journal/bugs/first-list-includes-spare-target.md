@@ -1,4 +1,4 @@
-# The first list of targets includes a spare target, which blocks a rebuild (open)
+# The first list of targets includes a spare target, which blocks a rebuild
 
 **Found by** an independent tester (a model) of the [list of targets](../target-list.md).
 
@@ -8,10 +8,11 @@ Every rebuild with `--declare-lost` was then refused, also without the replaceme
 **Cause**, by reading. Without a list, `is_target_joining` is false for every target, so `list_registered_targets` [defers nothing while the gateways are stopped](refused-rebuild-lists-spare-target.md).
 A replacement that registers before the controller's first tick is stored on all drives, and counts as a third missing failure domain.
 
-**Remedy.** Start replacements only after the rebuild. If one is already listed, and the refusal names only it and the two destroyed targets, add `--ignore-missing-targets`.
-That option is untested here: four further runs with real processes did not hit the race.
+**Fix.** The controller writes the first list while it loads the cluster, before it accepts a registration. The list then has exactly the targets that 0.2.0 knew, and any other one joins by the usual rules.
 
-**Suggested fix, not yet tried** for lack of time to test it. Outside the first term, defer the first list while all gateways are stopped.
+**Rejected.** Deferring the first list while all gateways are stopped, which was the first suggestion. Without a list no target is joining, so a new one could get replicas that no earlier drive knows of.
 
-**Test.** `SpareTargetKnownIssueTest.FirstListIncludesItWhileAllGatewaysAreStopped`, an expected failure. It checks the list, not the refusal, because its drives are not from 0.2.0.
-A first version started the replacement while no controller ran, and did not show the bug; nor did one such run with real processes.
+**Cost.** One etcd write before the first term under 0.3.0 begins.
+
+**Test.** `TargetListTest.FirstListOmitsATargetThatStartsWithTheController` runs the race itself, and failed before the fix. The race was not repeated with real processes.
+It replaces an expected failure that registered the spare target and then deleted the list. That test was wrong: its etcd equals one in which 0.2.0 gave the target data, so the list must include it.

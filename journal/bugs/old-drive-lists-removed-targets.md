@@ -1,4 +1,4 @@
-# A drive that missed a rebuild makes removed targets count as missing (open)
+# A drive that missed two rebuilds makes removed targets count as missing (open)
 
 **Found by** reading the code of the [list of targets](../target-list.md), and reproduced in the simulator.
 
@@ -6,7 +6,13 @@
 
 **Cause.** The old drive's list is from before the last rebuild, so the removals in later lists do not apply to it.
 
-**Not fixed.** Applying them would let a rehearsal's list hide a target of the original cluster, and so lose writes. That was not built.
-Without the old drive, the removed target is no longer named, but the old drive's target is. Either way the rebuild needs `--declare-lost`.
+**Fix for one missed rebuild.** Such a drive needs `--accept-old-drives` anyway, with which the operator states that the cluster itself had that rebuild. A removal after it is then the cluster's own, and required
+three replicas of every segment elsewhere. So with that option, removals also apply to the lists from before the rebuilds that their drive has had.
+The provisional checks assume the same, so that the first refusal names the drives and the option. The final check without the option is unchanged.
 
-**Test.** `ExpansionKnownIssueTest.DriveThatMissedARebuildMakesARemovedTargetMissing`, an expected failure.
+**Rejected.** Always applying them: a rehearsal's list would hide a target of the original cluster. Ignoring the old list: it may name a target that the rebuild omitted, and that has acknowledged writes.
+
+**What remains.** A rebuild's own list has no removals. If the drive also missed a rebuild after the removal, the removed target looks like an omitted one, and the rebuild needs `--declare-lost`.
+I worked out copying the removals into a rebuild's list, and did not build it. A copied removal could hide a target that was added again, so each would need its rebuild id, and the limit of 256 assumes that all are from one period.
+
+**Tests.** `ExpansionTest.RemovalAppliesToAnAcceptedDriveThatMissedARebuild`. `ExpansionKnownIssueTest.DriveThatMissedTwoRebuildsMakesARemovedTargetMissing` is the expected failure.

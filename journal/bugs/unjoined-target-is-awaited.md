@@ -1,4 +1,4 @@
-# After a rebuild, all requests wait for a stopped target that never joined (open)
+# After a rebuild, all requests wait for a stopped target that never joined
 
 **Found by** an independent tester (a model) of the [list of targets](../target-list.md).
 
@@ -8,8 +8,10 @@ The rebuild succeeded, but all requests then waited for the replacement, in 2 of
 **Cause**, by reading. The rebuild [ignores the replacement](refused-rebuild-lists-spare-target.md), but keeps its registration.
 `collect_zone_evidence` asks every target in the gateway's view, listed or not, so three failure domains do not answer.
 
-**Remedy.** Start the replacement, as step 5 of the runbook does, or run `zonestore declare-lost` for it. The status names both. All 5 objects were intact after `declare-lost`, in one further run with real processes.
+**Fix.** The rebuild declares each registered target lost that it omits and that is not running, as the operator had to. The new roots name no replica on it, and its next report revokes the declaration.
 
-**Suggested fix, not yet tried** for lack of time to test it. Let the rebuild delete the registration of a target that it omits.
+**Rejected.** Deleting the registration: a paused target would then count as removed until its restart. Letting gateways skip joining targets: one that is joining in a restored snapshot may have received writes since.
 
-**Test.** `SpareTargetKnownIssueTest.RangesAwaitItAfterARebuildWithoutIt`, an expected failure that also checks `declare-lost`.
+**Cost.** One etcd write for each such target. The status shows it as lost until it starts or is removed.
+
+**Test.** `SpareTargetTest.RangesDoNotAwaitItAfterARebuildWithoutIt`. With real processes, one run each: the ranges waited before the fix, and served after it.

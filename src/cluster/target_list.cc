@@ -26,12 +26,12 @@ uint64_t find_last_removal_version(const pb::TargetList& list, uint32_t target_i
 
 }  // namespace
 
-Task<Result<pb::TargetListRecord>> read_target_list(Coordinator& coordinator) {
+Task<Result<StoredTargetList>> read_target_list(Coordinator& coordinator) {
   ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator.read_key(kTargetListKey));
   pb::TargetListRecord record;
   if (!record.ParseFromString(entry.value))
     co_return make_error(ErrorCode::kCorruption, "etcd key={} is malformed", kTargetListKey);
-  co_return record;
+  co_return StoredTargetList{std::move(record), entry.revision};
 }
 
 bool has_target(const pb::TargetList& list, uint32_t target_id) {

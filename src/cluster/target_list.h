@@ -10,8 +10,13 @@ namespace zonestore {
 
 using TargetNames = std::map<uint32_t, std::string>;  // By target id.
 
-// The version is 0 if etcd has no list.
-Task<Result<pb::TargetListRecord>> read_target_list(Coordinator& coordinator);
+// The version and the revision are 0 if etcd has no list.
+struct StoredTargetList {
+  pb::TargetListRecord record;
+  int64_t revision = 0;
+};
+
+Task<Result<StoredTargetList>> read_target_list(Coordinator& coordinator);
 
 bool has_target(const pb::TargetList& list, uint32_t target_id);
 

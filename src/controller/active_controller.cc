@@ -35,7 +35,7 @@ Task<Result<void>> ActiveController::load_cluster() {
   ZS_CO_ASSIGN(state_.halt_reason, co_await read_halt_reason());
   ZS_CO_TRY(co_await registry_.load_nodes());
   ZS_CO_TRY(co_await state_.load_roots());  // Each route names its owner's node.
-  ZS_CO_TRY(co_await target_list_publisher_.load_record());
+  ZS_CO_TRY(co_await target_list_publisher_.load_or_create_record());
   publish_targets(state_);
   update_summary();
   co_return {};

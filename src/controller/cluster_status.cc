@@ -277,8 +277,8 @@ class StatusBuilder {
       add_problem(
           Health::kDegraded, "target_joining",
           fmt::format("target {} gets no replica until the drives of the earlier targets list it", status.name()),
-          "Wait a few seconds. A gateway must run, and the controller must be able to connect to the running targets. "
-          "If no earlier target can write, start one, or declare them all lost.");
+          "Wait a few seconds. It needs a usable drive, a running gateway, and a controller that can connect to the "
+          "running targets. If no earlier target can write, start one, or declare them all lost.");
     } else if (node.record.is_draining()) {
       const bool is_drained = node.is_target() ? summary_.is_evacuated() : status.range_count() == 0;
       status.set_state(is_drained ? "drained" : "draining");

@@ -28,18 +28,23 @@ bool are_all_gateways_stopped(const ClusterState& state) {
 }
 
 // A target must find itself unlisted when it mounts. See DriveMounter::confirm_new_target().
-bool has_mounted_drives(const ClusterState& state, uint32_t target_id) {
-  return is_target_reporting(state, target_id) &&
+bool can_store_replicas(const ClusterState& state, uint32_t target_id) {
+  return is_target_reporting(state, target_id) && !has_only_unusable_drives(state, target_id) &&
          std::ranges::count(state.nodes.at(target_id).drives, pb::DRIVE_STATE_WAITING, &pb::DriveReport::state) == 0;
 }
 
 }  // namespace
 
 Task<Result<void>> TargetListPublisher::load_record() {
-  ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await state_.environment.coordinator.read_key(kTargetListKey));
-  ZS_CO_ASSIGN(pb::TargetListRecord record, parse_entry<pb::TargetListRecord>(entry));
-  if (entry.revision != 0) install_record(std::move(record), entry.revision);
+  ZS_CO_ASSIGN(StoredTargetList stored, co_await read_target_list(state_.environment.coordinator));
+  if (stored.revision != 0) install_record(std::move(stored.record), stored.revision);
   co_return {};
+}
+
+Task<Result<void>> TargetListPublisher::load_or_create_record() {
+  ZS_CO_TRY(co_await load_record());
+  if (revision_ != 0 || !state_.halt_reason.empty()) co_return {};
+  co_return co_await update_record();
 }
 
 void TargetListPublisher::install_record(pb::TargetListRecord record, int64_t revision) {
@@ -108,12 +113,11 @@ std::set<uint32_t> TargetListPublisher::list_registered_targets() const {
   // A restore of etcd begins a further term. The earlier targets then first confirm the current version, so that their
   // drives halt the cluster before the list changes.
   const bool is_first_term = election_.get_record().term() <= 1;
-  const bool may_add_targets = !are_all_gateways_stopped(state_) && may_targets_join();
+  const bool may_add_targets = is_first_term || (!are_all_gateways_stopped(state_) && may_targets_join());
   std::set<uint32_t> target_ids;
   for (const auto& [node_id, node] : state_.nodes) {
     if (!node.is_target()) continue;
-    if (is_first_term || !is_target_joining(state_, node_id) ||
-        (may_add_targets && has_mounted_drives(state_, node_id)))
+    if (!is_target_joining(state_, node_id) || (may_add_targets && can_store_replicas(state_, node_id)))
       target_ids.insert(target_ids.end(), node_id);
   }
   return target_ids;
@@ -170,7 +174,7 @@ bool TargetListPublisher::has_joining_target() const {
   return std::ranges::any_of(state_.nodes,
                              [&](const auto& node) {
                                return node.second.is_target() && is_target_joining(state_, node.first) &&
-                                      has_mounted_drives(state_, node.first);
+                                      can_store_replicas(state_, node.first);
                              }) ||
          !record_.joining_target_ids().empty();
 }

@@ -14,8 +14,9 @@ class TargetListPublisher {
   TargetListPublisher(ClusterState& state, const Election& election, NodeRegistry& registry)
       : state_(state), election_(election), registry_(registry) {}
 
-  // Sets ClusterState::joined_target_ids.
-  Task<Result<void>> load_record();
+  // Sets ClusterState::joined_target_ids. It must precede the term's registrations, so that the first list has only
+  // the targets that may already have replicas.
+  Task<Result<void>> load_or_create_record();
   // Runs until it is cancelled.
   Task<> publish_changes();
 
@@ -30,6 +31,7 @@ class TargetListPublisher {
     Outcome outcome = Outcome::kFailed;
   };
 
+  Task<Result<void>> load_record();
   void install_record(pb::TargetListRecord record, int64_t revision);
   Task<Result<void>> write_record(pb::TargetListRecord record);
   Task<Result<void>> update_record();

@@ -94,6 +94,13 @@ bool is_target_reporting(const ClusterState& state, uint32_t target_id) {
   return member.liveness == Liveness::kUp && member.report_count > 0;
 }
 
+bool has_only_unusable_drives(const ClusterState& state, uint32_t target_id) {
+  return is_target_reporting(state, target_id) &&
+         std::ranges::all_of(state.nodes.at(target_id).drives, [](const pb::DriveReport& drive) {
+           return drive.state() == pb::DRIVE_STATE_FOREIGN || drive.state() == pb::DRIVE_STATE_FAILED;
+         });
+}
+
 bool is_drive_serving(const ClusterState& state, uint32_t target_id, uint64_t drive_id) {
   return is_target_reporting(state, target_id) &&
          std::ranges::any_of(state.nodes.at(target_id).drives, [&](const pb::DriveReport& drive) {

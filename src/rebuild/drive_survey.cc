@@ -30,26 +30,14 @@ bool is_mounted(const pb::ClusterStatus::Node& node, const pb::DescribeDrivesRes
 // A target that has mounted drives has had no replica unless etcd also lists it, or has no list.
 Task<Result<std::set<std::string>>> read_recorded_target_names(Coordinator& coordinator) {
   ZS_CO_ASSIGN(const auto records, co_await coordinator.read_prefix(kDriveGenerationsKeyPrefix));
-  ZS_CO_ASSIGN(const pb::TargetListRecord list_record, co_await read_target_list(coordinator));
-  const pb::TargetList& list = list_record.list();
+  ZS_CO_ASSIGN(const StoredTargetList stored, co_await read_target_list(coordinator));
+  const pb::TargetList& list = stored.record.list();
   std::set<std::string> names;
   for (const CoordinatorEntry& record : records) {
     const std::string name = record.key.substr(std::string_view(kDriveGenerationsKeyPrefix).size());
     if (list.version() == 0 || has_target(list, compute_node_id(name))) names.insert(name);
   }
   co_return names;
-}
-
-TargetNames merge_target_lists(const DriveSurvey& survey) {
-  TargetNames names;
-  const auto newest_lists = find_newest_lists(survey);
-  for (const auto& [rebuild_id, list] : newest_lists) add_listed_targets(names, *list);
-  for (const SurveyedDrive& entry : list_surveyed_drives(survey)) {
-    const pb::TargetList& newest = *newest_lists.at(entry.get_last_rebuild_id());
-    for (const auto& [target_id, name] : find_omitted_targets(entry.drive->target_list(), newest))
-      add_target_name(names, name);
-  }
-  return names;
 }
 
 }  // namespace
@@ -71,7 +59,7 @@ Task<Result<DriveSurvey>> survey_drives(NodeEnvironment environment, uint64_t cl
   };
   ZS_CO_TRY(co_await run_concurrently(survey.status.nodes_size(), describe_target));
   ZS_CO_ASSIGN(survey.recorded_target_names, co_await read_recorded_target_names(environment.coordinator));
-  survey.listed_targets = merge_target_lists(survey);
+  survey.listed_targets = merge_target_lists(survey, /*has_single_history=*/false);
   co_return survey;
 }
 
@@ -102,6 +90,30 @@ std::map<uint64_t, const pb::TargetList*> find_newest_lists(const DriveSurvey& s
     if (newest == nullptr || list.version() > newest->version()) newest = &list;
   }
   return lists;
+}
+
+TargetNames merge_target_lists(const DriveSurvey& survey, bool has_single_history) {
+  const auto newest_lists = find_newest_lists(survey);
+  std::map<uint64_t, TargetNames> names_by_rebuild_id;
+  for (const auto& [rebuild_id, list] : newest_lists) add_listed_targets(names_by_rebuild_id[rebuild_id], *list);
+  std::set<std::pair<uint64_t, uint64_t>> successions;  // A rebuild id, and a later one of the same drive.
+  for (const SurveyedDrive& entry : list_surveyed_drives(survey)) {
+    const uint64_t rebuild_id = entry.get_last_rebuild_id();
+    for (const auto& [target_id, name] : find_omitted_targets(entry.drive->target_list(), *newest_lists.at(rebuild_id)))
+      add_target_name(names_by_rebuild_id[rebuild_id], name);
+    successions.emplace(0, rebuild_id);
+    for (const uint64_t earlier_id : entry.drive->rebuild_ids()) successions.emplace(earlier_id, rebuild_id);
+  }
+  for (const auto& [earlier_id, later_id] : successions) {
+    if (!has_single_history || earlier_id == later_id) continue;
+    for (const auto& removal : newest_lists.at(later_id)->removals())
+      names_by_rebuild_id[earlier_id].erase(removal.target_id());
+  }
+  TargetNames merged_names;
+  for (const auto& [rebuild_id, names] : names_by_rebuild_id) {
+    for (const auto& [target_id, name] : names) add_target_name(merged_names, name);
+  }
+  return merged_names;
 }
 
 std::string format_drives(std::span<const SurveyedDrive> drives) {

@@ -41,6 +41,10 @@ std::vector<SurveyedDrive> list_surveyed_drives(const DriveSurvey& survey);
 // for each last rebuild id. The result points into `survey`.
 std::map<uint64_t, const pb::TargetList*> find_newest_lists(const DriveSurvey& survey);
 
+// Returns the targets that the drives expect. `has_single_history` means that no drive is from a rehearsal, so that a
+// removal after a rebuild also applies to the lists from before it.
+TargetNames merge_target_lists(const DriveSurvey& survey, bool has_single_history);
+
 // For an error message: the count, and the first names.
 std::string format_drives(std::span<const SurveyedDrive> drives);
 

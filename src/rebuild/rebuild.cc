@@ -52,6 +52,7 @@ class RebuildAttempt {
     ZS_CO_TRY(co_await replace_buckets());
     ZS_CO_TRY(co_await replace_roots());
     ZS_CO_TRY(co_await register_missing_targets());
+    ZS_CO_TRY(co_await declare_omitted_targets_lost());
     co_await environment_.runtime.sleep_until(access_key_time);
     co_return report_;
   }
@@ -233,7 +234,10 @@ class RebuildAttempt {
   Result<void> check_coverage(const std::set<uint64_t>& read_drive_ids, bool has_segment_tables) {
     std::map<uint64_t, uint32_t> required_drives;
     for (const RebuiltRange& range : ranges_) required_drives.insert(range.target_ids.begin(), range.target_ids.end());
-    coverage_ = compute_target_coverage(survey_, options_.target_count, read_drive_ids,
+    // The provisional checks assume a single history, so that check_rebuild_ids() names the drives that contradict it.
+    const TargetNames listed_targets =
+        merge_target_lists(survey_, /*has_single_history=*/!has_segment_tables || options_.accepts_old_drives);
+    coverage_ = compute_target_coverage(survey_, listed_targets, options_.target_count, read_drive_ids,
                                         has_segment_tables ? &required_drives : nullptr);
     for (const RebuiltRange& range : ranges_) {
       while (coverage_.incomplete_domains.size() < range.missing_replica_count)
@@ -308,6 +312,22 @@ class RebuildAttempt {
       if (existing.revision != 0) continue;
       ZS_CO_TRY(co_await commit_writes({.comparisons = {{key, 0}}, .writes = {{key, node.SerializeAsString()}}}));
       ZS_PROBE("rebuild.missing_target_registered");
+    }
+    co_return {};
+  }
+
+  // The new roots name no replica on them, and they get none before they have reported, which revokes this. Each
+  // recovery would otherwise await them.
+  Task<Result<void>> declare_omitted_targets_lost() {
+    for (const pb::ClusterStatus::Node& node : survey_.status.nodes()) {
+      if (node.role() != "target" || is_running_target(node) || coverage_.targets.contains(node.node_id())) continue;
+      const std::string key = make_node_key(node.node_id());
+      ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await environment_.coordinator.read_key(key));
+      pb::NodeRecord record;
+      if (entry.revision == 0 || !record.ParseFromString(entry.value)) continue;
+      record.set_is_declared_lost(true);
+      ZS_CO_TRY(co_await commit_writes(
+          {.comparisons = {{key, entry.revision}}, .writes = {{key, record.SerializeAsString()}}}));
     }
     co_return {};
   }

@@ -51,8 +51,8 @@ void add_missing_targets(TargetCoverage& coverage, size_t missing_count, const N
 
 }  // namespace
 
-TargetCoverage compute_target_coverage(const DriveSurvey& survey, size_t expected_target_count,
-                                       const std::set<uint64_t>& read_drive_ids,
+TargetCoverage compute_target_coverage(const DriveSurvey& survey, const TargetNames& listed_targets,
+                                       size_t expected_target_count, const std::set<uint64_t>& read_drive_ids,
                                        const std::map<uint64_t, uint32_t>* required_drives) {
   std::set<uint32_t> incomplete_ids;
   if (required_drives != nullptr) {
@@ -60,10 +60,10 @@ TargetCoverage compute_target_coverage(const DriveSurvey& survey, size_t expecte
       if (!read_drive_ids.contains(drive_id)) incomplete_ids.insert(target_id);
     }
   }
-  for (const auto& [target_id, name] : survey.listed_targets) {
+  for (const auto& [target_id, name] : listed_targets) {
     if (!has_identified_drive(survey, target_id)) incomplete_ids.insert(target_id);
   }
-  TargetCoverage coverage{.targets = survey.listed_targets};
+  TargetCoverage coverage{.targets = listed_targets};
   NamesByDomain incomplete_targets;
   NamesByDomain targets_without_data;
   for (const pb::ClusterStatus::Node& node : survey.status.nodes()) {

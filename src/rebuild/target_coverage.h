@@ -22,8 +22,8 @@ struct TargetCoverage {
 
 // `required_drives` maps the id of each drive that a segment table names to its target's id. While it is null, because
 // the tables are not yet read, the result is provisional: targets without data are assumed to be the missing ones.
-TargetCoverage compute_target_coverage(const DriveSurvey& survey, size_t expected_target_count,
-                                       const std::set<uint64_t>& read_drive_ids,
+TargetCoverage compute_target_coverage(const DriveSurvey& survey, const TargetNames& listed_targets,
+                                       size_t expected_target_count, const std::set<uint64_t>& read_drive_ids,
                                        const std::map<uint64_t, uint32_t>* required_drives);
 
 }  // namespace zonestore

@@ -28,11 +28,11 @@ Task<Result<void>> AdmissionRecord::read_keys(Coordinator& coordinator, std::str
     if (!rebuild_targets.ParseFromString(targets.value))
       co_return make_error(ErrorCode::kCorruption, "etcd key={} is malformed", kRebuildTargetsKey);
   }
-  ZS_CO_ASSIGN(const pb::TargetListRecord list_record, co_await read_target_list(coordinator));
-  target_list = list_record.list();
+  ZS_CO_ASSIGN(const StoredTargetList stored, co_await read_target_list(coordinator));
+  target_list = stored.record.list();
   const uint32_t target_id = compute_node_id(target_name);
   has_joined =
-      has_target(target_list, target_id) && !absl::c_linear_search(list_record.joining_target_ids(), target_id);
+      has_target(target_list, target_id) && !absl::c_linear_search(stored.record.joining_target_ids(), target_id);
   ZS_CO_ASSIGN(const CoordinatorEntry later_cluster_entry, co_await coordinator.read_key(kClusterKey));
   if (later_cluster_entry.revision != cluster_entry.revision)
     co_return make_error(ErrorCode::kConflict, "etcd key={} has just changed", kClusterKey);

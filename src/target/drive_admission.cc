@@ -59,9 +59,9 @@ class DriveMounter::Admission {
   Task<Result<void>> mount_drives() {
     ZS_CO_TRY(co_await classify_drives([](const DriveStore& /*store*/) { return true; }));
     if (!is_halted_) {
-      if (record_.target_list.version() != 0 && !has_target(record_.target_list, node_.node_id) &&
-          record_.generations.drives().empty())
-        state_.unlisted_cluster_revision = record_.cluster_revision;
+      if (record_.target_list.version() != 0 && !has_target(record_.target_list, node_.node_id))
+        record_.generations.set_unlisted_cluster_revision(record_.cluster_revision);
+      state_.unlisted_cluster_revision = record_.generations.unlisted_cluster_revision();
       ZS_CO_ASSIGN(state_.replacements_revision, co_await register_replacements());
       ZS_CO_TRY(co_await admit_drives());
     } else {
@@ -212,7 +212,10 @@ class DriveMounter::Admission {
       if (listed.generation() >= last_generation && listed.generation() > list_generation_)
         add_target_drive(listed.drive_id(), listed.generation());
     }
-    if (state_.is_halted && !has_list && !record_.is_certainly_new_target) add_target_drive(kUnknownDriveId, 0);
+    if (state_.is_halted && !has_list && !record_.is_certainly_new_target) {
+      add_target_drive(kUnknownDriveId, 0);
+      record_.generations.clear_unlisted_cluster_revision();
+    }
     if (!state_.is_halted) {
       for (const uint64_t drive_id : state_.absent_drive_ids) add_target_drive(drive_id, 0);
     }

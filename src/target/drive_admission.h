@@ -27,7 +27,7 @@ class DriveMounter {
     std::map<uint64_t, uint64_t> missing_drives;
     // The drives that have not served since the target started, and may hold replicas that are not yet repaired.
     std::set<uint64_t> absent_drive_ids;
-    // The revision of kClusterKey with which the target mounted while etcd had neither its id nor a drive of it, or 0.
+    // See pb::DriveGenerations. It is 0 once confirm_new_target() has nothing left to do.
     int64_t unlisted_cluster_revision = 0;
     // The drives that the superblocks may omit although they have served since the start. They must get no replica.
     std::set<uint64_t> removed_drive_ids;

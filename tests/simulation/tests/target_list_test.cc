@@ -87,6 +87,47 @@ class ExpansionTest : public RebuildTest {
     simulator.run_for(2s);
   }
 
+  // A target of the first controller term is known to be new.
+  void begin_next_term() {
+    stop_nodes(cluster.get_nodes(Role::kController));
+    start_nodes(cluster.get_nodes(Role::kController));
+  }
+
+  // A new target with an old target's drive is that target with a mistyped name.
+  void start_targets_with_mistyped_names() {
+    for (size_t index = 0; index < old_targets.size(); ++index) {
+      SimulatedMedia& drive = new_targets[index]->drives.front();
+      durability.replace_drive(drive,
+                               [&] { drive.restore_snapshot(old_targets[index]->drives.front().take_snapshot()); });
+    }
+    start_nodes(new_targets);
+    for (const Node* target : new_targets)
+      ASSERT_EQ(target->get_reported_state(target->drives.front()), pb::DRIVE_STATE_FOREIGN);
+  }
+
+  // target0 misses a rebuild, and the removal of target3 after it.
+  void remove_target_after_a_rebuild() {
+    start_nodes(new_targets);
+    stop_nodes(old_targets.first(1));
+    rebuild_with_declared_loss();
+    remove_target(*new_targets[0]);
+    stop_nodes(new_targets.first(1));
+  }
+
+  void rebuild_with_declared_loss() {
+    lose_coordinator();
+    options.declares_loss = true;
+    expect_rebuild();
+    options.declares_loss = false;
+    start_nodes(gateways);
+  }
+
+  pb::TargetListRecord read_list_record() {
+    pb::TargetListRecord record;
+    EXPECT_TRUE(record.ParseFromString(read_value(kTargetListKey)));
+    return record;
+  }
+
   const Nodes old_targets = Nodes(cluster.get_nodes(Role::kTarget)).first(3);
   const Nodes new_targets = Nodes(cluster.get_nodes(Role::kTarget)).subspan(3, 3);
   const Nodes gateways = cluster.get_nodes(Role::kGateway);
@@ -272,9 +313,7 @@ TEST_F(ExpansionTest, EmptyDrivesSupplyTheDomainOfTargetsWithoutReplicas) {
 }
 
 TEST_F(ExpansionTest, TargetsThatJoinADegradedClusterAreComplete) {
-  // A target of the first controller term is known to be new.
-  stop_nodes(cluster.get_nodes(Role::kController));
-  start_nodes(cluster.get_nodes(Role::kController));
+  begin_next_term();
   stop_nodes(old_targets.first(1));
   start_nodes(new_targets);
   append_chunks(1);
@@ -314,12 +353,8 @@ TEST_F(ExpansionTest, TargetThatARebuildLackedIsDeclaredLostByName) {
   EXPECT_TRUE(declared) << declared.error().message;
 }
 
-using ExpansionKnownIssueTest = ExpansionTest;
-
-// Expected failure: journal/bugs/added-targets-count-as-incomplete.md
-TEST_F(ExpansionKnownIssueTest, TargetThatRestartsBeforeJoiningCountsAsIncomplete) {
-  stop_nodes(cluster.get_nodes(Role::kController));
-  start_nodes(cluster.get_nodes(Role::kController));
+TEST_F(ExpansionTest, TargetThatRestartsBeforeJoiningIsComplete) {
+  begin_next_term();
   stop_nodes(old_targets.first(1));
   // No target joins while the gateways are stopped.
   stop_nodes(gateways);
@@ -332,54 +367,81 @@ TEST_F(ExpansionKnownIssueTest, TargetThatRestartsBeforeJoiningCountsAsIncomplet
   stop_nodes(gateways);
   lose_coordinator();
   start_nodes(old_targets);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_rebuild_error(), ""), "(target3 in rack3)");
-  options.declares_loss = true;
-  expect_rebuild();
-  start_nodes(gateways);
-  expect_complete_trip();
+  expect_complete_rebuild();
 }
 
-// Expected failure: journal/bugs/old-drive-lists-removed-targets.md
-TEST_F(ExpansionKnownIssueTest, DriveThatMissedARebuildMakesARemovedTargetMissing) {
-  start_nodes(new_targets);
+TEST_F(ExpansionTest, TargetThatJoinsWhileItRestartsIsComplete) {
+  begin_next_term();
   stop_nodes(old_targets.first(1));
-  lose_coordinator();
-  options.declares_loss = true;
-  expect_rebuild();
-  start_nodes(gateways);
-  remove_target(*new_targets[0]);
-  stop_nodes(new_targets.first(1));
-  lose_coordinator();
-  start_nodes(old_targets);
-  options.declares_loss = false;
-  options.accepts_old_drives = true;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_rebuild_error(), ""), "(target3)");
-  stop_nodes(old_targets.first(1));
-  lose_coordinator();
-  EXPECT_THAT(get_rebuild_error(), AllOf(HasSubstr("up to 1 failure domains"), testing::Not(HasSubstr("target3"))));
-}
-
-// Expected failure: journal/bugs/mistyped-name-blocks-rebuild.md
-TEST_F(ExpansionKnownIssueTest, MistypedNamesCountAsMissingTargets) {
-  stop_nodes(cluster.get_nodes(Role::kController));
-  start_nodes(cluster.get_nodes(Role::kController));
-  // A new target with an old target's drive is that target with a mistyped name.
-  for (size_t index = 0; index < old_targets.size(); ++index) {
-    SimulatedMedia& drive = new_targets[index]->drives.front();
-    durability.replace_drive(drive,
-                             [&] { drive.restore_snapshot(old_targets[index]->drives.front().take_snapshot()); });
-  }
-  start_nodes(new_targets);
-  for (const Node* target : new_targets)
-    ASSERT_EQ(target->get_reported_state(target->drives.front()), pb::DRIVE_STATE_FOREIGN);
+  new_targets[0]->process.start_process();
+  ASSERT_TRUE(simulator.run_until([&] { return read_list_record().list().target_ids_size() == 4; }, 10s));
   stop_nodes(new_targets);
-  start_nodes(old_targets);
+  simulator.run_for(5s);
+  ASSERT_THAT(read_list_record().joining_target_ids(), IsEmpty());
+  start_nodes(new_targets.first(1));
   stop_nodes(gateways);
   lose_coordinator();
+  start_nodes(old_targets);
+  expect_complete_rebuild();
+}
+
+TEST_F(ExpansionTest, JoinedTargetsThatRestartUnmountedAreIncomplete) {
+  const SimulatedMedia::Snapshot empty_image = new_targets[0]->drives.front().take_snapshot();
+  begin_next_term();
+  start_nodes(new_targets);
+  ASSERT_TRUE(append_to_new_targets());
+  stop_nodes(gateways);
+  stop_nodes(new_targets);
+  for (Node* target : new_targets) {
+    SimulatedMedia& drive = target->drives.front();
+    durability.replace_drive(drive, [&] { drive.restore_snapshot(empty_image); });
+  }
+  start_nodes(new_targets);
+  lose_coordinator();
   options.declares_loss = true;
-  const std::string error = get_rebuild_error();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "missing in up to 3 failure domains");
-  EXPECT_THAT(error, names_new_targets);
+  EXPECT_THAT(get_rebuild_error(), names_new_targets);
+}
+
+TEST_F(ExpansionTest, RemovalAppliesToAnAcceptedDriveThatMissedARebuild) {
+  remove_target_after_a_rebuild();
+  lose_coordinator();
+  start_nodes(old_targets);
+  ASSERT_THAT(get_rebuild_error(), HasSubstr("the drives have different histories"));
+  options.accepts_old_drives = true;
+  stop_nodes(new_targets.last(1));
+  simulator.run_for(5s);
+  ASSERT_THAT(get_rebuild_error(), HasSubstr("up to 1 failure domains (target5"));
+  start_nodes(new_targets.last(1));
+  expect_complete_rebuild();
+}
+
+TEST_F(ExpansionTest, MistypedNamesAreNotMissing) {
+  start_targets_with_mistyped_names();
+  begin_next_term();
+  stop_nodes(new_targets);
+  stop_nodes(gateways);
+  lose_coordinator();
+  expect_complete_rebuild();
+}
+
+TEST_F(ExpansionTest, MistypedNamesAreRemovable) {
+  start_targets_with_mistyped_names();
+  remove_target(*new_targets[0]);
+  stop_nodes(new_targets);
+  for (const Node* target : new_targets.last(2)) remove_target(*target);
+  EXPECT_THAT(run_task(admin.get_status()).value().problems(), IsEmpty());
+}
+
+using ExpansionKnownIssueTest = ExpansionTest;
+
+// Expected failure: journal/bugs/old-drive-lists-removed-targets.md
+TEST_F(ExpansionKnownIssueTest, DriveThatMissedTwoRebuildsMakesARemovedTargetMissing) {
+  remove_target_after_a_rebuild();
+  rebuild_with_declared_loss();
+  lose_coordinator();
+  start_nodes(old_targets);
+  options.accepts_old_drives = true;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_rebuild_error(), ""), "(target3)");
 }
 
 // The last two targets first start after etcd was restored from a snapshot.
@@ -391,7 +453,11 @@ class SpareTargetTest : public ExpansionTest {
   void expect_rebuild_after_reused_versions(Nodes spares) {
     stop_nodes(old_targets.first(1));
     CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
+    // The new targets then share one version, however long each takes to mount.
+    stop_nodes(gateways);
+    simulator.run_for(5s);
     start_nodes(new_targets);
+    start_nodes(gateways);
     ASSERT_TRUE(append_to_new_targets());
     const uint64_t stored_version = read_list_version();
     stop_nodes(cluster.get_nodes(Role::kTarget));
@@ -414,12 +480,6 @@ class SpareTargetTest : public ExpansionTest {
 
   uint64_t read_list_version() { return read_list_record().list().version(); }
 
-  pb::TargetListRecord read_list_record() {
-    pb::TargetListRecord record;
-    EXPECT_TRUE(record.ParseFromString(read_value(kTargetListKey)));
-    return record;
-  }
-
   // Two of five targets are destroyed, and the empty drive of a spare one counts as a third failure domain.
   void run_refused_rebuild() {
     start_nodes(new_targets.first(2));
@@ -438,6 +498,10 @@ class SpareTargetTest : public ExpansionTest {
 
   void expect_spare_to_join_after_rebuild() {
     ASSERT_THAT(expect_rebuild().incomplete_domains, SizeIs(2));
+    expect_spare_to_join();
+  }
+
+  void expect_spare_to_join() {
     start_nodes(spare_targets.first(1));
     start_nodes(gateways);
     expect_complete_trip();
@@ -466,37 +530,15 @@ TEST_F(SpareTargetTest, RefusedRebuildSucceedsWithAnEmptyEtcd) {
   expect_spare_to_join_after_rebuild();
 }
 
-using SpareTargetKnownIssueTest = SpareTargetTest;
-
-// Expected failure: journal/bugs/first-list-includes-spare-target.md
-TEST_F(SpareTargetKnownIssueTest, FirstListIncludesItWhileAllGatewaysAreStopped) {
-  stop_nodes(cluster.get_nodes(Role::kController));
-  start_nodes(cluster.get_nodes(Role::kController));
-  // The etcd of 0.2.0 has no list. These drives have one, so their targets stay stopped.
-  stop_nodes(old_targets);
-  stop_nodes(gateways);
-  simulator.run_for(5s);
-  // It registers before the first tick of the controller that writes the first list.
-  start_nodes(spare_targets.first(1));
-  ASSERT_THAT(read_list_record().list().target_ids(), SizeIs(old_targets.size()));
-  stop_nodes(cluster.get_nodes(Role::kController));
-  ASSERT_TRUE(cluster.get_coordinator_store().commit_transaction({.writes = {{.key = kTargetListKey}}}));
-  start_nodes(cluster.get_nodes(Role::kController));
-  const std::string list = read_list_record().list().SerializeAsString();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list, testing::Not(HasSubstr("target6"))), "target6");
-}
-
-// Expected failure: journal/bugs/unjoined-target-is-awaited.md
-TEST_F(SpareTargetKnownIssueTest, RangesAwaitItAfterARebuildWithoutIt) {
+TEST_F(SpareTargetTest, RangesDoNotAwaitItAfterARebuildWithoutIt) {
   run_refused_rebuild();
   ASSERT_THAT(expect_rebuild().incomplete_domains, SizeIs(2));
   start_nodes(gateways);
   simulator.run_for(30s);
-  const std::string status = run_task(admin.get_status()).value().SerializeAsString();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(status, testing::Not(HasSubstr("a restored etcd lacks"))),
-                          "a restored etcd lacks: target3, target4, target6");
-  ASSERT_TRUE(run_task(admin.declare_lost("target6")));
+  ASSERT_THAT(run_task(admin.get_status()).value().SerializeAsString(),
+              testing::Not(HasSubstr("a restored etcd lacks")));
   expect_complete_trip();
+  expect_spare_to_join();
 }
 
 }  // namespace

@@ -28,6 +28,12 @@ class TargetListTest : public ControllerFixture {
     };
   }
 
+  pb::TargetListRecord read_list_record() {
+    pb::TargetListRecord record;
+    EXPECT_TRUE(record.ParseFromString(runtime_.run_task(coordinator_.read_key(kTargetListKey)).value().value));
+    return record;
+  }
+
   bool wait_until_joined(const std::string& name, Duration timeout = 5s) {
     return wait_until([&] { return get_view().get_replica_state(make_replica(name)) == ReplicaState::kHealthy; },
                       timeout);
@@ -88,6 +94,19 @@ TEST_F(TargetListTest, TargetJoinsOthersOfAnEarlierVersion) {
   EXPECT_TRUE(wait_until_joined("added"));
 }
 
+TEST_F(TargetListTest, FirstListOmitsATargetThatStartsWithTheController) {
+  start_cluster({.gateway_count = 1});
+  kill_node("gateway-0");
+  kill_node("controller-0");
+  // The etcd of 0.2.0 has no list.
+  ASSERT_TRUE(runtime_.run_task(coordinator_.commit_transaction({.writes = {{.key = kTargetListKey}}})));
+  start_controller("controller-0");
+  start_target("spare", "spare");
+  runtime_.run_for(10s);
+  EXPECT_EQ(read_list_record().list().target_ids_size(), shape_.target_count);
+  EXPECT_EQ(get_node_state("spare"), "joining");
+}
+
 TEST_F(TargetListTest, TargetsThatStartTogetherShareVersions) {
   start_cluster({.target_count = 320});
   enable_storing();
@@ -96,8 +115,7 @@ TEST_F(TargetListTest, TargetsThatStartTogetherShareVersions) {
     runtime_.run_for(2ms);
   }
   ASSERT_TRUE(wait_until_joined("target-999"));
-  pb::TargetListRecord record;
-  ASSERT_TRUE(record.ParseFromString(runtime_.run_task(coordinator_.read_key(kTargetListKey)).value().value));
+  const pb::TargetListRecord record = read_list_record();
   EXPECT_EQ(record.list().target_ids_size(), 1000);
   EXPECT_LT(record.list().version(), 15);
   EXPECT_LT(record.list().ByteSizeLong(), 16 << 10);
