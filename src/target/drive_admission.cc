@@ -139,6 +139,15 @@ class DriveMounter::Admission {
                            state_.cluster_id);
     }
     is_halted_ = record_.has_halt_key || record_.cluster_id == 0;
+    state_.has_registered_without_cluster |= node_.cluster_id == 0;
+    if (!is_halted_ && state_.has_registered_without_cluster && record_.rebuild_id == 0 &&
+        record_.generations.drives().empty()) {
+      // This process registered before `zonestore init`. A snapshot of an earlier cluster would lack its boot id.
+      ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator_.read_key(make_node_key(node_.node_id)));
+      pb::NodeRecord registration;
+      record_.is_certainly_new_target |=
+          registration.ParseFromString(entry.value) && registration.boot_id() == context_.boot_id;
+    }
     co_return {};
   }
 

@@ -20,6 +20,7 @@ class DriveMounter {
 
   struct State {
     uint64_t cluster_id = 0;  // It is set once, when etcd has one.
+    bool has_registered_without_cluster = false;
     // Until mount_drives() has completed in a cluster that is not halted, no drive may be given a record.
     bool is_halted = true;
     int64_t replacements_revision = 0;  // Of the DriveReplacements that withheld drives, if any.

@@ -100,3 +100,29 @@ def test_stored_cluster_can_be_rebuilt(archive_path, is_lost_before_upgrade, tmp
         }
         assert digests == json.loads((tmp_path / "manifest.json").read_text())["digests"]
         wait_until_healthy(cluster)
+
+
+def test_targets_that_awaited_init_are_complete(start_cluster):
+    cluster = start_cluster(**SHAPE)
+    cluster.stop()
+    names = list_names(cluster, "target")
+    for name in names:
+        get_drive_path(cluster, name).unlink()
+    cluster.start(empty_etcd=True)
+    # Without a gateway, the controller never sees three replicas of every segment.
+    cluster.signal_node("gateway-0", signal.SIGKILL)
+    for name in names:
+        cluster.signal_node(name, signal.SIGSTOP)
+    cluster.run_command("init")
+    wait_until(lambda: cluster.get_status()["controller_term"] > 1, "the first term has ended")
+    for name in names:
+        cluster.signal_node(name, signal.SIGCONT)
+
+    def list_drive_states():
+        return [drive["state"] for node in cluster.get_status()["nodes"] for drive in node["drives"]]
+
+    wait_until(lambda: list_drive_states() == ["healthy"] * len(names), "the drives are formatted")
+    cluster.start(empty_etcd=True)
+    # This error follows the check for missing drives, and only says that nothing was stored.
+    with pytest.raises(AssertionError, match="no zone holds their checkpoint or log"):
+        cluster.run_command("rebuild")

@@ -432,6 +432,22 @@ TEST_F(ExpansionTest, MistypedNamesAreRemovable) {
   EXPECT_THAT(run_task(admin.get_status()).value().problems(), IsEmpty());
 }
 
+TEST_F(ExpansionTest, UnmountedTargetsThatAwaitedInitAreIncompleteAfterARestore) {
+  begin_next_term();
+  CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
+  stop_nodes(gateways);
+  stop_nodes(old_targets);
+  lose_coordinator();
+  start_nodes(new_targets);
+  stop_nodes(cluster.get_nodes(Role::kController));
+  cluster.get_coordinator_store().restore_snapshot(std::move(snapshot));
+  simulator.run_for(5s);
+  lose_coordinator();
+  start_nodes(cluster.get_nodes(Role::kController));
+  start_nodes(old_targets);
+  EXPECT_THAT(get_rebuild_error(), names_new_targets);
+}
+
 using ExpansionKnownIssueTest = ExpansionTest;
 
 // Expected failure: journal/bugs/old-drive-lists-removed-targets.md
@@ -454,6 +470,7 @@ class SpareTargetTest : public ExpansionTest {
     stop_nodes(old_targets.first(1));
     CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
     // The new targets then share one version, however long each takes to mount.
+    begin_next_term();
     stop_nodes(gateways);
     simulator.run_for(5s);
     start_nodes(new_targets);
