@@ -28,9 +28,17 @@ The longest request of 40 boto3 clients, in one run each on a loaded machine, wi
 
 **Tests.** `GatewayReadinessTest`, `TwoGatewayReadinessTest` and `ManyDomainReadinessTest` in the simulator, and `test_proxies_avoid_gateway_that_reaches_no_controller_and_no_target`.
 
-## What remains
+## Without a controller and the other gateways
 
-Without a controller, a gateway that misses only other gateways cannot tell that from their crash. It stays ready, and answers 503 for their ranges.
+A gateway that missed only the other gateways could not tell that from their crash. It stayed ready, and answered 503 for their ranges.
+
+Each round now also probes one other owner of a range, and up to 16 if that fails. If none answers, the thread has a target probe them. It is isolated if the
+target reaches one that does not miss all other owners too, so the gateways stay ready if all links between them fail. On real processes, the gateway was unready 4 s after the partition.
+One that still reaches some owner stays ready.
+
+The tests are `UnreadyWithoutTheOwnerWhileControllersAreDown` and `ManyOwnerReadinessTest`.
+
+## What remains
 
 Without etcd, a gateway that reaches few failure domains sees what a partitioned one would. In the simulator, with etcd down:
 
@@ -40,4 +48,8 @@ Without etcd, a gateway that reaches few failure domains sees what a partitioned
 | 2 of 4 | Running | All unready | Fails, so readiness is right |
 | 4 of 7 | Down | All unready | Succeeds, but HAProxy would not send it |
 
-In the first and last row, the trip's three targets were among the survivors. No fix was attempted for either error. `ReadinessKnownIssueTest` has the two expected failures.
+In the first and last row, the trip's three targets were among the survivors. `ReadinessKnownIssueTest` has the last row as an expected failure.
+
+One fix was built: stay ready if three domains answer, unless every other owner is silent. It corrected that row, but kept an owner ready on the minority's side of a partition
+(`ManyDomainReadinessTest.UnreadyWithOnlyAThirdOfTheDomains`), which takes only one fault, so it was undone. A sole owner sees the same targets and owners in both cases.
+Telling them apart needs the addresses of all gateways, which the cluster map does not have.

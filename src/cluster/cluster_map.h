@@ -19,6 +19,7 @@ class ClusterMap {
 
   const pb::MapVersion& get_version() const { return version_; }
   const std::map<uint32_t, TargetInfo>& get_targets() const { return targets_; }
+  const std::map<std::string, RangeRoute, std::less<>>& get_routes() const { return routes_; }
   uint64_t get_topology_version() const { return topology_version_; }
   ReplicaState get_replica_state(const pb::Replica& replica) const;
   const RangeRoute* find_route(std::string_view key) const;

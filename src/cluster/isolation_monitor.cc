@@ -1,7 +1,11 @@
 #include "cluster/isolation_monitor.h"
 
+#include <ranges>
+
 #include "base/log.h"
 #include "cluster/coordinator_keys.h"
+#include "cluster/node_id.h"
+#include "cluster/peer_monitor.h"
 #include "format/record_limits.h"
 #include "protocol/controller_methods.h"
 
@@ -20,12 +24,14 @@ void IsolationMonitor::record_response(const pb::HeartbeatResponse& response) {
   if (std::exchange(coordinator_revision_, response.coordinator_revision()) == response.coordinator_revision()) return;
   decision_expiry_time_ = environment_.runtime.get_time() + kDecisionLifetime + response.interval_extension_ms() * 1ms;
   down_gateway_ids_ = response.down_gateway_ids();
-  has_failed_round_ = false;
+  has_failed_round_ = misses_owners_ = false;
+  reached_owner_address_.clear();
   set_isolated(response.is_isolated());
   if (role_ == pb::NODE_ROLE_GATEWAY && scope_.empty()) scope_.spawn(monitor_connectivity());
 }
 
 void IsolationMonitor::fill_probe_response(pb::ProbeNodeResponse& response) const {
+  response.set_misses_owners(misses_owners_);
   if (environment_.runtime.get_time() < decision_expiry_time_) *response.mutable_down_gateway_ids() = down_gateway_ids_;
 }
 
@@ -54,18 +60,43 @@ Task<bool> IsolationMonitor::check_connectivity() {
     });
   }
   const std::vector<TargetInfo> targets = sample_targets();
-  const auto [reply_count, is_declared_down] = co_await probe_targets(targets);
+  const auto [reply_count, is_declared_down, target_address] = co_await probe_targets(targets);
   // A controller on the minority's side declares the majority down, so down domains count unless the rest can write.
   const auto expected_count =
       reply_count < kReplicaCount ? std::ssize(targets) : std::ranges::count_if(targets, &TargetInfo::is_up) - 1;
   has_failed_round_ = is_declared_down || (!targets.empty() && 2 * reply_count <= expected_count);
+  const bool is_partitioned =
+      !has_failed_round_ && reply_count > 0 && co_await is_partitioned_from_owners(target_address);
+  has_failed_round_ |= is_partitioned;
   if (!has_failed_round_) co_return true;
   // One failed round may be due to a pause of this process.
   if (!follows_failure) co_return !is_isolated_;
-  if (reply_count == 0 || is_declared_down) co_return false;
+  if (reply_count == 0 || is_declared_down || is_partitioned) co_return false;
   // With etcd, one failure domain suffices for reads.
   co_await coordinator_check.join_tasks();
   co_return reaches_coordinator;
+}
+
+Task<bool> IsolationMonitor::is_partitioned_from_owners(std::string target_address) {
+  RpcTransport& transport = environment_.transport;
+  // While the same owner answers, a round needs only one more probe.
+  if (const std::string address = reached_owner_address_; !address.empty()) {
+    if (co_await call_rpc(transport, address, kProbeNode, {}, kProbeTimeout)) co_return false;
+  }
+  std::map<uint32_t, std::string_view> owners;  // By the distance from this node's id, which spreads the probes.
+  for (const auto& [start_key, route] : map_.get_routes()) {
+    if (!route.owner_address.empty()) owners.emplace(compute_node_id(route.owner_name) - node_id_, route.owner_address);
+  }
+  owners.erase(0);
+  pb::ProbePeersRequest request;
+  for (const auto& [distance, address] : owners | std::views::take(kMaxSampleSize))
+    request.add_addresses(std::string(address));
+  const pb::ProbePeersResponse direct = (co_await probe_peers(transport, request)).value_or(pb::ProbePeersResponse());
+  reached_owner_address_ = direct.reached_addresses().empty() ? "" : direct.reached_addresses(0);
+  misses_owners_ = !request.addresses().empty() && reached_owner_address_.empty();
+  if (!misses_owners_) co_return false;
+  const auto indirect = co_await call_rpc(transport, target_address, kProbePeers, request, kProbeTimeout);
+  co_return indirect && !indirect->message.connected_addresses().empty();
 }
 
 // A gateway's threads select the same domains. A domain's target changes only after a failed probe, so repeated rounds
@@ -92,7 +123,7 @@ Task<IsolationMonitor::ProbeRound> IsolationMonitor::probe_targets(std::span<con
   for (const TargetInfo& target : targets) {
     probes.spawn([&]() -> Task<> {
       if (const auto reply = co_await call_rpc(environment_.transport, target.address, kProbeNode, {}, kProbeTimeout)) {
-        ++round.reply_count;
+        if (++round.reply_count == 1) round.first_address = target.address;
         round.is_declared_down |= std::ranges::count(reply->message.down_gateway_ids(), node_id_) > 0;
       } else {
         ++failed_probe_counts_[target.failure_domain];

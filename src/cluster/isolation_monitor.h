@@ -16,7 +16,8 @@ inline constexpr Duration kCoordinatorCheckTimeout = 1500ms;  // Suffices to pas
 // Decides whether a partition keeps a gateway thread from serving, so that load balancers should avoid it. A controller
 // that reaches etcd decides that for all gateways (see IsolationDetector). Without one, the thread probes one target in
 // each of a few failure domains. It is then isolated if a target says that the gateway is down, if none answers, or if
-// only a minority does and etcd is unavailable. The result is a hint, on which no data depends.
+// only a minority does and etcd is unavailable. It is also isolated if it reaches no other owner of a range, while a
+// target reaches one that has no such fault. The result is a hint, on which no data depends.
 class IsolationMonitor {
  public:
   // A target's monitor only relays the controller's decision.
@@ -33,10 +34,12 @@ class IsolationMonitor {
   struct ProbeRound {
     int reply_count = 0;
     bool is_declared_down = false;
+    std::string first_address;  // Of the target that answered first.
   };
 
   Task<> monitor_connectivity();
   Task<bool> check_connectivity();
+  Task<bool> is_partitioned_from_owners(std::string target_address);
   std::vector<TargetInfo> sample_targets();
   Task<ProbeRound> probe_targets(std::span<const TargetInfo> targets);
   void set_isolated(bool is_isolated);
@@ -50,6 +53,8 @@ class IsolationMonitor {
   int64_t coordinator_revision_ = 0;
   TimePoint decision_expiry_time_;
   bool has_failed_round_ = false;
+  bool misses_owners_ = false;
+  std::string reached_owner_address_;
   std::map<std::string, size_t> failed_probe_counts_;  // By failure domain.
   Condition late_request_;
   TaskScope scope_;

@@ -46,6 +46,9 @@ void Membership::register_handlers(RpcDispatcher& dispatcher) {
     isolation_monitor_.fill_probe_response(response);
     co_return response;
   });
+  dispatcher.register_handler(kProbePeers, [this](pb::ProbePeersRequest request) {
+    return probe_peers(environment_.transport, std::move(request));
+  });
   dispatcher.register_handler(kUpdateMap, [this](pb::UpdateMapRequest request) -> Task<Result<pb::UpdateMapResponse>> {
     if (request.cluster_id() == identity_.cluster_id) handle_map_update(request);
     map_relay_.forward_update(std::move(request));

@@ -8,10 +8,26 @@ namespace {
 
 constexpr size_t kMaxPeerCount = 32;
 constexpr Duration kProbeTimeout = 600ms;
+constexpr Duration kIndirectProbeTimeout = 500ms;
 constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kSuspicionLifetime = 5s;
 
 }  // namespace
+
+Task<Result<pb::ProbePeersResponse>> probe_peers(RpcTransport& transport, pb::ProbePeersRequest request) {
+  pb::ProbePeersResponse response;
+  TaskScope scope;
+  for (const std::string& address : request.addresses()) {
+    scope.spawn([&, address]() -> Task<> {
+      const auto reply = co_await call_rpc(transport, address, kProbeNode, {}, kIndirectProbeTimeout);
+      if (reply) response.add_reached_addresses(address);
+      if (reply && reply->message.calls_controller()) response.add_calling_addresses(address);
+      if (reply && !reply->message.misses_owners()) response.add_connected_addresses(address);
+    });
+  }
+  co_await scope.join_tasks();
+  co_return response;
+}
 
 void PeerMonitor::suspect_peer(const std::string& address) {
   if (address.empty() || (peers_.size() >= kMaxPeerCount && !peers_.contains(address))) return;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/node_environment.h"
+#include "protocol/controller.pb.h"
 #include "runtime/task_scope.h"
 
 namespace zonestore {
@@ -35,5 +36,8 @@ class PeerMonitor {
   std::map<std::string, Peer> peers_;
   TaskScope scope_;
 };
+
+// Serves kProbePeers.
+Task<Result<pb::ProbePeersResponse>> probe_peers(RpcTransport& transport, pb::ProbePeersRequest request);
 
 }  // namespace zonestore

@@ -11,7 +11,6 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kRoundInterval = 250ms;
-constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kStandbyTimeout = 800ms;
 constexpr size_t kMaxSuspectCount = 8;
 constexpr size_t kMaxNamedNodeCount = 8;
@@ -51,20 +50,6 @@ bool misses_required_target(const ClusterState& state) {
 }
 
 }  // namespace
-
-Task<Result<pb::ProbePeersResponse>> probe_peers(RpcTransport& transport, pb::ProbePeersRequest request) {
-  pb::ProbePeersResponse response;
-  TaskScope scope;
-  for (const std::string& address : request.addresses()) {
-    scope.spawn([&, address]() -> Task<> {
-      const auto reply = co_await call_rpc(transport, address, kProbeNode, {}, kProbeTimeout);
-      if (reply) response.add_reached_addresses(address);
-      if (reply && reply->message.calls_controller()) response.add_calling_addresses(address);
-    });
-  }
-  co_await scope.join_tasks();
-  co_return response;
-}
 
 void ConnectivityCheck::set_controllers(const std::vector<CoordinatorEntry>& entries) {
   auto previous = std::exchange(standbys_, {});

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/peer_monitor.h"
 #include "controller/cluster_state.h"
 
 namespace zonestore {
@@ -47,8 +48,5 @@ class ConnectivityCheck {
   bool has_answer_ = false;  // From a standby, in the last round.
   std::optional<Duration> node_loss_time_;
 };
-
-// Serves kProbePeers.
-Task<Result<pb::ProbePeersResponse>> probe_peers(RpcTransport& transport, pb::ProbePeersRequest request);
 
 }  // namespace zonestore

@@ -16,7 +16,7 @@ inline constexpr RpcMethod<pb::AdministerNodeRequest, pb::AdministerNodeResponse
 inline constexpr RpcMethod<pb::ProbeNodeRequest, pb::ProbeNodeResponse> kProbeNode{304};
 // Served by every gateway thread and target.
 inline constexpr RpcMethod<pb::UpdateMapRequest, pb::UpdateMapResponse> kUpdateMap{305};
-// Served by every controller.
+// Served by every gateway thread, target and controller.
 inline constexpr RpcMethod<pb::ProbePeersRequest, pb::ProbePeersResponse> kProbePeers{306};
 
 // The Error::detail of a refused kAdministerNode that lacks only the reports of ranges that are changing their owner.

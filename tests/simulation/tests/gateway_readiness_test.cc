@@ -14,12 +14,14 @@ class GatewayReadinessTest : public ScenarioTest, public testing::WithParamInter
  protected:
   static constexpr size_t kThreadCount = 2;
 
-  explicit GatewayReadinessTest(size_t gateway_count = 3, size_t failure_domain_count = 3)
+  explicit GatewayReadinessTest(size_t gateway_count = 3, size_t failure_domain_count = 3,
+                                const BalancerConfig& balancer = {})
       : ScenarioTest({.controller_count = 3,
                       .gateway_count = gateway_count,
                       .gateway_thread_count = kThreadCount,
                       .target_count = 2 * failure_domain_count,
-                      .failure_domain_count = failure_domain_count}) {
+                      .failure_domain_count = failure_domain_count,
+                      .controller{.balancer = balancer}}) {
     append_chunks(3);
     simulator.run_for(5s);
     faulty = &get_gateway(/*is_owner=*/GetParam());
@@ -144,6 +146,15 @@ TEST_P(GatewayReadinessTest, UnreadyWithoutOtherGateways) {
   expect_unready_until_reconnected();
 }
 
+TEST_P(GatewayReadinessTest, UnreadyWithoutTheOwnerWhileControllersAreDown) {
+  Node& owner = get_gateway(/*is_owner=*/true);
+  faulty = &get_gateway(/*is_owner=*/false);
+  crash_nodes(controllers);
+  set_link_states({faulty}, GetParam() ? Nodes{&owner} : gateways, LinkState::kDropping);
+  simulator.run_for(4s);
+  expect_unready_until_reconnected();
+}
+
 TEST_P(GatewayReadinessTest, UnreadyWithoutLinksToControllers) {
   set_link_states({faulty}, controllers, LinkState::kDropping);
   expect_unready_until_reconnected();
@@ -190,6 +201,33 @@ TEST_P(GatewayReadinessTest, LastGatewayIsReady) {
     if (gateway != faulty) gateway->process.crash_process();
   }
   wait_for_unready_threads(0, 4s);
+}
+
+// Every gateway owns a range, and all controllers are down.
+class ManyOwnerReadinessTest : public GatewayReadinessTest {
+ protected:
+  ManyOwnerReadinessTest()
+      : GatewayReadinessTest(3, 3, {.split_index_bytes = 1, .merge_index_bytes = 0, .required_segments_per_range = 1}) {
+    for (int index = 0; index < 8; ++index) put_object(std::to_string(index), 1);
+    simulator.run_for(120s);
+    const pb::ClusterStatus status = run_task(cluster.get_admin_client().get_status()).value();
+    std::set<std::string> owners;
+    for (const pb::ClusterStatus::Range& range : status.ranges()) owners.insert(range.owner());
+    EXPECT_EQ(owners.size(), gateways.size());
+    crash_nodes(controllers);
+  }
+};
+
+TEST_P(ManyOwnerReadinessTest, UnreadyWithoutOtherGateways) {
+  set_link_states({faulty}, gateways, LinkState::kDropping);
+  simulator.run_for(4s);
+  expect_unready_until_reconnected();
+}
+
+TEST_P(ManyOwnerReadinessTest, ReadyIfNoGatewayReachesAnother) {
+  for (Node* gateway : gateways) set_link_states({gateway}, gateways, LinkState::kDropping);
+  simulator.run_for(10s);
+  expect_all_ready();
 }
 
 class TwoGatewayReadinessTest : public GatewayReadinessTest {
@@ -242,7 +280,7 @@ TEST_P(ManyDomainReadinessTest, ReadyWithoutEtcdAndAThirdOfTheDomains) {
   expect_all_ready();
 }
 
-// Expected failures: journal/bugs/partitioned-gateway-stays-ready.md
+// An expected failure: journal/bugs/partitioned-gateway-stays-ready.md
 class ReadinessKnownIssueTest : public GatewayReadinessTest {
  protected:
   ReadinessKnownIssueTest() : GatewayReadinessTest(/*gateway_count=*/3, /*failure_domain_count=*/7) {}
@@ -263,16 +301,8 @@ TEST_P(ReadinessKnownIssueTest, UnreadyWithoutControllersEtcdAndMostDomainsAltho
   }
 }
 
-TEST_P(ReadinessKnownIssueTest, ReadyWithoutControllersAndOtherGatewaysAlthoughReadsFail) {
-  crash_nodes(controllers);
-  set_link_states({faulty}, gateways, LinkState::kDropping);
-  simulator.run_for(20s);
-  expect_complete_trip({.gateway = &get_gateway(/*is_owner=*/true)});
-  ASSERT_FALSE(run_task(client.get_object(trip, {}, {.gateway = faulty})).is_definite());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_unready_threads(*faulty), kThreadCount), "Which is: 0");
-}
-
 INSTANTIATE_TEST_SUITE_P(IsOwner, ReadinessKnownIssueTest, testing::Values(false));
+INSTANTIATE_TEST_SUITE_P(IsOwner, ManyOwnerReadinessTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(IsOwner, ManyDomainReadinessTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(IsOwner, GatewayReadinessTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(IsOwner, TwoGatewayReadinessTest, testing::Bool());
