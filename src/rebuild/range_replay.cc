@@ -58,6 +58,11 @@ class RangeReplay {
     ZS_CO_TRY(co_await load_checkpoint());
     ZS_CO_TRY(co_await replay_log());
     ZS_CO_TRY(check_index_segments_are_listed());
+    for (const auto& [segment_id, segment] : state_.get_segments())
+      add_checkpoint_segment(segment, state_.get_index().get_segment_usage(segment_id).record_count > 0);
+    for (const pb::ManifestReference& reference : range_.root.manifests()) {
+      for (const pb::Segment& segment : reference.segments()) add_checkpoint_segment(segment, /*is_needed=*/true);
+    }
     read_closed_buckets();
     const std::vector<const pb::Segment*> segments = list_primary_segments();
     for (const pb::Segment* segment : segments) {
@@ -207,6 +212,15 @@ class RangeReplay {
     return {};
   }
 
+  void add_checkpoint_segment(const pb::Segment& segment, bool is_needed) {
+    if (segment.kind() != pb::SEGMENT_KIND_CHECKPOINT) return;
+    if (!is_primary_range(range_.root, segment)) {
+      if (is_needed) range_.shared_checkpoint_ids.insert(segment.segment_id());
+    } else if (state_.get_segments().contains(segment.segment_id())) {
+      range_.primary_checkpoint_ids.insert(segment.segment_id());
+    }
+  }
+
   void add_drives(const pb::Segment& segment) {
     for (const pb::Replica& replica : segment.replicas()) {
       if (!is_deferred(replica) && !is_placeholder(replica))
@@ -313,6 +327,20 @@ void exclude_outdated_drives(const ClusterView& view, std::span<const RebuiltRan
   }
 }
 
+// A primary releases a shared segment once no installed checkpoint needs it, but an earlier checkpoint still may.
+Result<void> check_shared_segments_are_listed(std::span<const RebuiltRange> ranges) {
+  std::set<SegmentId> listed_ids;
+  for (const RebuiltRange& range : ranges) {
+    // A segment's primary precedes the other ranges.
+    listed_ids.insert(range.primary_checkpoint_ids.begin(), range.primary_checkpoint_ids.end());
+    for (const SegmentId segment_id : range.shared_checkpoint_ids) {
+      if (!listed_ids.contains(segment_id))
+        return make_error(ErrorCode::kNotFound, "a checkpoint needs the released segment_id={:016x}", segment_id);
+    }
+  }
+  return {};
+}
+
 // Unless `has_avoided_checkpoint` is null, it also rejects partly reset checkpoints, and then sets that flag.
 Task<Result<std::vector<RebuiltRange>>> select_and_replay(SegmentServices& services, ZoneInventory& inventory,
                                                           bool* has_avoided_checkpoint) {
@@ -345,6 +373,8 @@ Task<Result<std::vector<RebuiltRange>>> select_and_replay(SegmentServices& servi
     const Result<void> result = co_await run_concurrently(found.size(), replay_range);
     if (has_rejected_manifest) continue;
     ZS_CO_TRY(result);
+    if (has_avoided_checkpoint != nullptr && *has_avoided_checkpoint)
+      ZS_CO_TRY(check_shared_segments_are_listed(ranges));
     exclude_outdated_drives(services.view, ranges, inventory);
     co_return ranges;
   }

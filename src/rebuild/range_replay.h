@@ -19,6 +19,8 @@ struct RebuiltRange {
   std::set<uint64_t> outdated_drive_ids;      // Those that were read, and lack records that the checkpoint lists.
   // The most replicas of one committed tail record that were not found, and whose drives no segment table names.
   size_t missing_replica_count = 0;
+  std::set<SegmentId> primary_checkpoint_ids;  // The checkpoint segments that it lists as their primary.
+  std::set<SegmentId> shared_checkpoint_ids;   // Those of other primaries that hold its manifests or index blocks.
 };
 
 // Finds the ranges, then opens their checkpoints and replays their logs as the next owners will. It writes nothing.
