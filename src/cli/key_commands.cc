@@ -8,6 +8,8 @@
 #include "base/log.h"
 #include "cli/gateway_call.h"
 #include "cluster/admin_client.h"
+#include "runtime/task_scope.h"
+#include "s3/auth/key_loader.h"
 #include "s3/auth/key_recorder.h"
 #include "s3/auth/revocation_set.h"
 #include "s3/s3_request.h"
@@ -16,11 +18,32 @@
 namespace zonestore {
 namespace {
 
-Task<Result<KeyRegistry>> open_registry(NodeEnvironment environment, const Settings& settings) {
+// Returns the keys of the running gateways' configuration files, without their secrets.
+Task<std::vector<AccessKey>> list_gateway_keys(NodeEnvironment environment, const pb::ClusterStatus& status) {
+  std::vector<AccessKey> keys;
+  TaskScope scope;
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    if (node.role() != "gateway" || node.state() == "down") continue;
+    scope.spawn([&]() -> Task<> {
+      const auto reply = co_await call_rpc(environment.transport, node.address(), kCheckKeys, {}, kKeyCheckTimeout);
+      if (reply) {
+        keys.push_back({reply->message.configured_key_id(), ""});
+      } else {
+        log_warning("the configured key of gateway={} is unknown: {}", node.name(), reply.error().message);
+      }
+    });
+  }
+  co_await scope.join_tasks();
+  co_return keys;
+}
+
+Task<Result<KeyRegistry>> open_registry(NodeEnvironment environment, const Settings& settings,
+                                        bool includes_gateway_keys = false) {
   // etcd does not know the cluster secret, so a controller verifies it. A wrong one would derive wrong key secrets.
   AdminClient admin(environment);
-  ZS_CO_TRY(co_await admin.get_status());
+  ZS_CO_ASSIGN(const pb::ClusterStatus status, co_await admin.get_status());
   std::vector<AccessKey> configured_keys;
+  if (includes_gateway_keys) configured_keys = co_await list_gateway_keys(environment, status);
   if (!settings.access_key_id.empty()) configured_keys.push_back({settings.access_key_id, settings.secret_access_key});
   co_return KeyRegistry(environment.coordinator, settings.cluster_secret, std::move(configured_keys),
                         settings.previous_cluster_secret);
@@ -89,7 +112,7 @@ Task<Result<void>> add_access_key(NodeEnvironment environment, const Settings& s
 }
 
 Task<Result<void>> list_access_keys(NodeEnvironment environment, const Settings& settings) {
-  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
+  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings, /*includes_gateway_keys=*/true));
   // A gateway that has not been restarted lacks the new cluster secret.
   warn_on_error(co_await registry.encrypt_secrets());
   co_await compare_with_drives(environment);
@@ -115,7 +138,7 @@ Task<Result<void>> list_revocations(NodeEnvironment environment, const Settings&
 }
 
 Task<Result<void>> enable_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
-  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
+  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings, /*includes_gateway_keys=*/true));
   pb::SynchronizeKeysRequest request;
   request.set_needs_only_restore(true);
   ZS_CO_TRY(co_await synchronize_with_drives(
@@ -131,7 +154,10 @@ Task<Result<void>> enable_access_key(NodeEnvironment environment, const Settings
 }
 
 Task<Result<void>> remove_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
-  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
+  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings, /*includes_gateway_keys=*/true));
+  // After a rebuild, only the drives may know the key.
+  ZS_CO_ASSIGN(const bool is_known, co_await registry.is_known_key(access_key_id));
+  if (!is_known) co_await compare_with_drives(environment);
   // An earlier command may have removed the key from etcd only.
   ZS_CO_ASSIGN(const bool is_removed, co_await registry.is_revoked(access_key_id));
   if (!is_removed) ZS_CO_TRY(co_await registry.remove_key(access_key_id));

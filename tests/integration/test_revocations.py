@@ -12,7 +12,7 @@ import pytest
 import requests
 from support.operations import list_problem_codes
 from support.ports import reserve_port_block
-from support.process import run_daemon, wait_until
+from support.process import BINARY, run_command, run_daemon, wait_until
 from support.raw_http import RawClient, read_response
 from support.s3 import create_client, read_object
 
@@ -78,6 +78,30 @@ def test_many_revocations_survive_loss_of_etcd(cluster):
         wait_for_status_code(cluster, key, 200)
     assert get_status_code(cluster, revoked) == 403
     assert len(cluster.run_command("credential", "list-revoked").splitlines()) == count + 1
+
+
+def test_key_of_only_the_gateways_files_is_listed_and_removed(cluster, tmp_path):
+    old_key, new_key = cluster.credentials, cluster.run_json_command("key", "add")
+    config = (cluster.directory / "config" / "gateway-0.toml").read_text()
+    for name, value in old_key.items():
+        config = config.replace(value, new_key[name])
+    config_path = tmp_path / "admin.toml"
+    config_path.touch(0o600)
+    config_path.write_text(config)
+    listed_ids = run_command(BINARY, "key", "list", "--config", config_path).split()
+    assert listed_ids == sorted(key["access_key_id"] for key in (old_key, new_key))
+    run_command(BINARY, "key", "remove", old_key["access_key_id"], "--config", config_path)
+    wait_for_status_code(cluster, old_key, 403)
+
+
+def test_key_that_a_rebuild_has_disabled_can_be_removed(cluster):
+    key_id = cluster.run_json_command("key", "add")["access_key_id"]
+    cluster.stop()
+    cluster.start(empty_etcd=True)
+    cluster.run_command("rebuild")
+    cluster.run_command("key", "remove", key_id)
+    with pytest.raises(AssertionError, match="was removed, which is final"):
+        cluster.run_command("key", "enable", key_id)
 
 
 def test_snapshot_that_lacks_only_a_key_removal_halts_the_cluster(cluster, tmp_path):

@@ -7,7 +7,6 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kKeyCheckInterval = 1s;
-constexpr Duration kKeyCheckTimeout = 2s;
 constexpr int kChecksPerListing = 10;
 // A gateway's start is not a problem.
 constexpr int kMinStaleCheckCount = 3;

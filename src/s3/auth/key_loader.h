@@ -11,8 +11,9 @@
 
 namespace zonestore {
 
-// Returns KeyLoader::get_stale_reason(). A gateway's first thread answers it.
+// Returns KeyLoader::get_stale_reason() and the id of the configured key. A gateway's first thread answers it.
 inline constexpr RpcMethod<pb::CheckKeysRequest, pb::CheckKeysResponse> kCheckKeys{402, RpcLane::kBulk};
+inline constexpr Duration kKeyCheckTimeout = 2s;
 
 // Keeps a KeyCache up to date. While the coordinator is unreachable, the cache keeps its contents.
 //

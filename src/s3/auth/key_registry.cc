@@ -173,7 +173,12 @@ Task<Result<void>> KeyRegistry::remove_key(std::string access_key_id) {
   const auto check_removable = [&]() -> Task<Result<void>> {
     ZS_CO_ASSIGN(const KeySet keys, co_await read_keys());
     if (!keys.secrets.contains(access_key_id) && !keys.undecryptable_ids.contains(access_key_id)) {
-      co_return make_error(ErrorCode::kNotFound, "access_key_id={} is not a valid access key", access_key_id);
+      ZS_CO_ASSIGN(const bool is_disabled, co_await is_known_key(access_key_id));
+      if (is_disabled) co_return {};
+      co_return make_error(
+          ErrorCode::kNotFound,
+          "access_key_id={} is unknown; for the key of a gateway that is down, pass its file as --config",
+          access_key_id);
     }
     if (keys.secrets.size() > keys.secrets.count(access_key_id)) co_return {};
     co_return make_error(ErrorCode::kInvalidArgument, "access_key_id={} is the only access key; add another first",

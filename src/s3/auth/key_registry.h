@@ -59,13 +59,13 @@ class KeyRegistry {
   // Makes a configured or added key valid after a rebuild, with every derived credential that is not revoked.
   // Errors: kInvalidArgument for a malformed id or a removed key.
   Task<Result<void>> enable_key(std::string access_key_id);
-  // Invalidates a configured or added key, and all credentials derived from it.
+  // Invalidates a configured or added key, also a disabled one, and all credentials derived from it.
   // Errors: kNotFound; kInvalidArgument for the only valid key.
   Task<Result<void>> remove_key(std::string access_key_id);
   // Invalidates one set of scoped credentials.
   // Errors: kInvalidArgument if issue_credentials() cannot have returned `access_key_id`.
   Task<Result<void>> revoke_credentials(std::string access_key_id);
-  // Returns whether the key is configured here or has a stored secret. A key of another gateway's file has neither.
+  // Returns whether the key is among `configured_keys` or has a stored secret.
   Task<Result<bool>> is_known_key(std::string access_key_id);
   Task<Result<bool>> is_revoked(std::string id);
   // Encrypts every key's secret under each cluster secret.
