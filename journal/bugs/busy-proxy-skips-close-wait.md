@@ -10,6 +10,33 @@
 
 **Cost.** A mutation that is presigned, or whose client's or gateway's clock is wrong, now waits 0.3 s whenever it comes through a proxy or on a connection that was idle for 0.5 s.
 
-**What remains.** Behind a proxy, or on a new connection, a client's clock that is ahead by the delay, within 1.1 s, hides that delay. The request is then identical to a timely one, so only a wait of 0.3 s in every PUT and DELETE could cover it. That was not built.
+**Test.** `test_delayed_mutation_waits_for_its_close_after_any_earlier_request`.
 
-**Tests.** `test_delayed_mutation_waits_for_its_close_after_any_earlier_request`. `test_delay_that_a_fast_client_clock_hides_causes_a_wait_for_the_close` is the expected failure.
+## A client's clock that is ahead
+
+A clock that is ahead by the delay, within 1.1 s, hid that delay, because the request is then identical to a timely one.
+
+**Fix.** Signatures permit 15 minutes of skew, so such a request can undo only a change of the last 15 minutes. Unless its connection is direct and busy, the gateway marks a mutation whose close it has not awaited.
+The owner refuses a marked PUT, copy, completion, DELETE, or change of tags or the hold, if the key changed that recently. The gateway then waits 0.3 s, checks the connection, and sends it again.
+The index dates writes and the deletions of trips. The owner keeps the times of other deletions, and of changes of tags and holds, in 16,384 slots by a hash of the key.
+
+| Rejected option | Reason |
+| --- | --- |
+| Wait in every PUT and DELETE | It also delays every upload to a new key, and every deletion of an old object |
+| Wait at the owner | It would hold the key's lock, and so delay appends |
+| Exempt requests with `If-Match` | A later write can have the same ETag |
+| A tombstone for every deleted key | Tombstones already [keep a full cluster full](tombstones-keep-cluster-full.md) |
+| A new owner assumes that every key has just changed | All PUTs through a proxy would wait for 15 minutes after each failover, move or split |
+
+**Cost.** Through a proxy, or on a new or idle connection, those requests take 0.3 s longer, and the last piece of the body is forwarded twice. So do those of a key that shares a slot, which after tens of thousands of deletions in one range is nearly every key.
+A DeleteObjects waits once, and appends never. The slots take 128 KiB for each range. These are the medians of three alternating runs on a loaded machine, with four clients that PUT 4 KiB to Zipf-distributed keys through HAProxy and verify each by a GET:
+
+| PUT, ms | Before | After |
+| --- | --- | --- |
+| 124 of a new key | 4.5, 3.9, 4.0 | 2.2, 2.6, 2.2 |
+| 36 overwrites | 5.1, 3.4, 4.7 | 303.1, 303.5, 302.8 |
+
+**What remains.** A range's new owner starts with empty slots. If that happens during the hidden delay, the request can still recreate a deleted object that was no trip, or undo a change of tags or the hold. It cannot replace later bytes.
+
+**Tests.** `test_delay_that_a_fast_client_clock_hides_causes_a_wait_for_the_close` used to demand the wait for a DELETE of a missing key, which undoes nothing. It now demands it after a change, and also the refusal after a close.
+`test_appends_and_new_keys_do_not_wait_for_the_close` limits the cost. `test_put_waits_for_its_close_after_a_deletion_at_an_earlier_owner` is the expected failure.

@@ -26,7 +26,8 @@ enum class ErrorCode : uint8_t {
   kUnavailable,
   kOverloaded,
   kNotOwner,
-  kConflict,  // A compare-and-swap found another revision.
+  kConflict,         // A compare-and-swap found another revision.
+  kRecentlyChanged,  // See MutationGuard::may_be_abandoned().
 
   // The request may have executed, or may execute later.
   kTimeout = 30,

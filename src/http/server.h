@@ -33,6 +33,8 @@ class HttpExchange : public HttpBodyReader {
   // Returns whether the request may have spent so long in the network that its client has timed out. `apparent_age` is
   // the time since the request's own timestamp, which is in whole seconds on the client's clock.
   virtual bool detect_transit_delay(Duration apparent_age) = 0;
+  // After detect_transit_delay() has returned false: whether a client's clock that is ahead may hide such a delay.
+  virtual bool may_hide_transit_delay() const { return false; }
   // Exempts the connection from `evicts_unauthenticated_connections`.
   virtual void mark_authenticated() {}
   // Closes the connection without a response when the handler returns. Requires: no response has started.

@@ -44,6 +44,7 @@ class ServerExchange final : public HttpExchange {
   TimePoint get_arrival_time() const override { return connection_.request_arrival_time; }
   bool is_abandoned() const override;
   bool detect_transit_delay(Duration apparent_age) override;
+  bool may_hide_transit_delay() const override { return may_hide_transit_delay_; }
   void mark_authenticated() override { connection_.eviction_hook.unlink(); }
   void abort_exchange() override { is_aborted_ = true; }
   ReadyOrTask<Result<BufferChain>> read_body() override;
@@ -76,6 +77,7 @@ class ServerExchange final : public HttpExchange {
   MessageReader& reader_;
   const HttpHead request_;
   const bool is_backlogged_ = context_.backlog_probe.observe_request();
+  bool may_hide_transit_delay_ = false;
   bool has_started_reading_ = false;
   bool is_continue_expected_ = false;
   bool keep_alive_ = false;

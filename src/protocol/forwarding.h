@@ -18,10 +18,11 @@ struct RequestStamp {
   Result<void> decode(const Buffer& header);
 
   uint64_t incarnation = 0;  // Of the sender.
-  // To version 0.2.0, the next two fields are one sequence.
-  uint32_t sequence = 0;          // 0 unless it is a mutation that a client can observe.
-  uint32_t extrapolation_us = 0;  // Of such a mutation: `owner_clock` exceeds the owner's latest reading by less.
-  ClockReading owner_clock;       // The sender last checked the client no earlier than this.
+  // To version 0.2.0, the next three fields are one sequence.
+  uint32_t sequence = 0;               // 0 unless it is a mutation that a client can observe.
+  uint32_t extrapolation_us : 31 = 0;  // Of such a mutation: `owner_clock` exceeds the owner's latest reading by less.
+  uint32_t may_be_abandoned : 1 = 0;   // See MutationGuard.
+  ClockReading owner_clock;            // The sender last checked the client no earlier than this.
 };
 
 struct ResponseStamp {

@@ -62,6 +62,7 @@ class MutationPlanner {
     if (has_held_trip_) append_stamp_ = current_ ? current_->append_stamp : state_.deleted_append_stamp;
     const int64_t changed_ms = current_ ? current_->modified_ms : state_.deleted_ms.value_or(0);
     widened_stamp_ = widen_append_stamp(append_stamp_, std::chrono::milliseconds(now_ms_ - changed_ms));
+    plan_.previous_change_ms = std::max(changed_ms, uncommitted_modified_ms_);
     committed_state_ = state_;
     if (uncommitted_version_ != 0) {
       state_.object.emplace().version = uncommitted_version_;

@@ -50,6 +50,8 @@ class RequestExecutor {
   Task<Result<void>> wait_for_key_and_confirmation(RangeOperation& operation);
   // Returns the key's last pipelined PUT if it has not committed, or else null.
   const PipelinedPut* find_uncommitted_put(const RangeOperation& operation) const;
+  // Also records the time of a change that the index does not date. Errors: kRecentlyChanged.
+  Result<void> check_recent_change(const RangeOperation& operation, const MutationPlan& plan);
   // Removes the records of a refused replay, and those that a retry can do without.
   void revise_write_plan(RangeOperation& operation, MutationPlan& plan);
   // Passes the read barrier, unless `status` is an error that says nothing about the range's objects.
@@ -84,6 +86,8 @@ class RequestExecutor {
   std::map<uint64_t, uint64_t> min_settings_versions_;  // Of expirations, by bucket id.
   // By a hash of the key: no mutation has joined its queue later, here or at an earlier owner.
   std::vector<TimePoint> queue_times_;
+  // By a hash of the key: the Unix time of the last deletion, or change of tags or the hold, by a client of this owner.
+  std::vector<int64_t> undated_change_times_ms_;
   Semaphore key_listing_lock_{1};
   Semaphore part_listing_lock_{1};
   TimePoint next_part_listing_time_;

@@ -9,7 +9,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
-from support.faults import kill_nodes, pause_nodes, wait_until_healthy
+from support.faults import kill_nodes, pause_nodes, start_nodes, wait_until_healthy
 from support.operations import SMALL_SHAPE, connect_client
 from support.process import wait_until
 from support.proxy import run_proxy, start_proxy
@@ -263,12 +263,64 @@ def test_request_whose_close_a_relay_withholds_does_not_execute(cluster, s3):
         raise LateMutationError("the delayed DELETE removed the later object")
 
 
-@pytest.mark.xfail(strict=True, raises=LateMutationError, reason="journal/bugs/busy-proxy-skips-close-wait.md")
-def test_delay_that_a_fast_client_clock_hides_causes_a_wait_for_the_close(cluster):
+TAGS = b"<Tagging><TagSet><Tag><Key>state</Key><Value>old</Value></Tag></TagSet></Tagging>"
+PUT_REQUEST = ("PUT", "", {}, b"body")
+DELETE_REQUEST = ("DELETE", "", {}, b"")
+
+
+def measure_request_seconds(client, key, request):
+    method, query, headers, body = request
+    start_time = time.monotonic()
+    assert client.send_request(method, f"/{BUCKET}/{key}{query}", headers, body).status in (200, 204)
+    return time.monotonic() - start_time
+
+
+@pytest.mark.parametrize(
+    ("later_request", "delayed_request"),
+    [
+        (PUT_REQUEST, DELETE_REQUEST),
+        (PUT_REQUEST, PUT_REQUEST),
+        (DELETE_REQUEST, PUT_REQUEST),
+        (("PUT", "", {"x-amz-write-offset-bytes": "0"}, b"chunk"), DELETE_REQUEST),
+        (PUT_REQUEST, ("PUT", "?tagging", {}, TAGS)),
+    ],
+)
+def test_delay_that_a_fast_client_clock_hides_causes_a_wait_for_the_close(cluster, later_request, delayed_request):
     """A request that is as late as its client's clock is ahead has the current time as its signing time."""
-    client = RawClient(cluster.endpoints[0], cluster.credentials)
-    for _ in range(20):
+    method, query, headers, body = delayed_request
+    for index, endpoint in enumerate(cluster.endpoints):
+        client = RawClient(endpoint, cluster.credentials)
+        measure_request_seconds(client, f"open-{index}", later_request)
+        assert measure_request_seconds(client, f"open-{index}", delayed_request) > MIN_CLOSE_WAIT_S
+
+        measure_request_seconds(client, f"closed-{index}", later_request)
+        target = f"/{BUCKET}/closed-{index}{query}"
         start_time = time.monotonic()
-        assert client.send_request("DELETE", f"/{BUCKET}/key").status == 204
-        if time.monotonic() - start_time < MIN_CLOSE_WAIT_S:
-            raise LateMutationError("the DELETE executed without a wait")
+        with client.start_request(method, target, headers | {"Content-Length": str(len(body))}) as connection:
+            connection.sendall(body)
+            time.sleep(MIN_CLOSE_WAIT_S / 4)
+            connection.shutdown(socket.SHUT_WR)
+            is_close_late = time.monotonic() - start_time > MIN_CLOSE_WAIT_S
+            assert read_response(connection).status == 503 or is_close_late
+
+
+def test_appends_and_new_keys_do_not_wait_for_the_close(cluster):
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    puts = [(str(index), PUT_REQUEST) for index in range(20)]
+    appends = [("trip", ("PUT", "", {"x-amz-write-offset-bytes": str(index)}, b"x")) for index in range(20)]
+    for requests in puts, appends:
+        durations = [measure_request_seconds(client, key, request) for key, request in requests]
+        assert min(durations[1:]) < MIN_CLOSE_WAIT_S
+
+
+@pytest.mark.xfail(strict=True, raises=LateMutationError, reason="journal/bugs/busy-proxy-skips-close-wait.md")
+def test_put_waits_for_its_close_after_a_deletion_at_an_earlier_owner(cluster):
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    keys = [str(index) for index in range(20)]
+    for key in keys:
+        measure_request_seconds(client, key, DELETE_REQUEST)
+    kill_nodes(cluster, ["gateway-0", "gateway-1"])
+    start_nodes(cluster, ["gateway-0", "gateway-1"])
+    wait_until(lambda: client.send_request("PUT", f"/{BUCKET}/other").status == 200, "the range has a new owner")
+    if any(measure_request_seconds(client, key, PUT_REQUEST) < MIN_CLOSE_WAIT_S for key in keys):
+        raise LateMutationError("the PUT executed without a wait")
