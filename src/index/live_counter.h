@@ -27,6 +27,7 @@ class LiveCounter {
   SegmentUsage get_usage(SegmentId segment_id) const { return usage_.get_usage(segment_id); }
   bool contains_chunk(RecordLocation location) const { return usage_.contains_record(location); }
   uint64_t get_object_count() const { return object_count_; }
+  uint64_t get_chunk_count() const { return chunk_count_; }
   uint64_t get_entry_count() const { return object_count_ + bucket_count_ + chunk_count_; }
 
  private:

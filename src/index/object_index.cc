@@ -185,6 +185,8 @@ void ObjectIndex::drop_stream(std::string_view key, StreamId id) {
   implementation_->memtable->put_value(tombstone, {.type = ValueType::kStreamTombstone});
 }
 
+uint64_t ObjectIndex::get_live_chunk_count() const { return implementation_->live.get_chunk_count(); }
+
 Task<Result<void>> ObjectIndex::load_missing_blocks() {
   ZS_PROBE("index.blocks_loaded_on_demand");
   return implementation_->store.load_blocks(std::exchange(implementation_->missing.blocks, {}),

@@ -128,6 +128,8 @@ class ObjectIndex {
   // Removes the stream's chunks, links and upload entry; for stream 0, those of every stream of the version. Nothing is
   // added to a dropped stream afterwards.
   void drop_stream(std::string_view key, StreamId id);
+  // The chunks that get_segment_usage() counts so far. drop_stream() takes time for each one that it removes.
+  uint64_t get_live_chunk_count() const;
 
   // Lookups are synchronous. One that needs a block that is not in memory fails with kUnavailable: await
   // load_missing_blocks() with no suspension in between, then repeat the lookup. Blocks are never evicted.

@@ -17,6 +17,9 @@ struct RangeConfig {
   // The longest time that a request waits for others to share its round. 0 disables the wait.
   Duration max_round_interval = 5ms;
 
+  // The log yields between commits once they have dropped this many chunks, which takes about 4 ms.
+  uint64_t dropped_chunks_per_yield = 131'072;
+
   // The log moves to a standby segment after this long without progress, or longer while rounds are slow.
   Duration min_hedge_delay = 25ms;
 

@@ -142,6 +142,7 @@ class RangeLog {
 
   bool is_accepting_ = false;
   bool is_stopped_ = false;
+  bool has_deferred_commits_ = false;  // send_rounds() must call commit_durable_prefix() again.
   uint64_t committed_lsn_ = 0;
   uint64_t reported_lsn_ = 0;  // The highest that a record reports as committed.
   uint64_t last_key_lsn_ = 0;  // Of the last record with a key.

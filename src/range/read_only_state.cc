@@ -42,7 +42,8 @@ Task<Result<uint64_t>> ReadOnlyState::find_freeing_lsn(pb::RangeRoot root, std::
   bool is_referenced = has_reference();
   for (size_t index = committed_count; index < tail.size(); ++index) {
     state_.apply_record(tail[index].record, tail[index].location);
-    if ((index + 1) % kRecoveredRecordsPerStep == 0) co_await runtime_.yield();
+    if ((index + 1) % kRecoveredRecordsPerStep == 0 || tail[index].record.drop_streams_size() > 0)
+      co_await runtime_.yield();
     if (tail[index].record.continues()) continue;
     if (std::exchange(is_referenced, has_reference())) freeing_lsn = root.checkpoint_lsn() + index + 1;
   }

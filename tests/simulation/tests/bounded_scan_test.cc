@@ -125,5 +125,33 @@ TEST_F(BoundedScanTest, ListingContinuesAfterManyAbortedUploads) {
   EXPECT_EQ(run_task(client.list_multipart_uploads(kMainBucket))->entries.size(), 3);
 }
 
+struct LargeDeletionTest : ScenarioTest {
+  static constexpr uint64_t kChunksPerTrip = 10;
+
+  LargeDeletionTest()
+      : ScenarioTest({.gateway_count = 1, .gateway{.range{.dropped_chunks_per_yield = 2 * kChunksPerTrip}}}) {}
+};
+
+TEST_F(LargeDeletionTest, LogYieldsBetweenTheDeletionsOfOneRound) {
+  std::map<TimePoint, int> deletion_counts;
+  std::vector<Task<Result<void>>> deletions;
+  while (deletions.size() < 30) {
+    const ObjectName name{kMainBucket, fmt::format("trip-{}", deletions.size())};
+    for (uint64_t offset = 0; offset < kChunksPerTrip; ++offset) {
+      const Request append{
+          .kind = RequestKind::kAppend, .body = make_body(client.allocate_id(), 1), .append_offset = offset};
+      ASSERT_EQ(run_task(client.execute_request(name, append)).outcome, Outcome::kSucceeded);
+    }
+    deletions.push_back(cluster.call_gateway<void>([&, name](GatewayThread thread) -> Task<Result<void>> {
+      ZS_CO_TRY(co_await thread.service.delete_object(name, {}));
+      ++deletion_counts[thread.runtime.get_time()];
+      co_return {};
+    }));
+  }
+  for (const Result<void>& result : run_task(when_all(std::move(deletions)))) ASSERT_TRUE(result);
+  EXPECT_THAT(deletion_counts, testing::Each(testing::Pair(testing::_, testing::Le(2))));
+  EXPECT_LT(deletion_counts.rbegin()->first - deletion_counts.begin()->first, 100ms);
+}
+
 }  // namespace
 }  // namespace zonestore::simulation
