@@ -16,6 +16,13 @@ Task<> Election::win_election() {
   for (;; co_await environment_.runtime.sleep_for(config_.renewal_interval)) {
     const auto entry = co_await environment_.coordinator.read_key(kLeaderKey);
     if (!entry) continue;
+    if (entry->revision < record_revision_) {
+      const auto revision = co_await environment_.coordinator.commit_transaction({.writes = {{key, address}}});
+      if (!revision) continue;
+      co_await halt_if_regressed(highest_revision_, *revision);
+      // The lost etcd's revision would halt the rebuilt cluster at this controller's next term.
+      highest_revision_ = *revision;
+    }
     observe_revision(entry->revision);
     const bool is_unchanged = std::exchange(record_revision_, entry->revision) == entry->revision;
     unchanged_time = is_unchanged ? unchanged_time + config_.renewal_interval : Duration();
@@ -108,14 +115,17 @@ Task<Result<void>> Election::write_record(bool starts_term) {
   ZS_CO_ASSIGN(record_revision_, revision);
   if (starts_term) term_revision_ = record_revision_;
   observe_revision(record_revision_);
-  if (record_revision_ <= earlier_revision) {
-    ZS_PROBE("controller.revision_regressed");
-    std::string reason = fmt::format("etcd went back from revision={} to revision={}: it was restored or replaced",
-                                     earlier_revision, record_revision_);
-    log_error("halting the cluster: {}", reason);
-    co_await write_key(kHaltKey, std::move(reason));
-  }
+  co_await halt_if_regressed(earlier_revision, record_revision_);
   co_return {};
+}
+
+Task<> Election::halt_if_regressed(int64_t earlier_revision, int64_t written_revision) {
+  if (written_revision > earlier_revision) co_return;
+  ZS_PROBE("controller.revision_regressed");
+  std::string reason = fmt::format("etcd went back from revision={} to revision={}: it was restored or replaced",
+                                   earlier_revision, written_revision);
+  log_error("halting the cluster: {}", reason);
+  co_await write_key(kHaltKey, std::move(reason));
 }
 
 Task<> Election::write_key(std::string key, std::string value) {

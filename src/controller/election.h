@@ -43,6 +43,7 @@ class Election {
   bool is_own_term(const CoordinatorEntry& entry) const;
   Task<bool> has_term_ended(pb::LeaderRecord leader, Duration unchanged_time);
   Task<Result<void>> write_record(bool starts_term = false);
+  Task<> halt_if_regressed(int64_t earlier_revision, int64_t written_revision);
   Task<> write_key(std::string key, std::string value);
 
   NodeEnvironment environment_;

@@ -101,6 +101,27 @@ TEST_F(ElectionTest, HaltsWhenEtcdIsRestoredFromSnapshot) {
   EXPECT_THAT(get_problem_codes(), testing::Contains("halted"));
 }
 
+TEST_F(ElectionTest, StandbyThatRunsThroughARebuildTakesOver) {
+  start_cluster({.gateway_count = 1, .target_count = 3, .range_count = 1});
+  const CoordinatorState snapshot = coordinator_.get_state();
+  start_controller("controller-1");
+  runtime_.run_for(60s);
+  for (const char* name : {"controller-0", "gateway-0", "target-0", "target-1", "target-2"}) kill_node(name);
+  coordinator_.get_state() = snapshot;
+  start_controller("controller-0");
+  for (const char* name : {"target-0", "target-1", "target-2"}) start_target(name);
+  start_gateway("gateway-0");
+  runtime_.run_for(3s);
+  coordinator_.get_state().entries.erase(kHaltKey);  // The last step of a rebuild.
+  runtime_.run_for(5s);
+
+  kill_node("controller-0");
+  runtime_.run_for(10s);
+  EXPECT_EQ(coordinator_.get_entry(kHaltKey).value, "");
+  ASSERT_EQ(coordinator_.get_entry(std::string(kControllerKeyPrefix) + "controller-1").value, "controller-1");
+  EXPECT_EQ(get_status().controller_name(), "controller-1");
+}
+
 TEST_F(ElectionTest, DoesNotCreateClusterInErasedEtcd) {
   start_cluster({});
   coordinator_.get_state() = {};
