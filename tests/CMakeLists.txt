@@ -13,6 +13,7 @@ foreach(module IN LISTS modules)
   add_test(NAME ${module}_test COMMAND ${module}_test)
 endforeach()
 target_link_libraries(target_test PRIVATE zonestore_controller)
+target_link_libraries(controller_test PRIVATE zonestore_rebuild)
 
 add_executable(file_drive_power_loss_test audit/file_drive_power_loss_test.cc)
 target_link_libraries(file_drive_power_loss_test PRIVATE zonestore_drive zonestore_test_support)

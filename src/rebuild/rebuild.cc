@@ -171,7 +171,8 @@ class RebuildAttempt {
     while (true) {
       Result<DriveSurvey> survey = co_await survey_drives(environment_, report_.cluster_id);
       const TimePoint now = environment_.runtime.get_time();
-      if (!survey && now >= mount_deadline) co_return std::unexpected(survey.error());
+      if (!survey && (now >= mount_deadline || has_error(survey, ErrorCode::kInvalidArgument)))
+        co_return std::unexpected(survey.error());
       if (survey && (has_all_targets(*survey) || now >= target_deadline_)) {
         survey_ = *std::move(survey);
         co_return {};
