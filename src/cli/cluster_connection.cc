@@ -31,8 +31,10 @@ Result<ClusterConnection> ClusterConnection::create(EventLoop& loop, const Setti
   if (encrypts_rpcs || std::ranges::any_of(settings.etcd_endpoints, is_https)) {
     ZS_ASSIGN(connection.tls_, TlsContext::create(make_cluster_tls_options(settings, node)));
   }
+  const auto etcd_identity = std::make_shared<EtcdIdentity>();
   ZS_ASSIGN(connection.coordinator_,
-            EtcdCoordinator::create(loop, {.endpoints = settings.etcd_endpoints, .tls = connection.tls_}));
+            EtcdCoordinator::create(
+                loop, {.endpoints = settings.etcd_endpoints, .tls = connection.tls_, .identity = etcd_identity}));
   const bool is_node = !node.listen.empty();  // Only nodes block SIGPIPE.
   ZS_ASSIGN(connection.transport_,
             TcpTransport::create(loop, {.listen_address = node.listen,
@@ -40,6 +42,7 @@ Result<ClusterConnection> ClusterConnection::create(EventLoop& loop, const Setti
                                         .cluster_secret = settings.cluster_secret,
                                         .previous_cluster_secret = settings.previous_cluster_secret,
                                         .tls = encrypts_rpcs ? connection.tls_ : nullptr,
+                                        .etcd_identity = etcd_identity,
                                         .connection_thread_count = connection_thread_count,
                                         .use_zero_copy = is_node}));
   return connection;

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/etcd_member_identity.h"
+#include "cluster/node_id.h"
 #include "protocol/keys.h"
 
 namespace zonestore {
@@ -14,7 +15,9 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr const char* kMemberListPath = "/v3/cluster/member/list";
 constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kMinIdentityRefreshInterval = 250ms;
 constexpr size_t kMaxQuotedBodySize = 200;
 // All roots of a large cluster have megabytes, which would exceed the attempt timeout and stall the caller's thread.
 constexpr int kMaxPageEntryCount = 32;
@@ -106,6 +109,17 @@ bool applies_at_most_once(const CoordinatorTransaction& transaction) {
            return comparison.revision != 0 &&
                   std::ranges::count(transaction.writes, comparison.key, &CoordinatorTransaction::Write::key) > 0;
          });
+}
+
+// Hashes only what a snapshot does not restore. etcd derives its cluster id from the first members' peer URLs, which
+// a single member need not own: it may have the default URL, or keep the id by --force-new-cluster.
+Result<uint64_t> compute_etcd_id(const std::string& member_list_body) {
+  std::string identity = parse_etcd_cluster_id(member_list_body);
+  if (identity.empty()) return make_error(ErrorCode::kUnavailable, "etcd's member list has no cluster_id");
+  const Json response = parse_json(member_list_body);
+  if (const Json& members = get_field(response, "members"); members.size() == 1)
+    identity += get_field(members.front(), "name").dump() + get_field(members.front(), "clientURLs").dump();
+  return (uint64_t{1} << 32) | compute_node_id(identity);
 }
 
 }  // namespace
@@ -216,7 +230,25 @@ Task<Result<int64_t>> EtcdCoordinator::commit_transaction(CoordinatorTransaction
   co_return make_error(ErrorCode::kConflict, "a comparison of the etcd transaction failed at revision={}", revision);
 }
 
+// Errors: kUnavailable.
+Task<Result<void>> EtcdCoordinator::load_identity() {
+  const Result<Reply> reply = co_await call_any_member({kMemberListPath, "{}", options_.attempt_timeout});
+  if (!reply) co_return make_error(ErrorCode::kUnavailable, "{}", reply.error().message);
+  ZS_CO_ASSIGN(options_.identity->etcd_id, compute_etcd_id(reply->body));
+  if (scope_.empty()) scope_.spawn(refresh_identity());
+  co_return {};
+}
+
+Task<> EtcdCoordinator::refresh_identity() {
+  while (true) {
+    co_await loop_.sleep_for(kMinIdentityRefreshInterval);
+    if (options_.identity->needs_refresh.exchange(false)) std::ignore = co_await load_identity();
+  }
+}
+
 Task<Result<EtcdCoordinator::Reply>> EtcdCoordinator::call_any_member(Call call) {
+  if (options_.identity && options_.identity->etcd_id == EtcdIdentity::kUnknownId && call.path != kMemberListPath)
+    ZS_CO_TRY(co_await load_identity());
   const TimePoint deadline = loop_.get_time() + options_.call_timeout;
   const Semaphore::Permit permit = co_await call_slots_.acquire();
   HttpClientRequest request{.method = "POST", .target = call.path, .body = Buffer::copy_from(call.body)};

@@ -7,6 +7,8 @@
 #include "cluster/coordinator.h"
 #include "cluster/etcd_bucket_cache.h"
 #include "http/client.h"
+#include "rpc/etcd_identity.h"
+#include "runtime/task_scope.h"
 
 namespace zonestore {
 
@@ -15,6 +17,7 @@ struct EtcdOptions {
   std::shared_ptr<TlsContext> tls;     // Required for https endpoints.
   Duration attempt_timeout = 1s;       // After it, a call moves to the next member.
   Duration call_timeout = 5s;
+  std::shared_ptr<EtcdIdentity> identity;  // Optional. Its id is known before any call succeeds.
 };
 
 // The response to one range request.
@@ -79,6 +82,8 @@ class EtcdCoordinator final : public Coordinator {
   Task<Result<EtcdPage>> read_page(std::string start, std::string end, int64_t revision);
   // A large page, which does not delay etcd's writes.
   Task<Result<EtcdPage>> read_unlogged_page(EtcdPageRequest page_request);
+  Task<Result<void>> load_identity();
+  Task<> refresh_identity();
   Task<Result<Reply>> call_any_member(Call call);
   Task<Result<void>> verify_member(size_t member_index, Duration timeout);
   Task<Result<std::string>> call_member(size_t member_index, HttpClientRequest request);
@@ -89,6 +94,7 @@ class EtcdCoordinator final : public Coordinator {
   size_t current_member_index_ = 0;
   Semaphore call_slots_{kMaxConcurrentCalls};
   EtcdBucketCache bucket_cache_{*this};
+  TaskScope scope_;
 };
 
 }  // namespace zonestore

@@ -58,18 +58,40 @@ Task<Result<void>> send_frame(Stream& stream, Frame frame) {
   return stream.write_all(batch.take_bytes(), kWriteTimeout);
 }
 
-Task<Result<void>> send_message(Stream& stream, std::string_view message) {
-  return send_frame(stream, {.type = FrameType::kHandshake, .message = {.header = Buffer::copy_from(message)}});
+uint64_t get_etcd_id(const TcpTransportOptions& options) {
+  return options.etcd_identity ? options.etcd_identity->etcd_id.load() : EtcdIdentity::kAbsentId;
 }
 
-Task<Result<std::string>> receive_message(Stream& stream, FrameDecoder& decoder, size_t size, TimePoint deadline) {
+Result<void> check_etcd_ids(const TcpTransportOptions& options, uint64_t own_id, uint64_t peer_id) {
+  if (own_id == EtcdIdentity::kAbsentId || peer_id == EtcdIdentity::kAbsentId) return {};
+  if (own_id == EtcdIdentity::kUnknownId || peer_id == EtcdIdentity::kUnknownId) {
+    return make_error(ErrorCode::kUnavailable, "{} has not reached etcd since it started",
+                      own_id == EtcdIdentity::kUnknownId ? "this process" : "the peer");
+  }
+  if (own_id == peer_id) return {};
+  options.etcd_identity->needs_refresh = true;
+  return make_error(ErrorCode::kPermissionDenied, "the peer uses another etcd (etcd_id={:016x}, expected {:016x})",
+                    peer_id, own_id);
+}
+
+struct HandshakeMessage {
+  std::string bytes;
+  uint64_t etcd_id = 0;
+};
+
+Task<Result<void>> send_message(Stream& stream, std::string_view message, uint64_t etcd_id) {
+  return send_frame(
+      stream, {.type = FrameType::kHandshake, .call_id = etcd_id, .message = {.header = Buffer::copy_from(message)}});
+}
+
+Task<Result<HandshakeMessage>> receive_message(Stream& stream, FrameDecoder& decoder, size_t size, TimePoint deadline) {
   ZS_CO_ASSIGN(std::optional<Frame> frame, decoder.take_frame(kMaxHandshakeMessageBytes));
   while (!frame) {
     ZS_CO_TRY(decoder.add_input(co_await stream.read_some(deadline)));
     ZS_CO_ASSIGN(frame, decoder.take_frame(kMaxHandshakeMessageBytes));
   }
   if (frame->type == FrameType::kHandshake && frame->message.header.size() == size)
-    co_return std::string(frame->message.header.view());
+    co_return HandshakeMessage{std::string(frame->message.header.view()), frame->call_id};
   ZS_CO_TRY(parse_reply_frame(*std::move(frame)));
   co_return make_error(ErrorCode::kPermissionDenied, "expected a handshake message of size={}", size);
 }
@@ -78,26 +100,31 @@ Task<Result<std::string>> receive_message(Stream& stream, FrameDecoder& decoder,
 
 Task<Result<void>> authenticate_as_client(Stream& stream, FrameDecoder& decoder, const TcpTransportOptions& options,
                                           TimePoint deadline) {
-  ZS_CO_ASSIGN(const std::string server_nonce, co_await receive_message(stream, decoder, kNonceBytes, deadline));
+  ZS_CO_ASSIGN(const auto challenge, co_await receive_message(stream, decoder, kNonceBytes, deadline));
   const std::string client_nonce = generate_nonce();
-  const std::string nonces = server_nonce + client_nonce;
+  const std::string nonces = challenge.bytes + client_nonce;
+  const uint64_t etcd_id = get_etcd_id(options);
   std::string response = client_nonce;
   for (const std::string_view secret : list_secrets(options)) response += compute_proof(secret, "client", nonces);
-  ZS_CO_TRY(co_await send_message(stream, std::move(response)));
-  ZS_CO_ASSIGN(const std::string proof, co_await receive_message(stream, decoder, kProofBytes, deadline));
-  ZS_CO_TRY(find_proven_secret(proof, list_secrets(options), "server", nonces));
-  co_return {};
+  ZS_CO_TRY(co_await send_message(stream, std::move(response), etcd_id));
+  ZS_CO_ASSIGN(const auto proof, co_await receive_message(stream, decoder, kProofBytes, deadline));
+  ZS_CO_TRY(find_proven_secret(proof.bytes, list_secrets(options), "server", nonces));
+  co_return check_etcd_ids(options, etcd_id, proof.etcd_id);
 }
 
 Task<Result<void>> authenticate_as_server(Stream& stream, FrameDecoder& decoder, const TcpTransportOptions& options,
                                           TimePoint deadline) {
   const std::string server_nonce = generate_nonce();
-  ZS_CO_TRY(co_await send_message(stream, server_nonce));
+  const uint64_t etcd_id = get_etcd_id(options);
+  ZS_CO_TRY(co_await send_message(stream, server_nonce, etcd_id));
   ZS_CO_ASSIGN(const auto response,
                co_await receive_message(stream, decoder, kNonceBytes + (kSecretCount * kProofBytes), deadline));
-  const std::string nonces = server_nonce + response.substr(0, kNonceBytes);
-  const auto secret = find_proven_secret(response.substr(kNonceBytes), list_secrets(options), "client", nonces);
-  if (secret) co_return co_await send_message(stream, compute_proof(*secret, "server", nonces));
+  const std::string nonces = server_nonce + response.bytes.substr(0, kNonceBytes);
+  const auto secret = find_proven_secret(response.bytes.substr(kNonceBytes), list_secrets(options), "client", nonces);
+  if (secret) {
+    ZS_CO_TRY(co_await send_message(stream, compute_proof(*secret, "server", nonces), etcd_id));
+    co_return check_etcd_ids(options, etcd_id, response.etcd_id);
+  }
   ZS_CO_TRY(co_await send_frame(stream, make_reply_frame(0, std::unexpected(secret.error()))));
   co_return std::unexpected(secret.error());
 }

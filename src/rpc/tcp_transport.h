@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "rpc/etcd_identity.h"
 #include "rpc/transport.h"
 #include "runtime/event_loop.h"
 #include "runtime/tls.h"
@@ -20,6 +21,8 @@ struct TcpTransportOptions {
   std::string previous_cluster_secret;
   // If set, encrypts connections in both directions. Every node must agree.
   std::shared_ptr<TlsContext> tls;
+  // If set, connections to and from peers that use another etcd fail.
+  std::shared_ptr<EtcdIdentity> etcd_identity;
 
   // Covers name resolution, TCP, TLS and authentication.
   Duration connect_timeout = 3s;

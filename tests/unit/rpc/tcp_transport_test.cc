@@ -235,6 +235,25 @@ TEST_F(TransportTest, RejectsEmptyAndWrongSecret) {
   EXPECT_EQ(request_count, 0);
 }
 
+TEST_F(TransportTest, RejectsPeerThatUsesAnotherEtcd) {
+  constexpr uint64_t kEtcdId = 100;
+  const auto server_identity = options.etcd_identity = std::make_shared<EtcdIdentity>();
+  server_identity->etcd_id = kEtcdId;
+  start_server();
+  options.etcd_identity = std::make_shared<EtcdIdentity>();
+  const auto send_with_etcd_id = [&](uint64_t etcd_id) {
+    client.reset();
+    options.etcd_identity->etcd_id = etcd_id;
+    return send_request("");
+  };
+  EXPECT_THAT(await_error(send_with_etcd_id(EtcdIdentity::kUnknownId)).message, testing::HasSubstr("not reached etcd"));
+  EXPECT_THAT(await_error(send_with_etcd_id(kEtcdId + 1)).message, testing::HasSubstr("another etcd"));
+  await_value(send_with_etcd_id(EtcdIdentity::kAbsentId));
+  await_value(send_with_etcd_id(kEtcdId));
+  EXPECT_EQ(request_count, 2);
+  EXPECT_TRUE(server_identity->needs_refresh && options.etcd_identity->needs_refresh);
+}
+
 TEST_F(TransportTest, RejectsServerWithWrongProof) {
   address = start_listener();
   spawn_failing_call(ErrorCode::kUnreachable, send_request("confidential"));

@@ -1,0 +1,30 @@
+# A rebuild that is rehearsed from a snapshot halts the live cluster, and can delete its objects
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** A snapshot was restored into a separate etcd, on the same network and with the same `cluster_secret`. `rebuild --halt` there sealed the live
+targets, the live nodes followed the rehearsal's controller, and the live cluster halted in 22 of 24 runs. A DELETE that was sent to the rehearsal's gateway
+deleted a live object in 2 of 16.
+
+**Cause.** A snapshot has the cluster id and the address of every node. Only the secret decided which processes could call each other.
+
+**Options.**
+
+| Option | Outcome |
+| --- | --- |
+| `rebuild` writes a nonce, which the controller or each target reads back | Not built. Controllers and gateways that start on the snapshot reach the live nodes without any rebuild |
+| Nodes follow only the controllers that their own etcd lists | Not built. The snapshot lists the live ones, its routes name the live gateways, and a failover would need etcd |
+| The handshake compares etcd's cluster id | Not sufficient. etcd derives it from the peer URLs, and a single member can be restored with the original's |
+| The same, plus the name and client URLs of a single member | Chosen. It covers every RPC, in both directions |
+
+**Fix.** Each process reads etcd's member list before its first other request, and keeps the hash. The handshake carries it in a field that 0.2.0 ignores, and
+fails if the two differ. A connection therefore needs no request to etcd. After a mismatch both ends read the list again, at most four times a second, so nodes
+that run through a real restore still reach each other and halt.
+
+**Cost.** One request to etcd per thread at its start. A process that has never reached etcd accepts no connection. When etcd is restored with another id, or
+changes between one member and several, a running node refuses new processes for about 250 ms.
+
+**Limits.** Versions before 0.3.0 send no id, and are accepted so that a rolling upgrade works: a rehearsal still reaches such live nodes. Two etcd clusters with
+the same names, token and advertised URLs, such as two single members that both advertise `localhost`, cannot be told apart.
+
+**Tests.** `test_rehearsal.py`, of which three tests failed before the fix, and `TransportTest.RejectsPeerThatUsesAnotherEtcd`.

@@ -1,0 +1,103 @@
+"""A snapshot of etcd names the live nodes, which must ignore whatever runs on a separate restore of it."""
+
+import contextlib
+import re
+import signal
+
+import pytest
+from support.cluster import Cluster
+from support.faults import list_names, wait_until_healthy
+from support.operations import connect_client, list_problem_codes
+from support.ports import is_listening, reserve_port_block
+from support.process import BINARY, run_command, run_daemon, wait_until
+from support.s3 import list_keys, read_object
+from support.stored_cluster import BUCKET
+
+SHAPE = {"gateways": 1, "targets": 3, "drives": 1, "drive_size": "32MiB", "zone_size": "512KiB"}
+
+
+@contextlib.contextmanager
+def restore_etcd(cluster, snapshot_path, advertised_peer_address):
+    """Runs etcd from `snapshot_path` on the ports of the member of `cluster`."""
+    member = cluster.get_node("etcd-0")
+    peer_url = f"http://{advertised_peer_address}"
+    flags = [f"--data-dir={snapshot_path}.etcd", "--name=etcd-0", f"--initial-cluster=etcd-0={peer_url}"]
+    flags.append(f"--initial-advertise-peer-urls={peer_url}")
+    run_command("etcdctl", "snapshot", "restore", snapshot_path, *flags)
+    flags += [f"--{kind}-client-urls={member['client_url']}" for kind in ("listen", "advertise")]
+    flags.append(f"--listen-peer-urls=http://{member['address']}")
+    with run_daemon(snapshot_path.with_suffix(".log"), "etcd", *flags):
+        wait_until(lambda: is_listening(int(member["client_url"].rpartition(":")[2])), "etcd listens")
+        yield
+
+
+def copy_cluster(cluster, directory, base_port):
+    """Returns a stopped copy with the same names and secret, on other ports."""
+    run_command("cp", "--archive", cluster.directory, directory)
+    for path in [directory / "cluster.json", *directory.rglob("*.toml")]:
+        text = re.sub(r'"pid": \d+', '"pid": 0', path.read_text().replace(str(cluster.directory), str(directory)))
+        offset = base_port - cluster.base_port
+        path.write_text(re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda port, offset=offset: str(int(port[0]) + offset), text))
+    return Cluster(directory, base_port)
+
+
+@pytest.fixture
+def live(start_cluster, tmp_path):
+    cluster = start_cluster(**SHAPE)
+    client = connect_client(cluster)
+    client.create_bucket(Bucket=BUCKET)
+    client.put_object(Bucket=BUCKET, Key="object", Body=b"live")
+    url = cluster.get_node("etcd-0")["client_url"]
+    run_command("etcdctl", f"--endpoints={url}", "snapshot", "save", tmp_path / "snapshot")
+    return cluster
+
+
+@contextlib.contextmanager
+def run_rehearsal(live, tmp_path, names, *, keeps_peer_url=False):
+    """Starts copies of the nodes with `names`, and checks at the end that `live` was not affected."""
+    with reserve_port_block() as base_port, contextlib.ExitStack() as stack:
+        rehearsal = copy_cluster(live, tmp_path / "rehearsal", base_port)
+        stack.callback(rehearsal.delete_data)
+        peer_address = (live if keeps_peer_url else rehearsal).get_node("etcd-0")["address"]
+        stack.enter_context(restore_etcd(rehearsal, tmp_path / "snapshot", peer_address))
+        for name in names:
+            command = [BINARY, live.get_node(name)["role"], "--config", rehearsal.directory / f"config/{name}.toml"]
+            stack.enter_context(run_daemon(tmp_path / f"{name}.log", *command))
+        yield rehearsal
+    assert "halted" not in list_problem_codes(live)
+    wait_until_healthy(live)
+    assert read_object(connect_client(live), BUCKET, "object") == b"live"
+
+
+@pytest.mark.parametrize("keeps_peer_url", [False, True])
+def test_rehearsal_uses_only_its_own_nodes(live, tmp_path, keeps_peer_url):
+    """With `keeps_peer_url`, both etcd clusters have the same cluster id."""
+    names = [name for name in list_names(live) if name != "etcd-0"]
+    with run_rehearsal(live, tmp_path, names, keeps_peer_url=keeps_peer_url) as rehearsal:
+        rehearsal.run_command("rebuild", "--halt")
+        rehearsal.run_command("key", "enable", live.credentials["access_key_id"])
+        client = connect_client(rehearsal)
+
+        def try_delete_object():
+            with contextlib.suppress(client.exceptions.ClientError):
+                return client.delete_object(Bucket=BUCKET, Key="object")
+
+        wait_until(try_delete_object, "the rehearsal accepts the key")
+        assert list_keys(client, BUCKET) == []
+
+
+def test_rebuild_refuses_the_controller_that_a_snapshot_names(live, tmp_path):
+    with run_rehearsal(live, tmp_path, []) as rehearsal:
+        command = [BINARY, "rebuild", "--halt", "--ignore-missing-targets", "--dir", rehearsal.directory]
+        log_path = tmp_path / "rebuild.log"
+        with run_daemon(log_path, *command) as process:
+            wait_until(lambda: "another etcd" in log_path.read_text() or process.poll() is not None, "an attempt ends")
+        assert "the peer uses another etcd" in log_path.read_text()
+
+
+def test_running_nodes_follow_a_restore_with_another_etcd_cluster_id(live, tmp_path):
+    live.signal_node("etcd-0", signal.SIGKILL)
+    with restore_etcd(
+        live, tmp_path / "snapshot", live.get_node("etcd-0")["address"].replace("127.0.0.1", "127.0.0.2")
+    ):
+        assert live.get_status()["controller_name"] == "controller-0"
