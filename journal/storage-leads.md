@@ -25,7 +25,7 @@ These suspicions came from reading the code, or from single observations of inde
 | A removed target counts toward `--targets` | A scenario | [Fixed](bugs/rebuild-with-outdated-count.md): it still counts, but the drives name the missing one |
 | A removed target is logged as omitted by a rebuild | `RemovedTargetWithAnOldLogRejoinsOnlyWithAnEmptyDrive` | It is, if it was down during its removal and kept a log replica. No data is at risk, and its drive cannot show the removal, so it stays refused. The log and the runbook now name the case |
 | A target with a mistyped name cannot be removed | `MistypedNamesAreRemovable`, and real processes | Holds. `remove` succeeded 21 s after the stop, when the restart grace period had ended |
-| Targets that stop just after `init` count as incomplete in a rebuild | Real processes, once with a gateway and once without, stopped after 6 s | [Fixed for targets that awaited `init`](bugs/first-targets-count-as-incomplete.md) |
+| Targets that stop just after `init` count as incomplete in a rebuild | Real processes, once with a gateway and once without, stopped after 6 s | [Fixed](bugs/first-targets-count-as-incomplete.md) |
 | Removed targets return as withheld | A temporary scenario removed three targets in three domains, and started them with empty drives | One was withheld, as documented, and `admit` made the cluster healthy. That stays: their disks may only be unmounted, and new writes would then vanish with the mount |
 | A `remove` that times out says "no active controller" | A test with three controllers | [Fixed](bugs/remove-reports-no-controller.md) |
 | The remedy of empty drives is refused when little data is stored | A scenario | [Fixed](bugs/declare-lost-refuses-one-domain.md) |

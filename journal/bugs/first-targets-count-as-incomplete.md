@@ -13,6 +13,9 @@ Only `init` gives that state. A snapshot that is restored under the running targ
 **Rejected.** Exempting the second term, or an empty first list from `init`. After a restore of an early snapshot, both would take unmounted targets for complete ones.
 For that reason, one of the first targets that starts only after `init` has ended the first term still counts as incomplete until the first full replication, as any new, empty drive does.
 
+**Second fix.** The reproduction still failed in 1 of 3 runs, because it starts `init` together with the targets. The status was `ok` as soon as the controller had seen full replication, before the targets had stored that.
+A target now reports whether it lists an absent drive, and the status is `reports_pending` until none does. That also covers replaced drives, and delays `ok` by a heartbeat and a superblock write.
+
 **Wrong guess.** My first version tested the cluster id of the registration at the mount, but heartbeats update that value.
 
-**Tests.** `test_targets_that_awaited_init_are_complete`, and `ExpansionTest.UnmountedTargetsThatAwaitedInitAreIncompleteAfterARestore` for the refusal.
+**Tests.** `test_targets_that_awaited_init_are_complete`, `ExpansionTest.TargetWithANewDriveIsCompleteOnceTheClusterIsHealthy`, and `ExpansionTest.UnmountedTargetsThatAwaitedInitAreIncompleteAfterARestore` for the refusal.

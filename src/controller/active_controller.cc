@@ -225,6 +225,7 @@ void ActiveController::record_report(Member& member, const pb::HeartbeatRequest&
   // A waiting drive may replace another when it is mounted.
   if (is_first_report || std::ranges::count(node.drives, pb::DRIVE_STATE_WAITING, &pb::DriveReport::state) > 0)
     ++state_.target_start_count;
+  node.lacks_drives = request.report().lacks_drives();
   node.drives.assign(request.report().drives().begin(), request.report().drives().end());
   for (const pb::DriveReport& drive : node.drives) node.advance_watermark(drive);
   if (node.drive_watermarks.size() > node.drives.size() + kMaxAbsentWatermarkCount) {

@@ -94,6 +94,7 @@ struct NodeEntry {
   std::string failure_domain;  // Normalized. The record has the configured spelling.
   int64_t revision = 0;
   std::vector<pb::DriveReport> drives;                   // From the last report.
+  bool lacks_drives = false;                             // From the last report.
   std::map<uint64_t, pb::DriveReport> drive_watermarks;  // See NodeRecord.drives.
   bool has_unsaved_watermarks = false;
   Duration boot_time{};  // The uptime at which its current process first registered.

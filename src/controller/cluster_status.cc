@@ -92,6 +92,11 @@ class StatusBuilder {
       add_problem(Health::kDegraded, "reports_pending", "etcd has not yet recorded that a target has rejoined",
                   "Wait a few seconds.");
     }
+    const auto lacks_drives = [](const auto& node) { return node.second.lacks_drives; };
+    if (health_ == Health::kOk && std::ranges::any_of(state_.nodes, lacks_drives)) {
+      add_problem(Health::kDegraded, "reports_pending", "a target has not yet recorded that it needs no absent drive",
+                  "Wait a few seconds.");
+    }
     status_.set_health(std::array{"ok", "degraded", "unavailable"}.at(static_cast<size_t>(health_)));
     return std::move(status_);
   }

@@ -385,6 +385,19 @@ TEST_F(ExpansionTest, TargetThatJoinsWhileItRestartsIsComplete) {
   expect_complete_rebuild();
 }
 
+TEST_F(ExpansionTest, TargetWithANewDriveIsCompleteOnceTheClusterIsHealthy) {
+  start_nodes(new_targets);
+  destroy_target(*new_targets[0]);
+  simulator.run_for(5s);
+  new_targets[0]->process.start_process();
+  for (int count = 0; !run_task(admin.get_status()).value().problems().empty(); ++count) {
+    ASSERT_LT(count, 6000);
+    simulator.run_for(10ms);
+  }
+  lose_coordinator();
+  expect_complete_rebuild();
+}
+
 TEST_F(ExpansionTest, JoinedTargetsThatRestartUnmountedAreIncomplete) {
   const SimulatedMedia::Snapshot empty_image = new_targets[0]->drives.front().take_snapshot();
   begin_next_term();
