@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "gateway/bucket_client.h"
 #include "gateway/chunk_cache.h"
@@ -9,12 +10,16 @@
 
 namespace zonestore {
 
+// For the saved pages of all readers of one thread.
+inline constexpr uint64_t kSavedPageBudgetBytes = uint64_t{64} << 20;
+
 // What the readers of one thread share.
 struct ReadServices {
   Runtime& runtime;
   ReadWindow& window;
   ChunkCache& cache;
   Semaphore& read_ahead_bytes;
+  Semaphore& saved_page_bytes;
 };
 
 // Reads an object's chunks straight from the targets, and asks the owner only for their locations.
@@ -31,6 +36,8 @@ class ChunkReader final : public ObjectReader {
   uint64_t get_start_offset() const override { return start_offset_; }
   uint64_t get_end_offset() const override { return end_offset_; }
   Task<Result<BufferChain>> read_next() override;
+  // Saves all remaining locations, and renews the lease on their segments. See ReadLeases.
+  void retain_version() override;
 
  private:
   struct Batch {
@@ -42,6 +49,17 @@ class ChunkReader final : public ObjectReader {
     Result<void> outcome;
   };
 
+  struct SavedPage {
+    uint64_t end_offset = 0;
+    std::string serialized_page;  // A pb::ChunkPage, which is several times larger when it is parsed.
+    Semaphore::Permit memory;
+  };
+
+  void add_leased_segments(const pb::ChunkPage& page);
+  Task<> renew_lease();
+  Task<> save_pages(uint64_t offset);
+  bool restore_page(uint64_t offset);
+  Task<Result<pb::ChunkPage>> request_page(uint64_t offset);
   Task<Batch> read_next_batch();
   Task<> schedule_batches();
   Task<Result<void>> fetch_page(uint64_t offset);
@@ -65,7 +83,10 @@ class ChunkReader final : public ObjectReader {
   bool is_scheduling_ = false;
   Condition batch_ended_;
   Condition batch_returned_;
+  std::list<SavedPage> saved_pages_;       // By ascending offset.
+  std::set<uint64_t> leased_segment_ids_;  // Each renewal lists them, because the owner may have changed.
   TaskScope scope_;
+  TaskScope retention_scope_;  // Runs renew_lease() and save_pages(), which a failed batch must not cancel.
 };
 
 }  // namespace zonestore

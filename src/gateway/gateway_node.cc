@@ -37,8 +37,10 @@ struct GatewayNode::Components {
   SystemRecords system_records{environment, membership, ranges};
   ChunkCache chunk_cache{config.chunk_cache_bytes};
   Semaphore read_ahead_bytes{config.read_ahead_bytes};
+  Semaphore saved_page_bytes{kSavedPageBudgetBytes};
   ReadWindow read_window{runtime, reader};
-  GatewayService service{{runtime, read_window, chunk_cache, read_ahead_bytes}, membership, catalog, buckets, ranges};
+  GatewayService service{
+      {runtime, read_window, chunk_cache, read_ahead_bytes, saved_page_bytes}, membership, catalog, buckets, ranges};
 
   UtilizationMeter utilization{};
   std::optional<Result<void>> join_result{};

@@ -38,6 +38,9 @@ class ObjectReader {
   virtual uint64_t get_end_offset() const = 0;
   // Returns verified bytes, or an empty chain at the end. No target is read before the first call.
   virtual Task<Result<BufferChain>> read_next() = 0;
+  // Lets the read continue after an overwrite or a delete, as far as memory and free zones permit. Call it at most
+  // once, before read_next(). A copy must not: if it is part of a move, its success would delete the newer version.
+  virtual void retain_version() {}
   // A paced reader reads only one small batch ahead.
   void set_paced(bool is_paced) { is_paced_ = is_paced; }
 

@@ -20,7 +20,7 @@ Task<> SharedSegments::run() {
     co_await context_.scan_segments([&](const pb::Segment& segment) {
       if (!context_.range.is_primary(segment)) return;
       const std::optional<PeerUsage> peers = get_peer_usage(segment);
-      if (peers && !peers->is_referenced && peers->backing_replica_ids.empty()) return;
+      if (peers && !peers->is_referenced && !peers->has_read_lease && peers->backing_replica_ids.empty()) return;
       if (batches.empty() || batches.back().size() == kMaxPollSegmentCount) batches.emplace_back();
       batches.back().push_back(segment);
     });
@@ -85,6 +85,7 @@ Task<Result<std::string>> SharedSegments::poll_range(std::string key, std::vecto
     total.usage.record_count += usage.record_count();
     total.usage.payload_bytes += usage.payload_bytes();
     total.is_referenced |= usage.is_referenced();
+    total.has_read_lease |= usage.has_read_lease();
     std::ranges::copy(usage.backing_replica_ids(), std::back_inserter(total.backing_replica_ids));
     if (usage.has_outdated_replicas()) total.adopted_version.reset();
   }
@@ -108,6 +109,7 @@ pb::PollSegmentsResponse SharedSegments::answer_poll(const pb::PollSegmentsReque
     const SegmentId segment_id = segment.segment_id();
     auto& usage = *response.add_usages();
     usage.mutable_backing_replica_ids()->Add(backing_ids[segment_id].begin(), backing_ids[segment_id].end());
+    usage.set_has_read_lease(range.has_read_lease(segment_id));
     // A deposed owner from before the segment was written does not know the references to it.
     const bool is_deposed = range.get_root().epoch() <= segment.epoch();
     if (!is_deposed && !range.is_referenced(segment_id)) continue;

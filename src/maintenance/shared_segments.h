@@ -17,6 +17,7 @@ inline constexpr RpcMethod<pb::PollSegmentsRequest, pb::PollSegmentsResponse> kP
 struct PeerUsage {
   SegmentUsage usage;
   bool is_referenced = false;
+  bool has_read_lease = false;
   // Set if no range that refers to the segment lists replicas of a lower version.
   std::optional<uint32_t> adopted_version;
   std::vector<uint64_t> backing_replica_ids;  // See MaintenanceContext::list_backing_replicas().

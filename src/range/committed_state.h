@@ -6,6 +6,7 @@
 #include "format/log_record.h"
 #include "index/object_index.h"
 #include "protocol/keys.h"
+#include "range/read_leases.h"
 #include "range/segment_table.h"
 
 namespace zonestore {
@@ -42,6 +43,9 @@ class CommittedState {
     }
   }
 
+  // Not a result of records, and in no checkpoint.
+  ReadLeases& get_read_leases() { return read_leases_; }
+
   SegmentTable& get_segment_table() { return table_; }
   const std::map<SegmentId, pb::Segment>& get_segments() const { return table_.get_segments(); }
   Result<const pb::Segment*> find_segment(SegmentId segment_id) const { return table_.find_segment(segment_id); }
@@ -64,6 +68,7 @@ class CommittedState {
 
   ObjectIndex index_;
   SegmentTable table_;
+  ReadLeases read_leases_;
   std::map<uint64_t, uint64_t> closed_generations_;  // By bucket id.
 };
 

@@ -197,6 +197,7 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
   scope->spawn(parts_->verify_copies_while_blocked());
   parts_->checkpointer.request_checkpoint();
   parts_->replace_read_only_state(nullptr);
+  parts_->state.get_read_leases().start_grace_period(parts_->runtime.get_time());
   parts_->advance_phase(pb::RANGE_STATE_SERVING);
   log_info("range={:016x} serves epoch={} after {:.3f} s; replayed record_count={}", get_root().range_id(),
            get_root().epoch(), to_seconds(parts_->runtime.get_time() - parts_->start_time),
@@ -332,6 +333,10 @@ bool Range::is_in_root(SegmentId segment_id) const { return parts_->state.get_se
 bool Range::is_referenced(SegmentId segment_id) const {
   return parts_->state.is_referenced(segment_id) || parts_->allocator.is_pinned(segment_id) ||
          parts_->rebuild_guard.is_retained(segment_id);
+}
+
+bool Range::has_read_lease(SegmentId segment_id) {
+  return parts_->state.get_read_leases().is_leased(segment_id, parts_->runtime.get_time());
 }
 
 bool Range::has_index_backlog() const { return parts_->checkpointer.has_index_backlog(); }

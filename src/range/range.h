@@ -70,6 +70,8 @@ class Range {
   // it, or if usage is not yet exact.
   // For an entry of the table, or a segment of an earlier epoch, false is permanent unless the caller pins it again.
   bool is_referenced(SegmentId segment_id) const;
+  // Whether a running reader may have locations in the segment. See ReadLeases.
+  bool has_read_lease(SegmentId segment_id);
   // Stops writing to the segment and requests a checkpoint, after which neither the root nor the installed checkpoint
   // refers to it, except for index blocks that are still current (see ObjectIndex::request_block_relocation).
   void evict_segment(SegmentId segment_id);

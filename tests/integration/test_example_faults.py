@@ -1,49 +1,19 @@
 """The examples under concurrent appends and failing gateways."""
 
-import contextlib
 import io
 import random
 import socket
-import socketserver
 import subprocess
 import sys
-import threading
-from urllib.parse import urlsplit
 
 import pytest
 from support.process import REPOSITORY_ROOT, run_command
-from support.s3 import KIB, MIB, append_object, make_client_environment, read_object
+from support.relay import run_relay
+from support.s3 import MIB, append_object, make_client_environment, read_object
 
 KEY = "trip"
 UPLOADER = [sys.executable, REPOSITORY_ROOT / "examples/vehicle_uploader.py"]
 READER = [sys.executable, REPOSITORY_ROOT / "examples/trip_reader.py"]
-
-
-def forward_bytes(source, destination, should_forward):
-    with contextlib.suppress(OSError):
-        while (data := source.recv(64 * KIB)) and should_forward(data):
-            destination.sendall(data)
-        destination.shutdown(socket.SHUT_RDWR)
-
-
-@contextlib.contextmanager
-def run_relay(endpoint, on_request=bool, on_response=bool):
-    """Yields the URL of a relay to `endpoint`. A callback gets each buffer first, and returns False to disconnect."""
-    gateway = urlsplit(endpoint)
-
-    class RelayHandler(socketserver.BaseRequestHandler):
-        def handle(self):
-            with socket.create_connection((gateway.hostname, gateway.port)) as upstream:
-                threading.Thread(target=forward_bytes, args=(self.request, upstream, on_request), daemon=True).start()
-                forward_bytes(upstream, self.request, on_response)
-
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), RelayHandler) as server:
-        server.daemon_threads = True
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_address[1]}"
-        finally:
-            server.shutdown()
 
 
 def run_interrupted_uploader(cluster, bucket, recording, method, action):

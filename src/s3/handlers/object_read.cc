@@ -132,6 +132,7 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
 
 Task<Result<void>> stream_object(S3Request& request, ObjectReader& reader, ResponseHead head) {
   ZS_CO_TRY(request.ticket.reserve_body(head.content_length));
+  reader.retain_version();
   uint64_t offset = 0;
   do {
     const bool is_paced = !request.ticket.try_admit_read_ahead(offset, head.content_length);

@@ -1,0 +1,48 @@
+# An overwrite aborted a download, and clients then joined two objects (partly open)
+
+**Found by** an independent tester (a model) of the S3 clients. A trip of 100 MiB was replaced while `s3cmd get` or `rclone cat` read it. 8 of 8
+downloads had the old beginning and the new end, and exited with 0.
+
+**Cause.** The reader asked the owner for each page of 512 locations when it needed it, and closed the connection if the version was gone.
+Both clients then resume with `Range` and without `If-Match`. S3's user guide, as others quote it, says that a GET during a PUT gets "either the
+old data or the new data, but never partial or corrupt data". S3 itself was not tested.
+
+**Options.**
+
+| Option | Assessment |
+| --- | --- |
+| Only fetch all locations early | Insufficient: GC's scan, once per second, resets a segment without live chunks |
+| Keep deleted versions in the index while they are read | Survives a failover, but needs log records for readers, and lets a slow reader withhold space from a full cluster |
+| Read only from the early locations | Saves requests, but every long download would meet locations that GC or repair has outdated |
+| Fetch all locations before the first byte | 60 sequential requests for 2 GB, each of which queues under overload |
+| Refuse an open-ended range without `If-Match` | Breaks valid requests |
+
+**Fix.** A GET saves its remaining pages in the background, and uses them only once the owner says that the version is gone. They take about 15 bytes per chunk
+and 100 per segment and page, by calculation 0.5 to 4 MB for a trip of 2 GB. The limits are 8 MiB per GET and 64 MiB per gateway thread.
+
+The owner keeps a lease in memory on the segments that it has listed for a version. The GET renews it every 2 s, and it
+expires after 10 s. GC postpones the release of a dead segment with a lease, until the space pressure is half of that at which writes slow down.
+No answer depends on the lease: replica ids are never reused, and each chunk's CRC and hash of key, version and offset are verified.
+
+The first version kept the lease only at the owner that had listed the segments. Its tests passed, but the tester's script still joined 1 of 6 downloads,
+because the new cluster split its range during the first. Now a renewal lists the segments, a new owner counts all segments as leased for 10 s, and the poll of a
+shared segment reports the other ranges' leases. Older gateways ignore both new fields.
+
+A copy still fails if its source is replaced. If it succeeded, a move would then delete the newer version.
+
+**Cost.** Each page after the first is requested twice. A deleted object's zones can stay in use until 10 s after its last read, and any dead segment until 10 s after its range has changed owners.
+Throughput was not measured.
+
+## What remains
+
+The two clients still join two objects if the connection closes for any reason and the key was replaced. They name no version, so no server can prevent that.
+The gateway closes a GET of a replaced or deleted version in these cases:
+
+- GC needs space, and resets one of its segments, or evacuates one that holds other objects too, which no lease delays. Repair, a drain or rebalancing can move the saved replicas too.
+- The lease ends, and GC then resets a segment: the bucket is deleted, no renewal arrives for 10 s, or the owner changes and the version has over 4,096 segments.
+- The version ends before the pages are saved, within one round trip to the owner per 512 chunks.
+- The pages exceed a memory limit: from about 35 GB in 64 KB chunks, or 4 GB if each chunk is in another segment.
+
+**Tests.** `test_get_continues_after_an_overwrite`, `test_zones_of_a_deleted_object_are_reset_only_after_its_get`,
+`test_get_of_a_deleted_object_continues_after_a_failover` and `ReadLeasesTest`. Expected to fail:
+`test_get_of_a_deleted_object_continues_although_writes_need_its_zones` and `test_resumed_download_has_one_version`.

@@ -1,0 +1,48 @@
+#include "range/read_leases.h"
+
+#include <numeric>
+
+#include "range/object_queries.h"
+
+namespace zonestore {
+
+bool is_single_batch(const pb::ChunkPage& page, uint64_t end_offset) {
+  const uint64_t page_bytes = std::accumulate(page.lengths().begin(), page.lengths().end(), uint64_t{0});
+  return page_bytes <= kSingleBatchBytes && page.first_offset() + page_bytes >= end_offset;
+}
+
+void ReadLeases::record_read(const pb::ReadOperation& read, const pb::RangeResponse& response, TimePoint now) {
+  remove_expired_leases(now);
+  const bool needs_lease = !response.chunks().lengths().empty() &&
+                           !is_single_batch(response.chunks(), clamp_read_range(read, response.object().size()).second);
+  const uint64_t version = needs_lease ? response.object().version() : read.version();
+  auto entry = leases_by_version_.find(version);
+  if (entry == leases_by_version_.end()) {
+    if (!needs_lease && read.leased_segment_ids().empty()) return;
+    entry = leases_by_version_.emplace(version, leases_.insert(leases_.end(), Lease{.version = version})).first;
+  }
+  leases_.splice(leases_.end(), leases_, entry->second);
+  Lease& lease = leases_.back();
+  lease.expiry_time = now + kReadLeaseDuration;
+  const auto add_segment = [&](SegmentId segment_id) {
+    if (lease.segment_ids.insert(segment_id).second) ++lease_counts_[segment_id];
+  };
+  for (const SegmentId segment_id : read.leased_segment_ids()) add_segment(segment_id);
+  for (const pb::Segment& segment : response.chunks().segments()) add_segment(segment.segment_id());
+}
+
+bool ReadLeases::is_leased(SegmentId segment_id, TimePoint now) {
+  remove_expired_leases(now);
+  return now < grace_end_time_ || lease_counts_.contains(segment_id);
+}
+
+void ReadLeases::remove_expired_leases(TimePoint now) {
+  for (; !leases_.empty() && leases_.front().expiry_time <= now; leases_.pop_front()) {
+    for (const SegmentId segment_id : leases_.front().segment_ids) {
+      if (--lease_counts_[segment_id] == 0) lease_counts_.erase(segment_id);
+    }
+    leases_by_version_.erase(leases_.front().version);
+  }
+}
+
+}  // namespace zonestore
