@@ -29,6 +29,8 @@ class IsolationMonitor {
   // Ends the delay before a round of probes, which keeps a brief overload of the controller from causing any.
   void record_late_request() { late_request_.notify_all(); }
   bool is_isolated() const { return is_isolated_; }
+  // Returns one target from each of a few failure domains.
+  std::vector<TargetInfo> sample_targets();
 
  private:
   struct ProbeRound {
@@ -40,7 +42,6 @@ class IsolationMonitor {
   Task<> monitor_connectivity();
   Task<bool> check_connectivity();
   Task<bool> is_partitioned_from_owners(std::string target_address);
-  std::vector<TargetInfo> sample_targets();
   Task<ProbeRound> probe_targets(std::span<const TargetInfo> targets);
   void set_isolated(bool is_isolated);
 

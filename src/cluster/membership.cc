@@ -28,6 +28,9 @@ Membership::Membership(NodeEnvironment environment, MembershipConfig config)
       locator_(environment),
       peer_monitor_(environment, [this] { schedule_early_heartbeat(kMaxUrgentHeartbeatDelay); }),
       isolation_monitor_(environment, map_, config_.role, compute_node_id(config_.name)),
+      large_packet_monitor_(
+          environment, [this] { return isolation_monitor_.sample_targets(); },
+          [this] { schedule_early_heartbeat(kMaxUrgentHeartbeatDelay); }),
       map_relay_(environment.transport) {
   environment_.runtime.reference_time.require_reading();
 }
@@ -49,6 +52,10 @@ void Membership::register_handlers(RpcDispatcher& dispatcher) {
   dispatcher.register_handler(kProbePeers, [this](pb::ProbePeersRequest request) {
     return probe_peers(environment_.transport, std::move(request));
   });
+  dispatcher.register_handler(
+      kEchoPayload, [](const pb::ProbeNodeRequest&, BufferChain payload) -> Result<WithPayload<pb::ProbeNodeResponse>> {
+        return WithPayload<pb::ProbeNodeResponse>{{}, std::move(payload)};
+      });
   dispatcher.register_handler(kUpdateMap, [this](pb::UpdateMapRequest request) -> Task<Result<pb::UpdateMapResponse>> {
     if (request.cluster_id() == identity_.cluster_id) handle_map_update(request);
     map_relay_.forward_update(std::move(request));
@@ -205,9 +212,12 @@ pb::HeartbeatRequest Membership::make_heartbeat() {
   request.set_round_trip_us(std::min(std::exchange(round_trip_time_, {}), kHeartbeatTimeout) / 1us);
   *request.mutable_map_version() = map_.get_version();
   for (const auto& address : peer_monitor_.get_unresponsive_addresses()) request.add_unresponsive_addresses(address);
+  for (const auto& address : large_packet_monitor_.get_unresponsive_addresses())
+    request.add_unresponsive_addresses(address);
   if (last_heartbeat_time_ >= next_report_time_) {
     next_report_time_ = last_heartbeat_time_ + kMinReportInterval;
     *request.mutable_report() = make_report_();
+    for (const auto& address : request.report().late_owner_addresses()) large_packet_monitor_.suspect_peer(address);
     request.set_is_report_current(!request.report().has_topology_version() ||
                                   request.report().topology_version() == map_.get_topology_version());
   }
@@ -225,7 +235,13 @@ void Membership::apply_response(const pb::HeartbeatResponse& response) {
   locator_.set_retry_delay_extension(2 * interval_extension_);
   if (map_.apply_delta(response.map()) || halt_reason_ != response.halt_reason()) changed_.notify_all();
   halt_reason_ = response.halt_reason();
-  for (const std::string& address : response.suspect_addresses()) peer_monitor_.suspect_peer(address);
+  for (const std::string& address : response.suspect_addresses()) {
+    peer_monitor_.suspect_peer(address);
+    // A target's bulk lane may have a backlog of reads, so a late echo is no evidence against it.
+    const auto has_address = [&](const auto& entry) { return entry.second.address == address; };
+    if (config_.role == pb::NODE_ROLE_GATEWAY && std::ranges::none_of(map_.get_targets(), has_address))
+      large_packet_monitor_.suspect_peer(address);
+  }
   isolation_monitor_.record_response(response);
 
   pb::Directives directives = response.directives();

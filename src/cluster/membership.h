@@ -8,6 +8,7 @@
 #include "cluster/cluster_view.h"
 #include "cluster/controller_locator.h"
 #include "cluster/isolation_monitor.h"
+#include "cluster/large_packet_monitor.h"
 #include "cluster/map_relay.h"
 #include "cluster/node_environment.h"
 #include "cluster/peer_monitor.h"
@@ -132,6 +133,7 @@ class Membership final : public ClusterView {
   ControllerLocator locator_;
   PeerMonitor peer_monitor_;
   IsolationMonitor isolation_monitor_;
+  LargePacketMonitor large_packet_monitor_;
   MapRelay map_relay_;
   TaskScope early_heartbeat_scope_;
   TaskScope scope_;

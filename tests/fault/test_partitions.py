@@ -1,21 +1,26 @@
 """Network partitions under load. Clients reach every gateway, so an isolated one could give stale answers."""
 
+import contextlib
 import time
 
 import pytest
+from botocore.exceptions import ClientError
 from support.fault_scenario import run_scenario
 from support.faults import (
     find_active_controller,
     find_busiest_gateway,
     find_etcd_leader,
+    kill_nodes,
     list_names,
     wait_until_healthy,
     wait_until_ranges_leave,
 )
 from support.process import wait_until
+from support.s3 import KIB, create_client
 
 # Longer than the promised 10 s, so that a request that waits for the partition to heal fails the history check.
 PARTITION_DURATION_S = 12
+LARGE_PACKETS = "meta length > 1400"
 
 
 @pytest.fixture
@@ -37,6 +42,50 @@ def test_isolated_gateway(cluster, direction):
         with cluster.drop_packets(*sides, one_way=direction != "both"):
             time.sleep(PARTITION_DURATION_S)
             wait_until_ranges_leave(cluster, gateway)
+
+
+def create_forwarding_client(cluster):
+    """Creates the bucket `trips`. Returns its owner, and a client of another gateway that does not retry."""
+    client = create_client(cluster.endpoints[0], cluster.credentials)
+    client.create_bucket(Bucket="trips")
+    client.put_object(Bucket="trips", Key="trip", Body=b"")
+    owner = find_busiest_gateway(cluster)
+    index = next(index for index, name in enumerate(list_names(cluster, "gateway")) if name != owner)
+    return owner, create_client(cluster.endpoints[index], cluster.credentials, retries={"total_max_attempts": 1})
+
+
+def try_put_object(client):
+    with contextlib.suppress(ClientError):
+        return client.put_object(Bucket="trips", Key="trip", Body=bytes(64 * KIB))
+    return None
+
+
+@pytest.mark.parametrize("one_way", [False, True])
+def test_owner_whose_link_drops_large_packets(cluster, one_way):
+    """Without load, because a large write that the owner received directly would stall and reveal the fault."""
+    owner, client = create_forwarding_client(cluster)
+    with cluster.drop_packets(list_other_names(cluster, [owner]), [owner], one_way=one_way, condition=LARGE_PACKETS):
+        start_time = time.monotonic()
+        wait_until(lambda: try_put_object(client), "a PUT succeeds")
+        assert time.monotonic() - start_time < 10
+        assert [node["name"] for node in cluster.get_status()["nodes"] if node["state"] == "unreachable"] == [owner]
+
+
+class MissingFailoverError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=MissingFailoverError, reason="journal/bugs/controller-behind-mtu-black-hole.md")
+@pytest.mark.parametrize("coordinators", [3])
+def test_failover_while_controller_link_drops_large_packets(cluster):
+    owner, client = create_forwarding_client(cluster)
+    controller = find_active_controller(cluster)
+    with cluster.drop_packets(list_other_names(cluster, [controller]), [controller], condition=LARGE_PACKETS):
+        kill_nodes(cluster, [owner])
+        deadline = time.monotonic() + 10
+        while not try_put_object(client):
+            if time.monotonic() > deadline:
+                raise MissingFailoverError(f"no PUT succeeded within 10 s after the kill of owner={owner}")
 
 
 @pytest.mark.parametrize("role", ["target", "gateway", "controller", "etcd"])

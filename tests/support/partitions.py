@@ -40,7 +40,10 @@ class PartitionableCluster(Cluster):
         )
 
     @contextlib.contextmanager
-    def drop_packets(self, sources: list[str], destinations: list[str], *, one_way: bool = False) -> Iterator[None]:
+    def drop_packets(
+        self, sources: list[str], destinations: list[str], *, one_way: bool = False, condition: str = ""
+    ) -> Iterator[None]:
+        """`condition` is an nftables expression that selects the packets to drop."""
         listeners = re.findall(r":(\d+) .*pid=(\d+),", run_command("ss", "-Hltnp"))
         names = {node["pid"]: node["name"] for node in self.list_nodes()}
         links = set(itertools.product(sources, destinations))
@@ -52,7 +55,7 @@ class PartitionableCluster(Cluster):
                 rules.append(f"ct mark {self.get_group_id(source)} tcp dport {port}")
             if names.get(int(pid)) == source:
                 rules.append(f"ct mark {self.get_group_id(destination)} tcp sport {port}")
-        run_command("nft", ";".join(f"add rule inet faults drops {rule} counter drop" for rule in rules))
+        run_command("nft", ";".join(f"add rule inet faults drops {rule} {condition} counter drop" for rule in rules))
         try:
             yield
             counters = run_command("nft", "list chain inet faults drops")
