@@ -25,7 +25,15 @@ The existing vote then moves the ranges, the status has `gateway_unreachable`, a
 
 **Cost.** A gateway thread exchanges 10,000 bytes per second with each of at most 32 owners that are over 0.5 s late, on the bulk lane.
 
-**What remains.** A faulty gateway that owns no range stays ready, and clients must retry its large requests on another gateway. With two gateways, it caused no failover.
-A slow or lossy link that still delivers one echo in four is not reported. Under a heavier load, before this fix, the tester saw waits of 11 to 16 s at 0.1 to 1 MB/s and at 40% loss. That load was not repeated.
-
 **Tests.** `test_owner_whose_link_drops_large_packets` and `LargePacketMonitorTest`.
+
+## What remains
+
+A run of 200 s with pauses and slow, lossy and black-holed links had 83,109 requests and no wrong answer. It showed the first two cases.
+
+- With the fault on two of three gateways, the healthy one has no majority, and requests waited until it ended (16.5 s). `test_failover_while_links_of_most_gateways_drop_large_packets` is expected to fail.
+  A gateway whose echoes to the targets fail would have to lose its vote. That was not built, because a backlog of reads also delays those echoes.
+- When the fault ends, the faulty gateway's echoes to the targets succeed, so it may briefly vote against healthy owners. With two gateways, that could cause one unnecessary failover.
+- A faulty gateway that owns no range stays ready, and clients must retry its large requests on another gateway.
+- A slow or lossy link that delivers one echo in four is not reported. Before the fix, the tester saw waits of 11 to 16 s at 0.1 to 1 MB/s and at 40% loss, under a heavier load than the table's.
+  In the run above, no such fault lasted 10 s.

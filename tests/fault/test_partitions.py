@@ -75,6 +75,13 @@ class MissingFailoverError(AssertionError):
     pass
 
 
+def wait_for_failover(client):
+    deadline = time.monotonic() + 10
+    while not try_put_object(client):
+        if time.monotonic() > deadline:
+            raise MissingFailoverError("no PUT succeeded within timeout_s=10")
+
+
 @pytest.mark.xfail(strict=True, raises=MissingFailoverError, reason="journal/bugs/controller-behind-mtu-black-hole.md")
 @pytest.mark.parametrize("coordinators", [3])
 def test_failover_while_controller_link_drops_large_packets(cluster):
@@ -82,10 +89,16 @@ def test_failover_while_controller_link_drops_large_packets(cluster):
     controller = find_active_controller(cluster)
     with cluster.drop_packets(list_other_names(cluster, [controller]), [controller], condition=LARGE_PACKETS):
         kill_nodes(cluster, [owner])
-        deadline = time.monotonic() + 10
-        while not try_put_object(client):
-            if time.monotonic() > deadline:
-                raise MissingFailoverError(f"no PUT succeeded within 10 s after the kill of owner={owner}")
+        wait_for_failover(client)
+
+
+@pytest.mark.xfail(strict=True, raises=MissingFailoverError, reason="journal/bugs/owner-behind-mtu-black-hole.md")
+def test_failover_while_links_of_most_gateways_drop_large_packets(cluster):
+    _, client = create_forwarding_client(cluster)
+    gateways = list_names(cluster, "gateway")
+    del gateways[cluster.endpoints.index(client.meta.endpoint_url)]
+    with cluster.drop_packets(list_names(cluster), gateways, one_way=True, condition=LARGE_PACKETS):
+        wait_for_failover(client)
 
 
 @pytest.mark.parametrize("role", ["target", "gateway", "controller", "etcd"])
