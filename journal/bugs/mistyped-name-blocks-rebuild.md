@@ -11,6 +11,7 @@ A later rebuild with every drive present was refused even with `--declare-lost`,
 It does not count as a down target, which would block every removal for as long as it runs. A stale drive suffices for listing, because only a target that is up may erase one.
 
 **Rejected.** Reporting such a target as up or lost. The first makes safety depend on the placement, and the second gives the wrong remedy.
+That [was a mistake](unlisted-target-is-not-repaired.md): the map now reports it as lost, and only the status does not.
 
 **Cost.** A target that a rebuild omitted has foreign drives too, so the next rebuild knows it only if it runs or `--targets` counts it.
 

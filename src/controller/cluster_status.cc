@@ -250,7 +250,9 @@ class StatusBuilder {
 
   // Returns an empty string if every thread of the node is up.
   std::string get_failure_state(uint32_t node_id, const NodeEntry& node) const {
-    if (node.is_target() && get_target_state(state_, node_id) == pb::TARGET_STATE_LOST) return "lost";
+    if (node.is_target() && get_target_state(state_, node_id) == pb::TARGET_STATE_LOST &&
+        !(is_target_joining(state_, node_id) && has_only_unusable_drives(state_, node_id)))
+      return "lost";
     for (MemberId id{.node_id = node_id}; std::cmp_less(id.thread_index, node.record.addresses_size());
          ++id.thread_index) {
       const Member* member = find_value(state_.members, id);

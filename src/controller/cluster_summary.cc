@@ -84,8 +84,6 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
   std::map<std::string_view, std::vector<int64_t>> domain_times_ms;
   for (const auto& [node_id, node] : state.nodes) {
     if (!node.is_target()) continue;
-    // It has no replica, and would count as down for as long as it runs.
-    if (is_target_joining(state, node_id) && has_only_unusable_drives(state, node_id)) continue;
     const pb::TargetState target_state = get_target_state(state, node_id);
     summary.has_unknown_target |= target_state == pb::TARGET_STATE_UNKNOWN;
     summary.has_down_target |= target_state == pb::TARGET_STATE_DOWN;

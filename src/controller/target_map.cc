@@ -84,7 +84,9 @@ pb::TargetState get_target_state(const ClusterState& state, uint32_t target_id) 
   if (member.liveness == Liveness::kDown) {
     return has_exceeded_grace_period(state, member) ? pb::TARGET_STATE_LOST : pb::TARGET_STATE_DOWN;
   }
-  if (is_target_joining(state, target_id)) return pb::TARGET_STATE_DOWN;
+  // A controller of 0.2.0 may have let an unlisted target store replicas, whose repair must not await the join.
+  if (is_target_joining(state, target_id))
+    return has_only_unusable_drives(state, target_id) ? pb::TARGET_STATE_LOST : pb::TARGET_STATE_DOWN;
   if (member.report_count == 0) return pb::TARGET_STATE_UNKNOWN;
   return member.is_departing || member.is_partitioned ? pb::TARGET_STATE_DOWN : pb::TARGET_STATE_UP;
 }

@@ -107,6 +107,20 @@ TEST_F(TargetListTest, FirstListOmitsATargetThatStartsWithTheController) {
   EXPECT_EQ(get_node_state("spare"), "joining");
 }
 
+// A controller of 0.2.0 lets an unlisted target store replicas.
+TEST_F(TargetListTest, ReplicasOfAnUnlistedTargetAreLostOnceItsDrivesFail) {
+  start_cluster({});
+  enable_storing();
+  deliver_only_to({});
+  start_target("added", "added");
+  ASSERT_FALSE(wait_until_joined("added"));
+  const pb::Replica replica = make_replica("added");
+  for (pb::DriveReport& drive : *targets_.at("added")->report.mutable_drives()) drive.set_state(pb::DRIVE_STATE_FAILED);
+  runtime_.run_for(2s);
+  EXPECT_EQ(get_view().get_replica_state(replica), ReplicaState::kLost);
+  EXPECT_EQ(get_node_state("added"), "joining");
+}
+
 TEST_F(TargetListTest, TargetsThatStartTogetherShareVersions) {
   start_cluster({.target_count = 320});
   enable_storing();
