@@ -1,6 +1,8 @@
 #include "drive/async_file.h"
 
+#include <fcntl.h>
 #include <liburing.h>
+#include <sys/stat.h>
 
 namespace zonestore {
 
@@ -15,6 +17,16 @@ Task<Result<void>> AsyncFile::read_bytes(uint64_t offset, Buffer buffer) {
 
 Task<Result<void>> AsyncFile::write_durably(uint64_t offset, BufferChain bytes) {
   return transfer_bytes(IORING_OP_WRITEV, offset, std::move(bytes));
+}
+
+Result<void> AsyncFile::verify_path() const {
+  struct stat opened{};
+  struct stat named{};
+  if (fstat(file_.get(), &opened) != 0 || stat(path_.c_str(), &named) != 0)
+    return make_error(ErrorCode::kIoError, "stat of path={} failed: {}", path_, describe_errno());
+  if (opened.st_dev != named.st_dev || opened.st_ino != named.st_ino)
+    return make_error(ErrorCode::kIoError, "path={} no longer names the open file", path_);
+  return {};
 }
 
 Task<Result<void>> AsyncFile::transfer_bytes(int opcode, uint64_t offset, BufferChain bytes) {
@@ -33,6 +45,12 @@ Task<Result<void>> AsyncFile::transfer_bytes(int opcode, uint64_t offset, Buffer
     }
     offset += result;
     bytes.remove_prefix(result);
+  }
+  // Unlike fstat(), this needs no I/O and queries no timestamp, which would make the next write update the inode.
+  if (struct statx status{}; is_write &&
+                             statx(file_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK, &status) == 0 &&
+                             (status.stx_mask & STATX_NLINK) != 0 && status.stx_nlink == 0) {
+    co_return make_error(ErrorCode::kIoError, "path={} was deleted or replaced while it was open", path_);
   }
   co_return {};
 }

@@ -19,6 +19,8 @@ class AsyncFile {
   Task<Result<void>> read_bytes(uint64_t offset, Buffer buffer);
   // Completes once `bytes` would survive a power loss. Requires: at most IOV_MAX buffers.
   Task<Result<void>> write_durably(uint64_t offset, BufferChain bytes);
+  // Fails unless the path still names the open file.
+  Result<void> verify_path() const;
 
  private:
   Task<Result<void>> transfer_bytes(int opcode, uint64_t offset, BufferChain bytes);

@@ -96,6 +96,7 @@ class FileDrive final : public EmulatedDrive {
   }
 
   Task<Result<void>> repair_metadata() override {
+    ZS_CO_TRY(file_->verify_path());
     const Buffer header = encode_header_page(get_geometry(), marker_key_);
     ZS_CO_TRY(co_await repair_page(0, header));
     if (is_header_copy_allocated_) ZS_CO_TRY(co_await repair_page(get_header_copy_offset(get_geometry()), header));

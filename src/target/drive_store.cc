@@ -317,9 +317,7 @@ Task<Result<void>> DriveStore::rewrite_metadata(uint64_t scrub_id) {
   const Semaphore::Permit permit = co_await metadata_mutex_.acquire();
   if (metadata_scrub_id_ == scrub_id) co_return {};
   ZS_CO_TRY(co_await scheduler_.repair_metadata());
-  const Result<void> written = co_await superblock_log_.write_superblock();
-  // A full drive may get a free zone only after the erasure.
-  if (!written && written.error().code != ErrorCode::kNoSpace) co_return written;
+  ZS_CO_TRY(co_await superblock_log_.rewrite_superblock());
   metadata_scrub_id_ = scrub_id;
   co_return {};
 }

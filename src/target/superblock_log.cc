@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "format/record_run.h"
+#include "format/zone_header.h"
 
 namespace zonestore {
 namespace {
@@ -68,10 +69,37 @@ Task<Result<void>> SuperblockLog::write_superblock() {
   }
   ZS_CO_TRY(co_await scheduler_.flush_writes());
   stored_ = superblock;
+  has_replica_header_ = false;
   for (const ZoneId obsolete_zone_id : std::exchange(obsolete_zone_ids_, {})) {
     ZS_CO_TRY(co_await allocator_.release_zone(obsolete_zone_id));
   }
   co_return {};
+}
+
+Task<Result<void>> SuperblockLog::rewrite_superblock() {
+  Semaphore::Permit permit = co_await write_mutex_.acquire();
+  if (zone_id_) {
+    const ZoneId zone_id = *zone_id_;
+    const Result<Buffer> bytes = co_await scheduler_.read_from_zone(zone_id, 0, kMaxZoneHeaderSize, IoPriority::kRead);
+    if (!bytes && bytes.error().code != ErrorCode::kZoneOffline) co_return std::unexpected(bytes.error());
+    const Result<pb::ZoneHeader> header = decode_zone_header(bytes ? bytes->view() : "");
+    if (header && header->has_replica()) {
+      has_replica_header_ = true;
+      co_await abandon_zone(zone_id);
+    }
+  }
+  permit.reset();
+  const Result<void> written = co_await write_superblock();
+  // A full drive may get a free zone only after the erasure of a stale drive.
+  if (has_error(written, ErrorCode::kNoSpace) && !has_replica_header_) co_return {};
+  co_return written;
+}
+
+Task<> SuperblockLog::abandon_zone(ZoneId zone_id) {
+  obsolete_zone_ids_.push_back(zone_id);
+  zone_id_.reset();
+  footer_hints_.mark_unstored();
+  if (allocator_.get_free_slot_count() == 0) co_await allocator_.finish_zone(zone_id);
 }
 
 Task<Result<ZoneId>> SuperblockLog::prepare_zone(size_t append_bytes) {
@@ -79,10 +107,7 @@ Task<Result<ZoneId>> SuperblockLog::prepare_zone(size_t append_bytes) {
     const uint64_t limit = scheduler_.get_geometry().zone_capacity_bytes;
     if (scheduler_.get_drive().get_zone_info(*current).write_pointer + append_bytes <= limit) co_return *current;
     ZS_PROBE("target.superblock_zone_replaced");
-    obsolete_zone_ids_.push_back(*current);
-    zone_id_.reset();
-    footer_hints_.mark_unstored();
-    if (allocator_.get_free_slot_count() == 0) co_await allocator_.finish_zone(*current);
+    co_await abandon_zone(*current);
   }
   pb::ZoneHeader header;
   *header.mutable_drive() = identity_;

@@ -30,8 +30,11 @@ class SuperblockLog {
 
   // Increments the write count. After an error the previous version remains valid. Overlapping calls take turns.
   Task<Result<void>> write_superblock();
+  // Also replaces a zone that the next mount would skip. Otherwise, the lack of a free zone is not an error.
+  Task<Result<void>> rewrite_superblock();
 
  private:
+  Task<> abandon_zone(ZoneId zone_id);
   Task<Result<ZoneId>> prepare_zone(size_t append_bytes);
 
   DriveScheduler& scheduler_;
@@ -42,6 +45,7 @@ class SuperblockLog {
   FooterHints footer_hints_;
   Semaphore write_mutex_{1};
   std::optional<ZoneId> zone_id_;
+  bool has_replica_header_ = false;  // In the zone of `stored_`, after a misdirected write.
   std::vector<ZoneId> obsolete_zone_ids_;
 };
 

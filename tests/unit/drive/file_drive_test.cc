@@ -211,6 +211,23 @@ TEST_F(FileDriveTest, RepairsATablePageThatIsDamagedWhileItIsOpen) {
   EXPECT_EQ(drive->get_zone_info(1).write_pointer, page.size());
 }
 
+TEST_F(FileDriveTest, AcknowledgesNoWriteToADeletedFile) {
+  ASSERT_TRUE(append_bytes(0, page));
+  std::filesystem::remove(path);
+  EXPECT_FALSE(loop.run_task(drive->repair_metadata()));
+  EXPECT_FALSE(append_bytes(0, page));
+  EXPECT_FALSE(flush_writes());
+}
+
+TEST_F(FileDriveTest, MetadataRepairFailsWhileThePathNamesAnotherFile) {
+  const std::string moved_path = std::filesystem::path(path).concat(".moved");
+  std::filesystem::rename(path, moved_path);
+  std::ofstream(path) << "other";
+  EXPECT_FALSE(loop.run_task(drive->repair_metadata()));
+  std::filesystem::rename(moved_path, path);
+  EXPECT_TRUE(loop.run_task(drive->repair_metadata()));
+}
+
 TEST_F(FileDriveTest, KeepsAZoneReadableIfItsTableEntryIsDamaged) {
   ASSERT_TRUE(append_bytes(0, page));
   ASSERT_TRUE(flush_writes());

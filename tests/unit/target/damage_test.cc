@@ -241,6 +241,17 @@ TEST_F(RequestedScrubTest, ReplacesACorruptSuperblock) {
   EXPECT_EQ(read_presences(replica, 2), "PP");
 }
 
+TEST_F(RequestedScrubTest, ReplacesASuperblockZoneWithTheHeaderOfAReplica) {
+  SimulatedMedia::Snapshot image = media[0][0].take_snapshot();
+  image.zones.at(locate_zone({}).zone_id).writes.front().data =
+      image.zones.at(locate_zone(replica).zone_id).writes.front().data;
+  media[0][0].restore_snapshot(std::move(image));
+  EXPECT_FALSE(scrub_replica().damaged());
+  start_target(0);
+  ASSERT_EQ(get_drive_report(0).state(), pb::DRIVE_STATE_HEALTHY);
+  EXPECT_EQ(read_presences(replica, 2), "PP");
+}
+
 TEST_F(RequestedScrubTest, ReplicaDoesNotCountUntilASuperblockIsWritten) {
   media[0][0].get_faults().append_failure_probability = 1;
   EXPECT_TRUE(scrub_replica().has_damaged_header());
