@@ -40,3 +40,4 @@ These suspicions came from reading the code, or from single observations of inde
 | Releases that were not logged exhaust an [old drive](bugs/old-drive-stops-recovery.md) | A temporary scenario filled three targets until 507, deleted 900 objects, wrote 480, and rolled one drive back in a power loss. In 24 of its 32 runs, offline zones left another drive at most three empty ones | Not reproduced: all recovered, but only two had a release while a drive was at the log's floor. By reading, a log that has borrowed the last zones starts a checkpoint, which records the release |
 | One tester's run stalled with four stale drives | Its logs were not available. A temporary scenario made both drives of two targets stale, under load at 70% fill, with 3, 4 and 6 targets and 20 seeds each, half with a failover | Not reproduced: all four were erased within 24.1 s, and no write waited over 7.0 s. With six targets, 13 runs had 507s |
 | Three targets refuse the drain that clears `writes_discarded` | A scenario | [Fixed](bugs/discarded-writes-remedy-refused.md) |
+| That drain skips the capacity check, and could fill the cluster for good | One run on real processes, with four targets at 79% fill. A fifth target made the drain acceptable and was then killed, which left 104.8% | Holds. The status showed `capacity_missing` and no free space, so a PUT may get 507 meanwhile. After 28 s a PUT, a DELETE and the undrain succeeded, and then 60 of 60 PUTs |
