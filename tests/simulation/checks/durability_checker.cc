@@ -239,14 +239,22 @@ std::set<DurabilityChecker::ChunkDigest> DurabilityChecker::list_intact_chunks(c
   return chunks;
 }
 
-DurabilityChecker::ChunkDomains DurabilityChecker::list_chunk_domains(bool ignores_media_errors) const {
+DurabilityChecker::ChunkDomains DurabilityChecker::list_intact_chunk_domains(
+    std::optional<SegmentId> segment_id) const {
   ChunkDomains domains;
   for (const Drive& drive : drives_) {
     for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) {
+      const Replica* replica = drive.zones[zone_id].replica;
+      if (replica == nullptr || (segment_id && replica->header.segment_id() != *segment_id)) continue;
       for (const ChunkDigest& chunk : list_intact_chunks(drive, zone_id))
         domains[chunk].insert(drive.node->failure_domain);
     }
   }
+  return domains;
+}
+
+DurabilityChecker::ChunkDomains DurabilityChecker::list_chunk_domains(bool ignores_media_errors) const {
+  ChunkDomains domains = list_intact_chunk_domains(/*segment_id=*/std::nullopt);
   for (const auto& [replica_id, replica] : replicas_) {
     if (!ignores_media_errors || !replica.has_media_error) continue;
     for (const Replica* sibling : replicas_by_segment_.at(replica.header.segment_id())) {
@@ -284,6 +292,8 @@ std::optional<std::string> DurabilityChecker::find_under_replicated_chunk(bool i
     const auto intact = std::ranges::find_if(
         replicas, [](const Replica* replica) { return !replica->is_damaged && !replica->is_reset; });
     if (intact == replicas.end() || std::ranges::none_of(replicas, &Replica::is_damaged)) continue;
+    // A duplicate in another segment, as from a hedged append, is not a replica.
+    domains = list_intact_chunk_domains(segment_id);
     for (const ChunkDigest& chunk : (*intact)->chunks) {
       const auto copy_count = std::ranges::count_if(replicas, [&](const Replica* replica) {
         return !replica->header.is_repair_copy() && replica->chunks.contains(chunk);

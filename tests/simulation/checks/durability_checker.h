@@ -81,6 +81,8 @@ class DurabilityChecker {
   void check_reset(Drive& drive, ZoneId zone_id);
   std::set<uint64_t> list_root_replica_ids() const;
   static std::set<ChunkDigest> list_intact_chunks(const Drive& drive, ZoneId zone_id);
+  // Without `segment_id`, it counts the copies in every segment.
+  ChunkDomains list_intact_chunk_domains(std::optional<SegmentId> segment_id) const;
   ChunkDomains list_chunk_domains(bool ignores_media_errors) const;
   std::optional<std::string> find_live_chunk_without_three_domains(ChunkDomains& domains) const;
 

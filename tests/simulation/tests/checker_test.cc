@@ -62,6 +62,27 @@ TEST_F(CheckerTest, FindsCorruptCopyUntilItIsRepaired) {
   run_task(wait_for_redundancy(60s));
 }
 
+// A hedged append leaves such a duplicate. No index refers to it, so it replaces no damaged replica.
+TEST_F(CheckerTest, FindsCorruptCopyThatHasADuplicateInAnotherSegment) {
+  const Request request{.kind = RequestKind::kPut, .body = make_body(client.allocate_id(), kChunkSize)};
+  ASSERT_EQ(run_task(client.execute_request(trip, request)).outcome, Outcome::kSucceeded);
+  std::vector<std::pair<SimulatedMedia*, ZoneId>> zones;
+  modify_data_zones([&](SimulatedMedia& media, ZoneId zone_id) { zones.emplace_back(&media, zone_id); });
+  const std::vector<Node*> targets = locate_trip();
+  targets.back()->process.crash_process();
+  ASSERT_EQ(run_task(client.execute_request({kMainBucket, "duplicate"}, request)).outcome, Outcome::kSucceeded);
+  targets.back()->process.start_process();
+  simulator.run_for(30s);  // A checkpoint removes the segment from the root.
+  ASSERT_EQ(durability.find_under_replicated_chunk(/*includes_all_records=*/true), std::nullopt);
+  for (const auto& [media, zone_id] : zones) {
+    durability.declare_zone_damaged(*media, zone_id);
+    EXPECT_TRUE(media->corrupt_byte(zone_id, kChunkSize));
+    media->corrupt_byte(zone_id, 2 * kChunkSize);  // The failed attempt of the second PUT, if it reached this zone.
+  }
+  EXPECT_THAT(durability.find_under_replicated_chunk(/*includes_all_records=*/true),
+              Optional(HasSubstr("domain_count=2")));
+}
+
 TEST_F(CheckerTest, FindsZonesThatOutliveTheirObjects) {
   append_chunks(10);
   simulator.run_for(60s);
