@@ -83,6 +83,11 @@ TargetCoverage compute_target_coverage(const DriveSurvey& survey, const TargetNa
     add_target_name(coverage.targets, make_unknown_node_name(target_id));
     coverage.incomplete_domains.push_back(coverage.targets.at(target_id));
   }
+  // Without any list, a target whose disks are not mounted cannot be distinguished from a new one.
+  if (listed_targets.empty() && survey.recorded_target_names.empty()) {
+    const size_t registered_count = std::ranges::count(survey.status.nodes(), "target", &pb::ClusterStatus::Node::role);
+    expected_target_count = std::max(expected_target_count, registered_count);
+  }
   size_t missing_count = expected_target_count - std::min(coverage.targets.size(), expected_target_count);
   for (auto& [domain, names] : incomplete_targets) {
     if (const auto entry =

@@ -1,5 +1,6 @@
 // Rebuilds without targets that hold replicas of the log tail, which no segment table names.
 
+#include "format/zone_header.h"
 #include "simulation/tests/rebuild_fixture.h"
 
 namespace zonestore::simulation {
@@ -74,6 +75,54 @@ TEST_F(OutdatedTargetCountTest, RefusesIfTheTailLacksReplicas) {
 TEST_F(OutdatedTargetCountTest, RefusesIfTheTailIsOnlyOnOmittedTargets) {
   append_and_lose_coordinator(/*old_replica_count=*/0);
   expect_refusal_until_all_targets_run();
+}
+
+class MissingTargetListTest : public RebuildTest {
+ protected:
+  MissingTargetListTest() : RebuildTest({.target_count = 4, .failure_domain_count = 4}) {}
+
+  void disable_superblock_zones(SimulatedMedia& drive) {
+    for (ZoneId zone_id = 0; zone_id < drive.get_state().zones.size(); ++zone_id) {
+      const Result<pb::ZoneHeader> header = decode_zone_header(drive.read_durable_bytes(zone_id).view());
+      if (!header || header->has_replica()) continue;
+      durability.declare_zone_damaged(drive, zone_id);
+      drive.force_zone_state(zone_id, ZoneState::kOffline);
+    }
+  }
+};
+
+// The only mounted drive has missed the last writes, and has lost the list that would correct the operator's count.
+TEST_F(MissingTargetListTest, CountsEveryRegisteredTarget) {
+  append_chunks(1);
+  simulator.run_for(2s);
+  std::vector<Node*> targets = cluster.get_nodes(Role::kTarget);
+  Node* mounted_target = locate_trip().front();
+  std::erase(targets, mounted_target);
+  mounted_target->process.crash_process();
+  append_chunks(2);
+  for (Node& node : cluster.get_nodes()) {
+    if (node.role != Role::kController) node.process.crash_process();
+  }
+  disable_superblock_zones(mounted_target->drives.front());
+  std::map<Node*, SimulatedMedia::Snapshot> images;
+  for (Node* target : targets) {
+    images.emplace(target, target->drives.front().take_snapshot());
+    target->drives.front().wipe_content();
+  }
+  lose_coordinator();
+  start_nodes(cluster.get_nodes(Role::kTarget));
+  options.target_count = kReplicaCount;
+  options.declares_loss = true;
+  ASSERT_THAT(get_rebuild_error(), testing::HasSubstr("missing in up to 3 failure domains"));
+
+  for (auto& [target, image] : images) {
+    target->process.crash_process();
+    target->drives.front().restore_snapshot(std::move(image));
+  }
+  start_nodes(targets);
+  expect_rebuild();
+  start_nodes(cluster.get_nodes(Role::kGateway));
+  expect_complete_trip();
 }
 
 }  // namespace
