@@ -18,6 +18,7 @@ using Json = nlohmann::json;
 constexpr const char* kMemberListPath = "/v3/cluster/member/list";
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kMinIdentityRefreshInterval = 250ms;
+constexpr Duration kMemberListPollInterval = 5s;
 constexpr size_t kMaxQuotedBodySize = 200;
 // All roots of a large cluster have megabytes, which would exceed the attempt timeout and stall the caller's thread.
 constexpr int kMaxPageEntryCount = 32;
@@ -111,15 +112,13 @@ bool applies_at_most_once(const CoordinatorTransaction& transaction) {
          });
 }
 
-// Hashes only what a snapshot does not restore. etcd derives its cluster id from the first members' peer URLs, which
-// a single member need not own: it may have the default URL, or keep the id by --force-new-cluster.
-Result<uint64_t> compute_etcd_id(const std::string& member_list_body) {
-  std::string identity = parse_etcd_cluster_id(member_list_body);
-  if (identity.empty()) return make_error(ErrorCode::kUnavailable, "etcd's member list has no cluster_id");
-  const Json response = parse_json(member_list_body);
-  if (const Json& members = get_field(response, "members"); members.size() == 1)
-    identity += get_field(members.front(), "name").dump() + get_field(members.front(), "clientURLs").dump();
-  return (uint64_t{1} << 32) | compute_node_id(identity);
+uint64_t compute_etcd_id(const std::string& identity) { return (uint64_t{1} << 32) | compute_node_id(identity); }
+
+HttpClientRequest make_leader_request(const std::string& path, const std::string& body) {
+  HttpClientRequest request{.method = "POST", .target = path, .body = Buffer::copy_from(body)};
+  // With this metadata, a member without a leader refuses the request instead of waiting for an election.
+  request.headers.add_header("Content-Type", "application/json").add_header("Grpc-Metadata-hasleader", "true");
+  return request;
 }
 
 }  // namespace
@@ -234,9 +233,28 @@ Task<Result<int64_t>> EtcdCoordinator::commit_transaction(CoordinatorTransaction
 Task<Result<void>> EtcdCoordinator::load_identity() {
   const Result<Reply> reply = co_await call_any_member({kMemberListPath, "{}", options_.attempt_timeout});
   if (!reply) co_return make_error(ErrorCode::kUnavailable, "{}", reply.error().message);
-  ZS_CO_ASSIGN(options_.identity->etcd_id, compute_etcd_id(reply->body));
-  if (scope_.empty()) scope_.spawn(refresh_identity());
+  std::string cluster_id = parse_etcd_cluster_id(reply->body);
+  if (cluster_id.empty()) co_return make_error(ErrorCode::kUnavailable, "etcd's member list has no cluster_id");
+  etcd_cluster_id_ = std::move(cluster_id);
+  store_identity(reply->body);
+  if (!scope_.empty()) co_return {};
+  scope_.spawn(refresh_identity());
+  scope_.spawn(poll_member_list());
   co_return {};
+}
+
+// Hashes only what a snapshot does not restore. etcd derives its cluster id from the first members' peer URLs, which
+// a single member need not own: it may have the default URL, or keep the id by --force-new-cluster.
+void EtcdCoordinator::store_identity(const std::string& member_list_body) {
+  const Json response = parse_json(member_list_body);
+  std::vector<uint64_t> ids;
+  for (const Json& member : get_field(response, "members")) {
+    ids.push_back(
+        compute_etcd_id(etcd_cluster_id_ + get_field(member, "name").dump() + get_field(member, "clientURLs").dump()));
+  }
+  const std::scoped_lock lock(options_.identity->mutex);
+  options_.identity->etcd_id = ids.size() == 1 ? ids.front() : compute_etcd_id(etcd_cluster_id_);
+  options_.identity->single_member_ids = std::move(ids);
 }
 
 Task<> EtcdCoordinator::refresh_identity() {
@@ -246,14 +264,28 @@ Task<> EtcdCoordinator::refresh_identity() {
   }
 }
 
+// A handshake may first reveal an outdated id when etcd is unavailable. Each poll is a single attempt, which limits
+// the load on an etcd without a leader. It ignores a member that has formed a cluster of its own.
+Task<> EtcdCoordinator::poll_member_list() {
+  size_t member_index = current_member_index_;
+  while (true) {
+    co_await loop_.sleep_for(kMemberListPollInterval);
+    const Result<std::string> body = co_await run_with_timeout(
+        loop_, options_.call_timeout, call_member(member_index, make_leader_request(kMemberListPath, "{}")));
+    if (body && parse_etcd_cluster_id(*body) == etcd_cluster_id_) {
+      store_identity(*body);
+    } else {
+      member_index = (member_index + 1) % members_.size();
+    }
+  }
+}
+
 Task<Result<EtcdCoordinator::Reply>> EtcdCoordinator::call_any_member(Call call) {
   if (options_.identity && options_.identity->etcd_id == EtcdIdentity::kUnknownId && call.path != kMemberListPath)
     ZS_CO_TRY(co_await load_identity());
   const TimePoint deadline = loop_.get_time() + options_.call_timeout;
   const Semaphore::Permit permit = co_await call_slots_.acquire();
-  HttpClientRequest request{.method = "POST", .target = call.path, .body = Buffer::copy_from(call.body)};
-  // With this metadata, a member without a leader refuses the request instead of waiting for an election.
-  request.headers.add_header("Content-Type", "application/json").add_header("Grpc-Metadata-hasleader", "true");
+  const HttpClientRequest request = make_leader_request(call.path, call.body);
 
   bool is_outcome_unknown = false;
   std::string last_failure = "too many concurrent calls";

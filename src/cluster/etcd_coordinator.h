@@ -83,7 +83,9 @@ class EtcdCoordinator final : public Coordinator {
   // A large page, which does not delay etcd's writes.
   Task<Result<EtcdPage>> read_unlogged_page(EtcdPageRequest page_request);
   Task<Result<void>> load_identity();
+  void store_identity(const std::string& member_list_body);
   Task<> refresh_identity();
+  Task<> poll_member_list();
   Task<Result<Reply>> call_any_member(Call call);
   Task<Result<void>> verify_member(size_t member_index, Duration timeout);
   Task<Result<std::string>> call_member(size_t member_index, HttpClientRequest request);
@@ -92,6 +94,7 @@ class EtcdCoordinator final : public Coordinator {
   EtcdOptions options_;
   std::vector<Member> members_;
   size_t current_member_index_ = 0;
+  std::string etcd_cluster_id_;  // From the last load_identity().
   Semaphore call_slots_{kMaxConcurrentCalls};
   EtcdBucketCache bucket_cache_{*this};
   TaskScope scope_;

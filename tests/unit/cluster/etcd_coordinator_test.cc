@@ -9,6 +9,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "rpc/rpc.h"
+#include "rpc/tcp_transport.h"
 #include "support/loopback_test.h"
 #include "support/test_certificate.h"
 
@@ -265,6 +267,64 @@ TEST_F(EtcdCoordinatorTest, AvoidsMemberThatFormsItsOwnCluster) {
     etcd_ = require_value(EtcdCoordinator::create(loop, options_));
     ASSERT_EQ(await_value(etcd_->read_key("/key")).value, "value");
   }
+}
+
+class EtcdIdentityTest : public EtcdCoordinatorTest {
+ protected:
+  struct Node {
+    std::shared_ptr<EtcdIdentity> identity = std::make_shared<EtcdIdentity>();
+    std::unique_ptr<EtcdCoordinator> coordinator;
+    std::unique_ptr<RpcTransport> transport;
+  };
+
+  void SetUp() override { start_etcd(1); }
+
+  Node start_node() {
+    Node node;
+    node.coordinator =
+        require_value(EtcdCoordinator::create(loop, {.endpoints = options_.endpoints, .identity = node.identity}));
+    await_value(node.coordinator->read_key("/key"));
+    node.transport = require_value(TcpTransport::create(loop, {.listen_address = "127.0.0.1:0",
+                                                               .cluster_secret = "secret",
+                                                               .etcd_identity = node.identity,
+                                                               .use_in_process_calls = false}));
+    return node;
+  }
+
+  // A learner changes the member list, but not the quorum.
+  void add_learner() {
+    const auto client =
+        HttpClient::create(loop, {.address = require_value(parse_http_endpoint(options_.endpoints[0])).address});
+    const nlohmann::json member = {{"peerURLs", {"http://" + reserve_address()}}, {"isLearner", true}};
+    const HttpClientResponse response = await_value(client->send_request(
+        {.method = "POST", .target = "/v3/cluster/member/add", .body = Buffer::copy_from(member.dump())}));
+    ASSERT_EQ(response.head.status, 200) << response.body.to_string();
+  }
+
+  // Only a request that has passed the handshake reaches the dispatcher, which has no handler.
+  void expect_connection(const Node& client, const Node& server) {
+    const RpcDispatcher dispatcher(*server.transport);
+    const Error error = await_error(
+        client.transport->send_request(server.transport->get_address(), {.method_id = 1, .timeout = kTestTimeout}, {}));
+    EXPECT_EQ(error.code, ErrorCode::kNotImplemented) << error.message;
+  }
+};
+
+TEST_F(EtcdIdentityTest, NodesFromBeforeAndAfterAMemberAdditionConnectWithoutEtcd) {
+  Node earlier_node = start_node();
+  earlier_node.coordinator.reset();
+  add_learner();
+  const Node later_node = start_node();
+  kill(pids_[0], SIGKILL);
+  expect_connection(earlier_node, later_node);
+  expect_connection(later_node, earlier_node);
+}
+
+TEST_F(EtcdIdentityTest, IdleNodeFollowsAMemberChange) {
+  const Node earlier_node = start_node();
+  add_learner();
+  const Node later_node = start_node();
+  wait_until([&] { return earlier_node.identity->etcd_id == later_node.identity->etcd_id; });
 }
 
 TEST_F(EtcdCoordinatorTest, MemberWithoutQuorumRefusesReads) {
