@@ -105,6 +105,15 @@ TEST_F(DriveAdmissionTest, StaleDriveIsErasedOnlyAfterTheControllerReleasesIt) {
   expect_unknown(replica);
 }
 
+// Callers interpret kNotImplemented as version 0.2.0.
+TEST_F(DriveAdmissionTest, RegisteringTargetIsUnavailable) {
+  controller.reset();
+  launch_target(0);
+  runtime.run_for(1s);
+  EXPECT_THAT(call_target(0, kDescribeDrives, {}), fails_with(ErrorCode::kUnavailable));
+  EXPECT_THAT(call_target(0, kStoreTargetList, {}), fails_with(ErrorCode::kUnavailable));
+}
+
 TEST_F(DriveAdmissionTest, RefusesADriveOfAnotherTarget) {
   runtime.run_for(5s);
   expect_refused_as_foreign(media[1][0].take_snapshot());
