@@ -59,7 +59,8 @@ class StatusBuilder {
                   "and run `zonestore rebuild`.");
     } else if (!state_.halt_reason.empty()) {
       add_problem(Health::kUnavailable, "halted", "the cluster is halted: " + state_.halt_reason,
-                  "Stop all controllers, gateways and targets, start them again, and run `zonestore rebuild`.");
+                  "Stop all controllers, gateways and targets, start them again with an empty etcd, and run "
+                  "`zonestore rebuild`.");
     }
     if (!coordinator_error.empty()) {
       add_problem(Health::kDegraded, "etcd_unavailable", std::string(coordinator_error),

@@ -141,6 +141,7 @@ def test_restored_etcd_halts_the_cluster(start_cluster, backup_directory, restar
         return sum(cluster.sum_metric(name, "zonestore_zone_resets_total") for name in list_names(cluster, "target"))
 
     wait_until(lambda: is_read_refused(0) and "halted" in list_problem_codes(cluster), "the cluster halts")
+    assert any("with an empty etcd" in problem["remedy"] for problem in cluster.get_status()["problems"])
     expected_reset_count = count_zone_resets() if restarted_nodes == "etcd" else 0
     with crash_nodes(cluster, ["gateway-0"]):
         assert is_read_refused(1)
