@@ -21,10 +21,11 @@ deleted a live object in 2 of 16.
 fails if the two differ. A connection therefore needs no request to etcd. After a mismatch both ends read the list again, at most four times a second, so nodes
 that run through a real restore still reach each other and halt.
 
-**Cost.** One request to etcd per thread at its start. A process that has never reached etcd accepts no connection. When etcd is restored with another id, or
-changes between one member and several, a running node refuses new processes for about 250 ms.
+**Cost.** One request to etcd per thread at its start. A process that has never reached etcd accepts no connection. When etcd is restored with another id,
+a running node refuses new processes for about 250 ms. A change between one member and several [caused a regression](etcd-growth-leaves-outdated-ids.md), which is fixed.
 
-**Limits.** Versions before 0.3.0 send no id, and are accepted so that a rolling upgrade works: a rehearsal still reaches such live nodes. Two etcd clusters with
-the same names, token and advertised URLs, such as two single members that both advertise `localhost`, cannot be told apart.
+**Limits.** Versions before 0.3.0 send no id, and are accepted so that a rolling upgrade works: a rehearsal [still reaches such live nodes](rehearsal-reaches-older-nodes.md). Two etcd clusters with
+the same names, token and advertised URLs, such as two single members that both advertise `localhost`, cannot be told apart. Nor can
+a [copy by `--force-new-cluster`](forced-etcd-copy-reaches-live-nodes.md) with several members.
 
 **Tests.** `test_rehearsal.py`, of which three tests failed before the fix, and `TransportTest.RejectsPeerThatUsesAnotherEtcd`.

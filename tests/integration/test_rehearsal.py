@@ -1,12 +1,18 @@
 """A snapshot of etcd names the live nodes, which must ignore whatever runs on a separate restore of it."""
 
 import contextlib
+import hmac
+import json
 import re
 import signal
+import socket
+import struct
+import subprocess
+import tomllib
 
 import pytest
 from support.cluster import Cluster
-from support.faults import list_names, wait_until_healthy
+from support.faults import crash_nodes, kill_nodes, list_names, wait_until_healthy
 from support.operations import connect_client, list_problem_codes
 from support.ports import is_listening, reserve_port_block
 from support.process import BINARY, run_command, run_daemon, wait_until
@@ -14,6 +20,14 @@ from support.s3 import list_keys, read_object
 from support.stored_cluster import BUCKET
 
 SHAPE = {"gateways": 1, "targets": 3, "drives": 1, "drive_size": "32MiB", "zone_size": "512KiB"}
+FRAME_PREFIX = struct.Struct("<BBHQQIIIII")  # As in rpc/frame.h, without the final checksum.
+PROTOCOL_VERSION = 2
+HANDSHAKE_FRAME_TYPE = 1
+NONCE_SIZE = 32
+
+
+class LiveNodeReachedError(Exception):
+    pass
 
 
 @contextlib.contextmanager
@@ -101,3 +115,76 @@ def test_running_nodes_follow_a_restore_with_another_etcd_cluster_id(live, tmp_p
         live, tmp_path / "snapshot", live.get_node("etcd-0")["address"].replace("127.0.0.1", "127.0.0.2")
     ):
         assert live.get_status()["controller_name"] == "controller-0"
+
+
+def add_learner(cluster):
+    """The learner never starts. It changes the member list, but not the quorum."""
+    command = ["etcdctl", f"--endpoints={cluster.get_node('etcd-0')['client_url']}", "member", "add", "learner"]
+    run_command(*command, "--learner", f"--peer-urls=http://127.0.0.1:{cluster.base_port + 190}")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=LiveNodeReachedError, reason="journal/bugs/forced-etcd-copy-reaches-live-nodes.md"
+)
+def test_copy_by_force_new_cluster_with_several_members_is_isolated(live, tmp_path):
+    with reserve_port_block() as base_port, contextlib.ExitStack() as stack:
+        with crash_nodes(live, ["etcd-0"]):
+            rehearsal = copy_cluster(live, tmp_path / "rehearsal", base_port)
+        stack.callback(rehearsal.delete_data)
+        with crash_nodes(live, ["controller-0"]):
+            add_learner(live)
+        member = rehearsal.get_node("etcd-0")
+        flags = ["--force-new-cluster", "--name=rehearsal", f"--data-dir={member['data_directory']}"]
+        flags += [f"--{kind}-client-urls={member['client_url']}" for kind in ("listen", "advertise")]
+        flags.append(f"--listen-peer-urls=http://{member['address']}")
+        stack.enter_context(run_daemon(tmp_path / "etcd.log", "etcd", *flags))
+        wait_until(lambda: "ready to serve client" in (tmp_path / "etcd.log").read_text(), "etcd serves")
+        add_learner(rehearsal)
+        # The rehearsal runs no controller.
+        command = [BINARY, "status", "--json", "--dir", rehearsal.directory]
+        output = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False).stdout
+        if "another etcd" not in output and json.loads(output)["controller_name"] == "controller-0":
+            raise LiveNodeReachedError
+
+
+def compute_crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = (crc >> 1) ^ (0x82F63B78 * (crc & 1))
+    return crc ^ 0xFFFFFFFF
+
+
+def encode_handshake_without_etcd_id(header):
+    prefix = FRAME_PREFIX.pack(
+        PROTOCOL_VERSION, HANDSHAKE_FRAME_TYPE, 0, 0, 0, 0, 0, len(header), 0, compute_crc32c(header)
+    )
+    return prefix + struct.pack("<I", compute_crc32c(prefix)) + header
+
+
+@pytest.mark.xfail(strict=True, raises=LiveNodeReachedError, reason="journal/bugs/rehearsal-reaches-older-nodes.md")
+def test_rehearsal_sends_no_request_to_a_node_of_version_0_2_0(live, tmp_path):
+    """A socket at the live controller's address performs the handshake of version 0.2.0."""
+    secret = tomllib.loads((live.directory / "config/controller-0.toml").read_text())["cluster_secret"]
+    host, _, port = live.get_node("controller-0")["address"].partition(":")
+    with reserve_port_block() as base_port, contextlib.ExitStack() as stack:
+        rehearsal = copy_cluster(live, tmp_path / "rehearsal", base_port)
+        stack.callback(rehearsal.delete_data)
+        kill_nodes(live, list_names(live))
+        stack.enter_context(restore_etcd(rehearsal, tmp_path / "snapshot", rehearsal.get_node("etcd-0")["address"]))
+        listener = stack.enter_context(socket.create_server((host, int(port))))
+        listener.settimeout(60)
+        command = [BINARY, "rebuild", "--halt", "--dir", rehearsal.directory]
+        stack.enter_context(run_daemon(tmp_path / "rebuild.log", *command))
+        connection = stack.enter_context(listener.accept()[0])
+        connection.settimeout(60)
+        stream = stack.enter_context(connection.makefile("rb"))
+        server_nonce = bytes(NONCE_SIZE)
+        connection.sendall(encode_handshake_without_etcd_id(server_nonce))
+        *_, header_size, _, _ = FRAME_PREFIX.unpack_from(stream.read(FRAME_PREFIX.size + 4))
+        nonces = server_nonce + stream.read(header_size)[:NONCE_SIZE]
+        proof = hmac.digest(secret.encode(), b"zonestore-rpc-server" + nonces, "sha256")
+        connection.sendall(encode_handshake_without_etcd_id(proof))
+        if stream.read(1):
+            raise LiveNodeReachedError
