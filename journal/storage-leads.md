@@ -31,6 +31,7 @@ These suspicions came from reading the code, or from single observations of inde
 | The remedy of empty drives is refused when little data is stored | A scenario | [Fixed](bugs/declare-lost-refuses-one-domain.md) |
 | Random rebuilds always ignore missing targets | They now add an option only when a refusal names it, and half pass a count of three. 3,500 new seeds ran with `--rebuilds` | None failed. A refusal without a destructive fault or a stopped drive fails the seed |
 | A rebuild reports different histories after an interrupted erasure | One random seed, and `DriveWithoutASuperblockCountsAsHavingMissedTheLastRebuild` | Holds. The drive had only an old Read Only zone and no superblock, like a damaged original beside a rehearsal's copies. `--accept-old-drives` restores everything, and the random schedules pass it for such a drive |
+| The same, if the Read Only zone holds a superblock from before that rebuild | Seed 173300294 with `--rebuilds`, at commit bbdff6d | Holds. The drive looks like one that missed the rebuild, and the refusal and the runbook both name `--accept-old-drives`. The simulated operator now also passes it for a named drive whose superblock zones are all Read Only, and the seed passes |
 | An undecided delete or move makes a segment look dead before an erasure | A scenario with a delete | [A loss, fixed](bugs/undecided-delete-permits-an-erasure.md) |
 | A rollback, a destroyed target and a stale drive hit records in the tail | `AbsentReplicaInTheTailDoesNotPermitErasure`, with and without a failover, and 20 seeds | Holds: the stale drive is kept. A later `declare-lost` of the destroyed target was not run |
 | An undecided repair supplies the only copy that permits an erasure, and is dropped later | A scenario | [A loss, fixed](bugs/undecided-repair-permits-an-erasure.md) |

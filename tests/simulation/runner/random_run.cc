@@ -1,5 +1,6 @@
 #include "simulation/runner/random_run.h"
 
+#include "format/zone_header.h"
 #include "simulation/checks/health_checker.h"
 #include "simulation/faults/fault_injector.h"
 #include "simulation/runner/coordinator_loss.h"
@@ -53,6 +54,17 @@ RunConfig draw_run_config(uint64_t seed, RunFocus focus) {
   // With more failure domains, that round would take all replicas of some segments.
   config.has_two_domain_round = config.cluster.failure_domain_count <= kReplicaCount + 1 && random.draw_boolean(0.4);
   return config;
+}
+
+// Returns whether the drive has superblock zones, and all of them are read-only.
+bool has_only_read_only_superblocks(const SimulatedMedia& drive) {
+  std::set<ZoneState> states;
+  for (ZoneId zone_id = 0; zone_id < drive.get_state().zones.size(); ++zone_id) {
+    const ZoneState state = drive.get_zone_table().get_zone_info(zone_id).state;
+    const Result<pb::ZoneHeader> header = decode_zone_header(drive.read_durable_bytes(zone_id).view());
+    if (state != ZoneState::kOffline && header && !header->has_replica()) states.insert(state);
+  }
+  return states == std::set{ZoneState::kReadOnly};
 }
 
 class RandomRun {
@@ -255,11 +267,13 @@ class RandomRun {
     }
   }
 
-  // Such a drive cannot show which rebuilds it has had.
+  // Such a drive cannot show which rebuilds it has had. Nor can one that has only an old superblock in a read-only
+  // zone.
   bool names_drive_without_superblock(std::string_view refusal) const {
     return std::ranges::any_of(list_serving_drives(), [&](const TargetDrive& entry) {
       return std::ranges::any_of(entry.first->target->make_report().drives(), [&](const pb::DriveReport& drive) {
-        return drive.state() == pb::DRIVE_STATE_HEALTHY && drive.generation() == 0 &&
+        return drive.state() == pb::DRIVE_STATE_HEALTHY &&
+               (drive.generation() == 0 || has_only_read_only_superblocks(*entry.second)) &&
                refusal.contains(" of " + entry.first->process.get_name());
       });
     });
