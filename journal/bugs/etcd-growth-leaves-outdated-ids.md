@@ -25,3 +25,4 @@ A poll is one attempt, because the usual retries of 320 targets would load an et
 **Limit.** If etcd's only member is renamed, gets other URLs or is replaced, a node must reach etcd once afterwards to connect to the nodes that have.
 
 **Tests.** Both of `EtcdIdentityTest` failed before the fix. The tester's case now returns 200 for all 40 GETs, in one run.
+So does a variant that renames the only member, where all 40 got 503 before.
