@@ -34,7 +34,7 @@ struct GatewayNode::Components {
   RangeClient ranges{environment, membership, host, incarnation, fence, config.host_id};
   BucketCatalog catalog{runtime, environment.coordinator, ranges};
   BucketManager buckets{environment, membership, catalog, ranges, incarnation, targets};
-  SystemRecords system_records{environment, membership, ranges};
+  SystemRecords system_records{environment, membership, ranges, targets};
   ChunkCache chunk_cache{config.chunk_cache_bytes};
   Semaphore read_ahead_bytes{config.read_ahead_bytes};
   Semaphore saved_page_bytes{kSavedPageBudgetBytes};

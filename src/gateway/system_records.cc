@@ -3,11 +3,16 @@
 #include "gateway/range_client.h"
 #include "protocol/keys.h"
 #include "protocol/list_entries.h"
+#include "segment/target_monitor.h"
 
 namespace zonestore {
 namespace {
 
 constexpr uint32_t kPageEntryCount = 1000;
+// add_records_to_reserve() keeps the records within a quarter of the margin that a checkpoint leaves in its segment.
+// Lifecycle rules may take half of that margin.
+constexpr uint64_t kZoneBytesPerRecordByte = 24;
+constexpr uint64_t kIndexEntryOverheadBytes = 64;
 
 pb::RangeRequest make_request(std::string_view name) {
   pb::RangeRequest request;
@@ -52,6 +57,29 @@ Task<Result<void>> SystemRecords::add_record(std::string name) {
   write.bucket_generation = request.bucket_generation();
   WriteResponse response;
   co_return co_await ranges_.send_call({write, response}, /*caller=*/nullptr);
+}
+
+Task<Result<void>> SystemRecords::add_records_to_reserve(std::set<std::string> names) {
+  uint64_t byte_count = 0;
+  const auto count_record = [&](const pb::ListEntry& entry) {
+    byte_count += entry.key().size() + kIndexEntryOverheadBytes;
+    names.erase(entry.key());
+  };
+  ZS_CO_TRY(co_await visit_system_records(ranges_, "", count_record));
+  for (const std::string& name : names) byte_count += name.size() + kIndexEntryOverheadBytes;
+  const uint64_t max_byte_count = targets_.get_zone_capacity_bytes() / kZoneBytesPerRecordByte;
+  if (!names.empty() && byte_count > max_byte_count) {
+    co_return make_error(ErrorCode::kNoSpace,
+                         "the records of revocations, keys and deleted buckets would have {} bytes; a full cluster's "
+                         "limit is {}: delete objects or add targets",
+                         byte_count, max_byte_count);
+  }
+  for (const std::string& name : names) {
+    pb::RangeRequest request = make_request(name);
+    request.mutable_record_bucket();  // This needs no admission, and an empty definition is stored as an empty object.
+    ZS_CO_TRY(co_await ranges_.send_request(request));
+  }
+  co_return {};
 }
 
 Task<Result<void>> SystemRecords::remove_record(std::string name) {

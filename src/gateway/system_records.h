@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,7 @@
 namespace zonestore {
 
 class RangeClient;
+class TargetMonitor;
 
 // A set of names that survives the loss of etcd.
 class RecordStore {
@@ -20,6 +22,9 @@ class RecordStore {
   // Returns the names that start with `prefix`, without it, in order.
   virtual Task<Result<std::vector<std::string>>> list_records(std::string prefix) = 0;
   virtual Task<Result<void>> add_record(std::string name) = 0;
+  // Adds `names` although the cluster is full. It lists every record, so it is the fallback for add_record().
+  // Errors: kNoSpace, without any effect, if all records together would exceed their share of the reserve of zones.
+  virtual Task<Result<void>> add_records_to_reserve(std::set<std::string> names) = 0;
   virtual Task<Result<void>> remove_record(std::string name) = 0;
   // See confirm_catalog_version().
   virtual Task<Result<void>> confirm_coordinator(CatalogDependency dependency) = 0;
@@ -34,11 +39,12 @@ Task<Result<void>> visit_system_records(RangeClient& ranges, std::string prefix,
 // Each name is an empty object under kCatalogBucketId, which no S3 request can address.
 class SystemRecords final : public RecordStore {
  public:
-  SystemRecords(NodeEnvironment environment, ClusterView& view, RangeClient& ranges)
-      : environment_(environment), view_(view), ranges_(ranges) {}
+  SystemRecords(NodeEnvironment environment, ClusterView& view, RangeClient& ranges, const TargetMonitor& targets)
+      : environment_(environment), view_(view), ranges_(ranges), targets_(targets) {}
 
   Task<Result<std::vector<std::string>>> list_records(std::string prefix) override;
   Task<Result<void>> add_record(std::string name) override;
+  Task<Result<void>> add_records_to_reserve(std::set<std::string> names) override;
   Task<Result<void>> remove_record(std::string name) override;
   Task<Result<void>> confirm_coordinator(CatalogDependency dependency) override;
   bool is_owned_locally() const override;
@@ -47,6 +53,7 @@ class SystemRecords final : public RecordStore {
   NodeEnvironment environment_;
   ClusterView& view_;
   RangeClient& ranges_;
+  const TargetMonitor& targets_;
 };
 
 }  // namespace zonestore

@@ -10,11 +10,13 @@ from urllib.parse import urlsplit
 
 import pytest
 import requests
+from support.full_cluster import SHAPE as SMALL_ZONE_SHAPE
+from support.full_cluster import fill_cluster_completely
 from support.operations import list_problem_codes
 from support.ports import reserve_port_block
 from support.process import BINARY, run_command, run_daemon, wait_until
 from support.raw_http import RawClient, read_response
-from support.s3 import create_client, read_object
+from support.s3 import create_client, list_keys, read_object
 
 BUCKET = "fleet"
 SHAPE = {"gateways": 2, "targets": 3, "drives": 1, "drive_size": "256MiB"}
@@ -25,6 +27,22 @@ def cluster(start_cluster):
     started = start_cluster(**SHAPE)
     create_client(started.endpoints[0], started.credentials).create_bucket(Bucket=BUCKET)
     return started
+
+
+@pytest.fixture
+def full_cluster(start_cluster):
+    started = start_cluster(**SMALL_ZONE_SHAPE)
+    create_client(started.endpoints[0], started.credentials).create_bucket(Bucket=BUCKET)
+    fill_cluster_completely(started, BUCKET)
+    # The restart discards the bytes that the ranges have reserved.
+    started.signal_node("gateway-0", signal.SIGKILL)
+    started.start_node("gateway-0")
+    wait_for_status_code(started, started.credentials, 200)
+    return started
+
+
+class UnrecordedRevocationError(Exception):
+    """A revocation is only in etcd."""
 
 
 def make_token_header(credentials):
@@ -61,6 +79,16 @@ def store_revocations(cluster, count):
         requests.post(url, json={"success": puts[start : start + 128]}, timeout=60).raise_for_status()
 
 
+def rebuild_and_enable_keys(cluster, *keys):
+    for node in cluster.list_nodes():
+        cluster.signal_node(node["name"], signal.SIGKILL)
+    cluster.start(empty_etcd=True)
+    cluster.run_command("rebuild")
+    for key in keys:
+        cluster.run_command("key", "enable", key["access_key_id"])
+        wait_for_status_code(cluster, key, 200)
+
+
 def test_many_revocations_survive_loss_of_etcd(cluster):
     count = 10_500  # More than one page of etcd, and of the index.
     added_key = cluster.run_json_command("key", "add")
@@ -69,15 +97,50 @@ def test_many_revocations_survive_loss_of_etcd(cluster):
     cluster.run_command("credential", "revoke", revoked["access_key_id"])
     wait_for_status_code(cluster, revoked, 403)
 
-    for node in cluster.list_nodes():
-        cluster.signal_node(node["name"], signal.SIGKILL)
-    cluster.start(empty_etcd=True)
-    cluster.run_command("rebuild")
-    for key in (cluster.credentials, added_key):
-        cluster.run_command("key", "enable", key["access_key_id"])
-        wait_for_status_code(cluster, key, 200)
+    rebuild_and_enable_keys(cluster, cluster.credentials, added_key)
     assert get_status_code(cluster, revoked) == 403
     assert len(cluster.run_command("credential", "list-revoked").splitlines()) == count + 1
+
+
+def test_changes_of_keys_on_a_full_cluster_survive_loss_of_etcd(full_cluster):
+    cluster = full_cluster
+    revoked = cluster.issue_credentials(BUCKET, "vehicle/", "list")
+    cluster.run_command("credential", "revoke", revoked["access_key_id"])
+    added_key, removed_key = (cluster.run_json_command("key", "add") for _ in range(2))
+    cluster.run_command("key", "remove", removed_key["access_key_id"])
+
+    rebuild_and_enable_keys(cluster, cluster.credentials, added_key)
+    assert get_status_code(cluster, revoked) == 403
+    with pytest.raises(AssertionError, match="was removed, which is final"):
+        cluster.run_command("key", "enable", removed_key["access_key_id"])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UnrecordedRevocationError, reason="journal/bugs/full-cluster-refuses-revocations.md"
+)
+def test_full_cluster_records_any_number_of_revocations(full_cluster):
+    cluster = full_cluster
+    recorded, revoked = (cluster.issue_credentials(BUCKET, "vehicle/", "list") for _ in range(2))
+    store_revocations(cluster, 340)  # The limit is about 350 with zones of 1 MiB.
+    cluster.run_command("credential", "revoke", recorded["access_key_id"])
+    store_revocations(cluster, 5000)
+    try:
+        cluster.run_command("credential", "revoke", revoked["access_key_id"])
+        return
+    except AssertionError as error:
+        message = str(error)
+    assert re.search("would be lost with etcd.*a full cluster's limit is .*delete objects or add targets", message)
+    assert get_status_code(cluster, revoked) == 403
+
+    client = create_client(cluster.endpoints[0], cluster.credentials)
+    for key in list_keys(client, BUCKET):
+        client.delete_object(Bucket=BUCKET, Key=key)
+    raw_client = RawClient(cluster.endpoints[0], cluster.credentials)
+    wait_until(lambda: raw_client.send_request("PUT", f"/{BUCKET}/new", body=bytes(1 << 20)).status == 200, "a PUT")
+    cluster.run_command("credential", "revoke", revoked["access_key_id"])
+    rebuild_and_enable_keys(cluster, cluster.credentials)
+    assert get_status_code(cluster, revoked) == 403
+    raise UnrecordedRevocationError(message)
 
 
 def test_key_of_only_the_gateways_files_is_listed_and_removed(cluster, tmp_path):

@@ -1,10 +1,7 @@
 """The requests with which an operator frees the space of a full cluster."""
 
-import itertools
-import time
-
 import pytest
-from support.full_cluster import FILLER_BODY, SHAPE
+from support.full_cluster import FILLER_BODY, SHAPE, fill_cluster_completely
 from support.operations import connect_client
 from support.process import wait_until
 from support.raw_http import RawClient
@@ -21,14 +18,7 @@ def full_cluster(start_cluster):
     s3.create_bucket(Bucket="trips")
     for key, body in BODIES.items():
         s3.put_object(Bucket="trips", Key=key, Body=body)
-    client = RawClient(cluster.endpoints[0], cluster.credentials)
-    indexes = itertools.count()
-    for body in (FILLER_BODY, bytes(4096), b""):
-        refusal_count = 0
-        while refusal_count < 3:  # 507 is intermittent while the range has reserved bytes.
-            time.sleep(0.2 * refusal_count)
-            status = client.send_request("PUT", f"/trips/filler-{next(indexes)}", body=body).status
-            refusal_count = refusal_count + 1 if status == 507 else 0
+    fill_cluster_completely(cluster, "trips")
     return cluster
 
 

@@ -1,7 +1,9 @@
 """Writes tests/fixtures/full_clusters: clusters in which DELETE fails. ZONESTORE_BINARY must be version 0.2.0."""
 
+import itertools
 import os
 import tempfile
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -10,6 +12,7 @@ from botocore.exceptions import BotoCoreError, ClientError
 
 from support.cluster import Cluster
 from support.process import REPOSITORY_ROOT
+from support.raw_http import RawClient
 from support.s3 import ISOLATION_VARIABLES, KIB, create_client
 from support.stored_cluster import BUCKET, archive_cluster, run_on_fixed_ports
 
@@ -40,6 +43,18 @@ def repeat_until_refused(send_request: Callable[..., object], make_arguments: Ca
 
 def fill_cluster(client: Any) -> None:
     repeat_until_refused(client.put_object, lambda index: {"Key": f"filler-{index}", "Body": FILLER_BODY})
+
+
+def fill_cluster_completely(cluster: Cluster, bucket: str) -> None:
+    """Writes objects of decreasing sizes, until empty ones get 507."""
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    indexes = itertools.count()
+    for body in (FILLER_BODY, bytes(4096), b""):
+        refusal_count = 0
+        while refusal_count < 3:  # 507 is intermittent while the range has reserved bytes.
+            time.sleep(0.2 * refusal_count)
+            status = client.send_request("PUT", f"/{bucket}/filler-{next(indexes)}", body=body).status
+            refusal_count = refusal_count + 1 if status == 507 else 0
 
 
 def exhaust_with_tags(client: Any, object_count: int) -> None:

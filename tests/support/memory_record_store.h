@@ -30,6 +30,10 @@ class MemoryRecordStore final : public RecordStore {
     co_return {};
   }
 
+  Task<Result<void>> add_records_to_reserve(std::set<std::string> /*names*/) override {
+    co_return make_error(ErrorCode::kNoSpace, "the records exceed their share of the reserve");
+  }
+
   Task<Result<void>> remove_record(std::string name) override {
     names.erase(name);
     co_return {};

@@ -120,8 +120,7 @@ Task<Result<void>> KeyRecorder::synchronize_records(bool compares_all_revocation
   restored_request_count_ = request_count;
   answered_.notify_all();
 
-  ZS_CO_TRY(co_await apply_to_records(&RecordStore::add_record, std::move(work.unrecorded_ids)));
-  for (const std::string& record : unrecorded_secrets) ZS_CO_TRY(co_await records_.add_record(record));
+  ZS_CO_TRY(co_await add_records(std::move(work.unrecorded_ids), unrecorded_secrets));
   // Both copies now have the cutoff.
   ZS_CO_TRY(co_await apply_to_records(&RecordStore::remove_record, std::move(work.replaced_drive_ids)));
   ZS_CO_TRY(co_await registry_.delete_replaced_revocations(std::move(work.replaced_stored_ids)));
@@ -161,6 +160,18 @@ Task<Result<KeyRecorder::PendingWork>> KeyRecorder::restore_all_revocations() {
   ZS_CO_TRY(co_await registry_.restore_revocations(subtract_ids(drive_ids, stored_ids)));
   work.unrecorded_ids = subtract_ids(stored_ids, drive_ids);
   co_return work;
+}
+
+Task<Result<void>> KeyRecorder::add_records(std::vector<std::string> revoked_ids,
+                                            std::vector<std::string> secret_records) {
+  Result<void> result = co_await apply_to_records(&RecordStore::add_record, revoked_ids);
+  for (const std::string& record : secret_records) {
+    if (result) result = co_await records_.add_record(record);
+  }
+  if (!has_error(result, ErrorCode::kNoSpace)) co_return result;
+  std::set<std::string> names(secret_records.begin(), secret_records.end());
+  for (const std::string& id : revoked_ids) names.insert(kRevokedPrefix + id);
+  co_return co_await records_.add_records_to_reserve(std::move(names));
 }
 
 Task<Result<void>> KeyRecorder::apply_to_records(Task<Result<void>> (RecordStore::*operation)(std::string),

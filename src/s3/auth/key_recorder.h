@@ -39,6 +39,7 @@ class KeyRecorder {
   // These restore what etcd lacks, and return what remains to be done.
   Task<Result<std::vector<std::string>>> restore_secrets();
   Task<Result<PendingWork>> restore_all_revocations();
+  Task<Result<void>> add_records(std::vector<std::string> revoked_ids, std::vector<std::string> secret_records);
   Task<Result<void>> apply_to_records(Task<Result<void>> (RecordStore::*operation)(std::string),
                                       std::vector<std::string> revoked_ids);
 

@@ -124,7 +124,8 @@ void SimulatedCluster::add_gateway(const ClusterConfig& config, size_t index) {
 }
 
 GatewayThread SimulatedCluster::draw_thread(Node& gateway) {
-  return {simulator_.get_random().draw_element(gateway.gateway_threads)->get_object_service(), gateway.process};
+  GatewayNode& thread = *simulator_.get_random().draw_element(gateway.gateway_threads);
+  return {thread.get_object_service(), gateway.process, thread.get_system_records()};
 }
 
 std::vector<pb::RangeRoot> SimulatedCluster::read_roots() const {

@@ -16,6 +16,7 @@
 
 namespace zonestore {
 class GatewayNode;
+class SystemRecords;
 class TargetNode;
 }  // namespace zonestore
 
@@ -28,6 +29,7 @@ enum class Role : uint8_t { kGateway, kTarget, kController };
 struct GatewayThread {
   ObjectService& service;
   Runtime& runtime;
+  SystemRecords& system_records;
 };
 
 // One machine.

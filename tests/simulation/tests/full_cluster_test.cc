@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "gateway/system_records.h"
 #include "simulation/runner/test_harness.h"
 #include "simulation/tests/scenario_seed.h"
 #include "simulation/workload/workload.h"
@@ -194,6 +195,42 @@ INSTANTIATE_TEST_SUITE_P(SeedsAndSizes, SmallZoneFullClusterTest,
                          testing::Combine(testing::Values(0, 1, 2), testing::Values(0, 500, 4000)));
 // Seed 20 stalled in a merge of eight runs.
 INSTANTIATE_TEST_SUITE_P(Regressions, SmallZoneFullClusterTest, testing::Values(std::tuple<uint64_t, size_t>(13, 0)));
+
+// The parameters are the zone capacity and the object size.
+class ReserveLimitTest : public FullClusterTest, public testing::WithParamInterface<std::tuple<uint64_t, size_t>> {
+ protected:
+  ReserveLimitTest() : FullClusterTest(get_scenario_seed(), /*zone_count=*/96, std::get<0>(GetParam())) {}
+};
+
+TEST_P(ReserveLimitTest, DeletesEveryObjectWithRulesAndSystemRecordsAtTheirLimits) {
+  const auto [zone_capacity_bytes, object_size] = GetParam();
+  constexpr size_t kBucketCount = 30;
+  repeat_until_full(kBucketCount, [](ObjectService& service, size_t index) {
+    return service.create_bucket(fmt::format("bucket-{}", index), {}, nullptr);
+  });
+  const std::set<std::string> keys = fill_cluster(object_size);
+  EXPECT_TRUE(repeat_until_full(5000, [&](ObjectService& service, size_t index) {
+    const auto modify = [prefix = make_random_bytes(2000)](pb::BucketSettings& settings) {
+      settings.add_lifecycle_rules()->set_prefix(prefix);
+    };
+    return service.update_bucket(fmt::format("bucket-{}", index % kBucketCount), modify, nullptr);
+  }));
+  // Each record has its own round of the log, as with consecutive commands.
+  size_t record_count = 0;
+  for (Result<void> result; !has_error(result, ErrorCode::kNoSpace); record_count += result ? 1 : 0) {
+    ASSERT_LT(record_count, zone_capacity_bytes / 1000);
+    result = run_task(cluster.call_gateway<void>([name = make_random_bytes(58)](GatewayThread thread) {
+      return thread.system_records.add_records_to_reserve({name});
+    }));
+  }
+  EXPECT_GT(record_count, zone_capacity_bytes / 4000);
+  delete_objects(keys);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, ReserveLimitTest,
+                         testing::Values(std::tuple<uint64_t, size_t>(256 << 10, 0),
+                                         std::tuple<uint64_t, size_t>(512 << 10, 4000),
+                                         std::tuple<uint64_t, size_t>(2 << 20, 100'000)));
 
 }  // namespace
 }  // namespace zonestore::simulation
