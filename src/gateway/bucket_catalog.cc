@@ -63,6 +63,7 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::load_bucket(std::strin
 
 Task<Result<BucketCatalog::BucketList>> BucketCatalog::load_all_buckets() {
   ZS_CO_ASSIGN(BucketList buckets, co_await read_all_entries());
+  // The check in cache_all_entries() logs nothing, so a rebuild could still restore a bucket that `buckets` omits.
   ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_, CatalogDependency::kRemovals));
   for (auto bucket = buckets.begin(); bucket != buckets.end();) {
     std::vector<Task<Result<void>>> recordings;
@@ -290,7 +291,6 @@ Task<Result<int64_t>> BucketCatalog::check_lifecycle_bytes(const pb::Bucket& cha
   const Result<CoordinatorEntry> catalog = co_await coordinator_.read_key(kCatalogRevisionKey);
   if (!catalog) co_return make_read_error(catalog.error());
   ZS_CO_ASSIGN(const BucketList buckets, co_await read_all_entries());
-  ZS_CO_TRY(co_await confirm_catalog_version(coordinator_, ranges_));
   uint64_t byte_count = changed.settings().ByteSizeLong();
   for (const BucketPointer& bucket : buckets) {
     if (bucket->name() != changed.name() && !bucket->settings().lifecycle_rules().empty())
