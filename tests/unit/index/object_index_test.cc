@@ -1,5 +1,6 @@
 #include "index/object_index.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "index/encoding.h"
@@ -98,6 +99,20 @@ TEST_F(ObjectIndexTest, SplitAtMedianKeyHalvesMemory) {
   ASSERT_TRUE(load_all_blocks().has_value());
   EXPECT_NEAR(static_cast<double>(index->get_statistics().object_count), 5000, 500);
   EXPECT_LT(index->get_statistics().memory_bytes, parent_bytes * 6 / 10);
+}
+
+// Expected failure: journal/bugs/large-object-stalls-the-owner.md
+TEST_F(ObjectIndexTest, DropOfOneObjectVisitsAllItsChunksWithoutYielding) {
+  constexpr uint32_t kChunkCount = 300'000;
+  constexpr uint64_t kMaxChunksPerEvent = 131'072;  // RangeConfig::dropped_chunks_per_yield.
+  const std::string key = make_key(0);
+  for (uint32_t offset = 0; offset < kChunkCount; ++offset)
+    index->put_chunk(key, {1, 0}, offset, {kDataSegmentId, offset, 1});
+  write_checkpoint();
+  ASSERT_EQ(index->get_live_chunk_count(), kChunkCount);
+  index->drop_stream(key, {1, 0});
+  const uint64_t visited_chunk_count = kChunkCount - index->get_live_chunk_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(visited_chunk_count, kMaxChunksPerEvent), "visited_chunk_count");
 }
 
 TEST_F(ObjectIndexTest, MedianKeyNeedsTwoKeys) {
