@@ -39,6 +39,7 @@ The two clients still join two objects if the connection closes for any reason a
 The gateway closes a GET of a replaced or deleted version in these cases:
 
 - GC needs space, and resets one of its segments, or evacuates one that holds other objects too, which no lease delays. Repair, a drain or rebalancing can move the saved replicas too.
+- One of its segments [would need a repair](leased-segment-keeps-a-stale-drive.md), because a replica is lost, damaged or draining, or two are unreachable.
 - The lease ends, and GC then resets a segment: the bucket is deleted, no renewal arrives for 10 s, or the owner changes and the version has over 4,096 segments.
 - The version ends before the pages are saved, within one round trip to the owner per 512 chunks.
 - The pages exceed a memory limit: from about 35 GB in 64 KB chunks, or 4 GB if each chunk is in another segment.

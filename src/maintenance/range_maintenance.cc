@@ -9,7 +9,7 @@ RangeMaintenance::RangeMaintenance(Range& range, MaintenanceServices& services)
       releaser_(context_, shared_),
       collector_(context_, shared_, releaser_, services.evacuation_ended_),
       reconciler_(context_, shared_, releaser_),
-      monitor_(context_, shared_, collector_, reconciler_),
+      monitor_(context_, shared_, collector_, reconciler_, releaser_),
       copier_(context_, collector_, reconciler_, releaser_),
       repairer_(context_, monitor_, copier_, collector_),
       compactor_(context_, monitor_, copier_, collector_),

@@ -52,15 +52,18 @@ ReplacementPlan RedundancyMonitor::plan_segment(const pb::Segment& segment) cons
 void RedundancyMonitor::scan_segment(const pb::Segment& segment, RedundancyScan& scan) {
   pb::RangeReport& report = scan.report;
   const bool is_primary = context_.range.is_primary(segment);
+  const ReplacementPlan plan = plan_segment(segment);
   // It may remain in the table as a backing replica, with its other replicas reset.
   if (is_primary && collector_.is_dead(segment)) {
+    // The release replaces the repair, even during a read lease. A stalled recovery cannot release a segment, and
+    // permits no erasure of a stale drive while the table lists one without an intact copy.
+    if (!plan.is_readable || !plan.replaced_indexes.empty()) releaser_.request_release(segment.segment_id());
     // The range whose deferred replica names this backing replica may not have counted that replica yet.
     if (!shared_.get_peer_usage(segment).value_or(PeerUsage()).backing_replica_ids.empty())
       report.set_unverified_segments(report.unverified_segments() + 1);
     return;
   }
   count_live_bytes(segment, scan);
-  const ReplacementPlan plan = plan_segment(segment);
   // A drain is complete only when no range reads from the drive.
   if (!is_primary && !context_.range.is_referenced(segment.segment_id())) return;
   if (plan.is_draining) report.set_draining_segments(report.draining_segments() + 1);

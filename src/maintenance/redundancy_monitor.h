@@ -17,12 +17,12 @@ struct RedundancyScan {
   std::vector<SegmentId> repairable_ids;  // This range is their primary, and they have a replica to replace.
 };
 
-// Counts the copies and the live bytes of a range's segments.
+// Counts the copies and the live bytes of a range's segments, and releases the dead ones that would need a repair.
 class RedundancyMonitor {
  public:
   RedundancyMonitor(const MaintenanceContext& context, const SharedSegments& shared, const GarbageCollector& collector,
-                    ZoneReconciler& reconciler)
-      : context_(context), shared_(shared), collector_(collector), reconciler_(reconciler) {}
+                    ZoneReconciler& reconciler, SegmentReleaser& releaser)
+      : context_(context), shared_(shared), collector_(collector), reconciler_(reconciler), releaser_(releaser) {}
 
   // Never ends.
   Task<> run();
@@ -42,6 +42,7 @@ class RedundancyMonitor {
   const SharedSegments& shared_;
   const GarbageCollector& collector_;
   ZoneReconciler& reconciler_;
+  SegmentReleaser& releaser_;
   RedundancyScan last_scan_;
   Condition scan_ended_;
 };

@@ -14,6 +14,7 @@ struct CallOptions {
   Duration timeout = 15s;     // The client then disconnects, which cancels only a read.
   Duration transfer_delay{};  // Before each piece of a body that the client sends or receives.
   bool has_bad_digest = false;
+  bool retains_version = false;  // A GET calls ObjectReader::retain_version().
   uint64_t credential_hash = 0;
 };
 

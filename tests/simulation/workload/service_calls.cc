@@ -151,6 +151,7 @@ Task<Result<Response>> serve_get(GatewayThread thread, ObjectName name, ByteRang
   const uint64_t start = is_suffix ? size - std::min(size, range.suffix_length) : std::min(size, range.start_offset);
   const uint64_t end = is_suffix ? size : std::min(size, range.end_offset);
   response.observation.bytes_offset = start;
+  if (options.retains_version) reader->retain_version();
   while (true) {
     if (options.transfer_delay > 0s) co_await thread.runtime.sleep_for(options.transfer_delay);
     Result<BufferChain> bytes = co_await reader->read_next();

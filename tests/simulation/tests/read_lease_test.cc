@@ -1,0 +1,97 @@
+#include "simulation/tests/scenario_fixture.h"
+
+namespace zonestore::simulation {
+namespace {
+
+// Four targets in four failure domains, and an object that is alone in its segments.
+class ReadLeaseTest : public ScenarioTest {
+ protected:
+  static constexpr uint64_t kObjectSize = 8 * kChunkSize;
+
+  ReadLeaseTest()
+      : ScenarioTest(
+            {.gateway_count = 3, .target_count = 4, .failure_domain_count = 4, .gateway{.chunk_cache_bytes = 0}}) {
+    // A restart increments the drive's generation, which exposes the earlier image as stale.
+    for (Node* target : cluster.get_nodes(Role::kTarget)) {
+      target->process.crash_process();
+      images.emplace(target, target->drives.front().take_snapshot());
+      target->process.start_process();
+      simulator.run_for(3s);
+    }
+    put_object("filler", kObjectSize);
+    put_object(object.key, kObjectSize);
+    EXPECT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
+    simulator.run_for(60s);  // A checkpoint removes the segments from the root.
+    holders = locate_first_segment(object);
+  }
+
+  // Starts a GET that waits for `transfer_delay` before each batch, and deletes its object.
+  void delete_during_get(Duration transfer_delay) {
+    start_task(get_scope, [this, transfer_delay]() -> Task<> {
+      const CallOptions options{
+          .gateway = &reader_gateway, .timeout = 1h, .transfer_delay = transfer_delay, .retains_version = true};
+      get_response = co_await client.get_object(object, {}, options);
+    });
+    simulator.run_for(1s);
+    EXPECT_EQ(delete_object(object.key).outcome, Outcome::kSucceeded);
+    simulator.run_for(3s);
+  }
+
+  void expect_complete_get() {
+    run_task(get_scope.join_tasks());
+    EXPECT_EQ(get_response.error.value_or(Error()).message, "");
+    EXPECT_EQ(get_response.observation.bytes.size(), kObjectSize);
+  }
+
+  // The third holder returns stale, the second is destroyed, and the owner fails. Its last append needs a third copy,
+  // so the recovery stalls until the stale drive is erased.
+  void expect_writes_after_stale_drive() {
+    append_chunks(1);
+    get_gateway(/*is_owner=*/true).process.crash_process();
+    destroy_target(*holders[1]);
+    holders[2]->process.crash_process();
+    SimulatedMedia& drive = holders[2]->drives.front();
+    durability.replace_drive(drive, [&] { drive.restore_snapshot(images.at(holders[2])); });
+    holders[2]->process.start_process();
+    run_task(retry_until_definite("delete the trip", 20s,
+                                  [&] { return client.execute_request(trip, {.kind = RequestKind::kDelete}); }));
+  }
+
+  std::map<const Node*, SimulatedMedia::Snapshot> images;
+  const ObjectName object{kMainBucket, "object"};
+  Node& reader_gateway = get_gateway(/*is_owner=*/false);
+  std::vector<Node*> holders;  // Of the object's first segment.
+  Response get_response;
+  TaskScope get_scope;
+};
+
+TEST_F(ReadLeaseTest, LeasedSegmentWithLostReplicasDoesNotPreventErasure) {
+  delete_during_get(/*transfer_delay=*/10min);
+  for (Node* target : {holders[0], holders[1]}) {
+    destroy_target(*target);
+    target->process.start_process();
+    simulator.run_for(2s);
+    run_task(wait_for_redundancy(60s));
+    run_task(wait_for_settled_replacements(60s));
+  }
+  expect_writes_after_stale_drive();
+}
+
+TEST_F(ReadLeaseTest, LeasedSegmentWithADamagedReplicaDoesNotPreventErasure) {
+  delete_during_get(/*transfer_delay=*/10min);
+  damage_full_zones(*holders[0], /*byte_count=*/20);
+  simulator.run_for(60s);  // The scrubber finds the damage.
+  run_task(wait_for_redundancy(60s));
+  expect_writes_after_stale_drive();
+}
+
+TEST_F(ReadLeaseTest, LeaseOutlastsTheRestartOfATarget) {
+  delete_during_get(/*transfer_delay=*/20s);
+  holders[0]->process.crash_process();
+  simulator.run_for(5s);
+  holders[0]->process.start_process();
+  expect_complete_get();
+}
+
+}  // namespace
+}  // namespace zonestore::simulation
