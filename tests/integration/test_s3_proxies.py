@@ -58,6 +58,13 @@ def test_proxies_avoid_gateway_that_reaches_no_controller_and_no_target(start_cl
     def fetch_status(url):
         return requests.get(url, timeout=20).status_code
 
+    def are_all_answered(url):
+        # HAProxy aborts a request that is in progress when it marks the gateway as down.
+        try:
+            return {fetch_status(url) for _ in range(6)} == {200}
+        except requests.ConnectionError:
+            return False
+
     def wait_for_readiness_status(expected_status):
         url = f"{cluster.endpoints[0]}/_zonestore/ready"
         wait_until(lambda: {fetch_status(url) for _ in range(20)} == {expected_status}, f"status={expected_status}")
@@ -70,7 +77,7 @@ def test_proxies_avoid_gateway_that_reaches_no_controller_and_no_target(start_cl
         with run_proxy(proxy, tmp_path, [cluster.endpoints[0], shared_cluster.endpoints[0]]) as endpoint:
             # Only the connected gateway accepts these credentials.
             url = create_client(endpoint, shared_cluster.credentials).generate_presigned_url("list_buckets")
-            wait_until(lambda url=url: {fetch_status(url) for _ in range(6)} == {200}, f"{proxy} avoids the gateway")
+            wait_until(lambda url=url: are_all_answered(url), f"{proxy} avoids the gateway")
     for name in peer_names:
         cluster.signal_node(name, signal.SIGCONT)
     wait_for_readiness_status(200)
