@@ -14,9 +14,9 @@ bool is_target_joining(const ClusterState& state, uint32_t target_id);
 pb::TargetState get_target_state(const ClusterState& state, uint32_t target_id);
 // Returns whether the target's current process sends heartbeats and has reported its drives.
 bool is_target_reporting(const ClusterState& state, uint32_t target_id);
-// Returns whether such a target reports the drive as healthy.
 // Whether the target reports only foreign and failed drives. It then does not join.
 bool has_only_unusable_drives(const ClusterState& state, uint32_t target_id);
+// Returns whether such a target reports the drive as healthy.
 bool is_drive_serving(const ClusterState& state, uint32_t target_id, uint64_t drive_id);
 
 // Brings the map's entries for a node up to date. A gateway has none.

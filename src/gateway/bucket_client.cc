@@ -70,26 +70,27 @@ ReadyOrTask<Result<void>> BucketClient::try_send_write(std::string_view object_k
 }
 
 bool BucketClient::depends_on_predecessors(const pb::Bucket& bucket, const WriteRequest& request) const {
-  return request.forbids_recreation && request.append_offset == 0 &&
+  return request.is_append && request.append_offset == 0 &&
          prevents_recreation(bucket.predecessor_removed_ms(), catalog_->get_min_unix_time_ms());
 }
 
 Task<Result<void>> BucketClient::send_guarded_write(const pb::Bucket& bucket, WriteRequest& request,
                                                     WriteResponse& response) {
-  std::optional<Error> error;
-  if (depends_on_predecessors(bucket, request)) {
-    ZS_CO_ASSIGN(error, co_await find_recreation_error(*ranges_, bucket, get_object_key(request.key),
-                                                       catalog_->get_min_unix_time_ms()));
-  }
   pb::WriteConditions conditions;
-  if (!error || !conditions.ParseFromString(request.conditions) || !conditions.if_match().empty())
+  if (!depends_on_predecessors(bucket, request) || !conditions.ParseFromString(request.conditions) ||
+      !conditions.if_match().empty())
     co_return co_await ranges_->send_call({request, response}, caller_);
+  const int64_t now_ms = catalog_->get_min_unix_time_ms();
+  ZS_CO_ASSIGN(const DeletedTrip trip,
+               co_await find_deleted_trip(*ranges_, bucket, get_object_key(request.key), now_ms));
+  const Result<void> recreation = request.forbids_recreation ? check_recreation(trip, now_ms) : Result<void>();
   // Another credential may have created the object.
-  conditions.add_if_match("*");
+  if (!recreation) conditions.add_if_match("*");
+  conditions.set_predecessor_append_stamp(trip.append_stamp);
   WriteRequest guarded = request;
   guarded.conditions = conditions.SerializeAsString();
   Result<void> status = co_await ranges_->send_call({guarded, response}, caller_);
-  if (has_error(status, ErrorCode::kNoSuchKey)) status = std::unexpected(*error);
+  if (!recreation && has_error(status, ErrorCode::kNoSuchKey)) status = recreation;
   co_return status;
 }
 

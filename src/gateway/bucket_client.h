@@ -31,7 +31,7 @@ class BucketClient {
   template <typename Response, typename Request>
   Task<Result<Response>> send_to_bucket(std::string_view object_key, Request& request, bool is_read);
   bool depends_on_predecessors(const pb::Bucket& bucket, const WriteRequest& request) const;
-  // Applies WriteRequest::forbids_recreation to the trips of the bucket's predecessors too.
+  // Compares a first append with the deleted trips of the bucket's predecessors too.
   Task<Result<void>> send_guarded_write(const pb::Bucket& bucket, WriteRequest& request, WriteResponse& response);
 
   BucketCatalog* catalog_;

@@ -45,9 +45,10 @@ Task<Result<int64_t>> prune_predecessors(RangeClient& ranges, std::string_view b
   co_return latest_ms;
 }
 
-Task<Result<std::optional<Error>>> find_recreation_error(RangeClient& ranges, const pb::Bucket& bucket,
-                                                         std::string_view object_key, int64_t now_ms) {
+Task<Result<DeletedTrip>> find_deleted_trip(RangeClient& ranges, const pb::Bucket& bucket, std::string_view object_key,
+                                            int64_t now_ms) {
   ZS_CO_ASSIGN(const auto records, co_await list_predecessors(ranges, bucket.name()));
+  DeletedTrip trip;
   for (const pb::ListEntry& record : records) {
     const uint64_t bucket_id = get_bucket_id(record.key().substr(record.key().size() - kBucketIdSize));
     if (bucket_id == bucket.bucket_id() || !prevents_recreation(record.object().modified_ms(), now_ms)) continue;
@@ -58,14 +59,19 @@ Task<Result<std::optional<Error>>> find_recreation_error(RangeClient& ranges, co
     const Result<pb::RangeResponse> response = co_await ranges.send_request(request);
     if (has_error(response, ErrorCode::kNoSuchKey)) continue;  // The owner runs version 0.2.0.
     ZS_CO_TRY(response);
-    if (!response->has_deleted_ms()) {
-      co_return Error{ErrorCode::kNoSpace,
-                      "DeleteBucket has freed the keys of this bucket's deleted trips, so append-only credentials "
-                      "cannot create objects for a day after it"};
-    }
-    if (prevents_recreation(response->deleted_ms(), now_ms)) co_return make_recreation_error().error();
+    trip.may_be_forgotten |= !response->has_deleted_ms();
+    trip.deleted_ms = std::max(trip.deleted_ms, response->deleted_ms());
+    trip.append_stamp = std::max(trip.append_stamp, response->deleted_append_stamp());
   }
-  co_return std::nullopt;
+  co_return trip;
+}
+
+Result<void> check_recreation(const DeletedTrip& trip, int64_t now_ms) {
+  if (prevents_recreation(trip.deleted_ms, now_ms)) return make_recreation_error();
+  if (!trip.may_be_forgotten) return {};
+  return make_error(ErrorCode::kNoSpace,
+                    "DeleteBucket has freed the keys of this bucket's deleted trips, so append-only credentials "
+                    "cannot create objects for a day after it");
 }
 
 }  // namespace zonestore

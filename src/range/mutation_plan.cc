@@ -116,11 +116,16 @@ class MutationPlanner {
     response.lacks_requested_hold = has_legal_hold(write.attributes) && !has_legal_hold(state_.attributes);
   }
 
-  Result<void> check_write_conditions(const WriteRequest& write) const {
+  // Also adopts the append stamp of the bucket's predecessors.
+  Result<void> check_write_conditions(const WriteRequest& write) {
     if (write.conditions.empty()) return {};
     pb::WriteConditions conditions;
     if (!conditions.ParseFromString(write.conditions))
       return make_error(ErrorCode::kInvalidArgument, "the conditions of the write are malformed");
+    if (conditions.predecessor_append_stamp() != 0 && !current_ && !has_held_trip_) {
+      has_held_trip_ = true;
+      append_stamp_ = widened_stamp_ = conditions.predecessor_append_stamp();
+    }
     return check_conditions(conditions, state_);
   }
 

@@ -30,6 +30,7 @@ Result<pb::RangeResponse> read_object(CommittedState& state, const std::string& 
     ZS_ASSIGN(const KeyState key_state, state.get_index().find_key(key));
     if (!state.get_index().is_bucket_deleted(get_bucket_id(key)))
       response.set_deleted_ms(key_state.deleted_ms.value_or(0));
+    response.set_deleted_append_stamp(key_state.deleted_append_stamp);
     return response;
   }
   ZS_ASSIGN(*response.mutable_object(), find_version(state.get_index(), key, read.version()));

@@ -1,6 +1,9 @@
 """The tombstones of trips belong to a bucket's id, but their ETags and credentials name only the bucket's name."""
 
+import time
+
 import pytest
+from support.raw_http import read_response
 from support.s3 import append_object, create_client, expect_error, list_keys, read_object
 
 
@@ -20,6 +23,47 @@ def test_md5_etag_does_not_match_the_appends_in_a_recreated_bucket(s3, bucket):
     assert read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=2-") == b"adnewer"
     with expect_error(412, "PreconditionFailed"):
         read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=7-")
+
+
+def sign_append(raw_client, bucket, offset, body):
+    headers = {"x-amz-write-offset-bytes": str(offset), "Content-Length": str(len(body))}
+    return raw_client.format_head("PUT", f"/{bucket}/trip", headers) + body
+
+
+def deliver_request(raw_client, request):
+    with raw_client.open_connection() as connection:
+        connection.sendall(request)
+        return read_response(connection).status
+
+
+@pytest.fixture
+def delayed_appends(s3, raw_client, bucket):
+    """The first attempts of a trip's two appends, whose retries have succeeded before the bucket's recreation."""
+    requests = [sign_append(raw_client, bucket, offset, b"old") for offset in (0, 3)]
+    time.sleep(1.1)
+    for offset in (0, 3):
+        append_object(s3, bucket, "trip", offset, b"old")
+    recreate_bucket(s3, bucket, "trip")
+    return requests
+
+
+def test_delayed_appends_do_not_execute_in_a_recreated_bucket(s3, raw_client, bucket, delayed_appends):
+    assert deliver_request(raw_client, delayed_appends[0]) == 503
+    assert list_keys(s3, bucket) == []
+    assert deliver_request(raw_client, sign_append(raw_client, bucket, 0, b"new")) == 200
+    assert deliver_request(raw_client, delayed_appends[1]) == 503
+    assert deliver_request(raw_client, sign_append(raw_client, bucket, 3, b"er")) == 200
+    assert read_object(s3, bucket, "trip") == b"newer"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="200 == 503"),
+    reason="journal/bugs/delayed-append-in-recreated-bucket.md",
+)
+def test_delayed_append_does_not_extend_a_put_in_a_recreated_bucket(s3, raw_client, bucket, delayed_appends):
+    s3.put_object(Bucket=bucket, Key="trip", Body=b"new")
+    assert deliver_request(raw_client, delayed_appends[1]) == 503
 
 
 def create_vehicle(cluster, bucket, gateway_index=0):

@@ -1,0 +1,18 @@
+# A deleted trip's delayed appends executed in a recreated bucket (partly open)
+
+**Found by** an independent tester (a model) of the fixes to buckets.
+
+**Symptom.** A relay delayed two appends and withheld their closes. After the trip's deletion, and the bucket's deletion and creation, both got 200: the first recreated its trip, and the other extended the key's next trip.
+
+**Cause.** The [signing time of the trip's latest append](delayed-first-append.md) is in its tombstone, under the old bucket's id. Only append-only credentials [looked there](recreated-bucket-forgets-trips.md), and only for the time of the deletion.
+
+**Fix.** For a day after a recreation, every first append looks up those tombstones, and passes their stamp to the key's owner. The new trip then stores its own signing time, as in one bucket.
+
+**Rejected.** Refusing every append that was signed before the bucket's deletion needs no lookup, but compares two clocks. It would refuse a vehicle whose clock is behind for that long.
+
+**Cost.** For that day, each first append needs the cluster's first range, and one read for each predecessor.
+
+**What remains.** If a PUT, copy or multipart upload begins the key's next object, and its size equals a delayed append's offset, that append extends it. Covering that
+would put the same lookup, and so the first range, into every upload to the bucket for a day. Where DeleteBucket has freed the tombstones, no stamp is left.
+
+**Tests.** `test_delayed_appends_do_not_execute_in_a_recreated_bucket`. `test_delayed_append_does_not_extend_a_put_in_a_recreated_bucket` is the expected failure.
