@@ -24,12 +24,12 @@ The index dates writes and the deletions of trips. The owner keeps the times of 
 | --- | --- |
 | Wait in every PUT and DELETE | It also delays every upload to a new key, and every deletion of an old object |
 | Wait at the owner | It would hold the key's lock, and so delay appends |
-| Exempt requests with `If-Match` | A later write can have the same ETag |
+| Exempt requests with `If-Match` | A later write can have the same ETag. That [had to be accepted](close-wait-starves-writers.md) afterwards |
 | A tombstone for every deleted key | Tombstones already [keep a full cluster full](tombstones-keep-cluster-full.md) |
 | A new owner assumes that every key has just changed | All PUTs through a proxy would wait for 15 minutes after each failover, move or split |
 
 **Cost.** Through a proxy, or on a new or idle connection, those requests take 0.3 s longer, and the last piece of the body is forwarded twice. So do those of a key that shares a slot, which after tens of thousands of deletions in one range is nearly every key.
-A DeleteObjects waits once, and appends never. The slots take 128 KiB for each range. These are the medians of three alternating runs on a loaded machine, with four clients that PUT 4 KiB to Zipf-distributed keys through HAProxy and verify each by a GET:
+A DeleteObjects waits once. The slots take 128 KiB for each range. These are the medians of three alternating runs on a loaded machine, with four clients that PUT 4 KiB to Zipf-distributed keys through HAProxy and verify each by a GET:
 
 | PUT, ms | Before | After |
 | --- | --- | --- |
@@ -40,3 +40,15 @@ A DeleteObjects waits once, and appends never. The slots take 128 KiB for each r
 
 **Tests.** `test_delay_that_a_fast_client_clock_hides_causes_a_wait_for_the_close` used to demand the wait for a DELETE of a missing key, which undoes nothing. It now demands it after a change, and also the refusal after a close.
 `test_appends_and_new_keys_do_not_wait_for_the_close` limits the cost. `test_put_waits_for_its_close_after_a_deletion_at_an_earlier_owner` is the expected failure.
+
+## Buckets and first appends
+
+**Found by** an independent tester (a model) of that fix. With the same fast clock, a delayed PutBucketLifecycle restored a deleted rule, a DeleteBucket removed the bucket's empty successor, and a first append recreated a key that a PUT and a DELETE had since used.
+
+**Cause.** Changes of buckets go to etcd, not to an owner, and the owner's check excluded all appends.
+
+**Fix.** A marked change of a bucket always waits. An append that creates a key without a tombstone waits like a PUT. A trip's tombstone [has its own guard](delayed-first-append.md).
+
+**Cost.** 0.3 s for those requests. Later appends never wait.
+
+**Tests.** `test_change_of_a_bucket_waits_for_its_close`, and one more case of `test_delay_that_a_fast_client_clock_hides_causes_a_wait_for_the_close`.

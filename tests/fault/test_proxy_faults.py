@@ -1,6 +1,7 @@
 """With the proxy configurations of docs/deployment.md, no mutation executes late or twice, and no request stalls."""
 
 import contextlib
+import hashlib
 import signal
 import socket
 import time
@@ -266,6 +267,8 @@ def test_request_whose_close_a_relay_withholds_does_not_execute(cluster, s3):
 TAGS = b"<Tagging><TagSet><Tag><Key>state</Key><Value>old</Value></Tag></TagSet></Tagging>"
 PUT_REQUEST = ("PUT", "", {}, b"body")
 DELETE_REQUEST = ("DELETE", "", {}, b"")
+APPEND_REQUEST = ("PUT", "", {"x-amz-write-offset-bytes": "0"}, b"chunk")
+BODY_CONDITION = {"If-Match": hashlib.md5(b"body").hexdigest()}
 
 
 def measure_request_seconds(client, key, request):
@@ -275,13 +278,25 @@ def measure_request_seconds(client, key, request):
     return time.monotonic() - start_time
 
 
+def expect_refusal_after_close(client, method, target, headers, body):
+    start_time = time.monotonic()
+    with client.start_request(method, target, headers | {"Content-Length": str(len(body))}) as connection:
+        connection.sendall(body)
+        time.sleep(MIN_CLOSE_WAIT_S / 4)
+        connection.shutdown(socket.SHUT_WR)
+        is_close_late = time.monotonic() - start_time > MIN_CLOSE_WAIT_S
+        assert read_response(connection).status == 503 or is_close_late
+
+
 @pytest.mark.parametrize(
     ("later_request", "delayed_request"),
     [
         (PUT_REQUEST, DELETE_REQUEST),
         (PUT_REQUEST, PUT_REQUEST),
         (DELETE_REQUEST, PUT_REQUEST),
-        (("PUT", "", {"x-amz-write-offset-bytes": "0"}, b"chunk"), DELETE_REQUEST),
+        (APPEND_REQUEST, DELETE_REQUEST),
+        (DELETE_REQUEST, APPEND_REQUEST),
+        (PUT_REQUEST, ("PUT", "", {"If-Match": "*"}, b"body")),
         (PUT_REQUEST, ("PUT", "?tagging", {}, TAGS)),
     ],
 )
@@ -294,14 +309,41 @@ def test_delay_that_a_fast_client_clock_hides_causes_a_wait_for_the_close(cluste
         assert measure_request_seconds(client, f"open-{index}", delayed_request) > MIN_CLOSE_WAIT_S
 
         measure_request_seconds(client, f"closed-{index}", later_request)
-        target = f"/{BUCKET}/closed-{index}{query}"
-        start_time = time.monotonic()
-        with client.start_request(method, target, headers | {"Content-Length": str(len(body))}) as connection:
-            connection.sendall(body)
-            time.sleep(MIN_CLOSE_WAIT_S / 4)
-            connection.shutdown(socket.SHUT_WR)
-            is_close_late = time.monotonic() - start_time > MIN_CLOSE_WAIT_S
-            assert read_response(connection).status == 503 or is_close_late
+        expect_refusal_after_close(client, method, f"/{BUCKET}/closed-{index}{query}", headers, body)
+
+
+LIFECYCLE = (
+    b"<LifecycleConfiguration><Rule><Filter/><Status>Enabled</Status>"
+    b"<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>"
+)
+
+
+@pytest.mark.parametrize(("method", "query", "body"), [("PUT", "?lifecycle", LIFECYCLE), ("DELETE", "", b"")])
+def test_change_of_a_bucket_waits_for_its_close(cluster, method, query, body):
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    expect_refusal_after_close(client, method, f"/{BUCKET}{query}", {}, body)
+
+
+def test_mutations_that_name_an_etag_do_not_wait_for_the_close(cluster):
+    """With the wait, the writer that has just succeeded is always the first to send the next valid condition."""
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    for request in ("PUT", "", BODY_CONDITION, b"other"), ("DELETE", "", BODY_CONDITION, b""):
+        keys = [f"{request[0]}-{index}" for index in range(20)]
+        for key in keys:
+            measure_request_seconds(client, key, PUT_REQUEST)
+        assert min(measure_request_seconds(client, key, request) for key in keys) < MIN_CLOSE_WAIT_S
+
+
+@pytest.mark.xfail(strict=True, raises=LateMutationError, reason="journal/bugs/close-wait-starves-writers.md")
+def test_put_that_names_a_repeated_etag_waits_for_its_close(cluster):
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    keys = [str(index) for index in range(10)]
+    for key in keys:
+        for body in b"body", b"other", b"body":
+            measure_request_seconds(client, key, ("PUT", "", {}, body))
+    request = ("PUT", "", BODY_CONDITION, b"other")
+    if any(measure_request_seconds(client, key, request) < MIN_CLOSE_WAIT_S for key in keys):
+        raise LateMutationError("the PUT executed without a wait")
 
 
 def test_appends_and_new_keys_do_not_wait_for_the_close(cluster):
