@@ -14,14 +14,6 @@ namespace {
 
 constexpr size_t kHexDigitCount = 16;
 
-// Clients that parse ETags expect 32 hexadecimal digits, and do not verify one that has a part count.
-std::string format_appended_etag(uint64_t version, uint64_t size) {
-  const std::array<boost::endian::big_uint64_t, 2> numbers = {version, size};
-  std::string etag = "################################-1";
-  write_hex(etag.data(), {reinterpret_cast<const char*>(numbers.data()), sizeof(numbers)});
-  return etag;
-}
-
 std::string format_uploaded_etag(const ObjectFields& object) {
   std::string etag(2 * object.md5.view().size(), '#');
   write_hex(etag.data(), object.md5.view());
@@ -31,22 +23,37 @@ std::string format_uploaded_etag(const ObjectFields& object) {
 
 }  // namespace
 
+// Clients that parse ETags expect 32 hexadecimal digits, and do not verify one that has a part count.
+std::string format_appended_etag(AppendedEtag fields) {
+  const std::array<boost::endian::big_uint64_t, 2> numbers = {fields.version, fields.size};
+  std::string etag = "################################-1";
+  write_hex(etag.data(), {reinterpret_cast<const char*>(numbers.data()), sizeof(numbers)});
+  return etag;
+}
+
+std::optional<AppendedEtag> parse_appended_etag(std::string_view etag) {
+  AppendedEtag fields;
+  const bool is_valid = etag.size() > kHexDigitCount &&
+                        absl::SimpleHexAtoi(std::string(etag.substr(0, kHexDigitCount)), &fields.version) &&
+                        absl::SimpleHexAtoi(std::string(etag.substr(kHexDigitCount, kHexDigitCount)), &fields.size) &&
+                        etag == format_appended_etag(fields);
+  return is_valid ? std::optional(fields) : std::nullopt;
+}
+
 std::string format_etag(const ObjectFields& object) {
-  return object.is_appended ? format_appended_etag(object.version, object.size) : format_uploaded_etag(object);
+  return object.is_appended ? format_appended_etag({object.version, object.size}) : format_uploaded_etag(object);
 }
 
 std::optional<uint64_t> find_size_of_etag(const pb::ObjectInfo& message, std::string_view etag) {
   const ObjectFields object = message;
   if (!object.is_appended) return std::nullopt;
-  uint64_t size = 0;
   if (!object.md5.empty() && etag == format_uploaded_etag(object)) {
     const auto attributes = decode_object_attributes(message);
     return attributes ? attributes->uploaded_size() : 0;
   }
-  const bool is_valid = etag.size() > kHexDigitCount &&
-                        absl::SimpleHexAtoi(std::string(etag.substr(kHexDigitCount, kHexDigitCount)), &size) &&
-                        size <= object.size && etag == format_appended_etag(object.version, size);
-  return is_valid ? std::optional(size) : std::nullopt;
+  const auto fields = parse_appended_etag(etag);
+  if (!fields || fields->version != object.version || fields->size > object.size) return std::nullopt;
+  return fields->size;
 }
 
 bool matches_current_or_earlier_etag(const pb::ObjectInfo& message, std::string_view etag, uint64_t start_offset) {

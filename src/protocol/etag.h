@@ -8,8 +8,16 @@
 
 namespace zonestore {
 
+struct AppendedEtag {
+  uint64_t version = 0;
+  uint64_t size = 0;
+};
+
+std::string format_appended_etag(AppendedEtag fields);
+std::optional<AppendedEtag> parse_appended_etag(std::string_view etag);
+
 // Returns the ETag without quotes: the MD5, MD5-PARTCOUNT for a multipart object, and for an appended object a value
-// with a `-` that follows from the version and the size.
+// with a `-` that follows from the version and the size. Clients get that of format_client_etag() instead.
 std::string format_etag(const ObjectFields& object);
 
 // Returns the size at which this version had `etag`, if it has appends. That is 0 for the ETag of its upload if

@@ -136,6 +136,19 @@ def test_earlier_etag_matches_only_in_ranged_get(s3, bucket):
         read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=1-2")
 
 
+def test_etag_of_a_trip_is_the_same_in_all_responses_and_conditions(s3, bucket):
+    etag = append_object(s3, bucket, "trip", 0, b"abc")["ETag"]
+    name = {"Bucket": bucket, "Key": "trip"}
+    assert s3.head_object(**name, IfMatch=etag)["ETag"] == etag
+    assert s3.list_objects_v2(Bucket=bucket)["Contents"][0]["ETag"] == etag
+    assert s3.get_object_attributes(**name, ObjectAttributes=["ETag"])["ETag"] == etag.strip('"')
+    s3.copy_object(Bucket=bucket, Key="copy", CopySource=name, CopySourceIfMatch=etag)
+    with expect_error(412, "PreconditionFailed"):
+        s3.put_object(**name, Body=b"other", IfNoneMatch=etag)
+    etag = append_object(s3, bucket, "trip", 3, b"def", IfMatch=etag)["ETag"]
+    assert "Errors" not in s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": "trip", "ETag": etag}]})
+
+
 def test_one_of_concurrent_appends_succeeds(s3, raw_client, bucket):
     def append_byte(value):
         return raw_client.send_request("PUT", f"/{bucket}/trip", {OFFSET: "0"}, bytes([value])).status

@@ -17,6 +17,14 @@ from support.stored_cluster import (
 )
 
 
+def migrate_etag(key, etag, size):
+    """Since version 0.3.0, the ETag of an appended object includes a hash of its name."""
+    if not etag.endswith(f'{size:016x}-1"'):
+        return etag
+    name_hash = int(hashlib.sha256(f"{BUCKET}/{key}".encode()).hexdigest()[:16], 16)
+    return f'"{int(etag[1:17], 16) ^ name_hash:016x}{etag[17:]}'
+
+
 @pytest.mark.parametrize("archive_path", sorted(ARCHIVE_DIRECTORY.iterdir()), ids=lambda path: path.name)
 def test_stored_cluster_is_readable_and_writable(archive_path, tmp_path):
     with open_stored_cluster(archive_path, tmp_path) as cluster:
@@ -26,6 +34,9 @@ def test_stored_cluster_is_readable_and_writable(archive_path, tmp_path):
             key: hashlib.sha256(read_object(client, BUCKET, key)).hexdigest() for key in list_keys(client, BUCKET)
         }
         assert digests == manifest["digests"]
+        for key, description in manifest["bucket"]["objects"].items():
+            client.head_object(Bucket=BUCKET, Key=key, IfMatch=description["ETag"])
+            description["ETag"] = migrate_etag(key, description["ETag"], len(read_object(client, BUCKET, key)))
         assert describe_bucket(client) == manifest["bucket"]
         wait_until_healthy(cluster)
 

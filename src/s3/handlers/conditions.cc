@@ -6,17 +6,20 @@
 #include "protocol/object_attributes.h"
 #include "protocol/zone_floors.h"
 #include "range/write_rules.h"
+#include "s3/object_etag.h"
 #include "s3/timestamp.h"
 
 namespace zonestore {
 namespace {
 
-bool matches_any_etag(std::string_view list, const pb::ObjectInfo& object, std::optional<uint64_t> range_start_offset) {
+bool matches_any_etag(std::string_view list, const ObjectName& name, const pb::ObjectInfo& object,
+                      std::optional<uint64_t> range_start_offset) {
   const std::string current_etag = format_etag(object);
   while (!list.empty()) {
-    const std::string_view etag = unquote_etag(take_token(list, ','));
-    if (etag == "*" || etag == current_etag) return true;
-    if (range_start_offset && matches_current_or_earlier_etag(object, etag, *range_start_offset)) return true;
+    for (const std::string& etag : list_owner_etags(name.bucket, name.key, unquote_etag(take_token(list, ',')))) {
+      if (etag == "*" || etag == current_etag) return true;
+      if (range_start_offset && matches_current_or_earlier_etag(object, etag, *range_start_offset)) return true;
+    }
   }
   return false;
 }
@@ -32,12 +35,10 @@ std::optional<uint64_t> parse_byte_position(std::string_view text) {
   return parse_integer<int64_t>(text).value_or(INT64_MAX);
 }
 
-void add_etags(std::optional<std::string_view> list, google::protobuf::RepeatedPtrField<std::string>& etags) {
+void add_etags(const ObjectName& name, std::optional<std::string_view> list,
+               google::protobuf::RepeatedPtrField<std::string>& etags) {
   if (list == "") etags.Add("");  // An empty If-Match header must not make a write unconditional.
-  while (list && !list->empty()) etags.Add(std::string(unquote_etag(take_token(*list, ','))));
-  for (std::string& etag : etags) {
-    if (!is_valid_utf8(etag)) etag.clear();  // A protobuf string must be UTF-8, and an empty ETag matches nothing.
-  }
+  while (list && !list->empty()) add_etag(name, take_token(*list, ','), etags);
 }
 
 // Whether the reserve of a full cluster could hold a moved_size for all of its objects, if they were like `object`.
@@ -63,11 +64,20 @@ std::string_view unquote_etag(std::string_view text) {
   return is_quoted ? text.substr(1, text.size() - 2) : text;
 }
 
-Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const pb::ObjectInfo& object) {
+void add_etag(const ObjectName& name, std::string_view text, google::protobuf::RepeatedPtrField<std::string>& etags) {
+  for (std::string& etag : list_owner_etags(name.bucket, name.key, unquote_etag(text))) {
+    // A protobuf string must be UTF-8, and an empty ETag matches nothing.
+    etags.Add(is_valid_utf8(etag) ? std::move(etag) : "");
+  }
+}
+
+Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const ObjectName& name,
+                                      const pb::ObjectInfo& object) {
   const ObjectFields fields = object;
   if (conditions.if_match) {
-    if (!matches_any_etag(*conditions.if_match, object, conditions.range_start_offset)) {
-      return make_error(S3Error::kPreconditionFailed, "If-Match does not name the ETag {}", format_etag(object));
+    if (!matches_any_etag(*conditions.if_match, name, object, conditions.range_start_offset)) {
+      return make_error(S3Error::kPreconditionFailed, "If-Match does not name the ETag {}",
+                        format_client_etag(name.bucket, name.key, object));
     }
   } else if (conditions.if_unmodified_since) {
     const auto time_s = parse_http_time(*conditions.if_unmodified_since);
@@ -81,16 +91,16 @@ Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const pb
                         format_http_time(fields.modified_ms / 1000));
     }
   }
-  if (conditions.if_none_match) return !matches_any_etag(*conditions.if_none_match, object, std::nullopt);
+  if (conditions.if_none_match) return !matches_any_etag(*conditions.if_none_match, name, object, std::nullopt);
   const auto time_s = conditions.if_modified_since.and_then(parse_http_time);
   return !time_s || fields.is_modified_since(*time_s) || is_open_for_appends(fields);
 }
 
-bool matches_if_range(std::string_view validator, const pb::ObjectInfo& object) {
+bool matches_if_range(std::string_view validator, const ObjectName& name, const pb::ObjectInfo& object) {
   if (const auto time_s = parse_http_time(validator)) {
     return ObjectFields(object).is_identified_by_time(*time_s) && !is_open_for_appends(object);
   }
-  return unquote_etag(validator) == format_etag(object);
+  return unquote_etag(validator) == format_client_etag(name.bucket, name.key, object);
 }
 
 bool is_part_of_move(const S3Request& request) {
@@ -115,8 +125,8 @@ Task<Result<void>> prepare_move(S3Request& request, ObjectName source, const pb:
 }
 
 void add_write_conditions(const S3Request& request, pb::WriteConditions& conditions) {
-  add_etags(request.find_header("if-match"), *conditions.mutable_if_match());
-  add_etags(request.find_header("if-none-match"), *conditions.mutable_if_none_match());
+  add_etags(request.name, request.find_header("if-match"), *conditions.mutable_if_match());
+  add_etags(request.name, request.find_header("if-none-match"), *conditions.mutable_if_none_match());
 }
 
 std::string serialize_write_conditions(const S3Request& request) {

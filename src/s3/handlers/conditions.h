@@ -10,6 +10,8 @@ namespace zonestore {
 
 std::string quote_etag(std::string_view etag);
 std::string_view unquote_etag(std::string_view text);
+// Adds the owner's forms of a client's ETag to a list of WriteConditions.
+void add_etag(const ObjectName& name, std::string_view text, google::protobuf::RepeatedPtrField<std::string>& etags);
 
 struct ReadConditions {
   std::optional<std::string_view> if_match;
@@ -21,8 +23,9 @@ struct ReadConditions {
 };
 
 // Returns false for 304 Not Modified. Errors: PreconditionFailed.
-Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const pb::ObjectInfo& object);
-bool matches_if_range(std::string_view validator, const pb::ObjectInfo& object);
+Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const ObjectName& name,
+                                      const pb::ObjectInfo& object);
+bool matches_if_range(std::string_view validator, const ObjectName& name, const pb::ObjectInfo& object);
 
 // Whether the request is part of `aws s3 mv`, which reads an object and then deletes it without a condition.
 bool is_part_of_move(const S3Request& request);

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "protocol/etag.h"
 #include "s3/body/checksum.h"
 #include "s3/handlers/handlers.h"
 #include "s3/limits.h"
+#include "s3/object_etag.h"
 #include "s3/timestamp.h"
 
 namespace zonestore::s3_handlers {
@@ -86,7 +86,7 @@ class Listing {
     visit_entries([&](const pb::ListEntry& entry) {
       xml.append_markup(start_markup);
       append_key(entry.key());
-      append_object_fields(entry.object());
+      append_object_fields(entry.key(), entry.object());
       if (has_owner) xml.add_account("Owner");
       xml.append_markup(end_markup);
     });
@@ -120,12 +120,12 @@ class Listing {
   }
 
   // This runs 1,000 times per page, so adjacent tags are appended together.
-  void append_object_fields(const pb::ObjectInfo& object) {
+  void append_object_fields(std::string_view key, const pb::ObjectInfo& object) {
     std::string& output = xml.get_output();
     xml.append_markup("</Key><LastModified>");
     append_iso_time(output, object.modified_ms());
     xml.append_markup("</LastModified><ETag>&quot;");
-    xml.append_markup(format_etag(object));
+    xml.append_markup(format_client_etag(request_.name.bucket, key, object));
     xml.append_markup("&quot;</ETag><Size>");
     const fmt::format_int size(object.size());
     output.append(size.data(), size.size());

@@ -1,11 +1,11 @@
 #include <algorithm>
 #include <span>
 
-#include "protocol/etag.h"
 #include "s3/body/request_body.h"
 #include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"
 #include "s3/handlers/object_metadata.h"
+#include "s3/object_etag.h"
 
 namespace zonestore::s3_handlers {
 namespace {
@@ -214,7 +214,7 @@ Task<Result<void>> complete_multipart_upload(S3Request& request) {
 
   XmlWriter xml = start_upload_result(request, "CompleteMultipartUploadResult");
   xml.add_text("Location", request.format_url());
-  xml.add_text("ETag", quote_etag(format_etag(*object)));
+  xml.add_text("ETag", quote_etag(format_client_etag(request.name.bucket, request.name.key, *object)));
   add_object_checksum_elements(*object, xml);
   add_expiration_header(request, *object, request.common_headers);
   co_return co_await request.send_xml(xml.finish_document());

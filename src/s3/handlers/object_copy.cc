@@ -1,9 +1,9 @@
-#include "protocol/etag.h"
 #include "s3/body/checksum.h"
 #include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"
 #include "s3/handlers/object_metadata.h"
 #include "s3/limits.h"
+#include "s3/object_etag.h"
 #include "s3/timestamp.h"
 
 namespace zonestore::s3_handlers {
@@ -80,7 +80,7 @@ Task<Result<std::unique_ptr<ObjectReader>>> open_copy_source(S3Request& request,
     co_return make_error(S3Error::kInvalidArgument, "x-amz-copy-source-if-modified-since={} is not an HTTP date",
                          *conditions.if_modified_since);
   }
-  ZS_CO_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, reader->get_object()));
+  ZS_CO_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, source, reader->get_object()));
   if (!is_modified) co_return make_error(S3Error::kPreconditionFailed, "the copy source is not modified");
   const uint64_t size = reader->get_end_offset() - reader->get_start_offset();
   if (size > kMaxBodySize) {
@@ -157,7 +157,7 @@ Task<Result<void>> copy_object(S3Request& request) {
   const pb::ObjectInfo object = response.object.to_message(write.attributes);
   XmlWriter xml("CopyObjectResult");
   xml.add_time("LastModified", object.modified_ms());
-  xml.add_text("ETag", quote_etag(format_etag(object)));
+  xml.add_text("ETag", quote_etag(format_client_etag(request.name.bucket, request.name.key, object)));
   add_object_checksum_elements(object, xml);
   add_expiration_header(request, object, request.common_headers);
   co_return co_await request.send_xml(xml.finish_document());

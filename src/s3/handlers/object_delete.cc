@@ -48,7 +48,7 @@ Task<Result<void>> delete_listed_object(S3Request& request, pugi::xml_node eleme
     co_return make_error(S3Error::kNoSuchVersion, "buckets are unversioned");
   }
   pb::WriteConditions conditions;
-  if (const auto etag = find_child_text(element, "ETag")) conditions.add_if_match(std::string(unquote_etag(*etag)));
+  if (const auto etag = find_child_text(element, "ETag")) add_etag(name, *etag, *conditions.mutable_if_match());
   ZS_CO_TRY(add_size_and_time_conditions(find_child_text(element, "Size"), find_child_text(element, "LastModifiedTime"),
                                          conditions));
   const Semaphore::Permit permit = co_await concurrency.acquire();

@@ -1,8 +1,8 @@
-#include "protocol/etag.h"
 #include "s3/form/form_body.h"
 #include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"
 #include "s3/handlers/object_metadata.h"
+#include "s3/object_etag.h"
 
 namespace zonestore::s3_handlers {
 namespace {
@@ -32,7 +32,7 @@ std::string make_redirect_url(std::string_view base_url, const ObjectName& name,
 }
 
 ReadyOrTask<Result<void>> send_result(S3Request& request, const pb::ObjectInfo& object) {
-  const std::string etag = quote_etag(format_etag(object));
+  const std::string etag = quote_etag(format_client_etag(request.name.bucket, request.name.key, object));
   HttpHeaders headers = request.make_headers();
   headers.add_header("ETag", etag);
   add_object_checksum_headers(object, headers);

@@ -8,6 +8,7 @@
 #include "s3/handlers/handlers.h"
 #include "s3/handlers/object_metadata.h"
 #include "s3/limits.h"
+#include "s3/object_etag.h"
 #include "s3/timestamp.h"
 
 namespace zonestore::s3_handlers {
@@ -91,12 +92,12 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
     conditions.range_start_offset =
         resolve_range(*selection.range, object.size()).value_or(*selection.range).start_offset;
   }
-  ZS_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, object));
+  ZS_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, request.name, object));
   ZS_ASSIGN(const pb::ObjectAttributes& attributes, decode_valid_attributes(object));
   ResponseHead head{.headers = make_object_headers(request, object, selection.earlier_size.has_value()),
                     .content_length = object.size()};
-  const std::string etag =
-      selection.earlier_size ? std::string(unquote_etag(conditions.if_match.value_or(""))) : format_etag(object);
+  const std::string etag = selection.earlier_size ? std::string(unquote_etag(conditions.if_match.value_or("")))
+                                                  : format_client_etag(request.name.bucket, request.name.key, object);
   head.headers.add_header("ETag", quote_etag(etag)).add_header("Accept-Ranges", "bytes");
   add_attribute_headers(request, attributes, head.headers);
   if (!is_modified) return ResponseHead{.status = 304, .headers = std::move(head.headers)};
@@ -156,8 +157,12 @@ std::optional<uint64_t> find_download_size(const S3Request& request, const pb::O
                                            const ByteRange& range) {
   if (range.end_offset != ByteRange().end_offset || range.suffix_length != 0 || !request.is_from_aws_s3_command())
     return std::nullopt;
-  const auto size = find_size_of_etag(object, unquote_etag(request.find_header("if-match").value_or("")));
-  return size && range.start_offset < *size && *size < object.size() ? size : std::nullopt;
+  const std::string_view client_etag = unquote_etag(request.find_header("if-match").value_or(""));
+  for (const std::string& etag : list_owner_etags(request.name.bucket, request.name.key, client_etag)) {
+    const auto size = find_size_of_etag(object, etag);
+    if (size && range.start_offset < *size && *size < object.size()) return size;
+  }
+  return std::nullopt;
 }
 
 Task<Result<void>> send_object(S3Request& request, Selection selection) {
@@ -166,7 +171,7 @@ Task<Result<void>> send_object(S3Request& request, Selection selection) {
   const auto validator = selection.range ? request.find_header("if-range") : std::nullopt;
   if (request.http.method == "GET") {
     ZS_CO_ASSIGN(reader, co_await request.objects.open_object(request.name, selection.range.value_or(ByteRange())));
-    if (validator && !matches_if_range(*validator, reader->get_object())) {
+    if (validator && !matches_if_range(*validator, request.name, reader->get_object())) {
       selection = {};
       ZS_CO_ASSIGN(reader, co_await request.objects.open_object(request.name, {}));
     }
@@ -182,7 +187,7 @@ Task<Result<void>> send_object(S3Request& request, Selection selection) {
     }
   } else {
     ZS_CO_ASSIGN(object_without_reader, co_await request.objects.head_object(request.name));
-    if (validator && !matches_if_range(*validator, object_without_reader)) selection = {};
+    if (validator && !matches_if_range(*validator, request.name, object_without_reader)) selection = {};
   }
   const pb::ObjectInfo& object = reader ? reader->get_object() : object_without_reader;
   // The CRT transfer client downloads an empty object by HEAD alone.
@@ -246,10 +251,10 @@ Task<Result<void>> get_object_attributes(S3Request& request) {
                          "x-amz-object-attributes must list Checksum, ETag, ObjectParts, ObjectSize or StorageClass");
   }
   ZS_CO_ASSIGN(const pb::ObjectInfo object, co_await request.objects.head_object(request.name));
-  ZS_CO_ASSIGN(const bool is_modified, evaluate_read_conditions(parse_read_conditions(request), object));
+  ZS_CO_ASSIGN(const bool is_modified, evaluate_read_conditions(parse_read_conditions(request), request.name, object));
   if (!is_modified) co_return co_await request.send_response(304, make_object_headers(request, object));
   XmlWriter xml("GetObjectAttributesResponse");
-  if (names.contains("ETag")) xml.add_text("ETag", format_etag(object));
+  if (names.contains("ETag")) xml.add_text("ETag", format_client_etag(request.name.bucket, request.name.key, object));
   if (names.contains("Checksum") && !object.checksum().value().empty()) {
     xml.open_element("Checksum");
     add_object_checksum_elements(object, xml);

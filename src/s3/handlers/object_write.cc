@@ -1,12 +1,12 @@
 #include <absl/strings/numbers.h>
 
 #include "base/crc.h"
-#include "protocol/etag.h"
 #include "s3/body/request_body.h"
 #include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"
 #include "s3/handlers/object_metadata.h"
 #include "s3/limits.h"
+#include "s3/object_etag.h"
 
 namespace zonestore::s3_handlers {
 namespace {
@@ -75,7 +75,7 @@ Task<Result<void>> put_object(S3Request& request) {
   ZS_CO_ASSIGN(const auto& response, co_await request.objects.write_object(request.name, write, body));
   const pb::ObjectInfo object = response.object.to_message(write.attributes);
   HttpHeaders headers = request.make_headers();
-  headers.add_header("ETag", quote_etag(format_etag(object)));
+  headers.add_header("ETag", quote_etag(format_client_etag(request.name.bucket, request.name.key, object)));
   if (object.is_final()) headers.add_trusted_header(kFinalHeader, "true");
   add_object_checksum_headers(object, headers);
   add_expiration_header(request, object, headers);
@@ -96,7 +96,8 @@ Task<Result<void>> append_object(S3Request& request) {
   if (response.lacks_requested_hold) ZS_CO_TRY(co_await hold_retried_trip(request, response.object.version));
   HttpHeaders headers = request.make_headers();
   headers.add_trusted_header("x-amz-object-size", std::to_string(end_offset));
-  headers.add_trusted_header("ETag", "\"", format_etag(response.object), "\"");
+  headers.add_trusted_header("ETag", "\"", format_client_etag(request.name.bucket, request.name.key, response.object),
+                             "\"");
   if (response.object.is_final) headers.add_trusted_header(kFinalHeader, "true");
   add_checksum_header(body.get_digests().checksum, headers);
   co_return co_await request.send_response(200, std::move(headers));
