@@ -1,20 +1,32 @@
-# A controller whose link drops large packets completes no failover (open)
+# A controller whose link dropped large packets completed no failover
 
-**Found** by applying [a gateway's fault](owner-behind-mtu-black-hole.md) to the other roles. It occurs with and without that fix.
+**Found** by applying [a gateway's fault](owner-behind-mtu-black-hole.md) to the other roles. The second case was found by reading the code.
 
-**Symptom.** The active controller's link drops packets above 1,400 bytes, and then an owner is killed. Its range stays unassigned for the 30 s of the fault, although two standbys are healthy.
-The status is `unavailable`, with `range_unassigned`. Without the second fault, requests succeed.
+**Symptom.** The controller's link dropped packets above 1,400 bytes, and an owner was killed. Its range stayed unassigned for the 30 s of the fault, although a standby was healthy. This happened in two cases:
 
-**Cause.** The controller still hears heartbeats and renews its term, so no rule makes it resign. It logs the reassignment, which never completes. Which large message is lost was not traced.
+1. The controller was active when the fault began. It logged the reassignment, which never completed.
+2. It won an election during the fault, and logged `cannot load the cluster from etcd` every 5 s.
 
-**Options.** None was built.
+**Cause.** Heartbeats, probes and renewals of the term fit in a small packet, so no rule made it resign. The second case had no rule at all: those for resigning applied only after the load.
 
-| Option | Why not |
+**Fix.**
+
+1. Each second, a controller that has standbys has three targets of different failure domains echo 10,000 bytes. If most echoes fail, it asks the standbys to try the same targets (`kEchoPeers`).
+   If most answer one standby, the time counts toward the existing resignation, whose timeout doubles. A congested controller skips the check, because the next one would be congested too.
+2. A controller resigns if its load has failed for `isolation_timeout` while every renewal succeeded.
+
+| Option that was not built | Why not |
 | --- | --- |
 | Pad the renewal of the term | It tests only the link to etcd, and enlarges every revision of the leader's record |
 | Resign when an assignment takes long | A slow etcd or slow gateways would make every controller resign in turn |
-| Exchange echoes with nodes, and resign if a standby's succeed | Probably right, but it extends the protocol between controllers, for a rare pair of faults that loses no data |
+| Resign on its own failed echoes | The targets' links may be the faulty ones |
+| Send echoes only during a failover | Registrations and the map need large messages too |
 
-**Workaround.** Repair the link, or stop that controller.
+**Measured** with real processes, one run each. In the first case the whole test, from the first request to the PUT after the kill, took 5.2 s. In the second, a PUT succeeded 6.1 s after the kill.
+With 2, 5, 10 and 20% loss between all nodes but etcd, for 40 s each, the echoes caused no resignation.
 
-**Test.** `test_failover_while_controller_link_drops_large_packets` is expected to fail.
+**Cost.** Three echoes per second, and one new RPC between controllers. The only controller also resigns after such a load, which delays its next attempt by `election_timeout`.
+
+**Not covered.** The echoes do not test the path to etcd. A fault of only that path, during a term, was not tried.
+
+**Tests.** `test_failover_while_controller_link_drops_large_packets`, and in `ResignationTest`: `ControllerWhoseLinkDropsLargePacketsResigns`, `ControllerThatCannotLoadTheClusterResigns` and `ControllerKeepsItsTermIfNoStandbyDeliversMoreLargePackets`.

@@ -22,6 +22,18 @@ Task<bool> answers_echo(RpcTransport& transport, std::string address) {
 
 }  // namespace
 
+Task<Result<pb::ProbePeersResponse>> echo_peers(RpcTransport& transport, pb::ProbePeersRequest request) {
+  pb::ProbePeersResponse response;
+  TaskScope calls;
+  for (const std::string& address : request.addresses()) {
+    calls.spawn([&]() -> Task<> {
+      if (co_await answers_echo(transport, address)) response.add_reached_addresses(address);
+    });
+  }
+  co_await calls.join_tasks();
+  co_return response;
+}
+
 void LargePacketMonitor::suspect_peer(const std::string& address) {
   if (!peers_.contains(address)) {
     if (peers_.size() >= kMaxMonitoredPeerCount || address == environment_.transport.get_address()) return;
@@ -67,17 +79,12 @@ Task<bool> LargePacketMonitor::answers_only_probes(std::string address) {
 }
 
 Task<bool> LargePacketMonitor::do_most_targets_echo() {
-  std::vector<TargetInfo> targets = sample_targets_();
-  std::erase_if(targets, std::not_fn(&TargetInfo::is_up));
-  size_t answer_count = 0;
-  TaskScope calls;
-  for (const TargetInfo& target : targets) {
-    calls.spawn([&]() -> Task<> {
-      if (co_await answers_echo(environment_.transport, target.address)) ++answer_count;
-    });
+  pb::ProbePeersRequest request;
+  for (const TargetInfo& target : sample_targets_()) {
+    if (target.is_up) request.add_addresses(target.address);
   }
-  co_await calls.join_tasks();
-  co_return 2 * answer_count > targets.size();
+  const auto echoes = co_await echo_peers(environment_.transport, request);
+  co_return echoes && 2 * echoes->reached_addresses_size() > request.addresses_size();
 }
 
 }  // namespace zonestore

@@ -15,6 +15,11 @@ namespace zonestore {
 // Every gateway thread and target replies with the request's payload. It avoids the control lane, because a dropped
 // packet blocks its connection.
 inline constexpr RpcMethod<pb::ProbeNodeRequest, pb::ProbeNodeResponse> kEchoPayload{307, RpcLane::kBulk};
+// Served by every controller. Like kProbePeers, but `reached_addresses` are those that answer kEchoPayload.
+inline constexpr RpcMethod<pb::ProbePeersRequest, pb::ProbePeersResponse> kEchoPeers{308};
+
+// Serves kEchoPeers.
+Task<Result<pb::ProbePeersResponse>> echo_peers(RpcTransport& transport, pb::ProbePeersRequest request);
 
 // Finds gateway threads that answer probes, but whose link drops full-size packets (an MTU black hole). An overloaded
 // thread delays a probe as much as an echo, and neither waits for a range or a drive.

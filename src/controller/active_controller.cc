@@ -56,6 +56,7 @@ Task<Result<std::string>> ActiveController::read_halt_reason() {
 Task<uint32_t> ActiveController::manage_cluster() {
   scope_.spawn(poll_coordinator());
   scope_.spawn(connectivity_.check_links());
+  scope_.spawn(connectivity_.check_large_packets());
   scope_.spawn(record_usage());
   scope_.spawn(registry_.persist_watermarks());
   scope_.spawn(registry_.persist_loss_states());
@@ -93,7 +94,8 @@ std::optional<uint32_t> ActiveController::decide_resignation() {
   Duration disconnected_time = connectivity_.are_failures_confirmed() ? Duration() : detector_.get_isolation_time();
   if (state_.link_failure_time)
     disconnected_time = std::max(disconnected_time, state_.uptime - *state_.link_failure_time);
-  disconnected_time = std::max(disconnected_time, connectivity_.get_node_loss_duration());
+  disconnected_time =
+      std::max({disconnected_time, connectivity_.get_node_loss_duration(), connectivity_.get_echo_failure_duration()});
   if (disconnected_time > Duration()) disconnection_time_ = state_.uptime;
   if (state_.uptime - disconnection_time_ >= kStableConnectionTime) election_.clear_resignation_count();
   election_.set_seeks_standby(disconnected_time > Duration() || detector_.get_silence_time() > Duration() ||
@@ -107,8 +109,13 @@ std::optional<uint32_t> ActiveController::decide_resignation() {
   const int factor =
       1 << std::min(resignation_count, connectivity_.misses_required_nodes() ? 1 : kMaxResignationDoublings);
   if (disconnected_time < factor * detector_.get_isolation_timeout()) return std::nullopt;
-  log_warning("this controller {}", state_.link_failure_time ? "is not connected to nodes that another one reaches"
-                                                             : "hears too few gateways or targets");
+  if (state_.link_failure_time) {
+    log_warning("this controller is not connected to nodes that another one reaches");
+  } else if (connectivity_.get_echo_failure_duration() > Duration()) {
+    log_warning("this controller loses large messages that another one delivers: check the MTU of its link");
+  } else {
+    log_warning("this controller hears too few gateways or targets");
+  }
   return resignation_count + 1;
 }
 

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <fmt/ranges.h>
 
+#include "cluster/large_packet_monitor.h"
 #include "controller/recovery_problems.h"
 #include "protocol/controller_methods.h"
 #include "runtime/task_scope.h"
@@ -15,6 +16,8 @@ constexpr Duration kStandbyTimeout = 800ms;
 constexpr size_t kMaxSuspectCount = 8;
 constexpr size_t kMaxNamedNodeCount = 8;
 constexpr Duration kStandbyAnswerLifetime = 1500ms;
+constexpr Duration kEchoInterval = 1s;
+constexpr size_t kEchoTargetCount = 3;  // Of different failure domains, so at most one shares this controller's host.
 
 void add_problem(pb::ClusterStatus& status, const char* code, std::string_view description,
                  const std::set<std::string>& node_names) {
@@ -95,6 +98,46 @@ Task<> ConnectivityCheck::check_links() {
       state_.link_failure_time = state_.uptime;
     }
   }
+}
+
+Task<> ConnectivityCheck::check_large_packets() {
+  while (true) {
+    co_await state_.environment.runtime.sleep_for(echo_failure_time_ ? kRoundInterval : kEchoInterval);
+    // A congested controller loses echoes, and so would the next one.
+    if (standbys_.empty() || state_.is_congested || !co_await do_targets_echo_only_to_standby()) {
+      echo_failure_time_.reset();
+    } else if (!echo_failure_time_) {
+      echo_failure_time_ = state_.uptime;
+    }
+  }
+}
+
+Duration ConnectivityCheck::get_echo_failure_duration() const {
+  return state_.uptime - echo_failure_time_.value_or(state_.uptime);
+}
+
+Task<bool> ConnectivityCheck::do_targets_echo_only_to_standby() {
+  pb::ProbePeersRequest request;
+  std::set<std::string> domains;
+  for (const auto& [id, member] : state_.members) {
+    if (member.role == pb::NODE_ROLE_TARGET && member.liveness == Liveness::kUp && domains.size() < kEchoTargetCount &&
+        domains.insert(state_.nodes.at(id.node_id).failure_domain).second)
+      request.add_addresses(member.address);
+  }
+  RpcTransport& transport = state_.environment.transport;
+  const int own_count =
+      (co_await echo_peers(transport, request)).value_or(pb::ProbePeersResponse()).reached_addresses_size();
+  if (2 * own_count >= request.addresses_size()) co_return false;
+  int standby_count = 0;
+  TaskScope scope;
+  for (const auto& [address, standby] : standbys_) {
+    scope.spawn([&, address]() -> Task<> {
+      if (const auto reply = co_await call_rpc(transport, address, kEchoPeers, request, kStandbyTimeout))
+        standby_count = std::max(standby_count, reply->message.reached_addresses_size());
+    });
+  }
+  co_await scope.join_tasks();
+  co_return 2 * standby_count > request.addresses_size();
 }
 
 // Selects one member of a node at most. Half of the capacity rotates, however many links have failed.

@@ -21,6 +21,10 @@ class ConnectivityCheck {
   // Returns whether a standby neither answered nor refused the last round. Only etcd can show whether it runs.
   bool has_silent_standby() const;
   Task<> check_links();
+  // Heartbeats, probes and renewals fit in a small packet, unlike a root or the map, so they miss an MTU black hole.
+  Task<> check_large_packets();
+  // Returns for how long most sampled targets have answered the echoes of a standby, but not those of this controller.
+  Duration get_echo_failure_duration() const;
   // Returns whether a standby has answered, and no running one reaches the nodes that were last probed.
   bool are_failures_confirmed() const;
   // Returns whether it hears no gateway, or too few targets for a write.
@@ -39,6 +43,7 @@ class ConnectivityCheck {
   bool has_silent_running_standby() const;
   std::vector<Member> select_suspects();
   Task<> check_suspects(std::vector<Member> suspects);
+  Task<bool> do_targets_echo_only_to_standby();
 
   ClusterState& state_;
   std::map<std::string, Standby> standbys_;  // By address.
@@ -47,6 +52,7 @@ class ConnectivityCheck {
   uint32_t last_suspect_node_id_ = 0;
   bool has_answer_ = false;  // From a standby, in the last round.
   std::optional<Duration> node_loss_time_;
+  std::optional<Duration> echo_failure_time_;
 };
 
 }  // namespace zonestore

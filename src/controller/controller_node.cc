@@ -1,6 +1,7 @@
 #include "controller/controller_node.h"
 
 #include "base/log.h"
+#include "cluster/large_packet_monitor.h"
 #include "controller/active_controller.h"
 #include "protocol/controller_methods.h"
 
@@ -22,6 +23,7 @@ ControllerNode::ControllerNode(NodeEnvironment environment, ControllerConfig con
   dispatcher_.register_handler(kProbePeers, [this](pb::ProbePeersRequest request) {
     return probe_peers(environment_.transport, std::move(request));
   });
+  dispatcher_.register_handler(kEchoPeers, std::bind_front(echo_peers, std::ref(environment_.transport)));
   scope_.spawn(run_terms());
 }
 
@@ -58,8 +60,11 @@ Task<> ControllerNode::run_term() {
     ended.notify_all();
   });
   scope.spawn([&]() -> Task<> {
-    co_await activate_controller();
-    resignation_count = co_await active_->manage_cluster();
+    if (co_await activate_controller()) {
+      resignation_count = co_await active_->manage_cluster();
+    } else {
+      resignation_count = election_->get_record().resignation_count();
+    }
     ended.notify_all();
   });
   co_await ended.wait();
@@ -69,15 +74,23 @@ Task<> ControllerNode::run_term() {
   if (resignation_count) co_await election_->resign_term(*resignation_count);
 }
 
-Task<> ControllerNode::activate_controller() {
+Task<bool> ControllerNode::activate_controller() {
+  uint64_t continuity_id = election_->get_continuity_id();
+  TimePoint start_time = environment_.runtime.get_time();
   while (true) {
     auto controller = std::make_shared<ActiveController>(environment_, config_, *election_);
     const Result<void> loaded = co_await controller->load_cluster();
     if (loaded) {
       active_ = std::move(controller);
-      co_return;
+      co_return true;
     }
     log_warning("cannot load the cluster from etcd: {}", loaded.error().message);
+    // If the renewals fail too, etcd is down, or the term ends by election_timeout.
+    if (continuity_id == 0 || continuity_id != election_->get_continuity_id()) {
+      continuity_id = election_->get_continuity_id();
+      start_time = environment_.runtime.get_time();
+    }
+    if (environment_.runtime.get_time() - start_time >= config_.isolation_timeout) co_return false;
     co_await environment_.runtime.sleep_for(config_.renewal_interval);
   }
 }

@@ -32,7 +32,8 @@ class ControllerNode {
                       Task<Result<Response>> (ActiveController::*handler)(Request));
   Task<> run_terms();
   Task<> run_term();
-  Task<> activate_controller();
+  // Returns false if loading the cluster has failed for isolation_timeout, although every renewal succeeded.
+  Task<bool> activate_controller();
 
   NodeEnvironment environment_;
   ControllerConfig config_;

@@ -82,7 +82,6 @@ def wait_for_failover(client):
             raise MissingFailoverError("no PUT succeeded within timeout_s=10")
 
 
-@pytest.mark.xfail(strict=True, raises=MissingFailoverError, reason="journal/bugs/controller-behind-mtu-black-hole.md")
 @pytest.mark.parametrize("coordinators", [3])
 def test_failover_while_controller_link_drops_large_packets(cluster):
     owner, client = create_forwarding_client(cluster)

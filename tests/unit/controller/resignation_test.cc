@@ -1,4 +1,5 @@
 #include "cluster/coordinator_keys.h"
+#include "cluster/large_packet_monitor.h"
 #include "unit/controller/controller_fixture.h"
 
 namespace zonestore {
@@ -34,6 +35,16 @@ class ResignationTest : public ControllerFixture {
       return is_cut ? Fault::kDropRequest : Fault::kNone;
     };
   }
+
+  void drop_echoes(std::set<std::string> addresses) {
+    network_.select_fault = [addresses = std::move(addresses)](const std::string& source,
+                                                               const std::string& destination, uint16_t method_id) {
+      const bool is_affected = addresses.contains(source) || addresses.contains(destination);
+      return method_id == kEchoPayload.id && is_affected ? Fault::kDropRequest : Fault::kNone;
+    };
+  }
+
+  int64_t get_term_revision() const { return coordinator_.get_entry(kTermKey).revision; }
 
   bool has_routes() { return get_view().find_route("") != nullptr; }
 };
@@ -75,6 +86,55 @@ TEST_F(ResignationTest, ControllerThatCannotOpenConnectionsResigns) {
   kill_node("gateway-1");
   EXPECT_TRUE(wait_until(
       [&] { return gateways_["gateway-0:0"]->ranges.size() + gateways_["gateway-2:0"]->ranges.size() == 3; }, 8s));
+}
+
+TEST_F(ResignationTest, ControllerWhoseLinkDropsLargePacketsResigns) {
+  start_cluster({.controller_count = 3});
+  const std::string controller = get_active_controller();
+  drop_echoes({controller});
+  runtime_.run_for(6s);
+  EXPECT_NE(get_active_controller(), controller);
+  EXPECT_EQ(get_status().health(), "ok");
+}
+
+TEST_F(ResignationTest, ControllerKeepsItsTermIfNoStandbyDeliversMoreLargePackets) {
+  start_cluster({.target_count = 3, .controller_count = 3});
+  const int64_t term_revision = get_term_revision();
+  for (const std::set<std::string>& addresses : std::vector<std::set<std::string>>{
+           {"target-0"}, {"target-0", "target-1"}, {"controller-0", "controller-1", "controller-2"}}) {
+    drop_echoes(addresses);
+    runtime_.run_for(30s);
+  }
+  EXPECT_EQ(get_term_revision(), term_revision);
+}
+
+// Only small requests and replies arrive.
+class CoordinatorWithoutPrefixReads : public Coordinator {
+ public:
+  explicit CoordinatorWithoutPrefixReads(Coordinator& inner) : inner_(inner) {}
+
+  Task<Result<CoordinatorEntry>> read_key(std::string key) override { return inner_.read_key(std::move(key)); }
+  Task<Result<std::vector<CoordinatorEntry>>> read_prefix(std::string prefix) override {
+    co_return make_error(ErrorCode::kUnknownOutcome, "the reply for prefix={} was lost", prefix);
+  }
+  Task<Result<int64_t>> commit_transaction(CoordinatorTransaction transaction) override {
+    return inner_.commit_transaction(std::move(transaction));
+  }
+
+ private:
+  Coordinator& inner_;
+};
+
+TEST_F(ResignationTest, ControllerThatCannotLoadTheClusterResigns) {
+  start_cluster({});
+  kill_node("controller-0");
+  const int64_t term_revision = get_term_revision();
+  CoordinatorWithoutPrefixReads coordinator(coordinator_);
+  config_.name = "faulty";
+  const ControllerNode faulty({runtime_, network_.get_transport("faulty"), coordinator}, config_);
+  ASSERT_TRUE(wait_until([&] { return get_term_revision() != term_revision; }, 5s));
+  start_controller("controller-0");
+  EXPECT_TRUE(wait_until([&] { return get_active_controller() == "controller-0"; }, 5s));
 }
 
 TEST_F(ResignationTest, ControllerThatNoGatewayCanCallResigns) {
