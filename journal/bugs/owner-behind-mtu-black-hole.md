@@ -21,7 +21,7 @@ The existing vote then moves the ranges, the status has `gateway_unreachable`, a
 | The tester's case; only inbound; with 8 threads; inbound with 5 gateways | 6.0 to 6.2 s, with one failover |
 | An MTU of 1,400 on the owner's bridge port, with 2 gateways | 3.6 s |
 | The owner receives 100 kB/s; loses 40% of the packets that it sends | 4.7 s, with a failover; 4.3 s, without one |
-| The black hole is on a target's or the active controller's link | No request was repeated, and the health stayed `ok`. But [that controller completes no failover](controller-behind-mtu-black-hole.md) |
+| The black hole is on a target's or the active controller's link | No request was repeated, and the health stayed `ok`. But [that controller completed no failover](controller-behind-mtu-black-hole.md) |
 
 **Cost.** A gateway thread exchanges 10,000 bytes per second with each of at most 32 owners that are over 0.5 s late, on the bulk lane.
 
@@ -29,11 +29,10 @@ The existing vote then moves the ranges, the status has `gateway_unreachable`, a
 
 ## What remains
 
-A run of 200 s with pauses and slow, lossy and black-holed links had 83,109 requests and no wrong answer. It showed the first two cases.
+A run of 200 s with pauses and slow, lossy and black-holed links had 83,109 requests and no wrong answer. It showed the first case, and [a false vote when the fault ends](repaired-gateway-votes-out-owner.md).
 
 - With the fault on two of three gateways, the healthy one has no majority, and requests waited until it ended (16.5 s). `test_failover_while_links_of_most_gateways_drop_large_packets` is expected to fail.
   A gateway whose echoes to the targets fail would have to lose its vote. That was not built, because a backlog of reads also delays those echoes.
-- When the fault ends, the faulty gateway's echoes to the targets succeed, so it may briefly vote against healthy owners. With two gateways, that could cause one unnecessary failover.
 - A faulty gateway that owns no range stays ready, and clients must retry its large requests on another gateway.
 - A slow or lossy link that delivers one echo in four is not reported. Before the fix, the tester saw waits of 11 to 16 s at 0.1 to 1 MB/s and at 40% loss, under a heavier load than the table's.
   In the run above, no such fault lasted 10 s.

@@ -72,6 +72,8 @@ Task<bool> LargePacketMonitor::answers_only_probes(std::string address) {
   for (int failure_count = 0;; ++failure_count) {
     if (!co_await call_rpc(environment_.transport, address, kProbeNode, {}, kCallTimeout)) co_return false;
     if (failure_count == kRequiredEchoFailureCount) co_return true;
+    // A check only after the last echo would miss a fault of this gateway's link that has just ended.
+    if (failure_count == 1 && !co_await do_most_targets_echo()) co_return false;
     const TimePoint deadline = environment_.runtime.get_time() + kCallTimeout;
     if (co_await answers_echo(environment_.transport, address)) co_return false;
     co_await environment_.runtime.sleep_until(deadline);
@@ -84,7 +86,11 @@ Task<bool> LargePacketMonitor::do_most_targets_echo() {
     if (target.is_up) request.add_addresses(target.address);
   }
   const auto echoes = co_await echo_peers(environment_.transport, request);
-  co_return echoes && 2 * echoes->reached_addresses_size() > request.addresses_size();
+  const TimePoint now = environment_.runtime.get_time();
+  // After a repair of the link, TCP's backoff stalls the connection to the peer for up to 2 s more.
+  if (!echoes || 2 * echoes->reached_addresses_size() <= request.addresses_size())
+    link_recovery_time_ = now + kMonitoringDuration;
+  co_return now >= link_recovery_time_;
 }
 
 }  // namespace zonestore

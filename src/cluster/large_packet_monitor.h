@@ -43,12 +43,14 @@ class LargePacketMonitor {
 
   Task<> monitor_peer(std::string address);
   Task<bool> answers_only_probes(std::string address);
+  // Also returns false for a few seconds after most have not.
   Task<bool> do_most_targets_echo();
 
   NodeEnvironment environment_;
   TargetSampler sample_targets_;
   std::function<void()> on_failure_;
   std::map<std::string, Peer> peers_;
+  TimePoint link_recovery_time_ = TimePoint::min();
   TaskScope scope_;
 };
 

@@ -67,6 +67,19 @@ TEST_F(LargePacketMonitorTest, ReportsNothingIfItsOwnLinkDropsEchoes) {
   EXPECT_EQ(report_count_, 0);
 }
 
+// The connection to the owner resumes only at TCP's next retransmission, up to 2 s after the repair.
+TEST_F(LargePacketMonitorTest, ReportsNothingAfterItsOwnLinkIsRepaired) {
+  for (Duration fault_duration = 100ms; fault_duration < 8s; fault_duration += 100ms) {
+    drop_echoes({"owner", "target-0", "target-1", "target-2"});
+    suspect_owner(fault_duration);
+    drop_echoes({"owner"});
+    suspect_owner(std::min<Duration>(fault_duration, 2s));
+    drop_echoes({});
+    runtime_.run_for(10s);
+  }
+  EXPECT_EQ(report_count_, 0);
+}
+
 TEST_F(LargePacketMonitorTest, DoesNotReportOverloadedOwner) {
   for (const Duration delay : {500ms, 700ms, 0ms, 5000ms}) {
     network_.set_extra_delay("owner", delay);
