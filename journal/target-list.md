@@ -8,7 +8,7 @@ A write can be on three new targets only. After a loss of etcd, the other drives
 ## Decision
 
 The controller keeps a versioned list of the registered targets in etcd, and sends each version to every target, which stores it in its superblocks.
-A starting target takes it from etcd. A new target is `joining`, and down in the cluster map, until one of these holds:
+A starting target takes it from etcd, and one that the controller cannot call [from its heartbeats](bugs/one-way-link-blocks-replacement.md). A new target is `joining`, and down in the cluster map, until one of these holds:
 
 | Condition | Reason |
 | --- | --- |

@@ -12,7 +12,14 @@ My first version also probed targets that had answered with an error, as 0.2.0 d
 
 **Rejected.** Counting a timeout as an answer. A target that serves would then lack the list, and a rebuild that reads only that target would lose the writes on the new ones.
 
-**What remains.** A replacement still waits while no controller can connect to a running target, unless three failure domains have stored the list. Stopping that target ends the wait.
+**Second fix.** The replacement still waited while no controller could connect to that target. A target that has not answered now gets the list in the replies to its heartbeats,
+passes it to its own handler of `kStoreTargetList`, and reports the result in its next heartbeat. The conditions for joining are unchanged.
+A result counts only for the same `map_id`, version and boot, because a restore of etcd can repeat a term and a version.
 
-**Test.** `TargetListTest.ControllerThatCannotDeliverTheListResigns`.
-`TargetListKnownIssueTest` is the expected failure.
+Relaying the call through a gateway was rejected: it fails if the target accepts no connection at all.
+
+With real processes, one run each, no write succeeded in 30 s before this fix, and one did after 1.7 s with it.
+
+**Cost.** Two fields in heartbeats, which are set only after a failed call while a target is joining. A target of 0.2.0 ignores them.
+
+**Tests.** `ControllerThatCannotDeliverTheListResigns` and `ReplacementJoinsWhileNoOtherNodeConnectsToARunningTarget` in `TargetListTest`.

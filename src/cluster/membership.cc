@@ -5,12 +5,14 @@
 #include "cluster/coordinator_keys.h"
 #include "cluster/jitter.h"
 #include "cluster/node_id.h"
+#include "protocol/target_methods.h"
 
 namespace zonestore {
 namespace {
 
 constexpr Duration kRegistrationTimeout = 2s;
 constexpr Duration kHeartbeatTimeout = 1500ms;
+constexpr Duration kTargetListTimeout = 1s;
 constexpr Duration kMinHeartbeatInterval = 5ms;
 constexpr Duration kMinReportInterval = 150ms;
 // Spreads the reports of a failure that every gateway observes. It adds to the failover time.
@@ -211,6 +213,8 @@ pb::HeartbeatRequest Membership::make_heartbeat() {
   request.set_coordinator_revision(coordinator_revision_);
   request.set_round_trip_us(std::min(std::exchange(round_trip_time_, {}), kHeartbeatTimeout) / 1us);
   *request.mutable_map_version() = map_.get_version();
+  if (target_list_result_.version() != 0)
+    *request.mutable_target_list_result() = std::exchange(target_list_result_, {});
   for (const auto& address : peer_monitor_.get_unresponsive_addresses()) request.add_unresponsive_addresses(address);
   for (const auto& address : large_packet_monitor_.get_unresponsive_addresses())
     request.add_unresponsive_addresses(address);
@@ -243,6 +247,8 @@ void Membership::apply_response(const pb::HeartbeatResponse& response) {
       large_packet_monitor_.suspect_peer(address);
   }
   isolation_monitor_.record_response(response);
+  if (response.has_target_list() && target_list_scope_.empty())
+    target_list_scope_.spawn(store_target_list(response.target_list(), response.map().version().map_id()));
 
   pb::Directives directives = response.directives();
   if (!directives.has_space() && directives_.has_space()) *directives.mutable_space() = directives_.space();
@@ -250,6 +256,19 @@ void Membership::apply_response(const pb::HeartbeatResponse& response) {
   if (directives_.unix_time_ms() != 0) record_reference_time(directives_.unix_time_ms());
   if (apply_directives_) apply_directives_(directives_);
   response_received_.notify_all();
+}
+
+// Makes the call that did not arrive from the controller. If the result is lost, the controller sends the list again.
+Task<> Membership::store_target_list(pb::TargetList list, uint64_t map_id) {
+  pb::StoreTargetListRequest request;
+  request.set_boot_id(config_.boot_id);
+  *request.mutable_list() = std::move(list);
+  RpcTransport& transport = environment_.transport;
+  const auto reply =
+      co_await call_rpc(transport, transport.get_address(), kStoreTargetList, request, kTargetListTimeout);
+  target_list_result_.set_map_id(map_id);
+  target_list_result_.set_version(request.list().version());
+  target_list_result_.set_error_code(reply ? 0 : std::to_underlying(reply.error().code));
 }
 
 void Membership::record_reference_time(int64_t unix_time_ms) {

@@ -96,6 +96,7 @@ class Membership final : public ClusterView {
   void handle_map_update(const pb::UpdateMapRequest& request);
   pb::HeartbeatRequest make_heartbeat();
   void apply_response(const pb::HeartbeatResponse& response);
+  Task<> store_target_list(pb::TargetList list, uint64_t map_id);
   void record_reference_time(int64_t unix_time_ms);
   void log_failure(const Error& error);
 
@@ -107,6 +108,7 @@ class Membership final : public ClusterView {
 
   ClusterMap map_;
   pb::Directives directives_;
+  pb::TargetListResult target_list_result_;  // For the next heartbeat, unless its version is 0.
   std::string halt_reason_;
   uint64_t controller_term_ = 0;
   int64_t coordinator_revision_ = 0;
@@ -136,6 +138,7 @@ class Membership final : public ClusterView {
   LargePacketMonitor large_packet_monitor_;
   MapRelay map_relay_;
   TaskScope early_heartbeat_scope_;
+  TaskScope target_list_scope_;
   TaskScope scope_;
 };
 

@@ -186,6 +186,7 @@ Task<Result<pb::HeartbeatResponse>> ActiveController::handle_heartbeat(pb::Heart
       member->heartbeat_sequence = request.sequence();
       member->unix_time_ms = request.unix_time_ms();
       detector_.record_heartbeat(*member, request);
+      target_list_publisher_.record_heartbeat(*member, request);
       if (request.thread_index() == 0) {
         const bool is_coordinator_up = state_.uptime - coordinator_outage_time_ >= kCoordinatorRecoveryTime;
         for (Member* thread : state_.list_members(request.node_id()))
@@ -263,6 +264,7 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
   for (std::string& address : detector_.list_suspect_addresses(member))
     response.add_suspect_addresses(std::move(address));
   detector_.get_isolation_detector().fill_response(member, response);
+  target_list_publisher_.fill_response(member, response);
   return response;
 }
 

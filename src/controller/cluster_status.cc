@@ -251,6 +251,7 @@ class StatusBuilder {
 
   // Returns an empty string if every thread of the node is up.
   std::string get_failure_state(uint32_t node_id, const NodeEntry& node) const {
+    // A joining target without a usable drive is lost only for repair. It runs, so the remedy for a lost one is wrong.
     if (node.is_target() && get_target_state(state_, node_id) == pb::TARGET_STATE_LOST &&
         !(is_target_joining(state_, node_id) && has_only_unusable_drives(state_, node_id)))
       return "lost";
@@ -285,8 +286,8 @@ class StatusBuilder {
       add_problem(
           Health::kDegraded, "target_joining",
           fmt::format("target {} gets no replica until the drives of the earlier targets list it", status.name()),
-          "Wait a few seconds. It needs a usable drive, a running gateway, and a controller that can connect to the "
-          "running targets. If no earlier target can write, start one, or declare them all lost.");
+          "Wait a few seconds. It needs a usable drive and a running gateway. "
+          "If no earlier target can write, start one, or declare them all lost.");
     } else if (node.record.is_draining()) {
       const bool is_drained = node.is_target() ? summary_.is_evacuated() : status.range_count() == 0;
       status.set_state(is_drained ? "drained" : "draining");

@@ -155,19 +155,39 @@ Task<> TargetListPublisher::deliver_list(uint32_t target_id) {
     const auto reply =
         co_await call_rpc(state_.environment.transport, node.addresses(0), kStoreTargetList, request, kRequestTimeout);
     slot.reset();
-    const auto record_outcome = [&](Outcome outcome) {
-      deliveries_[target_id] = {node.boot_id(), request.list().version(), outcome};
-    };
-    if (reply) record_outcome(Outcome::kStored);
-    if (has_error(reply, ErrorCode::kNotImplemented) || has_error(reply, ErrorCode::kNoSpace))
-      record_outcome(Outcome::kUnable);
-    if (has_error(reply, ErrorCode::kIoError)) record_outcome(Outcome::kFailed);
-    // If a standby reaches the target, this controller resigns, so that the new targets can join.
-    if (Member* member = find_value(state_.members, {.node_id = target_id}))
-      member->has_failed_call |= !reply && find_delivery(target_id) == nullptr && has_joining_target();
+    record_reply(target_id, node.boot_id(), request.list().version(),
+                 reply ? std::nullopt : std::optional(reply.error().code));
+    silent_target_ids_.erase(target_id);
+    Member* member = find_value(state_.members, {.node_id = target_id});
+    if (member != nullptr && !reply && find_delivery(target_id) == nullptr && has_joining_target()) {
+      silent_target_ids_.insert(target_id);
+      member->has_failed_call = true;  // If a standby reaches the target, this controller resigns.
+    }
     if (!reply) co_await state_.environment.runtime.sleep_for(kRetryInterval);
   }
   pending_target_ids_.erase(target_id);
+}
+
+void TargetListPublisher::record_reply(uint32_t target_id, uint64_t boot_id, uint64_t version,
+                                       std::optional<ErrorCode> error_code) {
+  const auto record_outcome = [&](Outcome outcome) { deliveries_[target_id] = {boot_id, version, outcome}; };
+  if (!error_code) record_outcome(Outcome::kStored);
+  if (error_code == ErrorCode::kNotImplemented || error_code == ErrorCode::kNoSpace) record_outcome(Outcome::kUnable);
+  if (error_code == ErrorCode::kIoError) record_outcome(Outcome::kFailed);
+}
+
+void TargetListPublisher::fill_response(const Member& member, pb::HeartbeatResponse& response) const {
+  if (state_.halt_reason.empty() && silent_target_ids_.contains(member.id.node_id) && needs_delivery(member.id.node_id))
+    *response.mutable_target_list() = record_.list();
+}
+
+void TargetListPublisher::record_heartbeat(const Member& member, const pb::HeartbeatRequest& request) {
+  const pb::TargetListResult& result = request.target_list_result();
+  if (!request.has_target_list_result() || result.map_id() != state_.map.get_version().map_id() ||
+      result.version() != record_.list().version())
+    return;
+  record_reply(member.id.node_id, member.boot_id, result.version(),
+               result.error_code() == 0 ? std::nullopt : std::optional(static_cast<ErrorCode>(result.error_code())));
 }
 
 bool TargetListPublisher::has_joining_target() const {

@@ -19,6 +19,9 @@ class TargetListPublisher {
   Task<Result<void>> load_or_create_record();
   // Runs until it is cancelled.
   Task<> publish_changes();
+  // These deliver the list through the heartbeats of a target that this controller cannot call.
+  void fill_response(const Member& member, pb::HeartbeatResponse& response) const;
+  void record_heartbeat(const Member& member, const pb::HeartbeatRequest& request);
 
  private:
   // kUnable: the target runs an earlier version, or has no zone for its superblock.
@@ -42,6 +45,8 @@ class TargetListPublisher {
   const Delivery* find_delivery(uint32_t target_id) const;
   bool needs_delivery(uint32_t target_id) const;
   Task<> deliver_list(uint32_t target_id);
+  // `error_code` is that of the target's reply to kStoreTargetList, if that failed.
+  void record_reply(uint32_t target_id, uint64_t boot_id, uint64_t version, std::optional<ErrorCode> error_code);
   bool has_joining_target() const;
   bool may_targets_join() const;
 
@@ -54,6 +59,7 @@ class TargetListPublisher {
   int64_t revision_ = 0;
   std::map<uint32_t, Delivery> deliveries_;  // By target id.
   std::set<uint32_t> pending_target_ids_;    // Those for which deliver_list() is running.
+  std::set<uint32_t> silent_target_ids_;     // Their last deliver_list() got no answer, and a target was joining.
   Semaphore request_slots_{kMaxConcurrentRequests};
 };
 

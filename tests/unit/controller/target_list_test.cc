@@ -1,7 +1,5 @@
 #include "cluster/target_list.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "cluster/coordinator_keys.h"
 #include "protocol/target_methods.h"
 #include "unit/controller/controller_fixture.h"
@@ -72,20 +70,28 @@ TEST_F(TargetListTest, ControllerThatCannotDeliverTheListResigns) {
   EXPECT_TRUE(wait_until_joined("added", 15s));
 }
 
-using TargetListKnownIssueTest = TargetListTest;
-
-// Expected failure: journal/bugs/one-way-link-blocks-replacement.md
-TEST_F(TargetListKnownIssueTest, ReplacementWaitsWhileNoControllerConnectsToARunningTarget) {
+TEST_F(TargetListTest, ReplacementJoinsWhileNoOtherNodeConnectsToARunningTarget) {
   start_cluster({.target_count = 3, .controller_count = 3});
   enable_storing();
   network_.select_fault = [](const std::string& sender, const std::string& receiver, uint16_t) {
-    return sender.starts_with("controller") && receiver == "target-0" ? Fault::kDropRequest : Fault::kNone;
+    return sender != receiver && receiver == "target-0" ? Fault::kDropRequest : Fault::kNone;
   };
+  bool is_halted = true;
+  uint64_t stored_version = 0;
+  targets_.at("target-0")
+      ->get_dispatcher()
+      .register_handler(kStoreTargetList,
+                        [&](const pb::StoreTargetListRequest& request) -> Result<pb::StoreTargetListResponse> {
+                          if (is_halted) return make_error(ErrorCode::kUnavailable, "the cluster is halted");
+                          stored_version = request.list().version();
+                          return {};
+                        });
   kill_node("target-2");
   start_target("added", "added");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_until_joined("added", 60s)) << get_node_state("added"), "joining");
-  deliver_only_to({"target-0", "target-1", "added"});
-  EXPECT_TRUE(wait_until_joined("added", 15s));
+  EXPECT_FALSE(wait_until_joined("added", 30s));
+  is_halted = false;
+  EXPECT_TRUE(wait_until_joined("added", 10s));
+  EXPECT_EQ(stored_version, read_list_record().list().version());
 }
 
 TEST_F(TargetListTest, TargetJoinsOthersOfAnEarlierVersion) {
