@@ -15,7 +15,6 @@ namespace {
 
 constexpr ZoneId kHeaderBatchSize = 64;
 constexpr ZoneId kZonesPerStep = 512;
-constexpr int kMaxLostReplicaCount = 256;
 constexpr uint64_t kMinSuperblockScanBytes = uint64_t{64} << 10;
 constexpr uint64_t kMaxSuperblockVersionBytes = uint64_t{16} << 10;  // Both copies, with a small TargetList.
 

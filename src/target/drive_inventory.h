@@ -10,6 +10,9 @@
 
 namespace zonestore {
 
+// Of pb::Superblock::lost_replica_ids.
+inline constexpr int kMaxLostReplicaCount = 256;
+
 // What the zone headers and the superblock of a drive say.
 struct DriveInventory {
   std::optional<pb::DriveIdentity> identity;  // No value on an empty drive.

@@ -356,6 +356,15 @@ Task<> DriveStore::monitor_drive() {
   }
 }
 
+std::map<ZoneId, uint64_t> DriveStore::list_offline_replicas() {
+  std::map<ZoneId, uint64_t> replica_ids;
+  for (const uint64_t replica_id : scheduler_.get_damaged_replica_ids()) {
+    const std::shared_ptr<StoredReplica> replica = find_replica(replica_id);
+    if (replica && replica->zone && replica->zone->is_offline()) replica_ids[replica->zone->get_zone_id()] = replica_id;
+  }
+  return replica_ids;
+}
+
 // An I/O error also counts as a change, so this tests a suspect drive: a dead one fails the flush.
 Task<> DriveStore::advance_write_count() {
   uint64_t stored_change_count = 0;
@@ -366,6 +375,7 @@ Task<> DriveStore::advance_write_count() {
       superblock_log_.update_damaged_replicas();
     }
     if (scheduler_.get_change_count() == stored_change_count && !superblock_log_.has_unsaved_changes()) continue;
+    superblock_log_.set_offline_replicas(list_offline_replicas());
     if (co_await superblock_log_.write_superblock()) {
       stored_change_count = scheduler_.get_change_count();
     } else if (!co_await scheduler_.flush_writes()) {

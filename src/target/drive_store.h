@@ -110,6 +110,8 @@ class DriveStore {
   Task<> inspect_zones(std::vector<std::shared_ptr<ReplicaZone>> zones);
   void record_footer_hint(const ReplicaZone& zone);
   Task<> monitor_drive();
+  // Returns the ids of the replicas that were found to be damaged, and whose zones are offline.
+  std::map<ZoneId, uint64_t> list_offline_replicas();
   Task<> advance_write_count();
 
   TargetContext& context_;

@@ -72,6 +72,7 @@ class ReplicaZone {
   bool is_damaged() const { return has_damaged_footer_ || has_damaged_data(); }
   // The header or a record may be unreadable.
   bool has_damaged_data() const;
+  bool is_offline() const;
   // The footer or an offset page is corrupt, as after a torn append. A scan of the records replaces them.
   bool has_damaged_footer() const { return has_damaged_footer_; }
   // Whether a record below the record limit is missing. It is known once the summary has been read, as the scrubber

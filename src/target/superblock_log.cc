@@ -29,6 +29,7 @@ void SuperblockLog::load_inventory(const DriveInventory& inventory) {
   footer_hints_ = inventory.footer_hints;
   zone_id_ = inventory.superblock_zone_id;
   obsolete_zone_ids_ = inventory.obsolete_zone_ids;
+  offline_replica_ids_.clear();
 }
 
 bool SuperblockLog::update_damaged_replicas() {
@@ -59,7 +60,12 @@ Task<Result<void>> SuperblockLog::write_superblock() {
   next_.mutable_retired_zone_ids()->Assign(retired_zone_ids.begin(), retired_zone_ids.end());
   next_.set_write_count(next_.write_count() + 1);
   footer_hints_.store_slice(next_);
-  const pb::Superblock superblock = next_;  // Other tasks may change next_ during the write.
+  pb::Superblock superblock = next_;  // Other tasks may change next_ during the write.
+  for (const auto& [zone_id, replica_id] : offline_replica_ids_) {
+    if (superblock.lost_replica_ids_size() >= kMaxLostReplicaCount) break;
+    superblock.add_lost_replica_ids(replica_id);
+    superblock.add_retired_zone_ids(zone_id);
+  }
 
   const ZoneFormat format{identity_.envelope_key(), kSuperblockReplicaId, scheduler_.get_geometry().block_size};
   ZS_CO_ASSIGN(const ZoneId zone_id, co_await prepare_zone(kCopyCount * encode_copy(superblock, format, 0).size()));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -25,6 +26,9 @@ class SuperblockLog {
   // Copies DriveScheduler::get_damaged_replica_ids() to the next superblock, and returns whether that added an id.
   // Requires: no write is in flight.
   bool update_damaged_replicas();
+  // Later writes record these replicas as lost, and their offline zones as retired. The next mount cannot read such a
+  // zone's header, and would otherwise have to count every missing replica as damaged.
+  void set_offline_replicas(std::map<ZoneId, uint64_t> replica_ids) { offline_replica_ids_ = std::move(replica_ids); }
   // Whether the scrub position, the damaged replicas or the footer hints have changed.
   bool has_unsaved_changes() const;
 
@@ -47,6 +51,7 @@ class SuperblockLog {
   std::optional<ZoneId> zone_id_;
   bool has_replica_header_ = false;  // In the zone of `stored_`, after a misdirected write.
   std::vector<ZoneId> obsolete_zone_ids_;
+  std::map<ZoneId, uint64_t> offline_replica_ids_;
 };
 
 }  // namespace zonestore

@@ -82,6 +82,33 @@ TEST_F(DamageTest, OfflineZoneMakesOnlyEarlierMissingReplicasUnknown) {
   EXPECT_EQ(get_drive_report(0).total_zone_count(), 23);
 }
 
+TEST_F(DamageTest, ReportedOfflineZoneMakesOnlyItsOwnReplicaUnknown) {
+  const pb::Replica replica = create_replica(0, {0});
+  runtime.run_for(10s);  // The first scrub pass ends.
+  media[0][0].force_zone_state(locate_zone(replica).zone_id, ZoneState::kOffline);
+  EXPECT_TRUE(report_zones(0).entries(0).damaged());
+  const pb::Replica standby = create_replica(0);
+  runtime.run_for(1s);
+  for (int restart = 0; restart < 2; ++restart) {
+    start_target(0);
+    EXPECT_TRUE(seal_replica(replica).value().damaged());
+    EXPECT_EQ(read_presences(replica, 1), "U");
+    EXPECT_FALSE(seal_replica(standby).value().damaged());
+    EXPECT_EQ(get_drive_report(0).total_zone_count(), 23);
+  }
+}
+
+TEST_F(DamageTest, ResetReplicaInAnOfflineZoneIsAbsent) {
+  const pb::Replica replica = create_replica(0, {0});
+  media[0][0].force_zone_state(locate_zone(replica).zone_id, ZoneState::kOffline);
+  EXPECT_TRUE(report_zones(0).entries(0).damaged());
+  runtime.run_for(2s);
+  ASSERT_THAT(reset_replica(replica), is_successful());
+  runtime.run_for(2s);
+  start_target(0);
+  EXPECT_EQ(read_presences(replica, 1), "A");
+}
+
 TEST_F(DamageTest, ZoneThatGoesOfflineDuringTheMountDoesNotFailTheDrive) {
   create_replica(0, {0});
   const ZoneId zone_id = locate_zone({}).zone_id;
