@@ -33,6 +33,12 @@ A copy still fails if its source is replaced. If it succeeded, a move would then
 **Cost.** Each page after the first is requested twice. A deleted object's zones can stay in use until 10 s after its last read, and any dead segment until 10 s after its range has changed owners.
 Throughput was not measured.
 
+**Second fix.** By reading the code, and then in the simulator: the first page was not saved, and each other one served once. So one failed read of the targets closed the GET of a deleted version,
+which a live version would have retried for 4 s. Now every page is kept until its bytes are returned.
+That costs one more serialized page per GET above 256 KiB, and a GET whose segment was reset is closed 4 s later.
+The first draft also retried before the first byte, and so answered 503 where the S3 layer used to open the new version. A scenario showed that.
+The tests are `ReadLeaseTest.GetOfADeletedObjectRetriesUnavailableTargets` and `FailureBeforeTheFirstByteReportsTheChangedObject`.
+
 ## What remains
 
 The two clients still join two objects if the connection closes for any reason and the key was replaced. They name no version, so no server can prevent that.

@@ -57,6 +57,7 @@ class ChunkReader final : public ObjectReader {
 
   void add_leased_segments(const pb::ChunkPage& page);
   Task<> renew_lease();
+  bool save_page(const pb::ChunkPage& page);
   Task<> save_pages(uint64_t offset);
   bool restore_page(uint64_t offset);
   Task<Result<pb::ChunkPage>> request_page(uint64_t offset);

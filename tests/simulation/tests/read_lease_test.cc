@@ -1,16 +1,19 @@
+#include "protocol/target_methods.h"
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
 namespace {
 
-// Four targets in four failure domains, and an object that is alone in its segments.
+// Four targets in four failure domains, and an object that is alone in its segments. A GET reads one batch ahead.
 class ReadLeaseTest : public ScenarioTest {
  protected:
-  static constexpr uint64_t kObjectSize = 8 * kChunkSize;
+  static constexpr uint64_t kObjectSize = 16 * kChunkSize;
 
   ReadLeaseTest()
-      : ScenarioTest(
-            {.gateway_count = 3, .target_count = 4, .failure_domain_count = 4, .gateway{.chunk_cache_bytes = 0}}) {
+      : ScenarioTest({.gateway_count = 3,
+                      .target_count = 4,
+                      .failure_domain_count = 4,
+                      .gateway{.read_ahead_bytes = 0, .chunk_cache_bytes = 0}}) {
     // A restart increments the drive's generation, which exposes the earlier image as stale.
     for (Node* target : cluster.get_nodes(Role::kTarget)) {
       target->process.crash_process();
@@ -91,6 +94,31 @@ TEST_F(ReadLeaseTest, LeaseOutlastsTheRestartOfATarget) {
   simulator.run_for(5s);
   holders[0]->process.start_process();
   expect_complete_get();
+}
+
+TEST_F(ReadLeaseTest, GetOfADeletedObjectRetriesUnavailableTargets) {
+  delete_during_get(/*transfer_delay=*/5s);
+  simulator.run_for(4s);  // The first batch has been returned.
+  int refused_count = 0;
+  const Duration end_time = simulator.get_time() + 9s;  // 2 s after the client asks for the third.
+  const auto previous_filter =
+      std::exchange(cluster.get_network().filter_request, [&](uint16_t method_id, const RpcMessage&) -> Result<void> {
+        if (method_id != kReadExtents.id || simulator.get_time() >= end_time) return {};
+        ++refused_count;
+        return make_error(ErrorCode::kUnavailable, "injected read failure");
+      });
+  expect_complete_get();
+  EXPECT_GT(refused_count, 0);
+  cluster.get_network().filter_request = previous_filter;
+}
+
+// On that error, the S3 layer opens the current version.
+TEST_F(ReadLeaseTest, FailureBeforeTheFirstByteReportsTheChangedObject) {
+  delete_during_get(/*transfer_delay=*/20s);
+  destroy_target(*holders[0]);
+  holders[0]->process.start_process();
+  run_task(get_scope.join_tasks());
+  EXPECT_TRUE(get_response.has_error(ErrorCode::kObjectChanged)) << get_response.error.value_or(Error()).message;
 }
 
 }  // namespace
