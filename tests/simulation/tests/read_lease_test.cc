@@ -1,19 +1,19 @@
 #include "protocol/target_methods.h"
-#include "simulation/tests/scenario_fixture.h"
+#include "simulation/tests/rebuild_fixture.h"
 
 namespace zonestore::simulation {
 namespace {
 
-// Four targets in four failure domains, and an object that is alone in its segments. A GET reads one batch ahead.
-class ReadLeaseTest : public ScenarioTest {
+// One target per failure domain, and an object that is alone in its segments. A GET reads one batch ahead.
+class ReadLeaseTest : public RebuildTest {
  protected:
   static constexpr uint64_t kObjectSize = 16 * kChunkSize;
 
-  ReadLeaseTest()
-      : ScenarioTest({.gateway_count = 3,
-                      .target_count = 4,
-                      .failure_domain_count = 4,
-                      .gateway{.read_ahead_bytes = 0, .chunk_cache_bytes = 0}}) {
+  explicit ReadLeaseTest(size_t target_count = 4)
+      : RebuildTest({.gateway_count = 3,
+                     .target_count = target_count,
+                     .failure_domain_count = target_count,
+                     .gateway{.read_ahead_bytes = 0, .chunk_cache_bytes = 0}}) {
     // A restart increments the drive's generation, which exposes the earlier image as stale.
     for (Node* target : cluster.get_nodes(Role::kTarget)) {
       target->process.crash_process();
@@ -119,6 +119,28 @@ TEST_F(ReadLeaseTest, FailureBeforeTheFirstByteReportsTheChangedObject) {
   holders[0]->process.start_process();
   run_task(get_scope.join_tasks());
   EXPECT_TRUE(get_response.has_error(ErrorCode::kObjectChanged)) << get_response.error.value_or(Error()).message;
+}
+
+class ReadLeaseDrainTest : public ReadLeaseTest {
+ protected:
+  ReadLeaseDrainTest() : ReadLeaseTest(/*target_count=*/6) {}
+};
+
+TEST_F(ReadLeaseDrainTest, RebuildNeedsNoRemovedTargetOfALeasedSegment) {
+  append_chunks(1);
+  delete_during_get(/*transfer_delay=*/10min);
+  AdminClient& admin = cluster.get_admin_client();
+  for (Node* target : holders) ASSERT_TRUE(run_task(admin.drain_node(target->process.get_name())));
+  simulator.run_for(60s);
+  for (Node* target : holders) {
+    ASSERT_TRUE(run_task(admin.remove_node(target->process.get_name())));
+    destroy_target(*target);
+  }
+  simulator.run_for(1s);  // The drives get the new list of targets.
+  lose_coordinator();
+  options.target_count -= holders.size();
+  ASSERT_EQ(get_rebuild_error(), "");
+  expect_complete_trip();
 }
 
 }  // namespace
