@@ -63,6 +63,9 @@ struct Member {
   Duration starvation_evidence{};  // The time for which it was slow and delayed requests, less the other time.
   Duration starvation_time{};      // When is_starved was last set.
   Duration exclusion_duration{};
+  // After it has lost a stalled range, other gateways are preferred as owners until this time.
+  Duration avoidance_end_time{};
+  Duration avoidance_duration{};
 
   uint64_t incarnation = 0;  // From the last heartbeat of a gateway thread.
   int64_t unix_time_ms = 0;  // From the last heartbeat.

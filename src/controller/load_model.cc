@@ -11,7 +11,7 @@ constexpr double kNegligibleLoad = 100;
 constexpr double kNegligibleIndexBytes = 256 << 20;
 constexpr double kRangeCountWeight = 0.25;
 constexpr double kAssignableMemoryFraction = 0.9;
-constexpr int kOverdueClass = 3;
+constexpr int kOverdueClass = 4;
 
 void accumulate_usage(ResourceUsage& total, const ResourceUsage& usage, double factor) {
   total.load += usage.load * factor;
@@ -23,6 +23,25 @@ double compute_cost(const ResourceUsage& usage, const ResourceUsage& mean) {
   return (usage.load / std::max(mean.load, kNegligibleLoad)) +
          (usage.index_bytes / std::max(mean.index_bytes, kNegligibleIndexBytes)) +
          (kRangeCountWeight * usage.range_count / std::max(mean.range_count, 1.0));
+}
+
+// Returns the gateways on which a range stalls, or recently did. A link that drops only large packets has no other
+// symptom. If most gateways are affected, the cause is elsewhere, and the rest must not receive every range.
+std::set<uint32_t> find_stalling_gateways(const ClusterState& state) {
+  std::set<uint32_t> gateway_ids;
+  std::set<uint32_t> stalling_ids;
+  for (const auto& [id, member] : state.members) {
+    if (!can_own_ranges(state, member)) continue;
+    gateway_ids.insert(gateway_ids.end(), id.node_id);
+    if (state.uptime < member.avoidance_end_time) stalling_ids.insert(id.node_id);
+  }
+  for (const auto& [range_id, range] : state.ranges) {
+    if (range.has_report() && range.report.stalled_ms() * 1ms - range.excused_stall >= state.config.stall_timeout / 2 &&
+        state.find_owner(range) != nullptr && gateway_ids.contains(range.get_owner_id().node_id))
+      stalling_ids.insert(range.get_owner_id().node_id);
+  }
+  if (2 * stalling_ids.size() > gateway_ids.size()) stalling_ids.clear();
+  return stalling_ids;
 }
 
 }  // namespace
@@ -42,8 +61,9 @@ ResourceUsage get_range_usage(const RangeEntry& range) {
 }
 
 LoadModel::LoadModel(const ClusterState& state, bool includes_impaired) : state_(&state) {
-  // Only the best non-empty class is used: unimpaired threads, then those of gateways with a failed link, then those of
-  // draining gateways, then those that are overdue or cannot reach etcd.
+  // Only the best non-empty class is used: unimpaired threads, then those of gateways whose ranges stall, then those of
+  // gateways with a failed link, then those of draining gateways, then those that are overdue or cannot reach etcd.
+  const std::set<uint32_t> stalling_ids = find_stalling_gateways(state);
   std::set<uint32_t> impaired_ids;  // Only the threads that have used a link notice its failure.
   for (const auto& [id, member] : state.members) {
     if (member.liveness == Liveness::kUp && (member.is_partitioned || state.has_unreachable_target(member)))
@@ -53,11 +73,13 @@ LoadModel::LoadModel(const ClusterState& state, bool includes_impaired) : state_
   for (const auto& [id, member] : state.members) {
     if (can_own_ranges(state, member) && (state.is_overdue(member) || member.lacks_coordinator)) {
       classes[kOverdueClass].push_back(id);
+    } else if (can_own_ranges(state, member) && impaired_ids.contains(id.node_id)) {
+      classes[2].push_back(id);
     } else if (can_own_ranges(state, member)) {
-      classes[impaired_ids.contains(id.node_id) ? 1 : 0].push_back(id);
+      classes[stalling_ids.contains(id.node_id) ? 1 : 0].push_back(id);
     } else if (member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_partitioned &&
                !member.is_starved && !member.is_departing) {
-      classes[state.is_overdue(member) ? kOverdueClass + 1 : 2].push_back(id);
+      classes[state.is_overdue(member) ? kOverdueClass + 1 : 3].push_back(id);
     }
   }
   if (classes.empty()) return;

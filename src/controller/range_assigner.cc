@@ -30,6 +30,8 @@ constexpr Duration kStableServingTime = 2s;
 constexpr uint32_t kMaxStallDoublings = 6;
 constexpr uint32_t kMaxAbortDoublings = 5;
 constexpr Duration kAbortBackoff = 50ms;
+constexpr Duration kMinAvoidanceDuration = 30s;
+constexpr Duration kMaxAvoidanceDuration = 16min;
 
 // The threads of a restarted gateway register in turn. If its ranges failed over at the first, the others would stay
 // empty.
@@ -48,6 +50,14 @@ bool is_stall_excused(const ClusterState& state, const RangeEntry& range) {
   if (range.report.is_index_loaded() || range.report.stall_reason() != kZoneShortageReason) return false;
   const Member* owner = state.find_owner(range);
   return owner != nullptr && !state.has_unreachable_target(*owner) && !owner->lacks_coordinator;
+}
+
+// Only another range shows whether the owner has recovered, so the duration doubles when that stalls too.
+void avoid_owner(Member& owner, Duration uptime) {
+  if (uptime < owner.avoidance_end_time) return;
+  if (uptime - owner.avoidance_end_time > kMaxAvoidanceDuration) owner.avoidance_duration = {};
+  owner.avoidance_duration = std::clamp(2 * owner.avoidance_duration, kMinAvoidanceDuration, kMaxAvoidanceDuration);
+  owner.avoidance_end_time = uptime + owner.avoidance_duration;
 }
 
 pb::RangeOwner make_owner(const Member& member) {
@@ -132,6 +142,7 @@ void RangeAssigner::record_failure(RangeEntry& range, Failure failure) {
   if (failure == Failure::kStalled) {
     ZS_PROBE("controller.range_stalled");
     ++range.stall_count;
+    avoid_owner(state_.members.at(range.get_owner_id()), state_.uptime);
     reason = "it stalled: " + range.report.stall_reason();
   } else if (failure == Failure::kAborted) {
     ZS_PROBE("controller.range_aborted");

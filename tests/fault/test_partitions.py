@@ -100,6 +100,14 @@ def test_failover_while_links_of_most_gateways_drop_large_packets(cluster):
         wait_for_failover(client)
 
 
+def test_gateway_whose_link_to_etcd_drops_large_packets(cluster):
+    with cluster.drop_packets(["gateway-0"], list_names(cluster, "etcd"), condition=LARGE_PACKETS):
+        wait_until(
+            lambda: "etcd_unreachable" in [problem["code"] for problem in cluster.get_status().get("problems", [])],
+            "the status has etcd_unreachable",
+        )
+
+
 @pytest.mark.parametrize("role", ["target", "gateway", "controller", "etcd"])
 def test_gateway_that_cannot_reach_one_role(cluster, role):
     with run_scenario(cluster):

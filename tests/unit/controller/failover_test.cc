@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/probe.h"
 #include "unit/controller/controller_fixture.h"
 
@@ -95,6 +97,36 @@ TEST_F(FailoverTest, ReassignsStalledRangeSoonIfOwnerCannotReachTargets) {
   gateway.get_membership().report_unresponsive_peer("target-0");
   EXPECT_TRUE(wait_until([&] { return !has_route_to("gateway-1"); }, 1400ms));
   EXPECT_FALSE(wait_until([&] { return has_route_to("gateway-1"); }, 20s));
+}
+
+TEST_F(FailoverTest, AvoidsGatewaysWhoseRangesStall) {
+  start_cluster({.gateway_count = 5, .range_count = 5});
+  for (int index = 0; index < 100; ++index) workload_.keys[make_key(index)].request_rate = 50;
+  runtime_.run_for(10s);
+  const auto are_both_owners = [&] { return count_ranges("gateway-1") > 0 && count_ranges("gateway-2") > 0; };
+  const auto is_either_owner = [&] { return count_ranges("gateway-1") > 0 || count_ranges("gateway-2") > 0; };
+  ASSERT_TRUE(are_both_owners());
+  for (const char* address : {"gateway-1:0", "gateway-2:0"}) {
+    gateways_[address]->stall_start_time = runtime_.get_time();
+    runtime_.run_for(1s);
+  }
+  ASSERT_TRUE(wait_until(std::not_fn(is_either_owner), config_.stall_timeout));
+  EXPECT_FALSE(wait_until(is_either_owner, 25s));
+  for (const auto& [address, gateway] : gateways_) gateway->stall_start_time.reset();
+  EXPECT_TRUE(wait_until(are_both_owners, 2min));
+}
+
+using FailoverKnownIssueTest = FailoverTest;
+
+// Expected failure: journal/bugs/ranges-return-to-stalling-gateway.md
+TEST_F(FailoverKnownIssueTest, NoRangeReturnsToGatewayThatStillStalls) {
+  start_cluster({.range_count = 3});
+  for (int index = 0; index < 100; ++index) workload_.keys[make_key(index)].request_rate = 50;
+  runtime_.run_for(10s);
+  gateways_["gateway-1:0"]->stall_start_time = runtime_.get_time();
+  ASSERT_TRUE(wait_until([&] { return count_ranges("gateway-1") == 0; }, 10s));
+  const bool has_returned = wait_until([&] { return count_ranges("gateway-1") > 0; }, 2min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_returned), "has_returned");
 }
 
 TEST_F(FailoverTest, DoublesStallTimeoutAndReportsReason) {
