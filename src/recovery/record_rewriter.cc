@@ -30,7 +30,8 @@ void fill_request(CopyRecordsRequest& request, const pb::Segment& segment, uint6
 
 // Copies records to `segment` while they fit, and removes them from the front of `pending`.
 Task<Result<void>> fill_segment(SegmentServices& services, uint64_t root_sequence, pb::Segment& segment,
-                                std::span<RecoveredRecord*>& pending, Duration copy_timeout) {
+                                std::span<RecoveredRecord*>& pending, Duration copy_timeout,
+                                std::vector<uint32_t>& failed_targets) {
   uint64_t free_bytes = segment.capacity_bytes();
   while (true) {
     CopyRecordsRequest request;
@@ -42,7 +43,11 @@ Task<Result<void>> fill_segment(SegmentServices& services, uint64_t root_sequenc
       request.destination = replica;
       calls.push_back(services.targets.call_target(replica.target_id(), kCopyRecords, request, copy_timeout));
     }
-    for (const auto& reply : co_await when_all(std::move(calls))) ZS_CO_TRY(reply);
+    const auto replies = co_await when_all(std::move(calls));
+    for (int index = 0; index < segment.replicas_size(); ++index) {
+      if (!replies[index]) add_avoided_target(failed_targets, segment.replicas(index).target_id());
+    }
+    for (const auto& reply : replies) ZS_CO_TRY(reply);
     ZS_PROBE("recovery.records_rewritten");
     for (RecoveredRecord* record : pending.first(request.records.size())) {
       record->rewrite_sources.clear();
@@ -91,12 +96,12 @@ Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& roo
 
 Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& allocator, pb::ZoneClass zone_class,
                                    std::span<RecoveredRecord*> records, Duration copy_timeout,
-                                   std::vector<AllocatedSegment>& segments) {
+                                   std::vector<uint32_t>& failed_targets, std::vector<AllocatedSegment>& segments) {
   while (!records.empty()) {
-    ZS_CO_ASSIGN(AllocatedSegment allocated,
-                 co_await allocator.allocate_segment(pb::SEGMENT_KIND_LOG, {.zone_class = zone_class}));
-    Result<void> outcome =
-        co_await fill_segment(services, allocator.get_root_sequence(), allocated.segment, records, copy_timeout);
+    const PlacementHint hint{.zone_class = zone_class, .avoided_targets = failed_targets};
+    ZS_CO_ASSIGN(AllocatedSegment allocated, co_await allocator.allocate_segment(pb::SEGMENT_KIND_LOG, hint));
+    Result<void> outcome = co_await fill_segment(services, allocator.get_root_sequence(), allocated.segment, records,
+                                                 copy_timeout, failed_targets);
     allocator.seal_segment(allocated.segment);
     if (allocated.segment.record_limit() > 0) segments.push_back(std::move(allocated));
     ZS_CO_TRY(std::move(outcome));

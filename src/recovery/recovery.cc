@@ -208,8 +208,8 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
     if (!records.empty() && (has_failed_rewrite_ || !services_.targets.can_place_segment(pb::ZONE_CLASS_CHECKPOINT)))
       co_await on_blocked_(tail.records);
     const pb::ZoneClass zone_class = is_borrowing_ ? pb::ZONE_CLASS_CHECKPOINT : pb::ZONE_CLASS_OVERFLOW;
-    const Result<void> outcome =
-        co_await rewrite_records(services_, allocator_, zone_class, records, copy_timeout_, tail.rewrite_segments);
+    const Result<void> outcome = co_await rewrite_records(services_, allocator_, zone_class, records, copy_timeout_,
+                                                          failed_targets_, tail.rewrite_segments);
     // A packed run is written one append at a time, which takes long on slow drives.
     if (has_error(outcome, ErrorCode::kTimeout)) copy_timeout_ = std::min<Duration>(2 * copy_timeout_, 4s);
     if (outcome && is_last_step) co_return {};

@@ -45,6 +45,12 @@ inline TargetTriple get_target_triple(const pb::Segment& segment) {
   return triple;
 }
 
+// Makes `target_id` the first element of a list for PlacementHint::avoided_targets.
+inline void add_avoided_target(std::vector<uint32_t>& target_ids, uint32_t target_id) {
+  std::erase(target_ids, target_id);
+  target_ids.insert(target_ids.begin(), target_id);
+}
+
 struct PlacementHint {
   // Targets without a zone for this class are used only if three failure domains cannot be had otherwise.
   pb::ZoneClass zone_class = pb::ZONE_CLASS_DATA;

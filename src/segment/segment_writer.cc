@@ -159,8 +159,7 @@ Task<Result<void>> SegmentWriter::append_records(std::shared_ptr<OpenSegment> op
   for (int index = 0; index < segment.replicas_size(); ++index) {
     if (replies[index]) continue;
     outcome = std::unexpected(replies[index].error());
-    std::erase(failed_targets_, segment.replicas(index).target_id());
-    failed_targets_.insert(failed_targets_.begin(), segment.replicas(index).target_id());
+    add_avoided_target(failed_targets_, segment.replicas(index).target_id());
   }
   if (outcome) {
     failed_targets_.clear();
