@@ -42,5 +42,4 @@ These suspicions came from reading the code, or from single observations of inde
 | One tester's run stalled with four stale drives | Its logs were not available. A temporary scenario made both drives of two targets stale, under load at 70% fill, with 3, 4 and 6 targets and 20 seeds each, half with a failover | Not reproduced: all four were erased within 24.1 s, and no write waited over 7.0 s. With six targets, 13 runs had 507s |
 | Three targets refuse the drain that clears `writes_discarded` | A scenario | [Fixed](bugs/discarded-writes-remedy-refused.md) |
 | That drain skips the capacity check, and could fill the cluster for good | One run on real processes, with four targets at 79% fill. A fifth target made the drain acceptable and was then killed, which left 104.8% | Holds. The status showed `capacity_missing` and no free space, so a PUT may get 507 meanwhile. After 28 s a PUT, a DELETE and the undrain succeeded, and then 60 of 60 PUTs |
-| Without etcd's majority, restarting one of three targets stops reads | Real processes with three and with six targets under appends, and with three whose preallocated zones were full | With three, every GET got 503 until the majority returned, and nothing was lost. The restarted target cannot register, and a [read barrier](../docs/architecture.md) needs three replicas or etcd: two cannot rule out that a new owner has sealed the third. It takes two rows of the failure model at once, which now says so. Reads continued in the other two cases |
 | One full failure domain does not override a read lease | A temporary scenario, 10 seeds each: one of four domains had only 3 free zones, a GET leased a deleted object, and a second target then failed | Holds, with a delay. Space pressure counts only zones that form segments in three domains, so the lease ends once the second target is down. The longest PUT took 4 ms before that failure, 0.17 s after a crash, 1.8 s after a partition from the owner, and 3.2 s after one from all gateways |

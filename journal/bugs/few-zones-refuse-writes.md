@@ -46,4 +46,6 @@ its remedy aims at 5 points below the fill that was reached, if that is below 90
 
 That still misses 85%, and `ZoneClassModelTest` then finds a stall with one range and with two, so it was withdrawn. Production's targets have 94,000 zones.
 
+**Drains.** An independent tester (a model) drained one of four targets with 400 zones of 512 KiB. The drain's check assumes that 90% can be filled, but these refused writes at 84%, so it never ended. `undrain` restored the writes. With 200 zones of 2 MiB it completed.
+
 **Tests.** `SmallClusterBalancerTest`. `FewZonesKnownIssueTest.WritesGet507Below85Percent` is the expected failure.
