@@ -24,7 +24,7 @@ The index dates writes and the deletions of trips. The owner keeps the times of 
 | --- | --- |
 | Wait in every PUT and DELETE | It also delays every upload to a new key, and every deletion of an old object |
 | Wait at the owner | It would hold the key's lock, and so delay appends |
-| Exempt requests with `If-Match` | A later write can have the same ETag. That [had to be accepted](close-wait-starves-writers.md) afterwards |
+| Exempt requests with `If-Match` | A later write can have the same ETag. It was [tried and undone](close-wait-starves-writers.md) |
 | A tombstone for every deleted key | Tombstones already [keep a full cluster full](tombstones-keep-cluster-full.md) |
 | A new owner assumes that every key has just changed | All PUTs through a proxy would wait for 15 minutes after each failover, move or split |
 
@@ -47,8 +47,10 @@ A DeleteObjects waits once. The slots take 128 KiB for each range. These are the
 
 **Cause.** Changes of buckets go to etcd, not to an owner, and the owner's check excluded all appends.
 
-**Fix.** A marked change of a bucket always waits. An append that creates a key without a tombstone waits like a PUT. A trip's tombstone [has its own guard](delayed-first-append.md).
+**Fix.** A marked change of a bucket always waits. An append that creates its key waits like a PUT.
+
+**Wrong guess.** A key with a trip's tombstone was at first left to the [replay guard](delayed-first-append.md). Another independent tester (a model) showed that a fast clock's signing time passes it.
 
 **Cost.** 0.3 s for those requests. Later appends never wait.
 
-**Tests.** `test_change_of_a_bucket_waits_for_its_close`, and one more case of `test_delay_that_a_fast_client_clock_hides_causes_a_wait_for_the_close`.
+**Tests.** `test_change_of_a_bucket_waits_for_its_close`, `test_first_append_waits_for_its_close_after_the_deletion_of_a_trip`, and one more case of `test_delay_that_a_fast_client_clock_hides_causes_a_wait_for_the_close`.

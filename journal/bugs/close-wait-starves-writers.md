@@ -1,4 +1,4 @@
-# The wait for a client's close starved conditional writers (partly open)
+# The wait for a client's close starved conditional writers
 
 **Found by** an independent tester (a model) of the [fix that added the wait](busy-proxy-skips-close-wait.md#a-clients-clock-that-is-ahead). No release had the bug.
 
@@ -6,15 +6,23 @@
 
 **Cause.** Each PUT took effect 0.3 s after its arrival. The writer that had just succeeded sent the next valid condition while the others were still waiting, so it won again.
 
-**Fix.** If a PUT, completion or DELETE names an ETag, the date of the key's version no longer makes it wait, because it can replace only the bytes that its client has seen.
-It still waits after a recent deletion, or a change of tags or the hold, of its key or of one that shares the slot. In a range with tens of thousands of those in 15 minutes, contending writers are thus served unevenly.
+**First attempt.** A request that named an ETag did not wait for the key's last write. That restored about 2,500 successes each, but another independent tester (a model) broke it twice.
+An abandoned DELETE undid a later close or change of metadata, which keep the ETag. And one DELETE of the key brought the starvation back for 15 minutes. It was undone.
+
+**Fix.** A request with `If-Match` or `If-None-Match` waits for a random time of 0.3 to 0.9 s.
+
+| Random part | Successes of the four writers in 30 s, for each run |
+| --- | --- |
+| Up to 0.3 s | 47, 19, 2, 1; 14, 20, 16, 19 |
+| Up to 0.6 s | 14, 16, 7, 18; 21, 16, 7, 12; 4, 17, 23, 11 |
 
 | Rejected option | Reason |
 | --- | --- |
-| Undo the wait | An unconditional request would again replace other bytes |
+| Undo the wait | An abandoned request would again replace later bytes |
 | Remember each replaced ETag in the slots | 18 replacements per second fill them, and then every request waits again |
-| Hold the key's lock during the wait | It delays appends, and limits a key to 3.3 writes per second |
+| Hold the key's lock during the wait | It delays appends |
 
-**What remains.** If the client's clock hides the delay, and later PUTs restore the named bytes, the abandoned request replaces them, as in 0.2.0.
+**Cost.** Through a proxy, a contended key takes about two conditional writes per second instead of 300, and one of four writers can lose for 18 s, so the tester's script, which allows 10 s, still failed in two of three runs.
+Each attempt gets its 412 within a second. A direct, busy connection does not wait.
 
-**Tests.** `test_mutations_that_name_an_etag_do_not_wait_for_the_close`. `test_put_that_names_a_repeated_etag_waits_for_its_close` is the expected failure.
+**Test.** `test_wait_for_the_close_does_not_starve_conditional_writers`.

@@ -7,6 +7,7 @@
 **Cause.** The [signing time of the trip's latest append](delayed-first-append.md) is in its tombstone, under the old bucket's id. Only append-only credentials [looked there](recreated-bucket-forgets-trips.md), and only for the time of the deletion.
 
 **Fix.** For a day after a recreation, every first append looks up those tombstones, and passes their stamp to the key's owner. The new trip then stores its own signing time, as in one bucket.
+Another independent tester (a model) found that the stamp was not widened with its age, so an append of the same second with other bytes passed. It now is.
 
 **Rejected.** Refusing every append that was signed before the bucket's deletion needs no lookup, but compares two clocks. It would refuse a vehicle whose clock is behind for that long.
 
@@ -15,4 +16,4 @@
 **What remains.** If a PUT, copy or multipart upload begins the key's next object, and its size equals a delayed append's offset, that append extends it. Covering that
 would put the same lookup, and so the first range, into every upload to the bucket for a day. Where DeleteBucket has freed the tombstones, no stamp is left.
 
-**Tests.** `test_delayed_appends_do_not_execute_in_a_recreated_bucket`. `test_delayed_append_does_not_extend_a_put_in_a_recreated_bucket` is the expected failure.
+**Tests.** `test_delayed_appends_do_not_execute_in_a_recreated_bucket` and `test_delayed_first_append_of_the_same_second_does_not_execute_in_a_recreated_bucket`. `test_delayed_append_does_not_extend_a_put_in_a_recreated_bucket` is the expected failure.

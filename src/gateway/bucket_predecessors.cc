@@ -3,6 +3,7 @@
 #include "gateway/system_records.h"
 #include "protocol/keys.h"
 #include "protocol/upload_filter.h"
+#include "range/replay_guard.h"
 
 namespace zonestore {
 namespace {
@@ -61,7 +62,8 @@ Task<Result<DeletedTrip>> find_deleted_trip(RangeClient& ranges, const pb::Bucke
     ZS_CO_TRY(response);
     trip.may_be_forgotten |= !response->has_deleted_ms();
     trip.deleted_ms = std::max(trip.deleted_ms, response->deleted_ms());
-    trip.append_stamp = std::max(trip.append_stamp, response->deleted_append_stamp());
+    trip.append_stamp = std::max(trip.append_stamp, widen_append_stamp(response->deleted_append_stamp(),
+                                                                       (now_ms - response->deleted_ms()) * 1ms));
   }
   co_return trip;
 }

@@ -63,6 +63,7 @@ class MutationPlanner {
     const int64_t changed_ms = current_ ? current_->modified_ms : state_.deleted_ms.value_or(0);
     widened_stamp_ = widen_append_stamp(append_stamp_, std::chrono::milliseconds(now_ms_ - changed_ms));
     plan_.previous_change_ms = std::max(changed_ms, uncommitted_modified_ms_);
+    plan_.is_key_absent = !current_;
     committed_state_ = state_;
     if (uncommitted_version_ != 0) {
       state_.object.emplace().version = uncommitted_version_;
@@ -126,11 +127,6 @@ class MutationPlanner {
       has_held_trip_ = true;
       append_stamp_ = widened_stamp_ = conditions.predecessor_append_stamp();
     }
-    return check_replacement_conditions(conditions);
-  }
-
-  Result<void> check_replacement_conditions(const pb::WriteConditions& conditions) {
-    plan_.names_etag = !conditions.if_match().empty() && std::ranges::count(conditions.if_match(), "*") == 0;
     return check_conditions(conditions, state_);
   }
 
@@ -360,7 +356,7 @@ class MutationPlanner {
   Result<void> plan_complete_multipart(const pb::CompleteMultipartOperation& operation, pb::RangeResponse& response) {
     ZS_ASSIGN(const std::vector<pb::UploadInfo> uploads,
               list_multipart_entries(index_, key_, operation.multipart_id()));
-    ZS_TRY(check_replacement_conditions(operation.conditions()));
+    ZS_TRY(check_conditions(operation.conditions(), state_));
     ZS_TRY(check_no_legal_hold(state_));
     ObjectFields object;
     const std::vector<pb::UploadInfo> parts = select_current_parts(uploads);
@@ -412,7 +408,7 @@ class MutationPlanner {
 
   Result<void> plan_delete(const pb::WriteConditions& conditions) {
     if (!current_) return {};
-    ZS_TRY(check_replacement_conditions(conditions));
+    ZS_TRY(check_conditions(conditions, state_));
     ZS_TRY(check_no_legal_hold(state_));
     pb::LogRecord& record = get_last_message();
     record.set_remove_object(has_held_trip_ ? std::max(now_ms_, current_->modified_ms) : 0);

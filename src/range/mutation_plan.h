@@ -13,7 +13,7 @@ struct MutationPlan {
   boost::container::small_vector<LogWrite, 1> writes;
   bool matches_deleted_trip = false;  // The request may be a delayed copy of one of its appends.
   int64_t previous_change_ms = 0;     // The date of the key's version or tombstone, or 0.
-  bool names_etag = false;            // By If-Match, so it replaces only bytes that its client has seen.
+  bool is_key_absent = false;
 };
 
 struct MutationContext {

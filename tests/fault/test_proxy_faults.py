@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import random
 import signal
 import socket
 import time
@@ -296,7 +297,8 @@ def expect_refusal_after_close(client, method, target, headers, body):
         (DELETE_REQUEST, PUT_REQUEST),
         (APPEND_REQUEST, DELETE_REQUEST),
         (DELETE_REQUEST, APPEND_REQUEST),
-        (PUT_REQUEST, ("PUT", "", {"If-Match": "*"}, b"body")),
+        (PUT_REQUEST, ("PUT", "", BODY_CONDITION, b"other")),
+        (PUT_REQUEST, ("DELETE", "", BODY_CONDITION, b"")),
         (PUT_REQUEST, ("PUT", "?tagging", {}, TAGS)),
     ],
 )
@@ -324,26 +326,34 @@ def test_change_of_a_bucket_waits_for_its_close(cluster, method, query, body):
     expect_refusal_after_close(client, method, f"/{BUCKET}{query}", {}, body)
 
 
-def test_mutations_that_name_an_etag_do_not_wait_for_the_close(cluster):
-    """With the wait, the writer that has just succeeded is always the first to send the next valid condition."""
+def test_first_append_waits_for_its_close_after_the_deletion_of_a_trip(cluster):
     client = RawClient(cluster.endpoints[0], cluster.credentials)
-    for request in ("PUT", "", BODY_CONDITION, b"other"), ("DELETE", "", BODY_CONDITION, b""):
-        keys = [f"{request[0]}-{index}" for index in range(20)]
-        for key in keys:
-            measure_request_seconds(client, key, PUT_REQUEST)
-        assert min(measure_request_seconds(client, key, request) for key in keys) < MIN_CLOSE_WAIT_S
+    for request in APPEND_REQUEST, DELETE_REQUEST:
+        measure_request_seconds(client, "trip", request)
+    time.sleep(1.1)  # The next append is signed later than the deleted trip's.
+    method, _, headers, body = APPEND_REQUEST
+    expect_refusal_after_close(client, method, f"/{BUCKET}/trip", headers, body)
 
 
-@pytest.mark.xfail(strict=True, raises=LateMutationError, reason="journal/bugs/close-wait-starves-writers.md")
-def test_put_that_names_a_repeated_etag_waits_for_its_close(cluster):
+def test_wait_for_the_close_does_not_starve_conditional_writers(cluster):
     client = RawClient(cluster.endpoints[0], cluster.credentials)
-    keys = [str(index) for index in range(10)]
-    for key in keys:
-        for body in b"body", b"other", b"body":
-            measure_request_seconds(client, key, ("PUT", "", {}, body))
-    request = ("PUT", "", BODY_CONDITION, b"other")
-    if any(measure_request_seconds(client, key, request) < MIN_CLOSE_WAIT_S for key in keys):
-        raise LateMutationError("the PUT executed without a wait")
+    measure_request_seconds(client, "counter", DELETE_REQUEST)
+    measure_request_seconds(client, "counter", PUT_REQUEST)
+    winners = []
+
+    def update_counter(writer):
+        while len(winners) < 50 and len(set(winners[3:])) < 2:
+            headers = {"If-Match": client.send_request("HEAD", f"/{BUCKET}/counter").headers["ETag"]}
+            status = client.send_request("PUT", f"/{BUCKET}/counter", headers, random.randbytes(16)).status
+            if status == 200:
+                winners.append(writer)
+            else:
+                assert status == 412
+                time.sleep(0.05)
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(update_counter, range(4)))
+    assert len(set(winners[3:])) >= 2  # The writers start at the same time.
 
 
 def test_appends_and_new_keys_do_not_wait_for_the_close(cluster):

@@ -56,6 +56,15 @@ def test_delayed_appends_do_not_execute_in_a_recreated_bucket(s3, raw_client, bu
     assert read_object(s3, bucket, "trip") == b"newer"
 
 
+def test_delayed_first_append_of_the_same_second_does_not_execute_in_a_recreated_bucket(s3, raw_client, bucket):
+    time.sleep(1 - time.time() % 1)
+    delayed_append, longer_append = (sign_append(raw_client, bucket, 0, body) for body in (b"old", b"older"))
+    assert deliver_request(raw_client, longer_append) == 200
+    recreate_bucket(s3, bucket, "trip")
+    time.sleep(1.1)
+    assert deliver_request(raw_client, delayed_append) == 503
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(AssertionError, match="200 == 503"),

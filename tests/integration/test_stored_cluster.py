@@ -6,6 +6,7 @@ import json
 import pytest
 from support.faults import wait_until_healthy
 from support.operations import connect_client
+from support.raw_http import RawClient
 from support.s3 import append_object, create_client, list_keys, read_object
 from support.stored_cluster import (
     ARCHIVE_DIRECTORY,
@@ -34,9 +35,15 @@ def test_stored_cluster_is_readable_and_writable(archive_path, tmp_path):
             key: hashlib.sha256(read_object(client, BUCKET, key)).hexdigest() for key in list_keys(client, BUCKET)
         }
         assert digests == manifest["digests"]
+        raw_client = RawClient(cluster.endpoints[0], cluster.credentials)
         for key, description in manifest["bucket"]["objects"].items():
             client.head_object(Bucket=BUCKET, Key=key, IfMatch=description["ETag"])
-            description["ETag"] = migrate_etag(key, description["ETag"], len(read_object(client, BUCKET, key)))
+            content = read_object(client, BUCKET, key)
+            if len(content) > 1:
+                headers = {"Range": "bytes=1-", "If-Range": description["ETag"]}
+                assert raw_client.send_request("GET", f"/{BUCKET}/{key}", headers).body == content[1:]
+            if archive_path.name.startswith(("0.1.", "0.2.")):
+                description["ETag"] = migrate_etag(key, description["ETag"], len(content))
         assert describe_bucket(client) == manifest["bucket"]
         wait_until_healthy(cluster)
 

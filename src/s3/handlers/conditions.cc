@@ -100,7 +100,7 @@ bool matches_if_range(std::string_view validator, const ObjectName& name, const 
   if (const auto time_s = parse_http_time(validator)) {
     return ObjectFields(object).is_identified_by_time(*time_s) && !is_open_for_appends(object);
   }
-  return unquote_etag(validator) == format_client_etag(name.bucket, name.key, object);
+  return std::ranges::count(list_owner_etags(name.bucket, name.key, unquote_etag(validator)), format_etag(object)) > 0;
 }
 
 bool is_part_of_move(const S3Request& request) {
