@@ -25,13 +25,16 @@ class MemoryRecordStore final : public RecordStore {
 
   Task<Result<void>> add_record(std::string name) override {
     co_await runtime_.sleep_for(write_delay);
+    if (is_overloaded) co_return make_error(ErrorCode::kOverloaded, "GC has not yet freed enough zones");
     if (is_full) co_return make_error(ErrorCode::kNoSpace, "the cluster is full");
     names.insert(std::move(name));
     co_return {};
   }
 
-  Task<Result<void>> add_records_to_reserve(std::set<std::string> /*names*/) override {
-    co_return make_error(ErrorCode::kNoSpace, "the records exceed their share of the reserve");
+  Task<Result<void>> add_records_to_reserve(std::set<std::string> new_names) override {
+    if (is_full) co_return make_error(ErrorCode::kNoSpace, "the records exceed their share of the reserve");
+    names.merge(new_names);
+    co_return {};
   }
 
   Task<Result<void>> remove_record(std::string name) override {
@@ -50,7 +53,8 @@ class MemoryRecordStore final : public RecordStore {
   std::map<std::string, int> list_counts;  // By prefix.
   Duration write_delay = 1ms;
   bool is_halted = false;
-  bool is_full = false;
+  bool is_full = false;  // So is the reserve.
+  bool is_overloaded = false;
 
  private:
   Runtime& runtime_;

@@ -168,10 +168,13 @@ Task<Result<void>> KeyRecorder::add_records(std::vector<std::string> revoked_ids
   for (const std::string& record : secret_records) {
     if (result) result = co_await records_.add_record(record);
   }
-  if (!has_error(result, ErrorCode::kNoSpace)) co_return result;
+  // A full cluster answers kOverloaded while a target is in its restart grace period.
+  if (!has_error(result, ErrorCode::kNoSpace) && !has_error(result, ErrorCode::kOverloaded)) co_return result;
   std::set<std::string> names(secret_records.begin(), secret_records.end());
   for (const std::string& id : revoked_ids) names.insert(kRevokedPrefix + id);
-  co_return co_await records_.add_records_to_reserve(std::move(names));
+  const Result<void> reserve_result = co_await records_.add_records_to_reserve(std::move(names));
+  // The reserve's error would call an overloaded cluster full.
+  co_return reserve_result || has_error(result, ErrorCode::kNoSpace) ? reserve_result : result;
 }
 
 Task<Result<void>> KeyRecorder::apply_to_records(Task<Result<void>> (RecordStore::*operation)(std::string),

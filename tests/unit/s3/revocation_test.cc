@@ -176,6 +176,13 @@ TEST_F(RevocationTest, FullClusterRestoresRevocationsAlthoughItCannotRecord) {
   EXPECT_FALSE(runtime.run_task(recorder_.request_synchronization(request)));
 }
 
+TEST_F(RevocationTest, ClusterThatRefusesWritesAsOverloadedRecordsRevocations) {
+  records.is_overloaded = true;
+  const Credentials revoked = revoke_new_credentials();
+  EXPECT_TRUE(runtime.run_task(recorder_.request_synchronization()));
+  EXPECT_TRUE(records.names.contains(kRevokedPrefix + revoked.access_key_id));
+}
+
 TEST_F(RevocationTest, PrunedCredentialsStayInvalidWhenTheClockGoesBack) {
   const Credentials pruned = revoke_new_credentials();
   const Credentials valid = issue_scoped(int64_t{30} * 86400);
