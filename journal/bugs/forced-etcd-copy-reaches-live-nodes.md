@@ -18,4 +18,4 @@ live appends by 7 to 20 s, and its gateway registered in the live cluster. None 
 
 **Mitigation.** The runbook forbids the option, which [can also corrupt etcd](forced-etcd-members-diverge.md). `etcdctl snapshot restore` with other peer URLs gives another cluster id.
 
-**Test.** `test_copy_by_force_new_cluster_with_several_members_is_isolated` is the expected failure. It passes if the copy keeps one member.
+**Test.** `test_copy_by_force_new_cluster_is_isolated` is an expected failure if the copy has several members.

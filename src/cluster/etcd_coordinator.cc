@@ -112,8 +112,6 @@ bool applies_at_most_once(const CoordinatorTransaction& transaction) {
          });
 }
 
-uint64_t compute_etcd_id(const std::string& identity) { return (uint64_t{1} << 32) | compute_node_id(identity); }
-
 HttpClientRequest make_leader_request(const std::string& path, const std::string& body) {
   HttpClientRequest request{.method = "POST", .target = path, .body = Buffer::copy_from(body)};
   // With this metadata, a member without a leader refuses the request instead of waiting for an election.
@@ -247,14 +245,10 @@ Task<Result<void>> EtcdCoordinator::load_identity() {
 // a single member need not own: it may have the default URL, or keep the id by --force-new-cluster.
 void EtcdCoordinator::store_identity(const std::string& member_list_body) {
   const Json response = parse_json(member_list_body);
-  std::vector<uint64_t> ids;
-  for (const Json& member : get_field(response, "members")) {
-    ids.push_back(
-        compute_etcd_id(etcd_cluster_id_ + get_field(member, "name").dump() + get_field(member, "clientURLs").dump()));
-  }
-  const std::scoped_lock lock(options_.identity->mutex);
-  options_.identity->etcd_id = ids.size() == 1 ? ids.front() : compute_etcd_id(etcd_cluster_id_);
-  options_.identity->single_member_ids = std::move(ids);
+  std::string identity = etcd_cluster_id_;
+  if (const Json& members = get_field(response, "members"); members.size() == 1)
+    identity += get_field(members.front(), "name").dump() + get_field(members.front(), "clientURLs").dump();
+  options_.identity->etcd_id = (uint64_t{1} << 32) | compute_node_id(identity);
 }
 
 Task<> EtcdCoordinator::refresh_identity() {

@@ -2,8 +2,6 @@
 
 #include <atomic>
 #include <cstdint>
-#include <mutex>
-#include <vector>
 
 namespace zonestore {
 
@@ -17,11 +15,6 @@ struct EtcdIdentity {
   std::atomic<uint64_t> etcd_id = kUnknownId;
   // Set when a peer has another id: the etcd at this node's endpoints may have been replaced.
   std::atomic<bool> needs_refresh = false;
-
-  // For each member, the id that etcd has while that is its only member. A peer that sends one of them has read the
-  // member list before etcd grew, or after it shrank.
-  std::vector<uint64_t> single_member_ids;  // Guarded by `mutex`.
-  std::mutex mutex;
 };
 
 }  // namespace zonestore

@@ -62,13 +62,6 @@ uint64_t get_etcd_id(const TcpTransportOptions& options) {
   return options.etcd_identity ? options.etcd_identity->etcd_id.load() : EtcdIdentity::kAbsentId;
 }
 
-// Returns `peer_id` if it identifies this process's etcd, and otherwise this process's id.
-uint64_t select_etcd_id(const TcpTransportOptions& options, uint64_t peer_id) {
-  if (!options.etcd_identity) return EtcdIdentity::kAbsentId;
-  const std::scoped_lock lock(options.etcd_identity->mutex);
-  return std::ranges::count(options.etcd_identity->single_member_ids, peer_id) > 0 ? peer_id : get_etcd_id(options);
-}
-
 Result<void> check_etcd_ids(const TcpTransportOptions& options, uint64_t own_id, uint64_t peer_id) {
   if (own_id == EtcdIdentity::kAbsentId || peer_id == EtcdIdentity::kAbsentId) return {};
   if (own_id == EtcdIdentity::kUnknownId || peer_id == EtcdIdentity::kUnknownId) {
@@ -110,7 +103,7 @@ Task<Result<void>> authenticate_as_client(Stream& stream, FrameDecoder& decoder,
   ZS_CO_ASSIGN(const auto challenge, co_await receive_message(stream, decoder, kNonceBytes, deadline));
   const std::string client_nonce = generate_nonce();
   const std::string nonces = challenge.bytes + client_nonce;
-  const uint64_t etcd_id = select_etcd_id(options, challenge.etcd_id);
+  const uint64_t etcd_id = get_etcd_id(options);
   std::string response = client_nonce;
   for (const std::string_view secret : list_secrets(options)) response += compute_proof(secret, "client", nonces);
   ZS_CO_TRY(co_await send_message(stream, std::move(response), etcd_id));
@@ -122,13 +115,13 @@ Task<Result<void>> authenticate_as_client(Stream& stream, FrameDecoder& decoder,
 Task<Result<void>> authenticate_as_server(Stream& stream, FrameDecoder& decoder, const TcpTransportOptions& options,
                                           TimePoint deadline) {
   const std::string server_nonce = generate_nonce();
-  ZS_CO_TRY(co_await send_message(stream, server_nonce, get_etcd_id(options)));
+  const uint64_t etcd_id = get_etcd_id(options);
+  ZS_CO_TRY(co_await send_message(stream, server_nonce, etcd_id));
   ZS_CO_ASSIGN(const auto response,
                co_await receive_message(stream, decoder, kNonceBytes + (kSecretCount * kProofBytes), deadline));
   const std::string nonces = server_nonce + response.bytes.substr(0, kNonceBytes);
   const auto secret = find_proven_secret(response.bytes.substr(kNonceBytes), list_secrets(options), "client", nonces);
   if (secret) {
-    const uint64_t etcd_id = select_etcd_id(options, response.etcd_id);
     ZS_CO_TRY(co_await send_message(stream, compute_proof(*secret, "server", nonces), etcd_id));
     co_return check_etcd_ids(options, etcd_id, response.etcd_id);
   }

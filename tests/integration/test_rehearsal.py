@@ -123,10 +123,14 @@ def add_learner(cluster):
     run_command(*command, "--learner", f"--peer-urls=http://127.0.0.1:{cluster.base_port + 190}")
 
 
-@pytest.mark.xfail(
+FORCED_COPY_FAILURE = pytest.mark.xfail(
     strict=True, raises=LiveNodeReachedError, reason="journal/bugs/forced-etcd-copy-reaches-live-nodes.md"
 )
-def test_copy_by_force_new_cluster_with_several_members_is_isolated(live, tmp_path):
+
+
+@pytest.mark.parametrize("has_several_members", [False, pytest.param(True, marks=FORCED_COPY_FAILURE)])
+def test_copy_by_force_new_cluster_is_isolated(live, tmp_path, has_several_members):
+    """The copy keeps the name and the advertised URL of a member of the live etcd, which has several."""
     with reserve_port_block() as base_port, contextlib.ExitStack() as stack:
         with crash_nodes(live, ["etcd-0"]):
             rehearsal = copy_cluster(live, tmp_path / "rehearsal", base_port)
@@ -134,12 +138,14 @@ def test_copy_by_force_new_cluster_with_several_members_is_isolated(live, tmp_pa
         with crash_nodes(live, ["controller-0"]):
             add_learner(live)
         member = rehearsal.get_node("etcd-0")
-        flags = ["--force-new-cluster", "--name=rehearsal", f"--data-dir={member['data_directory']}"]
-        flags += [f"--{kind}-client-urls={member['client_url']}" for kind in ("listen", "advertise")]
+        flags = ["--force-new-cluster", "--name=etcd-0", f"--data-dir={member['data_directory']}"]
+        flags.append(f"--listen-client-urls={member['client_url']}")
+        flags.append(f"--advertise-client-urls={live.get_node('etcd-0')['client_url']}")
         flags.append(f"--listen-peer-urls=http://{member['address']}")
         stack.enter_context(run_daemon(tmp_path / "etcd.log", "etcd", *flags))
         wait_until(lambda: "ready to serve client" in (tmp_path / "etcd.log").read_text(), "etcd serves")
-        add_learner(rehearsal)
+        if has_several_members:
+            add_learner(rehearsal)
         # The rehearsal runs no controller.
         command = [BINARY, "status", "--json", "--dir", rehearsal.directory]
         output = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False).stdout

@@ -311,20 +311,13 @@ class EtcdIdentityTest : public EtcdCoordinatorTest {
 };
 
 TEST_F(EtcdIdentityTest, NodesFromBeforeAndAfterAMemberAdditionConnectWithoutEtcd) {
-  Node earlier_node = start_node();
-  earlier_node.coordinator.reset();
-  add_learner();
-  const Node later_node = start_node();
-  kill(pids_[0], SIGKILL);
-  expect_connection(earlier_node, later_node);
-  expect_connection(later_node, earlier_node);
-}
-
-TEST_F(EtcdIdentityTest, IdleNodeFollowsAMemberChange) {
   const Node earlier_node = start_node();
   add_learner();
   const Node later_node = start_node();
   wait_until([&] { return earlier_node.identity->etcd_id == later_node.identity->etcd_id; });
+  kill(pids_[0], SIGKILL);
+  expect_connection(earlier_node, later_node);
+  expect_connection(later_node, earlier_node);
 }
 
 TEST_F(EtcdCoordinatorTest, MemberWithoutQuorumRefusesReads) {
