@@ -11,7 +11,6 @@ import hashlib
 import http.client
 import json
 import os
-import shutil
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
@@ -24,6 +23,7 @@ from boto3.exceptions import Boto3Error
 from botocore.auth import AUTH_TYPE_MAPS, S3SigV4Auth
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
+from s3transfer.utils import ReadFileChunk
 from urllib3.exceptions import HTTPError
 
 MIB = 1024 * 1024
@@ -35,8 +35,9 @@ STORED_HEADERS = {
 }
 DEFAULT_CONTENT_TYPE = "binary/octet-stream"
 FINAL_HEADER = "x-zonestore-final"
-# The user metadata of a backup: the SHA-256 of its first line.
+# The user metadata of a backup: the SHA-256 of its first line, and that of the bytes after it.
 STATE_DIGEST_NAME = "zonestore-backup-state"
+CONTENT_DIGEST_NAME = "zonestore-backup-content"
 
 
 @dataclass
@@ -141,8 +142,22 @@ def check_complete(size: int, saved_state: ObjectState) -> None:
         )
 
 
-def read_saved_state(body: Any) -> ObjectState:
-    return ObjectState(**json.loads(body.readline()))
+def read_saved_state(body: Any, expected_digest: str) -> ObjectState:
+    state_line = body.readline()
+    if hashlib.sha256(state_line).hexdigest() != expected_digest:
+        raise ValueError(f"the backup is damaged: its first line does not match {STATE_DIGEST_NAME}")
+    return ObjectState(**json.loads(state_line))
+
+
+def copy_bytes(source: Any, destination: IO[bytes], byte_count: int) -> str:
+    """Returns the SHA-256 of the copied bytes."""
+    digest = hashlib.sha256()
+    while byte_count > 0:
+        if not (data := source.read(min(byte_count, MIB))):
+            raise ValueError(f"the source lacks {byte_count} bytes")
+        digest.update(data)
+        byte_count -= destination.write(data)
+    return digest.hexdigest()
 
 
 def back_up_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
@@ -155,24 +170,20 @@ def back_up_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
     if (previous := backup.find_object(key)) is not None and get_state_digest(backup, previous) == digest:
         return False
     if previous is not None and may_be_interrupted_restore(head):
-        with backup.client.get_object(Bucket=backup.name, Key=key)["Body"] as body:
-            check_complete(state.size, read_saved_state(body))
+        response = backup.client.get_object(Bucket=backup.name, Key=key)
+        with response["Body"] as body:
+            check_complete(state.size, read_saved_state(body, get_state_digest(backup, response)))
     with tempfile.TemporaryFile() as file:
         file.write(state_line)
+        metadata = {STATE_DIGEST_NAME: digest}
         if state.size > 0:
             # In a ranged GET, an ETag keeps matching after later appends, but not after an overwrite.
             conditions = {"Range": f"bytes=0-{state.size - 1}", "IfMatch": state.etag}
-            shutil.copyfileobj(bucket.client.get_object(Bucket=bucket.name, Key=key, **conditions)["Body"], file, MIB)
+            with bucket.client.get_object(Bucket=bucket.name, Key=key, **conditions)["Body"] as body:
+                metadata[CONTENT_DIGEST_NAME] = copy_bytes(body, file, state.size)
         file.seek(0)
-        backup.client.upload_fileobj(file, backup.name, key, ExtraArgs={"Metadata": {STATE_DIGEST_NAME: digest}})
+        backup.client.upload_fileobj(file, backup.name, key, ExtraArgs={"Metadata": metadata})
     return True
-
-
-def copy_bytes(source: Any, destination: IO[bytes], byte_count: int) -> None:
-    while byte_count > 0:
-        if not (data := source.read(min(byte_count, MIB))):
-            raise ValueError(f"the backup lacks {byte_count} bytes")
-        byte_count -= destination.write(data)
 
 
 def quote_ascii(text: str) -> str:
@@ -183,13 +194,15 @@ def quote_ascii(text: str) -> str:
 def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
     """Returns whether it has written the object. Up to MAX_WRITE_SIZE, one atomic request has all bytes."""
     response = backup.client.get_object(Bucket=backup.name, Key=key)
-    with response["Body"] as body:
-        get_state_digest(backup, response)
-        state = read_saved_state(body)
+    with response["Body"] as body, tempfile.TemporaryFile() as file:
+        state = read_saved_state(body, get_state_digest(backup, response))
         if (head := bucket.find_object(key)) is not None:
             if may_be_interrupted_restore(head):
                 check_complete(head["ContentLength"], state)
             return False
+        digest = copy_bytes(body, file, state.size)
+        if digest != response["Metadata"].get(CONTENT_DIGEST_NAME, digest):  # It is optional, as for an empty object.
+            raise ValueError(f"the backup is damaged: its bytes do not match {CONTENT_DIGEST_NAME}")
         # The ETag of an appended object ends with its size.
         is_appended = state.etag.endswith(f'{state.size:016x}-1"') or state.size > MAX_WRITE_SIZE
         # botocore finds the headers that it extends, such as Content-Encoding, only by these names.
@@ -204,10 +217,9 @@ def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
                 headers["x-amz-write-offset-bytes"] = str(offset)
             if state.is_closed and offset + length == state.size:
                 headers[FINAL_HEADER] = "true"
-            with tempfile.TemporaryFile() as file:
-                copy_bytes(body, file, length)
-                file.seek(0)
-                bucket.client.put_object(Bucket=bucket.name, Key=key, Body=file, Headers=headers)
+            file.seek(offset)
+            chunk = ReadFileChunk(file, length, state.size)
+            bucket.client.put_object(Bucket=bucket.name, Key=key, Body=chunk, Headers=headers)
             headers = {}
     return True
 
@@ -221,9 +233,14 @@ def main() -> None:
     parser.add_argument("backup_bucket", help="the bucket in the other store")
     parser.add_argument("--backup-endpoint", required=True, help="the URL of the other store")
     parser.add_argument("--backup-profile", help="the AWS profile with the other store's credentials")
-    parser.add_argument("--prefix", default="", help="copies only the keys that start with it")
+    parser.add_argument("--prefix", help="copies only the keys that start with it")
     parser.add_argument("--threads", type=int, default=4)
     arguments = parser.parse_args()
+    for name, value in vars(arguments).items():
+        if (
+            value == ""
+        ):  # An unset shell variable would select all keys, or ZoneStore's credentials for the other store.
+            parser.error(f"{name.replace('_', '-')}: expected a non-empty value")
     if arguments.threads < 1:
         parser.error(f"--threads={arguments.threads} is not positive")
     is_backup = arguments.command == "backup"
@@ -242,12 +259,13 @@ def main() -> None:
         bucket = Bucket(boto3.client("s3", config=config), arguments.bucket)
         add_headers_parameter(bucket.client)
         if arguments.backup_profile:
-            os.environ.pop("AWS_CA_BUNDLE", None)  # It is ZoneStore's, and would override the profile's ca_bundle.
+            for name in "AWS_CA_BUNDLE", "AWS_DEFAULT_REGION", "AWS_REGION":
+                os.environ.pop(name, None)  # It is ZoneStore's, and would override the profile's setting.
         session = boto3.Session(profile_name=arguments.backup_profile)
         backup_client = session.client("s3", endpoint_url=arguments.backup_endpoint, config=config)
         backup = Bucket(backup_client, arguments.backup_bucket)
-        source = bucket if is_backup else backup
-        pages = source.client.get_paginator("list_objects_v2").paginate(Bucket=source.name, Prefix=arguments.prefix)
+        source, prefix = bucket if is_backup else backup, arguments.prefix or ""
+        pages = source.client.get_paginator("list_objects_v2").paginate(Bucket=source.name, Prefix=prefix)
         with ThreadPoolExecutor(arguments.threads) as executor:
             for page in pages:
                 for outcome in executor.map(copy_object, [entry["Key"] for entry in page.get("Contents", [])]):

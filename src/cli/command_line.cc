@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include <CLI/CLI.hpp>
+#include <span>
 
 #include "cli/admin_commands.h"
 #include "cli/bench_command.h"
@@ -241,7 +242,7 @@ void add_credential_commands(CLI::App& app) {
                         });
   issue->add_flag("--json")->description("Print JSON");
   issue->add_option("--bucket", request->bucket)->required();
-  issue->add_option("--prefix", request->prefix, "Ends in /")->required();
+  issue->add_option("--prefix", request->prefix, "Ends in /. With --prefix '', the whole bucket")->required();
   issue->add_option("--actions", request->actions, "Some of read,list,append,write,delete,hold")->required();
   const std::map<std::string, uint64_t> time_units = {{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
   issue->add_option("--expires-in", request->lifetime_seconds, "Such as 90s, 30m, 12h or 7d (default: 1d)")
@@ -317,6 +318,26 @@ void add_cluster_commands(CLI::App& app) {
   down->callback([down] { throw_on_error(stop_cluster(get_text(*down, "--dir"))); });
 }
 
+// An empty value, as from an unset shell variable, must not mean that the option is absent.
+// Only the empty --prefix has a documented meaning, and a node's empty flag clears the key of its file.
+void refuse_empty_values(CLI::App& command) {
+  if (command.check_name("gateway") || command.check_name("target") || command.check_name("controller")) return;
+  for (CLI::Option* option : command.get_options()) {
+    if (option->check_lname("prefix")) continue;
+    option->check([](const std::string& value) { return value.empty() ? "expected a non-empty value" : ""; });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) refuse_empty_values(*subcommand);
+}
+
+// For `--NAME=`, CLI11 takes the next argument as the value, or sets the flag.
+void check_attached_values(std::span<char*> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") return;
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1)
+      throw CLI::ValidationError(std::string(argument), "expected a value after '='");
+  }
+}
+
 }  // namespace
 
 int run_command_line(int argument_count, char** arguments) {
@@ -343,7 +364,9 @@ int run_command_line(int argument_count, char** arguments) {
   add_check_config_command(app);
   add_certificate_command(app);
   add_bench_command(app);
+  refuse_empty_values(app);
   try {
+    check_attached_values(std::span(arguments, argument_count));
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
     return app.exit(error);

@@ -183,6 +183,8 @@ Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings&
       (environment.runtime.get_unix_time_ms() / 1000) + static_cast<int64_t>(request.lifetime_seconds);
   ZS_CO_ASSIGN(const Credentials credentials, issue_credentials({parent->first, parent->second},
                                                                 {request.bucket, request.prefix, actions, expiration}));
+  if (request.prefix.empty())
+    log_warning("--prefix is empty, so the credential covers all of bucket={}", request.bucket);
   print_credentials(as_json, {{"access_key_id", credentials.access_key_id},
                               {"secret_access_key", credentials.secret_access_key},
                               {"session_token", credentials.session_token},

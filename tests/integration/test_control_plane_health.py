@@ -22,6 +22,17 @@ def test_failed_standbys_degrade_health(start_cluster):
     wait_until_healthy(cluster)
 
 
+def test_removal_of_a_controller_keeps_the_shape(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE, coordinators=3)
+    expected_shape = cluster.read_description()["shape"]
+    kill_nodes(cluster, ["controller-2"])
+    cluster.run_command("remove", "controller-2")
+    assert cluster.read_description()["shape"] == expected_shape
+    cluster.start()
+    assert [node["name"] for node in cluster.list_nodes("controller")] == [f"controller-{index}" for index in (0, 1, 3)]
+    wait_until_healthy(cluster)
+
+
 def test_remove_reports_each_role_of_a_shared_name(start_cluster):
     cluster = start_cluster(**SMALL_SHAPE)
     url = cluster.get_node("etcd-0")["client_url"]

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from botocore.exceptions import BotoCoreError, ClientError
 from support.faults import crash_nodes, list_names, wait_until_healthy
-from support.process import wait_until
+from support.process import BINARY, run_failing_command, wait_until
 from support.s3 import KIB, create_client, read_object
 
 BUCKET = "trips"
@@ -83,6 +83,25 @@ def test_operator_admits_a_third_replacement(cluster):
     cluster.run_command("admit", targets[2])
     wait_until_healthy(cluster)
     assert read_object(connect_client(cluster), BUCKET, "before") == CONTENT
+
+
+def test_empty_value_does_not_widen_a_command(start_cluster):
+    cluster = start_cluster(gateways=1, targets=4, drives=2, drive_size="32MiB", zone_size="1MiB")
+    issue = ["credential", "issue", "--bucket=trips", "--actions=read"]
+    commands = [[name, "target-0", "--drive"] for name in ("drain", "undrain", "remove", "declare-lost", "admit")]
+    for *command, option in (*commands, [*issue, "--prefix=a/", "--parent-key"]):
+        stderr = run_failing_command(BINARY, *command, option, "", "--dir", cluster.directory)
+        assert f"{option}: expected a non-empty value" in stderr
+    assert {node["state"] for node in cluster.get_status()["nodes"] if node["role"] == "target"} == {"up"}
+    assert "session_token" in cluster.run_json_command(*issue, "--prefix", "")
+
+
+@pytest.mark.parametrize(
+    "command", ["credential issue --prefix=", "drain target-0 --drive=", "rebuild --declare-lost=", "status --config="]
+)
+def test_option_without_attached_value_is_refused(tmp_path, command):
+    arguments = command.split()
+    assert f"{arguments[-1]}: expected a value" in run_failing_command(BINARY, *arguments, f"--dir={tmp_path}")
 
 
 def test_target_without_a_configured_name_keeps_that_of_its_drives(cluster):

@@ -1,11 +1,13 @@
 """Runs the backup and restore commands of docs/runbook.md."""
 
 import hashlib
+import http.server
 import io
 import random
 import re
 import runpy
 import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,13 +15,14 @@ import pytest
 import requests
 from support.cluster import run_cluster
 from support.operations import SMALL_SHAPE, connect_client
-from support.process import REPOSITORY_ROOT
+from support.process import REPOSITORY_ROOT, run_command, run_failing_command
 from support.raw_http import RawClient
 from support.s3 import KIB, MIB, append_object, expect_error, list_keys, make_client_environment, read_object
 
 BUCKET = "trips"
 BACKUP_BUCKET = "trips-backup"
 TRIP = "vehicle-1/trip"
+PROGRAM_PATH = REPOSITORY_ROOT / "examples/bucket_backup.py"
 LARGE_SHAPE = {"gateways": 1, "targets": 3, "drives": 1, "drive_size": "1536MiB", "backend": "memory"}
 
 
@@ -106,13 +109,13 @@ def test_backup_reads_tags_with_an_sdk_that_lacks_tag_count(start_cluster):
     client.put_object(Bucket=BUCKET, Key=TRIP, Tagging="incident=42")
     head = client.head_object(Bucket=BUCKET, Key=TRIP)
     del head["TagCount"]  # As in boto3 1.37.
-    program = runpy.run_path(str(REPOSITORY_ROOT / "examples/bucket_backup.py"))
+    program = runpy.run_path(str(PROGRAM_PATH))
     assert program["read_state"](program["Bucket"](client, BUCKET), TRIP, head).tags == {"incident": "42"}
 
 
 def test_interrupted_restore_does_not_replace_its_backup(start_cluster):
     cluster = start_cluster(**SMALL_SHAPE)
-    program = runpy.run_path(str(REPOSITORY_ROOT / "examples/bucket_backup.py"))
+    program = runpy.run_path(str(PROGRAM_PATH))
     program["restore_object"].__globals__["MAX_WRITE_SIZE"] = 4
     bucket, backup = (program["Bucket"](create_bucket(cluster, name), name) for name in (BUCKET, BACKUP_BUCKET))
     append_object(bucket.client, BUCKET, TRIP, 0, b"complete")
@@ -172,7 +175,7 @@ def test_restore_keeps_the_etag_of_an_upload_that_was_only_closed(start_cluster,
 @pytest.mark.parametrize("size", [0, 6, 3 * MIB])
 def test_interrupted_restore_keeps_the_closed_state(start_cluster, size):
     cluster = start_cluster(**SMALL_SHAPE)
-    program = runpy.run_path(str(REPOSITORY_ROOT / "examples/bucket_backup.py"))
+    program = runpy.run_path(str(PROGRAM_PATH))
     bucket, backup = (program["Bucket"](create_bucket(cluster, name), name) for name in (BUCKET, BACKUP_BUCKET))
     bucket.client.put_object(Bucket=BUCKET, Key=TRIP, Body=bytes(size))
     headers = {"x-amz-write-offset-bytes": str(size), "x-zonestore-final": "true"}
@@ -277,6 +280,82 @@ def test_failed_backup_keeps_earlier_objects(start_cluster, run_runbook_command)
     assert output.endswith("0 copied, 0 skipped, 2 failed")
     assert read_object(backup_client, BACKUP_BUCKET, "other") == b"not a backup"
     assert read_object(backup_client, BACKUP_BUCKET, TRIP).partition(b"\n")[2] == b"start"
+
+
+def test_restore_refuses_a_damaged_backup(start_cluster, run_runbook_command):
+    cluster = start_cluster(**SMALL_SHAPE)
+    client = create_bucket(cluster, BUCKET)
+    create_bucket(cluster, BACKUP_BUCKET)
+    replacements = {
+        "content": (b"payload", b"pbyload"),
+        "field": (b'"tags"', b'"tbgs"'),
+        "intact": (b"", b""),
+        "size": (b'"size": 7', b'"size": 3'),
+        "truncated": (b"payload", b"pay"),
+    }
+    for key in replacements:
+        client.put_object(Bucket=BUCKET, Key=key, Body=b"payload")
+    run_runbook_command("backup", cluster, cluster)
+    for key, replacement in replacements.items():
+        client.delete_object(Bucket=BUCKET, Key=key)
+        saved = client.get_object(Bucket=BACKUP_BUCKET, Key=key)
+        body = saved["Body"].read().replace(*replacement)
+        client.put_object(Bucket=BACKUP_BUCKET, Key=key, Body=body, Metadata=saved["Metadata"])
+    output = run_runbook_command("restore", cluster, cluster, expected_status=1)
+    assert list_keys(client, BUCKET) == ["intact"]
+    assert output.endswith("1 copied, 0 skipped, 4 failed")
+
+
+def test_restore_in_several_writes_verifies_all_bytes_first(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE)
+    program = runpy.run_path(str(PROGRAM_PATH))
+    program["restore_object"].__globals__["MAX_WRITE_SIZE"] = 4
+    bucket, backup = (program["Bucket"](create_bucket(cluster, name), name) for name in (BUCKET, BACKUP_BUCKET))
+    bucket.client.put_object(Bucket=BUCKET, Key=TRIP, Body=b"0123456789")
+    assert program["back_up_object"](bucket, backup, TRIP)
+    program["add_headers_parameter"](bucket.client)
+    bucket.client.delete_object(Bucket=BUCKET, Key=TRIP)
+    assert program["restore_object"](bucket, backup, TRIP)
+    assert read_object(bucket.client, BUCKET, TRIP) == b"0123456789"
+
+    bucket.client.delete_object(Bucket=BUCKET, Key=TRIP)
+    saved = backup.client.get_object(Bucket=BACKUP_BUCKET, Key=TRIP)
+    body = saved["Body"].read()[:-1] + b"x"
+    backup.client.put_object(Bucket=BACKUP_BUCKET, Key=TRIP, Body=body, Metadata=saved["Metadata"])
+    with pytest.raises(ValueError, match="the backup is damaged"):
+        program["restore_object"](bucket, backup, TRIP)
+    assert list_keys(bucket.client, BUCKET) == []
+
+
+@pytest.mark.parametrize("option", ["prefix", "backup-endpoint", "backup-profile"])
+def test_empty_option_is_refused(shared_cluster, bucket, option):
+    """The bucket is empty, so no request would reach the other store."""
+    endpoint = shared_cluster.endpoints[0]
+    command = [sys.executable, PROGRAM_PATH, "backup", bucket, BACKUP_BUCKET, "--backup-endpoint", endpoint]
+    environment = make_client_environment(endpoint, shared_cluster.credentials)
+    stderr = run_failing_command(*command, f"--{option}", "", environment=environment)
+    assert f"{option}: expected a non-empty value" in stderr
+
+
+def test_backup_store_gets_the_region_of_its_profile(tmp_path):
+    authorizations = []
+
+    class EmptyStore(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            authorizations.append(self.headers["Authorization"])
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(b"<ListBucketResult/>")
+
+    path = tmp_path / "config"
+    path.write_text("[profile backup]\naws_access_key_id = id\naws_secret_access_key = secret\nregion = eu-west-3\n")
+    with http.server.HTTPServer(("127.0.0.1", 0), EmptyStore) as server:
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        endpoint = f"http://127.0.0.1:{server.server_port}"
+        environment = make_client_environment(endpoint, {"access_key_id": "id", "secret_access_key": "secret"})
+        arguments = ["restore", BUCKET, BACKUP_BUCKET, "--backup-endpoint", endpoint, "--backup-profile", "backup"]
+        run_command(sys.executable, PROGRAM_PATH, *arguments, environment=environment | {"AWS_CONFIG_FILE": str(path)})
+    assert "/eu-west-3/s3/" in authorizations[0]
 
 
 def test_growing_1_gib_trip_survives_the_loss_of_its_site(start_cluster, run_runbook_command, tmp_path):

@@ -1,5 +1,6 @@
 """Gateways behind nginx and HAProxy."""
 
+import contextlib
 import http.client
 import signal
 import socket
@@ -12,6 +13,7 @@ import requests
 from support.operations import SMALL_SHAPE, connect_client
 from support.process import wait_until
 from support.proxy import run_proxy
+from support.raw_http import RawClient
 from support.s3 import KIB, MIB, create_client, expect_error, read_object
 
 SINGLE_ATTEMPT = {"retries": {"total_max_attempts": 1}, "read_timeout": 20}
@@ -102,6 +104,33 @@ def test_access_log_names_client_of_aborted_download(s3, shared_cluster, raw_cli
     record = wait_for_access_record(shared_cluster, bucket)
     assert record["client"] == f"127.0.0.1:{port}"
     assert int(record["sent_bytes"]) < 32 * MIB
+
+
+class DisconnectedReaderError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=DisconnectedReaderError, reason="journal/bugs/slow-reader-behind-proxy.md")
+def test_steady_slow_readers_stay_connected_behind_proxies(start_cluster, tmp_path):
+    cluster = start_cluster(**SMALL_SHAPE | {"gateways": 1})
+    client = connect_client(cluster)
+    client.create_bucket(Bucket="trips")
+    client.put_object(Bucket="trips", Key="trip", Body=bytes(32 * MIB))
+    with contextlib.ExitStack() as stack:
+        connections = []
+        for proxy in ("haproxy", "nginx"):
+            raw_client = RawClient(
+                stack.enter_context(run_proxy(proxy, tmp_path, cluster.endpoints)), cluster.credentials
+            )
+            connections += [stack.enter_context(raw_client.start_request("GET", "/trips/trip", {})) for _ in range(2)]
+        # The buffers hide a disconnection from the readers for minutes, so the log is checked.
+        deadline = time.monotonic() + 150
+        while time.monotonic() < deadline:
+            if "peer accepted no bytes for 30s" in (cluster.directory / "logs/gateway-0.log").read_text():
+                raise DisconnectedReaderError
+            for connection in connections:
+                assert connection.recv(KIB)
+            time.sleep(0.125)
 
 
 def test_access_log_believes_only_trusted_proxies(start_cluster, tmp_path):

@@ -156,7 +156,9 @@ Result<void> ClusterDirectory::apply_shape(const ClusterShape& requested,
 
 Result<void> ClusterDirectory::remove_node(const LocalNode& node) {
   ++removed_node_counts_[node.role];
-  --(node.role == "gateway" ? shape_.gateways : shape_.targets);
+  // The count of coordinators includes etcd's members, so `cluster up` replaces a removed controller.
+  if (node.role == "gateway") --shape_.gateways;
+  if (node.role == "target") --shape_.targets;
   nodes_.erase(std::ranges::find(nodes_, node.name, &LocalNode::name));
   return save_description();
 }
