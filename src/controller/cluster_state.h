@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <compare>
 #include <map>
@@ -63,6 +64,7 @@ struct Member {
   Duration starvation_evidence{};  // The time for which it was slow and delayed requests, less the other time.
   Duration starvation_time{};      // When is_starved was last set.
   Duration exclusion_duration{};
+  std::array<Duration, 3> recent_resumption_times{};  // The last values of resumption_time, newest first.
   // After it has lost a stalled range, other gateways are preferred as owners until this time.
   Duration avoidance_end_time{};
   Duration avoidance_duration{};

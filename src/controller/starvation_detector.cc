@@ -17,6 +17,29 @@ constexpr Duration kMaxExclusionDuration = 16min;
 constexpr double kMinBusyLoad = 1000;
 // Threads without spare capacity replace a starved one only if they are this many times as numerous.
 constexpr size_t kBusyThreadsPerStarvedThread = 10;
+constexpr Duration kPacketLossWindow = 5s;
+
+// Marks a gateway's threads as slow if half of them have repeatedly had overdue heartbeats within kPacketLossWindow:
+// retransmissions raise the mean delay only at times. Returns those gateways that also have a failed link to a peer.
+std::set<uint32_t> mark_lossy_gateways(ClusterState& state) {
+  std::map<uint32_t, int> late_thread_counts;
+  for (auto& [id, member] : state.members) {
+    auto& times = member.recent_resumption_times;
+    if (times.front() != member.resumption_time) times = {member.resumption_time, times[0], times[1]};
+    const Duration time = member.is_starved ? times.front() : times.back();
+    if (member.role == pb::NODE_ROLE_GATEWAY && time > Duration() && state.uptime - time < kPacketLossWindow)
+      ++late_thread_counts[id.node_id];
+  }
+  std::set<uint32_t> lossy_ids;
+  for (const auto& [node_id, late_count] : late_thread_counts) {
+    if (state.is_congested || 2 * late_count < state.nodes.at(node_id).record.addresses_size()) continue;
+    for (Member* thread : state.list_members(node_id)) {
+      thread->is_slow = true;
+      if (thread->peer_suspicion_time || state.has_unreachable_target(*thread)) lossy_ids.insert(node_id);
+    }
+  }
+  return lossy_ids;
+}
 
 // Only the balancer can relieve a busy thread: its range would saturate the next owner too.
 bool is_busy(const ClusterState& state, const LoadModel& model, MemberId id) {
@@ -40,6 +63,7 @@ void exclude_thread(ClusterState& state, Member& member) {
 }  // namespace
 
 void detect_starved_threads(ClusterState& state, Duration elapsed) {
+  const std::set<uint32_t> lossy_ids = mark_lossy_gateways(state);
   size_t available_count = 0;
   size_t spare_count = 0;
   std::set<std::string_view> late_addresses;
@@ -58,6 +82,8 @@ void detect_starved_threads(ClusterState& state, Duration elapsed) {
       const Duration duration = member.is_slow ? kMaxExclusionDuration : member.exclusion_duration;
       member.is_starved = state.uptime - member.starvation_time < duration && starved_count < available_count;
       if (member.is_starved) ++starved_count;
+    } else if (lossy_ids.contains(id.node_id)) {
+      candidates.push_back(&member);
     } else if (member.is_slow && late_addresses.contains(member.address)) {
       member.starvation_evidence = std::min(member.starvation_evidence + elapsed, state.config.starvation_timeout);
       if (member.starvation_evidence == state.config.starvation_timeout) candidates.push_back(&member);
