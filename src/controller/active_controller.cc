@@ -175,6 +175,7 @@ Task<Result<pb::ClusterStatus>> ActiveController::get_status(pb::GetClusterStatu
                                        state_.map.has_current_topology(last_replicated_->map_version);
   pb::ClusterStatus status = make_cluster_status(state_, election_.get_renewal_error(), was_recently_replicated);
   connectivity_.add_problems(status);
+  detector_.get_target_link_check().add_problems(state_, status);
   co_return status;
 }
 

@@ -96,6 +96,8 @@ void FailureDetector::record_heartbeat(Member& member, const pb::HeartbeatReques
   for (const std::string& address : addresses) {
     const Member* found = state_.find_member(address);
     if (found == nullptr || found->liveness == Liveness::kDown) continue;
+    // A failed link between targets must not use up the probes that find failed members.
+    if (member.role == pb::NODE_ROLE_TARGET && !state_.is_overdue(*found)) continue;
     Member& peer = state_.members.at(found->id);
     if (!peer.peer_suspicion_time) peer.peer_suspicion_time = state_.uptime;
     ProbeBudget& budget = peer.role == pb::NODE_ROLE_GATEWAY ? suspected_gateway_budget_ : general_budget_;
@@ -129,6 +131,7 @@ void FailureDetector::check_members(Duration elapsed) {
     }
   }
   detect_partitioned_members();
+  target_link_check_.check_targets(state_);
   isolation_detector_.check_gateways(state_, suspect_addresses_);
   mark_slow_threads(state_);
   detect_starved_threads(state_, elapsed);
@@ -151,7 +154,9 @@ std::vector<std::string> FailureDetector::list_suspect_addresses(const Member& w
       ++nearer_count;
     }
   }
-  if (witness.role == pb::NODE_ROLE_GATEWAY) std::ranges::copy(suspect_addresses_, std::back_inserter(addresses));
+  const bool is_gateway = witness.role == pb::NODE_ROLE_GATEWAY;
+  std::ranges::copy(is_gateway ? suspect_addresses_ : target_link_check_.list_suspect_addresses(),
+                    std::back_inserter(addresses));
   return addresses;
 }
 

@@ -5,6 +5,7 @@
 
 #include "controller/cluster_state.h"
 #include "controller/isolation_detector.h"
+#include "controller/target_link_check.h"
 #include "runtime/task_scope.h"
 
 namespace zonestore {
@@ -25,6 +26,7 @@ class FailureDetector {
   // Returns the members that `witness` should probe.
   std::vector<std::string> list_suspect_addresses(const Member& witness) const;
   const IsolationDetector& get_isolation_detector() const { return isolation_detector_; }
+  const TargetLinkCheck& get_target_link_check() const { return target_link_check_; }
   // How long the controller has heard fewer than half of the nodes.
   Duration get_isolation_time() const { return isolation_time_; }
   // How long it has heard no node.
@@ -62,6 +64,7 @@ class FailureDetector {
   Duration congestion_end_time_{};
   bool suspects_itself_ = false;  // If so, it declares no member down.
   IsolationDetector isolation_detector_;
+  TargetLinkCheck target_link_check_;
   ProbeBudget suspected_gateway_budget_;
   ProbeBudget general_budget_;
 };
