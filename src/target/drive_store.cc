@@ -316,10 +316,15 @@ Task<Result<void>> DriveStore::reset_replica(std::shared_ptr<StoredReplica> repl
 Task<Result<void>> DriveStore::rewrite_metadata(uint64_t scrub_id) {
   const Semaphore::Permit permit = co_await metadata_mutex_.acquire();
   if (metadata_scrub_id_ == scrub_id) co_return {};
-  ZS_CO_TRY(co_await scheduler_.repair_metadata());
-  ZS_CO_TRY(co_await superblock_log_.rewrite_superblock());
-  metadata_scrub_id_ = scrub_id;
-  co_return {};
+  Result<void> result = co_await scheduler_.repair_metadata();
+  if (result) result = co_await superblock_log_.rewrite_superblock();
+  if (result) {
+    metadata_scrub_id_ = scrub_id;
+  } else if (std::exchange(failed_scrub_id_, scrub_id) != scrub_id) {
+    log_warning("cannot rewrite the metadata of drive={}, so its replicas permit no erasure of a stale drive: {}",
+                get_name(), result.error().message);
+  }
+  co_return result;
 }
 
 Task<> DriveStore::inspect_zones(std::vector<std::shared_ptr<ReplicaZone>> zones) {

@@ -129,6 +129,7 @@ class DriveStore {
   uint32_t finishing_zone_count_ = 0;
   uint64_t in_flight_append_bytes_ = 0;
   uint64_t metadata_scrub_id_ = 0;
+  uint64_t failed_scrub_id_ = 0;  // Of the last logged error of rewrite_metadata().
   Semaphore metadata_mutex_{1};
   Semaphore copy_batch_slots_{8};
   Semaphore scan_slots_{3};  // For the zones that were active before the restart. Three scans saturate a drive.

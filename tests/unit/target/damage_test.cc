@@ -1,3 +1,6 @@
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+
 #include "unit/target/target_fixture.h"
 
 namespace zonestore {
@@ -285,6 +288,18 @@ TEST_F(RequestedScrubTest, ReplicaDoesNotCountUntilASuperblockIsWritten) {
   EXPECT_TRUE(scrub_replica().damaged());
   media[0][0].get_faults() = {};
   EXPECT_FALSE(scrub_replica().damaged());
+}
+
+TEST_F(RequestedScrubTest, LogsAFailedMetadataRewriteOncePerScrub) {
+  const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(/*n_items=*/100);
+  const std::shared_ptr<spdlog::logger> previous_logger = spdlog::default_logger();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("test", sink));
+  media[0][0].get_faults().append_failure_probability = 1;
+  scrub_replica();
+  scrub_replica();
+  spdlog::set_default_logger(previous_logger);
+  EXPECT_THAT(sink->last_formatted(),
+              testing::Contains(testing::HasSubstr("cannot rewrite the metadata of drive=drive")).Times(1));
 }
 
 TEST_F(RequestedScrubTest, ReplicaCountsOnADriveWithoutAZoneForTheSuperblock) {
