@@ -2,6 +2,9 @@
 
 #include <gtest/gtest-spi.h>
 
+#include <ranges>
+
+#include "format/zone_header.h"
 #include "simulation/tests/high_fill_fixture.h"
 #include "simulation/tests/scenario_fixture.h"
 
@@ -93,6 +96,76 @@ TEST_F(ThreeDomainKnownIssueTest, OfflineZonesStopDeletesOnAFullCluster) {
   for (const auto& problem : status.problems()) problems += problem.code() + ": " + problem.description() + '\n';
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_all_deleted) << problems,
                           "fewer than three responsive failure domains have free zones");
+}
+
+// All but 16 empty zones of the first target go offline while it runs.
+class OfflineEmptyZonesKnownIssueTest : public ScenarioTest {
+ protected:
+  OfflineEmptyZonesKnownIssueTest() : ScenarioTest({.target_count = 4, .failure_domain_count = 4}) {
+    append_chunks(1);
+    simulator.run_for(60s);
+    disable_empty_zones(*targets[0], /*kept_count=*/16);
+  }
+
+  // Returns the error of the last attempt, or an empty string if an attempt within kMaxWait succeeds.
+  std::string overwrite_object() {
+    for (const Duration deadline = simulator.get_time() + kMaxWait;; simulator.run_for(100ms)) {
+      const uint64_t id = client.allocate_id();
+      const Request put{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, kChunkSize)};
+      const Response response = run_task(client.execute_request({kMainBucket, "object"}, put));
+      if (!response.error) return "";
+      if (simulator.get_time() >= deadline) return response.error->message;
+    }
+  }
+
+  static bool has_open_checkpoint_zone(const Node* target) {
+    const SimulatedMedia& drive = target->drives.front();
+    return std::ranges::any_of(std::views::iota(0U, drive.get_zone_table().get_geometry().zone_count), [&](ZoneId id) {
+      if (!drive.get_zone_table().get_zone_info(id).is_active()) return false;
+      const Result<pb::ZoneHeader> header = decode_zone_header(drive.read_durable_bytes(id).view());
+      return header && header->replica().kind() == pb::SEGMENT_KIND_CHECKPOINT;
+    });
+  }
+
+  // When the first target has no empty zone left, crashes another that holds the open checkpoint segment.
+  // Returns the first error of overwrite_object().
+  std::string overwrite_during_crash() {
+    const ZoneTable& zones = targets[0]->drives.front().get_zone_table();
+    const auto is_empty = [&](ZoneId zone_id) { return zones.get_zone_info(zone_id).state == ZoneState::kEmpty; };
+    constexpr int kPutCount = 150;
+    for (int index = 0; index < kPutCount; ++index) {
+      if (std::ranges::none_of(std::views::iota(0U, zones.get_geometry().zone_count), is_empty)) break;
+      EXPECT_EQ(overwrite_object(), "");
+    }
+    crashed_target = *std::find_if(targets.begin() + 1, targets.end() - 1, has_open_checkpoint_zone);
+    crashed_target->process.crash_process();
+    std::string error;
+    for (int index = 0; index < kPutCount && error.empty(); ++index) error = overwrite_object();
+    return error;
+  }
+
+  std::vector<Node*> targets = cluster.get_nodes(Role::kTarget);
+  Node* crashed_target = nullptr;
+};
+
+// journal/bugs/offline-zones-count-as-free.md
+TEST_F(OfflineEmptyZonesKnownIssueTest, WritesStopOnANearlyEmptyClusterUntilATargetReturns) {
+  overwrite_during_crash();
+  simulator.run_for(1min);
+  const std::string error = overwrite_object();
+  // Either the recovery or, after it, the log lacks a zone.
+  const char* expected_reason = error.contains("failing over") ? "target0 has free_zone_count=0" : "have free zones";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), expected_reason);
+  expect_complete_trip();
+  crashed_target->process.start_process();
+  EXPECT_EQ(overwrite_object(), "");
+}
+
+TEST_F(OfflineEmptyZonesKnownIssueTest, WritesContinueIfARestartHasDetectedTheZones) {
+  targets[0]->process.crash_process();
+  targets[0]->process.start_process();
+  simulator.run_for(5s);
+  EXPECT_EQ(overwrite_during_crash(), "");
 }
 
 class LoadKnownIssueTest : public HighFillTest {
