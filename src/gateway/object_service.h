@@ -69,6 +69,8 @@ struct ListQuery {
   std::string start_after;          // A key, or a common prefix from the previous page.
   uint64_t start_after_upload = 0;  // If not 0, uploads of the key `start_after` with higher ids are included.
   uint32_t max_count = 1000;
+  // If set, it is awaited before each range request but the first. Its error ends the listing.
+  std::function<Task<Result<void>>()> report_progress;
 };
 
 struct ListPage {

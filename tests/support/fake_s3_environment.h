@@ -85,6 +85,7 @@ class FakeExchange : public HttpExchange {
   bool is_backlogged() const override { return false; }
   TimePoint get_arrival_time() const override { return {}; }
   bool is_abandoned() const override { return false; }
+  void abort_exchange() override { is_aborted = true; }
   bool detect_transit_delay(Duration /*apparent_age*/) override { return false; }
   std::string_view get_peer_address() const override { return "127.0.0.1:1"; }
   ReadyOrTask<Result<BufferChain>> read_body() override { co_return std::exchange(unread_body_, {}); }
@@ -98,6 +99,7 @@ class FakeExchange : public HttpExchange {
   }
 
   std::string response_body;
+  bool is_aborted = false;
 
  private:
   HttpHead head_;

@@ -14,6 +14,9 @@ namespace {
 constexpr size_t kTypicalEntrySize = 320;
 // A continuation token is the base64 encoding of this prefix and the last entry.
 constexpr std::string_view kTokenPrefix = "v1:";
+// pyarrow times out after 3 s below one byte per second, and the documented nginx after 5 s without a byte.
+constexpr Duration kKeepAliveInterval = 1s;
+constexpr size_t kKeepAliveSize = 16;
 
 // The parameters, the page and the XML elements that all four listings share.
 class Listing {
@@ -35,7 +38,8 @@ class Listing {
                      .prefix = truncate(get_parameter("prefix")),
                      .delimiter = truncate(get_parameter("delimiter")),
                      .start_after = truncate(start_after),
-                     .max_count = std::clamp(requested_count, 1U, kMaxPageEntryCount)};
+                     .max_count = std::clamp(requested_count, 1U, kMaxPageEntryCount),
+                     .report_progress = [this] { return send_keep_alive(); }};
   }
 
   Task<Result<void>> load_objects(std::string_view start_after) {
@@ -110,6 +114,16 @@ class Listing {
   uint32_t requested_count = 0;
 
  private:
+  // A page may follow any number of deleted trips, and s3cmd and s3fs take an empty truncated page for the last one.
+  // The root element's start tag is sent first, so the document of a failed listing is malformed.
+  Task<Result<void>> send_keep_alive() {
+    const TimePoint now = request_.context.runtime.get_time();
+    if (now < keep_alive_time_ + kKeepAliveInterval) co_return {};
+    keep_alive_time_ = now;
+    xml.get_output().append(kKeepAliveSize, ' ');
+    co_return co_await request_.send_listing_part(std::exchange(xml.get_output(), {}));
+  }
+
   void append_key(std::string_view key) {
     if (is_url_encoded_) {
       append_percent_encoded(xml.get_output(), key, /*keep_slashes=*/true);
@@ -139,6 +153,7 @@ class Listing {
   }
 
   S3Request& request_;
+  TimePoint keep_alive_time_ = request_.context.runtime.get_time();
   bool is_url_encoded_ = false;
   std::vector<std::string> common_prefixes_;
 };

@@ -18,6 +18,15 @@ class BoundedScanTest : public ScenarioTest {
     return run_task(client.create_multipart({kMainBucket, std::move(key)}, {})).value();
   }
 
+  void delete_many_trips() {
+    for (size_t index = 0; index <= 2 * kMaxSkippedKeyCount; ++index) {
+      const ObjectName name{kMainBucket, fmt::format("deleted-{}", index)};
+      const Request append{.kind = RequestKind::kAppend, .body = make_body(client.allocate_id(), 1)};
+      ASSERT_EQ(run_task(client.execute_request(name, append)).outcome, Outcome::kSucceeded);
+      ASSERT_EQ(run_task(client.execute_request(name, {.kind = RequestKind::kDelete})).outcome, Outcome::kSucceeded);
+    }
+  }
+
   void put_first_and_last_object() {
     for (const char* key : {"a", "z"}) {
       const uint64_t id = client.allocate_id();
@@ -42,12 +51,7 @@ class BoundedScanTest : public ScenarioTest {
 };
 
 TEST_F(BoundedScanTest, ExpirationYieldsAmongDeletedTrips) {
-  for (size_t index = 0; index <= 2 * kMaxSkippedKeyCount; ++index) {
-    const ObjectName name{kMainBucket, fmt::format("deleted-{}", index)};
-    const Request append{.kind = RequestKind::kAppend, .body = make_body(client.allocate_id(), 1)};
-    ASSERT_EQ(run_task(client.execute_request(name, append)).outcome, Outcome::kSucceeded);
-    ASSERT_EQ(run_task(client.execute_request(name, {.kind = RequestKind::kDelete})).outcome, Outcome::kSucceeded);
-  }
+  delete_many_trips();
   put_first_and_last_object();
   EXPECT_GE(measure_probe_interval("lifecycle.object_expired", client.enable_expiry(kMainBucket)), 20ms);
 }
@@ -123,6 +127,23 @@ TEST_F(BoundedScanTest, ListingContinuesAfterManyAbortedUploads) {
   create_upload("z");
   create_upload("z");
   EXPECT_EQ(run_task(client.list_multipart_uploads(kMainBucket))->entries.size(), 3);
+}
+
+TEST_F(BoundedScanTest, ListingReportsProgressAmongDeletedTrips) {
+  delete_many_trips();
+  put_first_and_last_object();
+  int report_count = 0;
+  Result<void> report_result;
+  const auto report_progress = [&]() -> Task<Result<void>> {
+    ++report_count;
+    co_return report_result;
+  };
+  const ListQuery query{.bucket = kMainBucket, .report_progress = report_progress};
+  EXPECT_EQ(run_task(client.list_objects(query))->entries.size(), 2);
+  EXPECT_EQ(report_count, 2);
+  report_result = make_error(ErrorCode::kConnectionLost, "the client has closed the connection");
+  EXPECT_FALSE(run_task(client.list_objects(query)));
+  EXPECT_EQ(report_count, 3);
 }
 
 struct LargeDeletionTest : ScenarioTest {
