@@ -25,8 +25,9 @@
 **Measured** with real processes, one run each. In the first case the whole test, from the first request to the PUT after the kill, took 5.2 s. In the second, a PUT succeeded 6.1 s after the kill.
 With 2, 5, 10 and 20% loss between all nodes but etcd, for 40 s each, the echoes caused no resignation.
 
-**Cost.** Three echoes per second, and one new RPC between controllers. The only controller also resigns after such a load, which delays its next attempt by `election_timeout`.
+**Cost.** Three echoes and one read of etcd per second, and one new RPC between controllers. The only controller also resigns after such a load, which delays its next attempt by `election_timeout`.
 
-**Not covered.** The echoes do not test the path to etcd. A fault of only that path, during a term, was not tried.
+**The path to etcd.** An independent tester (a model) of that fix dropped large packets only there, during a term, and no failover followed in 41 s.
+The same check now also fails if etcd answers a small read, but not one of 10,000 bytes. A large comparison in each renewal was rejected, because etcd's log would keep it.
 
 **Tests.** `test_failover_while_controller_link_drops_large_packets`, and in `ResignationTest`: `ControllerWhoseLinkDropsLargePacketsResigns`, `ControllerThatCannotLoadTheClusterResigns` and `ControllerKeepsItsTermIfNoStandbyDeliversMoreLargePackets`.

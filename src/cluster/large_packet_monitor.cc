@@ -1,12 +1,15 @@
 #include "cluster/large_packet_monitor.h"
 
 #include "base/log.h"
+#include "cluster/coordinator_keys.h"
+#include "cluster/isolation_monitor.h"
 #include "protocol/controller_methods.h"
 
 namespace zonestore {
 namespace {
 
 constexpr size_t kEchoPayloadBytes = 10'000;  // Exceeds a jumbo frame, and fits in TCP's initial window.
+constexpr size_t kKeyPaddingBytes = kEchoPayloadBytes / 4 * 3;  // Keys are sent in base64.
 constexpr int kRequiredEchoFailureCount = 4;
 constexpr size_t kMaxMonitoredPeerCount = 32;
 constexpr Duration kCallTimeout = 600ms;
@@ -21,6 +24,13 @@ Task<bool> answers_echo(RpcTransport& transport, std::string address) {
 }
 
 }  // namespace
+
+Task<bool> does_coordinator_answer_large_request(NodeEnvironment environment) {
+  const std::string absent_key = kClusterKey + std::string(kKeyPaddingBytes, '-');
+  const auto entry = co_await run_with_timeout(environment.runtime, kCoordinatorCheckTimeout,
+                                               environment.coordinator.poll_key(absent_key));
+  co_return entry.has_value();
+}
 
 Task<Result<pb::ProbePeersResponse>> echo_peers(RpcTransport& transport, pb::ProbePeersRequest request) {
   pb::ProbePeersResponse response;

@@ -21,6 +21,9 @@ inline constexpr RpcMethod<pb::ProbePeersRequest, pb::ProbePeersResponse> kEchoP
 // Serves kEchoPeers.
 Task<Result<pb::ProbePeersResponse>> echo_peers(RpcTransport& transport, pb::ProbePeersRequest request);
 
+// The request exceeds a jumbo frame, so an MTU black hole drops it as it does a root.
+Task<bool> does_coordinator_answer_large_request(NodeEnvironment environment);
+
 // Finds gateway threads that answer probes, but whose link drops full-size packets (an MTU black hole). An overloaded
 // thread delays a probe as much as an echo, and neither waits for a range or a drive.
 class LargePacketMonitor {

@@ -18,7 +18,6 @@ constexpr Duration kMinReportInterval = 150ms;
 // Spreads the reports of a failure that every gateway observes. It adds to the failover time.
 constexpr Duration kMaxUrgentHeartbeatDelay = 200ms;
 constexpr Duration kCoordinatorCheckInterval = 1s;
-constexpr size_t kCoordinatorCheckPaddingBytes = 7500;  // 10,000 in base64.
 constexpr Duration kWarningInterval = 10s;
 constexpr std::chrono::milliseconds kMaxClockSkew = 5min;
 constexpr uint64_t kSkewWarningReadingCount = 10;  // The first readings after a pause of a process are old.
@@ -188,13 +187,10 @@ Task<> Membership::send_heartbeats() {
 
 // A gateway that cannot write a root cannot take over a range. One failure may be due to a pause of this process.
 Task<> Membership::monitor_coordinator() {
-  // The key does not exist. Its size exceeds a jumbo frame, so an MTU black hole drops the request as it does a root.
-  const std::string key = kClusterKey + std::string(kCoordinatorCheckPaddingBytes, '-');
   bool has_failed = false;
   while (true) {
     co_await environment_.runtime.sleep_for(has_failed ? kMinReportInterval : kCoordinatorCheckInterval);
-    const bool is_failure = !co_await run_with_timeout(environment_.runtime, kCoordinatorCheckTimeout,
-                                                       environment_.coordinator.poll_key(key));
+    const bool is_failure = !co_await does_coordinator_answer_large_request(environment_);
     lacks_coordinator_ = std::exchange(has_failed, is_failure) && is_failure;
   }
 }

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <fmt/ranges.h>
 
+#include "cluster/coordinator_keys.h"
 #include "cluster/large_packet_monitor.h"
 #include "controller/recovery_problems.h"
 #include "protocol/controller_methods.h"
@@ -104,7 +105,7 @@ Task<> ConnectivityCheck::check_large_packets() {
   while (true) {
     co_await state_.environment.runtime.sleep_for(echo_failure_time_ ? kRoundInterval : kEchoInterval);
     // A congested controller loses echoes, and so would the next one.
-    if (standbys_.empty() || state_.is_congested || !co_await do_targets_echo_only_to_standby()) {
+    if (standbys_.empty() || state_.is_congested || !co_await are_large_packets_lost()) {
       echo_failure_time_.reset();
     } else if (!echo_failure_time_) {
       echo_failure_time_ = state_.uptime;
@@ -114,6 +115,15 @@ Task<> ConnectivityCheck::check_large_packets() {
 
 Duration ConnectivityCheck::get_echo_failure_duration() const {
   return state_.uptime - echo_failure_time_.value_or(state_.uptime);
+}
+
+Task<bool> ConnectivityCheck::are_large_packets_lost() {
+  if (co_await do_targets_echo_only_to_standby()) co_return true;
+  if (co_await does_coordinator_answer_large_request(state_.environment)) co_return false;
+  // Otherwise etcd is unavailable, which the election handles.
+  const auto entry = co_await run_with_timeout(state_.environment.runtime, kRoundInterval,
+                                               state_.environment.coordinator.poll_key(kClusterKey));
+  co_return entry.has_value();
 }
 
 Task<bool> ConnectivityCheck::do_targets_echo_only_to_standby() {

@@ -23,7 +23,8 @@ class ConnectivityCheck {
   Task<> check_links();
   // Heartbeats, probes and renewals fit in a small packet, unlike a root or the map, so they miss an MTU black hole.
   Task<> check_large_packets();
-  // Returns for how long most sampled targets have answered the echoes of a standby, but not those of this controller.
+  // Returns for how long most sampled targets have answered the echoes of a standby, but not those of this controller,
+  // or etcd has answered only small requests.
   Duration get_echo_failure_duration() const;
   // Returns whether a standby has answered, and no running one reaches the nodes that were last probed.
   bool are_failures_confirmed() const;
@@ -43,6 +44,7 @@ class ConnectivityCheck {
   bool has_silent_running_standby() const;
   std::vector<Member> select_suspects();
   Task<> check_suspects(std::vector<Member> suspects);
+  Task<bool> are_large_packets_lost();
   Task<bool> do_targets_echo_only_to_standby();
 
   ClusterState& state_;

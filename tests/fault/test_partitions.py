@@ -83,10 +83,12 @@ def wait_for_failover(client):
 
 
 @pytest.mark.parametrize("coordinators", [3])
-def test_failover_while_controller_link_drops_large_packets(cluster):
+@pytest.mark.parametrize("peer_role", [None, "etcd"])
+def test_failover_while_controller_link_drops_large_packets(cluster, peer_role):
     owner, client = create_forwarding_client(cluster)
     controller = find_active_controller(cluster)
-    with cluster.drop_packets(list_other_names(cluster, [controller]), [controller], condition=LARGE_PACKETS):
+    peers = [name for name in list_names(cluster, peer_role) if name != controller]
+    with cluster.drop_packets(peers, [controller], condition=LARGE_PACKETS):
         kill_nodes(cluster, [owner])
         wait_for_failover(client)
 
