@@ -12,50 +12,69 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The documented backup dropped tags, holds and the closed state](backup-drops-holds.md)
 - [With an older boto3, the backup dropped all tags](backup-drops-tags-with-older-boto3.md)
 - [The backup failed for an object with 95 metadata entries](backup-fails-on-many-metadata-entries.md)
+- [The backup ignored its profile's region](backup-ignores-profile-region.md)
 - [The backup verified the other store with ZoneStore's authority](backup-uses-wrong-authority.md)
 - [One bad drive file stopped its whole target](bad-drive-file-stops-target.md)
 - [A new bucket lacked its location](bucket-lacks-its-location.md)
 - [Behind a busy proxy, a delayed PUT or DELETE undid a later write](busy-proxy-skips-close-wait.md)
 - [SIGHUP and check-config accepted a certificate without the node's own address](certificate-without-own-address.md)
+- [The simulator began new faults before a damaged replica was repaired](checker-counts-a-hedged-duplicate.md)
+- [The cleanup of deleted buckets delayed one thread's bucket cache](cleanup-delays-bucket-cache.md)
+- [DeleteObjects of recent keys was limited to 26 requests per second and thread](close-wait-limits-delete-objects.md)
+- [The wait for a client's close starved conditional writers](close-wait-starves-writers.md)
 - [Append-only credentials recreated a trip that had only been closed](closed-upload-has-no-tombstone.md)
 - [Clocks that were ahead made valid credentials invalid](cluster-clock-invalidates-credentials.md)
 - [A part from another object disabled the check of a self-copy](concatenation-loses-append.md)
 - [Concurrent removals of holds used up a full cluster's reserve](concurrent-removals-block-deletes.md)
+- [A controller whose link dropped large packets completed no failover (partly open)](controller-behind-mtu-black-hole.md)
 - [A controller that could not do its work kept its term](controller-keeps-term-without-nodes.md)
 - [A controller that reached only the targets and etcd kept its term](controller-reaches-only-targets.md)
 - [A controller without gateways or a third failure domain kept long terms](controller-without-required-nodes-keeps-term.md)
 - [A controller that reached no standby and too few targets kept its term](controller-without-standby-links-keeps-term.md)
+- [A last copy that a restart would lose permitted an erasure](corrupt-header-permits-an-erasure.md)
 - [`test_corrupted_drives_of_two_targets` failed in its own `fsync`](corruption-test-fails-in-fsync.md)
 - [One damaged page of a zone table stopped all writes](damaged-zone-table-stops-writes.md)
 - [A condition on a date called a changed object unchanged](date-hides-change.md)
 - [A date matched the object of a recreated bucket](date-matches-recreated-bucket.md)
+- [A damaged dead record keeps a stale drive (open)](dead-record-keeps-a-stale-drive.md)
 - [`rebuild --declare-lost` refused one lost failure domain](declare-lost-refuses-one-domain.md)
+- [A deleted trip's delayed appends executed in a recreated bucket (partly open)](delayed-append-in-recreated-bucket.md)
 - [A delayed append joined the key's next trip](delayed-append-joins-next-trip.md)
 - [A delayed first append recreated a deleted trip](delayed-first-append.md)
 - [DeleteObjects answered 404 after it had deleted objects](delete-objects-404-with-effect.md)
+- [Concurrent DeleteObjects almost all failed](delete-objects-collapse.md)
 - [DeleteObjects answered 200 during a failover](delete-objects-hides-failover.md)
+- [A deleted drive file, or a misdirected header, permitted an erasure](deleted-drive-file-permits-an-erasure.md)
 - [A deleted lifecycle rule deleted objects that were written afterwards](deleted-rule-deletes-objects.md)
 - [Deletes waited for a merge that had no zone](deletes-wait-for-a-blocked-merge.md)
 - [Below the overflow floor, deletes wait for the index after a failover (partly open)](deletes-wait-for-the-index.md)
+- [Deletions of many trips stalled their owner](deletions-stall-the-owner.md)
 - [A replaced controller stored a drain that its successor did not see](deposed-controller-admits-drain.md)
 - [A replaced controller assigned ranges, and the active one never noticed](deposed-controller-assigns-ranges.md)
+- [The remedy of `writes_discarded` was refused](discarded-writes-remedy-refused.md)
 - [The AWS CLI 2.36 could not download a growing trip](download-exceeds-its-checksum.md)
 - [A drain of a half-empty cluster made every write fail](drain-exceeds-capacity.md)
 - [The documented drain stopped a cluster of three drives](drain-stops-writes.md)
 - [An unfinished move blocks later moves of a grown object (open)](earlier-move-blocks-later-ones.md)
 - [An empty last part could not be read](empty-last-part.md)
+- [An empty option value widened a command](empty-option-widens-command.md)
 - [After a loss of etcd, three empty targets formed a new cluster](empty-targets-form-a-cluster.md)
 - [`key enable` gave a configured key a second secret](enabled-key-gets-derived-secret.md)
 - [A process ended when epoll watches ran out](epoll-watches-end-process.md)
 - [The S3 certificate gave write access to etcd](etcd-accepts-s3-certificate.md)
+- [After etcd grows from one member, reads fail during a later outage of etcd](etcd-growth-leaves-outdated-ids.md)
 - [A failed allocation ended a process without a message](failed-allocation-has-no-message.md)
 - [Reads stopped after a failover with two usable failure domains (partly open)](failover-needs-three-domains.md)
 - [Targets with few zones refuse writes below 85% (partly open)](few-zones-refuse-writes.md)
 - [Writes got 507 at a fill of 35% if objects had much metadata](fill-ignores-metadata.md)
-- [The first list of targets includes a spare target, which blocks a rebuild (open)](first-list-includes-spare-target.md)
+- [The first list of targets includes a spare target, which blocks a rebuild](first-list-includes-spare-target.md)
+- [Targets that stopped just after `init` counted as incomplete in a rebuild](first-targets-count-as-incomplete.md)
+- [A rehearsal on a copy of etcd by `--force-new-cluster` reaches the live nodes (open)](forced-etcd-copy-reaches-live-nodes.md)
+- [After `--force-new-cluster`, etcd's members can differ, and the status named a remedy that failed](forced-etcd-members-diverge.md)
 - [A foreign or unopened drive excused the only current replica](foreign-drive-excuses-a-replica.md)
 - [After the rebuild of a full cluster, only one key could be enabled](full-cluster-refuses-key-enable.md)
 - [A full cluster refused the lifecycle rule that would free it](full-cluster-refuses-lifecycle-rule.md)
+- [A full cluster could not record a revocation, so a rebuild undid it (partly open)](full-cluster-refuses-revocations.md)
 - [At the connection limit, HAProxy aborted every transfer](full-gateway-fails-health-check.md)
 - [A gateway without etcd voted the healthy one unreachable](gateway-without-etcd-outvotes-the-other.md)
 - [The restart grace period excused the only current replica](grace-period-excuses-a-replica.md)
@@ -69,11 +88,15 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [64 idle connections made /health answer 503](idle-connections-block-health.md)
 - [Connections without credentials filled the S3 port](idle-connections-fill-s3-port.md)
 - [Elements and headers that restrict an operation were ignored](ignored-conditions.md)
+- [An interrupted restore dropped the closed state, and its guard refused newer objects](interrupted-restore-drops-closed-state.md)
 - [The next backup copied an interrupted restore over the complete object](interrupted-restore-replaces-backup.md)
-- [`key` and `credential` commands are slow with two failure domains (open)](key-commands-wait-for-three-domains.md)
+- [A target that could not reach other targets blocked a failover](isolated-target-blocks-recovery.md)
+- [`key` and `credential` commands were slow with two failure domains](key-commands-wait-for-three-domains.md)
 - [`key list` confirmed a change of the cluster secret without storing the keys](key-list-misses-unrestarted-gateway.md)
+- [`key remove` called a key invalid that every gateway accepted](key-remove-misses-configured-key.md)
 - [A killed gateway omitted completed requests from its access log](kill-omits-access-log-lines.md)
 - [A large body waited behind the whole backlog again for each piece](large-body-requeues.md)
+- [The deletion of one very large object stalls its owner's thread (open)](large-object-stalls-the-owner.md)
 - [The only running controller resigned during a failover](last-controller-resigns.md)
 - [A PUT with a late body undid a later write](late-body-shortens-close-wait.md)
 - [A stalled CreateBucket undid a later DeleteBucket](late-bucket-change.md)
@@ -81,15 +104,19 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [An abandoned PUT or DELETE executed if its close directly followed it](late-mutation-behind-its-close.md)
 - [A rehearsal's copy was admitted after a rebuild](late-rehearsal-copy-is-admitted.md)
 - [A target that started as a rebuild ended refused its own drive](late-target-refuses-its-drive.md)
+- [A leased dead segment kept a stale drive](leased-segment-keeps-a-stale-drive.md)
 - [The lifecycle scan stalled a range with many deleted trips](lifecycle-scan-of-deleted-trips.md)
+- [ListBuckets parsed and copied the settings of every bucket](list-buckets-copies-settings.md)
+- [A listing across many deleted trips timed out](listing-of-deleted-trips-times-out.md)
 - [Concurrent LISTs made a range fail over](listings-cause-failovers.md)
 - [Near 85% full, writes wait over 10 s while a target is down or after a power loss](long-waits-at-high-fill.md)
+- [One of two gateways lost packets, and voted the healthy nodes out](lossy-gateway-votes-out-peers.md)
 - [A repaired loss of a zone header later aborted downloads](lost-header-aborts-downloads.md)
 - [With thousands of buckets, reading the catalog saturated etcd](many-buckets-stop-catalog-reads.md)
 - [The MD5 ETag of a deleted trip matched its successor](md5-etag-matches-recreated-trip.md)
 - [A target that a rebuild had named could not be declared lost by that name](missing-target-has-no-name.md)
 - [A new cluster's mistyped failure domain could not be corrected](mistyped-domain-is-permanent.md)
-- [A mistyped target name counts as a missing target in a rebuild (open)](mistyped-name-blocks-rebuild.md)
+- [A mistyped target name counts as a missing target in a rebuild](mistyped-name-blocks-rebuild.md)
 - [Moving an open trip lost appends](move-loses-appends.md)
 - [`aws s3 mv` lost a closing append](move-loses-closing-append.md)
 - [`aws s3 mv` lost the appends that followed its listing or HEAD](move-trusts-earlier-size.md)
@@ -99,8 +126,9 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Behind nginx, an abandoned append followed a later DELETE](nginx-executes-abandoned-append.md)
 - [nginx executed a mutation twice when a gateway died](nginx-repeats-mutations.md)
 - [A zone that went offline during the mount failed its drive](offline-zone-fails-the-mount.md)
+- [Empty zones that go offline count as free (open)](offline-zones-count-as-free.md)
 - [Offline zones stop deletes on a full cluster (open)](offline-zones-stop-deletes.md)
-- [A drive that missed a rebuild makes removed targets count as missing (open)](old-drive-lists-removed-targets.md)
+- [A drive that missed two rebuilds makes removed targets count as missing (open)](old-drive-lists-removed-targets.md)
 - [A slightly old drive had no zone for recovery's rewrite](old-drive-stops-recovery.md)
 - [An empty or restored etcd made removed keys and revoked credentials valid](old-etcd-revives-credentials.md)
 - [One drive halted a cluster whose etcd was intact](one-drive-halts-the-cluster.md)
@@ -110,55 +138,77 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [An open request changed objects after its credentials had become invalid](open-request-outlives-revocation.md)
 - [After one start on old copies, the original drives were stale for ever](original-drives-stay-stale.md)
 - [DeleteObjects quoted oversized keys](oversized-delete-key.md)
+- [An overwrite aborted a download, and clients then joined two objects (partly open)](overwrite-aborts-download.md)
 - [A rebuild took a cluster's own drives for several clusters](own-drives-are-several-clusters.md)
 - [The cluster's own drives became foreign around a rebuild](own-drives-become-foreign.md)
+- [An owner whose link dropped large packets kept its ranges](owner-behind-mtu-black-hole.md)
 - [A GET of a trip's only part mixed two sizes](part-read-mixes-two-sizes.md)
 - [A partitioned gateway stayed ready](partitioned-gateway-stays-ready.md)
 - [Partitioned gateways voted every healthy target out of service](partitioned-gateways-disable-targets.md)
+- [A target that could not reach the other targets stopped GC](partitioned-target-stops-gc.md)
 - [Behind a proxy, a paused gateway stalled uploads for a minute](paused-gateway-behind-proxy.md)
 - [A client that paused within a large refused body got a reset](paused-refused-body-loses-connection.md)
 - [Unsigned, pipelined requests stopped a gateway's appends](pipelined-requests-stall-gateway.md)
 - [`s5cmd mv` lost a key that contains a space](plus-in-copy-source.md)
 - [Behind nginx, one GET with large metadata took all gateways out of service](proxy-refuses-large-head.md)
+- [`test_proxies_avoid_gateway_that_reaches_no_controller_and_no_target` failed now and then](proxy-test-fails-on-abort.md)
+- [pyarrow's copy of a large trip times out (open)](pyarrow-copy-times-out.md)
 - [A range tried every thread of two partitioned gateways](range-tries-every-partitioned-thread.md)
 - [A failover assigned ranges to gateways that could not reach etcd](ranges-assigned-to-gateways-without-etcd.md)
+- [Ranges kept returning to a gateway whose link to etcd or the targets dropped large packets](ranges-return-to-stalling-gateway.md)
+- [rclone's defaults cannot download a large, growing trip (open)](rclone-refuses-growing-trip.md)
 - [The example reader failed when one gateway died](reader-fails-on-gateway-loss.md)
 - [Reads at a partitioned owner prevented its failover](reads-block-a-failover.md)
+- [Without etcd's majority, one stopped target of three stops all reads (open)](reads-need-etcd-or-three-replicas.md)
 - [A rebuild adopted another cluster's drive, and erased the real data](rebuild-adopts-foreign-drive.md)
 - [A rebuild adopted a drive from a rehearsal](rebuild-adopts-rehearsal-drive.md)
 - [A rebuild believed copies of drives in three failure domains (partly open)](rebuild-believes-copied-drives.md)
 - [A rebuild took a file beneath a mount point for the real drive](rebuild-believes-mount-point-file.md)
 - [A rebuild believed two rolled-back replicas while the third was absent](rebuild-believes-two-rollbacks.md)
+- [With a target of version 0.2.0, a rebuild fails late and blames unmounted drives](rebuild-blames-mounts-for-old-target.md)
+- [A rebuild says that a restarting target runs a version before 0.3.0](rebuild-calls-restarting-target-old.md)
+- [A rebuild demanded targets that were drained and removed](rebuild-demands-removed-targets.md)
 - [A rebuild restored only 1,000 revocations](rebuild-forgets-revocations.md)
 - [After a rebuild, deferred replicas of an absent target were never repaired](rebuild-misses-target-of-backing-replicas.md)
 - [A rebuild did not notice unmounted drives in three failure domains](rebuild-misses-unmounted-drives.md)
 - [A second rebuild used the epochs of the first](rebuild-reuses-epochs.md)
 - [`rebuild --declare-lost` left a half-empty cluster unavailable](rebuild-rewrites-whole-tail.md)
 - [A rebuild could select a discarded checkpoint that had one copy](rebuild-selects-discarded-checkpoint.md)
+- [A rebuild selected a checkpoint whose index blocks another range had released](rebuild-selects-released-checkpoint.md)
 - [A rebuild undid a change of bucket settings that a client had seen](rebuild-undoes-observed-settings.md)
 - [A rebuild with an outdated `--targets` erased acknowledged writes (partly open)](rebuild-with-outdated-count.md)
-- [A recreated bucket forgot its deleted trips (open for append-only credentials)](recreated-bucket-forgets-trips.md)
+- [A rebuild whose drives had no list of targets believed too low a count](rebuild-without-a-list-believes-the-count.md)
+- [A recreated bucket forgot its deleted trips (two refusals remain open)](recreated-bucket-forgets-trips.md)
 - [A first append that got 400 delayed the key's next trip](refused-append-blocks-next-trip.md)
 - [A bucket change that got 503 stopped reads with two failure domains](refused-bucket-change-stops-reads.md)
 - [A DeleteBucket that got 409 stopped the bucket's expiration](refused-delete-bucket-stops-expiration.md)
 - [A refused DeleteBucket stopped requests in a later outage](refused-deletion-leaves-ranges-closed.md)
 - [A refused rebuild listed a spare target, and every later rebuild was refused](refused-rebuild-lists-spare-target.md)
+- [A rebuild that is rehearsed from a snapshot halts the live cluster, and can delete its objects](rehearsal-halts-live-cluster.md)
+- [A rehearsal from a snapshot reaches live nodes of version 0.2.0 (open)](rehearsal-reaches-older-nodes.md)
 - [SIGHUP and check-config accepted an expired or wrongly signed certificate](reload-accepts-invalid-certificate.md)
 - [`remove` reported success for a target that had a controller's name](remove-ignores-shared-name.md)
 - [`remove` refused a target that the status had shown as drained](remove-refuses-drained-target.md)
+- [A `remove` that timed out reported no active controller](remove-reports-no-controller.md)
+- [Removing a local controller lowered the count of targets](removed-controller-lowers-target-count.md)
 - [`remove --drive 0` hid every later unreadable drive](removed-drive-0-hides-failures.md)
 - [Removed drives counted as missing in a rebuild](removed-drives-block-rebuild.md)
 - [Removing holds or tags, or completing uploads, used up a full cluster's reserve](removed-holds-block-deletes.md)
 - [A removed or displaced node stayed ready](removed-node-stays-ready.md)
+- [No log named the renamed drive file that kept a stale drive](renamed-drive-file-is-not-logged.md)
 - [The upgrade from 0.1.0 refused the last renamed failure domain](renamed-failure-domains-refused.md)
 - [A repair that could not fit filled the smallest failure domain](repair-fills-the-smallest-domain.md)
 - [`RepairStarvationTest` depended on the placement of one object](repair-starvation-test-sample.md)
 - [Nothing was repaired above 90% fill, and stale drives were not erased for it](repair-stops-above-ceiling.md)
+- [A gateway whose link was just repaired took the ranges of a healthy owner](repaired-gateway-votes-out-owner.md)
+- [A repaired offline zone made a restarted target useless as a witness](repaired-offline-zone-discredits-standbys.md)
+- [A repeated `key remove` did not wait for the drives](repeated-key-removal-is-unconfirmed.md)
 - [A repeated recovery halted a cluster whose etcd was intact](repeated-recovery-halts-the-cluster.md)
 - [After most gateways had crashed, every later failover waited 5 s](repeated-wait-for-crashed-gateways.md)
 - [A replaced part kept its space until the upload ended](replaced-part-keeps-space.md)
 - [Responses were not XML 1.0](responses-not-xml.md)
 - [A restart forgot reported damage](restart-forgets-damage.md)
+- [The restore accepted a damaged backup](restore-accepts-damaged-backup.md)
 - [The restore advised deleting a newer object](restore-advises-deleting-newer-object.md)
 - [The restore changed the ETag of an upload that had only been closed](restore-changes-closed-upload.md)
 - [The restore failed for objects at the limits of tags and headers](restore-fails-at-the-limits.md)
@@ -171,6 +221,8 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A revocation succeeded although etcd had lost it](revoke-succeeds-after-etcd-loss.md)
 - [A drain onto smaller zones filled the remaining old targets](rewrites-fill-old-targets.md)
 - [An undetected rollback permitted the erasure of the last copy](rollback-counts-as-a-release.md)
+- [The runbook promised `writes_discarded` for every loss](runbook-overstates-writes-discarded.md)
+- [`s5cmd cat` truncates its output and exits with 0 (open)](s5cmd-cat-truncates.md)
 - [Many parts of open uploads made a range fail over every 5 s](scans-of-many-parts.md)
 - [A multipart self-copy discarded tags that preceded its first part](self-copy-discards-early-tags.md)
 - [A multipart self-copy truncated a concurrent PUT](self-copy-truncates-put.md)
@@ -181,7 +233,9 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A download that a shutdown aborted was missing from the access log](shutdown-omits-download-from-access-log.md)
 - [A shutdown omitted the keys of DeleteObjects from the access log](shutdown-omits-keys-from-access-log.md)
 - [A steadily arriving body expired as idle](slow-body-expires.md)
+- [A steady, slow reader is disconnected behind a proxy (open)](slow-reader-behind-proxy.md)
 - [A slow first append could not recreate a deleted trip](slow-recreation-is-refused.md)
+- [Over TLS, a sender above the minimum rate timed out](slow-tls-sender-times-out.md)
 - [A rebuild from a snapshot counted unmounted targets as complete](snapshot-rebuild-counts-empty-targets.md)
 - [`rebuild --halt` left no id on the drives](snapshot-rebuild-leaves-no-id.md)
 - [A restored snapshot reused a version of the list of targets, and the rebuild lost writes](snapshot-reuses-list-version.md)
@@ -191,22 +245,28 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A restored trip that grew kept a wrong MD5](stale-md5-in-metadata.md)
 - [An earlier outage delayed the resignation of a partitioned controller](stale-resignation-count.md)
 - [With one of three failure domains down, one mutation stopped its range's reads](stalled-write-stops-reads.md)
+- [A standby controller that runs through a rebuild cannot take over](standby-outlasts-rebuild.md)
 - [A range stayed unassigned although an excluded gateway had the memory for it](starved-gateway-excluded-from-failover.md)
 - [A gateway that is starved of CPU made writes wait over 10 s](starved-gateway-keeps-ranges.md)
 - [StatusFiguresTest failed on one seed in a hundred](status-figures-test.md)
 - [A suspended owner dated writes early, so they expired early](suspended-owner-dates-writes-early.md)
 - [A suspended owner executed a delayed mutation](suspended-owner-executes-late-mutation.md)
+- [Hundreds of lifecycle rules by tag caused continual failovers](tag-rules-stall-the-owner.md)
 - [Tags used up a full cluster's reserve, and no DELETE succeeded again](tags-block-deletes.md)
 - [The key of TLS session tickets was never replaced](ticket-key-never-replaced.md)
 - [Bodies of tiny chunks stalled a gateway](tiny-chunks-stall-gateway.md)
 - [Tombstones keep an empty cluster full (open for buckets that still exist)](tombstones-keep-cluster-full.md)
 - [A torn footer kept a stale drive that writes needed](torn-footer-keeps-a-stale-drive.md)
+- [Different trips had the same ETag, so `s3cmd sync` mixed up their bytes](trips-share-an-etag.md)
 - [Two clocks that were ahead, among 12, expired new objects](two-fast-clocks-expire-objects.md)
 - [A delete that permitted an erasure was dropped afterwards](undecided-delete-permits-an-erasure.md)
-- [After a rebuild, all requests wait for a stopped target that never joined (open)](unjoined-target-is-awaited.md)
+- [A repair that permitted an erasure was dropped afterwards](undecided-repair-permits-an-erasure.md)
+- [After a rebuild, all requests wait for a stopped target that never joined](unjoined-target-is-awaited.md)
+- [The failed drives of an unlisted target were not repaired](unlisted-target-is-not-repaired.md)
 - [With two failure domains, a restarted gateway refused preflights](unlogged-change-disables-cors.md)
 - [The health was `ok` while a replaced etcd member was still a learner](unpromoted-learner-is-healthy.md)
 - [A full cluster answered 503 for minutes, with health `ok`](unreclaimable-garbage-prevents-507.md)
+- [During an upgrade, a self-copy in parts got a false 412](upgrade-fails-self-copy-silently.md)
 - [A rolling upgrade refused changes of buckets](upgrade-refuses-bucket-changes.md)
 - [The example uploader misjudged whether the trip equals the recording](uploader-misjudges-trip.md)
 - [Open or aborted multipart uploads blocked every DELETE on a full cluster](uploads-block-deletes.md)

@@ -1,4 +1,4 @@
-# A controller whose link dropped large packets completed no failover
+# A controller whose link dropped large packets completed no failover (partly open)
 
 **Found** by applying [a gateway's fault](owner-behind-mtu-black-hole.md) to the other roles. The second case was found by reading the code.
 
@@ -29,5 +29,11 @@ With 2, 5, 10 and 20% loss between all nodes but etcd, for 40 s each, the echoes
 
 **The path to etcd.** An independent tester (a model) of that fix dropped large packets only there, during a term, and no failover followed in 41 s.
 The same check now also fails if etcd answers a small read, but not one of 10,000 bytes. A large comparison in each renewal was rejected, because etcd's log would keep it.
+That also ended the tester's case in which two of the three sampled targets had the fault too.
 
 **Tests.** `test_failover_while_controller_link_drops_large_packets`, and in `ResignationTest`: `ControllerWhoseLinkDropsLargePacketsResigns`, `ControllerThatCannotLoadTheClusterResigns` and `ControllerKeepsItsTermIfNoStandbyDeliversMoreLargePackets`.
+
+## What remains
+
+If a second controller has the fault and wins the next term, it resigns only after its load has timed out, which takes 5 s. With a paused owner, the tester's four reruns then waited 6.1, 6.1, 7.3 and 10.7 s.
+A shorter timeout would also end the slow load of a large cluster, so it was not tried. `SecondControllerWhoseLoadTimesOutResignsInTime` is the expected failure.

@@ -11,4 +11,7 @@
 **Wrong guess.** The tester's fault seemed easy to script, but with one isolated target the simulated placement always moved on by itself. The scenario therefore isolates three of seven.
 With the default `stall_timeout`, 4 of its 80 runs on other seeds took 11 to 15 s even with the fix, probably because a new owner starts without the list. That is four failed targets, so the scenario keeps the owner.
 
+**On a full cluster,** another independent tester (a model) still saw the stall in 3 of 60 rounds, because placement excludes a target that would lend a zone before an avoided one.
+Since the [controller excludes such a target](partitioned-target-stops-gc.md), 120 rounds of that script passed, so the order was left as it is.
+
 **Test.** `IsolatedTargetTest.RecoveryRewritesTheTailOnOtherTargets`: 16.2 s without the fix, and 3.5 s with it.

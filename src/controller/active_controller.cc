@@ -112,7 +112,7 @@ std::optional<uint32_t> ActiveController::decide_resignation() {
   if (state_.link_failure_time) {
     log_warning("this controller is not connected to nodes that another one reaches");
   } else if (connectivity_.get_echo_failure_duration() > Duration()) {
-    log_warning("this controller loses large messages that another one delivers: check the MTU of its link");
+    log_warning("this controller loses large messages to targets or etcd: check the MTU of its links");
   } else {
     log_warning("this controller hears too few gateways or targets");
   }

@@ -37,7 +37,7 @@ class HttpExchange : public HttpBodyReader {
   virtual bool may_hide_transit_delay() const { return false; }
   // Exempts the connection from `evicts_unauthenticated_connections`.
   virtual void mark_authenticated() {}
-  // Closes the connection without a response when the handler returns. Requires: no response has started.
+  // Closes the connection when the handler returns, without sending or completing a response.
   virtual void abort_exchange() {}
 
   // Sends a complete response with one write.

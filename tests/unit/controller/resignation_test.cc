@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/coordinator_keys.h"
 #include "cluster/large_packet_monitor.h"
 #include "unit/controller/controller_fixture.h"
@@ -111,10 +113,12 @@ TEST_F(ResignationTest, ControllerKeepsItsTermIfNoStandbyDeliversMoreLargePacket
 // Only small requests and replies arrive.
 class CoordinatorWithoutPrefixReads : public Coordinator {
  public:
-  explicit CoordinatorWithoutPrefixReads(Coordinator& inner) : inner_(inner) {}
+  CoordinatorWithoutPrefixReads(Coordinator& inner, Runtime& runtime, Duration call_timeout)
+      : inner_(inner), runtime_(runtime), call_timeout_(call_timeout) {}
 
   Task<Result<CoordinatorEntry>> read_key(std::string key) override { return inner_.read_key(std::move(key)); }
   Task<Result<std::vector<CoordinatorEntry>>> read_prefix(std::string prefix) override {
+    co_await runtime_.sleep_for(call_timeout_);
     co_return make_error(ErrorCode::kUnknownOutcome, "the reply for prefix={} was lost", prefix);
   }
   Task<Result<int64_t>> commit_transaction(CoordinatorTransaction transaction) override {
@@ -123,18 +127,37 @@ class CoordinatorWithoutPrefixReads : public Coordinator {
 
  private:
   Coordinator& inner_;
+  Runtime& runtime_;
+  Duration call_timeout_;
 };
 
 TEST_F(ResignationTest, ControllerThatCannotLoadTheClusterResigns) {
   start_cluster({});
   kill_node("controller-0");
   const int64_t term_revision = get_term_revision();
-  CoordinatorWithoutPrefixReads coordinator(coordinator_);
+  CoordinatorWithoutPrefixReads coordinator(coordinator_, runtime_, /*call_timeout=*/0s);
   config_.name = "faulty";
   const ControllerNode faulty({runtime_, network_.get_transport("faulty"), coordinator}, config_);
   ASSERT_TRUE(wait_until([&] { return get_term_revision() != term_revision; }, 5s));
   start_controller("controller-0");
   EXPECT_TRUE(wait_until([&] { return get_active_controller() == "controller-0"; }, 5s));
+}
+
+// An expected failure: see journal/bugs/controller-behind-mtu-black-hole.md. The first controller's resignation may
+// have taken 6 of the promised 10 s.
+TEST_F(ResignationTest, SecondControllerWhoseLoadTimesOutResignsInTime) {
+  start_cluster({});
+  kill_node("controller-0");
+  const int64_t term_revision = get_term_revision();
+  CoordinatorWithoutPrefixReads coordinator(coordinator_, runtime_, /*call_timeout=*/5s);
+  config_.name = "faulty";
+  const ControllerNode faulty({runtime_, network_.get_transport("faulty"), coordinator}, config_);
+  ASSERT_TRUE(wait_until([&] { return get_term_revision() != term_revision; }, 5s));
+  start_controller("controller-0");
+  const auto has_resigned = [&] { return get_active_controller() == "controller-0"; };
+  const bool has_resigned_in_time = wait_until(has_resigned, 4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_resigned_in_time), "has_resigned_in_time");
+  EXPECT_TRUE(wait_until(has_resigned, 4s));
 }
 
 TEST_F(ResignationTest, ControllerThatNoGatewayCanCallResigns) {
