@@ -83,6 +83,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [While no write could commit, held appends displaced the reads](held-appends-displace-reads.md)
 - [A legal hold was set without the action, or on another object](hold-without-permission.md)
 - [Without etcd, holds, tags and completions got 503 while PUTs continued](holds-wait-for-etcd.md)
+- [With HTTP/2, HAProxy ends a failed slow listing like a complete one](http2-hides-a-failed-listing.md)
 - [A hung drive in one of three failure domains stopped reads](hung-drive-stops-reads.md)
 - [A disk that hung during its open stopped the whole target](hung-open-stops-target.md)
 - [64 idle connections made /health answer 503](idle-connections-block-health.md)
@@ -120,6 +121,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Moving an open trip lost appends](move-loses-appends.md)
 - [`aws s3 mv` lost a closing append](move-loses-closing-append.md)
 - [`aws s3 mv` lost the appends that followed its listing or HEAD](move-trusts-earlier-size.md)
+- [`aws s3 sync` misses a change during its previous upload (open)](multipart-date-hides-a-change.md)
 - [A stale drive that writes needed was never erased](needed-stale-drive-never-erased.md)
 - [A new controller that no target could call kept its term](new-controller-takes-targets-for-mounting.md)
 - [After a change of term, responses did not name the owner](new-term-omits-owner-names.md)
@@ -222,7 +224,9 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A drain onto smaller zones filled the remaining old targets](rewrites-fill-old-targets.md)
 - [An undetected rollback permitted the erasure of the last copy](rollback-counts-as-a-release.md)
 - [The runbook promised `writes_discarded` for every loss](runbook-overstates-writes-discarded.md)
+- [After a listing, s3fs omits later appends (partly open)](s3fs-reads-listed-size.md)
 - [`s5cmd cat` truncates its output and exits with 0 (open)](s5cmd-cat-truncates.md)
+- [`s5cmd sync --delete` empties its destination if the listing fails (open)](s5cmd-sync-empties-mirror.md)
 - [Many parts of open uploads made a range fail over every 5 s](scans-of-many-parts.md)
 - [A multipart self-copy discarded tags that preceded its first part](self-copy-discards-early-tags.md)
 - [A multipart self-copy truncated a concurrent PUT](self-copy-truncates-put.md)
@@ -243,6 +247,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A stale drive with the last intact copy was erased](stale-drive-erased-with-last-copy.md)
 - [Two stale drives stayed unused for a minute while writes got 507](stale-drives-idle-during-507.md)
 - [A restored trip that grew kept a wrong MD5](stale-md5-in-metadata.md)
+- [rclone's age filters deleted or skipped a trip that had just grown](stale-mtime-in-metadata.md)
 - [An earlier outage delayed the resignation of a partitioned controller](stale-resignation-count.md)
 - [With one of three failure domains down, one mutation stopped its range's reads](stalled-write-stops-reads.md)
 - [A standby controller that runs through a rebuild cannot take over](standby-outlasts-rebuild.md)

@@ -76,7 +76,9 @@ Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const Ob
   const ObjectFields fields = object;
   if (conditions.if_match) {
     if (!matches_any_etag(*conditions.if_match, name, object, conditions.range_start_offset)) {
-      return make_error(S3Error::kPreconditionFailed, "If-Match does not name the ETag {}",
+      // s3fs matches the word "pre-conditions".
+      return make_error(S3Error::kPreconditionFailed,
+                        "one of the pre-conditions does not hold: If-Match does not name the ETag {}",
                         format_client_etag(name.bucket, name.key, object));
     }
   } else if (conditions.if_unmodified_since) {

@@ -106,6 +106,9 @@ Result<pb::ObjectAttributes> decode_valid_attributes(const pb::ObjectInfo& objec
     return std::ranges::find(headers, name, &pb::NameValue::name);
   };
   if (const auto header = find_header("x-amz-meta-md5chksum"); header != headers.end()) headers.erase(header);
+  // rclone prefers this date of its upload to Last-Modified. Only an upload has an MD5.
+  if (const auto header = find_header("x-amz-meta-mtime"); header != headers.end() && !object.md5().empty())
+    headers.erase(header);
   if (const auto header = find_header("x-amz-meta-s3cmd-attrs"); header != headers.end()) {
     std::vector<std::string> fields = absl::StrSplit(header->value(), '/');
     std::erase_if(fields, [](const std::string& field) { return field.starts_with("md5:"); });
