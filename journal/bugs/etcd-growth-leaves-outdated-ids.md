@@ -8,7 +8,7 @@ All 40 GETs then got 503 until the majority returned, with "the peer uses anothe
 **Cause.** The id of a single member differs from that of several, and a process read it again only after a failed handshake. The restart updated the gateways.
 The other targets kept their connections and the old id, and could not read the new one when they needed it.
 
-**Fix.** Every process polls the member list every 5 s.
+**Fix.** Every process polls the member list every 5 s. A second voter counts only once it has started: a third independent tester (a model) showed that otherwise only some nodes learn of it before the majority ends.
 
 | Other option | Outcome |
 | --- | --- |
@@ -22,5 +22,5 @@ A poll is one attempt, because the usual retries of 320 targets would load an et
 
 **Limit.** After etcd has grown from one member or shrunk to one, or that member has changed, a node must reach etcd once to connect to the nodes that have.
 
-**Tests.** `EtcdIdentityTest.NodesFromBeforeAndAfterAMemberAdditionConnectWithoutEtcd`, which now allows the earlier node a poll, and `test_copy_by_force_new_cluster_is_isolated` for the undone option.
-The tester's case returns 200 for all 40 GETs.
+**Tests.** `NodesThatHavePolledAMemberAdditionConnectWithoutEtcd`, `VoterCountsOnlyOnceItHasStarted`, and `test_copy_by_force_new_cluster_is_isolated` for the undone option.
+The first tester's case returns 200 for all 40 GETs, and the third one's passed in 3 of 3 runs.

@@ -244,10 +244,7 @@ Task<Result<void>> EtcdCoordinator::load_identity() {
 // Hashes only what a snapshot does not restore. etcd derives its cluster id from the first members' peer URLs, which
 // a single member need not own: it may have the default URL, or keep the id by --force-new-cluster.
 void EtcdCoordinator::store_identity(const std::string& member_list_body) {
-  const Json response = parse_json(member_list_body);
-  std::string identity = etcd_cluster_id_;
-  if (const Json& members = get_field(response, "members"); members.size() == 1)
-    identity += get_field(members.front(), "name").dump() + get_field(members.front(), "clientURLs").dump();
+  const std::string identity = etcd_cluster_id_ + describe_single_etcd_member(member_list_body);
   options_.identity->etcd_id = (uint64_t{1} << 32) | compute_node_id(identity);
 }
 

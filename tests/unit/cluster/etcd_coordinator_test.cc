@@ -310,7 +310,7 @@ class EtcdIdentityTest : public EtcdCoordinatorTest {
   }
 };
 
-TEST_F(EtcdIdentityTest, NodesFromBeforeAndAfterAMemberAdditionConnectWithoutEtcd) {
+TEST_F(EtcdIdentityTest, NodesThatHavePolledAMemberAdditionConnectWithoutEtcd) {
   const Node earlier_node = start_node();
   add_learner();
   const Node later_node = start_node();
