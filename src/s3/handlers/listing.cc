@@ -118,6 +118,9 @@ class Listing {
   // The root element's start tag is sent first, so the document of a failed listing is malformed.
   Task<Result<void>> send_keep_alive() {
     const TimePoint now = request_.context.runtime.get_time();
+    // So slow a step has waited for an owner. The next may fail, and clients retry a 503 more often than a close.
+    if (now - std::exchange(step_time_, now) >= kKeepAliveInterval && request_.get_response_status() == 0)
+      keep_alive_time_ = now;
     if (now < keep_alive_time_ + kKeepAliveInterval) co_return {};
     keep_alive_time_ = now;
     xml.get_output().append(kKeepAliveSize, ' ');
@@ -154,6 +157,7 @@ class Listing {
 
   S3Request& request_;
   TimePoint keep_alive_time_ = request_.context.runtime.get_time();
+  TimePoint step_time_ = keep_alive_time_;  // When the last range request began.
   bool is_url_encoded_ = false;
   std::vector<std::string> common_prefixes_;
 };

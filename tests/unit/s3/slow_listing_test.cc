@@ -11,7 +11,7 @@ struct SlowListingService : EmptyObjectService {
   Task<Result<ListPage>> list_objects(ListQuery query) override {
     for (int index = 0; index < step_count; ++index) {
       if (index > 0 && query.report_progress) ZS_CO_TRY(co_await query.report_progress());
-      co_await runtime->sleep_for(100ms);
+      co_await runtime->sleep_for(index == 0 ? first_step_duration : 100ms);
     }
     co_return result;
   }
@@ -19,6 +19,7 @@ struct SlowListingService : EmptyObjectService {
 
   Runtime* runtime = nullptr;
   int step_count = 0;
+  Duration first_step_duration = 100ms;
   Result<ListPage> result;
 };
 
@@ -68,6 +69,14 @@ TEST_P(SlowListingTest, SendsWhitespaceUntilThePageIsComplete) {
 }
 
 TEST_P(SlowListingTest, EarlyErrorGetsAnErrorResponse) {
+  objects.result = make_error(ErrorCode::kOverloaded, "the owner is overloaded");
+  const auto exchange = send_listing_request(/*step_count=*/5);
+  EXPECT_FALSE(exchange->is_aborted);
+  EXPECT_THAT(exchange->response_body, testing::HasSubstr("<Error><Code>SlowDown</Code>"));
+}
+
+TEST_P(SlowListingTest, ErrorAfterTheWaitForAnOwnerGetsAnErrorResponse) {
+  objects.first_step_duration = 3s;
   objects.result = make_error(ErrorCode::kOverloaded, "the owner is overloaded");
   const auto exchange = send_listing_request(/*step_count=*/5);
   EXPECT_FALSE(exchange->is_aborted);
