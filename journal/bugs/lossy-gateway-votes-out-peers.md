@@ -29,6 +29,9 @@ The three runs of a row were concurrent, and the machine's load average was 54 t
 **First version.** The exclusion ended at the first 5 s with under three overdue heartbeats, and the gateway then voted its peer out again.
 One late thread sufficed, so a single busy thread could have excluded its gateway. So did a report about another gateway, which could have suspended a justified vote.
 
+**A regression.** An independent tester (a model) of this fix got one of two gateways excluded by five short pauses, and then starved the other, which kept every range for lack of a spare.
+The exclusion of a thread that has recovered now ends when a starved one has no other spare. That covers the tester's case, with overdue heartbeats. A gateway that is only slow is not noticed while it is the only voter.
+
 **Cost.** A gateway that is excluded by mistake costs a failover, and its capacity and vote for 30 s. Without that vote, the only other gateway keeps its ranges if its own link then drops large packets to its peer.
 A new controller has to detect the loss again. The rule does not apply where heartbeats are too far apart for three within 5 s.
 

@@ -92,6 +92,10 @@ void detect_starved_threads(ClusterState& state, Duration elapsed) {
     }
   }
 
+  // A thread that has recovered is a better owner than a starved one, and is a spare from the next tick on.
+  if (!candidates.empty() && spare_count == 0) {
+    for (auto& [id, member] : state.members) member.is_starved &= member.is_slow;
+  }
   const size_t max_starved_count = std::max(spare_count, available_count / kBusyThreadsPerStarvedThread);
   if (candidates.empty() || starved_count >= max_starved_count || !can_commit_records(state)) return;
   const LoadModel model(state);

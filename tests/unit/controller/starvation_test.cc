@@ -151,6 +151,18 @@ TEST_F(PacketLossTest, ExcludedGatewayTakesOverAtOnce) {
   EXPECT_TRUE(wait_until([&] { return count_ranges("gateway-1") > 0; }, 2s));
 }
 
+TEST_F(PacketLossTest, RecoveredGatewayReplacesAStarvedOneBeforeItsExclusionEnds) {
+  delay_heartbeats("gateway-1:0");
+  runtime_.run_for(5s);
+  fail_probes("target-0");
+  ASSERT_TRUE(wait_until([&] { return !has_route_to("gateway-1"); }, 1s));
+  scope_.cancel_tasks();
+  send_delays_["gateway-1:0"] = {};
+  delay_heartbeats("gateway-0:0");
+  workload_.late_owner_addresses = {"gateway-0:0"};
+  EXPECT_TRUE(wait_until([&] { return !has_route_to("gateway-0"); }, 10s));
+}
+
 TEST_F(PacketLossTest, LateHeartbeatsAloneDoNotSuspendTheVote) {
   delay_heartbeats("gateway-1:0");
   runtime_.run_for(30s);
