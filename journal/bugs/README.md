@@ -250,6 +250,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [rclone's age filters deleted or skipped a trip that had just grown](stale-mtime-in-metadata.md)
 - [An earlier outage delayed the resignation of a partitioned controller](stale-resignation-count.md)
 - [With one of three failure domains down, one mutation stopped its range's reads](stalled-write-stops-reads.md)
+- [Repeated stalls of other nodes make the controller resign (open)](stalls-look-like-mtu-faults.md)
 - [A standby controller that runs through a rebuild cannot take over](standby-outlasts-rebuild.md)
 - [A range stayed unassigned although an excluded gateway had the memory for it](starved-gateway-excluded-from-failover.md)
 - [A gateway that is starved of CPU made writes wait over 10 s](starved-gateway-keeps-ranges.md)

@@ -1,5 +1,7 @@
 #include <gtest/gtest-spi.h>
 
+#include <deque>
+
 #include "cluster/coordinator_keys.h"
 #include "cluster/large_packet_monitor.h"
 #include "unit/controller/controller_fixture.h"
@@ -158,6 +160,51 @@ TEST_F(ResignationTest, SecondControllerWhoseLoadTimesOutResignsInTime) {
   const bool has_resigned_in_time = wait_until(has_resigned, 4s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_resigned_in_time), "has_resigned_in_time");
   EXPECT_TRUE(wait_until(has_resigned, 4s));
+}
+
+// Each poll takes the next of `poll_delays`, if there is one.
+class StallingCoordinator : public Coordinator {
+ public:
+  StallingCoordinator(Coordinator& inner, Runtime& runtime) : inner_(inner), runtime_(runtime) {}
+
+  Task<Result<CoordinatorEntry>> poll_key(std::string key) override {
+    if (!poll_delays.empty()) {
+      const Duration delay = poll_delays.front();
+      poll_delays.pop_front();
+      co_await runtime_.sleep_for(delay);
+    }
+    co_return co_await read_key(std::move(key));
+  }
+  Task<Result<CoordinatorEntry>> read_key(std::string key) override { return inner_.read_key(std::move(key)); }
+  Task<Result<std::vector<CoordinatorEntry>>> read_prefix(std::string prefix) override {
+    return inner_.read_prefix(std::move(prefix));
+  }
+  Task<Result<int64_t>> commit_transaction(CoordinatorTransaction transaction) override {
+    return inner_.commit_transaction(std::move(transaction));
+  }
+
+  std::deque<Duration> poll_delays;
+
+ private:
+  Coordinator& inner_;
+  Runtime& runtime_;
+};
+
+// An expected failure: see journal/bugs/stalls-look-like-mtu-faults.md.
+TEST_F(ResignationTest, ControllerKeepsItsTermDuringStallsOfEtcd) {
+  start_cluster({});
+  kill_node("controller-0");
+  StallingCoordinator coordinator(coordinator_, runtime_);
+  config_.name = "stalled";
+  const ControllerNode stalled({runtime_, network_.get_transport("stalled"), coordinator}, config_);
+  runtime_.run_for(5s);
+  start_controller("controller-0");
+  const int64_t term_revision = get_term_revision();
+  runtime_.run_for(10s);
+  ASSERT_EQ(get_term_revision(), term_revision);
+  coordinator.poll_delays = {1700ms, 0ms, 1700ms, 200ms};
+  runtime_.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_term_revision(), term_revision), "term_revision");
 }
 
 TEST_F(ResignationTest, ControllerThatNoGatewayCanCallResigns) {
