@@ -5,12 +5,16 @@ owner's host also [asks targets for the time](bugs/suspended-owner-dates-writes-
 `bench/compare main --rates 10000 --no-roofline` ran on an otherwise idle machine with 32 AMD EPYC cores, at 85% full. The two versions
 alternated, and every answer was verified. The execution counts for the optimized build are still those of 0.2.0.
 
-| Three runs each, at 10,000 appends/s | 0.2.0 (dc21416) | cab260d |
+| Three runs each, at an offered 10,000 appends/s | 0.2.0 (dc21416) | afcbf25 |
 | --- | --- | --- |
-| µs of CPU per append | 682, 708, 675 | 951, 909, 895 |
-| Append p50 in ms | 0.8, 0.8, 0.8 | 1.2, 1.1, 1.1 |
-| Append p99 in ms | 4.8, 5.1, 4.4 | 6.3, 5.6, 6.0 |
-| Write amplification | 2.08, 2.15, 2.15 | 2.15, 2.10, 2.00 |
+| Appends per second | 9,922, 10,027, 10,019 | 9,351, 9,392, 9,354 |
+| µs of CPU per append | 745, 698, 818 | 1,021, 1,046, 946 |
+| Append p50 in ms | 0.9, 0.8, 1.1 | 1.4, 2.0, 1.4 |
+| Append p99 in ms | 6.1, 5.5, 7.1 | 24.1, 18.4, 10.2 |
+| Write amplification | 2.08, 2.23, 2.15 | 3.13, 2.31, 2.24 |
 
-That is a third more CPU. The query is the likely cause, but these runs do not isolate it: 4226bb6, which has none, took 742, 711 and 709 µs against 770, 719 and 674.
+The rate is 6% short. The likely cause is the [wait for a client's close](bugs/busy-proxy-skips-close-wait.md): the job deletes objects that are seconds old, and its generator holds back appends while
+its deletes are pending. That was not isolated. In `scripts/run`, the p99 of deletes is 319 ms. Before that wait, cab260d took 951, 909 and 895 µs, with a p99 of 5.6 to 6.3 ms.
+
+The medians differ by 37% in CPU. The query is the likely cause of most of it, but these runs do not isolate it: 4226bb6, which has none, took 742, 711 and 709 µs against 770, 719 and 674.
 Near the peak, where more writes share a query, it alone cost 11%. The peak rate at 85% full was not measured again.
