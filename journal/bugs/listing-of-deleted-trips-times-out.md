@@ -16,7 +16,7 @@ On real processes, 800 concurrent listings of 100,000 deleted trips made a page 
 **Fix.** After 1 s, a listing sends status 200 and the root element's start tag in a chunked response. It then sends 16 spaces per second while its scan advances.
 A failed write also ends the scan of an abandoned listing.
 
-Another independent tester (a model) showed that the wait for a paused owner also started the response, after which rclone made only two attempts. A range request of over 1 s no longer counts toward that start.
+Another independent tester (a model) showed that the wait for a paused owner also started the response, after which rclone made only two attempts. A range request of over 1 s no longer counts toward that start, so a listing whose every step is that slow, as under overload, sends no whitespace.
 
 **Cost.** An error after that start closes the connection instead of getting a status, and the access log shows 200. The page is no faster, so a client with a limit on the whole request still fails.
 

@@ -42,3 +42,5 @@ A new controller has to detect the loss again. The rule does not apply where hea
 If the loss spares the gateway's link to the controller, its heartbeats are on time, and it keeps its vote. One such run had 39 failovers and a wait of 12.3 s. `PacketLossKnownIssueTest` is the expected failure.
 
 Suspending the vote of any gateway that has recently missed a target was rejected without building it: one failed link to a target would then prevent the failover of an unreachable owner.
+
+An independent tester (a model) also moved 20% loss from one gateway to the other. The recovered one was readmitted after 5 to 6 s, and 2 of 6 rounds had waits of 10.4 and 11.4 s. No fix was tried, and that case has no test of its own.
