@@ -100,7 +100,12 @@ Task<Result<void>> Checkpointer::write_and_install_checkpoint(bool is_final, boo
   ZS_PROBE("checkpoint.run_written");
   has_rewritten_tables_ = false;
   for (const SegmentId segment_id : checkpoint.segment_ids) {
-    ZS_CHECK(table_.find_segment(segment_id), "an index block is in the discarded segment={:016x}", segment_id);
+    if (!table_.find_segment(segment_id)) {
+      // The log releases a segment of the index only after a later root has replaced the checkpoint that needs it.
+      log_error("an index block is in the released segment={:016x}", segment_id);
+      co_await root_store_.report_newer_zone(root_store_.get_root().sequence() + 1);
+      co_return make_error(ErrorCode::kNotOwner, "the root is older than the log");
+    }
     if (table_.get_state(segment_id) == SegmentState::kClosed) table_.set_state(segment_id, SegmentState::kUninstalled);
   }
 
