@@ -331,3 +331,30 @@ No failure lost data or gave a wrong answer.
 
 At 0127d60, none of these failed: 6,000 seeds from 120,000,000, 1,000 with `--rebuilds` from 121,000,000, 1,000 with `--full` from 122,000,000, and
 2,000 with `--takeovers` from 123,000,000.
+
+## New seeds before the release of 0.3.0
+
+The seeds ran in batches that start at multiples of 10,000: 2,500 ordinary ones, 750 with `--rebuilds` from offset 3,000, 750 with `--full` from 4,000, and 1,000 with `--takeovers` from 5,000.
+
+| Commit | Seeds | From | Failed |
+| --- | --- | --- | --- |
+| 10e649d | 69,000 | 170,000,000 | 170040887 |
+| d40845c | 27,500 | 171,000,000 | None |
+| 1b83b73 | 125,000 | 172,000,000 | 13, all below |
+| 7111e10 | 28,250 | 173,000,000 | None |
+| e39dbc2 | 42,500 | 174,000,000 | None |
+| 88f82d5 | 38,250 | 175,000,000 | None |
+| afcbf25 | 100,000 | 176,000,000 | 176091696, 176140584 |
+
+The product has changed since afcbf25 only in the branch that crashed in seed 176091696. All 27 planted bugs were detected after that change.
+
+| Seed | Cause | Outcome |
+| --- | --- | --- |
+| 170040887 | A rebuild selected a checkpoint with released blocks, and lost a range | [Fixed](bugs/rebuild-selects-released-checkpoint.md) |
+| 172000401, 172030628, 172031932, 172032007, 172060307, 172064690, 172091669, 172130572, 172200592, 172201054, 172213625; also the fixed seed 276 | A leased dead segment kept a stale drive | [Fixed](bugs/leased-segment-keeps-a-stale-drive.md) |
+| 172113618 | A rebuild without a list of targets believed too low a count | [Fixed](bugs/rebuild-without-a-list-believes-the-count.md) |
+| 172210749 | The checker began new faults before a repair | [The checker is stricter](bugs/checker-counts-a-hedged-duplicate.md) |
+| 173300294 at bbdff6d, in another run | A rebuild asked for `--accept-old-drives` because of a read-only superblock, as documented | The simulated operator passes it. A reviewer (a model) found that slightly less strict, and no bug that it excuses |
+| 173320464 at e631a7d, in another run | A repaired offline zone and a restart left a range waiting | [Fixed](bugs/repaired-offline-zone-discredits-standbys.md) |
+| 176091696 | A root from an etcd snapshot crashed its owner | [Fixed](bugs/restored-root-crashes-the-owner.md) |
+| 176140584 | Offline zones destroyed two drives' superblocks, and all power failed. Recovery [waited for `declare-lost --drive`](bugs/late-mount-excuses-a-replica.md), and the status asked for it | As in seed 140003423, but the third fault came after the simulated operator had decided not to read the status. It now reads it, and its condition for the command is unchanged |

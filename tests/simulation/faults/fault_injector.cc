@@ -82,8 +82,8 @@ void FaultInjector::stop_faults() {
   ++round_;
   simulator_.on_probe = nullptr;
   while (!pending_undos_.empty()) run_undo(pending_undos_.begin()->first);
-  // A drive whose only written zone is offline looks replaced too.
-  if (config_.has_type("offline_zone") && may_await_replaced_drive()) start_drive_polls();
+  // A drive whose only written zone is offline looks replaced too. The third fault may be the outage that follows.
+  if (config_.has_type("offline_zone")) start_drive_polls();
 }
 
 void FaultInjector::schedule_next_fault() {
