@@ -346,7 +346,8 @@ The seeds ran in batches that start at multiples of 10,000: 2,500 ordinary ones,
 | 88f82d5 | 38,250 | 175,000,000 | None |
 | afcbf25 | 100,000 | 176,000,000 | 176091696, 176140584 |
 
-The product has changed since afcbf25 only in the branch that crashed in seed 176091696. All 27 planted bugs were detected after that change.
+The product has changed since afcbf25 only in the branch that crashed in seed 176091696, and in [rebuilds that would have failed](bugs/restored-root-blocks-the-rebuild.md). All 27 planted bugs were detected between those changes.
+After both, 8,000 seeds from 177,000,000 passed, and 1,500 with `--rebuilds` from 177,100,000.
 
 | Seed | Cause | Outcome |
 | --- | --- | --- |

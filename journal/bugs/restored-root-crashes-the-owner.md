@@ -13,4 +13,4 @@ Recovery loaded the old checkpoint from a replica that a partition had saved fro
 
 **Rejected.** Comparing the tail's releases with the manifest during recovery would halt earlier, but a mistake there could halt a healthy cluster.
 
-**Test.** The seed, which is in `regression_seeds.txt`. It has no scripted scenario, and was not reproduced with real processes.
+**Test.** The seed, which is in `regression_seeds.txt`. It has no scripted scenario. An independent tester (a model) then reproduced the halt with real processes, and found that the [rebuild failed afterwards](restored-root-blocks-the-rebuild.md).

@@ -387,10 +387,11 @@ Task<Result<std::vector<RebuiltRange>>> select_and_replay(SegmentServices& servi
 Task<Result<std::vector<RebuiltRange>>> replay_ranges(SegmentServices& services, ZoneInventory& inventory) {
   bool has_avoided_checkpoint = false;
   Result<std::vector<RebuiltRange>> ranges = co_await select_and_replay(services, inventory, &has_avoided_checkpoint);
-  if (!has_avoided_checkpoint ||
-      !(has_error(ranges, ErrorCode::kNotFound) || has_error(ranges, ErrorCode::kCorruption)))
+  if (!has_error(ranges, ErrorCode::kNotFound) &&
+      !(has_avoided_checkpoint && has_error(ranges, ErrorCode::kCorruption)))
     co_return ranges;
-  ZS_PROBE("rebuild.partly_reset_checkpoint_used");
+  if (has_avoided_checkpoint) ZS_PROBE("rebuild.partly_reset_checkpoint_used");
+  inventory.replaces_inherited_manifests = true;  // Only now can no rejection be due to a partial reset.
   inventory.unreadable_manifests.clear();
   co_return co_await select_and_replay(services, inventory, /*has_avoided_checkpoint=*/nullptr);
 }

@@ -117,7 +117,7 @@ class RootFinder {
     ZS_CO_ASSIGN(const TailSelection log, co_await read_log(list_log_segments(id, id.number), /*min_lsn=*/0));
     for (const auto& [number, start] : log.get_epoch_starts()) epochs_.try_emplace({number, id.start_key, id.end_key});
     const auto start = log.get_epoch_starts().find(id.number);
-    if (start == log.get_epoch_starts().end()) {
+    if (start == log.get_epoch_starts().end() || can_replace_inherited_manifest(id, start->second.second)) {
       ZS_PROBE("rebuild.epoch_skipped");
       skipped_epochs_[id] = log.get_committed_lsn();
       co_return std::nullopt;
@@ -129,6 +129,18 @@ class RootFinder {
     }
     if (range.root.manifests_size() > 1) ZS_PROBE("rebuild.merge_without_manifest");
     co_return range;
+  }
+
+  // An epoch that began from a restored root names an outdated manifest. If no split or merge lies between them, the
+  // predecessor's tail includes this epoch's records.
+  bool can_replace_inherited_manifest(const EpochId& id, const pb::EpochStart& start) const {
+    if (!inventory_.replaces_inherited_manifests || start.manifests_size() != 1 ||
+        !inventory_.unreadable_manifests.contains(to_location(start.manifests(0))))
+      return false;
+    const auto segment = inventory_.segments.find(start.manifests(0).segment_id());
+    if (segment == inventory_.segments.end()) return false;
+    const EpochId predecessor = get_epoch_id(segment->second);
+    return predecessor.start_key == id.start_key && predecessor.end_key == id.end_key;
   }
 
   Task<Result<pb::ManifestReference>> find_inherited_manifest(pb::RecordAddress address, pb::KeyInterval interval) {

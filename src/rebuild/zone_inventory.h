@@ -42,6 +42,8 @@ struct ZoneInventory {
   // The first records of manifests that were never installed: their write failed, or a later epoch has reset their
   // runs.
   std::set<RecordLocation> unreadable_manifests;
+  // Whether an epoch that has inherited such a manifest may use another one of its predecessor.
+  bool replaces_inherited_manifests = false;
   std::map<uint64_t, uint64_t> highest_written_epochs;  // Of the replicas that have a record, by drive id.
   uint64_t highest_epoch = 0;
   uint64_t highest_sequence = 0;

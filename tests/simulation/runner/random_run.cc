@@ -459,6 +459,21 @@ class RandomRun {
       node.process.start_process();
     }
     harness_.run_task(workload_.run_clients(15s));
+    if (!simulator_.get_violation()) rebuild_after_restore();
+  }
+
+  // Whatever the nodes have done with the restored coordinator, the runbook's rebuild must bring every write back.
+  void rebuild_after_restore() {
+    begin_phase("rebuild after the restore");
+    const size_t serving_drive_count = list_serving_drives().size();
+    replace_coordinator(cluster_, CoordinatorStore::Snapshot());
+    for (Node* gateway : cluster_.get_nodes(Role::kGateway)) gateway->process.crash_process();
+    simulator_.run_for(5s);
+    rebuild_with_required_options(/*restores_snapshot=*/false, /*repeats_rebuild=*/false, serving_drive_count);
+    for (Node* gateway : cluster_.get_nodes(Role::kGateway)) gateway->process.start_process();
+    TaskScope clients;
+    harness_.run_task(recover_cluster(clients));
+    cluster_.get_client_process().deliver_input([&] { clients.cancel_tasks(); });
   }
 
   RunConfig config_;
