@@ -215,7 +215,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The restore changed the ETag of an upload that had only been closed](restore-changes-closed-upload.md)
 - [The restore failed for objects at the limits of tags and headers](restore-fails-at-the-limits.md)
 - [The restore failed for metadata with a non-ASCII space](restore-fails-on-unicode-space.md)
-- [After a range had served from a restored root, every rebuild failed](restored-root-blocks-the-rebuild.md)
+- [After a range had served from a restored root, every rebuild failed (partly open)](restored-root-blocks-the-rebuild.md)
 - [A root from an etcd snapshot crashed its owner instead of halting the cluster](restored-root-crashes-the-owner.md)
 - [A root from an etcd snapshot served without its tail, and reset live data](restored-root-misses-reset-tail.md)
 - [A lifecycle rule from an etcd snapshot deleted objects before the halt](restored-rule-deletes-objects.md)
