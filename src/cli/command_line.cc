@@ -217,12 +217,15 @@ void add_key_commands(CLI::App& app) {
                     [](NodeEnvironment environment, const Settings& settings, const CLI::App&) {
                       return list_access_keys(environment, settings);
                     });
-  add_admin_command(key, "enable", "Make a key valid again after a rebuild",
-                    [](NodeEnvironment environment, const Settings& settings, const CLI::App& command) {
-                      return enable_access_key(environment, settings, get_text(command, "access_key_id"));
-                    })
-      ->add_option("access_key_id")
-      ->required();
+  const auto options = std::make_shared<EnableKeyOptions>();
+  CLI::App* enable =
+      add_admin_command(key, "enable", "Make a key valid again after a rebuild",
+                        [options](NodeEnvironment environment, const Settings& settings, const CLI::App& command) {
+                          return enable_access_key(environment, settings, get_text(command, "access_key_id"), *options);
+                        });
+  enable->add_option("access_key_id")->required();
+  enable->add_flag("--derive-secret", options->derives_secret,
+                   "For a key of `key add` that the drives lack, such as one of version 0.1.0");
   add_admin_command(key, "remove", "Invalidate a key and the credentials derived from it",
                     [](NodeEnvironment environment, const Settings& settings, const CLI::App& command) {
                       return remove_access_key(environment, settings, get_text(command, "access_key_id"));

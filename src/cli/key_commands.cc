@@ -137,18 +137,14 @@ Task<Result<void>> list_revocations(NodeEnvironment environment, const Settings&
   co_return {};
 }
 
-Task<Result<void>> enable_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
+Task<Result<void>> enable_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id,
+                                     EnableKeyOptions options) {
   ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings, /*includes_gateway_keys=*/true));
   pb::SynchronizeKeysRequest request;
   request.set_needs_only_restore(true);
   ZS_CO_TRY(co_await synchronize_with_drives(
       environment, "the key stays disabled, because the revocations on the drives cannot be restored", request));
-  ZS_CO_ASSIGN(const bool is_known, co_await registry.is_known_key(access_key_id));
-  ZS_CO_TRY(co_await registry.enable_key(access_key_id));
-  if (!is_known) {
-    log_warning("access_key_id={} is neither in this configuration nor recorded on the drives: check its spelling",
-                access_key_id);
-  }
+  ZS_CO_TRY(co_await registry.enable_key(access_key_id, options));
   warn_on_error(co_await record_change_on_drives(environment));
   co_return {};
 }

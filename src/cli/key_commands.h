@@ -4,7 +4,7 @@
 
 #include "cli/settings.h"
 #include "cluster/node_environment.h"
-#include "s3/auth/credentials.h"
+#include "s3/auth/key_registry.h"
 
 namespace zonestore {
 
@@ -20,7 +20,8 @@ struct CredentialRequest {
 Task<Result<void>> add_access_key(NodeEnvironment environment, const Settings& settings, bool as_json);
 Task<Result<void>> list_access_keys(NodeEnvironment environment, const Settings& settings);
 Task<Result<void>> list_revocations(NodeEnvironment environment, const Settings& settings);
-Task<Result<void>> enable_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id);
+Task<Result<void>> enable_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id,
+                                     EnableKeyOptions options);
 Task<Result<void>> remove_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id);
 Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings& settings, CredentialRequest request,
                                     bool as_json);

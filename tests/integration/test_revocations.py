@@ -167,6 +167,15 @@ def test_key_that_a_rebuild_has_disabled_can_be_removed(cluster):
         cluster.run_command("key", "enable", key_id)
 
 
+def test_unknown_key_is_enabled_only_with_the_option(cluster):
+    key_id = "ZK0123456789ABCDEF01"
+    with pytest.raises(AssertionError, match=r"neither configured nor recorded.*--derive-secret"):
+        cluster.run_command("key", "enable", key_id)
+    assert key_id not in cluster.run_command("key", "list")
+    cluster.run_command("key", "enable", key_id, "--derive-secret")
+    assert key_id in cluster.run_command("key", "list")
+
+
 def test_snapshot_that_lacks_only_a_key_removal_halts_the_cluster(cluster, tmp_path):
     removed_key = cluster.run_json_command("key", "add")
     etcd = cluster.list_nodes("etcd")[0]["name"]

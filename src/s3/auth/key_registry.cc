@@ -157,16 +157,23 @@ Task<Result<AccessKey>> KeyRegistry::add_key() {
   co_return key;
 }
 
-Task<Result<void>> KeyRegistry::enable_key(std::string access_key_id) {
+Task<Result<void>> KeyRegistry::enable_key(std::string access_key_id, EnableKeyOptions options) {
   ZS_CO_TRY(validate_access_key({access_key_id, derive_stored_key_secret(cluster_secrets_.front(), access_key_id)}));
-  const auto check_not_removed = [&]() -> Task<Result<void>> {
-    ZS_CO_ASSIGN(const bool is_removed, co_await is_revoked(access_key_id));
-    if (!is_removed) co_return {};
-    co_return make_error(ErrorCode::kInvalidArgument, "access_key_id={} was removed, which is final", access_key_id);
-  };
   ZS_CO_ASSIGN(const bool is_added, co_await has_secret_record(access_key_id));
+  const auto check_enableable = [&]() -> Task<Result<void>> {
+    ZS_CO_ASSIGN(const bool is_removed, co_await is_revoked(access_key_id));
+    if (is_removed)
+      co_return make_error(ErrorCode::kInvalidArgument, "access_key_id={} was removed, which is final", access_key_id);
+    // A mistyped id, or the key of a stopped gateway's file, would otherwise get a second secret that nobody expects.
+    if (is_added || is_configured(access_key_id) || options.derives_secret) co_return {};
+    co_return make_error(ErrorCode::kNotFound,
+                         "access_key_id={} is neither configured nor recorded on the drives: check its spelling. For "
+                         "the key of a configuration file, pass that file as --config. For a key that `key add` "
+                         "created under version 0.1.0 or with a warning, pass --derive-secret",
+                         access_key_id);
+  };
   const char* value = is_configured(access_key_id) && !is_added ? kConfiguredValue : "1";
-  co_return co_await commit_change({{make_key(kAddedPrefix, access_key_id), value}}, "", check_not_removed);
+  co_return co_await commit_change({{make_key(kAddedPrefix, access_key_id), value}}, "", check_enableable);
 }
 
 Task<Result<void>> KeyRegistry::remove_key(std::string access_key_id) {

@@ -28,6 +28,11 @@ struct RecordedPosition {
   int64_t revision = 0;
 };
 
+struct EnableKeyOptions {
+  // Gives an id that is neither configured nor stored the secret that add_key() derives from the cluster secret.
+  bool derives_secret = false;
+};
+
 // Names the cause and the remedy for a member of KeySet::undecryptable_ids.
 std::string describe_undecryptable_key(std::string_view access_key_id);
 
@@ -57,8 +62,8 @@ class KeyRegistry {
 
   Task<Result<AccessKey>> add_key();
   // Makes a configured or added key valid after a rebuild, with every derived credential that is not revoked.
-  // Errors: kInvalidArgument for a malformed id or a removed key.
-  Task<Result<void>> enable_key(std::string access_key_id);
+  // Errors: kInvalidArgument for a malformed id or a removed key; kNotFound for an unknown one.
+  Task<Result<void>> enable_key(std::string access_key_id, EnableKeyOptions options = {});
   // Invalidates a configured or added key, also a disabled one, and all credentials derived from it.
   // Errors: kNotFound; kInvalidArgument for the only valid key.
   Task<Result<void>> remove_key(std::string access_key_id);

@@ -160,12 +160,25 @@ TEST_F(RevocationTest, EnabledKeyEndsWithItsRemovalFromTheConfiguration) {
   EXPECT_TRUE(keys.undecryptable_ids.empty());
 }
 
+TEST_F(RevocationTest, UnknownKeyGetsADerivedSecretOnlyOnRequest) {
+  const std::string id = generate_access_key().access_key_id;
+  const Credentials derived{.access_key_id = id,
+                            .secret_access_key = derive_stored_key_secret("cluster secret of the tests", id)};
+  write_unlogged_change(kRebuildKey);
+  EXPECT_TRUE(has_error(runtime.run_task(registry.enable_key(id)), ErrorCode::kNotFound));
+  runtime.run_for(2s);
+  EXPECT_FALSE(is_accepted(derived));
+  ASSERT_TRUE(runtime.run_task(registry.enable_key(id, {.derives_secret = true})));
+  runtime.run_for(2s);
+  EXPECT_TRUE(is_accepted(derived));
+}
+
 TEST_F(RevocationTest, FullClusterRestoresRevocationsAlthoughItCannotRecord) {
   const Credentials revoked = issue_scoped();
   records.names.insert(kRevokedPrefix + revoked.access_key_id);
   records.is_full = true;
   write_unlogged_change(kRebuildKey);
-  ASSERT_TRUE(runtime.run_task(registry.enable_key("mistyped")));
+  ASSERT_TRUE(runtime.run_task(registry.add_key()));
 
   pb::SynchronizeKeysRequest request;
   EXPECT_TRUE(has_error(runtime.run_task(recorder_.request_synchronization(request)), ErrorCode::kNoSpace));
