@@ -180,7 +180,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A rebuild undid a change of bucket settings that a client had seen](rebuild-undoes-observed-settings.md)
 - [A rebuild with an outdated `--targets` erased acknowledged writes (partly open)](rebuild-with-outdated-count.md)
 - [A rebuild whose drives had no list of targets believed too low a count](rebuild-without-a-list-believes-the-count.md)
-- [A recreated bucket forgot its deleted trips (two refusals remain open)](recreated-bucket-forgets-trips.md)
+- [A recreated bucket forgot its deleted trips (one refusal remains open)](recreated-bucket-forgets-trips.md)
 - [A first append that got 400 delayed the key's next trip](refused-append-blocks-next-trip.md)
 - [A bucket change that got 503 stopped reads with two failure domains](refused-bucket-change-stops-reads.md)
 - [A DeleteBucket that got 409 stopped the bucket's expiration](refused-delete-bucket-stops-expiration.md)

@@ -1,8 +1,8 @@
 #include "gateway/bucket_client.h"
 
 #include "gateway/bucket_predecessors.h"
+#include "protocol/deleted_trips.h"
 #include "protocol/keys.h"
-#include "protocol/upload_filter.h"
 
 namespace zonestore {
 namespace {
@@ -38,10 +38,6 @@ Task<Result<Response>> BucketClient::send_to_bucket(std::string_view object_key,
     if (!status) response = std::unexpected(std::move(status).error());
     // An object proves that its bucket is recorded, so reading one does not depend on the bucket's first range.
     if (is_read && has_error(response, ErrorCode::kNoSuchKey)) ZS_CO_TRY(co_await catalog_->ensure_recorded(bucket));
-    if constexpr (std::is_same_v<Response, pb::RangeResponse>) {
-      if (is_read && response)
-        response->mutable_object()->set_bucket_predecessor_removed_ms(bucket->predecessor_removed_ms());
-    }
     is_bound_ |= response.has_value();
     if (!has_error(response, ErrorCode::kBucketClosed)) co_return response;
 

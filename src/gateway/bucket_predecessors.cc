@@ -1,8 +1,8 @@
 #include "gateway/bucket_predecessors.h"
 
 #include "gateway/system_records.h"
+#include "protocol/deleted_trips.h"
 #include "protocol/keys.h"
-#include "protocol/upload_filter.h"
 #include "range/replay_guard.h"
 
 namespace zonestore {

@@ -1,7 +1,5 @@
 #include "index/entry.h"
 
-#include "protocol/upload_filter.h"
-
 namespace zonestore::lsm {
 namespace {
 
@@ -15,11 +13,6 @@ constexpr uint64_t kAlgorithmMask = 0xff;
 constexpr int kPartCountShift = 12;
 constexpr uint64_t kReplacesTrip = uint64_t{1} << 44;
 constexpr uint64_t kSharesModifiedSecond = uint64_t{1} << 45;
-
-// In the flags of a deletion, the upload filter takes the bits from this one up, except kHasAppendStamp.
-constexpr int kUploadFilterShift = 3;
-constexpr uint64_t kBelowAppendStampMask = kHasAppendStamp - 1;
-static_assert(kUploadFilterShift + UploadFilter::kValueBitCount + 1 == 64);
 
 }  // namespace
 
@@ -98,15 +91,6 @@ ObjectFields get_object_fields(const EntryValue& value) {
   object.checksum.is_composite = (value.flags & kIsComposite) != 0;
   object.md5 = Md5Digest(value.md5);
   return object;
-}
-
-uint64_t encode_upload_filter(uint64_t filter) {
-  const uint64_t bits = filter << kUploadFilterShift;
-  return (bits & kBelowAppendStampMask) | ((bits & ~kBelowAppendStampMask) << 1);
-}
-
-uint64_t decode_upload_filter(uint64_t flags) {
-  return ((flags & kBelowAppendStampMask) | ((flags >> 1) & ~kBelowAppendStampMask)) >> kUploadFilterShift;
 }
 
 }  // namespace zonestore::lsm

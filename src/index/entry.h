@@ -114,8 +114,4 @@ void fold_object_values(EntryValue& newer, const EntryValue& older);
 EntryValue make_object_value(ValueType type, const ObjectFields& object, std::string_view attributes);
 ObjectFields get_object_fields(const EntryValue& value);
 
-// Convert between the value of an UploadFilter and its bits in the flags of a deletion.
-uint64_t encode_upload_filter(uint64_t filter);
-uint64_t decode_upload_filter(uint64_t flags);
-
 }  // namespace zonestore::lsm

@@ -122,12 +122,11 @@ void ObjectIndex::set_attributes(std::string_view key, std::string_view attribut
   implementation_->memtable->put_value({.name = key}, {.type = ValueType::kObjectAttributes, .data = attributes});
 }
 
-void ObjectIndex::remove_object(std::string_view key, std::optional<int64_t> deleted_ms, uint64_t append_stamp,
-                                uint64_t upload_filter) {
+void ObjectIndex::remove_object(std::string_view key, std::optional<int64_t> deleted_ms, uint64_t append_stamp) {
   EntryValue value{.type = ValueType::kDeletion};
   if (deleted_ms) {
     value.time_ms = *deleted_ms;
-    value.flags = 1 | (append_stamp != 0 ? lsm::kHasAppendStamp : 0) | lsm::encode_upload_filter(upload_filter);
+    value.flags = 1 | (append_stamp != 0 ? lsm::kHasAppendStamp : 0);
     value.append_stamp = append_stamp;
   }
   implementation_->replace_object(key, value);
@@ -213,7 +212,6 @@ Result<KeyState> ObjectIndex::find_key(std::string_view key) {
   } else if ((value->flags & 1) != 0) {
     state->deleted_ms = value->time_ms;
     state->deleted_append_stamp = value->append_stamp;
-    state->deleted_upload_filter = lsm::decode_upload_filter(value->flags);
   }
   return state;
 }

@@ -49,7 +49,6 @@ struct KeyState {
   std::string_view attributes;  // Valid until the caller suspends or changes the index.
   std::optional<int64_t> deleted_ms;
   uint64_t deleted_append_stamp = 0;
-  uint64_t deleted_upload_filter = 0;
   std::optional<int64_t> removed_modified_ms;
 };
 
@@ -109,9 +108,8 @@ class ObjectIndex {
   // Replaces every field of an existing object but `attributes`. The version is unchanged.
   void update_object(std::string_view key, const ObjectFields& object);
   void set_attributes(std::string_view key, std::string_view attributes);
-  // With `deleted_ms`, find_key() reports the last three arguments for at least 8 days or until the next put_object().
-  void remove_object(std::string_view key, std::optional<int64_t> deleted_ms, uint64_t append_stamp = 0,
-                     uint64_t upload_filter = 0);
+  // With `deleted_ms`, find_key() reports the last two arguments for at least 8 days or until the next put_object().
+  void remove_object(std::string_view key, std::optional<int64_t> deleted_ms, uint64_t append_stamp = 0);
   // find_key() reports `modified_ms` at least until its second has passed, or until the next put_object().
   void remove_recent_object(std::string_view key, int64_t modified_ms);
   // Ends the retention of the bucket's deletion times. An IndexCheckpoint does not store that.

@@ -7,7 +7,6 @@
 
 #include "protocol/hex.h"
 #include "protocol/object_attributes.h"
-#include "protocol/upload_filter.h"
 
 namespace zonestore {
 namespace {
@@ -46,8 +45,8 @@ std::string format_etag(const ObjectFields& object) {
 
 std::optional<uint64_t> find_size_of_etag(const pb::ObjectInfo& message, std::string_view etag) {
   const ObjectFields object = message;
-  if (!object.is_appended) return std::nullopt;
   if (!object.md5.empty() && etag == format_uploaded_etag(object)) {
+    if (!object.is_appended) return object.size;
     const auto attributes = decode_object_attributes(message);
     return attributes ? attributes->uploaded_size() : 0;
   }
@@ -59,15 +58,10 @@ std::optional<uint64_t> find_size_of_etag(const pb::ObjectInfo& message, std::st
 bool matches_current_or_earlier_etag(const pb::ObjectInfo& message, std::string_view etag, uint64_t start_offset) {
   const ObjectFields object = message;
   const std::optional<uint64_t> size = find_size_of_etag(message, etag);
-  if (object.md5.empty() || etag != format_uploaded_etag(object)) return size.has_value();
-  // An MD5 names no version, so if an earlier trip began with the same upload, the client's earlier bytes
-  // are this version's only if they lie within that upload.
-  if (!size || start_offset < *size) return true;
-  const int64_t removed_ms = message.bucket_predecessor_removed_ms();
-  if (removed_ms != 0 && std::chrono::milliseconds(object.modified_ms - removed_ms) < kDeletedTripRetention)
-    return false;
-  const pb::ObjectAttributes attributes = decode_object_attributes(message).value_or(pb::ObjectAttributes());
-  return !UploadFilter::read_attributes(object, attributes).may_contain(object.md5);
+  // An MD5 names no version. A deleted trip may have begun with the same upload, so the bytes that the client has read
+  // before `start_offset` are known to be this version's only if they lie within the upload.
+  const bool is_md5 = !object.md5.empty() && etag == format_uploaded_etag(object);
+  return size && (!is_md5 || start_offset < *size);
 }
 
 }  // namespace zonestore

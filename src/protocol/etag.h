@@ -20,12 +20,11 @@ std::optional<AppendedEtag> parse_appended_etag(std::string_view etag);
 // with a `-` that follows from the version and the size. Clients get that of format_client_etag() instead.
 std::string format_etag(const ObjectFields& object);
 
-// Returns the size at which this version had `etag`, if it has appends. That is 0 for the ETag of its upload if
-// version 0.2.0 stored the first append.
+// Returns the size at which this version had `etag`, which may also be a result of format_appended_etag() before
+// the first append. That is 0 for the ETag of its upload if version 0.2.0 stored the first append.
 std::optional<uint64_t> find_size_of_etag(const pb::ObjectInfo& message, std::string_view etag);
 
-// Returns whether `etag` is the ETag that this version of the object has, or had at an earlier size.
-// `start_offset` is that of the bytes that the client reads.
+// Returns whether `etag` proves that the client's bytes before `start_offset`, from which it reads, are this version's.
 bool matches_current_or_earlier_etag(const pb::ObjectInfo& message, std::string_view etag, uint64_t start_offset);
 
 }  // namespace zonestore

@@ -39,7 +39,7 @@ void CommittedState::apply_object_effects(std::string_view key, const pb::LogRec
     index_.remove_recent_object(key, record.removed_modified_ms());
   } else if (record.has_remove_object()) {
     index_.remove_object(key, record.remove_object() == 0 ? std::nullopt : std::optional(record.remove_object()),
-                         record.removed_append_stamp(), record.removed_upload_filter());
+                         record.removed_append_stamp());
   }
 }
 

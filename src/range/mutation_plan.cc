@@ -4,9 +4,9 @@
 #include <set>
 
 #include "base/probe.h"
+#include "protocol/deleted_trips.h"
 #include "protocol/keys.h"
 #include "protocol/object_attributes.h"
-#include "protocol/upload_filter.h"
 #include "range/object_queries.h"
 #include "range/replay_guard.h"
 #include "range/write_rules.h"
@@ -64,7 +64,6 @@ class MutationPlanner {
     widened_stamp_ = widen_append_stamp(append_stamp_, std::chrono::milliseconds(now_ms_ - changed_ms));
     plan_.previous_change_ms = std::max(changed_ms, uncommitted_modified_ms_);
     plan_.is_key_absent = !current_;
-    committed_state_ = state_;
     if (uncommitted_version_ != 0) {
       state_.object.emplace().version = uncommitted_version_;
       state_.object->modified_ms = uncommitted_modified_ms_;
@@ -189,18 +188,9 @@ class MutationPlanner {
     return attributes.ParseFromString(std::string(state.attributes)) ? attributes : pb::ObjectAttributes();
   }
 
-  // Returns the UploadFilter of the key's trips, including the current one. Requires: `has_held_trip_`.
-  uint64_t compute_upload_filter() const {
-    const std::optional<ObjectFields>& object = committed_state_.object;
-    if (!object) return committed_state_.deleted_upload_filter;
-    UploadFilter filter = UploadFilter::read_attributes(*object, decode_attributes(committed_state_));
-    if (object->is_appended && !object->md5.empty()) filter.add_upload(object->md5);
-    return filter.get_value();
-  }
-
-  // Returns the serialized attributes that protect a new version from late appends, moves in progress and earlier
-  // trips' ETags. `signed_s` is 0 unless an append creates the version. A self-copy continues its trip.
-  std::string make_guard_attributes(uint64_t version, bool is_self_copy, uint32_t signed_s) const {
+  // Returns the serialized attributes that protect a new version from late appends and moves in progress.
+  // `signed_s` is 0 unless an append creates the version. A self-copy continues its trip.
+  std::string make_guard_attributes(bool is_self_copy, uint32_t signed_s) const {
     if (!is_self_copy && !has_held_trip_) return {};
     pb::ObjectAttributes guards;
     if (is_self_copy) {
@@ -209,10 +199,6 @@ class MutationPlanner {
       if (source.has_moved_size()) guards.set_moved_size(source.moved_size());
     } else {
       guards.set_min_signed_s(signed_s != 0 ? signed_s : get_min_signing_time(widened_stamp_));
-    }
-    if (has_held_trip_) {
-      guards.set_upload_filter(compute_upload_filter());
-      guards.set_upload_filter_version(version);
     }
     return guards.SerializeAsString();
   }
@@ -301,7 +287,7 @@ class MutationPlanner {
     }
     object.is_appended = write.is_append;
     object.is_final = write.is_final || (write.is_self_copy && is_current_final());
-    put_object(object, write.attributes, make_guard_attributes(object.version, write.is_self_copy, write.signed_s));
+    put_object(object, write.attributes, make_guard_attributes(write.is_self_copy, write.signed_s));
     if (write.continues_body()) *get_last_message().mutable_remove_upload() = make_stream_id(id.version, id.stream);
     return {};
   }
@@ -389,10 +375,10 @@ class MutationPlanner {
     object.md5 = Md5Digest(operation.md5());
     object.part_count = operation.parts_size();
     object.checksum = operation.checksum();
-    *response.mutable_object() = put_object(
-        object, uploads.front().attributes() + operation.extra_attributes().SerializeAsString(),
-        make_guard_attributes(object.version, std::ranges::any_of(listed_parts, &pb::UploadInfo::is_self_copy),
-                              /*signed_s=*/0));
+    *response.mutable_object() =
+        put_object(object, uploads.front().attributes() + operation.extra_attributes().SerializeAsString(),
+                   make_guard_attributes(std::ranges::any_of(listed_parts, &pb::UploadInfo::is_self_copy),
+                                         /*signed_s=*/0));
     *get_last_message().mutable_remove_upload() = uploads.front().id();
     return {};
   }
@@ -416,7 +402,6 @@ class MutationPlanner {
       record.set_removed_modified_ms(current_->modified_ms);
     // The tombstone keeps the fingerprint, which an owner of version 0.2.0 compares.
     record.set_removed_append_stamp(raise_signing_time(append_stamp_, get_min_signing_time(widened_stamp_)));
-    if (has_held_trip_) record.set_removed_upload_filter(compute_upload_filter());
     *record.add_drop_streams() = make_stream_id(current_->version);
     return {};
   }
@@ -452,7 +437,6 @@ class MutationPlanner {
   const std::string& key_;
   MutationPlan& plan_;
   KeyState state_;
-  KeyState committed_state_;  // `state_` without an uncommitted PUT.
   const std::optional<ObjectFields>& current_ = state_.object;
   // The key has a trip or an object that replaced one, or had either in the last 8 days. No PUT changes it.
   bool has_held_trip_ = false;

@@ -16,9 +16,12 @@ uint64_t hash_object_name(std::string_view bucket, std::string_view key) {
 
 }  // namespace
 
-std::string format_client_etag(std::string_view bucket, std::string_view key, const ObjectFields& object) {
-  if (!object.is_appended) return format_etag(object);
+std::string format_version_etag(std::string_view bucket, std::string_view key, const ObjectFields& object) {
   return format_appended_etag({object.version ^ hash_object_name(bucket, key), object.size});
+}
+
+std::string format_client_etag(std::string_view bucket, std::string_view key, const ObjectFields& object) {
+  return object.is_appended ? format_version_etag(bucket, key, object) : format_etag(object);
 }
 
 boost::container::static_vector<std::string, 2> list_owner_etags(std::string_view bucket, std::string_view key,

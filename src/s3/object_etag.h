@@ -10,6 +10,12 @@
 // equal ETags for equal bytes, so theirs have a hash of the object's name XORed into the version.
 namespace zonestore {
 
+inline constexpr std::string_view kVersionEtagHeader = "x-zonestore-version-etag";
+
+// Returns an ETag that names the object's version and size, without quotes. Unlike an MD5, it matches the appends that
+// follow an upload.
+std::string format_version_etag(std::string_view bucket, std::string_view key, const ObjectFields& object);
+
 // Returns the ETag for clients, without quotes.
 std::string format_client_etag(std::string_view bucket, std::string_view key, const ObjectFields& object);
 

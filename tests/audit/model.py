@@ -20,9 +20,7 @@ class State(NamedTuple):
     writes: tuple[Write, ...] = ()  # Empty if the key is missing.
     is_final: bool = False
     is_held: bool = False
-    upload_bits: int = 0  # compute_upload_bits() of the upload that created the object, if one did.
-    upload_size: int = 0
-    upload_filter: int = 0  # The union of the `upload_bits` of the key's earlier trips.
+    upload: Write | None = None  # The PUT or multipart upload that created the object, if one did.
 
     @property
     def size(self) -> int:
@@ -49,16 +47,6 @@ def iterate_content(state: State, offset: int, length: int) -> Iterator[memoryvi
 @functools.lru_cache(maxsize=4096)
 def compute_crc32(state: State, offset: int, length: int) -> int:
     return functools.reduce(lambda crc, block: zlib.crc32(block, crc), iterate_content(state, offset, length), 0)
-
-
-def compute_upload_bits(etag: str) -> int:
-    """Returns the bits that an upload sets in the upload filter of docs/on-disk-format.md."""
-    number = int(etag.partition("-")[0], 16) % 2**64
-    return sum({2 << (number // 59**index % 59) for index in range(4)})
-
-
-def remove_object(state: State) -> State:
-    return State(upload_filter=state.upload_filter | (state.upload_bits if state.size > state.upload_size else 0))
 
 
 def find_failed_condition(state: State, request: Request) -> Outcome | None:
@@ -129,12 +117,10 @@ def predict_outcome(state: State, request: Request) -> Outcome:
     if request.operation == "append":
         return predict_append(state, request)
     if request.operation == "delete":
-        deleted = remove_object(state)
-        return (find_replacement_failure(state, request) if state.writes else None) or Outcome(deleted, 204)
+        return (find_replacement_failure(state, request) if state.writes else None) or Outcome(State(), 204)
     if request.operation in ("put", "complete_upload"):
         upload = Write(request.content_id, request.length, request.expected_etag)
-        bits = compute_upload_bits(upload.etag)
-        replaced = remove_object(state)._replace(writes=(upload,), upload_bits=bits, upload_size=upload.length)
+        replaced = State(writes=(upload,), upload=upload)
         return find_replacement_failure(state, request) or Outcome(replaced, 200, etag_index=0)
     if request.operation in ("set_hold", "lift_hold", "put_tags"):
         is_held = state.is_held if request.operation == "put_tags" else request.operation == "set_hold"
@@ -154,15 +140,14 @@ def is_read_correct(state: State, request: Request, response: Response) -> bool:
 
 
 def has_ambiguous_etag(state: State, request: Request) -> bool:
-    """Whether a GET of only appended bytes names an upload with which an earlier trip may also have begun."""
+    """Whether a GET of only appended bytes names the MD5 of the upload. A gateway of 0.3.0 may answer it, too."""
     return (
         request.operation == "get"
         and request.length > 0
-        and request.if_match != ""
-        and state.size > state.upload_size
-        and request.offset >= state.upload_size
-        and compute_upload_bits(request.if_match) == state.upload_bits
-        and state.upload_bits & ~state.upload_filter == 0
+        and state.upload is not None
+        and request.if_match == state.upload.etag
+        and state.size > state.upload.length
+        and request.offset >= state.upload.length
     )
 
 

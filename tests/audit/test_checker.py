@@ -63,6 +63,7 @@ UPLOAD_REFUSED = Request("get", KEY, offset=9, length=5, if_match="a"), Response
 
 VALID_HISTORIES = {
     "ETag of two trips refused": [*TRIP, DELETE, *OTHER_TRIP, *TRIP, APPENDS_REFUSED],
+    "ETag of an upload refused for its appends": [*TRIP, APPENDS_REFUSED],
     "repeated close": [APPEND_FIRST, CLOSE_FIRST, CLOSE_FIRST, make_get([FIRST], "a", is_final=True)],
     "hold until lifted": [APPEND_FIRST, SET_HOLD, PUT_TAGS, APPEND_SECOND, DELETE_DENIED, LIFT_HOLD, DELETE],
     "hold reported": [PUT_FIRST, SET_HOLD, make_get([FIRST], "a", is_held=True)],
@@ -76,9 +77,8 @@ VALID_HISTORIES = {
 }
 INVALID_HISTORIES = {
     "ETag of two trips refused within its upload": [*TRIP, *TRIP, UPLOAD_REFUSED],
-    "ETag refused after a trip with another upload": [*OTHER_TRIP, *TRIP, APPENDS_REFUSED],
-    "ETag refused after a trip without an upload": [APPEND_FIRST, DELETE, *TRIP, APPENDS_REFUSED],
-    "ETag refused after an upload without appends": [PUT_FIRST, *TRIP, APPENDS_REFUSED],
+    "ETag of an append refused": [APPEND_FIRST, APPEND_SECOND, APPENDS_REFUSED],
+    "ETag of an upload without appends refused": [PUT_FIRST, APPENDS_REFUSED],
     "append after an empty final one": [APPEND_FIRST, CLOSE_FIRST, APPEND_SECOND],
     "closed trip reported as open": [APPEND_FIRST, CLOSE_FIRST, GET_FIRST],
     "close below the size": [APPEND_FIRST, APPEND_SECOND, CLOSE_FIRST],

@@ -16,7 +16,6 @@ def recreate_bucket(s3, bucket, key):
 def test_md5_etag_does_not_match_the_appends_in_a_recreated_bucket(s3, bucket):
     etag = s3.put_object(Bucket=bucket, Key="trip", Body=b"head")["ETag"]
     append_object(s3, bucket, "trip", 4, b"old")
-    assert read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=4-") == b"old"
     recreate_bucket(s3, bucket, "trip")
     s3.put_object(Bucket=bucket, Key="trip", Body=b"head")
     append_object(s3, bucket, "trip", 4, b"newer")

@@ -9,6 +9,7 @@ from support.s3 import append_object, create_client, expect_error, list_keys, ma
 
 OFFSET = "x-amz-write-offset-bytes"
 FINAL = "x-zonestore-final"
+VERSION_ETAG = "x-zonestore-version-etag"
 MOVE_HEADERS = {"User-Agent": "aws-cli/2 md/command#s3.mv"}
 CHANGES = {
     "put": [("PUT", {}, b"cd")],
@@ -52,7 +53,6 @@ def test_date_sees_the_object_of_a_recreated_bucket(raw_client, bucket):
 def test_md5_etag_of_a_deleted_trip_matches_only_the_bytes_that_it_covers(s3, bucket):
     etag = s3.put_object(Bucket=bucket, Key="trip", Body=b"head")["ETag"]
     append_object(s3, bucket, "trip", 4, b"old")
-    assert read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=4-") == b"old"
     s3.delete_object(Bucket=bucket, Key="trip")
     s3.put_object(Bucket=bucket, Key="trip", Body=b"head")
     append_object(s3, bucket, "trip", 4, b"new")
@@ -97,24 +97,32 @@ def test_only_part_includes_a_concurrent_append(s3, raw_client, bucket, is_multi
             append.result()
 
 
+def test_md5_etag_does_not_match_the_appends_of_a_keys_only_trip(s3, bucket):
+    """The store cannot tell this trip from the successor of one whose tombstone has expired."""
+    etag = s3.put_object(Bucket=bucket, Key="trip", Body=b"head")["ETag"]
+    append_object(s3, bucket, "trip", 4, b"new")
+    with expect_error(412, "PreconditionFailed"):
+        read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=4-")
+
+
 @pytest.mark.parametrize("is_deleted", [False, True])
-def test_md5_etag_of_a_successor_matches_its_appends_unless_an_earlier_trip_had_it(s3, bucket, is_deleted):
-    def follow_new_trip(head):
+def test_version_etag_matches_the_appends_of_only_its_own_trip(s3, raw_client, bucket, is_deleted):
+    earlier_etags = []
+    for _ in range(3):
         if is_deleted:
             s3.delete_object(Bucket=bucket, Key="trip")
-        etag = s3.put_object(Bucket=bucket, Key="trip", Body=head)["ETag"]
-        append_object(s3, bucket, "trip", 1, b"new")
-        return read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=1-")
-
-    append_object(s3, bucket, "trip", 0, b"old")
-    for head in (b"a", b"b", b"c"):
-        assert follow_new_trip(head) == b"new"
-    s3.copy_object(Bucket=bucket, Key="trip", CopySource=f"{bucket}/trip", MetadataDirective="REPLACE")
-    s3.delete_object(Bucket=bucket, Key="trip")
-    append_object(s3, bucket, "trip", 0, b"old")
-    for head in (b"a", b"b", b"c"):
-        with expect_error(412, "PreconditionFailed"):
-            follow_new_trip(head)
+        etag = raw_client.send_request("PUT", f"/{bucket}/trip", body=b"head").headers[VERSION_ETAG]
+        for method in ("HEAD", "GET"):
+            assert raw_client.send_request(method, f"/{bucket}/trip").headers[VERSION_ETAG] == etag
+        assert read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=2-") == b"ad"
+        with expect_error(416, "InvalidRange"):
+            read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=4-")
+        append_object(s3, bucket, "trip", 4, b"new")
+        assert read_object(s3, bucket, "trip", IfMatch=etag, Range="bytes=4-") == b"new"
+        for earlier_etag in earlier_etags:
+            with expect_error(412, "PreconditionFailed"):
+                read_object(s3, bucket, "trip", IfMatch=earlier_etag, Range="bytes=4-")
+        earlier_etags.append(etag)
 
 
 def test_append_invalidates_md5_in_metadata(s3, bucket):

@@ -110,17 +110,12 @@ Result<WriteRequest> make_copy_operation(const S3Request& request, const ObjectN
                                          const pb::ObjectInfo& source) {
   ZS_ASSIGN(const bool replaces_metadata, parse_directive(request, "x-amz-metadata-directive"));
   ZS_ASSIGN(const bool replaces_tags, parse_directive(request, "x-amz-tagging-directive"));
-  ZS_ASSIGN(pb::ObjectAttributes attributes, decode_valid_attributes(source));
+  ZS_ASSIGN(const pb::ObjectAttributes inherited, decode_valid_attributes(source));
   ZS_ASSIGN(const pb::ObjectAttributes replacement, parse_object_attributes(request));
-  attributes.clear_part_checksums();
-  attributes.clear_uploaded_size();
-  attributes.clear_min_signed_s();
-  attributes.clear_moved_size();
-  attributes.clear_upload_filter();
-  attributes.clear_upload_filter_version();
+  pb::ObjectAttributes attributes;  // The source's other attributes describe only the source.
   attributes.set_is_held(replacement.is_held());
-  if (replaces_metadata) *attributes.mutable_headers() = replacement.headers();
-  if (replaces_tags) *attributes.mutable_tags() = replacement.tags();
+  *attributes.mutable_headers() = (replaces_metadata ? replacement : inherited).headers();
+  *attributes.mutable_tags() = (replaces_tags ? replacement : inherited).tags();
   ZS_TRY(authorize_legal_hold(request, attributes));
 
   WriteRequest write;

@@ -99,6 +99,10 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
   const std::string etag = selection.earlier_size ? std::string(unquote_etag(conditions.if_match.value_or("")))
                                                   : format_client_etag(request.name.bucket, request.name.key, object);
   head.headers.add_header("ETag", quote_etag(etag)).add_header("Accept-Ranges", "bytes");
+  if (!object.is_appended()) {
+    head.headers.add_header(kVersionEtagHeader,
+                            quote_etag(format_version_etag(request.name.bucket, request.name.key, object)));
+  }
   add_attribute_headers(request, attributes, head.headers);
   if (!is_modified) return ResponseHead{.status = 304, .headers = std::move(head.headers)};
 

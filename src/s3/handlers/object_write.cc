@@ -76,6 +76,8 @@ Task<Result<void>> put_object(S3Request& request) {
   const pb::ObjectInfo object = response.object.to_message(write.attributes);
   HttpHeaders headers = request.make_headers();
   headers.add_header("ETag", quote_etag(format_client_etag(request.name.bucket, request.name.key, object)));
+  headers.add_header(kVersionEtagHeader,
+                     quote_etag(format_version_etag(request.name.bucket, request.name.key, object)));
   if (object.is_final()) headers.add_trusted_header(kFinalHeader, "true");
   add_object_checksum_headers(object, headers);
   add_expiration_header(request, object, headers);

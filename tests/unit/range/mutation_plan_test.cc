@@ -1,9 +1,6 @@
 #include "range/mutation_plan.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
-
-#include <random>
 
 #include "protocol/etag.h"
 #include "protocol/keys.h"
@@ -69,27 +66,6 @@ struct MutationPlanTest : testing::Test {
     context.now_ms = context.min_now_ms = now_ms;
     plan_write(make_first_append(crc)).value();
     return plan.matches_deleted_trip;
-  }
-
-  // Commits a PUT whose MD5 follows from `seed`, and an append. Returns whether the PUT's ETag matches the append.
-  bool start_trip(uint32_t seed) {
-    std::string md5(16, 0);
-    std::ranges::generate(md5, std::mt19937(seed));
-    WriteRequest put;
-    put.digests.md5 = Md5Digest(md5);
-    ++context.first_lsn;
-    plan_write(put).value();
-    const std::string etag = format_etag(response.object);
-    index.put_object(key, plan.writes.back().record.get_message().put_object());
-    context.uncommitted_version = 0;
-    plan_write(make_first_append(/*crc=*/1)).value();
-    index.update_object(key, response.object);
-    return matches_current_or_earlier_etag(index.find_object(key).value().value(), etag, /*start_offset=*/0);
-  }
-
-  void delete_trip() {
-    const pb::LogRecord record = plan_delete(120'000);
-    index.remove_object(key, record.remove_object(), record.removed_append_stamp(), record.removed_upload_filter());
   }
 
   ManualRuntime runtime;
@@ -216,50 +192,14 @@ TEST_F(MutationPlanTest, UploadThatWasOnlyClosedLeavesATombstone) {
   EXPECT_EQ(plan_delete(120'000).remove_object(), 120'000);
 }
 
-TEST_F(MutationPlanTest, Md5OfAnEarlierTripNeverMatchesAppends) {
-  for (uint32_t seed = 0; seed < 300; seed += 3) {
-    index.remove_object(key, std::nullopt);
-    EXPECT_TRUE(start_trip(seed));
-    context.uncommitted_version = 99;
-    EXPECT_TRUE(start_trip(seed + 1));
-    delete_trip();
-    EXPECT_TRUE(start_trip(seed + 2));
-    for (uint32_t offset = 0; offset < 3; ++offset) EXPECT_FALSE(start_trip(seed + offset));
-  }
-}
-
-TEST_F(MutationPlanTest, NoMd5MatchesAppendsAfterThePreviousVersionHasRemovedATrip) {
-  start_trip(1);
-  ASSERT_TRUE(start_trip(2));
-  pb::ObjectInfo self_copy = index.find_object(key).value().value();
-  self_copy.set_version(++context.first_lsn);
-  self_copy.set_is_appended(false);
-  index.put_object(key, self_copy);
-  EXPECT_FALSE(start_trip(2));
-
-  index.remove_object(key, 120'000);
-  EXPECT_FALSE(start_trip(3));
-  delete_trip();
-  EXPECT_FALSE(start_trip(4));
-}
-
-// An expected failure. See journal/bugs/md5-etag-matches-recreated-trip.md.
-TEST_F(MutationPlanTest, NewMd5IsKnownToBeRefusedAfterManyTrips) {
-  for (uint32_t seed = 0; seed < 100; ++seed) start_trip(seed);
-  const bool matches_etag = start_trip(100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(matches_etag), "matches_etag");
-}
-
-// An expected failure. See journal/bugs/md5-etag-matches-recreated-trip.md.
-TEST_F(MutationPlanTest, Md5IsKnownToMatchTheAppendsOfASuccessorAfterEightDays) {
+TEST_F(MutationPlanTest, Md5DoesNotMatchTheAppendsOfASuccessorAfterEightDays) {
   index.remove_object(key, 120'000);
   WriteRequest put;
   put.digests.md5 = Md5Digest("0123456789abcdef");
   context.min_now_ms = 120'000 + (8 * kDayMs);
   const std::string etag = format_etag(commit_write(context.min_now_ms, put));
   const ObjectFields successor = commit_write(context.min_now_ms, make_first_append(/*crc=*/1));
-  const bool matches_etag = matches_current_or_earlier_etag(successor.to_message({}), etag, /*start_offset=*/0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(matches_etag), "matches_etag");
+  EXPECT_FALSE(matches_current_or_earlier_etag(successor.to_message({}), etag, /*start_offset=*/0));
 }
 
 }  // namespace
