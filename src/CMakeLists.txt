@@ -46,7 +46,8 @@ add_module(cli bench controller rebuild target)
 # These modules serve no S3 request, and would only lengthen link-time optimization.
 set_property(TARGET zonestore_bench zonestore_cli zonestore_controller zonestore_rebuild APPEND PROPERTY
   COMPILE_OPTIONS -fno-lto -Wno-unused-command-line-argument)
-set_source_files_properties(cli/command_line.cc PROPERTIES COMPILE_DEFINITIONS ZONESTORE_VERSION="${PROJECT_VERSION}")
+set_source_files_properties(cli/command_line.cc protocol/cluster_version.cc PROPERTIES
+  COMPILE_DEFINITIONS ZONESTORE_VERSION="${PROJECT_VERSION}")
 
 foreach(extension IN ITEMS css html js)
   file(READ cli/monitoring/web/status.${extension} status_${extension})

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/cluster_version.h"
 #include "protocol/segment.pb.h"
 #include "runtime/sync.h"
 
@@ -71,6 +72,8 @@ class ClusterView {
   virtual ReplicaState get_replica_state(const pb::Replica& replica) const = 0;
   // Returns null before the first map arrives.
   virtual const RangeRoute* find_route(std::string_view key) const = 0;
+  // Unlike the rest it is no hint: the cluster has at least this version. Code of a range uses the version of its root.
+  virtual ClusterVersion get_cluster_version() const = 0;
   // Empty unless kHaltKey exists.
   virtual const std::string& get_halt_reason() const = 0;
   // Returns whether the node was removed, or another process has taken its name. The map is then no longer updated.
@@ -78,7 +81,7 @@ class ClusterView {
   // See IsolationMonitor.
   virtual bool is_isolated() const { return false; }
 
-  // Notified after each change of the topology, the routes or the halt reason.
+  // Notified after each change of the topology, the routes, the cluster version or the halt reason.
   virtual Condition& get_change_condition() = 0;
   // Asks for a newer map now. Calls are coalesced and rate-limited.
   virtual void request_refresh() = 0;

@@ -83,6 +83,7 @@ Task<Result<NodeIdentity>> Membership::register_node() {
     if (response) {
       identity_ = {.cluster_id = response->cluster_id(), .node_id = response->node_id(), .boot_id = config_.boot_id};
       for (const pb::DriveReport& drive : response->drives()) identity_.reported_drives[drive.drive_id()] = drive;
+      record_cluster_version(response->cluster_version());
       co_return identity_;
     }
     log_failure(response.error());
@@ -236,6 +237,7 @@ void Membership::apply_response(const pb::HeartbeatResponse& response) {
   may_exit_ = response.may_exit();
   interval_extension_ = response.interval_extension_ms() * 1ms;
   locator_.set_retry_delay_extension(2 * interval_extension_);
+  record_cluster_version(response.cluster_version());
   if (map_.apply_delta(response.map()) || halt_reason_ != response.halt_reason()) changed_.notify_all();
   halt_reason_ = response.halt_reason();
   for (const std::string& address : response.suspect_addresses()) {
@@ -268,6 +270,13 @@ Task<> Membership::store_target_list(pb::TargetList list, uint64_t map_id) {
   target_list_result_.set_map_id(map_id);
   target_list_result_.set_version(request.list().version());
   target_list_result_.set_error_code(reply ? 0 : std::to_underlying(reply.error().code));
+}
+
+void Membership::record_cluster_version(const pb::ClusterVersion& message) {
+  const ClusterVersion version = decode_cluster_version(message);
+  if (version.number <= cluster_version_.number) return;
+  cluster_version_ = version;
+  changed_.notify_all();
 }
 
 void Membership::record_reference_time(int64_t unix_time_ms) {

@@ -75,6 +75,7 @@ class Membership final : public ClusterView {
   ReplicaState get_replica_state(const pb::Replica& replica) const override { return map_.get_replica_state(replica); }
   // Targets receive neither routes nor free zone counts.
   const RangeRoute* find_route(std::string_view key) const override { return map_.find_route(key); }
+  ClusterVersion get_cluster_version() const override { return cluster_version_; }
   const std::string& get_halt_reason() const override { return halt_reason_; }
   bool is_removed() const override { return is_removed_; }
   bool is_isolated() const override { return isolation_monitor_.is_isolated(); }
@@ -97,6 +98,7 @@ class Membership final : public ClusterView {
   pb::HeartbeatRequest make_heartbeat();
   void apply_response(const pb::HeartbeatResponse& response);
   Task<> store_target_list(pb::TargetList list, uint64_t map_id);
+  void record_cluster_version(const pb::ClusterVersion& message);
   void record_reference_time(int64_t unix_time_ms);
   void log_failure(const Error& error);
 
@@ -109,6 +111,7 @@ class Membership final : public ClusterView {
   ClusterMap map_;
   pb::Directives directives_;
   pb::TargetListResult target_list_result_;  // For the next heartbeat, unless its version is 0.
+  ClusterVersion cluster_version_;
   std::string halt_reason_;
   uint64_t controller_term_ = 0;
   int64_t coordinator_revision_ = 0;

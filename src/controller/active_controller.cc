@@ -44,11 +44,10 @@ Task<Result<void>> ActiveController::load_cluster() {
 Task<Result<std::string>> ActiveController::read_halt_reason() {
   Coordinator& coordinator = state_.environment.coordinator;
   // A rebuild writes the cluster id during its halt, so that key is read first.
-  if (state_.cluster_id == 0) {
-    ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator.read_key(kClusterKey));
-    ZS_CO_ASSIGN(const auto cluster, parse_entry<pb::ClusterRecord>(entry));
-    state_.cluster_id = cluster.cluster_id();
-  }
+  ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator.read_key(kClusterKey));
+  ZS_CO_ASSIGN(const auto cluster, parse_entry<pb::ClusterRecord>(entry));
+  if (state_.cluster_id == 0) state_.cluster_id = cluster.cluster_id();
+  state_.cluster_version = std::max(state_.cluster_version, decode_cluster_version(cluster.cluster_version()));
   ZS_CO_ASSIGN(const CoordinatorEntry halt, co_await coordinator.read_key(kHaltKey));
   co_return halt.value.empty() && state_.cluster_id == 0 ? std::string(kNoClusterReason) : halt.value;
 }
@@ -249,6 +248,7 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
   pb::HeartbeatResponse response;
   response.set_term(state_.term);
   response.set_cluster_id(state_.cluster_id);
+  raise_cluster_version(response, state_.cluster_version);
   *response.mutable_map() = state_.map.make_delta(request.map_version(), member.role);
   *response.mutable_directives() = make_directives(member);
   if (member.role == pb::NODE_ROLE_GATEWAY && request.has_report()) {

@@ -31,11 +31,13 @@ Task<Result<uint64_t>> try_create_cluster(Coordinator& coordinator, uint64_t clu
 
 }  // namespace
 
-CoordinatorTransaction make_cluster_creation(uint64_t cluster_id, uint64_t range_id) {
+CoordinatorTransaction make_cluster_creation(uint64_t cluster_id, uint64_t range_id, const ClusterVersion& version) {
   pb::ClusterRecord cluster;
   cluster.set_cluster_id(cluster_id);
+  raise_cluster_version(cluster, version);
   pb::RangeRoot root;
   root.set_range_id(range_id);
+  raise_cluster_version(root, version);
   return {.comparisons = {{kClusterKey, 0}, {kHaltKey, 0}},
           .writes = {{kClusterKey, cluster.SerializeAsString()}, {make_root_key(range_id), root.SerializeAsString()}}};
 }

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "cluster/coordinator.h"
+#include "protocol/cluster_version.h"
 #include "runtime/runtime.h"
 
 // An empty etcd may be new or lost, and only the operator knows which. So no node creates a cluster by itself.
@@ -12,7 +13,8 @@ namespace zonestore {
 inline constexpr std::string_view kNoClusterReason = "etcd has no cluster";
 
 // Writes the cluster record and the first root, unless etcd has a cluster or is halted.
-CoordinatorTransaction make_cluster_creation(uint64_t cluster_id, uint64_t range_id);
+CoordinatorTransaction make_cluster_creation(uint64_t cluster_id, uint64_t range_id,
+                                             const ClusterVersion& version = kNewClusterVersion);
 
 // Returns the new cluster id. It retries for up to `timeout` while etcd does not answer.
 // Errors: kAlreadyExists if etcd has a cluster; kInvalidArgument if etcd or a target shows that there was one.

@@ -13,6 +13,7 @@
 #include "controller/controller_config.h"
 #include "controller/map_log.h"
 #include "controller/usage_estimator.h"
+#include "protocol/cluster_version.h"
 
 namespace zonestore {
 
@@ -200,6 +201,7 @@ struct ClusterState {
 
   uint64_t term = 0;
   uint64_t cluster_id = 0;
+  ClusterVersion cluster_version;
   std::string halt_reason;
   UsageEstimator usage;
   std::map<uint32_t, NodeEntry> nodes;

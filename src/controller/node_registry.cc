@@ -172,6 +172,7 @@ Task<Result<pb::RegisterNodeResponse>> NodeRegistry::register_node(pb::RegisterN
 
   pb::RegisterNodeResponse response;
   response.set_cluster_id(state_.cluster_id);
+  raise_cluster_version(response, state_.cluster_version);
   response.set_node_id(node_id);
   for (const auto& [drive_id, drive] : state_.nodes.at(node_id).drive_watermarks) *response.add_drives() = drive;
   co_return response;

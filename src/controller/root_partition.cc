@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "protocol/cluster_version.h"
 #include "protocol/keys.h"
 
 namespace zonestore {
@@ -18,6 +19,7 @@ pb::RangeRoot derive_root(std::span<const pb::RangeRoot> parents, const pb::KeyI
     child.set_sequence(std::max(child.sequence(), parent.sequence()));
     child.set_checkpoint_lsn(std::max(child.checkpoint_lsn(), parent.checkpoint_lsn()));
     child.set_committed_lsn(std::max(child.committed_lsn(), parent.committed_lsn()));
+    raise_cluster_version(child, decode_cluster_version(parent.cluster_version()));
     for (const pb::ExcusedReplica& excused : parent.excused_replicas()) {
       if (contains_key(interval, excused.start_key())) *child.add_excused_replicas() = excused;
     }

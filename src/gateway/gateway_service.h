@@ -57,6 +57,7 @@ class GatewayService final : public ObjectService {
   std::string_view find_owner_endpoint(const ObjectName& name) const override;
   std::optional<std::string> get_unready_reason() const override;
   bool is_isolated() const override { return view_.is_isolated(); }
+  ClusterVersion get_cluster_version() const override { return view_.get_cluster_version(); }
 
  private:
   BucketClient make_client(std::string bucket, const Caller* caller = nullptr) {

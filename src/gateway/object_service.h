@@ -10,6 +10,7 @@
 #include "base/buffer.h"
 #include "base/result.h"
 #include "gateway/caller.h"
+#include "protocol/cluster_version.h"
 #include "protocol/list_entries.h"
 #include "protocol/range_call.h"
 #include "runtime/ready_or_task.h"
@@ -134,6 +135,8 @@ class ObjectService {
   virtual std::optional<std::string> get_unready_reason() const = 0;
   // Whether the service is unready because of a partition.
   virtual bool is_isolated() const { return false; }
+  // See ClusterView.
+  virtual ClusterVersion get_cluster_version() const = 0;
 };
 
 }  // namespace zonestore

@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "index/object_index.h"
+#include "protocol/cluster_version.h"
 #include "protocol/range_call.h"
 #include "range/range_log.h"
 
@@ -23,6 +24,7 @@ struct MutationContext {
   uint64_t uncommitted_version = 0;     // If not 0, the request is an unconditional PUT and replaces this version.
   int64_t min_now_ms = now_ms;          // A lower bound on the time, whereas `now_ms` is an upper bound.
   int64_t uncommitted_modified_ms = 0;  // Of `uncommitted_version`.
+  ClusterVersion cluster_version = kNewClusterVersion;  // Of the range.
 };
 
 // Validates a mutation of one key against the committed state. Fills in the empty `plan`, and the response that `call`

@@ -45,6 +45,7 @@ struct Range::Components {
   SegmentAllocator allocator{services, assigned_root.range_id(), assigned_root.epoch(), assigned_root.interval()};
   RootStore root_store{runtime,
                        coordinator,
+                       services.view,
                        assigned_root,
                        assigned_revision,
                        {.on_updated = [this] { allocator.set_root_sequence(root_store.get_root().sequence()); },
@@ -77,7 +78,8 @@ struct Range::Components {
   CopyVerifier copy_verifier{services, std::bind_front(&Components::may_be_referenced, this)};
   RebuildGuard rebuild_guard{root_store, state, log};
   RequestExecutor executor{
-      runtime, assigned_root.interval(), admission, state, locks, log_space, checkpointer, log, rebuild_guard};
+      runtime,   assigned_root.interval(), admission, state, locks, log_space, checkpointer, log, rebuild_guard,
+      root_store};
 
   const TimePoint start_time = runtime.get_time();
   pb::RangeState phase = pb::RANGE_STATE_RECOVERING;
@@ -195,6 +197,7 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
   scope->spawn(parts_->rebuild_guard.record_epoch(parts_->runtime));
   scope->spawn(verify_excused_replicas(parts_->services, parts_->root_store));
   scope->spawn(parts_->verify_copies_while_blocked());
+  scope->spawn(parts_->root_store.follow_cluster_version());
   parts_->checkpointer.request_checkpoint();
   parts_->replace_read_only_state(nullptr);
   parts_->state.get_read_leases().start_grace_period(parts_->runtime.get_time());
@@ -286,6 +289,7 @@ bool Range::is_read_only() const {
   return parts_->phase == pb::RANGE_STATE_RECOVERING && parts_->executor.get_read_only_state() != nullptr;
 }
 const pb::RangeRoot& Range::get_root() const { return parts_->root_store.get_root(); }
+ClusterVersion Range::get_cluster_version() const { return parts_->root_store.get_cluster_version(); }
 std::vector<std::string> Range::get_sampled_keys() const { return parts_->key_sampler.get_keys(); }
 
 pb::RangeReport Range::make_report() const {
@@ -293,6 +297,7 @@ pb::RangeReport Range::make_report() const {
   report.set_range_id(get_root().range_id());
   report.set_epoch(get_root().epoch());
   report.set_state(parts_->phase);
+  report.set_cluster_version(get_cluster_version().number);
   if (parts_->phase == pb::RANGE_STATE_RECOVERING) {
     report.set_stalled_ms((parts_->runtime.get_time() - parts_->start_time) / 1ms);
     report.set_is_read_only(is_read_only());

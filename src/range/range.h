@@ -9,6 +9,7 @@
 #include "cluster/coordinator.h"
 #include "format/log_record.h"
 #include "index/object_index.h"
+#include "protocol/cluster_version.h"
 #include "protocol/range.pb.h"
 #include "protocol/target.pb.h"
 #include "range/range_config.h"
@@ -49,6 +50,8 @@ class Range {
   bool is_read_only() const;
   // The last root known to be stored.
   const pb::RangeRoot& get_root() const;
+  // See RootStore::get_cluster_version().
+  ClusterVersion get_cluster_version() const;
   // Without the fields about segments.
   pb::RangeReport make_report() const;
   std::vector<std::string> get_sampled_keys() const;

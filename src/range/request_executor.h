@@ -7,6 +7,7 @@
 #include "range/rebuild_guard.h"
 #include "range/replay_guard.h"
 #include "range/write_admission.h"
+#include "segment/root_store.h"
 
 namespace zonestore {
 
@@ -16,7 +17,7 @@ class RequestExecutor {
  public:
   RequestExecutor(Runtime& runtime, pb::KeyInterval interval, WriteAdmission& admission, CommittedState& state,
                   KeyLocks& locks, ReservedSpace& space, Checkpointer& checkpointer, RangeLog& log,
-                  const RebuildGuard& rebuild_guard);
+                  const RebuildGuard& rebuild_guard, const RootStore& root_store);
 
   // Counts `operation` against the range's limits until it is destroyed. Errors: kOverloaded, kInvalidArgument.
   Result<void> accept_operation(RangeOperation& operation);
@@ -81,6 +82,7 @@ class RequestExecutor {
   KeyLocks& locks_;
   RangeLog& log_;
   const RebuildGuard& rebuild_guard_;
+  const RootStore& root_store_;
   std::shared_ptr<ReadOnlyState> read_only_state_;
   ReplayGuard replay_guard_;
   std::map<uint64_t, uint64_t> min_settings_versions_;  // Of expirations, by bucket id.

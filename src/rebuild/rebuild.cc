@@ -9,6 +9,7 @@
 #include "cluster/coordinator_keys.h"
 #include "cluster/node_id.h"
 #include "format/zone.pb.h"
+#include "protocol/cluster_version.h"
 #include "rebuild/bucket_selection.h"
 #include "rebuild/cluster_selection.h"
 #include "rebuild/drive_survey.h"
@@ -61,6 +62,7 @@ class RebuildAttempt {
   Task<Result<void>> end_halt() {
     pb::ClusterRecord cluster;
     cluster.set_cluster_id(report_.cluster_id);
+    raise_cluster_version(cluster, cluster_version_);
     cluster.set_rebuild_id(environment_.runtime.generate_random() | 1);
     cluster.set_rebuild_epoch(ranges_.front().root.epoch());
     cluster.set_rebuild_sequence(ranges_.front().root.sequence());
@@ -120,6 +122,7 @@ class RebuildAttempt {
       ZS_CO_ASSIGN(const uint64_t cluster_id, find_cluster_id(survey_));
       ZS_CO_TRY(check_coverage(list_identified_drive_ids(survey_), /*has_segment_tables=*/false));
       cluster.set_cluster_id(cluster_id);
+      raise_cluster_version(cluster, kNewClusterVersion);
       ZS_CO_ASSIGN(const CoordinatorEntry halt, co_await environment_.coordinator.read_key(kHaltKey));
       halt_revision_ = halt.revision;
       ZS_CO_TRY(co_await list_drives_with_temporary_ids(cluster_id));
@@ -129,6 +132,7 @@ class RebuildAttempt {
       ZS_PROBE("rebuild.cluster_id_established");
     }
     report_.cluster_id = cluster.cluster_id();
+    cluster_version_ = decode_cluster_version(cluster.cluster_version());
     co_return {};
   }
 
@@ -291,6 +295,7 @@ class RebuildAttempt {
     for (RebuiltRange& range : ranges_) {
       pb::RangeRoot& root = range.root;
       root.set_range_id(environment_.runtime.generate_random());
+      raise_cluster_version(root, cluster_version_);
       root.set_epoch(epoch);
       root.set_recovered_epoch(epoch);
       root.set_sequence(sequence);
@@ -336,6 +341,7 @@ class RebuildAttempt {
   NodeEnvironment environment_;
   const RebuildOptions options_;
   int64_t halt_revision_ = 0;
+  ClusterVersion cluster_version_;
   TimePoint target_deadline_;
   DriveSurvey survey_;
   std::vector<CoordinatorEntry> old_roots_;

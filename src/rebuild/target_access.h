@@ -21,6 +21,7 @@ class TargetAccess : private ClusterView {
     return targets_.contains(replica.target_id()) ? ReplicaState::kHealthy : ReplicaState::kUnreachable;
   }
   const RangeRoute* find_route(std::string_view /*key*/) const override { return nullptr; }
+  ClusterVersion get_cluster_version() const override { return {}; }  // A rebuild writes no record.
   const std::string& get_halt_reason() const override { return halt_reason_; }
   Condition& get_change_condition() override { return changed_; }
   void request_refresh() override {}

@@ -24,10 +24,11 @@ void remove_log_segments(pb::RangeRoot& root, std::span<const SegmentId> segment
   listings.erase(std::remove_if(listings.begin(), listings.end(), is_removed), listings.end());
 }
 
-RootStore::RootStore(Runtime& runtime, Coordinator& coordinator, pb::RangeRoot root, int64_t revision,
-                     Callbacks callbacks)
+RootStore::RootStore(Runtime& runtime, Coordinator& coordinator, ClusterView& view, pb::RangeRoot root,
+                     int64_t revision, Callbacks callbacks)
     : runtime_(runtime),
       coordinator_(coordinator),
+      view_(view),
       root_(std::move(root)),
       revision_(revision),
       key_(make_root_key(root_.range_id())),
@@ -37,6 +38,11 @@ Task<Result<void>> RootStore::update_root(std::function<void(pb::RangeRoot&)> mo
   const Semaphore::Permit permit = co_await update_lock_.acquire();
   pb::RangeRoot updated = root_;
   modify(updated);
+  if (ClusterVersion version = view_.get_cluster_version(); version.number > get_cluster_version().number) {
+    ZS_PROBE("root.cluster_version_raised");
+    version.finalization_time_ms = std::max(version.finalization_time_ms, runtime_.get_max_unix_time_ms());
+    raise_cluster_version(updated, version);
+  }
   updated.set_sequence(root_.sequence() + 1);
   const std::string value = updated.SerializeAsString();
 
@@ -70,6 +76,16 @@ Task<Result<void>> RootStore::update_root(std::function<void(pb::RangeRoot&)> mo
   ZS_PROBE("root.updated");
   callbacks_.on_updated();
   co_return {};
+}
+
+Task<> RootStore::follow_cluster_version() {
+  while (get_cluster_version().number < kMaxClusterVersion) {
+    if (view_.get_cluster_version().number <= get_cluster_version().number) {
+      co_await view_.get_change_condition().wait();
+    } else if (!co_await update_root([](pb::RangeRoot&) {})) {
+      co_return;
+    }
+  }
 }
 
 Task<Result<void>> RootStore::confirm_root() {

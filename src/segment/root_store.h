@@ -4,7 +4,9 @@
 #include <span>
 #include <string_view>
 
+#include "cluster/cluster_view.h"
 #include "cluster/coordinator.h"
+#include "protocol/cluster_version.h"
 #include "protocol/segment.pb.h"
 #include "runtime/sync.h"
 #include "segment/segment_allocator.h"
@@ -22,10 +24,16 @@ class RootStore {
     std::function<void(std::string_view)> on_ownership_lost;
   };
 
-  RootStore(Runtime& runtime, Coordinator& coordinator, pb::RangeRoot root, int64_t revision, Callbacks callbacks);
+  RootStore(Runtime& runtime, Coordinator& coordinator, ClusterView& view, pb::RangeRoot root, int64_t revision,
+            Callbacks callbacks);
 
   const pb::RangeRoot& get_root() const { return root_; }
   int64_t get_revision() const { return revision_; }
+  // Gates what the range writes. Every later owner of its keys finds at least this version in the root.
+  ClusterVersion get_cluster_version() const { return decode_cluster_version(root_.cluster_version()); }
+
+  // Each update gives the root the cluster's version. This task causes one after a finalization.
+  Task<> follow_cluster_version();
 
   // Applies `modify` to the current root and stores it, retrying for as long as etcd is unavailable. The only error is
   // kNotOwner. Cancel it only when the range stops.
@@ -44,6 +52,7 @@ class RootStore {
 
   Runtime& runtime_;
   Coordinator& coordinator_;
+  ClusterView& view_;
   pb::RangeRoot root_;
   int64_t revision_;
   const std::string key_;

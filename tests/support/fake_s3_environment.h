@@ -63,6 +63,9 @@ class EmptyObjectService : public ObjectService {
   Task<Result<pb::ObjectPlacement>> locate_object(ObjectName) override { return NoSuchBucket(); }
   std::string_view find_owner_endpoint(const ObjectName&) const override { return {}; }
   std::optional<std::string> get_unready_reason() const override { return std::nullopt; }
+  ClusterVersion get_cluster_version() const override { return cluster_version; }
+
+  ClusterVersion cluster_version = kNewClusterVersion;
   // NOLINTEND(readability-named-parameter)
 };
 

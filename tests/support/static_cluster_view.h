@@ -34,10 +34,13 @@ class StaticClusterView : public ClusterView {
     return targets_.at(replica.target_id()).is_up ? ReplicaState::kHealthy : ReplicaState::kUnreachable;
   }
   const RangeRoute* find_route(std::string_view /*key*/) const override { return nullptr; }
+  ClusterVersion get_cluster_version() const override { return cluster_version; }
   const std::string& get_halt_reason() const override { return halt_reason_; }
   Condition& get_change_condition() override { return changed_; }
   void request_refresh() override {}
   void report_unresponsive_peer(const std::string& /*address*/) override {}
+
+  ClusterVersion cluster_version = kNewClusterVersion;
 
  private:
   std::map<uint32_t, TargetInfo> targets_;

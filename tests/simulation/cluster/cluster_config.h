@@ -3,6 +3,7 @@
 #include "controller/controller_config.h"
 #include "drive/zoned_drive.h"
 #include "gateway/gateway_node.h"
+#include "protocol/cluster_version.h"
 #include "simulation/environment/process.h"
 #include "simulation/environment/random.h"
 #include "target/target_config.h"
@@ -10,6 +11,7 @@
 namespace zonestore::simulation {
 
 struct ClusterConfig {
+  uint32_t cluster_version = kMaxClusterVersion;  // At the start.
   size_t controller_count = 1;
   size_t gateway_count = 2;
   size_t gateway_thread_count = 1;
