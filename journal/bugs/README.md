@@ -61,6 +61,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [After a loss of etcd, three empty targets formed a new cluster](empty-targets-form-a-cluster.md)
 - [`key enable` gave a configured key a second secret](enabled-key-gets-derived-secret.md)
 - [A process ended when epoll watches ran out](epoll-watches-end-process.md)
+- [Error documents lacked elements that clients read](errors-lack-elements.md)
 - [The S3 certificate gave write access to etcd](etcd-accepts-s3-certificate.md)
 - [After etcd grows from one member, reads fail during a later outage of etcd](etcd-growth-leaves-outdated-ids.md)
 - [A failed allocation ended a process without a message](failed-allocation-has-no-message.md)
@@ -226,7 +227,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A drain onto smaller zones filled the remaining old targets](rewrites-fill-old-targets.md)
 - [An undetected rollback permitted the erasure of the last copy](rollback-counts-as-a-release.md)
 - [The runbook promised `writes_discarded` for every loss](runbook-overstates-writes-discarded.md)
-- [After a listing, s3fs omits later appends (partly open)](s3fs-reads-listed-size.md)
+- [After a listing, s3fs omitted later appends](s3fs-reads-listed-size.md)
 - [`s5cmd cat` truncates its output and exits with 0 (open)](s5cmd-cat-truncates.md)
 - [`s5cmd sync --delete` empties its destination if the listing fails (open)](s5cmd-sync-empties-mirror.md)
 - [Many parts of open uploads made a range fail over every 5 s](scans-of-many-parts.md)

@@ -52,7 +52,11 @@ Result<void> check_conditions(const pb::WriteConditions& conditions, const KeySt
     return {};
   }
   if (!conditions.if_match().empty() && !matches_any_etag(conditions.if_match(), *current)) return fail("If-Match");
-  if (matches_any_etag(conditions.if_none_match(), *current)) return fail("If-None-Match");
+  if (matches_any_etag(conditions.if_none_match(), *current)) {
+    auto exists = fail("If-None-Match");
+    exists.error().detail = kIfNoneMatchDetail;
+    return exists;
+  }
   if (conditions.has_if_size() && conditions.if_size() != current->size) return fail("size");
   if (conditions.has_if_modified_s() && !current->is_identified_by_time(conditions.if_modified_s()))
     return fail("modification time");
@@ -111,12 +115,9 @@ Result<void> check_self_copied_parts(const pb::UploadInfo& upload, std::span<con
   }
   if (current.is_final && size > current.size)
     return make_error(ErrorCode::kObjectFinal, "the object is final at size={}", current.size);
-  // The client chose its ranges before it copied the first part, so an append in between changes no fingerprint.
-  const bool is_trip = current.is_appended || current.is_final || current.replaces_trip;
-  // A large body gets its version when it begins, and its time when it commits.
-  const bool is_replaced = current.version > upload.id().version() || current.modified_ms > upload.created_ms();
-  if ((is_trip || is_replaced) && !includes_own_end &&
-      std::ranges::count(conditions.if_match(), format_etag(current)) == 0) {
+  // The client chose its ranges before it copied the first part, so an append or a longer PUT in between changes no
+  // fingerprint.
+  if (!includes_own_end && std::ranges::count(conditions.if_match(), format_etag(current)) == 0) {
     return make_error(ErrorCode::kPreconditionFailed,
                       "the copied parts end before the object's size={}; to truncate it, send its ETag in If-Match",
                       current.size);

@@ -10,6 +10,9 @@
 
 namespace zonestore {
 
+// The Error::detail of a kPreconditionFailed that `if_none_match` has caused.
+inline constexpr uint64_t kIfNoneMatchDetail = 1;
+
 // Identifies the version, size, modification time, closed state and attributes of an object. The value is stored.
 uint64_t compute_state_fingerprint(const ObjectFields& object, std::string_view attributes);
 // Identifies the tags in serialized `attributes`. The value is stored, and is not 0.

@@ -1,12 +1,20 @@
 """What clients conclude from dates, ETags and errors."""
 
 import os
+import re
 import subprocess
 import time
+from datetime import datetime
+from urllib.parse import urlsplit
+from xml.etree import ElementTree
 
+import awscrt.auth
+import awscrt.http
+import awscrt.s3
 import pytest
 import s3fs
 from support.process import run_command
+from support.raw_http import read_response
 from support.s3 import append_object, list_keys, make_client_environment
 
 
@@ -60,17 +68,63 @@ def test_s3fs_recognizes_a_replaced_object(s3, bucket, open_file_system):
             file.read()
 
 
-@pytest.mark.parametrize("uses_cache", [False, pytest.param(True, marks=expect_failure("s3fs-reads-listed-size"))])
-def test_s3fs_reads_the_appends_after_a_listing(s3, bucket, open_file_system, uses_cache):
+@pytest.mark.parametrize("uses_cache", [False, True])
+@pytest.mark.parametrize("is_uploaded", [False, True])
+def test_s3fs_reads_the_appends_after_a_listing(s3, bucket, open_file_system, uses_cache, is_uploaded):
     file_system = open_file_system(use_listings_cache=uses_cache)
-    append_object(s3, bucket, "trip", 0, b"a")
+    s3.put_object(Bucket=bucket, Key="trip", Body=b"a", **({} if is_uploaded else {"WriteOffsetBytes": 0}))
     file_system.ls(bucket)
     append_object(s3, bucket, "trip", 1, b"b")
+    if uses_cache:
+        with pytest.raises(s3fs.utils.FileExpired), file_system.open(f"{bucket}/trip") as file:
+            file.read()
+        file_system.invalidate_cache()
     with file_system.open(f"{bucket}/trip") as file:
-        content = file.read()
-    if content == b"a":
-        raise WrongInferenceError
-    assert content == b"ab"
+        assert file.read() == b"ab"
+
+
+def test_s3fs_finishes_a_download_during_which_the_trip_grows(s3, bucket, open_file_system):
+    append_object(s3, bucket, "trip", 0, b"ab")
+    with open_file_system().open(f"{bucket}/trip", cache_type="none") as file:
+        assert file.read(1) == b"a"
+        append_object(s3, bucket, "trip", 2, b"c")
+        assert file.read() == b"b"
+
+
+def test_s3fs_recognizes_an_existing_object_in_an_exclusive_write(s3, bucket, open_file_system):
+    s3.put_object(Bucket=bucket, Key="object", Body=b"old")
+    with pytest.raises(FileExistsError):
+        open_file_system().pipe_file(f"{bucket}/object", b"new", mode="create")
+
+
+def test_crt_downloads_an_empty_object(s3, shared_cluster, bucket, endpoint):
+    s3.put_object(Bucket=bucket, Key="marker", Body=b"")
+    key, secret = (shared_cluster.credentials[name] for name in ("access_key_id", "secret_access_key"))
+    provider = awscrt.auth.AwsCredentialsProvider.new_static(key, secret)
+    client = awscrt.s3.S3Client(
+        region="us-east-1",
+        tls_mode=awscrt.s3.S3RequestTlsMode.DISABLED,
+        signing_config=awscrt.s3.create_default_s3_signing_config(region="us-east-1", credential_provider=provider),
+    )
+    headers = awscrt.http.HttpHeaders([("host", urlsplit(endpoint).netloc)])
+    request = awscrt.http.HttpRequest("GET", f"/{bucket}/marker", headers)
+    chunks = []
+    download = client.make_request(
+        type=awscrt.s3.S3RequestType.GET_OBJECT, request=request, on_body=lambda chunk, **_: chunks.append(chunk)
+    )
+    download.finished_future.result(60)
+    assert b"".join(chunks) == b""
+
+
+def test_refusal_of_a_skewed_clock_names_the_server_time(raw_client, bucket):
+    head = raw_client.format_head("GET", f"/{bucket}/key", {})
+    date = re.search(rb"X-Amz-Date: (\d{8})", head)[1]
+    with raw_client.open_connection() as connection:
+        connection.sendall(head.replace(date, b"20200101"))
+        response = read_response(connection)
+    assert response.error == (403, "RequestTimeTooSkewed")
+    server_time = datetime.fromisoformat(ElementTree.fromstring(response.body).findtext("ServerTime"))
+    assert abs(server_time.timestamp() - time.time()) < 60
 
 
 @expect_failure("multipart-date-hides-a-change")

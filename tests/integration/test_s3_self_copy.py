@@ -1,7 +1,5 @@
 """A copy onto its own key must not undo a mutation that was acknowledged after the client read the object."""
 
-import contextlib
-
 import pytest
 from support.s3 import append_object, create_client, expect_error, list_keys, read_object
 
@@ -82,19 +80,13 @@ def test_part_from_another_object_does_not_hide_an_append(s3, bucket):
     assert read_object(s3, bucket, "trip") == content + b"a"
 
 
-class TruncatedObjectError(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=TruncatedObjectError, reason="journal/bugs/self-copy-truncates-put.md")
 def test_put_between_head_and_upload_is_kept(s3, bucket):
     s3.put_object(Bucket=bucket, Key="trip", Body=b"abcd")
     size = s3.head_object(Bucket=bucket, Key="trip")["ContentLength"]
     s3.put_object(Bucket=bucket, Key="trip", Body=b"longer")
-    with contextlib.suppress(s3.exceptions.ClientError):
+    with expect_error(412, "PreconditionFailed"):
         s3.complete_multipart_upload(**copy_part(s3, bucket, f"bytes=0-{size - 1}"))
-    if read_object(s3, bucket, "trip") == b"long":
-        raise TruncatedObjectError
+    assert read_object(s3, bucket, "trip") == b"longer"
 
 
 def test_conflict_is_not_412_for_the_aws_s3_commands(s3, shared_cluster, bucket):
@@ -108,9 +100,9 @@ def test_conflict_is_not_412_for_the_aws_s3_commands(s3, shared_cluster, bucket)
         client.complete_multipart_upload(**completion, IfNoneMatch="*")
 
 
-def test_object_without_appends_can_be_truncated(s3, bucket):
-    s3.put_object(Bucket=bucket, Key="trip", Body=b"abcde")
-    s3.complete_multipart_upload(**copy_part(s3, bucket))
+def test_object_without_appends_can_be_truncated_with_its_etag(s3, bucket):
+    etag = s3.put_object(Bucket=bucket, Key="trip", Body=b"abcde")["ETag"]
+    s3.complete_multipart_upload(**copy_part(s3, bucket), IfMatch=etag)
     assert read_object(s3, bucket, "trip") == b"abcd"
 
 

@@ -82,6 +82,8 @@ Result<void> check_signing_time(S3Request& request, const SignatureFields& field
     }
     if (age_s < -kMaxClockSkewSeconds) return make_error(S3Error::kAccessDenied, "Request is not valid yet");
   } else if (std::abs(age_s) > kMaxClockSkewSeconds) {
+    // SDKs correct their clock by ServerTime or by the Date header, which a browser hides from scripts.
+    append_iso_time(request.error_elements.emplace_back("ServerTime", "").second, now_s * 1000);
     return make_error(S3Error::kRequestTimeTooSkewed, "request time {} is more than {} seconds from server time {}",
                       format_amz_time(*time_s), kMaxClockSkewSeconds, format_amz_time(now_s));
   }

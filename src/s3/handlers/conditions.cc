@@ -105,11 +105,6 @@ bool matches_if_range(std::string_view validator, const ObjectName& name, const 
   return std::ranges::count(list_owner_etags(name.bucket, name.key, unquote_etag(validator)), format_etag(object)) > 0;
 }
 
-bool is_part_of_move(const S3Request& request) {
-  const std::string_view user_agent = request.find_header("user-agent").value_or("");
-  return user_agent.contains("md/command#s3.mv") || user_agent.contains(" command/s3.mv");  // The latter is older.
-}
-
 Task<Result<void>> prepare_move(S3Request& request, ObjectName source, const pb::ObjectInfo& object) {
   ZS_CO_TRY(check_movable(object));
   ZS_CO_ASSIGN(const pb::ObjectAttributes attributes, decode_object_attributes(object));

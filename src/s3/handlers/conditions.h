@@ -27,9 +27,7 @@ Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const Ob
                                       const pb::ObjectInfo& object);
 bool matches_if_range(std::string_view validator, const ObjectName& name, const pb::ObjectInfo& object);
 
-// Whether the request is part of `aws s3 mv`, which reads an object and then deletes it without a condition.
-bool is_part_of_move(const S3Request& request);
-// Makes the move's deletion fail if `source` grows beyond `object`, which the request reads.
+// Makes the deletion of `aws s3 mv` fail if `source` grows beyond `object`, which the request reads.
 // Errors: those of check_movable(); kObjectChanged; kNoSpace.
 Task<Result<void>> prepare_move(S3Request& request, ObjectName source, const pb::ObjectInfo& object);
 

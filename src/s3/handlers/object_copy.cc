@@ -5,6 +5,7 @@
 #include "s3/limits.h"
 #include "s3/object_etag.h"
 #include "s3/timestamp.h"
+#include "s3/user_agent.h"
 
 namespace zonestore::s3_handlers {
 namespace {

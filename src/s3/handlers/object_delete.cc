@@ -8,6 +8,7 @@
 #include "s3/handlers/handlers.h"
 #include "s3/limits.h"
 #include "s3/timestamp.h"
+#include "s3/user_agent.h"
 #include "s3/xml.h"
 
 namespace zonestore::s3_handlers {

@@ -10,6 +10,7 @@
 #include "s3/limits.h"
 #include "s3/object_etag.h"
 #include "s3/timestamp.h"
+#include "s3/user_agent.h"
 
 namespace zonestore::s3_handlers {
 namespace {
@@ -88,9 +89,10 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
     return make_error(ErrorCode::kObjectChanged, "the object's parts changed during the request");
   }
   ReadConditions conditions = parse_read_conditions(request);
-  if (request.http.method == "GET" && selection.range && !is_part_of_move(request)) {
-    conditions.range_start_offset =
+  if (request.http.method == "GET" && selection.range) {
+    const uint64_t start_offset =
         resolve_range(*selection.range, object.size()).value_or(*selection.range).start_offset;
+    if (accepts_earlier_etag(request, start_offset)) conditions.range_start_offset = start_offset;
   }
   ZS_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, request.name, object));
   ZS_ASSIGN(const pb::ObjectAttributes& attributes, decode_valid_attributes(object));
@@ -113,6 +115,9 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
     const std::optional<ByteRange> range = resolve_range(*selection.range, object.size());
     if (!range) {
       request.common_headers.add_header("Content-Range", fmt::format("bytes */{}", object.size()));
+      // The AWS CRT starts every download with a range, and recognizes an empty object by ActualObjectSize.
+      request.error_elements = {{"RangeRequested", std::string(request.find_header("range").value_or(""))},
+                                {"ActualObjectSize", std::to_string(object.size())}};
       return make_error(S3Error::kInvalidRange, "the range is outside the object's {} bytes", object.size());
     }
     head.status = 206;
@@ -155,11 +160,10 @@ Task<Result<void>> stream_object(S3Request& request, ObjectReader& reader, Respo
   co_return {};
 }
 
-// The last range of `aws s3 cp` is open-ended, but the checksum that it verifies is that of its If-Match. Other clients
-// may follow a trip with such a range.
+// Returns the earlier size of the object at which the open-ended `range` ends for this client, if any.
 std::optional<uint64_t> find_download_size(const S3Request& request, const pb::ObjectInfo& object,
                                            const ByteRange& range) {
-  if (range.end_offset != ByteRange().end_offset || range.suffix_length != 0 || !request.is_from_aws_s3_command())
+  if (range.end_offset != ByteRange().end_offset || range.suffix_length != 0 || !expects_size_of_etag(request))
     return std::nullopt;
   const std::string_view client_etag = unquote_etag(request.find_header("if-match").value_or(""));
   for (const std::string& etag : list_owner_etags(request.name.bucket, request.name.key, client_etag)) {
