@@ -21,6 +21,7 @@ enum class Feature : uint8_t {
   kUnrecordedRevocations,
   kRehearsals,
   kLinkReports,
+  kCodedSegments,
 };
 
 constexpr uint32_t get_required_version(Feature feature) {
@@ -31,6 +32,7 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kUnrecordedRevocations:
     case Feature::kRehearsals:
     case Feature::kLinkReports:
+    case Feature::kCodedSegments:
       return 2;
   }
 }
