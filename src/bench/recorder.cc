@@ -20,6 +20,7 @@ void Recorder::record_request(std::string_view operation, const HistoryEvent& ev
     if (operation != kDuplicateAppend) (event.is_mutation() ? sample.written_bytes : sample.read_bytes) = event.length;
     if (operation == primary_operation_) {
       sample.merge_from({.count = 1, .latency_sum_us = latency_us, .max_latency_us = latency_us});
+      add_to_timeline({.scheduled_count = 1, .scheduled_max_latency_us = latency_us}, scheduled_us);
     }
   } else {
     sample.error_count = 1;
@@ -36,6 +37,10 @@ void Recorder::record_retry(const std::string& cause, TimePoint time) {
 void Recorder::record_violation(const Violation& violation) {
   ++statistics_.violation_count;
   statistics_.add_message(violation.check + ": " + violation.message);
+}
+
+void Recorder::record_issue_end(TimePoint time) {
+  statistics_.issue_duration_s = static_cast<double>(to_microseconds(time) - phase_start_us_) / 1e6;
 }
 
 void Recorder::add_to_timeline(const TimelineInterval& sample, int64_t time_us) {

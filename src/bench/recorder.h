@@ -38,6 +38,7 @@ class Recorder {
   void record_retry(const std::string& cause, TimePoint time);
   void record_violation(const Violation& violation);
   void record_unsent(uint64_t count) { statistics_.unsent_count += count; }
+  void record_issue_end(TimePoint time);
 
  private:
   void add_to_timeline(const TimelineInterval& sample, int64_t time_us);

@@ -8,11 +8,13 @@ namespace zonestore::bench {
 // NOLINTBEGIN: the library's macros expand to code in its own style.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OperationStatistics, bytes, latency_histogram, first_byte_histogram)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimelineInterval, count, latency_sum_us, max_latency_us, longest_wait_us,
-                                   written_bytes, read_bytes, retry_count, error_count)
+                                   written_bytes, read_bytes, retry_count, error_count, scheduled_count,
+                                   scheduled_max_latency_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerUsage, cpu_seconds, resident_bytes, drive_written_bytes, drive_read_bytes,
                                    gc_copy_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseStatistics, name, offered_rate, start_unix_s, duration_s, client_cpu_seconds,
-                                   unsent_count, violation_count, operations, retry_causes, messages, timeline, server)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseStatistics, name, offered_rate, start_unix_s, duration_s, issue_duration_s,
+                                   client_cpu_seconds, unsent_count, violation_count, operations, retry_causes,
+                                   messages, timeline, server)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, workload, primary_operation, p99_limit_ms, timeline_interval_s, options,
                                    phases)
 // NOLINTEND
@@ -47,6 +49,17 @@ Json describe_quantiles(const LatencyHistogram& histogram) {
   return {{"p50", get_ms(0.5)}, {"p99", get_ms(0.99)}, {"p999", get_ms(0.999)}, {"max", get_ms(1)}};
 }
 
+// Returns, for the end of each interval, the primary operations that had been scheduled and not yet answered.
+std::vector<uint64_t> list_backlog_counts(const PhaseStatistics& phase) {
+  std::vector<uint64_t> counts;
+  uint64_t count = 0;
+  for (const TimelineInterval& interval : phase.timeline) {
+    count += interval.scheduled_count - interval.count;
+    counts.push_back(count);
+  }
+  return counts;
+}
+
 Json summarize_phase(const Report& report, const PhaseStatistics& phase) {
   const TimelineInterval totals = phase.get_totals();
   const auto count = static_cast<double>(totals.count);
@@ -59,8 +72,8 @@ Json summarize_phase(const Report& report, const PhaseStatistics& phase) {
       {"rate", report.get_rate(phase)},
       {"latency_ms", describe_quantiles(get_primary_latency(report, phase))},
       {"meets_latency_limit", report.meets_latency_limit(phase)},
-      {"written_bytes_per_second", static_cast<double>(totals.written_bytes) / phase.duration_s},
-      {"read_bytes_per_second", static_cast<double>(totals.read_bytes) / phase.duration_s},
+      {"written_bytes_per_second", static_cast<double>(totals.written_bytes) / phase.issue_duration_s},
+      {"read_bytes_per_second", static_cast<double>(totals.read_bytes) / phase.issue_duration_s},
       {"longest_wait_ms", to_milliseconds(totals.longest_wait_us)},
       {"retry_count", totals.retry_count},
       {"error_count", totals.error_count},
@@ -79,13 +92,17 @@ Json summarize_phase(const Report& report, const PhaseStatistics& phase) {
 Json describe_phase(const Report& report, const PhaseStatistics& phase) {
   Json json = phase;
   json.update(summarize_phase(report, phase));
+  const std::vector<uint64_t> backlog_counts = list_backlog_counts(phase);
+  for (size_t index = 0; index < backlog_counts.size(); ++index) {
+    json["timeline"][index]["backlog_count"] = backlog_counts[index];
+  }
   for (const auto& [name, operation] : phase.operations) {
     const uint64_t count = operation.latency_histogram.get_count();
     const bool has_first_byte = operation.first_byte_histogram.get_count() > 0;
     json["operations"][name].update(
         {{"count", count},
-         {"rate", static_cast<double>(count) / phase.duration_s},
-         {"bytes_per_second", static_cast<double>(operation.bytes) / phase.duration_s},
+         {"rate", static_cast<double>(count) / phase.issue_duration_s},
+         {"bytes_per_second", static_cast<double>(operation.bytes) / phase.issue_duration_s},
          {"latency_ms", describe_quantiles(operation.latency_histogram)},
          {"first_byte_ms", has_first_byte ? describe_quantiles(operation.first_byte_histogram) : Json()}});
   }
@@ -139,12 +156,12 @@ bool Report::is_passed() const {
 }
 
 double Report::get_rate(const PhaseStatistics& phase) const {
-  return static_cast<double>(get_primary_latency(*this, phase).get_count()) / phase.duration_s;
+  return static_cast<double>(get_primary_latency(*this, phase).get_count()) / phase.issue_duration_s;
 }
 
 bool Report::meets_latency_limit(const PhaseStatistics& phase) const {
   return phase.offered_rate > 0 && phase.get_totals().error_count == 0 &&
-         static_cast<double>(phase.unsent_count) <= kMaxUnsentShare * phase.offered_rate * phase.duration_s &&
+         static_cast<double>(phase.unsent_count) <= kMaxUnsentShare * phase.offered_rate * phase.issue_duration_s &&
          to_milliseconds(get_primary_latency(*this, phase).get_quantile_us(0.99)) <= p99_limit_ms;
 }
 

@@ -25,6 +25,10 @@ struct RunOptions {
 
   double duration_s = 30;
   std::vector<double> rates{0};  // One measure phase each. 0 is a closed loop.
+  // Sends every arrival of an open loop, however late, and lets consecutive open loops follow one schedule. It is off
+  // because an overloaded phase then has no time limit and delays the next ones. Turn it on to measure recovery from an
+  // outage or overload (journal/load-generator.md).
+  bool keeps_backlog = false;
   uint64_t search_step_count = 0;
   double p99_limit_ms = 25;
   double burst_delete_share = 0;

@@ -13,10 +13,13 @@ void TimelineInterval::merge_from(const TimelineInterval& other) {
   read_bytes += other.read_bytes;
   retry_count += other.retry_count;
   error_count += other.error_count;
+  scheduled_count += other.scheduled_count;
+  scheduled_max_latency_us = std::max(scheduled_max_latency_us, other.scheduled_max_latency_us);
 }
 
 void PhaseStatistics::merge_from(const PhaseStatistics& other) {
   duration_s = std::max(duration_s, other.duration_s);
+  issue_duration_s = std::max(issue_duration_s, other.issue_duration_s);
   client_cpu_seconds += other.client_cpu_seconds;
   unsent_count += other.unsent_count;
   violation_count += other.violation_count;

@@ -15,7 +15,7 @@ struct OperationStatistics {
   LatencyHistogram first_byte_histogram;
 };
 
-// The requests that ended in one interval.
+// The requests that ended in one interval, except for the last two fields.
 struct TimelineInterval {
   void merge_from(const TimelineInterval& other);
 
@@ -27,6 +27,8 @@ struct TimelineInterval {
   uint64_t read_bytes = 0;
   uint64_t retry_count = 0;
   uint64_t error_count = 0;
+  uint64_t scheduled_count = 0;  // The answered primary operations that were scheduled in the interval.
+  uint64_t scheduled_max_latency_us = 0;
 };
 
 using NamedValues = std::map<std::string, double>;
@@ -49,7 +51,8 @@ struct PhaseStatistics {
   std::string name;
   double offered_rate = 0;  // 0 for a closed loop.
   double start_unix_s = 0;
-  double duration_s = 0;
+  double duration_s = 0;        // Until the last response.
+  double issue_duration_s = 0;  // The time during which operations were issued, to which all rates refer.
   double client_cpu_seconds = 0;
   uint64_t unsent_count = 0;  // Scheduled operations that the open loop had not started at the end.
   uint64_t violation_count = 0;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "bench/client/verifying_client.h"
@@ -23,7 +24,9 @@ struct Partition {
 struct Schedule {
   double rate = 0;  // Poisson arrivals per second, or 0 for a closed loop.
   uint64_t concurrency = 1;
+  std::optional<TimePoint> start_time;  // Of the arrivals; by default now. An earlier time begins with a backlog.
   TimePoint end_time = TimePoint::max();
+  bool keeps_backlog = false;  // Whether arrivals that still wait at the end time are started, or counted as unsent.
 };
 
 // What a workload uses of its thread.

@@ -57,8 +57,8 @@ class OptionGroup {
         ->group(title_);
   }
 
-  void add_flag(const std::string& name, bool& value, const std::string& help) {
-    command_.add_flag(name, value, help)->group(title_);
+  CLI::Option* add_flag(const std::string& name, bool& value, const std::string& help) {
+    return command_.add_flag(name, value, help)->group(title_);
   }
 
  private:
@@ -93,6 +93,8 @@ void add_run_options(CLI::App& command, RunOptions& run) {
       ->check(CLI::Range(0.0, 1e9).description(""));
   group.add_number("--search-steps", run.search_step_count,
                    "Phases that search for the highest rate within --p99-limit-ms");
+  group.add_flag("--keep-backlog", run.keeps_backlog, "Send an open loop's late operations after its end, too")
+      ->excludes("--search-steps");
   group.add_number("--p99-limit-ms", run.p99_limit_ms, "Latency limit of the search and the summary");
   group.add_number("--connections", run.closed_loop_concurrency, "Operations in flight in a closed loop", 1);
   group.add_number("--max-connections", run.open_loop_concurrency, "Limit on operations in flight in an open loop", 1);

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 import signal
 import subprocess
@@ -10,6 +11,7 @@ from collections.abc import Iterator
 from support.cluster import Cluster, JsonObject
 from support.process import BINARY, run_command, wait_until
 
+GENERATOR = os.environ.get("ZONESTORE_GENERATOR", str(BINARY))
 PROGRESS_LINE = re.compile(r"^measure .* (\d+) append/s .* retries (\d+) ", re.MULTILINE)
 PROGRESS_INTERVAL_S = 0.25
 
@@ -20,7 +22,7 @@ class FleetLoad:
         self.history_path = cluster.directory / "history.log"
         self.report_path = cluster.directory / "report.json"
         self.report: JsonObject = {}
-        command = [str(BINARY), "bench", "fleet", f"--dir={cluster.directory}", "--duration=86400", *arguments]
+        command = [GENERATOR, "bench", "fleet", f"--dir={cluster.directory}", "--duration=86400", *arguments]
         command += [f"--history={self.history_path}", f"--output={self.report_path}", "--request-timeout=120"]
         with self.log_path.open("w") as log:
             self.process = subprocess.Popen(
@@ -48,7 +50,7 @@ class FleetLoad:
         self.process.send_signal(signal.SIGINT)
         assert self.process.wait(timeout=300) == 0, self.log_path.read_text()[-8000:]
         self.report = json.loads(self.report_path.read_text())
-        run_command(BINARY, "bench", "check", self.history_path, f"--max-wait={max_wait_s}")
+        run_command(GENERATOR, "bench", "check", self.history_path, f"--max-wait={max_wait_s}")
 
 
 @contextlib.contextmanager

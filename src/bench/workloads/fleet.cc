@@ -119,6 +119,9 @@ class FleetWorkload final : public Workload {
                                        .connection = vehicle.connection.http ? &vehicle.connection : nullptr,
                                        .signer = vehicle.signer.get()});
       scheduled_time = context_.runtime.get_time();
+      // Deletes keep pace with a backlog. If they waited for its end, or for a slot behind the reads of other backlogs,
+      // 1,000 vehicles with 100 chunks each would exceed the live bytes by 6.5 GB.
+      while (chunk_count > 1 && has_excess_bytes()) secondary_tasks_.spawn(expire_next_object());
     }
     if (!options_.has_vehicle_connections) vehicle.connection = {};
     vehicle.is_busy = false;
@@ -171,7 +174,7 @@ class FleetWorkload final : public Workload {
       add_trip_reads(vehicles_[vehicle_index].trip, requests);
       add_small_reads(vehicles_[vehicle_index].trip, requests);
     }
-    while (live_bytes_ > live_limit_bytes_ && !retained_.empty()) requests.push_back(expire_next_object());
+    while (has_excess_bytes()) requests.push_back(expire_next_object());
     for (Task<>& request : requests) {
       secondary_tasks_.spawn(run_with_permit(std::move(request), co_await secondary_slots_->acquire()));
     }
@@ -258,6 +261,8 @@ class FleetWorkload final : public Workload {
     written_bytes_ += bytes;
     live_bytes_ += bytes;
   }
+
+  bool has_excess_bytes() const { return live_bytes_ > live_limit_bytes_ && !retained_.empty(); }
 
   ObjectPointer take_expired_object() {
     ObjectPointer object = retained_.take_next_object();

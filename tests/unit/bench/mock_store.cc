@@ -2,9 +2,12 @@
 
 #include <absl/strings/str_replace.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace zonestore::bench {
 
-MockStore::MockStore(Defect defect) : defect_(defect) {
+MockStore::MockStore(Defect defect, DelayFunction get_delay) : defect_(defect), get_delay_(std::move(get_delay)) {
   std::future<std::string> address = bound_address_.get_future();
   thread_ = std::jthread([this] {
     EventLoop loop;
@@ -16,21 +19,13 @@ MockStore::MockStore(Defect defect) : defect_(defect) {
   address_ = address.get();
 }
 
-uint64_t MockStore::get_stored_bytes() {
-  std::packaged_task task([this] {
-    uint64_t bytes = 0;
-    for (const auto& [key, object] : objects_) bytes += object.size();
-    return bytes;
-  });
-  std::future<uint64_t> bytes = task.get_future();
-  loop_->post(std::move(task));
-  return bytes.get();
-}
-
 Task<> MockStore::handle_request(HttpExchange* exchange) {
   const auto body = co_await exchange->read_full_body(SIZE_MAX);
   if (!body) co_return;
+  const Duration delay = get_delay_ ? get_delay_(exchange->get_request()) : Duration::zero();
+  if (delay > Duration::zero()) co_await loop_->sleep_for(delay);
   Reply reply = execute_request(exchange->get_request(), body->to_string());
+  max_stored_bytes_ = std::max<uint64_t>(max_stored_bytes_, stored_bytes_);
   const uint64_t fault = defect_ == Defect::kTransientErrors ? ++request_count_ % 50 : 0;
   if (peer_addresses_.emplace(exchange->get_peer_address()).second) ++connection_count_;
   if (fault == 10 || (defect_ == Defect::kRefusesRequests && ++request_count_ % 5 == 0)) reply = {.status = 503};
@@ -51,11 +46,13 @@ MockStore::Reply MockStore::execute_request(const HttpHead& head, const std::str
     return append_object(key, std::stoull(std::string(*offset)), body);
   }
   if (head.method == "PUT") {
-    if (defect_ != Defect::kLosesPut) objects_[key] = body;
+    if (defect_ != Defect::kLosesPut) stored_bytes_ += body.size() - std::exchange(objects_[key], body).size();
     return {};
   }
   if (head.method == "DELETE") {
-    if (defect_ != Defect::kIgnoresDelete) objects_.erase(key);
+    if (defect_ != Defect::kIgnoresDelete && objects_.contains(key)) {
+      stored_bytes_ -= objects_.extract(key).mapped().size();
+    }
     return {.status = 204};
   }
   return objects_.contains(key) ? read_object(objects_[key], head.find_header("range")) : Reply{.status = 404};
@@ -63,7 +60,10 @@ MockStore::Reply MockStore::execute_request(const HttpHead& head, const std::str
 
 MockStore::Reply MockStore::append_object(const std::string& key, uint64_t offset, const std::string& body) {
   std::string& object = objects_[key];
-  if (offset == object.size()) object += body;
+  if (offset == object.size()) {
+    object += body;
+    stored_bytes_ += body.size();
+  }
   if (offset > object.size() || object.compare(offset, body.size(), body) != 0) return {.status = 400};
   return {.headers = HttpHeaders().add_header("x-amz-object-size", offset + body.size())};
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <future>
 #include <map>
 #include <set>
@@ -24,11 +25,15 @@ enum class Defect : uint8_t {
 // An in-memory S3 endpoint on its own thread, which implements the requests of the load generator.
 class MockStore {
  public:
-  explicit MockStore(Defect defect);
+  // Returns the time for which a request waits before it executes.
+  using DelayFunction = std::function<Duration(const HttpHead&)>;
+
+  MockStore(Defect defect, DelayFunction get_delay);
   ~MockStore() { loop_->stop(); }
 
   const std::string& get_address() const { return address_; }
-  uint64_t get_stored_bytes();
+  uint64_t get_stored_bytes() const { return stored_bytes_; }
+  uint64_t get_max_stored_bytes() const { return max_stored_bytes_; }
   size_t get_connection_count() const { return connection_count_; }
 
  private:
@@ -45,7 +50,10 @@ class MockStore {
   Reply list_objects(const std::string& prefix) const;
 
   const Defect defect_;
+  const DelayFunction get_delay_;
   std::map<std::string, std::string> objects_;
+  std::atomic<uint64_t> stored_bytes_ = 0;
+  std::atomic<uint64_t> max_stored_bytes_ = 0;
   uint64_t request_count_ = 0;
   std::set<std::string> peer_addresses_;
   std::atomic<size_t> connection_count_ = 0;

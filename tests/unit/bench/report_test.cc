@@ -12,8 +12,9 @@ namespace {
 PhaseStatistics make_phase(uint64_t rate, uint64_t latency_us) {
   PhaseStatistics phase{.name = "measure",
                         .offered_rate = static_cast<double>(rate),
-                        .duration_s = 1,
-                        .timeline = {{.count = rate, .written_bytes = 10 * rate}}};
+                        .duration_s = 1.3,
+                        .issue_duration_s = 1,
+                        .timeline = {{.count = rate, .written_bytes = 10 * rate, .scheduled_count = rate}}};
   phase.operations["append"].latency_histogram.add_sample(latency_us, rate);
   return phase;
 }
@@ -58,6 +59,15 @@ TEST(ReportTest, SummarizesHighestSustainedRateWithinLatencyLimit) {
       make_report({make_phase(100, 1), make_phase(200, 25'000), make_phase(300, 26'000), make_phase(400, 1)});
   report.phases.back().unsent_count = 40;
   EXPECT_EQ(get_summary(report)["rate"], 200);
+}
+
+TEST(ReportTest, DerivesBacklogFromScheduledAndAnsweredCounts) {
+  PhaseStatistics phase = make_phase(1, 1);
+  phase.timeline = {{.count = 1, .scheduled_count = 5}, {.scheduled_count = 5}, {.count = 11, .scheduled_count = 2}};
+  const auto timeline = nlohmann::json::parse(format_json_report(make_report({phase})))["phases"][0]["timeline"];
+  EXPECT_EQ(timeline[0]["backlog_count"], 4);
+  EXPECT_EQ(timeline[1]["backlog_count"], 9);
+  EXPECT_EQ(timeline[2]["backlog_count"], 0);
 }
 
 TEST(ReportTest, FailsOnErrorOrViolation) {

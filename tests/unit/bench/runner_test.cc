@@ -22,12 +22,18 @@ std::string get_messages(const Report& report) {
   return messages;
 }
 
+MockStore::DelayFunction make_first_object_delay(Duration delay) {
+  return [delay](const HttpHead& head) mutable {
+    return head.target.contains("object-") ? std::exchange(delay, {}) : Duration::zero();
+  };
+}
+
 class RunnerTest : public testing::Test {
  protected:
   ~RunnerTest() override { std::filesystem::remove(options_.history_path); }
 
   Report run_workload(const WorkloadDefinition& workload, Defect defect = Defect::kNone) {
-    store_ = std::make_unique<MockStore>(defect);
+    store_ = std::make_unique<MockStore>(defect, get_delay_);
     options_.client.endpoints = {{.address = store_->get_address()}};
     options_.client.attempt_timeout_s = defect == Defect::kTransientErrors ? 0.02 : 60;
     return run_benchmark(workload, options_).value();
@@ -45,6 +51,7 @@ class RunnerTest : public testing::Test {
     return text;
   }
 
+  MockStore::DelayFunction get_delay_;
   std::unique_ptr<MockStore> store_;
   FleetOptions fleet_{.live_bytes = kLiveBytes,
                       .chunk_bytes = 200,
@@ -107,6 +114,49 @@ TEST_F(RunnerTest, OpenLoopCountsOperationsThatItCouldNotSend) {
   const Report report = run_fleet();
   EXPECT_NEAR(report.phases.at(2).unsent_count, 1e7, 1e6);
   EXPECT_FALSE(report.meets_latency_limit(report.phases.at(2)));
+}
+
+TEST_F(RunnerTest, RateExcludesTheWaitForTheLastRequest) {
+  get_delay_ = make_first_object_delay(1s);
+  options_.duration_s = 0.3;
+  options_.rates = {300};
+  const Report report = run_workload(define_small_object_workload("put", Method::kPut, {}));
+  const PhaseStatistics& phase = report.phases.at(1);
+  EXPECT_GE(phase.duration_s, 1);
+  EXPECT_GT(report.get_rate(phase), static_cast<double>(phase.get_totals().count) / 0.6);
+}
+
+TEST_F(RunnerTest, RateOfOneStreamIncludesItsLastRequest) {
+  get_delay_ = [](const HttpHead& head) -> Duration { return head.target.contains("object-") ? 250ms : 0ms; };
+  options_.duration_s = 0.3;
+  options_.closed_loop_concurrency = 1;
+  const Report report = run_workload(define_small_object_workload("put", Method::kPut, {}));
+  EXPECT_LE(report.get_rate(report.phases.at(1)), 4);
+}
+
+// The only connection waits for 1 s, so the outage covers both phases.
+TEST_F(RunnerTest, KeptBacklogIncludesEveryArrivalOfAnOutage) {
+  get_delay_ = make_first_object_delay(1s);
+  options_.thread_count = options_.open_loop_concurrency = 1;
+  options_.duration_s = 0.2;
+  options_.rates = {1000, 1000};
+  options_.keeps_backlog = true;
+  const Report report = run_workload(define_small_object_workload("put", Method::kPut, {}));
+  for (const PhaseStatistics& phase : {report.phases.at(1), report.phases.at(2)}) {
+    EXPECT_EQ(phase.unsent_count, 0);
+    EXPECT_NEAR(phase.get_totals().count, 200, 50);
+    EXPECT_EQ(phase.timeline.front().scheduled_count, phase.get_totals().count);
+    EXPECT_GE(phase.operations.at("put").latency_histogram.get_quantile_us(0.01), 600'000);
+  }
+}
+
+TEST_F(RunnerTest, LargeBacklogsKeepLiveBytes) {
+  fleet_.open_trip_count = 100;
+  fleet_.backlog_share = 0.5;
+  fleet_.backlog_group_size = 25;
+  fleet_.backlog_chunk_count = 20;
+  EXPECT_EQ(get_messages(run_fleet()), "");
+  EXPECT_LE(store_->get_max_stored_bytes(), 1.1 * kLiveBytes);
 }
 
 TEST_F(RunnerTest, BurstDeletesShareOfLiveBytes) {
