@@ -13,12 +13,22 @@ from pathlib import Path
 
 from support.process import REPOSITORY_ROOT
 
-from suite import fleet_rows, latency_rows, overload_rows, peer_rows, request_rows
+from suite import (
+    backlog_rows,
+    fleet_rows,
+    large_body_rows,
+    latency_rows,
+    link_rows,
+    overload_rows,
+    peer_rows,
+    request_rows,
+)
 from suite.results import (
     PEERS,
     Figure,
     Results,
     RowResult,
+    format_headlines,
     format_markdown,
     format_summary,
     load_results,
@@ -40,22 +50,38 @@ PEAK_RATE_ROWS: dict[str, Row] = {
     "lone-reader": overload_rows.measure_lone_reader,
     "ascending-keys": overload_rows.measure_ascending_keys,
     "gateway-outage": overload_rows.measure_gateway_outage,
+    "outage-backlog": backlog_rows.measure_outage_backlog,
     "lost-targets": overload_rows.measure_lost_targets,
     "failover": latency_rows.measure_failover,
 }
 ZONESTORE_ROWS: dict[str, Row] = {
-    "main": partial(fleet_rows.measure_peak, shape={}, options={}, series_name="latency-by-load"),
+    "main": partial(
+        fleet_rows.measure_peak,
+        shape={},
+        options={},
+        rates_per_core=fleet_rows.CPU_RATES_PER_CORE + fleet_rows.LOW_RATES_PER_CORE,
+        series_name="latency-by-load",
+    ),
+    "owner-routing": partial(
+        fleet_rows.measure_peak, shape={}, options={"routing": "owner"}, rates_per_core=fleet_rows.CPU_RATES_PER_CORE
+    ),
+    "link-limited": partial(link_rows.measure_link_limited, routing="random"),
+    "link-limited-owner": partial(link_rows.measure_link_limited, routing="owner"),
+    "default-cluster": partial(fleet_rows.measure_default_settings, shape={}),
     "production": partial(
         fleet_rows.measure_peak,
         shape={"tls": True, "block_size": 4096},
         options={"vehicle_connections": True, "vehicle_credentials": True},
     ),
     "wide": fleet_rows.measure_wide_cluster,
+    "wide-default-zones": fleet_rows.measure_wide_default_zones,
     "file-peak": fleet_rows.measure_file_peak,
     "lone-client": fleet_rows.measure_lone_client,
     "appends": fleet_rows.measure_appends,
     **PEAK_RATE_ROWS,
     "trip-read": request_rows.measure_trip_reads,
+    "multipart": large_body_rows.measure_multipart_upload,
+    "copy": large_body_rows.measure_copy,
     "objects": partial(request_rows.measure_objects, workloads=("put", "get", "head", "delete")),
     "list": partial(request_rows.measure_objects, workloads=("list",)),
     "file-drives": fleet_rows.measure_file_drives,
@@ -69,6 +95,8 @@ ZONESTORE_ROWS: dict[str, Row] = {
 ROWS: dict[str, Row] = {
     **ZONESTORE_ROWS,
     "closed-loop": partial(fleet_rows.measure_closed_loop, shape={}, options={}),  # One phase of the row main.
+    "cpu": partial(fleet_rows.measure_cpu, routing="random"),  # The start of the row main.
+    "cpu-owner": partial(fleet_rows.measure_cpu, routing="owner"),  # The start of the row owner-routing.
     **{name: partial(peer_rows.measure_peer, name=name) for name in PEERS},
 }
 GROUPS = {"zonestore": list(ZONESTORE_ROWS), "peers": list(PEERS), "all": [*ZONESTORE_ROWS, *PEERS]}
@@ -137,6 +165,7 @@ def create_testbed(arguments: argparse.Namespace, row_name: str, peak_rate: floa
     return Testbed(
         client_cores=arguments.cores[core_count:],
         shape=shape | dict(arguments.cluster),
+        cluster_options=dict(arguments.cluster),
         fleet_options=dict(arguments.fleet),
         duration_s=arguments.duration,
         timeout_s=arguments.timeout,
@@ -187,6 +216,8 @@ def main() -> int:
         measure_rows(arguments, results, results_path)
     names = [name for name in arguments.rows if name in results]
     print((format_markdown if arguments.markdown else format_summary)(names, results))
+    if not arguments.markdown:
+        print(format_headlines(names, results))
     return int(any(results[name].error for name in names))
 
 

@@ -1,8 +1,10 @@
 """Rows that measure the throughput and cost of the fleet workload."""
 
+import dataclasses
 import json
 import os
 import tempfile
+from collections.abc import Iterable
 from operator import itemgetter
 
 from support.cluster import JsonObject, format_flags
@@ -17,6 +19,7 @@ QUANTILE_COLUMNS = ("p50", "p99", "p99.9")
 SEARCH_STEP_COUNT = 5
 SATURATING_CONNECTION_COUNT = 256
 LOW_RATES_PER_CORE = (125, 350)  # The left part of the latency curve, which the search does not visit.
+CPU_RATES_PER_CORE = (625, 625)  # 10,000/s on 16 cores. In the first phase GC recovers from the saturating warm-up.
 SEQUENTIAL_FIO_JOBS: dict[str, JsonObject] = {
     f"{size} at depth {depth}": {"bs": size, "iodepth": depth}
     for size, depth in (("128k", 16), ("128k", 256), ("1m", 4), ("1m", 32), ("1m", 128))
@@ -38,21 +41,51 @@ def describe_cpu(name: str, phase: JsonObject, maximum: float | None = None) -> 
     return Figure(name, get_cpu_us(phase), CPU_US, maximum, detail=detail)
 
 
-def measure_peak(testbed: Testbed, shape: JsonObject, options: JsonObject, series_name: str = "") -> list[Figure]:
-    """Searches for the main job's peak rate, with changes to the cluster's `shape` and the generator's `options`."""
-    rates = testbed.fixed_rates or [*(rate * len(os.sched_getaffinity(0)) for rate in LOW_RATES_PER_CORE), 0]
-    options = {"connections": testbed.scale_count(SATURATING_CONNECTION_COUNT) + 64} | options
+def scale_rates(rates_per_core: Iterable[float]) -> list[float]:
+    return [rate * len(os.sched_getaffinity(0)) for rate in rates_per_core]
+
+
+def describe_fixed_rates(rates: list[float], phases: list[JsonObject]) -> list[Figure]:
+    """If a rate repeats, its last phase counts."""
+    return [
+        describe_cpu(f"append at {rate:,.0f}/s" if rate else "append, closed loop", phase)
+        for rate, phase in dict(zip(rates, phases, strict=False)).items()
+    ]
+
+
+def measure_cpu(testbed: Testbed, routing: str) -> list[Figure]:
+    rates = scale_rates(CPU_RATES_PER_CORE)
+    report = testbed.run_fleet_on_new_cluster(
+        rate=join_values(rates), routing=routing, connections=get_saturating_connection_count(testbed)
+    )
+    return describe_fixed_rates(rates, list_phases(report))
+
+
+def get_saturating_connection_count(testbed: Testbed) -> int:
+    return testbed.scale_count(SATURATING_CONNECTION_COUNT) + 64
+
+
+def measure_peak(
+    testbed: Testbed,
+    shape: JsonObject,
+    options: JsonObject,
+    rates_per_core: Iterable[float] = (),
+    series_name: str = "",
+) -> list[Figure]:
+    """Searches for the main job's peak rate, with changes to the cluster's `shape` and the generator's `options`.
+
+    The open loops of `rates_per_core` and a closed loop come first.
+    """
+    rates = testbed.fixed_rates or [*scale_rates(rates_per_core), 0]
+    options = {"connections": get_saturating_connection_count(testbed)} | options
     options |= {"rate": join_values(rates), "search_steps": 0 if testbed.fixed_rates else SEARCH_STEP_COUNT}
     with testbed.run_cluster(**shape) as cluster:
         report = testbed.run_load(cluster, "fleet", **options)
     phases = list_phases(report)
-    figures = [
-        describe_cpu(f"append at {rate:,.0f}/s" if rate else "append, closed loop", phase)
-        for rate, phase in zip(rates, phases, strict=False)
-    ]
+    figures = describe_fixed_rates(rates, phases)
     if testbed.fixed_rates:
         return figures
-    open_loops = [phase for phase in phases if phase["offered_rate"]]
+    open_loops = {phase["offered_rate"]: phase for phase in phases if phase["offered_rate"]}.values()
     points = sorted([phase["rate"], *(phase["latency_ms"][name] for name in QUANTILES)] for phase in open_loops)
     if series_name:
         testbed.write_series(series_name, ["appends_per_second", *QUANTILE_COLUMNS], points)
@@ -67,10 +100,35 @@ def measure_peak(testbed: Testbed, shape: JsonObject, options: JsonObject, serie
     ]
 
 
-def measure_wide_cluster(testbed: Testbed) -> list[Figure]:
+def get_wide_shape(testbed: Testbed) -> JsonObject:
     """Has four times the gateways and eight times the targets, with the same cores and capacity."""
     shape = {"gateways": 4 * testbed.shape["gateways"], "threads": 1, "targets": 8 * testbed.shape["targets"]}
-    return measure_peak(testbed, shape | {"drives": 1, "drive_size": testbed.capacity_bytes // shape["targets"]}, {})
+    return shape | {"drives": 1, "drive_size": testbed.capacity_bytes // shape["targets"]}
+
+
+def measure_wide_cluster(testbed: Testbed) -> list[Figure]:
+    return measure_peak(testbed, get_wide_shape(testbed), {})
+
+
+def describe_closed_loop(report: JsonObject) -> list[Figure]:
+    [phase] = list_phases(report)
+    return [
+        Figure("appends, closed loop", phase["rate"], "/s"),
+        Figure("write amplification", phase["write_amplification"]),
+        describe_cpu("append", phase),
+    ]
+
+
+def measure_default_settings(testbed: Testbed, shape: JsonObject) -> list[Figure]:
+    """`cluster up` chooses everything that neither `shape` nor the user specifies."""
+    options = {"connections": SATURATING_CONNECTION_COUNT, "attempt_timeout": 3, "duration": 2 * testbed.duration_s}
+    with dataclasses.replace(testbed, shape=shape | testbed.cluster_options).run_cluster() as cluster:
+        report = testbed.run_load(cluster, "fleet", capacity=cluster.get_status()["capacity_bytes"], **options)
+    return describe_closed_loop(report)
+
+
+def measure_wide_default_zones(testbed: Testbed) -> list[Figure]:
+    return measure_default_settings(testbed, get_wide_shape(testbed) | {"backend": testbed.shape["backend"]})
 
 
 def measure_file_peak(testbed: Testbed) -> list[Figure]:

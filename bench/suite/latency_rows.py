@@ -11,14 +11,13 @@ from support.process import wait_until
 
 from suite.fleet_rows import QUANTILE_COLUMNS, QUANTILES
 from suite.results import Figure
-from suite.testbed import Testbed, join_values, list_phases
+from suite.testbed import TIMELINE_INTERVAL_S, Testbed, join_values, list_phases
 
 LOAD_SHARE = 0.7
 LOW_FILL = 0.3
 HIGH_FILL = 0.85
 MAX_WRITE_AMPLIFICATION = {"expiry": 1.3, "mixed": 3.0}
 OVERLOAD_CONNECTION_COUNT = 8192
-TIMELINE_INTERVAL_S = 0.1
 TAIL_PHASE_COUNT = 5
 OPEN_TRIP_COUNT = 1024
 OPEN_SHARE = 1 / 6  # Of the live bytes at HIGH_FILL.

@@ -134,7 +134,7 @@ def measure_gateway_outage(testbed: Testbed) -> list[Figure]:
         load.process.send_signal(signal.SIGINT)
         phases = list_phases(load.wait_for_report())
     outage = select_phases(phases, end_unix_s - OUTAGE_S, end_unix_s)
-    goodput = statistics.fmean([phase["rate"] for phase in outage], [phase["duration_s"] for phase in outage])
+    goodput = statistics.fmean([phase["rate"] for phase in outage], [phase["issue_duration_s"] for phase in outage])
     slow_phases = [phase for phase in select_phases(phases, 0, stop_unix_s) if phase["rate"] < 0.9 * rate]
     slow_end_unix_s = max([end_unix_s, *(phase["start_unix_s"] + phase["duration_s"] for phase in slow_phases)])
     detail = f"{goodput:,.0f} / {capacity:,.0f}/s, {rate:,.0f}/s offered"

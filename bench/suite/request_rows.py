@@ -38,7 +38,9 @@ def list_object_workloads(object_count: int, listed_count: int) -> Iterator[tupl
 
 
 def describe_rate(name: str, phase: JsonObject, cpu_seconds: float) -> Figure:
-    return Figure(name, phase["rate"] * phase["duration_s"] / cpu_seconds, PER_CORE, detail=f"{phase['rate']:,.0f}/s")
+    return Figure(
+        name, phase["rate"] * phase["issue_duration_s"] / cpu_seconds, PER_CORE, detail=f"{phase['rate']:,.0f}/s"
+    )
 
 
 def measure_objects(testbed: Testbed, workloads: tuple[str, ...]) -> list[Figure]:

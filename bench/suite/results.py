@@ -105,6 +105,13 @@ def format_summary(names: list[str], results: Results) -> str:
     return "\n".join(lines)
 
 
+def format_headlines(names: list[str], results: Results) -> str:
+    """Returns each row's first figure as a line for scripts. A failed row has none."""
+    return "\n".join(
+        f"result {name} {figure.value:.2f} {figure.unit}" for name in names for figure in results[name].figures[:1]
+    )
+
+
 def format_markdown(names: list[str], results: Results) -> str:
     lines = ["| Row | Figure | Measured | Target |", "| --- | --- | --- | --- |"]
     for name in names:

@@ -16,6 +16,7 @@ from support.ports import reserve_port_block
 from support.process import REPOSITORY_ROOT, wait_until
 
 PORT_COUNT = 600  # Enough for the nodes of the row `wide`.
+TIMELINE_INTERVAL_S = 0.1
 # ZONESTORE_BINARY selects only the servers, so that two versions receive the same load.
 GENERATOR = os.environ.get("ZONESTORE_GENERATOR", REPOSITORY_ROOT / "build/release/bin/zonestore")
 
@@ -63,6 +64,7 @@ class Testbed:
 
     client_cores: list[int]
     shape: JsonObject
+    cluster_options: JsonObject  # The part of `shape` that the user gave.
     fleet_options: JsonObject
     duration_s: float
     timeout_s: float
@@ -81,17 +83,23 @@ class Testbed:
         return round(count * min(self.scale, 1))
 
     @contextlib.contextmanager
-    def run_cluster(self, **overrides: object) -> Iterator[Cluster]:
+    def create_cluster_directory(self) -> Iterator[Path]:
+        """Keeps only the logs afterwards."""
         with tempfile.TemporaryDirectory(prefix="zonestore-compare-") as directory:
             try:
-                with (
-                    reserve_port_block(PORT_COUNT) as port,
-                    run_cluster_at_port(Path(directory), port, **(self.shape | overrides)) as cluster,
-                ):
-                    yield cluster
+                yield Path(directory)
             finally:
                 for logs in Path(directory).glob("logs"):
                     shutil.copytree(logs, self.allocate_path("cluster"))
+
+    @contextlib.contextmanager
+    def run_cluster(self, **overrides: object) -> Iterator[Cluster]:
+        with (
+            self.create_cluster_directory() as directory,
+            reserve_port_block(PORT_COUNT) as port,
+            run_cluster_at_port(directory, port, **(self.shape | overrides)) as cluster,
+        ):
+            yield cluster
 
     def allocate_path(self, name: str) -> Path:
         return self.output_directory / f"{len(list(self.output_directory.iterdir())):02}-{name}"
@@ -139,6 +147,11 @@ def join_values(values: Iterable[float]) -> str:
 
 def list_phases(report: JsonObject, name: str = "measure") -> list[JsonObject]:
     return [phase for phase in report["phases"] if phase["name"] == name]
+
+
+def get_timeline_index(phase: JsonObject, unix_s: float) -> int:
+    """Requires a timeline with intervals of TIMELINE_INTERVAL_S."""
+    return int((unix_s - phase["start_unix_s"]) / TIMELINE_INTERVAL_S)
 
 
 def get_cpu_us(phase: JsonObject) -> float:
