@@ -43,7 +43,7 @@ Task<Result<WriteResponse>> ObjectWriter::write_object(this ObjectWriter self) {
   if (can_continue()) {
     self.is_body_finished_ = true;
     add_chunk_checksums(write);
-    if (write.is_append) self.set_transfer_time(write);
+    if (write.multipart_id == 0) self.set_transfer_time(write);
     if (write.continues_body()) {
       response = co_await self.send_piece(write);
     } else if (Result<void> status = co_await self.client_.try_send_write(self.key_, write, *response)) {
@@ -241,8 +241,8 @@ std::unexpected<Error> ObjectWriter::make_offset_error(ErrorCode code, const Obj
   return error;
 }
 
-void ObjectWriter::set_transfer_time(WriteRequest& append) const {
-  append.transfer_ms = static_cast<uint32_t>((services_.runtime.get_time() - start_time_) / 1ms);
+void ObjectWriter::set_transfer_time(WriteRequest& write) const {
+  write.transfer_ms = static_cast<uint32_t>((services_.runtime.get_time() - start_time_) / 1ms);
 }
 
 Task<Result<BufferChain>> ObjectWriter::read_body(size_t length) {

@@ -28,7 +28,7 @@ class ObjectWriter {
   Task<Result<WriteResponse>> close_object(WriteResponse retry);
   std::unexpected<Error> make_offset_error(ErrorCode code, const ObjectFields& object, std::string_view reason) const;
   Task<Result<BufferChain>> read_body(size_t length);
-  void set_transfer_time(WriteRequest& append) const;
+  void set_transfer_time(WriteRequest& write) const;
 
   const ReadServices& services_;
   BucketClient client_;

@@ -161,6 +161,7 @@ uint8_t BlockBuilder::encode_object(const EntryValue& value) {
   append_varint(entries_, encode_delta(value.version, state_.id.version));
   append_varint(entries_, value.size);
   encode_times(value);
+  if ((value.flags & kHasDateLag) != 0) append_varint(entries_, value.date_lag_s);
   entries_.append(value.md5).append(value.checksum);
   state_.begin_object(value.version, value.size);
   return header_flags;

@@ -60,6 +60,7 @@ void fold_object_values(EntryValue& newer, const EntryValue& older) {
 EntryValue make_object_value(ValueType type, const ObjectFields& object, std::string_view attributes) {
   const Checksum& checksum = object.checksum;
   return {.type = type,
+          .date_lag_s = object.date_lag_s,
           .version = object.version,
           .size = object.size,
           .time_ms = object.modified_ms,
@@ -68,7 +69,7 @@ EntryValue make_object_value(ValueType type, const ObjectFields& object, std::st
                    (uint64_t{checksum.algorithm_number} << kAlgorithmShift) |
                    (uint64_t{object.part_count} << kPartCountShift) | (object.replaces_trip ? kReplacesTrip : 0) |
                    (object.shares_modified_second ? kSharesModifiedSecond : 0) |
-                   (object.append_stamp != 0 ? kHasAppendStamp : 0),
+                   (object.date_lag_s != 0 ? kHasDateLag : 0) | (object.append_stamp != 0 ? kHasAppendStamp : 0),
           .append_stamp = object.append_stamp,
           .md5 = object.md5.view(),
           .checksum = checksum.value.view(),
@@ -80,6 +81,7 @@ ObjectFields get_object_fields(const EntryValue& value) {
   object.version = value.version;
   object.size = value.size;
   object.modified_ms = value.time_ms;
+  object.date_lag_s = value.date_lag_s;
   object.append_stamp = value.append_stamp;
   object.part_count = static_cast<uint32_t>(value.flags >> kPartCountShift);
   object.is_appended = (value.flags & kIsAppended) != 0;

@@ -51,12 +51,15 @@ enum class ValueType : uint8_t {
 
 // In the stored flags of an object or a deletion.
 inline constexpr uint64_t kHasAppendStamp = uint64_t{1} << 47;
+// In the stored flags of an object.
+inline constexpr uint64_t kHasDateLag = uint64_t{1} << 46;
 // In the stored flags of a deletion whose time is derived from the object's modification time.
 inline constexpr uint64_t kHasModificationTime = 4;
 
 // Only the fields of `type` are meaningful. The strings refer to the memory of a block or a memtable.
 struct EntryValue {
   ValueType type = ValueType::kObject;
+  uint32_t date_lag_s = 0;     // Object. It is 0 unless `flags` has kHasDateLag.
   RecordLocation location;     // Chunk.
   uint64_t version = 0;        // Object.
   uint64_t linked_stream = 0;  // Link.

@@ -22,7 +22,8 @@ ObjectFields::ObjectFields(const pb::ObjectInfo& message)
       replaces_trip(message.replaces_trip()),
       checksum(message.checksum()),
       md5(message.md5()),
-      shares_modified_second(message.shares_modified_second()) {}
+      shares_modified_second(message.shares_modified_second()),
+      date_lag_s(message.date_lag_s()) {}
 
 void ObjectFields::fill_message(std::string_view attributes, pb::ObjectInfo& message) const {
   message.set_version(version);
@@ -34,6 +35,7 @@ void ObjectFields::fill_message(std::string_view attributes, pb::ObjectInfo& mes
   message.set_is_final(is_final);
   message.set_replaces_trip(replaces_trip);
   message.set_shares_modified_second(shares_modified_second);
+  message.set_date_lag_s(date_lag_s);
   if (checksum.has_algorithm()) checksum.fill_message(*message.mutable_checksum());
   if (!md5.empty()) message.mutable_md5()->assign(md5.view());
   if (!attributes.empty()) message.mutable_attributes()->assign(attributes);

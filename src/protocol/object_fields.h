@@ -53,12 +53,16 @@ struct ObjectFields {
   // Requires: `message` is empty.
   void fill_message(std::string_view attributes, pb::ObjectInfo& message) const;
   pb::ObjectInfo to_message(std::string_view attributes) const;
+  // Returns the Unix time that clients see.
+  int64_t get_last_modified_s() const { return (modified_ms / 1000) - date_lag_s; }
   // Whether the key may have had another state at the Unix time `time_s`, or have changed later.
   bool is_modified_since(int64_t time_s) const {
-    return modified_ms / 1000 > time_s || (modified_ms / 1000 == time_s && shares_modified_second);
+    return time_s == get_last_modified_s() ? shares_modified_second : time_s < modified_ms / 1000;
   }
-  // Whether the Unix time `time_s` is the modification time of this state of the key, and of no earlier one.
-  bool is_identified_by_time(int64_t time_s) const { return modified_ms / 1000 == time_s && !shares_modified_second; }
+  // Whether the Unix time `time_s` is the Last-Modified of this state of the key, and of no earlier one.
+  bool is_identified_by_time(int64_t time_s) const {
+    return time_s == get_last_modified_s() && !shares_modified_second;
+  }
 
   uint64_t version = 0;
   uint64_t size = 0;
@@ -71,7 +75,7 @@ struct ObjectFields {
   Checksum checksum;
   Md5Digest md5;
   bool shares_modified_second = false;
-  std::array<char, 4> reserved{};
+  uint32_t date_lag_s = 0;
 };
 // NOLINTEND(google-explicit-constructor)
 

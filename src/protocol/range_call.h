@@ -37,7 +37,7 @@ struct WriteFields {
   uint64_t body_offset = 0;  // Of the payload. The bytes before it are staged in `upload`.
   union {                    // Version 0.2.0 has the same layout, and leaves `transfer_ms` 0.
     uint32_t part_number = 0;
-    uint32_t transfer_ms;  // Of an append: how long the gateway took to receive its body.
+    uint32_t transfer_ms;  // Unless the write is a part: how long the gateway took to receive its body.
   };
   uint32_t signed_s = 0;  // Of an append: the Unix time of its signature, or 0.
   WriteStep step = WriteStep::kCommit;

@@ -29,6 +29,13 @@ bool is_open_for_appends(const ObjectFields& object) {
   return (object.is_appended || object.replaces_trip) && !object.is_final;
 }
 
+// Version 0.2.0 did not record that a key changed twice in a second, and may have written any object that is older than
+// the upgrade. This is only for conditions whose failure costs a transfer, as others would refuse every old object.
+ObjectFields distrust_old_date(ObjectFields object, const ClusterVersion& cluster_version) {
+  object.shares_modified_second |= object.modified_ms < cluster_version.finalization_time_ms;
+  return object;
+}
+
 // Numbers too large for 63 bits are beyond the end of any object.
 std::optional<uint64_t> parse_byte_position(std::string_view text) {
   if (text.empty() || text.find_first_not_of("0123456789") != std::string_view::npos) return std::nullopt;
@@ -72,7 +79,7 @@ void add_etag(const ObjectName& name, std::string_view text, google::protobuf::R
 }
 
 Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const ObjectName& name,
-                                      const pb::ObjectInfo& object) {
+                                      const pb::ObjectInfo& object, const ClusterVersion& cluster_version) {
   const ObjectFields fields = object;
   if (conditions.if_match) {
     if (!matches_any_etag(*conditions.if_match, name, object, conditions.range_start_offset)) {
@@ -95,12 +102,14 @@ Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const Ob
   }
   if (conditions.if_none_match) return !matches_any_etag(*conditions.if_none_match, name, object, std::nullopt);
   const auto time_s = conditions.if_modified_since.and_then(parse_http_time);
-  return !time_s || fields.is_modified_since(*time_s) || is_open_for_appends(fields);
+  return !time_s || distrust_old_date(fields, cluster_version).is_modified_since(*time_s) ||
+         is_open_for_appends(fields);
 }
 
-bool matches_if_range(std::string_view validator, const ObjectName& name, const pb::ObjectInfo& object) {
+bool matches_if_range(std::string_view validator, const ObjectName& name, const pb::ObjectInfo& object,
+                      const ClusterVersion& cluster_version) {
   if (const auto time_s = parse_http_time(validator)) {
-    return ObjectFields(object).is_identified_by_time(*time_s) && !is_open_for_appends(object);
+    return distrust_old_date(object, cluster_version).is_identified_by_time(*time_s) && !is_open_for_appends(object);
   }
   return std::ranges::count(list_owner_etags(name.bucket, name.key, unquote_etag(validator)), format_etag(object)) > 0;
 }

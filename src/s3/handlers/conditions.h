@@ -3,6 +3,7 @@
 #include <optional>
 #include <string_view>
 
+#include "protocol/cluster_version.h"
 #include "s3/s3_request.h"
 
 // Conditional and range requests (RFC 9110, sections 13 and 14).
@@ -24,8 +25,9 @@ struct ReadConditions {
 
 // Returns false for 304 Not Modified. Errors: PreconditionFailed.
 Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const ObjectName& name,
-                                      const pb::ObjectInfo& object);
-bool matches_if_range(std::string_view validator, const ObjectName& name, const pb::ObjectInfo& object);
+                                      const pb::ObjectInfo& object, const ClusterVersion& cluster_version);
+bool matches_if_range(std::string_view validator, const ObjectName& name, const pb::ObjectInfo& object,
+                      const ClusterVersion& cluster_version);
 
 // Makes the deletion of `aws s3 mv` fail if `source` grows beyond `object`, which the request reads.
 // Errors: those of check_movable(); kObjectChanged; kNoSpace.

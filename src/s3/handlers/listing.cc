@@ -140,7 +140,7 @@ class Listing {
   void append_object_fields(std::string_view key, const pb::ObjectInfo& object) {
     std::string& output = xml.get_output();
     xml.append_markup("</Key><LastModified>");
-    append_iso_time(output, object.modified_ms());
+    append_iso_time(output, object.modified_ms() - (int64_t{object.date_lag_s()} * 1000));
     xml.append_markup("</LastModified><ETag>&quot;");
     xml.append_markup(format_client_etag(request_.name.bucket, key, object));
     xml.append_markup("&quot;</ETag><Size>");

@@ -81,7 +81,8 @@ Task<Result<std::unique_ptr<ObjectReader>>> open_copy_source(S3Request& request,
     co_return make_error(S3Error::kInvalidArgument, "x-amz-copy-source-if-modified-since={} is not an HTTP date",
                          *conditions.if_modified_since);
   }
-  ZS_CO_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, source, reader->get_object()));
+  ZS_CO_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, source, reader->get_object(),
+                                                                request.objects.get_cluster_version()));
   if (!is_modified) co_return make_error(S3Error::kPreconditionFailed, "the copy source is not modified");
   const uint64_t size = reader->get_end_offset() - reader->get_start_offset();
   if (size > kMaxBodySize) {
@@ -152,7 +153,7 @@ Task<Result<void>> copy_object(S3Request& request) {
   ZS_CO_ASSIGN(const auto& response, co_await request.objects.write_object(request.name, write, body));
   const pb::ObjectInfo object = response.object.to_message(write.attributes);
   XmlWriter xml("CopyObjectResult");
-  xml.add_time("LastModified", object.modified_ms());
+  xml.add_time("LastModified", response.object.get_last_modified_s() * 1000);
   xml.add_text("ETag", quote_etag(format_client_etag(request.name.bucket, request.name.key, object)));
   add_object_checksum_elements(object, xml);
   add_expiration_header(request, object, request.common_headers);

@@ -65,7 +65,7 @@ Task<Result<Selection>> select_part(S3Request& request) {
 HttpHeaders make_object_headers(const S3Request& request, const pb::ObjectInfo& object,
                                 bool is_at_earlier_size = false) {
   HttpHeaders headers = request.make_headers();
-  headers.add_header("Last-Modified", format_http_time(object.modified_ms() / 1000));
+  headers.add_header("Last-Modified", format_http_time(ObjectFields(object).get_last_modified_s()));
   if (object.is_final() && !is_at_earlier_size) headers.add_header(kFinalHeader, "true");
   return headers;
 }
@@ -94,7 +94,8 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
         resolve_range(*selection.range, object.size()).value_or(*selection.range).start_offset;
     if (accepts_earlier_etag(request, start_offset)) conditions.range_start_offset = start_offset;
   }
-  ZS_ASSIGN(const bool is_modified, evaluate_read_conditions(conditions, request.name, object));
+  ZS_ASSIGN(const bool is_modified,
+            evaluate_read_conditions(conditions, request.name, object, request.objects.get_cluster_version()));
   ZS_ASSIGN(const pb::ObjectAttributes& attributes, decode_valid_attributes(object));
   ResponseHead head{.headers = make_object_headers(request, object, selection.earlier_size.has_value()),
                     .content_length = object.size()};
@@ -179,7 +180,8 @@ Task<Result<void>> send_object(S3Request& request, Selection selection) {
   const auto validator = selection.range ? request.find_header("if-range") : std::nullopt;
   if (request.http.method == "GET") {
     ZS_CO_ASSIGN(reader, co_await request.objects.open_object(request.name, selection.range.value_or(ByteRange())));
-    if (validator && !matches_if_range(*validator, request.name, reader->get_object())) {
+    if (validator &&
+        !matches_if_range(*validator, request.name, reader->get_object(), request.objects.get_cluster_version())) {
       selection = {};
       ZS_CO_ASSIGN(reader, co_await request.objects.open_object(request.name, {}));
     }
@@ -195,7 +197,9 @@ Task<Result<void>> send_object(S3Request& request, Selection selection) {
     }
   } else {
     ZS_CO_ASSIGN(object_without_reader, co_await request.objects.head_object(request.name));
-    if (validator && !matches_if_range(*validator, request.name, object_without_reader)) selection = {};
+    if (validator &&
+        !matches_if_range(*validator, request.name, object_without_reader, request.objects.get_cluster_version()))
+      selection = {};
   }
   const pb::ObjectInfo& object = reader ? reader->get_object() : object_without_reader;
   // The CRT transfer client downloads an empty object by HEAD alone.
@@ -259,7 +263,8 @@ Task<Result<void>> get_object_attributes(S3Request& request) {
                          "x-amz-object-attributes must list Checksum, ETag, ObjectParts, ObjectSize or StorageClass");
   }
   ZS_CO_ASSIGN(const pb::ObjectInfo object, co_await request.objects.head_object(request.name));
-  ZS_CO_ASSIGN(const bool is_modified, evaluate_read_conditions(parse_read_conditions(request), request.name, object));
+  ZS_CO_ASSIGN(const bool is_modified, evaluate_read_conditions(parse_read_conditions(request), request.name, object,
+                                                                request.objects.get_cluster_version()));
   if (!is_modified) co_return co_await request.send_response(304, make_object_headers(request, object));
   XmlWriter xml("GetObjectAttributesResponse");
   if (names.contains("ETag")) xml.add_text("ETag", format_client_etag(request.name.bucket, request.name.key, object));
