@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <boost/container/small_vector.hpp>
 #include <concepts>
 #include <optional>
@@ -26,7 +28,7 @@ struct RecordSource {
   bool needs_decoding = false;  // The replica is a parity member, whose target must reconstruct the record.
 };
 
-using TargetIds = boost::container::small_vector<uint32_t, kMaxMemberCount>;
+using TargetIds = absl::InlinedVector<uint32_t, kMaxMemberCount>;
 
 // What the replicas of a segment are worth. A replicated segment has three equal ones. Those of a coded segment, its
 // members, all differ, and any data_count of them yield every record.

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "cluster/node_id.h"
+#include "format/redundancy_scheme.h"
 #include "format/zone_footer.h"
 #include "protocol/backing_extents.h"
 
@@ -31,6 +32,7 @@ bool is_collectable(const MaintenanceContext& context, const pb::Replica& replic
 }
 
 std::optional<uint32_t> find_absent_target(const MaintenanceContext& context, const pb::Segment& segment) {
+  if (!can_back_survivors(segment)) return std::nullopt;
   const pb::Replica* absent = nullptr;
   for (const pb::Replica& replica : segment.replicas()) {
     if (!is_collectable(context, replica) && std::exchange(absent, &replica) != nullptr) return std::nullopt;
@@ -55,12 +57,14 @@ OutputKey make_output_key(const MaintenanceContext& context, const pb::Segment& 
 
 std::optional<OutputKey> make_rewrite_key(const MaintenanceContext& context, const pb::Segment& segment,
                                           int replica_index, uint32_t target_id) {
+  // The survivors of a coded segment get three replicas too. `target_id` is outside the domains of all other members.
   OutputKey key;
-  std::ranges::transform(segment.replicas(), key.target_ids.begin(), &pb::Replica::target_id);
-  key.target_ids.at(replica_index) = target_id;
+  for (int index = 0; index < kReplicaCount; ++index) key.target_ids.at(index) = segment.replicas(index).target_id();
+  const int replaced_index = std::min(replica_index, kReplicaCount - 1);
+  key.target_ids.at(replaced_index) = target_id;
   for (int index = 0; index < kReplicaCount; ++index) {
     uint32_t& member_id = key.target_ids.at(index);
-    if (index == replica_index) continue;
+    if (index == replaced_index) continue;
     const double spare_count = context.space.accepts_copies(member_id) ? context.space.count_spare_zones(member_id) : 0;
     // A rewrite takes more zones than it frees. The segment's own targets would fill up while others stay empty.
     const auto get_weight = [&](const TargetInfo& target) {
@@ -72,8 +76,8 @@ std::optional<OutputKey> make_rewrite_key(const MaintenanceContext& context, con
       member_id = *substitute_id;
     } else if (spare_count > 0) {
       continue;
-    } else if (!key.deferred_target_id && !is_collectable(context, segment.replicas(index)) &&
-               has_known_domain(context.view, member_id)) {
+    } else if (!key.deferred_target_id && can_back_survivors(segment) &&
+               !is_collectable(context, segment.replicas(index)) && has_known_domain(context.view, member_id)) {
       key.deferred_target_id = member_id;
     } else {
       return std::nullopt;
@@ -94,10 +98,9 @@ std::optional<OutputKey> choose_rewrite_key(const MaintenanceContext& context, c
                ? 0
                : std::max(0.0, context.space.count_spare_zones(target.target_id));
   };
-  for (int index = 0; index < kReplicaCount; ++index) {
+  for (int index = 0; index < segment.replicas_size(); ++index) {
     if (!needs_replacement(get_copy_state(context.view, segment, segment.replicas(index)))) continue;
-    const std::array kept_ids{segment.replicas((index + 1) % kReplicaCount).target_id(),
-                              segment.replicas((index + 2) % kReplicaCount).target_id()};
+    const TargetIds kept_ids = RedundancyScheme(segment).list_target_ids(index);
     if (const std::optional<uint32_t> target_id = context.placement.choose_replacement(kept_ids, get_weight))
       return make_rewrite_key(context, segment, index, *target_id);
   }
@@ -114,9 +117,9 @@ uint64_t estimate_output_zone_capacity(const MaintenanceContext& context, const 
   return std::max(smallest.value_or(0), context.targets.get_min_zone_capacity());
 }
 
-double sum_pressures(SpaceMonitor& space, const TargetTriple& triple) {
+double sum_pressures(SpaceMonitor& space, std::span<const uint32_t> target_ids) {
   double sum = 0;
-  for (const uint32_t target_id : triple) sum += space.get_target_pressure(target_id);
+  for (const uint32_t target_id : target_ids) sum += space.get_target_pressure(target_id);
   return sum;
 }
 

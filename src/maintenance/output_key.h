@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "maintenance/maintenance_context.h"
 
@@ -29,6 +30,7 @@ inline bool needs_replacement(ReplicaState state) {
 bool is_collectable(const MaintenanceContext& context, const pb::Replica& replica);
 
 // Returns the one target of `segment` that GC has to work without, if the other two replicas are collectable.
+// Returns nothing unless can_back_survivors().
 std::optional<uint32_t> find_absent_target(const MaintenanceContext& context, const pb::Segment& segment);
 
 OutputKey make_output_key(const MaintenanceContext& context, const pb::Segment& victim);
@@ -50,7 +52,7 @@ uint64_t estimate_output_zone_capacity(const MaintenanceContext& context, const 
 // Survivors avoid targets whose pressures sum to this much more than those of their current ones. Repeated moves would
 // otherwise undo what placement does to fill the targets evenly.
 inline constexpr double kMaxAddedPressure = 0.25;
-double sum_pressures(SpaceMonitor& space, const TargetTriple& triple);
+double sum_pressures(SpaceMonitor& space, std::span<const uint32_t> target_ids);
 
 // How many zones GC may fill on each target that it writes to, before it frees one.
 double count_spare_zones(SpaceMonitor& space, const OutputKey& key);

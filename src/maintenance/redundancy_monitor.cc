@@ -33,20 +33,22 @@ Task<> RedundancyMonitor::run() {
 }
 
 ReplacementPlan RedundancyMonitor::plan_segment(const pb::Segment& segment) const {
-  ZS_CHECK(segment.replicas_size() == kReplicaCount, "segment_id={:016x}", segment.segment_id());
-  std::array<ReplicaCondition, kReplicaCount> conditions;
+  const RedundancyScheme scheme(segment);
+  ZS_CHECK(segment.replicas_size() == scheme.get_replica_count(), "segment_id={:016x}", segment.segment_id());
+  boost::container::small_vector<ReplicaCondition, kMaxMemberCount> conditions(segment.replicas_size());
   std::ranges::transform(segment.replicas(), conditions.begin(), [&](const pb::Replica& replica) {
     // A deferred replica counts as defective: its backing replicas are readable, and its replacement frees them.
     ReplicaCondition condition{.state = get_copy_state(context_.view, segment, replica),
                                .is_defective = is_deferred(replica) || reconciler_.is_defective(replica),
-                               .is_verified = reconciler_.is_verified(segment, replica)};
+                               .is_verified = reconciler_.is_verified(segment, replica),
+                               .member_index = replica.member_index()};
     if (const TargetInfo* target = context_.view.find_target(replica.target_id())) {
       condition.failure_domain =
           is_unknown_node_name(target->name) ? std::string_view() : std::string_view(target->failure_domain);
     }
     return condition;
   });
-  return plan_replacements(conditions);
+  return plan_replacements({conditions.data(), conditions.size()}, scheme);
 }
 
 void RedundancyMonitor::scan_segment(const pb::Segment& segment, RedundancyScan& scan) {
@@ -69,7 +71,7 @@ void RedundancyMonitor::scan_segment(const pb::Segment& segment, RedundancyScan&
   if (plan.is_draining) report.set_draining_segments(report.draining_segments() + 1);
   if (!is_primary) {
     // Until this range has adopted a repair, its GC would take the lost replica for the third copy.
-    if (plan.intact_count < kReplicaCount && segment.record_limit() > 0)
+    if (plan.lacks_copies && segment.record_limit() > 0)
       report.set_unverified_segments(report.unverified_segments() + 1);
     return;
   }
@@ -81,7 +83,7 @@ void RedundancyMonitor::count_copies(const pb::Segment& segment, const Replaceme
   report.set_segment_count(report.segment_count() + 1);
   const bool is_in_root = context_.range.is_in_root(segment.segment_id());
   // Recovery needs a replica even of an empty segment in the root, to prove that it is empty.
-  if (plan.intact_count < kReplicaCount && (segment.record_limit() > 0 || is_in_root)) {
+  if (plan.lacks_copies && (segment.record_limit() > 0 || is_in_root)) {
     report.set_under_replicated_segments(report.under_replicated_segments() + 1);
     if (!plan.is_readable) report.set_unreadable_segments(report.unreadable_segments() + 1);
   } else if (is_in_root && segment.kind() == pb::SEGMENT_KIND_LOG &&
@@ -93,9 +95,8 @@ void RedundancyMonitor::count_copies(const pb::Segment& segment, const Replaceme
   if (segment.record_limit() == 0) return;
   for (const int index : plan.unverified_indexes) reconciler_.request_report(segment.replicas(index).target_id());
   if (!plan.unverified_indexes.empty()) report.set_unverified_segments(report.unverified_segments() + 1);
-  const auto verified_count = plan.intact_count - std::ssize(plan.unverified_indexes);
-  if (verified_count < 2) report.set_single_copy_segments(report.single_copy_segments() + 1);
-  if (verified_count == 0 && !has_intact_backing_replicas(segment))
+  if (plan.verified_count < 2) report.set_single_copy_segments(report.single_copy_segments() + 1);
+  if (plan.verified_count == 0 && !has_intact_backing_replicas(segment))
     report.set_no_intact_copy_segments(report.no_intact_copy_segments() + 1);
 }
 
@@ -115,7 +116,7 @@ bool RedundancyMonitor::has_intact_backing_replicas(const pb::Segment& segment) 
 void RedundancyMonitor::count_live_bytes(const pb::Segment& segment, RedundancyScan& scan) const {
   const SegmentUsage usage = context_.range.get_index().get_segment_usage(segment.segment_id());
   if (usage.record_count == 0) return;
-  const uint64_t live_bytes = estimate_live_footprint(segment, usage);
+  const uint64_t live_bytes = estimate_live_footprint(segment, usage);  // In each replica.
   // The cluster's capacity counts a larger zone only as one of the minimum capacity, so its contents count likewise.
   const uint64_t min_capacity = context_.targets.get_min_zone_capacity();
   const double zone_ratio =

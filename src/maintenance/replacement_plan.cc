@@ -4,12 +4,19 @@
 
 namespace zonestore {
 
-ReplacementPlan plan_replacements(std::span<const ReplicaCondition> conditions) {
-  boost::container::small_vector<ReplicaCondition, kReplicaCount> replicas(conditions.begin(), conditions.end());
+ReplacementPlan plan_replacements(std::span<const ReplicaCondition> conditions, const RedundancyScheme& scheme) {
+  boost::container::small_vector<ReplicaCondition, kMaxMemberCount> replicas(conditions.begin(), conditions.end());
   const auto append_matches = [&](ReplicaIndexes& indexes, auto matches) {
     for (int index = 0; index < std::ssize(replicas); ++index) {
       if (matches(replicas[index])) indexes.push_back(index);
     }
+  };
+  const auto count_copies = [&](auto matches) {
+    RedundancyScheme::CopyCounter counter(scheme);
+    for (const ReplicaCondition& replica : replicas) {
+      if (matches(replica)) counter.add_replica(replica.member_index);
+    }
+    return counter.get_copy_count();
   };
   const auto is_readable = [](ReplicaCondition replica) { return zonestore::is_readable(replica.state); };
   const auto is_intact = [&](ReplicaCondition replica) { return is_readable(replica) && !replica.is_defective; };
@@ -23,10 +30,13 @@ ReplacementPlan plan_replacements(std::span<const ReplicaCondition> conditions) 
   }
 
   ReplacementPlan plan;
-  plan.intact_count = static_cast<int>(std::ranges::count_if(replicas, is_intact));
+  plan.intact_count = count_copies(is_intact);
+  plan.verified_count =
+      count_copies([&](ReplicaCondition replica) { return is_intact(replica) && replica.is_verified; });
+  plan.lacks_copies = plan.intact_count < scheme.get_full_copy_count();
   append_matches(plan.unverified_indexes,
                  [&](ReplicaCondition replica) { return is_intact(replica) && !replica.is_verified; });
-  plan.is_readable = std::ranges::any_of(replicas, is_readable);
+  plan.is_readable = count_copies(is_readable) > 0;
   plan.is_draining = std::ranges::count(replicas, ReplicaState::kDraining, &ReplicaCondition::state) > 0;
   if (!plan.is_readable) return plan;
 

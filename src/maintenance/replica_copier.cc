@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "format/redundancy_scheme.h"
 #include "protocol/backing_extents.h"
 
 namespace zonestore {
@@ -17,8 +18,7 @@ const pb::Segment* ReplicaCopier::find_replaceable_segment(SegmentId segment_id)
 
 std::optional<uint32_t> ReplicaCopier::choose_destination(const pb::Segment& segment, int replica_index,
                                                           Placement::WeightFunction get_weight) const {
-  const std::array kept_target_ids{segment.replicas((replica_index + 1) % kReplicaCount).target_id(),
-                                   segment.replicas((replica_index + 2) % kReplicaCount).target_id()};
+  const TargetIds kept_target_ids = RedundancyScheme(segment).list_target_ids(replica_index);
   return context_.placement.choose_replacement(kept_target_ids, [&](const TargetInfo& target) {
     return context_.targets.has_undersized_zones(target) ? 0 : get_weight(target);
   });
@@ -34,11 +34,13 @@ Task<Result<void>> ReplicaCopier::replace_replica(pb::Segment segment, Replaceme
   const absl::Cleanup end_copy = [&] { copied_ids_.erase(segment_id); };
   pb::CopyReplicaRequest request;
   ZS_CO_ASSIGN(*request.mutable_destination(),
-               co_await allocator.allocate_repair_replica(segment, replacement.target_id, replacement.zone_class));
+               co_await allocator.allocate_repair_replica(segment, replacement.replica_index, replacement.target_id,
+                                                          replacement.zone_class));
   // Unreachable replicas are listed too, so that the copy fails rather than omit a record that only they hold.
   *request.mutable_sources() = segment.replicas();
   *request.mutable_backing_extents() = segment.backing_extents();
   request.set_record_limit(segment.record_limit());
+  *request.mutable_member_digests() = segment.member_digests();
   request.set_priority(replacement.priority);
   // Probes detect a failed destination, so this only ends the wait for a lost reply. It allows for 500 KB/s.
   const Duration timeout = 10s + (segment.capacity_bytes() * 2us);

@@ -47,8 +47,8 @@ Task<Result<void>> ReplicaMover::move_next_replica() {
     const pb::Segment* segment = copier_.find_replaceable_segment(last_segment_id_);
     if (segment == nullptr || collector_.is_evacuating(last_segment_id_)) continue;
     const ReplacementPlan plan = monitor_.plan_segment(*segment);
-    if (plan.intact_count < kReplicaCount || !plan.unverified_indexes.empty()) continue;
-    const auto index = static_cast<int>(context_.runtime.generate_random() % kReplicaCount);
+    if (plan.lacks_copies || !plan.unverified_indexes.empty()) continue;
+    const auto index = static_cast<int>(context_.runtime.generate_random() % segment->replicas_size());
     const pb::Replica& replica = segment->replicas(index);
     if (std::ranges::count(context_.view.find_target(replica.target_id())->donor_drive_ids, replica.drive_id()) == 0)
       continue;

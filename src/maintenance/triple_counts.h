@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "format/redundancy_scheme.h"
 #include "maintenance/output_key.h"
 
 namespace zonestore {
@@ -13,7 +14,9 @@ class TripleCounts {
  public:
   explicit TripleCounts(const MaintenanceContext& context) : context_(context) {}
 
-  void add_segment(const pb::Segment& segment) { ++next_counts_[get_target_triple(segment)]; }
+  void add_segment(const pb::Segment& segment) {
+    if (!RedundancyScheme(segment).is_coded()) ++next_counts_[get_target_triple(segment)];
+  }
   // Replaces the main triples with those of the segments added since the last call.
   void finish_scan();
 

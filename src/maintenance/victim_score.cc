@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "format/redundancy_scheme.h"
 #include "format/zone_footer.h"
 
 namespace zonestore {
@@ -27,8 +28,8 @@ uint64_t estimate_record_footprint(const pb::Segment& segment, SegmentUsage usag
 uint64_t estimate_live_footprint(const pb::Segment& segment, SegmentUsage usage) {
   const size_t metadata_size =
       std::max<size_t>(kTypicalMetadataSize, segment.chunk_metadata_bytes() / std::max(segment.chunk_count(), 1U));
-  return std::min(usage.record_count * estimate_record_footprint(segment, usage, metadata_size),
-                  segment.capacity_bytes());
+  const uint64_t footprint = usage.record_count * estimate_record_footprint(segment, usage, metadata_size);
+  return std::min(footprint / RedundancyScheme(segment).get_data_count(), segment.capacity_bytes());
 }
 
 double estimate_utilization(const pb::Segment& segment, SegmentUsage usage, const std::optional<SegmentLayout>& layout,
@@ -42,9 +43,10 @@ double estimate_utilization(const pb::Segment& segment, SegmentUsage usage, cons
   const uint64_t capacity_bytes = output_zone_capacity == 0
                                       ? segment.capacity_bytes()
                                       : get_replica_capacity(output_zone_capacity, segment.block_size());
-  const double max_record_count = layout && layout->full_bytes && capacity_bytes == segment.capacity_bytes()
-                                      ? static_cast<double>(*layout->full_bytes) / footprint
-                                      : std::floor(static_cast<double>(capacity_bytes) / footprint);
+  const double max_record_count =
+      layout && layout->full_bytes && capacity_bytes == segment.capacity_bytes()
+          ? static_cast<double>(*layout->full_bytes) / footprint
+          : std::floor(static_cast<double>(capacity_bytes) / footprint) * RedundancyScheme(segment).get_data_count();
   return record_count / std::max(record_count, max_record_count);
 }
 

@@ -16,12 +16,13 @@ struct SegmentLayout {
   double key_fraction = 0;             // The distinct keys of the live records, relative to their footprints.
 };
 
-// Returns the capacity that the live records use, if their metadata is like that of all chunks in the segment.
+// Returns the capacity that the live records use in each replica, if their metadata is like that of all chunks in the
+// segment.
 // Requires: usage.record_count > 0.
 uint64_t estimate_live_footprint(const pb::Segment& segment, SegmentUsage usage);
 
-// Returns the fraction of a new segment that the live records would fill, at most 1. It has zones of
-// `output_zone_capacity`, or the capacity of `segment` if that is 0.
+// Returns the fraction of a new segment that the live records would fill, at most 1. It has the same scheme, and zones
+// of `output_zone_capacity`, or the capacity of `segment` if that is 0.
 double estimate_utilization(const pb::Segment& segment, SegmentUsage usage, const std::optional<SegmentLayout>& layout,
                             uint64_t output_zone_capacity = 0);
 

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/probe.h"
+#include "format/redundancy_scheme.h"
 #include "protocol/placeholder_replica.h"
 
 namespace zonestore {
@@ -18,6 +19,7 @@ constexpr int kConcurrentRequestCount = 8;
 struct ExpectedReplica {
   uint64_t drive_id = 0;
   uint32_t record_limit = 0;
+  uint32_t member_index = 0;
 };
 
 }  // namespace
@@ -60,7 +62,8 @@ bool ZoneReconciler::is_verified(const pb::Segment& segment, const pb::Replica& 
     return has_current_report || segment.epoch() == context_.range.get_root().epoch();
   if (!has_current_report) return false;
   const auto record_limit = entry->second.record_limits.find(replica.replica_id());
-  return record_limit != entry->second.record_limits.end() && record_limit->second >= segment.record_limit();
+  return record_limit != entry->second.record_limits.end() &&
+         record_limit->second >= RedundancyScheme(segment).get_replica_record_limit();
 }
 
 void ZoneReconciler::request_report(uint32_t target_id) {
@@ -91,7 +94,8 @@ Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
     for (const pb::Replica& replica : segment.replicas()) {
       if (replica.target_id() != target_id || segment.record_limit() == 0 || !context_.range.is_primary(segment))
         continue;
-      expected[replica.replica_id()] = {replica.drive_id(), segment.record_limit()};
+      expected[replica.replica_id()] = {replica.drive_id(), RedundancyScheme(segment).get_replica_record_limit(),
+                                        replica.member_index()};
     }
   });
   pb::ReportZonesRequest request;
@@ -108,7 +112,10 @@ Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
     if (!entry.damaged() && entry.replica().boot_id() != boot_id)
       record_limits[entry.replica().replica_id()] = entry.record_limit();
     if (const auto listed = expected.find(entry.replica().replica_id()); listed != expected.end()) {
-      if (entry.damaged() || entry.record_limit() < listed->second.record_limit) defective_ids.insert(listed->first);
+      if (entry.damaged() || entry.record_limit() < listed->second.record_limit ||
+          entry.header().member_index() != listed->second.member_index) {
+        defective_ids.insert(listed->first);
+      }
       expected.erase(listed);
     } else if (has_exact_usage && is_orphan(entry.header())) {
       orphans.push_back(std::move(entry));

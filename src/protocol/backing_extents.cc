@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/log.h"
+
 namespace zonestore {
 namespace {
 
@@ -52,6 +54,7 @@ RecordCopy locate_copy(const BackingExtents& extents, const pb::Replica& replica
 
 void append_backing_record(pb::Segment& destination, const pb::Segment& victim, const pb::Replica& replica,
                            uint32_t record_number) {
+  ZS_CHECK(can_back_survivors(victim) && !destination.has_coding(), "victim segment_id={:016x}", victim.segment_id());
   const RecordCopy copy = locate_copy(victim.backing_extents(), replica, record_number);
   pb::BackingExtent* extent =
       destination.backing_extents().empty() ? nullptr : &*destination.mutable_backing_extents()->rbegin();

@@ -23,6 +23,9 @@ const pb::BackingExtent* find_backing_extent(const BackingExtents& extents, uint
 // Returns the copy that stands for the record in `replica`: that of its backing replica if `replica` is deferred.
 RecordCopy locate_copy(const BackingExtents& extents, const pb::Replica& replica, uint32_t record_number);
 
+// False for a coded segment: no one member has a copy of every record.
+inline bool can_back_survivors(const pb::Segment& victim) { return !victim.has_coding(); }
+
 // Backs the next record of `destination` with the copy of `record_number` in `replica`, which `victim` lists.
 void append_backing_record(pb::Segment& destination, const pb::Segment& victim, const pb::Replica& replica,
                            uint32_t record_number);

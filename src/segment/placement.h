@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
+#include "format/redundancy_scheme.h"
 #include "segment/assigned_triples.h"
 #include "segment/target_monitor.h"
 #include "segment/target_triples.h"
@@ -30,13 +31,13 @@ inline bool has_target(const pb::Segment& segment, uint32_t target_id) {
   return std::ranges::count(segment.replicas(), target_id, &pb::Replica::target_id) > 0;
 }
 
-inline std::ptrdiff_t count_healthy_replicas(const ClusterView& view, const pb::Segment& segment) {
-  return std::ranges::count_if(segment.replicas(), [&](const pb::Replica& replica) {
-    return view.get_replica_state(replica) == ReplicaState::kHealthy;
-  });
+// In copies. See RedundancyScheme.
+inline int count_healthy_replicas(const ClusterView& view, const pb::Segment& segment) {
+  return RedundancyScheme(segment).count_copies(
+      [&](const pb::Replica& replica) { return view.get_replica_state(replica) == ReplicaState::kHealthy; });
 }
 
-// In ascending order.
+// In ascending order. For a coded segment, the targets of three of its members.
 inline TargetTriple get_target_triple(const pb::Segment& segment) {
   TargetTriple triple{};
   for (int index = 0; index < std::min(kReplicaCount, segment.replicas_size()); ++index)

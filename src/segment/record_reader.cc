@@ -11,7 +11,7 @@
 #include "base/crc.h"
 #include "base/probe.h"
 #include "format/record_limits.h"
-#include "protocol/backing_extents.h"
+#include "format/redundancy_scheme.h"
 #include "segment/placement.h"
 #include "segment/zone_report.h"
 
@@ -117,15 +117,22 @@ class RecordReader::BatchRead {
 
   void add_available_bytes(uint32_t record_index, int64_t sign, TargetPlans& plans) const {
     const RecordRead& record = batch_.records[record_index];
-    for (const pb::Replica& replica : batch_.segments[record.segment_index].replicas())
-      get_plan(replica.target_id(), plans).available_bytes += sign * record.length;
+    const pb::Segment& segment = batch_.segments[record.segment_index];
+    for (int index = 0; index < segment.replicas_size(); ++index) {
+      if (find_source({record_index, index}))
+        get_plan(segment.replicas(index).target_id(), plans).available_bytes += sign * record.length;
+    }
   }
 
-  RecordCopy get_copy(Item item) const {
+  std::optional<RecordSource> find_source(Item item) const {
     const RecordRead& record = batch_.records[item.record_index];
     const pb::Segment& segment = batch_.segments[record.segment_index];
-    return locate_copy(segment.backing_extents(), segment.replicas(item.replica_index), record.record_number);
+    const auto source =
+        RedundancyScheme(segment).find_source(segment.replicas(item.replica_index), record.record_number);
+    return source && !source->needs_decoding ? source : std::nullopt;
   }
+  // Requires: choose_replica() has returned `item`.
+  RecordSource get_copy(Item item) const { return find_source(item).value_or(RecordSource()); }
   const pb::Replica& get_replica(Item item) const { return *get_copy(item).replica; }
 
   bool is_silent(Item item) const {
@@ -180,7 +187,9 @@ class RecordReader::BatchRead {
     for (int step = 0; step < replica_count; ++step) {
       const Item item{record_index, (replica_rotation_ + step) % replica_count};
       if ((states_[record_index].tried_replicas & (1U << item.replica_index)) != 0) continue;
-      const pb::Replica& replica = get_replica(item);
+      const std::optional<RecordSource> source = find_source(item);
+      if (!source) continue;
+      const pb::Replica& replica = *source->replica;
       const TargetPlan& plan = get_plan(replica.target_id(), plans);
       const std::tuple cost{reader_.view_.get_replica_state(replica) == ReplicaState::kLost, plan.is_suspected,
                             plan.has_unanswered_probe, plan.open_request == nullptr,
@@ -234,7 +243,7 @@ class RecordReader::BatchRead {
     ReadExtentsRequest message{.is_background = batch_.is_background};
     message.extents.reserve(request.items.size());
     for (const Item item : request.items) {
-      const RecordCopy copy = get_copy(item);
+      const RecordSource copy = get_copy(item);
       message.add_record(*copy.replica, copy.record_number);
     }
     request.call.set_callback(Callback::bind_method<&Request::handle_reply>(request));
@@ -335,7 +344,8 @@ class RecordReader::BatchRead {
     const int listed_count = segment.replicas_size();
     for (const auto& entry : report.entries) {
       if (std::ranges::count(segment.replicas(), entry.replica().replica_id(), &pb::Replica::replica_id) == 0) {
-        *segment.add_replicas() = entry.replica();
+        pb::Replica& found = *segment.add_replicas() = entry.replica();
+        found.set_member_index(entry.header().member_index());
       }
     }
     if (--pending_search_counts_[segment_index] > 0 && segment.replicas_size() == listed_count) co_return;

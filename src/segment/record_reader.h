@@ -19,7 +19,7 @@ struct RecordRead {
 };
 
 struct RecordBatch {
-  std::vector<pb::Segment> segments;  // Only their ids, replicas and backing extents are used.
+  std::vector<pb::Segment> segments;  // Only their backing extents and copy_read_fields() are used.
   std::vector<RecordRead> records;
   bool is_background = false;
   // If the listed replicas fail, asks every target for other replicas of the segment. For replica lists that a repair

@@ -98,10 +98,11 @@ Task<Result<AllocatedSegment>> SegmentAllocator::place_segment(pb::SegmentKind k
   co_return make_error(is_full ? ErrorCode::kNoSpace : ErrorCode::kUnavailable, "cannot allocate a segment: {}", cause);
 }
 
-Task<Result<pb::Replica>> SegmentAllocator::allocate_repair_replica(pb::Segment segment, uint32_t target_id,
-                                                                    pb::ZoneClass zone_class) {
+Task<Result<pb::Replica>> SegmentAllocator::allocate_repair_replica(pb::Segment segment, int replica_index,
+                                                                    uint32_t target_id, pb::ZoneClass zone_class) {
   pb::AllocateZoneRequest request = make_request(segment, target_id, zone_class);
   request.mutable_headers(0)->set_is_repair_copy(true);
+  request.mutable_headers(0)->set_member_index(segment.replicas(replica_index).member_index());
   ZS_CO_ASSIGN(const Allocation allocation, co_await allocate_replica(std::move(request)));
   co_return allocation.replica();
 }
@@ -181,6 +182,7 @@ pb::AllocateZoneRequest SegmentAllocator::make_request(const pb::Segment& segmen
   header.set_creator_range_id(range_id_);
   header.set_creator_epoch(epoch_);
   header.set_root_sequence(root_sequence_);
+  if (segment.has_coding()) *header.mutable_coding() = segment.coding();
   return request;
 }
 
@@ -191,7 +193,9 @@ Task<Result<SegmentAllocator::Allocation>> SegmentAllocator::allocate_replica(pb
     co_return make_error(ErrorCode::kCorruption, "AllocateZone returned allocation_count={}, expected 1",
                          reply.message.allocations_size());
   }
-  co_return reply.message.allocations(0);
+  Allocation allocation = reply.message.allocations(0);
+  allocation.mutable_replica()->set_member_index(request.headers(0).member_index());
+  co_return allocation;
 }
 
 }  // namespace zonestore

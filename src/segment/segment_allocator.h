@@ -38,8 +38,9 @@ class SegmentAllocator {
   Task<Result<AllocatedSegment>> allocate_standby(PlacementHint hint) {
     return place_segment(pb::SEGMENT_KIND_LOG, std::move(hint), /*is_standby=*/true);
   }
-  // Allocates an empty replica of `segment`, which the caller has pinned, as the destination of a repair.
-  Task<Result<pb::Replica>> allocate_repair_replica(pb::Segment segment, uint32_t target_id, pb::ZoneClass zone_class);
+  // Allocates an empty replacement for the replica at `replica_index` of `segment`, which the caller has pinned.
+  Task<Result<pb::Replica>> allocate_repair_replica(pb::Segment segment, int replica_index, uint32_t target_id,
+                                                    pb::ZoneClass zone_class);
 
   SegmentPin pin_segment(SegmentId segment_id);
   bool is_pinned(SegmentId segment_id) const { return pinned_ids_->contains(segment_id); }

@@ -6,6 +6,7 @@
 
 #include "maintenance/backing_compactor.h"
 #include "maintenance/output_key.h"
+#include "support/coded_segment.h"
 
 namespace zonestore {
 namespace {
@@ -90,6 +91,12 @@ TEST(BackingExtentsTest, SecondMoveKeepsTheFirstBackingExtent) {
 TEST(BackingExtentsTest, RepairOrderFollowsChainOfSharedBackingReplicas) {
   const BackingGraph graph{{1, {11, 12}}, {2, {13, 14}}, {3, {12, 13}}, {4, {10, 11}}};
   EXPECT_THAT(order_by_freed_zones(graph), testing::ElementsAre(4, 1, 3, 2));
+}
+
+TEST(BackingExtentsDeathTest, MemberOfACodedSegmentBacksNoRecord) {
+  const pb::Segment victim = make_coded_segment(4, 2, 10);
+  pb::Segment destination;
+  EXPECT_DEATH(append_backing_record(destination, victim, victim.replicas(0), 0), "can_back_survivors");
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/coded_segment.h"
+
 namespace zonestore {
 namespace {
 
@@ -12,6 +14,15 @@ TEST(VictimScoreTest, SpaceThatNoRecordFitsInIsNotGarbage) {
   EXPECT_EQ(estimate_utilization(segment, {3, 196'608}, std::nullopt), 1);
   EXPECT_DOUBLE_EQ(estimate_utilization(segment, {1, 65'536}, std::nullopt), 1.0 / 3);
   EXPECT_EQ(estimate_utilization(segment, {10, 170'000}, SegmentLayout{1000, 180'000}), 1);
+}
+
+TEST(VictimScoreTest, CodedSegmentHoldsOneZoneOfRecordsPerDataMember) {
+  pb::Segment segment = make_coded_segment(4, 2, 3);
+  segment.set_capacity_bytes(250'000);
+  segment.set_block_size(512);
+  const SegmentUsage half{6, 6 * 65'536};
+  EXPECT_DOUBLE_EQ(estimate_utilization(segment, half, std::nullopt), 0.5);
+  EXPECT_NEAR(estimate_live_footprint(segment, half), 1.5 * 65'536, 1000);
 }
 
 TEST(VictimScoreTest, OnlyCostBenefitPrefersOldData) {
