@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says who found the bug, how it showed, its cause, what was tried, and which test shows it. The
-[known issues](../../README.md#known-issues) list those that are open, or have a remainder.
+[known issues](../../docs/known-issues.md) list those that are open. A remainder that no server can fix is a limit in the manual.
 
 - [Added drives were withheld after earlier losses](added-drives-are-withheld.md)
 - [Targets that were added to a degraded cluster counted as missing in a rebuild](added-targets-count-as-incomplete.md)
