@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "format/redundancy_scheme.h"
 #include "protocol/backing_extents.h"
 #include "protocol/committed_records.h"
 #include "protocol/keys.h"
@@ -53,21 +54,24 @@ Task<Result<pb::ReadSummaryResponse>> fetch_replica_summary(TargetMonitor& targe
 
 Task<CopyState> verify_record_list(TargetMonitor& targets, const pb::Replica& replica, const pb::Segment& segment) {
   const auto summary = co_await fetch_replica_summary(targets, replica);
+  const RedundancyScheme scheme(segment);
   const auto is_needed = [&](const pb::RecordHeader& record) {
-    return may_be_committed(segment, record.record_number());
+    return record.record_number() < scheme.get_replica_record_limit() &&
+           may_be_committed(segment, record.record_number());
   };
   const bool is_complete =
-      summary && std::ranges::count_if(summary->records(), is_needed) == count_committed_records(segment);
+      summary && std::ranges::count_if(summary->records(), is_needed) == scheme.count_replica_records();
   co_return is_complete ? CopyState::kIntact : CopyState::kDefective;
 }
 
-// The replica is intact if it has every committed record of `segment`.
+// The replica is intact if it has all its committed records.
 Task<CopyState> inspect_copy(TargetMonitor& targets, const Inventory& inventory, const pb::Replica& replica,
                              const pb::Segment& segment) {
   const auto entry = inventory.entries.find(replica.replica_id());
   const bool is_reported = entry != inventory.entries.end();
   if (is_reported) {
-    if (entry->second.record_limit < segment.record_limit()) co_return CopyState::kDefective;
+    if (entry->second.record_limit < RedundancyScheme(segment).get_replica_record_limit())
+      co_return CopyState::kDefective;
     if (!entry->second.is_damaged) co_return CopyState::kIntact;
     if (!entry->second.has_only_gap) co_return CopyState::kDefective;
   } else if (!inventory.drive_ids.contains(replica.drive_id())) {
@@ -182,15 +186,19 @@ class CopySearch {
     co_return result;
   }
 
-  // Returns kIntact if any copy is, or else kAbsent if any is, or else kDefective. A release need not be logged, and
-  // a replica may outlast it, as a backing replica or because its reset was lost.
+  // Returns kIntact if the intact replicas amount to a copy, or else kAbsent if any replica is, or else kDefective. A
+  // release need not be logged, and a replica may outlast it, as a backing replica or because its reset was lost.
   Task<CopyState> find_copy(const pb::Segment& segment) {
+    const RedundancyScheme scheme(segment);
+    RedundancyScheme::CopyCounter intact(scheme);
     bool has_absent_replica = false;
     for (int index = 0; index < segment.replicas_size(); ++index) {
       const CopyState state = co_await verify_copy(inventory_, segment.replicas(index), segment);
-      if (state == CopyState::kIntact && index >= kReplicaCount) assumptions_.repaired_ids.insert(segment.segment_id());
-      if (state == CopyState::kIntact) co_return state;
       has_absent_replica |= state == CopyState::kAbsent;
+      if (state == CopyState::kIntact) intact.add_replica(segment.replicas(index).member_index());
+      if (intact.get_copy_count() == 0) continue;
+      if (index >= scheme.get_replica_count()) assumptions_.repaired_ids.insert(segment.segment_id());
+      co_return CopyState::kIntact;
     }
     const CopyState backing_state = co_await verify_backing_replicas(segment);
     co_return has_absent_replica&& backing_state != CopyState::kIntact ? CopyState::kAbsent : backing_state;
@@ -250,6 +258,20 @@ Task<bool> CopyVerifier::scrub_tail_replicas(std::vector<pb::Replica> replicas) 
 bool CopyVerifier::has_intact_header(const pb::Replica& replica) const {
   const auto entry = scrubbed_tail_replicas_.find({services_.scrub_id, replica.replica_id()});
   return entry != scrubbed_tail_replicas_.end() && entry->second;
+}
+
+pb::Segment predict_table_entry(const pb::Segment& previous, pb::Segment segment, bool is_committed) {
+  if (segment.replica_version() <= previous.replica_version()) {
+    segment.set_replica_version(previous.replica_version());
+    *segment.mutable_replicas() = previous.replicas();
+    *segment.mutable_backing_extents() = previous.backing_extents();
+  }
+  const int replica_count = RedundancyScheme(segment).get_replica_count();
+  for (int index = 0; index < replica_count && !is_committed; ++index) {
+    if (segment.replicas(index).replica_id() != previous.replicas(index).replica_id())
+      segment.add_replicas()->Swap(segment.mutable_replicas(index));
+  }
+  return segment;
 }
 
 }  // namespace zonestore

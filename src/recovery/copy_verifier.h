@@ -19,7 +19,7 @@ class CopyVerifier {
   // The evidence of a scrub that may depend on undecided records.
   struct Assumptions {
     std::vector<SegmentId> released_ids;  // They have no intact copy, and may have been released.
-    // Their only intact copy is one that an undecided repair adds. The caller lists those after kReplicaCount others.
+    // They have an intact copy only with a replica that an undecided repair adds. See predict_table_entry().
     std::set<SegmentId> repaired_ids;
   };
   // Succeeds once the assumptions also hold after every later recovery.
@@ -28,8 +28,9 @@ class CopyVerifier {
   CopyVerifier(SegmentServices& services, ReferenceCheck may_be_referenced)
       : services_(services), may_be_referenced_(std::move(may_be_referenced)) {}
 
-  // Asks the targets whether each of the `segments` of which `root` is the primary range has a full-length replica,
-  // without reported damage, on a healthy drive, or may have been released. Does nothing while has_verified_copies().
+  // Asks the targets whether each of the `segments` of which `root` is the primary range has a copy in full-length
+  // replicas without reported damage on healthy drives, or may have been released. Does nothing while
+  // has_verified_copies().
   Task<> verify_copies(pb::RangeRoot root, SegmentMap segments);
 
   // Returns whether that has succeeded since the last change of the topology.
@@ -59,5 +60,9 @@ class CopyVerifier {
   // Whether the zone header is intact, by scrub id and replica id.
   std::map<std::pair<uint64_t, uint64_t>, bool> scrubbed_tail_replicas_;
 };
+
+// Returns the entry that follows `previous` once a record puts `segment`. If that record is undecided, its new replicas
+// come last, as CopyVerifier::Assumptions requires. Those that it replaces become empty, because it may also be kept.
+pb::Segment predict_table_entry(const pb::Segment& previous, pb::Segment segment, bool is_committed);
 
 }  // namespace zonestore

@@ -50,21 +50,6 @@ bool has_intact_headers(const Recovery::Tail& tail, const CopyVerifier& verifier
   });
 }
 
-// Returns the entry that follows `previous` once a record puts `segment`. If that record is undecided, its new replicas
-// come last, as CopyVerifier::Assumptions requires. Those that it replaces become empty, because it may also be kept.
-pb::Segment predict_table_entry(const pb::Segment& previous, pb::Segment segment, bool is_committed) {
-  if (segment.replica_version() <= previous.replica_version()) {
-    segment.set_replica_version(previous.replica_version());
-    *segment.mutable_replicas() = previous.replicas();
-    *segment.mutable_backing_extents() = previous.backing_extents();
-  }
-  for (int index = 0; index < kReplicaCount && !is_committed; ++index) {
-    if (segment.replicas(index).replica_id() != previous.replicas(index).replica_id())
-      segment.add_replicas()->Swap(segment.mutable_replicas(index));
-  }
-  return segment;
-}
-
 }  // namespace
 
 Task<Result<Recovery::Tail>> Recovery::recover_tail(CheckpointLoader load_checkpoint) {
