@@ -9,6 +9,7 @@
 #include "cli/bench_command.h"
 #include "cli/certificates.h"
 #include "cli/cluster_connection.h"
+#include "cli/deleted_commands.h"
 #include "cli/key_commands.h"
 #include "cli/local/launcher.h"
 #include "cli/node_commands.h"
@@ -265,6 +266,52 @@ void add_credential_commands(CLI::App& app) {
       ->required();
 }
 
+void add_deleted_commands(CLI::App& app) {
+  CLI::App& deleted = *app.add_subcommand("deleted", "Recover deleted or replaced objects")->require_subcommand();
+  CLI::App* list = add_admin_command(deleted, "list", "List the objects that can be restored",
+                                     [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
+                                       return print_kept_objects(
+                                           environment, {get_text(command, "bucket"), get_text(command, "--prefix")},
+                                           prints_json(command));
+                                     });
+  CLI::App* restore =
+      add_admin_command(deleted, "restore", "Restore the object of a key that was deleted last",
+                        [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
+                          return restore_kept_object(environment, get_text(command, "bucket"), get_text(command, "key"),
+                                                     get_text(command, "--id"), command["--replace"]->as<bool>());
+                        });
+  CLI::App* purge = add_admin_command(
+      deleted, "purge", "Give up the deleted objects of a key. This cannot be undone",
+      [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
+        const bool is_single_key = command.count("--prefix") == 0;
+        if (is_single_key && command.count("key") == 0) throw CLI::RequiredError("key or --prefix");
+        return purge_kept_objects(environment, {get_text(command, "bucket"),
+                                                get_text(command, is_single_key ? "key" : "--prefix"), is_single_key});
+      });
+  for (CLI::App* command : {list, restore, purge}) command->add_option("bucket")->required();
+  list->add_option("--prefix", "Only the keys that start with it");
+  list->add_flag("--json")->description("Print JSON");
+  restore->add_option("key")->required();
+  restore->add_option("--id", "Restore the object with this id of `deleted list` instead");
+  restore->add_flag("--replace")->description("Replace the key's current object, which is then kept");
+  purge->add_option("--prefix", "Instead of one key, all that start with it. With --prefix '', the whole bucket")
+      ->excludes(purge->add_option("key"));
+}
+
+void add_bucket_command(CLI::App& app) {
+  CLI::App& bucket =
+      *app.add_subcommand("bucket", "Manage bucket settings that S3 has no API for")->require_subcommand();
+  CLI::App* set = add_admin_command(bucket, "set", "Change settings of a bucket",
+                                    [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
+                                      return set_keep_deleted(environment, get_text(command, "bucket"),
+                                                              get_text(command, "--keep-deleted"));
+                                    });
+  set->add_option("bucket")->required();
+  set->add_option("--keep-deleted", "Keep every deleted or replaced object this long, such as 7d. 0s turns it off")
+      ->type_name("DURATION")
+      ->required();
+}
+
 void add_cluster_up_options(CLI::App& up, ClusterShape& shape) {
   const CLI::Validator size_value(
       [](std::string& text) {
@@ -361,6 +408,8 @@ int run_command_line(int argument_count, char** arguments) {
   add_rebuild_command(app);
   add_key_commands(app);
   add_credential_commands(app);
+  add_bucket_command(app);
+  add_deleted_commands(app);
   add_node_command(app, "gateway", run_gateway);
   add_node_command(app, "target", run_target);
   add_node_command(app, "controller", run_controller);

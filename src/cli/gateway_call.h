@@ -50,7 +50,9 @@ Task<Result<Response>> call_any_gateway(NodeEnvironment environment, RpcMethod<R
       if (reply) co_return std::move(reply->message);
       ++failure_count;
       error = reply.error();
-      if (error.code == ErrorCode::kNoSuchBucket || error.code == ErrorCode::kNoSuchKey) break;
+      if (error.code == ErrorCode::kNoSuchBucket || error.code == ErrorCode::kNoSuchKey ||
+          error.code == ErrorCode::kAlreadyExists || error.code == ErrorCode::kPermissionDenied)
+        break;
     }
     co_await runtime.sleep_for(kRetryInterval);
   }

@@ -85,6 +85,7 @@ std::string format_status_json(const pb::ClusterStatus& status) {
   return dump_json({{"health", status.health()},
                     {"capacity_bytes", status.capacity_bytes()},
                     {"live_bytes", status.live_bytes()},
+                    {"kept_trip_bytes", status.kept_trip_bytes()},
                     {"free_bytes", status.free_bytes()},
                     {"fill", status.fill()},
                     {"under_replicated_segments", status.under_replicated_segments()},

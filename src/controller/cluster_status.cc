@@ -124,9 +124,10 @@ class StatusBuilder {
     status_.set_planned_change_count(state_.planned_change_count);
     status_.set_capacity_bytes(summary_.capacity_bytes);
     status_.set_free_bytes(summary_.free_bytes);
-    status_.set_live_bytes(summary_.live_bytes);
+    status_.set_kept_trip_bytes(summary_.kept_trip_bytes);
+    status_.set_live_bytes(summary_.live_bytes - std::min(summary_.live_bytes, summary_.kept_trip_bytes));
     if (summary_.capacity_bytes > 0) {
-      status_.set_fill(static_cast<double>(summary_.live_bytes) / static_cast<double>(summary_.capacity_bytes));
+      status_.set_fill(static_cast<double>(status_.live_bytes()) / static_cast<double>(summary_.capacity_bytes));
     }
     status_.set_under_replicated_segments(summary_.under_replicated_segments);
     status_.set_unverified_segments(summary_.unverified_segments);

@@ -5,6 +5,7 @@
 #include "format/record_limits.h"
 #include "protocol/fill_ceiling.h"
 #include "protocol/gc_summary.h"
+#include "protocol/kept_objects.h"
 #include "protocol/zone_floors.h"
 
 namespace zonestore {
@@ -98,6 +99,7 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
     summary.live_bytes += range.report.live_bytes();
     summary.missing_bytes += range.report.missing_bytes();
     summary.has_exact_live_bytes &= has_counted_segments(range);
+    for (const uint64_t bytes : range.report.kept_cohorts().bytes()) summary.kept_trip_bytes += bytes;
     summary.index_bytes += range.report.index_bytes();
     summary.under_replicated_segments += range.report.under_replicated_segments();
     summary.unverified_segments += range.report.unverified_segments();
@@ -165,6 +167,13 @@ pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSumm
   space.set_is_provisional(summary.has_down_target || !summary.has_exact_live_bytes || !summary.awaits_only_placement);
   for (const auto& [id, member] : state.members) {
     if (member.liveness == Liveness::kUp) add_gc_summary(*space.mutable_gc(), member.gc);
+  }
+  // A new controller knows only a part of the capacity at first.
+  if (!summary.has_unknown_target && summary.capacity_bytes > 0 &&
+      summary.kept_trip_bytes > compute_kept_trip_budget(space)) {
+    std::vector<KeptCohort> cohorts;
+    for (const auto& [range_id, range] : state.ranges) append_kept_cohorts(range.report.kept_cohorts(), cohorts);
+    space.set_eviction_time_ms(compute_eviction_time_ms(std::move(cohorts), compute_kept_trip_budget(space)));
   }
   return space;
 }

@@ -42,6 +42,7 @@ struct ClusterSummary {
   uint64_t live_bytes = 0;
   uint64_t missing_bytes = 0;
   bool has_exact_live_bytes = true;
+  uint64_t kept_trip_bytes = 0;  // Included in live_bytes.
   uint64_t index_bytes = 0;
   uint64_t under_replicated_segments = 0;
   uint64_t unverified_segments = 0;  // See pb::RangeReport for these three.

@@ -137,7 +137,11 @@ Task<> BucketManager::refresh_buckets(Duration interval) {
     for (const BucketCatalog::BucketPointer& bucket : catalog_.list_cached_buckets()) {
       if (!owns_definition(bucket->bucket_id())) continue;
       const std::pair version(bucket->bucket_id(), bucket->settings_version());
-      if (previous_versions.contains(version) || co_await record_bucket(bucket)) recorded_versions.insert(version);
+      if (!previous_versions.contains(version)) {
+        if (!co_await record_bucket(bucket)) continue;
+        if (bucket->settings().has_keep_deleted_ms() && !co_await fence_expirations(bucket)) continue;
+      }
+      recorded_versions.insert(version);
     }
     if (owns_definition(kCatalogBucketId)) co_await finish_deletions();
     co_await environment_.runtime.sleep_for(interval);
@@ -204,6 +208,7 @@ Task<Result<void>> BucketManager::record_bucket(BucketCatalog::BucketPointer buc
 Task<Result<void>> BucketManager::fence_expirations(BucketCatalog::BucketPointer bucket) {
   pb::RangeRequest request;
   request.set_fence_expirations(bucket->settings_version());
+  if (bucket->settings().has_keep_deleted_ms()) request.set_keep_deleted_ms(bucket->settings().keep_deleted_ms());
   Semaphore slots(kMaxConcurrentRangeRequests);
   Result<void> result;
   TaskScope scope;

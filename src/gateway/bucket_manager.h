@@ -43,7 +43,8 @@ class BucketManager {
   Task<Result<void>> check_bucket_is_empty(const pb::Bucket& bucket);
   // Tells all ranges of removed buckets to free their tombstones, which an interrupted delete_bucket() has not done.
   Task<Result<void>> finish_deletions();
-  // Ends the expirations that earlier settings caused, in every range of the bucket.
+  // Ends the expirations that earlier settings caused, in every range of the bucket, and stores its
+  // pb::BucketPolicy there.
   Task<Result<void>> fence_expirations(BucketCatalog::BucketPointer bucket);
   // Sends `request` to every range that overlaps `interval`, in key order. Errors: kBucketNotEmpty if it lists a key.
   Task<Result<void>> send_to_ranges(pb::KeyInterval interval, pb::RangeRequest request);

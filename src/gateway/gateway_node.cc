@@ -2,6 +2,7 @@
 
 #include "gateway/catalog_guard.h"
 #include "gateway/gateway_service.h"
+#include "gateway/kept_object_service.h"
 #include "gateway/range_host.h"
 #include "gateway/utilization_meter.h"
 #include "maintenance/maintenance_services.h"
@@ -35,6 +36,7 @@ struct GatewayNode::Components {
   BucketCatalog catalog{runtime, environment.coordinator, ranges};
   BucketManager buckets{environment, membership, catalog, ranges, incarnation, targets};
   SystemRecords system_records{environment, membership, ranges, targets};
+  KeptObjectService kept_objects{runtime, membership, catalog, buckets, ranges};
   ChunkCache chunk_cache{config.chunk_cache_bytes};
   Semaphore read_ahead_bytes{config.read_ahead_bytes};
   Semaphore saved_page_bytes{kSavedPageBudgetBytes};
@@ -69,6 +71,7 @@ struct GatewayNode::Components {
     maintenance.register_handlers(dispatcher);
     host.register_handlers(dispatcher);
     fence.register_handlers(dispatcher);
+    kept_objects.register_handlers(dispatcher);
     dispatcher.register_handler(kLocateObject, [this](const pb::LocateObjectRequest& request) {
       return service.locate_object({request.bucket(), request.key()});
     });
@@ -99,6 +102,8 @@ GatewayNode::~GatewayNode() = default;
 ObjectService& GatewayNode::get_object_service() { return parts_->service; }
 
 SystemRecords& GatewayNode::get_system_records() { return parts_->system_records; }
+
+KeptObjectService& GatewayNode::get_kept_objects() { return parts_->kept_objects; }
 
 RpcDispatcher& GatewayNode::get_dispatcher() { return parts_->dispatcher; }
 

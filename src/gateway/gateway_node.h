@@ -14,6 +14,8 @@
 
 namespace zonestore {
 
+class KeptObjectService;
+
 struct GatewayConfig {
   std::string name;
   std::string endpoint;  // The HOST:PORT at which clients reach this gateway.
@@ -40,6 +42,7 @@ class GatewayNode {
   // The tasks and readers that it returns must be destroyed before this node.
   ObjectService& get_object_service();
   SystemRecords& get_system_records();
+  KeptObjectService& get_kept_objects();
   // For the RPC methods that the process serves in addition.
   RpcDispatcher& get_dispatcher();
   // See Incarnation::StallCallback.

@@ -214,7 +214,7 @@ Task<Result<ListPage>> GatewayService::list_entries(ListQuery query, bool lists_
     if (page.is_truncated) page.entries.remove_last_entry();
     if (page.is_truncated || !response.has_next_key()) co_return page;
     start = get_object_key(response.next_key());
-    list.clear_first_upload_id();
+    list.set_first_upload_id(response.next_upload_id());
     if (query.report_progress) ZS_CO_TRY(co_await query.report_progress());
   }
 }

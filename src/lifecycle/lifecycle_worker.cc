@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/probe.h"
+#include "protocol/kept_objects.h"
 #include "protocol/keys.h"
 #include "range/object_queries.h"
 #include "runtime/task_scope.h"
@@ -107,6 +108,7 @@ Task<Result<void>> LifecycleWorker::abort_uploads() {
   BodyProgressMap body_progress;
   pb::KeyInterval interval = range_.get_root().interval();
   ReplacedPartFinder parts;
+  std::set<uint64_t> existing_ids;
   for (StreamId first_id;;) {
     UploadList uploads;
     std::optional<std::pair<std::string, StreamId>> next_entry;
@@ -124,7 +126,7 @@ Task<Result<void>> LifecycleWorker::abort_uploads() {
       return next_entry ? UploadStep::kStop : UploadStep::kVisit;
     };
     ZS_CO_TRY(range_.get_index().scan_uploads(interval, add_upload, select_entry, first_id));
-    if (!uploads.empty()) ZS_CO_TRY(co_await abort_due_uploads(uploads, body_progress));
+    if (!uploads.empty()) ZS_CO_TRY(co_await abort_due_uploads(uploads, body_progress, existing_ids));
     if (!next_entry) break;
     interval.set_start(next_entry->first);
     first_id = next_entry->second;
@@ -134,16 +136,18 @@ Task<Result<void>> LifecycleWorker::abort_uploads() {
   co_return {};
 }
 
-Task<Result<void>> LifecycleWorker::abort_due_uploads(const UploadList& uploads, BodyProgressMap& body_progress) {
+Task<Result<void>> LifecycleWorker::abort_due_uploads(const UploadList& uploads, BodyProgressMap& body_progress,
+                                                      std::set<uint64_t>& existing_ids) {
   ZS_CO_ASSIGN(const auto buckets, co_await rules_.get_buckets());
   std::vector<pb::RangeRequest> requests;
   std::map<uint64_t, std::vector<pb::RangeRequest>> expirations;  // By bucket id.
   std::optional<std::set<uint64_t>> bucket_ids;
   for (const auto& [key, upload] : uploads) {
     // DeleteBucket leaves the bucket's uploads behind if it is interrupted after the removal from etcd.
-    const bool was_closed = range_.was_bucket_closed(get_bucket_id(key));
+    const bool was_closed = range_.was_bucket_closed(get_bucket_id(key)) && !existing_ids.contains(get_bucket_id(key));
     if (was_closed && !bucket_ids) {
       ZS_CO_ASSIGN(bucket_ids, co_await rules_.read_bucket_ids());
+      existing_ids = *bucket_ids;
     }
     const bool is_orphan = was_closed && bucket_ids && !bucket_ids->contains(get_bucket_id(key));
     const auto bucket = buckets->find(get_bucket_id(key));
@@ -151,9 +155,11 @@ Task<Result<void>> LifecycleWorker::abort_due_uploads(const UploadList& uploads,
     request.set_key(key);
     *request.mutable_abort_upload() = upload;
     const bool is_body = upload.kind() == pb::UPLOAD_KIND_BODY;
-    if ((is_body && is_body_idle(key, upload, body_progress)) || is_orphan || upload.kind() == pb::UPLOAD_KIND_PART) {
+    if ((is_body && is_body_idle(key, upload, body_progress)) || is_orphan || upload.kind() == pb::UPLOAD_KIND_PART ||
+        is_expired_kept_object(upload, get_time().now_ms)) {
       requests.push_back(std::move(request));
-    } else if (!is_body && bucket != buckets->end() && is_due(bucket->second, request)) {
+    } else if (upload.kind() == pb::UPLOAD_KIND_MULTIPART && bucket != buckets->end() &&
+               is_due(bucket->second, request)) {
       expirations[bucket->first].push_back(std::move(request));
     }
   }
@@ -215,6 +221,8 @@ Task<> LifecycleWorker::execute_requests(std::vector<pb::RangeRequest> requests,
         log_info("object expired: size={} modified_ms={} bucket={} key={}", object.size(), object.modified_ms(),
                  bucket_name, get_object_key(request.key()));
         get_counter("zonestore_expired_objects_total", "Objects deleted by lifecycle rules.").Increment();
+      } else if (request.abort_upload().kind() == pb::UPLOAD_KIND_KEPT) {
+        ZS_PROBE("kept.object_expired");
       } else {
         ZS_PROBE("lifecycle.upload_aborted");
         get_counter("zonestore_expired_uploads_total",

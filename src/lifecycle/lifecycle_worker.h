@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,8 +11,8 @@
 
 namespace zonestore {
 
-// Deletes one range's expired objects, and aborts its expired multipart uploads, replaced parts and abandoned request
-// bodies.
+// Deletes one range's expired objects, and aborts its expired multipart uploads, replaced parts, abandoned request
+// bodies and expired kept objects.
 class LifecycleWorker {
  public:
   LifecycleWorker(Runtime& runtime, const LifecycleConfig& config, Range& range, LifecycleRuleCache& rules)
@@ -34,8 +35,10 @@ class LifecycleWorker {
   Task<Result<void>> expire_objects();
   Task<Result<void>> expire_interval(uint64_t bucket_id, pb::KeyInterval interval);
   Task<Result<void>> abort_uploads();
-  // Requires: the parts among `uploads` have been replaced.
-  Task<Result<void>> abort_due_uploads(const UploadList& uploads, BodyProgressMap& body_progress);
+  // Requires: the parts among `uploads` have been replaced. `existing_ids` has the buckets that this pass has found in
+  // etcd, because one whose deletion was refused may have millions of kept objects.
+  Task<Result<void>> abort_due_uploads(const UploadList& uploads, BodyProgressMap& body_progress,
+                                       std::set<uint64_t>& existing_ids);
   bool is_body_idle(const std::string& key, const pb::UploadInfo& upload, BodyProgressMap& current) const;
   // Whether a rule of `bucket` calls for `request`, which deletes an object or aborts a multipart upload.
   bool is_due(const pb::Bucket& bucket, const pb::RangeRequest& request) const;

@@ -48,6 +48,11 @@ void MaintenanceServices::apply_directives(const pb::Directives& directives) {
   segments_.placement.set_live_zones(std::move(live_zones));
 }
 
+KeepPolicy MaintenanceServices::get_default_keep_policy() {
+  return {.day_length = config_.lifecycle.day_length,
+          .max_trip_size = space_.do_writes_need_kept_space() ? 0 : space_.get_kept_trip_budget() / kReplicaCount};
+}
+
 Result<RangeMaintenance*> MaintenanceServices::find_range(std::string_view key) const {
   for (RangeMaintenance* maintenance : ranges_) {
     const Range& range = maintenance->context_.range;

@@ -30,6 +30,7 @@ class MaintenanceServices final : public WriteAdmission {
                                                      ReservedSpace& space) override {
     return throttle_.admit_write({key, size, is_staged, space, ranges_.size()});
   }
+  KeepPolicy get_default_keep_policy() override;
   Result<void> admit_ranges(uint32_t added_count) { return space_.admit_ranges(added_count); }
   LifecycleRuleCache& get_lifecycle_rules() { return lifecycle_rules_; }
 

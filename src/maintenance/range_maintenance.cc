@@ -25,6 +25,7 @@ RangeMaintenance::RangeMaintenance(Range& range, MaintenanceServices& services)
   scope_.spawn(compactor_.run());
   scope_.spawn(mover_.run());
   scope_.spawn(lifecycle_.run());
+  scope_.spawn(evictor_.run());
 }
 
 RangeMaintenance::~RangeMaintenance() { std::erase(services_.ranges_, this); }

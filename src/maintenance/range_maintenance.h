@@ -3,6 +3,7 @@
 #include "lifecycle/lifecycle_worker.h"
 #include "maintenance/backing_compactor.h"
 #include "maintenance/garbage_collector.h"
+#include "maintenance/kept_trip_evictor.h"
 #include "maintenance/maintenance_services.h"
 #include "maintenance/replica_mover.h"
 #include "maintenance/segment_releaser.h"
@@ -21,8 +22,11 @@ class RangeMaintenance {
   RangeMaintenance& operator=(const RangeMaintenance&) = delete;
   ~RangeMaintenance();
 
-  // Sets the fields about segments, as of the last scan of the segment table.
-  void fill_report(pb::RangeReport& report) const { report.MergeFrom(monitor_.get_last_scan().report); }
+  // Sets the fields about segments and kept trips, as of their last scans.
+  void fill_report(pb::RangeReport& report) const {
+    report.MergeFrom(monitor_.get_last_scan().report);
+    if (evictor_.get_cohorts().bytes_size() > 0) *report.mutable_kept_cohorts() = evictor_.get_cohorts();
+  }
 
  private:
   friend class MaintenanceServices;
@@ -39,6 +43,7 @@ class RangeMaintenance {
   BackingCompactor compactor_;
   ReplicaMover mover_;
   LifecycleWorker lifecycle_;
+  KeptTripEvictor evictor_{context_};
   TaskScope scope_;
 };
 

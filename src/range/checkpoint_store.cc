@@ -46,7 +46,7 @@ Task<Result<pb::ManifestReference>> CheckpointStore::write_manifest(pb::Manifest
   // The table changes while it is encoded, so the bound must be computed first.
   pb::ManifestReference reference;
   reference.set_first_pending_segment_id(allocator_.find_first_pending_id(state_.get_segments()));
-  state_.save_closed_buckets(manifest);
+  state_.save_buckets(manifest);
   BufferChain bytes =
       co_await encode_manifest(services_.runtime, std::move(manifest), state_.get_segments(), std::move(omitted_ids));
   part.set_manifest_id(services_.runtime.generate_random());

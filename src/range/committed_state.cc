@@ -18,6 +18,7 @@ void CommittedState::apply_effects(const LogRecord& record, const pb::LogRecord*
   }
   for (const SegmentId segment_id : message->released_segments()) table_.remove_segment(segment_id);
   if (message->has_closed_bucket()) close_bucket(message->closed_bucket());
+  if (message->has_bucket_policy()) put_bucket_policy(message->bucket_policy());
 }
 
 void CommittedState::apply_object_effects(std::string_view key, const pb::LogRecord& record) {
@@ -60,17 +61,34 @@ void CommittedState::close_bucket(const pb::ClosedBucket& bucket) {
   if (bucket.is_deleted()) index_.add_deleted_bucket(bucket.bucket_id());
 }
 
+const pb::BucketPolicy& CommittedState::get_bucket_policy(uint64_t bucket_id) const {
+  const auto entry = bucket_policies_.find(bucket_id);
+  return entry == bucket_policies_.end() ? pb::BucketPolicy::default_instance() : entry->second;
+}
+
+void CommittedState::put_bucket_policy(const pb::BucketPolicy& policy) {
+  pb::BucketPolicy& stored = bucket_policies_[policy.bucket_id()];
+  if (policy.settings_version() >= stored.settings_version()) stored = policy;
+}
+
 void CommittedState::load_tables(pb::Manifest& manifest, const pb::KeyInterval& interval) {
   for (pb::Segment& segment : *manifest.mutable_segments()) {
     if (has_overlap(segment.interval(), interval)) table_.put_segment(std::move(segment));
   }
+  const auto has_keys_here = [&](uint64_t bucket_id) {
+    const std::string prefix = make_index_key(bucket_id, "");
+    return has_overlap(make_interval(prefix, get_prefix_end(prefix)), interval);
+  };
   for (const pb::ClosedBucket& bucket : manifest.closed_buckets()) {
-    const std::string prefix = make_index_key(bucket.bucket_id(), "");
-    if (has_overlap(make_interval(prefix, get_prefix_end(prefix)), interval)) close_bucket(bucket);
+    if (has_keys_here(bucket.bucket_id())) close_bucket(bucket);
+  }
+  for (const pb::BucketPolicy& policy : manifest.bucket_policies()) {
+    if (has_keys_here(policy.bucket_id())) put_bucket_policy(policy);
   }
 }
 
-void CommittedState::save_closed_buckets(pb::Manifest& manifest) const {
+void CommittedState::save_buckets(pb::Manifest& manifest) const {
+  for (const auto& [bucket_id, policy] : bucket_policies_) *manifest.add_bucket_policies() = policy;
   for (const auto& [bucket_id, generation] : closed_generations_) {
     pb::ClosedBucket& bucket = *manifest.add_closed_buckets();
     bucket.set_bucket_id(bucket_id);

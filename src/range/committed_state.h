@@ -22,7 +22,7 @@ class CommittedState {
   CommittedState(Runtime& runtime, BlockStore& store, const pb::KeyInterval& interval, const IndexOptions& options)
       : index_(runtime, store, interval, options) {}
 
-  // Changes to the segment table and the closed buckets are idempotent, so a manifest may be ahead of its LSN in them.
+  // Changes to the segment table and the buckets are idempotent, so a manifest may be ahead of its LSN in them.
   void apply_record(const LogRecord& record, RecordLocation location) {
     apply_effects(record, record.message.get(), location);
   }
@@ -57,19 +57,23 @@ class CommittedState {
 
   bool is_bucket_closed(uint64_t bucket_id, uint64_t generation) const;
   void close_bucket(const pb::ClosedBucket& bucket);
+  // The result is empty if the bucket never had one.
+  const pb::BucketPolicy& get_bucket_policy(uint64_t bucket_id) const;
 
   // Moves the segments out of `manifest`.
   void load_tables(pb::Manifest& manifest, const pb::KeyInterval& interval);
-  void save_closed_buckets(pb::Manifest& manifest) const;
+  void save_buckets(pb::Manifest& manifest) const;
 
  private:
   void apply_effects(const LogRecord& record, const pb::LogRecord* message, RecordLocation location);
   void apply_object_effects(std::string_view key, const pb::LogRecord& record);
+  void put_bucket_policy(const pb::BucketPolicy& policy);
 
   ObjectIndex index_;
   SegmentTable table_;
   ReadLeases read_leases_;
   std::map<uint64_t, uint64_t> closed_generations_;  // By bucket id.
+  std::map<uint64_t, pb::BucketPolicy> bucket_policies_;
 };
 
 }  // namespace zonestore

@@ -7,6 +7,7 @@
 #include "protocol/deleted_trips.h"
 #include "protocol/keys.h"
 #include "protocol/object_attributes.h"
+#include "range/keep_rules.h"
 #include "range/object_queries.h"
 #include "range/replay_guard.h"
 #include "range/write_rules.h"
@@ -21,7 +22,9 @@ constexpr int64_t kUploadRefreshIntervalMs = 10'000;
 class MutationPlanner {
  public:
   MutationPlanner(const MutationContext& context, const RangeCall& call, MutationPlan& plan)
-      : index_(context.index),
+      : context_(context),
+        call_(call),
+        index_(context.index),
         lsn_(context.first_lsn),
         // After a suspension of this host, only the sender's clock may show the time that has passed.
         now_ms_(std::max(context.now_ms, int64_t{call.get_received_s()} * 1000)),
@@ -44,6 +47,7 @@ class MutationPlanner {
     if (request.has_create_multipart()) return plan_create_multipart(request.create_multipart(), response);
     if (request.has_complete_multipart()) return plan_complete_multipart(request.complete_multipart(), response);
     if (request.has_delete_object()) return plan_delete(request.delete_object());
+    if (request.has_restore_kept()) return plan_restore(request.restore_kept());
     if (request.has_set_tags() || request.has_set_legal_hold() || request.has_record_moved_size())
       return plan_attribute_change(request);
     if (request.has_record_bucket()) return plan_record_bucket(request.record_bucket());
@@ -208,6 +212,24 @@ class MutationPlanner {
     return current_->replaces_trip && write.signed_s != 0 && write.signed_s < decode_attributes(state_).min_signed_s();
   }
 
+  // Drops the chunks of the current version, or keeps the version for a restore. The last record stays the last.
+  void remove_current_version() {
+    std::optional<pb::UploadInfo> entry;
+    if (uncommitted_version_ == 0 && is_feature_enabled(context_.cluster_version, Feature::kKeptObjects))
+      entry = make_kept_entry(context_.keep_policy, call_, state_, lsn_, now_ms_);
+    pb::LogRecord& last_message = get_last_message();
+    if (!entry) {
+      *last_message.add_drop_streams() = make_stream_id(current_->version);
+    } else if (!last_message.has_put_object()) {
+      *last_message.mutable_put_upload() = *std::move(entry);
+    } else {
+      // The attributes of two versions do not fit in one record.
+      LogRecord& record = plan_.writes.emplace(plan_.writes.end() - 1)->record;
+      record.key = key_;
+      *record.get_or_create_message().mutable_put_upload() = *std::move(entry);
+    }
+  }
+
   // Completes `object`, and makes it the key's new version.
   const pb::ObjectInfo& put_object(ObjectFields& object, std::string_view attributes,
                                    std::string_view guard_attributes = {}) {
@@ -217,7 +239,7 @@ class MutationPlanner {
     pb::LogRecord& message = get_last_message();
     object.fill_message(attributes, *message.mutable_put_object());
     if (!guard_attributes.empty()) message.mutable_put_object()->mutable_attributes()->append(guard_attributes);
-    if (current_) *message.add_drop_streams() = make_stream_id(current_->version);
+    if (current_) remove_current_version();
     return message.put_object();
   }
 
@@ -252,9 +274,10 @@ class MutationPlanner {
     StreamId id = choose_stream(write);
     if (write.continues_body()) {
       ZS_TRY(find_staged_body(write.upload));
-      if ((id.stream == 0) != (write.upload.stream == 0)) {
+      // The staged appends of a kept version outlive its deletion.
+      if ((id.stream == 0) != (write.upload.stream == 0) || (id.stream != 0 && id.version != write.upload.version)) {
         return make_error(ErrorCode::kObjectChanged,
-                          "the object was created while the request body was being received");
+                          "the object was created or replaced while the request body was being received");
       }
       id = write.upload;
     }
@@ -385,10 +408,11 @@ class MutationPlanner {
 
   Result<void> plan_abort(const pb::UploadInfo& requested) {
     ZS_ASSIGN(const std::optional<pb::UploadInfo> upload, index_.find_upload(key_, to_stream_id(requested.id())));
-    if (!upload || upload->kind() != requested.kind()) {
+    if (!upload || upload->kind() != requested.kind() || upload->commit_lsn() != requested.commit_lsn()) {
       return make_error(ErrorCode::kNoSuchUpload, "the upload does not exist, or was completed or aborted");
     }
-    *get_last_message().add_drop_streams() = requested.id();
+    const bool is_kept = requested.kind() == pb::UPLOAD_KIND_KEPT;
+    *get_last_message().add_drop_streams() = is_kept ? make_stream_id(requested.id().version()) : requested.id();
     return {};
   }
 
@@ -402,7 +426,19 @@ class MutationPlanner {
       record.set_removed_modified_ms(current_->modified_ms);
     // The tombstone keeps the fingerprint, which an owner of version 0.2.0 compares.
     record.set_removed_append_stamp(raise_signing_time(append_stamp_, get_min_signing_time(widened_stamp_)));
-    *record.add_drop_streams() = make_stream_id(current_->version);
+    remove_current_version();
+    return {};
+  }
+
+  // The object gets its version back, because that is part of the index key and the content tag of each chunk.
+  Result<void> plan_restore(const pb::RestoreOperation& restore) {
+    if (current_ && current_->version == restore.version()) return {};
+    ZS_ASSIGN(const pb::UploadInfo entry, find_restored_entry(index_, key_, restore, state_, min_now_ms_));
+    ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(entry.kept_object()));
+    attributes.set_restored_version(make_version());
+    ObjectFields object = entry.kept_object();
+    put_object(object, attributes.SerializeAsString(), make_guard_attributes(/*is_self_copy=*/false, /*signed_s=*/0));
+    *get_last_message().mutable_remove_upload() = entry.id();
     return {};
   }
 
@@ -428,6 +464,8 @@ class MutationPlanner {
     return {};
   }
 
+  const MutationContext& context_;
+  const RangeCall& call_;
   ObjectIndex& index_;
   const uint64_t lsn_;
   const int64_t now_ms_;

@@ -5,6 +5,7 @@
 #include "index/object_index.h"
 #include "protocol/cluster_version.h"
 #include "protocol/range_call.h"
+#include "range/keep_policy.h"
 #include "range/range_log.h"
 
 namespace zonestore {
@@ -25,6 +26,7 @@ struct MutationContext {
   int64_t min_now_ms = now_ms;          // A lower bound on the time, whereas `now_ms` is an upper bound.
   int64_t uncommitted_modified_ms = 0;  // Of `uncommitted_version`.
   ClusterVersion cluster_version = kNewClusterVersion;  // Of the range.
+  KeepPolicy keep_policy{};
 };
 
 // Validates a mutation of one key against the committed state. Fills in the empty `plan`, and the response that `call`

@@ -4,8 +4,10 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "protocol/backing_extents.h"
+#include "protocol/kept_objects.h"
 #include "protocol/list_entries.h"
 #include "range/content_tag.h"
+#include "range/keep_rules.h"
 #include "range/write_rules.h"
 
 namespace zonestore {
@@ -109,21 +111,25 @@ Result<pb::RangeResponse> list_entries(ObjectIndex& index, const pb::KeyInterval
   };
   std::string previous_key;
   const auto select_upload = [&](std::string_view key, StreamId id) {
+    if (id.stream == kKeptStream && !visit_skipped(key)) {
+      response.set_next_upload_id(id.version);
+      return UploadStep::kStop;
+    }
     if (id.stream != 0) return UploadStep::kSkipVersion;
-    // A listing can continue only at a key's first upload.
+    // A gateway of version 0.3.0 can continue only at a key's first upload.
     if (key != std::exchange(previous_key, key) && !visit_skipped(key)) return UploadStep::kStop;
     return UploadStep::kVisit;
   };
   const auto visit_upload = [&](std::string_view key, const pb::UploadInfo& upload) {
-    if (upload.kind() != pb::UPLOAD_KIND_MULTIPART || (key == start && upload.id().version() < list.first_upload_id()))
-      return true;
+    if (upload.kind() != pb::UPLOAD_KIND_MULTIPART) return true;
     *entry.mutable_upload() = upload;
     entry.mutable_upload()->clear_attributes();
     return add_entry(key);
   };
 
   while (true) {
-    ZS_TRY(list.lists_uploads() ? index.scan_uploads(interval, visit_upload, select_upload)
+    const StreamId first_id{.version = interval.start() == start ? list.first_upload_id() : 0};
+    ZS_TRY(list.lists_uploads() ? index.scan_uploads(interval, visit_upload, select_upload, first_id)
                                 : index.scan_objects(interval, visit_object, visit_skipped));
     if (next_start.empty() || !has_room()) break;
     if (!contains_key(interval, next_start)) {
@@ -174,6 +180,7 @@ std::pair<uint64_t, uint64_t> clamp_read_range(const pb::ReadOperation& read, ui
 Result<pb::RangeResponse> answer_query(CommittedState& state, const pb::KeyInterval& interval,
                                        const pb::RangeRequest& request) {
   if (request.has_read()) return read_object(state, request.key(), request.read());
+  if (request.list().lists_kept_objects()) return list_kept_objects(state.get_index(), interval, request);
   if (request.has_list()) return list_entries(state.get_index(), interval, request.key(), request.list());
   if (request.has_list_parts_of_upload()) return list_uploaded_parts(state.get_index(), request);
   return list_part_sizes(state.get_index(), request.key(), request.list_parts_of_version());

@@ -51,6 +51,7 @@ class RequestExecutor {
   Task<Result<void>> wait_for_key_and_confirmation(RangeOperation& operation);
   // Returns the key's last pipelined PUT if it has not committed, or else null.
   const PipelinedPut* find_uncommitted_put(const RangeOperation& operation) const;
+  KeepPolicy get_keep_policy(const RangeCall& call) const;
   // Also records the time of a change that the index does not date. Errors: kRecentlyChanged.
   Result<void> check_recent_change(const RangeOperation& operation, const MutationPlan& plan);
   // Removes the records of a refused replay, and those that a retry can do without.

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "range/keep_policy.h"
 #include "runtime/ready_or_task.h"
 #include "runtime/runtime.h"
 #include "runtime/sync.h"
@@ -37,6 +38,8 @@ class WriteAdmission {
   // Errors: kNoSpace (the cluster is full), kOverloaded (GC is behind), kUnavailable.
   virtual ReadyOrTask<Result<Semaphore::Permit>> admit_write(std::string_view key, WriteSize size, bool is_staged,
                                                              ReservedSpace& space) = 0;
+  // For a bucket without a setting. It depends on the free space.
+  virtual KeepPolicy get_default_keep_policy() = 0;
 };
 
 }  // namespace zonestore

@@ -253,7 +253,7 @@ class RangeReplay {
 
   void read_closed_buckets() {
     pb::Manifest tables;
-    state_.save_closed_buckets(tables);
+    state_.save_buckets(tables);
     for (const pb::ClosedBucket& bucket : tables.closed_buckets()) {
       range_.buckets[bucket.bucket_id()].closed_generation = bucket.generation();
     }

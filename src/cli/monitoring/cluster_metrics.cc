@@ -20,6 +20,8 @@ void ClusterMetrics::update_gauges(const pb::ClusterStatus& status) {
   }
   set_gauge("zonestore_cluster_capacity_bytes", "Capacity of the drives.", status.capacity_bytes());
   set_gauge("zonestore_cluster_live_bytes", "Live data on the drives, replicas included.", status.live_bytes());
+  set_gauge("zonestore_cluster_kept_trip_bytes", "Deleted trips that can be restored, replicas included.",
+            status.kept_trip_bytes());
   set_gauge("zonestore_cluster_free_bytes", "Capacity of the empty zones.", status.free_bytes());
   set_gauge("zonestore_cluster_under_replicated_segments", "Segments with fewer than three replicas.",
             status.under_replicated_segments());

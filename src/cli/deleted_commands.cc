@@ -1,0 +1,159 @@
+#include "cli/deleted_commands.h"
+
+#include <absl/functional/function_ref.h>
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "cli/duration.h"
+#include "cli/gateway_call.h"
+#include "cluster/cluster_record.h"
+#include "protocol/cluster_version.h"
+#include "protocol/kept_object_methods.h"
+#include "s3/s3_request.h"
+#include "s3/timestamp.h"
+
+namespace zonestore {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using KeptObjects = google::protobuf::RepeatedPtrField<pb::KeptObjectSummary>;
+
+// A client chooses its keys, so they must not reach a terminal as control sequences or as further lines.
+std::string quote_text(const std::string& text) {
+  const std::string quoted = Json(text).dump(-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
+  const bool has_c1_control = std::ranges::adjacent_find(quoted, [](uint8_t first, uint8_t second) {
+                                return first == 0xc2 && second < 0xa0;
+                              }) != quoted.end();
+  return has_c1_control ? Json::parse(quoted).dump(-1, ' ', /*ensure_ascii=*/true) : quoted;
+}
+
+std::string format_time(int64_t unix_time_ms) {
+  std::string text;
+  append_iso_time(text, unix_time_ms);
+  return text;
+}
+
+std::string format_id(const pb::KeptObjectSummary& object) { return fmt::format("{:016x}", object.version()); }
+
+Task<Result<void>> check_bucket_command(NodeEnvironment environment, const std::string& bucket) {
+  if (!is_valid_bucket_name(bucket))
+    co_return make_error(ErrorCode::kInvalidArgument, "bucket={} is not a valid bucket name", quote_text(bucket));
+  ZS_CO_ASSIGN(const ClusterVersion version, co_await read_cluster_version(environment.coordinator));
+  co_return check_feature_enabled(version, Feature::kKeptObjects);
+}
+
+// Awaits `visit` for each page of the selection that is not empty.
+Task<Result<void>> visit_pages(NodeEnvironment environment, const KeptSelection& selection,
+                               absl::FunctionRef<Task<Result<void>>(const KeptObjects&)> visit) {
+  if (selection.is_single_key || !selection.prefix.empty()) ZS_CO_TRY(validate_object_key(selection.prefix));
+  ZS_CO_TRY(co_await check_bucket_command(environment, selection.bucket));
+  pb::ListKeptObjectsRequest request;
+  request.set_bucket(selection.bucket);
+  request.set_prefix(selection.prefix);
+  request.set_is_single_key(selection.is_single_key);
+  while (true) {
+    ZS_CO_ASSIGN(const auto page, co_await call_any_gateway(environment, kListKeptObjects, request));
+    if (!page.objects().empty()) ZS_CO_TRY(co_await visit(page.objects()));
+    if (!page.has_next()) co_return {};
+    *request.mutable_start() = page.next();
+  }
+}
+
+std::unexpected<Error> make_not_kept_error(const std::string& bucket, const std::string& key, const std::string& id) {
+  return make_error(ErrorCode::kNoSuchKey,
+                    "bucket={} keeps no deleted object with key={}{}; see `zonestore deleted list`", bucket,
+                    quote_text(key), id.empty() ? "" : " and id=" + quote_text(id));
+}
+
+}  // namespace
+
+Task<Result<void>> print_kept_objects(NodeEnvironment environment, KeptSelection selection, bool as_json) {
+  constexpr std::string_view kRowFormat = "{:<24}  {:<24}  {:<16}  {:>13}  {}\n";
+  uint64_t object_count = 0;
+  const auto print_page = [&](const KeptObjects& objects) -> Task<Result<void>> {
+    for (const pb::KeptObjectSummary& object : objects) {
+      const bool is_first = object_count++ == 0;
+      if (as_json) {
+        const Json row{{"key", object.key()},
+                       {"size", object.size()},
+                       {"deleted_at", format_time(object.deleted_ms())},
+                       {"expires_at", format_time(object.expires_ms())},
+                       {"id", format_id(object)}};
+        fmt::print("{}\n  {}", is_first ? "[" : ",", row.dump(-1, ' ', true, Json::error_handler_t::replace));
+        continue;
+      }
+      if (is_first) fmt::print(kRowFormat, "DELETED", "EXPIRES", "ID", "SIZE", "KEY");
+      fmt::print(kRowFormat, format_time(object.deleted_ms()), format_time(object.expires_ms()), format_id(object),
+                 object.size(), quote_text(object.key()));
+    }
+    co_return {};
+  };
+  ZS_CO_TRY(co_await visit_pages(environment, selection, print_page));
+  if (as_json) fmt::print("{}]\n", object_count == 0 ? "[" : "\n");
+  if (!as_json && object_count == 0) fmt::print("No deleted object is kept.\n");
+  co_return {};
+}
+
+// The request names one deletion, so its retry restores no second version.
+Task<Result<void>> restore_kept_object(NodeEnvironment environment, std::string bucket, std::string key, std::string id,
+                                       bool replaces_object) {
+  pb::RestoreObjectRequest request;
+  request.set_bucket(bucket);
+  request.set_replaces_object(replaces_object);
+  const auto choose_object = [&](const KeptObjects& objects) -> Task<Result<void>> {
+    for (const pb::KeptObjectSummary& object : objects) {
+      if (id.empty() ? object.commit_lsn() > request.object().commit_lsn() : id == format_id(object))
+        *request.mutable_object() = object;
+    }
+    co_return {};
+  };
+  const KeptSelection selection{.bucket = bucket, .prefix = key, .is_single_key = true};
+  ZS_CO_TRY(co_await visit_pages(environment, selection, choose_object));
+  if (!request.has_object()) co_return make_not_kept_error(bucket, key, id);
+  ZS_CO_TRY(co_await call_any_gateway(environment, kRestoreObject, request));
+  fmt::print("Restored key={} with size={}, which was deleted at {}.\n", quote_text(key), request.object().size(),
+             format_time(request.object().deleted_ms()));
+  co_return {};
+}
+
+Task<Result<void>> purge_kept_objects(NodeEnvironment environment, KeptSelection selection) {
+  uint64_t object_count = 0;
+  uint64_t total_size = 0;
+  const auto purge_page = [&](const KeptObjects& objects) -> Task<Result<void>> {
+    pb::PurgeObjectsRequest request;
+    request.set_bucket(selection.bucket);
+    *request.mutable_objects() = objects;
+    ZS_CO_TRY(co_await call_any_gateway(environment, kPurgeObjects, std::move(request)));
+    object_count += objects.size();
+    for (const pb::KeptObjectSummary& object : objects) total_size += object.size();
+    co_return {};
+  };
+  ZS_CO_TRY(co_await visit_pages(environment, selection, purge_page));
+  if (object_count == 0 && selection.is_single_key)
+    co_return make_not_kept_error(selection.bucket, selection.prefix, /*id=*/"");
+  fmt::print("Purged object_count={} with total size={}.\n", object_count, total_size);
+  co_return {};
+}
+
+Task<Result<void>> set_keep_deleted(NodeEnvironment environment, std::string bucket, std::string duration) {
+  const Result<std::chrono::seconds> parsed = parse_duration(duration);
+  if (!parsed) {
+    co_return make_error(ErrorCode::kInvalidArgument, "--keep-deleted {}: {}", quote_text(duration),
+                         parsed.error().message);
+  }
+  ZS_CO_TRY(co_await check_bucket_command(environment, bucket));
+  pb::SetBucketRequest request;
+  request.set_bucket(bucket);
+  request.set_keep_deleted_ms(*parsed / 1ms);
+  ZS_CO_TRY(co_await call_any_gateway(environment, kSetBucket, request));
+  if (*parsed == 0s) {
+    fmt::print("From now on, bucket={} keeps only recent trips after their deletion.\n", bucket);
+  } else {
+    fmt::print("From now on, bucket={} keeps every deleted or replaced object for {}.\n", bucket, duration);
+  }
+  co_return {};
+}
+
+}  // namespace zonestore
