@@ -50,7 +50,9 @@ bool History::is_certainly_live(const Operation& write) const {
       keys_.at(write.key), [](const Operation& other) { return other.request.kind == RequestKind::kLiftHold; });
   const auto may_remove_write = [&](const Operation& other) {
     if (other.outcome != Outcome::kSucceeded && other.outcome != Outcome::kUnknown) return false;
-    const bool replaces_content = other.request.kind == RequestKind::kPut || other.request.kind == RequestKind::kDelete;
+    const bool replaces_content = other.request.kind == RequestKind::kPut ||
+                                  other.request.kind == RequestKind::kDelete ||
+                                  other.request.kind == RequestKind::kRestore;
     return other.request.tags.permits_expiry() || (other.request.tags.matches_expiry_rule && may_lift_hold) ||
            (replaces_content && &other != &write && other.completion_index > write.invocation_index);
   };

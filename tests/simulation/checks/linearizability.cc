@@ -53,10 +53,11 @@ class ConfigurationSet {
 
 class Checker {
  public:
-  Checker(size_t unknown_count, std::optional<Duration> min_expiry_age, std::optional<Duration> max_late_effect)
+  Checker(const ObjectModel& initial_model, size_t unknown_count, std::optional<Duration> min_expiry_age,
+          std::optional<Duration> max_late_effect)
       : min_expiry_age_(min_expiry_age),
         max_late_effect_(max_late_effect),
-        configurations_{{.consumed = boost::dynamic_bitset<>(unknown_count)}} {}
+        configurations_{{.model = initial_model, .consumed = boost::dynamic_bitset<>(unknown_count)}} {}
 
   void invoke_operation(const Operation& operation) {
     if (operation.outcome != Outcome::kUnknown) {
@@ -150,7 +151,9 @@ class Checker {
       enqueue_configuration(std::move(next));
     }
     if (min_expiry_age_ && configuration.model.can_expire(now - *min_expiry_age_)) {
-      enqueue_configuration({{}, configuration.linearized, configuration.consumed});
+      Configuration next = configuration;
+      next.model.remove_object();
+      enqueue_configuration(std::move(next));
     }
   }
 
@@ -203,7 +206,9 @@ std::optional<std::string> find_linearizability_violation(const KeyHistory& hist
                                                           std::optional<Duration> max_late_effect) {
   std::vector<Event> events;
   size_t unknown_count = 0;
+  std::set<uint64_t> restored_writer_ids;
   for (const Operation& operation : history) {
+    if (operation.request.kind == RequestKind::kRestore) restored_writer_ids.insert(operation.request.writer_id);
     const bool is_unknown = operation.outcome == Outcome::kUnknown;
     if (operation.outcome == Outcome::kNoEffect || (is_unknown && operation.request.kind == RequestKind::kRead))
       continue;
@@ -216,7 +221,7 @@ std::optional<std::string> find_linearizability_violation(const KeyHistory& hist
   }
   std::ranges::sort(events, {}, &Event::index);
   while (true) {
-    Checker checker(unknown_count, min_expiry_age, max_late_effect);
+    Checker checker(ObjectModel(&restored_writer_ids), unknown_count, min_expiry_age, max_late_effect);
     const std::span<Event> all_events(events);
     const auto failed = scan_events(all_events, checker);
     if (failed == all_events.end()) return std::nullopt;

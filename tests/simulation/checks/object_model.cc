@@ -9,7 +9,7 @@ namespace zonestore::simulation {
 namespace {
 
 std::string format_request(const Request& request) {
-  static constexpr std::array kKindNames{"read", "put", "append", "delete", "set_tags", "lift_hold"};
+  static constexpr std::array kKindNames{"read", "put", "append", "delete", "set_tags", "lift_hold", "restore"};
   std::string text = kKindNames.at(std::to_underlying(request.kind));
   if (request.writer_id != 0) text += fmt::format(" writer_id={}", request.writer_id);
   if (request.kind == RequestKind::kAppend) text += fmt::format(" offset={}", request.append_offset);
@@ -70,6 +70,7 @@ bool ObjectModel::apply_operation(const Operation& operation) {
 Outcome ObjectModel::execute_request(const Operation& operation) {
   const Request& request = operation.request;
   if (request.kind == RequestKind::kAppend) return execute_append(operation);
+  if (request.kind == RequestKind::kRestore) return execute_restore(operation);
   if (!exists()) {
     if (request.kind == RequestKind::kDelete) return Outcome::kSucceeded;
     if (request.kind != RequestKind::kPut || request.if_match) return Outcome::kNotFound;
@@ -78,7 +79,7 @@ Outcome ObjectModel::execute_request(const Operation& operation) {
   }
   if (request.kind == RequestKind::kPut || request.kind == RequestKind::kDelete) {
     if (is_held_) return Outcome::kHeld;
-    *this = {};
+    remove_object();
   }
   if (request.kind == RequestKind::kPut) add_write(operation);
   if (request.kind == RequestKind::kSetTags) tags_ = request.tags;
@@ -98,6 +99,30 @@ Outcome ObjectModel::execute_append(const Operation& operation) {
   if (request.append_offset != size_ || is_final_) return Outcome::kAppendRejected;
   add_write(operation);
   return Outcome::kSucceeded;
+}
+
+// Any version may have been evicted, or may never have been kept. KeptWorkload checks that.
+Outcome ObjectModel::execute_restore(const Operation& operation) {
+  const Request& request = operation.request;
+  if (exists() && writes_.front()->request.writer_id == request.writer_id) return Outcome::kSucceeded;
+  if (operation.outcome == Outcome::kNotFound || !deleted_versions_.contains(request.writer_id))
+    return Outcome::kNotFound;
+  if (exists() && request.if_absent) return Outcome::kPreconditionFailed;
+  if (is_held_) return Outcome::kHeld;
+  const DeletedVersion restored = std::move(deleted_versions_.extract(request.writer_id).mapped());
+  remove_object();
+  for (const Operation* write : restored.writes) size_ += write->request.body.size();
+  std::tie(version_, tags_, is_final_, writes_) =
+      std::tie(restored.version, restored.tags, restored.is_final, restored.writes);
+  return Outcome::kSucceeded;
+}
+
+void ObjectModel::remove_object() {
+  ObjectModel absent(restored_writer_ids_);
+  absent.deleted_versions_ = std::move(deleted_versions_);
+  if (exists() && restored_writer_ids_ != nullptr && restored_writer_ids_->contains(writes_.front()->request.writer_id))
+    absent.deleted_versions_[writes_.front()->request.writer_id] = {version_, tags_, is_final_, writes_};
+  *this = std::move(absent);
 }
 
 bool ObjectModel::has_identity(const ObjectIdentity& identity) const {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,9 +30,10 @@ struct ObjectIdentity {
   bool operator==(const ObjectIdentity&) const = default;
 };
 
-enum class RequestKind : uint8_t { kRead, kPut, kAppend, kDelete, kSetTags, kLiftHold };
+enum class RequestKind : uint8_t { kRead, kPut, kAppend, kDelete, kSetTags, kLiftHold, kRestore };
 
 // A request for one key. GET, HEAD and each key that a LIST covers are kRead; a multipart completion is kPut.
+// kRestore has the `writer_id` of the version that it restores.
 struct Request {
   RequestKind kind = RequestKind::kRead;
   uint64_t writer_id = 0;  // Unique to a request that may create a version, and stored in that version's attributes.
@@ -85,6 +88,12 @@ bool are_interchangeable(const Request& left, const Request& right);
 // The sequential specification of one key. It refers to the operations that were applied to it.
 class ObjectModel {
  public:
+  // Only the versions of `restored_writer_ids` are remembered after their deletion, because each further one would
+  // multiply the states that the checker must tell apart.
+  explicit ObjectModel(const std::set<uint64_t>* restored_writer_ids = nullptr)
+      : restored_writer_ids_(restored_writer_ids) {}
+
+  void remove_object();
   // Returns false, and leaves the model unspecified, if the operation's response is impossible in this state.
   bool apply_operation(const Operation& operation);
   // Returns whether a lifecycle rule may delete the object if it was last written at or before `cutoff_time`.
@@ -94,9 +103,19 @@ class ObjectModel {
   auto operator<=>(const ObjectModel&) const = default;
 
  private:
+  struct DeletedVersion {
+    auto operator<=>(const DeletedVersion&) const = default;
+
+    uint64_t version = 0;
+    Tags tags;
+    bool is_final = false;
+    std::vector<const Operation*> writes;
+  };
+
   bool exists() const { return !writes_.empty(); }
   Outcome execute_request(const Operation& operation);
   Outcome execute_append(const Operation& operation);
+  Outcome execute_restore(const Operation& operation);
   bool has_identity(const ObjectIdentity& identity) const;
   void add_write(const Operation& operation);
   bool matches_observation(const Observation& observation);
@@ -108,6 +127,8 @@ class ObjectModel {
   bool is_held_ = false;
   bool is_final_ = false;
   std::vector<const Operation*> writes_;  // Their bodies, concatenated, are the content.
+  const std::set<uint64_t>* restored_writer_ids_;
+  std::map<uint64_t, DeletedVersion> deleted_versions_;  // By writer_id.
 };
 
 }  // namespace zonestore::simulation

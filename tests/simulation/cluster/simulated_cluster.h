@@ -9,6 +9,7 @@
 
 #include "cluster/admin_client.h"
 #include "drive/simulated_drive.h"
+#include "gateway/kept_object_service.h"
 #include "gateway/object_service.h"
 #include "simulation/environment/network.h"
 #include "simulation/environment/pending_reply.h"
@@ -30,6 +31,7 @@ struct GatewayThread {
   ObjectService& service;
   Runtime& runtime;
   SystemRecords& system_records;
+  KeptObjectService& kept_objects;
 };
 
 // One machine.

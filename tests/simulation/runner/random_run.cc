@@ -5,6 +5,7 @@
 #include "simulation/faults/fault_injector.h"
 #include "simulation/runner/coordinator_loss.h"
 #include "simulation/runner/test_harness.h"
+#include "simulation/workload/kept_workload.h"
 #include "simulation/workload/workload.h"
 #include "target/target_node.h"
 
@@ -34,6 +35,7 @@ struct RunConfig {
   bool restores_coordinator = false;
   int rebuild_count = 0;
   bool has_two_domain_round = false;
+  Duration keep_duration{};  // Of the main bucket.
 };
 
 RunConfig draw_run_config(uint64_t seed, RunFocus focus) {
@@ -53,6 +55,8 @@ RunConfig draw_run_config(uint64_t seed, RunFocus focus) {
   config.rebuild_count = random.draw_boolean(0.15) || focus.loses_coordinator ? random.draw_value({1, 1, 2}) : 0;
   // With more failure domains, that round would take all replicas of some segments.
   config.has_two_domain_round = config.cluster.failure_domain_count <= kReplicaCount + 1 && random.draw_boolean(0.4);
+  if (config.cluster.cluster_version > kMinClusterVersion)
+    config.keep_duration = random.draw_value<Duration>({0s, 0s, 0s, 5s, kPermanentKeepDuration});
   return config;
 }
 
@@ -131,6 +135,7 @@ class RandomRun {
         co_return result ? Problem() : result.error().message;
       });
     }
+    if (config_.keep_duration > 0s) co_await kept_workload_.set_keep_duration(config_.keep_duration);
     begin_phase("fill");
     const double capacity_bytes = static_cast<double>(config_.cluster.get_usable_bytes());
     const uint64_t fill_bytes = std::min(kMaxFillBytes, static_cast<uint64_t>(capacity_bytes * config_.fill_fraction));
@@ -178,7 +183,7 @@ class RandomRun {
       is_step_reached |= name == step && random_.draw_boolean();
       inject_fault(process, name);
     };
-    cluster_.get_client_process().deliver_input([&] { clients.spawn(workload_.run_clients(config_.fault_duration)); });
+    cluster_.get_client_process().deliver_input([&] { start_clients(clients); });
     simulator_.run_until([&] { return is_step_reached; }, config_.fault_duration);
     const bool blocks_writes = random_.draw_boolean(0.3);
     if (blocks_writes) {
@@ -347,11 +352,21 @@ class RandomRun {
     }
   }
 
+  void start_clients(TaskScope& scope) {
+    scope.spawn(workload_.run_clients(config_.fault_duration));
+    scope.spawn(kept_workload_.run_administrator(config_.fault_duration));
+  }
+
   Task<> run_clients_and_recover(Condition& faults_stopped) {
     TaskScope scope;
-    scope.spawn(workload_.run_clients(config_.fault_duration));
+    start_clients(scope);
     co_await faults_stopped.wait();
     co_await recover_cluster(scope);
+  }
+
+  // A clock that is ahead postpones an expiration.
+  bool do_kept_objects_expire() const {
+    return config_.keep_duration != kPermanentKeepDuration && !config_.faults.has_type("wall_clock_jump");
   }
 
   // `scope` holds the clients that are still running.
@@ -365,6 +380,8 @@ class RandomRun {
     auto objects = co_await harness_.read_all_objects(kFailoverTimeout);
     co_await scope.join_tasks();
 
+    co_await kept_workload_.check_kept_objects();
+
     // Repair stops at a fill ceiling, so it needs free space.
     begin_phase("repair");
     if (injector_.has_replaced_third_target()) co_await admit_withheld_drives();
@@ -377,6 +394,7 @@ class RandomRun {
       if (kept_bytes > config_.cluster.get_usable_bytes() / 5) scope.spawn(delete_object(std::move(name)));
     }
     co_await scope.join_tasks();
+    if (!do_kept_objects_expire()) co_await kept_workload_.purge_all_objects();
     if (config_.workload.max_body_size > kMaxRecordPayloadSize || config_.fill_fraction > 0) {
       for (const char* bucket : {kMainBucket, kTemporaryBucket}) co_await abort_uploads(bucket);
     }
@@ -443,8 +461,12 @@ class RandomRun {
       co_await remove_entries([&] { return client_.list_objects({.bucket = bucket}); },
                               [&](const pb::ListEntry& entry) { return delete_object({bucket, entry.key()}); });
     }
-    co_await harness_.retry_until_success("free every zone", kMaintenanceTimeout,
-                                          [&]() -> Task<Problem> { co_return harness_.durability.find_leaked_zone(); });
+    co_await harness_.retry_until_success("free every zone", kMaintenanceTimeout, [&]() -> Task<Problem> {
+      if (!do_kept_objects_expire()) {
+        for (KeptWorkload* kept : {&kept_workload_, &temporary_kept_workload_}) co_await kept->purge_all_objects();
+      }
+      co_return harness_.durability.find_leaked_zone();
+    });
   }
 
   // The cluster may refuse every request from here on, but it must neither answer wrongly nor reset live data.
@@ -483,6 +505,8 @@ class RandomRun {
   SimulatedCluster& cluster_ = harness_.cluster;
   Client& client_ = harness_.client;
   Workload workload_;
+  KeptWorkload kept_workload_{harness_, kMainBucket};
+  KeptWorkload temporary_kept_workload_{harness_, kTemporaryBucket};
   FaultInjector injector_;
   HealthChecker health_checker_{cluster_, harness_.durability};
   RebuildCommand rebuild_{cluster_};

@@ -55,10 +55,11 @@ class Client {
   // Expires objects with Tags::matches_expiry_rule, and aborts multipart uploads, after one day.
   Task<Result<void>> enable_expiry(std::string bucket);
 
- private:
   using Call = std::function<Task<Result<Response>>(GatewayThread, const ObjectName&)>;
-
+  // Runs `call` on a gateway, and records it as `request`.
   Task<Response> record_call_lifting_hold(ObjectName name, Request request, CallOptions options, Call call);
+
+ private:
   Task<Response> record_call(ObjectName name, Request request, CallOptions options, Call call);
   Response interpret_error(const Operation& operation, Error error);
   // Records the absence of every known key of the bucket that `is_absent` selects.
