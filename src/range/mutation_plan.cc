@@ -419,6 +419,8 @@ class MutationPlanner {
   Result<void> plan_delete(const pb::WriteConditions& conditions) {
     if (!current_) return {};
     ZS_TRY(check_conditions(conditions, state_));
+    if (!is_feature_enabled(context_.cluster_version, Feature::kKeptObjects))
+      ZS_TRY(check_moved_size(conditions, state_));
     ZS_TRY(check_no_legal_hold(state_));
     pb::LogRecord& record = get_last_message();
     record.set_remove_object(has_held_trip_ ? std::max(now_ms_, current_->modified_ms) : 0);
@@ -437,6 +439,7 @@ class MutationPlanner {
     ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(entry.kept_object()));
     attributes.set_restored_version(make_version());
     ObjectFields object = entry.kept_object();
+    object.date_lag_s = 0;
     put_object(object, attributes.SerializeAsString(), make_guard_attributes(/*is_self_copy=*/false, /*signed_s=*/0));
     *get_last_message().mutable_remove_upload() = entry.id();
     return {};

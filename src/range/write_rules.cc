@@ -64,8 +64,12 @@ Result<void> check_conditions(const pb::WriteConditions& conditions, const KeySt
     return fail("unchanged");
   if (conditions.has_if_version() && conditions.if_version() != current->version) return fail("version");
   if (conditions.if_held() && !has_legal_hold(state.attributes)) return fail("legal hold");
-  if (!conditions.if_not_open_trip()) return {};
-  ZS_TRY(check_movable(*current));
+  return conditions.if_not_open_trip() ? check_movable(*current) : Result<void>();
+}
+
+Result<void> check_moved_size(const pb::WriteConditions& conditions, const KeyState& state) {
+  const std::optional<ObjectFields>& current = state.object;
+  if (!current || !conditions.if_not_open_trip()) return {};
   ZS_ASSIGN(const pb::ObjectAttributes attributes, decode_object_attributes(current->to_message(state.attributes)));
   if (!attributes.has_moved_size() || attributes.moved_size() == current->size) return {};
   return make_error(ErrorCode::kInvalidArgument,

@@ -148,9 +148,20 @@ def test_aws_cli_moves_a_trip_only_once_it_is_closed(s3, raw_client, shared_clus
     assert (list_keys(s3, bucket), read_object(s3, bucket, "moved")) == (["moved"], b"ab")
 
 
+@pytest.fixture
+def restore_trip(shared_cluster, s3, bucket):
+    """Returns a function that restores the deleted key `trip`, and returns its bytes."""
+
+    def restore_and_read():
+        shared_cluster.run_command("deleted", "restore", bucket, "trip")
+        return read_object(s3, bucket, "trip")
+
+    return restore_and_read
+
+
 @pytest.mark.parametrize("is_download", [False, True])
 @pytest.mark.parametrize("is_self_copy", [False, True])
-def test_aws_cli_move_keeps_a_closing_append(s3, raw_client, bucket, is_download, is_self_copy):
+def test_aws_cli_move_keeps_a_closing_append(s3, raw_client, bucket, restore_trip, is_download, is_self_copy):
     path = f"/{bucket}/trip"
     if is_self_copy:
         append_object(s3, bucket, "trip", 0, b"a")
@@ -161,22 +172,18 @@ def test_aws_cli_move_keeps_a_closing_append(s3, raw_client, bucket, is_download
     read = ("GET", path, MOVE_HEADERS) if is_download else copy
     assert raw_client.send_request(*read).status == 200
     assert raw_client.send_request("PUT", path, {OFFSET: "1", FINAL: "true"}, b"b").status == 200
-    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).error == (400, "InvalidArgument")
-    s3.copy_object(Bucket=bucket, Key="trip", CopySource=path, MetadataDirective="REPLACE")
-    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).status == 400
-    assert read_object(s3, bucket, "trip") == b"ab"
-    assert raw_client.send_request(*read).status == 200
-    assert raw_client.send_request("DELETE", path).status == 204
+    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).status == 204
+    assert restore_trip() == b"ab"
 
 
-def test_overlapping_moves_keep_a_closing_append(s3, raw_client, bucket):
+def test_overlapping_moves_keep_a_closing_append(s3, raw_client, bucket, restore_trip):
     path = f"/{bucket}/trip"
     s3.put_object(Bucket=bucket, Key="trip", Body=b"a")
     assert raw_client.send_request("GET", path, MOVE_HEADERS).body == b"a"
     raw_client.send_request("PUT", path, {OFFSET: "1", FINAL: "true"}, b"b")
     assert raw_client.send_request("GET", path, MOVE_HEADERS | {"Range": "bytes=0-0"}).status == 206
-    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).error == (400, "InvalidArgument")
-    assert read_object(s3, bucket, "trip") == b"ab"
+    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).status == 204
+    assert restore_trip() == b"ab"
 
 
 def test_move_in_parts_keeps_an_append_after_its_listing(s3, raw_client, shared_cluster, bucket):
@@ -196,27 +203,22 @@ def test_move_in_parts_keeps_an_append_after_its_listing(s3, raw_client, shared_
     copy_range("bytes=0-1")
 
 
-def test_move_by_head_keeps_an_append_to_an_empty_object(raw_client, bucket):
+def test_move_by_head_keeps_an_append_to_an_empty_object(raw_client, bucket, restore_trip):
     path = f"/{bucket}/trip"
     raw_client.send_request("PUT", path)
     assert raw_client.send_request("HEAD", path, MOVE_HEADERS).status == 200
     raw_client.send_request("PUT", path, {OFFSET: "0", FINAL: "true"}, b"a")
-    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).error == (400, "InvalidArgument")
+    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).status == 204
+    assert restore_trip() == b"a"
 
 
-class RefusedMoveError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=RefusedMoveError, reason="journal/bugs/earlier-move-blocks-later-ones.md")
 def test_dry_run_does_not_block_a_later_move(raw_client, bucket):
     path = f"/{bucket}/trip"
     raw_client.send_request("PUT", path)
     assert raw_client.send_request("HEAD", path, MOVE_HEADERS).status == 200
     raw_client.send_request("PUT", path, {OFFSET: "0", FINAL: "true"}, b"a")
     assert raw_client.send_request("GET", path, MOVE_HEADERS).status == 200
-    if raw_client.send_request("DELETE", path, MOVE_HEADERS).status == 400:
-        raise RefusedMoveError
+    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).status == 204
 
 
 def test_move_by_an_older_aws_cli_keeps_an_open_trip(s3, raw_client, bucket):
@@ -225,15 +227,9 @@ def test_move_by_an_older_aws_cli_keeps_an_open_trip(s3, raw_client, bucket):
     assert raw_client.send_request("DELETE", f"/{bucket}/trip", headers).error == (400, "InvalidArgument")
 
 
-class LostAppendError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=LostAppendError, reason="journal/bugs/move-loses-appends.md")
-def test_unconditional_copy_and_delete_keep_an_append_in_between(s3, raw_client, bucket):
+def test_unconditional_copy_and_delete_keep_an_append_in_between(s3, raw_client, bucket, restore_trip):
     append_object(s3, bucket, "trip", 0, b"a")
     s3.copy_object(Bucket=bucket, Key="moved", CopySource=f"{bucket}/trip")
     append_object(s3, bucket, "trip", 1, b"b")
     raw_client.send_request("DELETE", f"/{bucket}/trip")
-    if b"ab" not in [read_object(s3, bucket, key) for key in list_keys(s3, bucket)]:
-        raise LostAppendError
+    assert restore_trip() == b"ab"

@@ -5,7 +5,7 @@ from support.full_cluster import FILLER_BODY, SHAPE, fill_cluster_completely
 from support.operations import connect_client
 from support.process import wait_until
 from support.raw_http import RawClient
-from support.s3 import list_keys
+from support.s3 import list_keys, read_object
 
 MOVE_HEADERS = {"User-Agent": "aws-cli/2 md/command#s3.mv"}
 BODIES = {"large": FILLER_BODY, "small": b"a"}
@@ -33,7 +33,9 @@ def test_move_keeps_an_append_that_follows_the_return_of_space(full_cluster):
         headers = {"x-amz-write-offset-bytes": str(len(BODIES[key])), "x-zonestore-final": "true"}
         append = ("PUT", f"/trips/{key}", headers, b"b")
         wait_until(lambda append=append: client.send_request(*append).status == 200, "the append succeeds")
-        assert client.send_request("DELETE", f"/trips/{key}", MOVE_HEADERS).error == (400, "InvalidArgument")
+        assert client.send_request("DELETE", f"/trips/{key}", MOVE_HEADERS).status == 204
+        full_cluster.run_command("deleted", "restore", "trips", key)
+        assert read_object(s3, "trips", key) == BODIES[key] + b"b"
 
 
 def test_first_lifecycle_rule_frees_space(full_cluster):
