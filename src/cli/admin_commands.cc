@@ -12,7 +12,7 @@
 namespace zonestore {
 namespace {
 
-Task<Result<void>> remove_controller(NodeEnvironment environment, CoordinatorEntry entry) {
+Task<Result<void>> remove_controller(NodeEnvironment environment, std::string name, CoordinatorEntry entry) {
   // With a wrong cluster secret, or from a partitioned machine, a running controller would seem to be down.
   AdminClient admin(environment);
   ZS_CO_TRY(co_await admin.get_status());
@@ -20,7 +20,9 @@ Task<Result<void>> remove_controller(NodeEnvironment environment, CoordinatorEnt
     co_return make_error(ErrorCode::kInvalidArgument, "the controller at address={} is running: stop it first",
                          entry.value);
   }
-  ZS_CO_TRY(co_await environment.coordinator.compare_and_swap(entry.key, entry.revision, std::nullopt));
+  ZS_CO_TRY(co_await environment.coordinator.commit_transaction(
+      {.comparisons = {{entry.key, entry.revision}},
+       .writes = {{.key = entry.key}, {.key = kControllerSoftwareKeyPrefix + name}}}));
   co_return {};
 }
 
@@ -30,7 +32,7 @@ Task<Result<void>> remove_named_nodes(NodeEnvironment environment, std::string n
   AdminClient admin(environment);
   const Result<void> node_result = co_await admin.remove_node(name);
   if (controller.revision == 0) co_return node_result;
-  const Result<void> controller_result = co_await remove_controller(environment, controller);
+  const Result<void> controller_result = co_await remove_controller(environment, name, controller);
   if (has_error(node_result, ErrorCode::kNotFound) || (node_result && controller_result)) co_return controller_result;
   const auto describe_result = [](const Result<void>& result) { return result ? "removed" : result.error().message; };
   co_return make_error(ErrorCode::kInvalidArgument, "name={} has two roles. Controller: {}. Gateway or target: {}",
@@ -67,6 +69,13 @@ Task<Result<void>> print_placement(NodeEnvironment environment, std::string buck
   request.set_key(key);
   ZS_CO_ASSIGN(const pb::ObjectPlacement placement, co_await call_any_gateway(environment, kLocateObject, request));
   fmt::print("{}", as_json ? format_placement_json(placement) : format_placement_text(placement));
+  co_return {};
+}
+
+Task<Result<void>> finalize_upgrade(NodeEnvironment environment) {
+  AdminClient admin(environment, /*timeout=*/30s);
+  ZS_CO_ASSIGN(const uint32_t cluster_version, co_await admin.finalize_upgrade());
+  fmt::print("The cluster has cluster_version={}.\n", cluster_version);
   co_return {};
 }
 

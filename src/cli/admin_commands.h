@@ -17,5 +17,6 @@ Task<Result<void>> print_placement(NodeEnvironment environment, std::string buck
 // `drive_id` is hexadecimal, or empty for the whole node.
 Task<Result<void>> administer_node(NodeEnvironment environment, pb::AdminAction action, std::string node_name,
                                    std::string drive_id);
+Task<Result<void>> finalize_upgrade(NodeEnvironment environment);
 
 }  // namespace zonestore

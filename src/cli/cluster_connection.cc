@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/etcd_coordinator.h"
+#include "protocol/cluster_version.h"
 #include "rpc/tcp_transport.h"
 #include "runtime/socket_address.h"
 
@@ -37,14 +38,16 @@ Result<ClusterConnection> ClusterConnection::create(EventLoop& loop, const Setti
                 loop, {.endpoints = settings.etcd_endpoints, .tls = connection.tls_, .identity = etcd_identity}));
   const bool is_node = !node.listen.empty();  // Only nodes block SIGPIPE.
   ZS_ASSIGN(connection.transport_,
-            TcpTransport::create(loop, {.listen_address = node.listen,
-                                        .advertised_host = node.advertise_host,
-                                        .cluster_secret = settings.cluster_secret,
-                                        .previous_cluster_secret = settings.previous_cluster_secret,
-                                        .tls = encrypts_rpcs ? connection.tls_ : nullptr,
-                                        .etcd_identity = etcd_identity,
-                                        .connection_thread_count = connection_thread_count,
-                                        .use_zero_copy = is_node}));
+            TcpTransport::create(
+                loop, {.listen_address = node.listen,
+                       .advertised_host = node.advertise_host,
+                       .cluster_secret = settings.cluster_secret,
+                       .previous_cluster_secret = settings.previous_cluster_secret,
+                       .tls = encrypts_rpcs ? connection.tls_ : nullptr,
+                       .etcd_identity = etcd_identity,
+                       .cluster_versions = std::make_shared<VersionInterval>(kMinClusterVersion, kMaxClusterVersion),
+                       .connection_thread_count = connection_thread_count,
+                       .use_zero_copy = is_node}));
   return connection;
 }
 

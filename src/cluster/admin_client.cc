@@ -24,7 +24,8 @@ Task<Result<Response>> AdminClient::call_controller(RpcMethod<Request, Response>
       co_await environment_.runtime.sleep_for(kRetryInterval);
       continue;
     }
-    if (response || has_error(response, ErrorCode::kInvalidArgument) || has_error(response, ErrorCode::kNotFound)) {
+    if (response || has_error(response, ErrorCode::kInvalidArgument) || has_error(response, ErrorCode::kNotFound) ||
+        has_error(response, ErrorCode::kNotImplemented)) {
       co_return response;
     }
     if (environment_.runtime.get_time() >= deadline) {
@@ -66,8 +67,6 @@ Task<Result<void>> AdminClient::wait_for_stored_removal(std::string name, uint64
   while (environment_.runtime.get_time() < deadline) {
     const auto reply =
         co_await call_rpc(environment_.transport, node->address(), kDescribeDrives, request, kAttemptTimeout);
-    // Version 0.2.0 lists no drives in its superblocks.
-    if (has_error(reply, ErrorCode::kNotImplemented)) co_return {};
     if (!reply) co_return std::unexpected(reply.error());
     if (!absl::c_linear_search(reply->message.expected_drive_ids(), drive_id)) co_return {};
     co_await environment_.runtime.sleep_for(kPollInterval);
@@ -77,6 +76,26 @@ Task<Result<void>> AdminClient::wait_for_stored_removal(std::string name, uint64
 
 Task<Result<void>> AdminClient::declare_lost(std::string name, std::optional<uint64_t> drive_id) {
   return administer_node(pb::ADMIN_ACTION_DECLARE_LOST, std::move(name), drive_id);
+}
+
+Task<Result<uint32_t>> AdminClient::finalize_upgrade() {
+  const TimePoint deadline = environment_.runtime.get_time() + timeout_;
+  while (true) {
+    const auto response = co_await call_controller(kFinalizeUpgrade, {});
+    if (has_error(response, ErrorCode::kNotImplemented)) {
+      co_return make_error(
+          ErrorCode::kInvalidArgument,
+          "nothing was changed, because a controller still runs release 0.3.0. Upgrade every node first");
+    }
+    ZS_CO_TRY(response);
+    if (response->pending_step().empty()) co_return response->cluster_version();
+    if (environment_.runtime.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "the finalization has not ended within timeout={}s, and continues by itself: {}",
+                           to_seconds(timeout_), response->pending_step());
+    }
+    co_await environment_.runtime.sleep_for(kPollInterval);
+  }
 }
 
 Task<Result<void>> AdminClient::administer_node(pb::AdminAction action, std::string name,

@@ -31,6 +31,9 @@ class AdminClient {
   Task<Result<void>> admit_drives(std::string name) {
     return administer_node(pb::ADMIN_ACTION_ADMIT, std::move(name), {});
   }
+  // Returns the new cluster version once every running node uses it. It may be repeated.
+  // Errors: kInvalidArgument (nothing was changed), kTimeout (the finalization continues by itself).
+  Task<Result<uint32_t>> finalize_upgrade();
 
  private:
   template <typename Request, typename Response>

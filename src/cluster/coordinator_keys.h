@@ -11,7 +11,7 @@ namespace zonestore {
 inline constexpr const char* kRootKeyPrefix = "/zonestore/roots/";      // pb::RangeRoot
 inline constexpr const char* kBucketKeyPrefix = "/zonestore/buckets/";  // pb::Bucket
 inline constexpr const char* kNodeKeyPrefix = "/zonestore/nodes/";      // pb::NodeRecord
-inline constexpr const char* kClusterKey = "/zonestore/cluster";        // pb::ClusterRecord
+inline constexpr const char* kClusterKey = "/zonestore/cluster";        // See cluster_record.h.
 inline constexpr const char* kLeaderKey = "/zonestore/leader";          // pb::LeaderRecord
 // Written with the first LeaderRecord of each term. A controller writes roots only while the revision is its own.
 inline constexpr const char* kTermKey = "/zonestore/term";
@@ -19,6 +19,8 @@ inline constexpr const char* kTermKey = "/zonestore/term";
 inline constexpr const char* kBarrierKey = "/zonestore/barrier";
 // Followed by a controller's name; the value is its RPC address.
 inline constexpr const char* kControllerKeyPrefix = "/zonestore/controllers/";
+// Followed by a controller's name; the value is pb::SoftwareVersion. It is written together with the address.
+inline constexpr const char* kControllerSoftwareKeyPrefix = "/zonestore/controller-software/";
 // Followed by a target's name; the value is pb::DriveGenerations.
 inline constexpr const char* kDriveGenerationsKeyPrefix = "/zonestore/drive-generations/";
 inline constexpr const char* kDriveReplacementsKey = "/zonestore/drive-replacements";  // pb::DriveReplacements

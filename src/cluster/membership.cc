@@ -76,6 +76,7 @@ Task<Result<NodeIdentity>> Membership::register_node() {
   request.set_endpoint(config_.endpoint);
   request.set_host_id(config_.host_id);
   request.set_thread_memory_limit_bytes(config_.thread_memory_limit_bytes);
+  *request.mutable_software() = get_software_version();
   next_warning_time_ = environment_.runtime.get_time() + kWarningInterval;
   while (true) {
     const auto response = co_await locator_.call_controller(kRegisterNode, request, kRegistrationTimeout);
@@ -83,7 +84,7 @@ Task<Result<NodeIdentity>> Membership::register_node() {
     if (response) {
       identity_ = {.cluster_id = response->cluster_id(), .node_id = response->node_id(), .boot_id = config_.boot_id};
       for (const pb::DriveReport& drive : response->drives()) identity_.reported_drives[drive.drive_id()] = drive;
-      record_cluster_version(response->cluster_version());
+      record_versions(response->cluster_version(), response->announced_version());
       co_return identity_;
     }
     log_failure(response.error());
@@ -221,6 +222,9 @@ pb::HeartbeatRequest Membership::make_heartbeat() {
   if (last_heartbeat_time_ >= next_report_time_) {
     next_report_time_ = last_heartbeat_time_ + kMinReportInterval;
     *request.mutable_report() = make_report_();
+    *request.mutable_software() = get_software_version();
+    if (config_.role == pb::NODE_ROLE_GATEWAY)
+      request.mutable_report()->set_stored_cluster_version(cluster_version_.number);
     for (const auto& address : request.report().late_owner_addresses()) large_packet_monitor_.suspect_peer(address);
     request.set_is_report_current(!request.report().has_topology_version() ||
                                   request.report().topology_version() == map_.get_topology_version());
@@ -237,7 +241,7 @@ void Membership::apply_response(const pb::HeartbeatResponse& response) {
   may_exit_ = response.may_exit();
   interval_extension_ = response.interval_extension_ms() * 1ms;
   locator_.set_retry_delay_extension(2 * interval_extension_);
-  record_cluster_version(response.cluster_version());
+  record_versions(response.cluster_version(), response.announced_version());
   if (map_.apply_delta(response.map()) || halt_reason_ != response.halt_reason()) changed_.notify_all();
   halt_reason_ = response.halt_reason();
   for (const std::string& address : response.suspect_addresses()) {
@@ -272,8 +276,10 @@ Task<> Membership::store_target_list(pb::TargetList list, uint64_t map_id) {
   target_list_result_.set_error_code(reply ? 0 : std::to_underlying(reply.error().code));
 }
 
-void Membership::record_cluster_version(const pb::ClusterVersion& message) {
-  const ClusterVersion version = decode_cluster_version(message);
+void Membership::record_versions(const pb::ClusterVersion& enabled, const pb::ClusterVersion& announced) {
+  const ClusterVersion version = decode_cluster_version(enabled);
+  announced_version_ = std::max({announced_version_, decode_cluster_version(announced), version});
+  environment_.transport.require_peer_version(announced_version_.number);
   if (version.number <= cluster_version_.number) return;
   cluster_version_ = version;
   changed_.notify_all();

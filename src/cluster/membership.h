@@ -63,6 +63,8 @@ class Membership final : public ClusterView {
   void set_incarnation(uint64_t incarnation) { incarnation_ = incarnation; }
   bool is_incarnation_revoked(uint64_t incarnation) const { return map_.is_incarnation_revoked(incarnation); }
   uint64_t get_controller_term() const { return controller_term_; }
+  // See pb::ClusterRecord.
+  ClusterVersion get_announced_version() const { return announced_version_; }
   // When the last heartbeat reply or map update arrived.
   TimePoint get_contact_time() const { return contact_time_; }
 
@@ -98,7 +100,7 @@ class Membership final : public ClusterView {
   pb::HeartbeatRequest make_heartbeat();
   void apply_response(const pb::HeartbeatResponse& response);
   Task<> store_target_list(pb::TargetList list, uint64_t map_id);
-  void record_cluster_version(const pb::ClusterVersion& message);
+  void record_versions(const pb::ClusterVersion& enabled, const pb::ClusterVersion& announced);
   void record_reference_time(int64_t unix_time_ms);
   void log_failure(const Error& error);
 
@@ -112,6 +114,7 @@ class Membership final : public ClusterView {
   pb::Directives directives_;
   pb::TargetListResult target_list_result_;  // For the next heartbeat, unless its version is 0.
   ClusterVersion cluster_version_;
+  ClusterVersion announced_version_;
   std::string halt_reason_;
   uint64_t controller_term_ = 0;
   int64_t coordinator_revision_ = 0;

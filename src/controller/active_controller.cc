@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "cluster/cluster_record.h"
 #include "cluster/coordinator_keys.h"
 #include "controller/cluster_creation.h"
 #include "controller/cluster_status.h"
@@ -45,9 +46,9 @@ Task<Result<std::string>> ActiveController::read_halt_reason() {
   Coordinator& coordinator = state_.environment.coordinator;
   // A rebuild writes the cluster id during its halt, so that key is read first.
   ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator.read_key(kClusterKey));
-  ZS_CO_ASSIGN(const auto cluster, parse_entry<pb::ClusterRecord>(entry));
+  ZS_CO_ASSIGN(const auto cluster, decode_cluster_record(entry.value));
   if (state_.cluster_id == 0) state_.cluster_id = cluster.cluster_id();
-  state_.cluster_version = std::max(state_.cluster_version, decode_cluster_version(cluster.cluster_version()));
+  upgrade_.record_versions(cluster);
   ZS_CO_ASSIGN(const CoordinatorEntry halt, co_await coordinator.read_key(kHaltKey));
   co_return halt.value.empty() && state_.cluster_id == 0 ? std::string(kNoClusterReason) : halt.value;
 }
@@ -59,6 +60,7 @@ Task<uint32_t> ActiveController::manage_cluster() {
   scope_.spawn(record_usage());
   scope_.spawn(registry_.persist_watermarks());
   scope_.spawn(registry_.persist_loss_states());
+  scope_.spawn(upgrade_.continue_finalization());
   scope_.spawn(target_list_publisher_.publish_changes());
   scope_.spawn(settle_drive_replacements(state_));
   scope_.spawn(balancer_.balance_ranges());
@@ -158,7 +160,16 @@ void ActiveController::update_summary() {
 }
 
 Task<Result<pb::RegisterNodeResponse>> ActiveController::register_node(pb::RegisterNodeRequest request) {
-  return registry_.register_node(std::move(request));
+  ZS_CO_TRY(upgrade_.check_software(request.name(), request.software()));
+  ZS_CO_ASSIGN(pb::RegisterNodeResponse response, co_await registry_.register_node(request));
+  // A finalization may have started before the registration was stored.
+  ZS_CO_TRY(upgrade_.check_software(request.name(), request.software()));
+  upgrade_.fill_response(response);
+  co_return response;
+}
+
+Task<Result<pb::FinalizeUpgradeResponse>> ActiveController::finalize_upgrade(pb::FinalizeUpgradeRequest /*request*/) {
+  return upgrade_.finalize_upgrade();
 }
 
 Task<Result<pb::AdministerNodeResponse>> ActiveController::administer_node(pb::AdministerNodeRequest request) {
@@ -175,6 +186,7 @@ Task<Result<pb::ClusterStatus>> ActiveController::get_status(pb::GetClusterStatu
   pb::ClusterStatus status = make_cluster_status(state_, election_.get_renewal_error(), was_recently_replicated);
   connectivity_.add_problems(status);
   detector_.get_target_link_check().add_problems(state_, status);
+  upgrade_.fill_status(status);
   co_return status;
 }
 
@@ -187,6 +199,7 @@ Task<Result<pb::HeartbeatResponse>> ActiveController::handle_heartbeat(pb::Heart
       member->unix_time_ms = request.unix_time_ms();
       detector_.record_heartbeat(*member, request);
       target_list_publisher_.record_heartbeat(*member, request);
+      upgrade_.record_heartbeat(*member, request);
       if (request.thread_index() == 0) {
         const bool is_coordinator_up = state_.uptime - coordinator_outage_time_ >= kCoordinatorRecoveryTime;
         for (Member* thread : state_.list_members(request.node_id()))
@@ -248,7 +261,7 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
   pb::HeartbeatResponse response;
   response.set_term(state_.term);
   response.set_cluster_id(state_.cluster_id);
-  raise_cluster_version(response, state_.cluster_version);
+  upgrade_.fill_response(response);
   *response.mutable_map() = state_.map.make_delta(request.map_version(), member.role);
   *response.mutable_directives() = make_directives(member);
   if (member.role == pb::NODE_ROLE_GATEWAY && request.has_report()) {

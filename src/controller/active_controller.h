@@ -10,6 +10,7 @@
 #include "controller/range_assigner.h"
 #include "controller/stale_drives.h"
 #include "controller/target_list_publisher.h"
+#include "controller/upgrade_manager.h"
 
 namespace zonestore {
 
@@ -29,6 +30,7 @@ class ActiveController {
   Task<Result<pb::HeartbeatResponse>> handle_heartbeat(pb::HeartbeatRequest request);
   Task<Result<pb::ClusterStatus>> get_status(pb::GetClusterStatusRequest request);
   Task<Result<pb::AdministerNodeResponse>> administer_node(pb::AdministerNodeRequest request);
+  Task<Result<pb::FinalizeUpgradeResponse>> finalize_upgrade(pb::FinalizeUpgradeRequest request);
 
  private:
   // A moment at which every range served and every segment had three replicas.
@@ -62,6 +64,7 @@ class ActiveController {
   bool has_ended_ = false;
 
   NodeRegistry registry_{state_, election_.make_term_comparison()};
+  UpgradeManager upgrade_{state_, election_.make_term_comparison()};
   TargetListPublisher target_list_publisher_{state_, election_, registry_};
   StaleDrivePolicy stale_drive_policy_{state_};
   ConnectivityCheck connectivity_{state_};

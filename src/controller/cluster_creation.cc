@@ -1,5 +1,6 @@
 #include "controller/cluster_creation.h"
 
+#include "cluster/cluster_record.h"
 #include "cluster/coordinator_keys.h"
 #include "controller/cluster_state.h"
 
@@ -12,7 +13,7 @@ constexpr Duration kRetryInterval = 200ms;
 Task<Result<uint64_t>> try_create_cluster(Coordinator& coordinator, uint64_t cluster_id, uint64_t range_id) {
   ZS_CO_ASSIGN(const auto roots, co_await coordinator.read_prefix(kRootKeyPrefix));
   ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator.read_key(kClusterKey));
-  ZS_CO_ASSIGN(const auto cluster, parse_entry<pb::ClusterRecord>(entry));
+  ZS_CO_ASSIGN(const auto cluster, decode_cluster_record(entry.value));
   if (cluster.cluster_id() == cluster_id) co_return cluster_id;
   if (entry.revision != 0) {
     co_return make_error(ErrorCode::kAlreadyExists, "etcd already has cluster_id={:016x}, so nothing was changed",
@@ -38,8 +39,9 @@ CoordinatorTransaction make_cluster_creation(uint64_t cluster_id, uint64_t range
   pb::RangeRoot root;
   root.set_range_id(range_id);
   raise_cluster_version(root, version);
-  return {.comparisons = {{kClusterKey, 0}, {kHaltKey, 0}},
-          .writes = {{kClusterKey, cluster.SerializeAsString()}, {make_root_key(range_id), root.SerializeAsString()}}};
+  return {
+      .comparisons = {{kClusterKey, 0}, {kHaltKey, 0}},
+      .writes = {{kClusterKey, encode_cluster_record(cluster)}, {make_root_key(range_id), root.SerializeAsString()}}};
 }
 
 Task<Result<uint64_t>> create_cluster(Runtime& runtime, Coordinator& coordinator, Duration timeout) {

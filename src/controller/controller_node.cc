@@ -17,6 +17,7 @@ ControllerNode::ControllerNode(NodeEnvironment environment, ControllerConfig con
   forward_method(kHeartbeat, &ActiveController::handle_heartbeat);
   forward_method(kGetClusterStatus, &ActiveController::get_status);
   forward_method(kAdministerNode, &ActiveController::administer_node);
+  forward_method(kFinalizeUpgrade, &ActiveController::finalize_upgrade);
   dispatcher_.register_handler(kProbeNode, [](pb::ProbeNodeRequest) -> Task<Result<pb::ProbeNodeResponse>> {
     co_return pb::ProbeNodeResponse();
   });

@@ -3,21 +3,24 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
+#include "protocol/cluster_version.h"
 #include "protocol/controller_methods.h"
 
 namespace zonestore {
 
 Task<> Election::win_election() {
-  const std::string key = kControllerKeyPrefix + config_.name;
   const std::string address = environment_.transport.get_address();
-  co_await write_key(key, address);
+  const CoordinatorTransaction registration{
+      .writes = {{kControllerKeyPrefix + config_.name, address},
+                 {kControllerSoftwareKeyPrefix + config_.name, get_software_version().SerializeAsString()}}};
+  co_await commit_with_retries(registration);
   // Counts polls rather than elapsed time, so that neither a pause nor an etcd outage expires the term.
   Duration unchanged_time{};
   for (;; co_await environment_.runtime.sleep_for(config_.renewal_interval)) {
     const auto entry = co_await environment_.coordinator.read_key(kLeaderKey);
     if (!entry) continue;
     if (entry->revision < record_revision_) {
-      const auto revision = co_await environment_.coordinator.commit_transaction({.writes = {{key, address}}});
+      const auto revision = co_await environment_.coordinator.commit_transaction(registration);
       if (!revision) continue;
       co_await halt_if_regressed(highest_revision_, *revision);
       // The lost etcd's revision would halt the rebuilt cluster at this controller's next term.
@@ -28,7 +31,7 @@ Task<> Election::win_election() {
     unchanged_time = is_unchanged ? unchanged_time + config_.renewal_interval : Duration();
     if (!record_.ParseFromString(entry->value)) record_.Clear();
     if (record_.seeks_standby() && !is_unchanged)
-      std::ignore = co_await environment_.coordinator.commit_transaction({.writes = {{key, address}}});
+      std::ignore = co_await environment_.coordinator.commit_transaction(registration);
     if (!co_await has_term_ended(record_, unchanged_time)) continue;
     record_.clear_seeks_standby();
     record_.set_address(address);
@@ -125,14 +128,14 @@ Task<> Election::halt_if_regressed(int64_t earlier_revision, int64_t written_rev
   std::string reason = fmt::format("etcd went back from revision={} to revision={}: it was restored or replaced",
                                    earlier_revision, written_revision);
   log_error("halting the cluster: {}", reason);
-  co_await write_key(kHaltKey, std::move(reason));
+  co_await commit_with_retries({.writes = {{kHaltKey, std::move(reason)}}});
 }
 
-Task<> Election::write_key(std::string key, std::string value) {
+Task<> Election::commit_with_retries(CoordinatorTransaction transaction) {
   while (true) {
-    const auto revision = co_await environment_.coordinator.commit_transaction({.writes = {{key, value}}});
+    const auto revision = co_await environment_.coordinator.commit_transaction(transaction);
     if (revision) co_return;
-    log_warning("cannot write key={}: {}", key, revision.error().message);
+    log_warning("cannot write key={}: {}", transaction.writes.front().key, revision.error().message);
     co_await environment_.runtime.sleep_for(config_.renewal_interval);
   }
 }

@@ -44,7 +44,7 @@ class Election {
   Task<bool> has_term_ended(pb::LeaderRecord leader, Duration unchanged_time);
   Task<Result<void>> write_record(bool starts_term = false);
   Task<> halt_if_regressed(int64_t earlier_revision, int64_t written_revision);
-  Task<> write_key(std::string key, std::string value);
+  Task<> commit_with_retries(CoordinatorTransaction transaction);
 
   NodeEnvironment environment_;
   const ControllerConfig& config_;

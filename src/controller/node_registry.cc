@@ -172,7 +172,6 @@ Task<Result<pb::RegisterNodeResponse>> NodeRegistry::register_node(pb::RegisterN
 
   pb::RegisterNodeResponse response;
   response.set_cluster_id(state_.cluster_id);
-  raise_cluster_version(response, state_.cluster_version);
   response.set_node_id(node_id);
   for (const auto& [drive_id, drive] : state_.nodes.at(node_id).drive_watermarks) *response.add_drives() = drive;
   co_return response;
@@ -221,6 +220,8 @@ Task<Result<void>> NodeRegistry::store_registration(uint32_t node_id, pb::Regist
   record.set_failure_domain(request.failure_domain());
   record.set_endpoint(request.endpoint());
   record.set_host_id(request.host_id());
+  *record.mutable_software() = request.software();
+  record.set_software_boot_id(request.boot_id());
   record.set_thread_memory_limit_bytes(request.thread_memory_limit_bytes());
   const int thread_index = static_cast<int>(request.thread_index());
   while (record.addresses_size() <= thread_index) record.add_addresses();
@@ -322,7 +323,8 @@ Task<> NodeRegistry::persist_watermarks() {
     for (auto node = state_.nodes.begin(); node != state_.nodes.end(); node = state_.nodes.upper_bound(node_id)) {
       node_id = node->first;
       if (!node->second.has_unsaved_watermarks) continue;
-      if (!is_round_due && get_target_state(state_, node_id) == pb::TARGET_STATE_UP) continue;
+      if (!is_round_due && node->second.is_target() && get_target_state(state_, node_id) == pb::TARGET_STATE_UP)
+        continue;
       node->second.has_unsaved_watermarks = false;
       if (co_await store_node(node_id, node->second)) continue;
       std::ignore = co_await reload_node(node_id);

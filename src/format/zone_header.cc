@@ -4,6 +4,7 @@
 
 #include "base/crc.h"
 #include "format/binary_layout.h"
+#include "protocol/cluster_version.h"
 
 namespace zonestore {
 namespace {
@@ -12,7 +13,7 @@ constexpr std::array<char, 8> kZoneMagic{'Z', 'S', 'Z', 'O', 'N', 'E', '\r', '\n
 
 struct HeaderPrefix {
   std::array<char, 8> magic = kZoneMagic;
-  uint32_t version = kZoneFormatVersion;
+  uint32_t version = 0;
   uint32_t message_length = 0;
   uint32_t crc32c = 0;
 };
@@ -25,7 +26,8 @@ uint32_t compute_checksum(const HeaderPrefix& prefix, std::string_view message) 
 
 Result<Buffer> encode_zone_header(const pb::ZoneHeader& header, uint32_t block_size) {
   const std::string message = header.SerializeAsString();
-  HeaderPrefix prefix{.message_length = static_cast<uint32_t>(message.size())};
+  HeaderPrefix prefix{.version = header.cluster_version() > 1 ? kZoneFormatVersion : 2,
+                      .message_length = static_cast<uint32_t>(message.size())};
   prefix.crc32c = compute_checksum(prefix, message);
   std::string bytes = std::string(view_bytes(prefix)) + message;
   if (bytes.size() > kMaxZoneHeaderSize) {
@@ -49,6 +51,10 @@ Result<pb::ZoneHeader> decode_zone_header(std::string_view bytes) {
   pb::ZoneHeader header;
   if (!header.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
     return make_error(ErrorCode::kCorruption, "zone header message of length={} is malformed", message.size());
+  }
+  if (header.cluster_version() > kMaxClusterVersion) {
+    return make_error(ErrorCode::kNotImplemented, "zone has cluster_version={}, expected at most {}; upgrade zonestore",
+                      header.cluster_version(), kMaxClusterVersion);
   }
   return header;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/controller.pb.h"
+#include "protocol/upgrade.pb.h"
 #include "rpc/rpc.h"
 
 namespace zonestore {
@@ -11,6 +12,7 @@ inline constexpr RpcMethod<pb::HeartbeatRequest, pb::HeartbeatResponse> kHeartbe
 inline constexpr RpcMethod<pb::GetClusterStatusRequest, pb::ClusterStatus> kGetClusterStatus{302, RpcLane::kBulk};
 inline constexpr RpcMethod<pb::AdministerNodeRequest, pb::AdministerNodeResponse> kAdministerNode{
     303, RpcLane::kControl, false};
+inline constexpr RpcMethod<pb::FinalizeUpgradeRequest, pb::FinalizeUpgradeResponse> kFinalizeUpgrade{330};
 
 // Served by every gateway thread, target and controller.
 inline constexpr RpcMethod<pb::ProbeNodeRequest, pb::ProbeNodeResponse> kProbeNode{304};

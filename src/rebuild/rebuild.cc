@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "cluster/cluster_record.h"
 #include "cluster/coordinator_keys.h"
 #include "cluster/node_id.h"
 #include "format/zone.pb.h"
@@ -77,7 +78,7 @@ class RebuildAttempt {
     *targets.mutable_target_ids() = list_record.list().target_ids();
     pb::LeaderRecord leader;
     leader.set_term(survey_.status.controller_term() + 1);
-    return commit_writes({.writes = {{kClusterKey, cluster.SerializeAsString()},
+    return commit_writes({.writes = {{kClusterKey, encode_cluster_record(cluster)},
                                      {kLeaderKey, leader.SerializeAsString()},
                                      {kRebuildTargetsKey, targets.SerializeAsString()},
                                      {kTargetListKey, list_record.SerializeAsString()},
@@ -114,25 +115,23 @@ class RebuildAttempt {
   // Gives an empty etcd the cluster id of the drives. Until then, the targets write nothing to them.
   Task<Result<void>> establish_cluster_id() {
     ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await environment_.coordinator.read_key(kClusterKey));
-    pb::ClusterRecord cluster;
-    if (!cluster.ParseFromString(entry.value))
-      co_return make_error(ErrorCode::kCorruption, "etcd key={} is malformed", kClusterKey);
+    ZS_CO_ASSIGN(pb::ClusterRecord cluster, decode_cluster_record(entry.value));
+    cluster_version_ = get_announced_version(cluster);
     if (entry.revision == 0) {
       ZS_CO_TRY(co_await wait_for_targets());
       ZS_CO_ASSIGN(const uint64_t cluster_id, find_cluster_id(survey_));
       ZS_CO_TRY(check_coverage(list_identified_drive_ids(survey_), /*has_segment_tables=*/false));
       cluster.set_cluster_id(cluster_id);
-      raise_cluster_version(cluster, kNewClusterVersion);
+      raise_cluster_version(cluster, cluster_version_);
       ZS_CO_ASSIGN(const CoordinatorEntry halt, co_await environment_.coordinator.read_key(kHaltKey));
       halt_revision_ = halt.revision;
       ZS_CO_TRY(co_await list_drives_with_temporary_ids(cluster_id));
       ZS_CO_TRY(co_await commit_writes({.comparisons = {{kClusterKey, 0}},
-                                        .writes = {{kClusterKey, cluster.SerializeAsString()},
+                                        .writes = {{kClusterKey, encode_cluster_record(cluster)},
                                                    {kHaltKey, halt.revision != 0 ? halt.value : kHaltReason}}}));
       ZS_PROBE("rebuild.cluster_id_established");
     }
     report_.cluster_id = cluster.cluster_id();
-    cluster_version_ = decode_cluster_version(cluster.cluster_version());
     co_return {};
   }
 
@@ -179,6 +178,8 @@ class RebuildAttempt {
         co_return std::unexpected(survey.error());
       if (survey && (has_all_targets(*survey) || now >= target_deadline_)) {
         survey_ = *std::move(survey);
+        for (const auto& [node, drive] : list_surveyed_drives(survey_))
+          cluster_version_ = std::max(cluster_version_, decode_cluster_version(drive->cluster_version()));
         co_return {};
       }
       co_await environment_.runtime.sleep_for(kRetryInterval);
@@ -341,7 +342,7 @@ class RebuildAttempt {
   NodeEnvironment environment_;
   const RebuildOptions options_;
   int64_t halt_revision_ = 0;
-  ClusterVersion cluster_version_;
+  ClusterVersion cluster_version_;  // The highest in etcd and on the drives.
   TimePoint target_deadline_;
   DriveSurvey survey_;
   std::vector<CoordinatorEntry> old_roots_;

@@ -9,7 +9,7 @@ namespace zonestore {
 // id and the addresses of the original's nodes, so a transport connects only to peers with the same `etcd_id`.
 // EtcdCoordinator writes it, and the handshakes of any thread read it.
 struct EtcdIdentity {
-  static constexpr uint64_t kAbsentId = 0;   // Sent by versions before 0.3.0.
+  static constexpr uint64_t kAbsentId = 0;   // Sent by a transport without an identity, as before release 0.3.0.
   static constexpr uint64_t kUnknownId = 1;  // etcd has not answered yet.
 
   std::atomic<uint64_t> etcd_id = kUnknownId;

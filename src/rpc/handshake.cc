@@ -4,6 +4,7 @@
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/log.h"
@@ -63,7 +64,9 @@ uint64_t get_etcd_id(const TcpTransportOptions& options) {
 }
 
 Result<void> check_etcd_ids(const TcpTransportOptions& options, uint64_t own_id, uint64_t peer_id) {
-  if (own_id == EtcdIdentity::kAbsentId || peer_id == EtcdIdentity::kAbsentId) return {};
+  if (own_id == EtcdIdentity::kAbsentId) return {};
+  if (peer_id == EtcdIdentity::kAbsentId)
+    return make_error(ErrorCode::kPermissionDenied, "the peer runs a release before 0.3.0, which cannot join this one");
   if (own_id == EtcdIdentity::kUnknownId || peer_id == EtcdIdentity::kUnknownId) {
     return make_error(ErrorCode::kUnavailable, "{} has not reached etcd since it started",
                       own_id == EtcdIdentity::kUnknownId ? "this process" : "the peer");
@@ -77,11 +80,28 @@ Result<void> check_etcd_ids(const TcpTransportOptions& options, uint64_t own_id,
 struct HandshakeMessage {
   std::string bytes;
   uint64_t etcd_id = 0;
+  uint16_t cluster_versions = 0;  // The minimum in the high byte, and the maximum in the low one.
 };
 
-Task<Result<void>> send_message(Stream& stream, std::string_view message, uint64_t etcd_id) {
-  return send_frame(
-      stream, {.type = FrameType::kHandshake, .call_id = etcd_id, .message = {.header = Buffer::copy_from(message)}});
+// The peer may be of release 0.3.0, which prints the error without interpreting it.
+Result<void> check_versions(const TcpTransportOptions& options, const HandshakeMessage& peer, bool is_server) {
+  const std::pair<int, int> own(options.cluster_versions->min, options.cluster_versions->max);
+  const std::pair<int, int> other(std::max(peer.cluster_versions >> 8, 1), std::max(peer.cluster_versions & 0xff, 1));
+  if (own.first <= other.second && other.first <= own.second) return {};
+  const bool is_peer_older = other.second < own.first;
+  return make_error(ErrorCode::kPermissionDenied,
+                    "the {} supports at most cluster_version={}, but the cluster has cluster_version={}; upgrade it",
+                    is_peer_older == is_server ? "caller" : "called node", std::min(own.second, other.second),
+                    std::max(own.first, other.first));
+}
+
+Task<Result<void>> send_message(Stream& stream, const TcpTransportOptions& options, std::string_view message,
+                                uint64_t etcd_id) {
+  const VersionInterval& versions = *options.cluster_versions;
+  return send_frame(stream, {.type = FrameType::kHandshake,
+                             .method_id = static_cast<uint16_t>((versions.min << 8) | versions.max),
+                             .call_id = etcd_id,
+                             .message = {.header = Buffer::copy_from(message)}});
 }
 
 Task<Result<HandshakeMessage>> receive_message(Stream& stream, FrameDecoder& decoder, size_t size, TimePoint deadline) {
@@ -91,7 +111,7 @@ Task<Result<HandshakeMessage>> receive_message(Stream& stream, FrameDecoder& dec
     ZS_CO_ASSIGN(frame, decoder.take_frame(kMaxHandshakeMessageBytes));
   }
   if (frame->type == FrameType::kHandshake && frame->message.header.size() == size)
-    co_return HandshakeMessage{std::string(frame->message.header.view()), frame->call_id};
+    co_return HandshakeMessage{std::string(frame->message.header.view()), frame->call_id, frame->method_id};
   ZS_CO_TRY(parse_reply_frame(*std::move(frame)));
   co_return make_error(ErrorCode::kPermissionDenied, "expected a handshake message of size={}", size);
 }
@@ -106,9 +126,10 @@ Task<Result<void>> authenticate_as_client(Stream& stream, FrameDecoder& decoder,
   const uint64_t etcd_id = get_etcd_id(options);
   std::string response = client_nonce;
   for (const std::string_view secret : list_secrets(options)) response += compute_proof(secret, "client", nonces);
-  ZS_CO_TRY(co_await send_message(stream, std::move(response), etcd_id));
+  ZS_CO_TRY(co_await send_message(stream, options, std::move(response), etcd_id));
   ZS_CO_ASSIGN(const auto proof, co_await receive_message(stream, decoder, kProofBytes, deadline));
   ZS_CO_TRY(find_proven_secret(proof.bytes, list_secrets(options), "server", nonces));
+  ZS_CO_TRY(check_versions(options, proof, /*is_server=*/false));
   co_return check_etcd_ids(options, etcd_id, proof.etcd_id);
 }
 
@@ -116,13 +137,15 @@ Task<Result<void>> authenticate_as_server(Stream& stream, FrameDecoder& decoder,
                                           TimePoint deadline) {
   const std::string server_nonce = generate_nonce();
   const uint64_t etcd_id = get_etcd_id(options);
-  ZS_CO_TRY(co_await send_message(stream, server_nonce, etcd_id));
+  ZS_CO_TRY(co_await send_message(stream, options, server_nonce, etcd_id));
   ZS_CO_ASSIGN(const auto response,
                co_await receive_message(stream, decoder, kNonceBytes + (kSecretCount * kProofBytes), deadline));
   const std::string nonces = server_nonce + response.bytes.substr(0, kNonceBytes);
-  const auto secret = find_proven_secret(response.bytes.substr(kNonceBytes), list_secrets(options), "client", nonces);
+  auto secret = find_proven_secret(response.bytes.substr(kNonceBytes), list_secrets(options), "client", nonces);
+  if (const Result<void> checked = check_versions(options, response, /*is_server=*/true); secret && !checked)
+    secret = std::unexpected(checked.error());
   if (secret) {
-    ZS_CO_TRY(co_await send_message(stream, compute_proof(*secret, "server", nonces), etcd_id));
+    ZS_CO_TRY(co_await send_message(stream, options, compute_proof(*secret, "server", nonces), etcd_id));
     co_return check_etcd_ids(options, etcd_id, response.etcd_id);
   }
   ZS_CO_TRY(co_await send_frame(stream, make_reply_frame(0, std::unexpected(secret.error()))));

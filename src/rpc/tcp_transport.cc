@@ -45,6 +45,9 @@ class TcpTransportImpl final : public TcpTransport {
 
   const std::string& get_address() const override { return address_; }
   void set_dispatcher(RpcDispatcher* dispatcher) override { dispatcher_ = dispatcher; }
+  void require_peer_version(uint32_t cluster_version) override {
+    if (cluster_version > options_.cluster_versions->min) options_.cluster_versions->min = cluster_version;
+  }
 
   void start_call(RpcCall& call, const std::string& address, const CallOptions& options,
                   RpcMessage&& request) override {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 
@@ -9,6 +10,12 @@
 #include "runtime/tls.h"
 
 namespace zonestore {
+
+// The cluster versions with which a transport can work. Two peers must have one in common.
+struct VersionInterval {
+  std::atomic<uint8_t> min = 1;  // The handshakes of any thread read it.
+  uint8_t max = 1;
+};
 
 struct TcpTransportOptions {
   // HOST:PORT; port 0 selects a free port. If empty, the transport only makes calls.
@@ -23,6 +30,7 @@ struct TcpTransportOptions {
   std::shared_ptr<TlsContext> tls;
   // If set, connections to and from peers that use another etcd fail.
   std::shared_ptr<EtcdIdentity> etcd_identity;
+  std::shared_ptr<VersionInterval> cluster_versions = std::make_shared<VersionInterval>();
 
   // Covers name resolution, TCP, TLS and authentication.
   Duration connect_timeout = 3s;

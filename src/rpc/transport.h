@@ -32,6 +32,8 @@ class RpcTransport {
 
   // Requests that arrive while `dispatcher` is null are answered with kUnavailable.
   virtual void set_dispatcher(RpcDispatcher* dispatcher) = 0;
+  // Refuses new connections with peers that support only lower cluster versions. A lower value has no effect.
+  virtual void require_peer_version(uint32_t /*cluster_version*/) {}
 };
 
 }  // namespace zonestore

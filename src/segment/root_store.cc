@@ -40,7 +40,8 @@ Task<Result<void>> RootStore::update_root(std::function<void(pb::RangeRoot&)> mo
   modify(updated);
   if (ClusterVersion version = view_.get_cluster_version(); version.number > get_cluster_version().number) {
     ZS_PROBE("root.cluster_version_raised");
-    version.finalization_time_ms = std::max(version.finalization_time_ms, runtime_.get_max_unix_time_ms());
+    // With the upper bound, a wrong clock would store a time in the far future.
+    version.finalization_time_ms = std::max(version.finalization_time_ms, runtime_.get_min_unix_time_ms());
     raise_cluster_version(updated, version);
   }
   updated.set_sequence(root_.sequence() + 1);

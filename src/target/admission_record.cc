@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/cluster_record.h"
 #include "cluster/coordinator_keys.h"
 #include "cluster/node_id.h"
 #include "cluster/target_list.h"
@@ -36,9 +37,10 @@ Task<Result<void>> AdmissionRecord::read_keys(Coordinator& coordinator, std::str
   ZS_CO_ASSIGN(const CoordinatorEntry later_cluster_entry, co_await coordinator.read_key(kClusterKey));
   if (later_cluster_entry.revision != cluster_entry.revision)
     co_return make_error(ErrorCode::kConflict, "etcd key={} has just changed", kClusterKey);
-  pb::ClusterRecord cluster;
-  if (!generations.ParseFromString(entry.value) || !cluster.ParseFromString(cluster_entry.value))
-    co_return make_error(ErrorCode::kCorruption, "etcd key={} or key={} is malformed", key, kClusterKey);
+  ZS_CO_ASSIGN(const pb::ClusterRecord cluster, decode_cluster_record(cluster_entry.value));
+  if (!generations.ParseFromString(entry.value))
+    co_return make_error(ErrorCode::kCorruption, "etcd key={} is malformed", key);
+  announced_version = get_announced_version(cluster);
   cluster_id = cluster.cluster_id();
   revision = entry.revision;
   cluster_revision = cluster_entry.revision;

@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator.h"
 #include "format/zone.pb.h"
+#include "protocol/cluster_version.h"
 
 namespace zonestore {
 
@@ -25,6 +26,7 @@ struct AdmissionRecord {
   int64_t revision = 0;
   uint64_t cluster_id = 0;
   int64_t cluster_revision = 0;
+  ClusterVersion announced_version;
   pb::TargetList target_list;
   uint64_t rebuild_id = 0;
   std::set<uint64_t> known_rebuild_ids;  // Empty unless a rebuild with an id has completed in this etcd.

@@ -376,6 +376,7 @@ class DriveMounter::Admission {
       membership.clear_target_list();
     }
     update_target_list(membership, record_.target_list);
+    candidate.store->get_superblock_log().request_cluster_version(record_.announced_version);
     if (superblock.unidentified_loss() != pb::REPLICA_LOSS_NONE &&
         !absl::c_linear_search(superblock.boot_ids_after_loss(), context_.boot_id)) {
       auto& boot_ids = *superblock.mutable_boot_ids_after_loss();
@@ -439,6 +440,7 @@ pb::DescribeDrivesResponse DriveMounter::describe_drives() const {
       if (store->get_drive_id() != drive.drive_id() || store->get_state() == pb::DRIVE_STATE_FOREIGN) continue;
       const pb::Superblock& superblock = store->get_superblock_log().get_superblock();
       const pb::TargetList& list = superblock.membership().target_list();
+      raise_cluster_version(drive, store->get_superblock_log().get_cluster_version());
       if (described_lists.emplace(get_last_rebuild_id(superblock), list.SerializeAsString()).second)
         *drive.mutable_target_list() = list;
     }
@@ -517,6 +519,30 @@ Task<Result<void>> DriveMounter::store_target_list(pb::TargetList list) {
       std::ranges::any_of(results, [](const Result<void>& result) { return has_error(result, ErrorCode::kNoSpace); });
   co_return make_error(lacks_zone ? ErrorCode::kNoSpace : ErrorCode::kIoError,
                        "no drive has stored target_list_version={}", list.version());
+}
+
+ClusterVersion DriveMounter::get_stored_version() const {
+  ClusterVersion version;
+  for (const auto& store : stores_) {
+    if (store->is_healthy() || store->get_state() == pb::DRIVE_STATE_WAITING)
+      version = std::max(version, store->get_superblock_log().get_cluster_version());
+  }
+  return version;
+}
+
+Task<> DriveMounter::store_cluster_version(ClusterVersion version) {
+  const auto lacks_version = [&](const std::unique_ptr<DriveStore>& store) {
+    return store->is_healthy() && store->get_superblock_log().get_cluster_version().number < version.number;
+  };
+  if (std::ranges::none_of(stores_, lacks_version)) co_return;
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  for (const auto& store : stores_) {
+    if (!lacks_version(store) || store->get_scheduler().get_stall_duration() > Duration::zero()) continue;
+    if (!store->get_superblock_log().request_cluster_version(version)) continue;
+    // After an error, the next call repeats the write.
+    std::ignore = co_await run_with_timeout(context_.runtime, context_.config.drive_timeout,
+                                            store->get_superblock_log().write_superblock());
+  }
 }
 
 Task<> DriveMounter::forget_absent_drives() {

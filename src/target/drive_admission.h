@@ -61,6 +61,10 @@ class DriveMounter {
   // See pb::StoreTargetListRequest. Errors: kUnavailable during a halt; kNoSpace or kIoError if no drive stores it;
   // kConflict if `list` would replace one from which it does not descend.
   Task<Result<void>> store_target_list(pb::TargetList list);
+  // The highest version in the superblocks of the drives that serve, or that await a rebuild.
+  ClusterVersion get_stored_version() const;
+  // Gives `version` to each serving drive that lacks it and has a free zone.
+  Task<> store_cluster_version(ClusterVersion version);
   // Requires: no segment needs a replica on the drives of State::absent_drive_ids.
   Task<> forget_absent_drives();
   // A target that etcd does not know may be new, or unmounted and newer than a restored snapshot. It is new if it

@@ -28,8 +28,16 @@ void SuperblockLog::load_inventory(const DriveInventory& inventory) {
   next_ = inventory.superblock;
   footer_hints_ = inventory.footer_hints;
   zone_id_ = inventory.superblock_zone_id;
+  zone_cluster_version_ = stored_.membership().cluster_version().number();
   obsolete_zone_ids_ = inventory.obsolete_zone_ids;
   offline_replica_ids_.clear();
+}
+
+bool SuperblockLog::request_cluster_version(const ClusterVersion& version) {
+  if (version.number <= get_cluster_version().number) return true;
+  if (allocator_.get_free_zone_count() == 0) return false;
+  raise_cluster_version(*next_.mutable_membership(), version);
+  return true;
 }
 
 bool SuperblockLog::update_damaged_replicas() {
@@ -68,7 +76,8 @@ Task<Result<void>> SuperblockLog::write_superblock() {
   }
 
   const ZoneFormat format{identity_.envelope_key(), kSuperblockReplicaId, scheduler_.get_geometry().block_size};
-  ZS_CO_ASSIGN(const ZoneId zone_id, co_await prepare_zone(kCopyCount * encode_copy(superblock, format, 0).size()));
+  ZS_CO_ASSIGN(const ZoneId zone_id, co_await prepare_zone(kCopyCount * encode_copy(superblock, format, 0).size(),
+                                                           superblock.membership().cluster_version().number()));
   for (uint32_t index = 0; index < kCopyCount; ++index) {
     ZS_CO_TRY(
         co_await scheduler_.append_to_zone(zone_id, encode_copy(superblock, format, index), WriteKind::kMetadata));
@@ -108,17 +117,20 @@ Task<> SuperblockLog::abandon_zone(ZoneId zone_id) {
   if (allocator_.get_free_slot_count() == 0) co_await allocator_.finish_zone(zone_id);
 }
 
-Task<Result<ZoneId>> SuperblockLog::prepare_zone(size_t append_bytes) {
+Task<Result<ZoneId>> SuperblockLog::prepare_zone(size_t append_bytes, uint32_t cluster_version) {
   if (const std::optional<ZoneId> current = zone_id_) {
     const uint64_t limit = scheduler_.get_geometry().zone_capacity_bytes;
-    if (scheduler_.get_drive().get_zone_info(*current).write_pointer + append_bytes <= limit) co_return *current;
+    const bool has_space = scheduler_.get_drive().get_zone_info(*current).write_pointer + append_bytes <= limit;
+    if (has_space && cluster_version <= zone_cluster_version_) co_return *current;
     ZS_PROBE("target.superblock_zone_replaced");
     co_await abandon_zone(*current);
   }
   pb::ZoneHeader header;
   *header.mutable_drive() = identity_;
+  header.set_cluster_version(cluster_version);
   ZS_CO_ASSIGN(const ZoneId opened, co_await allocator_.open_zone(std::move(header)));
   zone_id_ = opened;
+  zone_cluster_version_ = cluster_version;
   co_return opened;
 }
 

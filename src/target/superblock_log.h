@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/cluster_version.h"
 #include "target/drive_inventory.h"
 #include "target/zone_allocator.h"
 
@@ -22,6 +23,10 @@ class SuperblockLog {
   const pb::Superblock& get_superblock() const { return stored_; }
   // What the next write stores.
   pb::Superblock& get_next_superblock() { return next_; }
+  ClusterVersion get_cluster_version() const { return decode_cluster_version(stored_.membership().cluster_version()); }
+  // Makes the next write store `version`, in a new zone whose header states it. Returns false, and changes nothing, if
+  // the drive has no free zone.
+  bool request_cluster_version(const ClusterVersion& version);
   FooterHints& get_footer_hints() { return footer_hints_; }
   // Copies DriveScheduler::get_damaged_replica_ids() to the next superblock, and returns whether that added an id.
   // Requires: no write is in flight.
@@ -39,7 +44,7 @@ class SuperblockLog {
 
  private:
   Task<> abandon_zone(ZoneId zone_id);
-  Task<Result<ZoneId>> prepare_zone(size_t append_bytes);
+  Task<Result<ZoneId>> prepare_zone(size_t append_bytes, uint32_t cluster_version);
 
   DriveScheduler& scheduler_;
   ZoneAllocator& allocator_;
@@ -49,7 +54,8 @@ class SuperblockLog {
   FooterHints footer_hints_;
   Semaphore write_mutex_{1};
   std::optional<ZoneId> zone_id_;
-  bool has_replica_header_ = false;  // In the zone of `stored_`, after a misdirected write.
+  uint32_t zone_cluster_version_ = 0;  // In the header of `zone_id_`.
+  bool has_replica_header_ = false;    // In the zone of `stored_`, after a misdirected write.
   std::vector<ZoneId> obsolete_zone_ids_;
   std::map<ZoneId, uint64_t> offline_replica_ids_;
 };

@@ -11,6 +11,7 @@
 #include "cli/local/etcd_members.h"
 #include "cli/local/process.h"
 #include "cluster/admin_client.h"
+#include "cluster/cluster_record.h"
 #include "cluster/coordinator_keys.h"
 #include "controller/cluster_creation.h"
 #include "http/client.h"
@@ -167,6 +168,18 @@ void print_client_settings(ClusterDirectory& directory) {
              directory.list_nodes("controller").front()->status_url, directory.get_path().string());
 }
 
+void print_upgrade_command(ClusterDirectory& directory) {
+  EventLoop loop;
+  const Result<ClusterConnection> connection = ClusterConnection::create(loop, directory.get_settings());
+  if (!connection) return;
+  const Result<ClusterVersion> version = loop.run_task(read_cluster_version(connection->get_environment().coordinator));
+  if (!version || version->number == kMaxClusterVersion) return;
+  fmt::print(stderr,
+             "An earlier release created this cluster. To enable the new features, and give up a downgrade, run "
+             "`zonestore upgrade finalize --dir {}`.\n",
+             directory.get_path().string());
+}
+
 }  // namespace
 
 Result<void> start_cluster(const std::string& path, const ClusterShape& shape,
@@ -184,6 +197,7 @@ Result<void> start_cluster(const std::string& path, const ClusterShape& shape,
   ZS_TRY(result);
   if (directory.get_shape().drives > previous_drive_count) ZS_TRY(restart_targets(directory));
   print_client_settings(directory);
+  print_upgrade_command(directory);
   return {};
 }
 

@@ -1,5 +1,6 @@
 // An operator's mistakes with drives and etcd: unmounted, copied and foreign drives, absent targets, repeated rebuilds.
 
+#include "cluster/cluster_record.h"
 #include "cluster/coordinator_keys.h"
 #include "cluster/node_id.h"
 #include "controller/cluster_creation.h"
@@ -393,8 +394,7 @@ TEST_F(ThreeTargetIdentityTest, RebuildRefusesATemporaryClusterId) {
   EXPECT_THAT(expect_refusal(), HasSubstr("with an empty etcd"));
 
   lose_coordinator();
-  pb::ClusterRecord original;
-  ASSERT_TRUE(original.ParseFromString(cluster_record));
+  const pb::ClusterRecord original = decode_cluster_record(cluster_record).value();
   EXPECT_EQ(expect_rebuild().cluster_id, original.cluster_id());
   expect_healthy_cluster();
 }

@@ -1,3 +1,4 @@
+#include "cluster/cluster_record.h"
 #include "cluster/coordinator_keys.h"
 #include "format/record_limits.h"
 #include "protocol/target_methods.h"
@@ -7,8 +8,7 @@ namespace zonestore::simulation {
 namespace {
 
 uint64_t read_cluster_id(SimulatedCluster& cluster) {
-  pb::ClusterRecord record;
-  EXPECT_TRUE(record.ParseFromString(cluster.get_coordinator_store().read_key(kClusterKey).value));
+  const auto record = decode_cluster_record(cluster.get_coordinator_store().read_key(kClusterKey).value).value();
   EXPECT_NE(record.cluster_id(), 0);
   return record.cluster_id();
 }

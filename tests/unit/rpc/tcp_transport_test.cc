@@ -248,10 +248,26 @@ TEST_F(TransportTest, RejectsPeerThatUsesAnotherEtcd) {
   };
   EXPECT_THAT(await_error(send_with_etcd_id(EtcdIdentity::kUnknownId)).message, testing::HasSubstr("not reached etcd"));
   EXPECT_THAT(await_error(send_with_etcd_id(kEtcdId + 1)).message, testing::HasSubstr("another etcd"));
-  await_value(send_with_etcd_id(EtcdIdentity::kAbsentId));
+  await_error(send_with_etcd_id(EtcdIdentity::kAbsentId));
   await_value(send_with_etcd_id(kEtcdId));
-  EXPECT_EQ(request_count, 2);
+  EXPECT_EQ(request_count, 1);
   EXPECT_TRUE(server_identity->needs_refresh && options.etcd_identity->needs_refresh);
+}
+
+TEST_F(TransportTest, RejectsPeerWithoutACommonClusterVersion) {
+  const auto server_versions = options.cluster_versions = std::make_shared<VersionInterval>(1, 2);
+  start_server();
+  const auto send_with_versions = [&](uint8_t min, uint8_t max) {
+    client.reset();
+    options.cluster_versions = std::make_shared<VersionInterval>(min, max);
+    return send_request("");
+  };
+  await_value(send_with_versions(1, 1));
+  EXPECT_THAT(await_error(send_with_versions(3, 3)).message, testing::HasSubstr("called node supports at most"));
+  server_versions->min = 2;
+  EXPECT_THAT(await_error(send_with_versions(1, 1)).message, testing::HasSubstr("caller supports at most"));
+  await_value(send_with_versions(1, 2));
+  EXPECT_EQ(request_count, 2);
 }
 
 TEST_F(TransportTest, RejectsServerWithWrongProof) {

@@ -193,7 +193,11 @@ function renderNodes(status, recentIntervals) {
   const compareNodes = (left, right) =>
     (left.state === "up") - (right.state === "up") || left.name.localeCompare(right.name, "en", { numeric: true });
   const listNodes = (role) => status.nodes.filter((node) => node.role === role).sort(compareNodes);
-  const nodeColumns = { Name: (node) => node.name, State: (node) => createBadge(node.state) };
+  const nodeColumns = {
+    Name: (node) => node.name,
+    State: (node) => createBadge(node.state),
+    Version: (node) => node.version ?? "–",
+  };
   const gatewayNumbers = {
     Ranges: (node) => node.range_count,
     ...makeRequestColumns((node) => new Statistics(recentIntervals, node.name)),
@@ -238,10 +242,18 @@ function renderRanges(status) {
 function renderStatus(status) {
   document.title = `ZoneStore: ${status.health}`;
   setContent("health", createBadge(status.health));
-  setContent("identity", `Controller: ${status.controller_name || "none"} · Updated ${new Date().toLocaleTimeString()}`);
+  const controllers = status.controllers.map(({ name, version }) => `${name} ${version}`).join(", ");
+  const identity = [
+    `Controller: ${status.controller_name || "none"}`,
+    status.cluster_version && `Cluster version ${status.cluster_version}`,
+    controllers && `Controllers' versions: ${controllers}`,
+    `Updated ${new Date().toLocaleTimeString()}`,
+  ];
+  setContent("identity", identity.filter(Boolean).join(" · "));
   const createProblem = ({ description, remedy }) =>
     createElement("div", "problem", createElement("strong", "", description), createElement("p", "", remedy));
-  setContent("problems", ...status.problems.map(createProblem));
+  const notices = status.upgrade_advice ? [{ description: "The upgrade is not finalized", remedy: status.upgrade_advice }] : [];
+  setContent("problems", ...[...status.problems, ...notices].map(createProblem));
 
   const recentIntervals = intervals.slice(-WINDOW_INTERVAL_COUNT);
   const recent = new Statistics(recentIntervals);
