@@ -19,6 +19,12 @@ constexpr int kMaxStreamsPerRecord = 2000;
 constexpr int kVersionOffsetBitCount = 34;
 constexpr int64_t kUploadRefreshIntervalMs = 10'000;
 
+// The beginning of the upload that creates a version.
+struct UploadStart {
+  int64_t time_ms = INT64_MAX;
+  int64_t previous_modified_ms = 0;  // The key's time then. A deletion during the upload may leave no trace of it.
+};
+
 class MutationPlanner {
  public:
   MutationPlanner(const MutationContext& context, const RangeCall& call, MutationPlan& plan)
@@ -31,6 +37,7 @@ class MutationPlanner {
         min_now_ms_(context.min_now_ms),
         uncommitted_version_(context.uncommitted_version),
         uncommitted_modified_ms_(context.uncommitted_modified_ms),
+        cluster_version_(context.cluster_version),
         key_(call.get_key()),
         plan_(plan) {}
 
@@ -91,12 +98,20 @@ class MutationPlanner {
 
   bool is_current_final() const { return current_ && current_->is_final; }
 
-  // A key's modification time never decreases, also if a clock does, so that a condition on a date sees every change.
-  void set_modification_time(ObjectFields& object) const {
-    const std::optional<int64_t> previous_ms =
-        current_ ? current_->modified_ms : state_.deleted_ms.or_else([&] { return state_.removed_modified_ms; });
-    object.modified_ms = std::max(now_ms_, previous_ms.value_or(now_ms_));
-    object.shares_modified_second = previous_ms && *previous_ms / 1000 == object.modified_ms / 1000;
+  // Returns when the key last changed, or 0 if that is unknown and in a past second.
+  int64_t get_previous_modified_ms() const {
+    return current_ ? current_->modified_ms : state_.deleted_ms.value_or(state_.removed_modified_ms.value_or(0));
+  }
+
+  // A key's dates never decrease, also if a clock does, so that a condition on a date sees every change.
+  void set_modification_time(ObjectFields& object, const UploadStart& start = {}) const {
+    const int64_t previous_ms = std::max(get_previous_modified_ms(), start.previous_modified_ms);
+    object.modified_ms = std::max(now_ms_, previous_ms);
+    const int64_t date_ms = is_feature_enabled(cluster_version_, Feature::kInitiationDates)
+                                ? std::clamp(start.time_ms, previous_ms, object.modified_ms)
+                                : object.modified_ms;
+    object.date_lag_s = static_cast<uint32_t>((object.modified_ms / 1000) - (date_ms / 1000));
+    object.shares_modified_second = previous_ms != 0 && previous_ms / 1000 == date_ms / 1000;
   }
 
   Result<void> add_chunks(const WriteRequest& write, StreamId id, uint64_t offset) {
@@ -232,8 +247,8 @@ class MutationPlanner {
 
   // Completes `object`, and makes it the key's new version.
   const pb::ObjectInfo& put_object(ObjectFields& object, std::string_view attributes,
-                                   std::string_view guard_attributes = {}) {
-    set_modification_time(object);
+                                   std::string_view guard_attributes = {}, const UploadStart& start = {}) {
+    set_modification_time(object, start);
     object.replaces_trip = has_held_trip_;
     object.append_stamp = append_stamp_;
     pb::LogRecord& message = get_last_message();
@@ -310,7 +325,8 @@ class MutationPlanner {
     }
     object.is_appended = write.is_append;
     object.is_final = write.is_final || (write.is_self_copy && is_current_final());
-    put_object(object, write.attributes, make_guard_attributes(write.is_self_copy, write.signed_s));
+    put_object(object, write.attributes, make_guard_attributes(write.is_self_copy, write.signed_s),
+               {.time_ms = write.is_append ? INT64_MAX : now_ms_ - write.transfer_ms});
     if (write.continues_body()) *get_last_message().mutable_remove_upload() = make_stream_id(id.version, id.stream);
     return {};
   }
@@ -357,6 +373,8 @@ class MutationPlanner {
     pb::UploadInfo& upload = put_upload(pb::UPLOAD_KIND_MULTIPART, {.version = make_version()});
     upload.set_attributes(requested.attributes());
     *upload.mutable_checksum() = requested.checksum();
+    if (is_feature_enabled(cluster_version_, Feature::kInitiationDates))
+      upload.set_previous_modified_ms(get_previous_modified_ms());
     upload.set_source_fingerprint(compute_tag_fingerprint(state_.attributes));
     *response.mutable_upload()->mutable_id() = upload.id();
     return {};
@@ -401,7 +419,8 @@ class MutationPlanner {
     *response.mutable_object() =
         put_object(object, uploads.front().attributes() + operation.extra_attributes().SerializeAsString(),
                    make_guard_attributes(std::ranges::any_of(listed_parts, &pb::UploadInfo::is_self_copy),
-                                         /*signed_s=*/0));
+                                         /*signed_s=*/0),
+                   {uploads.front().created_ms(), uploads.front().previous_modified_ms()});
     *get_last_message().mutable_remove_upload() = uploads.front().id();
     return {};
   }
@@ -439,7 +458,6 @@ class MutationPlanner {
     ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(entry.kept_object()));
     attributes.set_restored_version(make_version());
     ObjectFields object = entry.kept_object();
-    object.date_lag_s = 0;
     put_object(object, attributes.SerializeAsString(), make_guard_attributes(/*is_self_copy=*/false, /*signed_s=*/0));
     *get_last_message().mutable_remove_upload() = entry.id();
     return {};
@@ -475,6 +493,7 @@ class MutationPlanner {
   const int64_t min_now_ms_;
   const uint64_t uncommitted_version_;
   const int64_t uncommitted_modified_ms_;
+  const ClusterVersion cluster_version_;
   const std::string& key_;
   MutationPlan& plan_;
   KeyState state_;

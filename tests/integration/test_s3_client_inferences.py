@@ -4,7 +4,7 @@ import os
 import re
 import subprocess
 import time
-from datetime import datetime
+from datetime import datetime, timedelta
 from urllib.parse import urlsplit
 from xml.etree import ElementTree
 
@@ -15,7 +15,7 @@ import pytest
 import s3fs
 from support.process import run_command
 from support.raw_http import read_response
-from support.s3 import append_object, list_keys, make_client_environment
+from support.s3 import append_object, expect_error, list_keys, make_client_environment
 
 
 class WrongInferenceError(Exception):
@@ -127,18 +127,35 @@ def test_refusal_of_a_skewed_clock_names_the_server_time(raw_client, bucket):
     assert abs(server_time.timestamp() - time.time()) < 60
 
 
-@expect_failure("multipart-date-hides-a-change")
-def test_aws_sync_uploads_a_change_during_the_previous_upload(s3, bucket, endpoint, environment, tmp_path):
-    upload = {"Bucket": bucket, "Key": "file"}
-    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
-    etag = s3.upload_part(**upload, PartNumber=1, Body=b"old")["ETag"]
-    time.sleep(1.1)
-    (tmp_path / "file").write_bytes(b"new")
-    time.sleep(1.1)
-    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+@pytest.mark.parametrize("is_multipart", [False, True])
+def test_aws_sync_uploads_a_change_during_the_previous_upload(
+    s3, raw_client, bucket, endpoint, environment, tmp_path, is_multipart
+):
+    def change_file():
+        time.sleep(1.1)
+        (tmp_path / "file").write_bytes(b"new")
+        time.sleep(1.1)
+
+    name = {"Bucket": bucket, "Key": "file"}
+    if is_multipart:
+        upload = name | {"UploadId": s3.create_multipart_upload(**name)["UploadId"]}
+        etag = s3.upload_part(**upload, PartNumber=1, Body=b"old")["ETag"]
+        change_file()
+        s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+    else:
+        with raw_client.start_request("PUT", f"/{bucket}/file", {"Content-Length": "3"}) as connection:
+            connection.sendall(b"ol")
+            change_file()
+            connection.sendall(b"d")
+            assert read_response(connection).status == 200
+    date = s3.head_object(**name)["LastModified"]
+    assert s3.list_objects_v2(Bucket=bucket)["Contents"][0]["LastModified"] == date
+    with expect_error(304, "304"):
+        s3.head_object(**name, IfModifiedSince=date)
+    with expect_error(412, "PreconditionFailed"):
+        s3.get_object(**name, IfUnmodifiedSince=date + timedelta(seconds=1))
     run_command("aws", "--endpoint-url", endpoint, "s3", "sync", tmp_path, f"s3://{bucket}", environment=environment)
-    if s3.get_object(Bucket=bucket, Key="file")["Body"].read() == b"old":
-        raise WrongInferenceError
+    assert s3.get_object(**name)["Body"].read() == b"new"
 
 
 @expect_failure("s5cmd-sync-empties-mirror")

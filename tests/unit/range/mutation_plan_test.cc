@@ -48,6 +48,25 @@ struct MutationPlanTest : testing::Test {
     return plan_mutation(context, {request, unused}, plan) ? plan.writes.back().record.get_message() : pb::LogRecord();
   }
 
+  pb::RangeResponse plan_request(int64_t now_ms, pb::RangeRequest request) {
+    context.now_ms = context.min_now_ms = now_ms;
+    request.set_key(key);
+    pb::RangeResponse answer;
+    plan = {};
+    plan_mutation(context, {request, answer}, plan).value();
+    return answer;
+  }
+
+  // Returns the request that completes the upload.
+  pb::RangeRequest create_multipart(int64_t now_ms) {
+    pb::RangeRequest request;
+    request.mutable_create_multipart();
+    const uint64_t multipart_id = plan_request(now_ms, request).upload().id().version();
+    index.put_upload(key, plan.writes.back().record.get_message().put_upload());
+    request.mutable_complete_multipart()->set_multipart_id(multipart_id);
+    return request;
+  }
+
   static WriteRequest make_first_append(uint32_t crc) {
     WriteRequest append;
     append.is_append = true;
@@ -142,6 +161,42 @@ TEST_F(MutationPlanTest, DateOfAnEarlierStateNeverCountsAsUnmodified) {
   pb::WriteConditions conditions;
   conditions.set_if_modified_s(121);
   EXPECT_FALSE(plan_delete(130'000, conditions).has_remove_object());
+}
+
+TEST_F(MutationPlanTest, UploadIsDatedByItsStartButModifiedUntilItsCompletion) {
+  const ObjectFields uploaded = plan_request(130'000, create_multipart(120'500)).object();
+  EXPECT_EQ(uploaded.get_last_modified_s(), 120);
+  EXPECT_EQ(uploaded.modified_ms, 130'000) << "which lifecycle rules use";
+  EXPECT_TRUE(uploaded.is_identified_by_time(120));
+  EXPECT_FALSE(uploaded.is_modified_since(120));
+  EXPECT_TRUE(uploaded.is_modified_since(129));
+  EXPECT_FALSE(uploaded.is_modified_since(130));
+
+  index.put_object(key, uploaded.to_message({}));
+  EXPECT_EQ(commit_write(140'000, make_first_append(/*crc=*/1)).get_last_modified_s(), 140);
+}
+
+TEST_F(MutationPlanTest, UploadIsNotDatedBeforeAWriteThatOvertookIt) {
+  const pb::RangeRequest completion = create_multipart(120'500);
+  commit_write(125'000);
+  const ObjectFields uploaded = plan_request(130'000, completion).object();
+  EXPECT_EQ(uploaded.get_last_modified_s(), 125);
+  EXPECT_TRUE(uploaded.is_modified_since(125));
+}
+
+TEST_F(MutationPlanTest, UploadSharesItsSecondWithAnObjectThatWasDeletedDuringIt) {
+  commit_write(120'100);
+  const pb::RangeRequest completion = create_multipart(120'500);
+  index.remove_object(key, std::nullopt);
+  EXPECT_TRUE(ObjectFields(plan_request(130'000, completion).object()).is_modified_since(120));
+}
+
+TEST_F(MutationPlanTest, SlowPutIsDatedByItsStartOnlyAfterTheUpgrade) {
+  WriteRequest put;
+  put.transfer_ms = 5'000;
+  EXPECT_EQ(commit_write(120'000, put).get_last_modified_s(), 115);
+  context.cluster_version = {};
+  EXPECT_EQ(commit_write(130'000, put).get_last_modified_s(), 130);
 }
 
 TEST_F(MutationPlanTest, PipelinedPutFollowsTheDateOfItsPredecessor) {
