@@ -122,7 +122,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Moving an open trip lost appends](move-loses-appends.md)
 - [`aws s3 mv` lost a closing append](move-loses-closing-append.md)
 - [`aws s3 mv` lost the appends that followed its listing or HEAD](move-trusts-earlier-size.md)
-- [`aws s3 sync` misses a change during its previous upload (open)](multipart-date-hides-a-change.md)
+- [`aws s3 sync` missed a change during its previous upload](multipart-date-hides-a-change.md)
 - [A stale drive that writes needed was never erased](needed-stale-drive-never-erased.md)
 - [A new controller that no target could call kept its term](new-controller-takes-targets-for-mounting.md)
 - [After a change of term, responses did not name the owner](new-term-omits-owner-names.md)

@@ -22,6 +22,12 @@ one second later.
 **Cost.** An object that changed twice in its last second gets 200 or 412 for its own date; its ETag is unaffected. A date from a clock that was ahead passes to the key's next
 versions, which postpones their expiry. The index has one more object flag and one more kind of tombstone.
 
-**What remains.** Objects that version 0.2.0 wrote have no flag. A recreated bucket needed [its own fix](date-matches-recreated-bucket.md).
+A recreated bucket needed [its own fix](date-matches-recreated-bucket.md).
 
-**Tests.** `test_date_sees_a_change_in_the_same_second`, and the three tests of dates in `MutationPlanTest`.
+**Objects of 0.2.0** have no flag, so one that had changed twice in a second could still get a wrong 304. Nothing shows which release wrote an object. Since 0.4.0, `If-Modified-Since` and `If-Range`
+therefore treat every object from before the finalization of the upgrade as flagged. Its own date then costs a full transfer, unless the client also sends the ETag.
+
+Applying that to `If-Unmodified-Since` and to a delete's time was rejected: every older object, also of 0.3.0, would get 412 for its own date forever. The wrong match that this would
+prevent needs a client that read the first of two states within their second under 0.2.0, and resumes two upgrades later.
+
+**Tests.** `test_date_sees_a_change_in_the_same_second`, the tests of dates in `MutationPlanTest`, and `DateConditionTest`.
