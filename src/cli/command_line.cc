@@ -182,6 +182,13 @@ void add_init_command(CLI::App& app) {
                     });
 }
 
+void add_upgrade_command(CLI::App& app) {
+  add_admin_command(
+      *app.add_subcommand("upgrade", "Complete an upgrade of the nodes")->require_subcommand(), "finalize",
+      "Enable the features of the release that every node runs. A downgrade is then impossible",
+      [](NodeEnvironment environment, const Settings&, const CLI::App&) { return finalize_upgrade(environment); });
+}
+
 void add_rebuild_command(CLI::App& app) {
   const auto options = std::make_shared<RebuildOptions>();
   CLI::App* rebuild = add_admin_command(
@@ -405,6 +412,7 @@ int run_command_line(int argument_count, char** arguments) {
                          pb::ADMIN_ACTION_DECLARE_LOST);
   add_membership_command(app, "admit", "Let a target use drives that replace its previous ones",
                          pb::ADMIN_ACTION_ADMIT);
+  add_upgrade_command(app);
   add_rebuild_command(app);
   add_key_commands(app);
   add_credential_commands(app);

@@ -35,10 +35,25 @@ Json convert_drive(const pb::ClusterStatus::Drive& drive) {
           {"free_bytes", drive.free_bytes()}};
 }
 
+// A controller of 0.3.0 reports no versions.
+Json convert_release(const pb::ClusterStatus::Node& node) {
+  return node.software().release().empty() ? Json() : Json(node.software().release());
+}
+
+std::string get_upgrade_advice(const pb::ClusterStatus& status) {
+  if (status.cluster_version() != 0 || status.cluster_id() == 0) return status.upgrade_advice();
+  return "The active controller runs release 0.3.0, which reports no versions. Upgrade the controllers.";
+}
+
+Json convert_controller(const pb::ClusterStatus::Node& node) {
+  return {{"name", node.name()}, {"address", node.address()}, {"version", convert_release(node)}};
+}
+
 Json convert_node(const pb::ClusterStatus::Node& node) {
   return {{"name", node.name()},
           {"role", node.role()},
           {"state", node.state()},
+          {"version", convert_release(node)},
           {"address", node.address()},
           {"failure_domain", node.failure_domain()},
           {"endpoint", node.endpoint()},
@@ -79,27 +94,35 @@ std::string describe_node(const pb::ClusterStatus::Node& node) {
                      format_gib(free_bytes), unhealthy);
 }
 
+std::string format_node_line(const pb::ClusterStatus::Node& node, std::string_view state, std::string_view details) {
+  return fmt::format("{:<20} {:<12} {:<8} {}\n", node.name(), state, node.software().release(), details);
+}
+
 }  // namespace
 
 std::string format_status_json(const pb::ClusterStatus& status) {
-  return dump_json({{"health", status.health()},
-                    {"capacity_bytes", status.capacity_bytes()},
-                    {"live_bytes", status.live_bytes()},
-                    {"kept_trip_bytes", status.kept_trip_bytes()},
-                    {"free_bytes", status.free_bytes()},
-                    {"fill", status.fill()},
-                    {"under_replicated_segments", status.under_replicated_segments()},
-                    {"unverified_segments", status.unverified_segments()},
-                    {"unreadable_segments", status.unreadable_segments()},
-                    {"draining_segments", status.draining_segments()},
-                    {"cluster_id", format_id(status.cluster_id())},
-                    {"controller_name", status.controller_name()},
-                    {"controller_term", status.controller_term()},
-                    {"failover_count", status.failover_count()},
-                    {"planned_change_count", status.planned_change_count()},
-                    {"problems", make_array(status.problems(), convert_problem)},
-                    {"ranges", make_array(status.ranges(), convert_range)},
-                    {"nodes", make_array(status.nodes(), convert_node)}});
+  return dump_json(
+      {{"health", status.health()},
+       {"capacity_bytes", status.capacity_bytes()},
+       {"live_bytes", status.live_bytes()},
+       {"kept_trip_bytes", status.kept_trip_bytes()},
+       {"free_bytes", status.free_bytes()},
+       {"fill", status.fill()},
+       {"under_replicated_segments", status.under_replicated_segments()},
+       {"unverified_segments", status.unverified_segments()},
+       {"unreadable_segments", status.unreadable_segments()},
+       {"draining_segments", status.draining_segments()},
+       {"cluster_id", format_id(status.cluster_id())},
+       {"cluster_version", status.cluster_id() == 0 ? Json() : Json(std::max(status.cluster_version(), 1U))},
+       {"upgrade_advice", get_upgrade_advice(status)},
+       {"controllers", make_array(status.controllers(), convert_controller)},
+       {"controller_name", status.controller_name()},
+       {"controller_term", status.controller_term()},
+       {"failover_count", status.failover_count()},
+       {"planned_change_count", status.planned_change_count()},
+       {"problems", make_array(status.problems(), convert_problem)},
+       {"ranges", make_array(status.ranges(), convert_range)},
+       {"nodes", make_array(status.nodes(), convert_node)}});
 }
 
 std::string format_status_text(const pb::ClusterStatus& status) {
@@ -115,11 +138,19 @@ std::string format_status_text(const pb::ClusterStatus& status) {
     text += fmt::format("Space:      {:.1f}% full: {} live, {} free, {} in all{}\n", 100 * status.fill(),
                         format_gib(status.live_bytes()), format_gib(status.free_bytes()),
                         format_gib(status.capacity_bytes()), remark);
-    text += fmt::format("Objects:    {} in {} ranges{}\nController: {}\n\n", object_count, status.ranges_size(), remark,
+    text += fmt::format("Objects:    {} in {} ranges{}\nController: {}\n", object_count, status.ranges_size(), remark,
                         status.controller_name());
+    if (status.cluster_id() != 0)
+      text += fmt::format("Version:    cluster version {}\n", std::max(status.cluster_version(), 1U));
+    if (const std::string advice = get_upgrade_advice(status); !advice.empty())
+      text += fmt::format("Upgrade:    {}\n", advice);
+    text += '\n';
   }
   for (const pb::ClusterStatus::Node& node : status.nodes())
-    text += fmt::format("{:<20} {:<12} {}\n", node.name(), node.state(), describe_node(node));
+    text += format_node_line(node, node.state(), describe_node(node));
+  for (const pb::ClusterStatus::Node& node : status.controllers())
+    text += format_node_line(node, node.name() == status.controller_name() ? "active" : "standby",
+                             "controller at " + node.address());
   for (const pb::ClusterStatus::Problem& problem : status.problems())
     text += fmt::format("\nProblem: {}\nRemedy:  {}\n", problem.description(), problem.remedy());
   return text;
