@@ -26,7 +26,7 @@ uint32_t compute_checksum(const HeaderPrefix& prefix, std::string_view message) 
 
 Result<Buffer> encode_zone_header(const pb::ZoneHeader& header, uint32_t block_size) {
   const std::string message = header.SerializeAsString();
-  HeaderPrefix prefix{.version = header.cluster_version() > 1 ? kZoneFormatVersion : 2,
+  HeaderPrefix prefix{.version = header.cluster_version() > 1 || header.replica().has_coding() ? kZoneFormatVersion : 2,
                       .message_length = static_cast<uint32_t>(message.size())};
   prefix.crc32c = compute_checksum(prefix, message);
   std::string bytes = std::string(view_bytes(prefix)) + message;

@@ -9,7 +9,7 @@
 namespace zonestore {
 
 // The version of the zone header and of everything after it in the zone. Lower versions are subsets of it.
-// Only a header with a cluster_version has version 3, which makes release 0.3.0 refuse the whole drive.
+// Only a header with a cluster_version or a coding has version 3, which makes release 0.3.0 refuse the whole drive.
 inline constexpr uint32_t kZoneFormatVersion = 3;
 // Holds two index keys of maximum length and a target name.
 inline constexpr size_t kMaxZoneHeaderSize = 4096;

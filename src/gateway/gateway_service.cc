@@ -2,8 +2,8 @@
 
 #include <set>
 
+#include "format/redundancy_scheme.h"
 #include "gateway/object_writer.h"
-#include "protocol/backing_extents.h"
 #include "protocol/keys.h"
 
 namespace zonestore {
@@ -26,8 +26,8 @@ std::optional<std::string> get_list_start(const ListQuery& query) {
 pb::ObjectPlacement::Segment locate_record(const ClusterView& view, const pb::Segment& segment,
                                            uint32_t record_number) {
   pb::ObjectPlacement::Segment located;
-  for (const pb::Replica& listed : segment.replicas()) {
-    const pb::Replica& replica = *locate_copy(segment.backing_extents(), listed, record_number).replica;
+  for (const RecordSource& source : RedundancyScheme(segment).list_sources(record_number)) {
+    const pb::Replica& replica = *source.replica;
     const TargetInfo* target = view.find_target(replica.target_id());
     if (target == nullptr || view.get_replica_state(replica) == ReplicaState::kLost) continue;
     pb::ObjectPlacement::Replica& entry = *located.add_replicas();
@@ -147,7 +147,8 @@ Task<Result<pb::ObjectPlacement>> GatewayService::locate_object(ObjectName name)
   pb::ReadOperation& read = *request.mutable_read();
   read.set_end_offset(ByteRange().end_offset);
   pb::ObjectPlacement placement;
-  std::set<std::pair<uint64_t, uint64_t>> located_ids;  // Of a segment, and of the drive of a backing replica or 0.
+  // Of a segment and of its sources' drives, which differ between its records if it is coded or has backing replicas.
+  std::set<std::vector<uint64_t>> located_ids;
   while (read.start_offset() < read.end_offset()) {
     ZS_CO_ASSIGN(const pb::RangeResponse response, co_await client.send_request(name.key, request));
     read.set_version(response.object().version());
@@ -156,8 +157,10 @@ Task<Result<pb::ObjectPlacement>> GatewayService::locate_object(ObjectName name)
     for (int index = 0; index < page.lengths_size(); ++index) {
       read.set_start_offset(read.start_offset() + page.lengths(index));
       const pb::Segment& segment = page.segments(static_cast<int>(page.segment_indexes(index)));
-      const pb::BackingExtent* extent = find_backing_extent(segment.backing_extents(), page.record_numbers(index));
-      if (located_ids.emplace(segment.segment_id(), extent == nullptr ? 0 : extent->source().drive_id()).second)
+      std::vector<uint64_t> ids{segment.segment_id()};
+      for (const RecordSource& source : RedundancyScheme(segment).list_sources(page.record_numbers(index)))
+        ids.push_back(source.replica->drive_id());
+      if (located_ids.insert(std::move(ids)).second)
         *placement.add_segments() = locate_record(view_, segment, page.record_numbers(index));
     }
   }

@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "format/redundancy_scheme.h"
 #include "protocol/backing_extents.h"
 #include "protocol/kept_objects.h"
 #include "protocol/list_entries.h"
@@ -58,9 +59,7 @@ Result<pb::RangeResponse> read_object(CommittedState& state, const std::string& 
     if (is_new) {
       ZS_ASSIGN(const pb::Segment* segment, state.find_segment(chunk.location.segment_id));
       segments.push_back(segment);
-      pb::Segment& copy = *page.add_segments();
-      copy.set_segment_id(segment->segment_id());
-      *copy.mutable_replicas() = segment->replicas();
+      copy_read_fields(*segment, *page.add_segments());
     }
     if (const pb::BackingExtent* extent =
             find_backing_extent(segments[entry->second]->backing_extents(), chunk.location.record_number)) {

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/node_id.h"
+#include "format/redundancy_scheme.h"
 #include "protocol/backing_extents.h"
 #include "protocol/placeholder_replica.h"
 #include "range/checkpoint_store.h"
@@ -240,10 +241,11 @@ class RangeReplay {
     const ObjectIndex& index = state_.get_index();
     if (index.has_exact_usage() && index.get_segment_usage(segment.segment_id()).record_count == 0) return;
     const auto found = inventory_.segments.find(segment.segment_id());
+    const uint32_t record_limit = RedundancyScheme(entry->second).get_replica_record_limit();
     for (const pb::Replica& replica : segment.replicas()) {
       const auto is_current = [&](const FoundReplica& copy) {
         return copy.name.replica_id() == replica.replica_id() &&
-               (copy.is_damaged || copy.is_repair_copy || copy.record_limit >= entry->second.record_limit());
+               (copy.is_damaged || copy.is_repair_copy || copy.record_limit >= record_limit);
       };
       if (inventory_.drive_ids.contains(replica.drive_id()) &&
           (found == inventory_.segments.end() || std::ranges::none_of(found->second.replicas, is_current)))

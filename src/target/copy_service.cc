@@ -61,6 +61,7 @@ Task<Result<pb::CopyReplicaResponse>> CopyService::copy_replica(pb::CopyReplicaR
     co_return reject("was not allocated by this boot");
   }
   StoredReplica& replica = *destination.replica;
+  if (replica.header.has_coding()) co_return reject("is a member of a coded segment");
   const Semaphore::Permit permit = co_await replica.copy_mutex.acquire();
   if (!replica.is_copy_complete) {
     if (replica.is_sealed) co_return reject("is sealed");

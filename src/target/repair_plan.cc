@@ -23,6 +23,10 @@ bool has_gap(const std::vector<uint32_t>& record_numbers) {
 
 Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fetcher,
                                             const pb::CopyReplicaRequest& request) {
+  // The members of a coded segment have other records under the same numbers, each with a valid CRC.
+  if (!request.member_digests().empty() ||
+      std::ranges::any_of(request.sources(), [](const pb::Replica& source) { return source.member_index() > 0; }))
+    co_return make_error(ErrorCode::kInvalidArgument, "the members of a coded segment have no union");
   RepairPlan plan;
   plan.backing_extents_ = &request.backing_extents();
   plan.record_limit_ = request.record_limit();

@@ -122,6 +122,16 @@ TEST_P(ZoneFormatTest, DistinguishesANewerVersionFromCorruption) {
   EXPECT_TRUE(has_error(decode_zone_header(zone), ErrorCode::kNotImplemented));
 }
 
+TEST(ZoneHeaderTest, MemberOfACodedSegmentHasVersion3) {
+  pb::ZoneHeader header;
+  header.mutable_replica()->set_kind(pb::SEGMENT_KIND_SURVIVOR);
+  EXPECT_EQ(encode_zone_header(header, 512).value().view()[8], 2);
+  header.mutable_replica()->mutable_coding()->set_data_count(9);
+  const Buffer member = encode_zone_header(header, 512).value();
+  EXPECT_EQ(member.view()[8], 3);
+  EXPECT_EQ(decode_zone_header(member.view()).value().replica().coding().data_count(), 9);
+}
+
 TEST_P(ZoneFormatTest, FindsTheFooterAfterAPackedRunInAFullZone) {
   constexpr size_t kRecordCount = 60;
   const size_t header_size = zone.size();

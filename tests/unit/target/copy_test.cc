@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "support/coded_segment.h"
 #include "unit/target/target_fixture.h"
 
 namespace zonestore {
@@ -64,6 +65,20 @@ TEST_F(CopyTest, TakesDamagedRecordsFromOtherReplicasAndReportsThem) {
   ASSERT_THAT(call_target(0, kCopyRecords, request), is_successful());
   EXPECT_EQ(read_presences(gc_destination, 2), "PP");
   EXPECT_TRUE(report_zones(1).entries(0).damaged() || report_zones(2).entries(0).damaged());
+}
+
+TEST_F(CopyTest, RepairRefusesTheUnionOfMembersOfACodedSegment) {
+  pb::CopyReplicaRequest request = make_repair_request({create_replica(1, {0, 1}), create_replica(2, {0, 1})}, 2);
+  request.mutable_sources(1)->set_member_index(1);
+  EXPECT_THAT(call_target(0, kCopyReplica, request), fails_with(ErrorCode::kInvalidArgument));
+  EXPECT_EQ(read_presences(request.destination(), 2), "AA");
+
+  pb::ReplicaHeader header = make_header(pb::SEGMENT_KIND_SURVIVOR, /*is_repair_copy=*/true);
+  *header.mutable_coding() = make_coding(2, 2, 2);
+  *request.mutable_destination() = allocate_replica(0, header).value();
+  request.mutable_sources(1)->clear_member_index();
+  EXPECT_FALSE(call_target(0, kCopyReplica, request));
+  EXPECT_EQ(read_presences(request.destination(), 2), "AA");
 }
 
 class InlineCopyTest : public CopyTest {
