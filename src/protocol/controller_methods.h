@@ -16,7 +16,11 @@ inline constexpr RpcMethod<pb::FinalizeUpgradeRequest, pb::FinalizeUpgradeRespon
 
 // Served by every gateway thread, target and controller.
 inline constexpr RpcMethod<pb::ProbeNodeRequest, pb::ProbeNodeResponse> kProbeNode{304};
+// The same method on its own connection. LinkMonitor adds a payload, which the reply repeats.
+inline constexpr RpcMethod<pb::ProbeNodeRequest, pb::ProbeNodeResponse> kProbeLink{kProbeNode.id, RpcLane::kProbe};
 // Served by every gateway thread and target.
+inline constexpr RpcMethod<pb::TestLinksRequest, pb::TestLinksResponse> kTestLinks{320};
+inline constexpr RpcMethod<pb::RelayCallRequest, pb::RelayCallResponse> kRelayCall{321, RpcLane::kBulk, false};
 inline constexpr RpcMethod<pb::UpdateMapRequest, pb::UpdateMapResponse> kUpdateMap{305};
 // Served by every gateway thread, target and controller.
 inline constexpr RpcMethod<pb::ProbePeersRequest, pb::ProbePeersResponse> kProbePeers{306};

@@ -10,15 +10,18 @@ namespace {
 constexpr int kChecksPerSilenceTimeout = 4;
 // A receipt waits this long for a request with which to share a write.
 constexpr Duration kMaxReceiptDelay = 200ms;
+// Limits connect_timeout and silence_timeout of RpcLane::kProbe. TCP repeats a lost SYN after this time too.
+constexpr Duration kProbeLaneTimeout = 1s;
 
 }  // namespace
 
 ClientConnection::ClientConnection(EventLoop& loop, const TcpTransportOptions& options, CallTable& calls,
-                                   std::string address)
+                                   std::string address, RpcLane lane)
     : loop_(loop),
       options_(options),
       calls_(calls),
       address_(std::move(address)),
+      lane_(lane),
       queue_bytes_(options.max_queued_bytes),
       call_slots_(options.max_concurrent_calls),
       sender_(options) {}
@@ -46,6 +49,10 @@ void ClientConnection::fail_calls(IntrusiveList<RpcCall>& calls, const Error& er
   while (!calls.empty()) calls.front().set_reply(std::unexpected(error));
 }
 
+Duration ClientConnection::limit_timeout(Duration timeout) const {
+  return lane_ == RpcLane::kProbe ? std::min(timeout, kProbeLaneTimeout) : timeout;
+}
+
 void ClientConnection::request_write(TimePoint time) {
   if (time >= next_write_time_) return;
   next_write_time_ = time;
@@ -67,7 +74,7 @@ Task<> ClientConnection::run_sessions() {
     unsent_receipt_id_ = 0;
     const auto result = co_await when_any(read_replies(**stream, decoder), write_requests(**stream), detect_silence());
     const std::string message = fmt::format("lost the connection to address={}: {}", address_, result.error().message);
-    log_info("RPC: {}", message);
+    if (lane_ != RpcLane::kProbe) log_info("RPC: {}", message);
     fail_calls(sent_calls_, {.code = ErrorCode::kConnectionLost, .message = message});
     if (drain_scope_.empty() && sender_.has_retained_batches())
       drain_scope_.spawn(sender_.drain_stream(loop_, *std::move(stream)));
@@ -75,9 +82,9 @@ Task<> ClientConnection::run_sessions() {
 }
 
 Task<Result<std::unique_ptr<Stream>>> ClientConnection::open_session(FrameDecoder& decoder) {
-  const TimePoint deadline = loop_.get_time() + options_.connect_timeout;
-  ZS_CO_ASSIGN(auto stream,
-               co_await connect_stream(loop_, address_, options_.connect_timeout, options_.tls, StreamPriority::kHigh));
+  const Duration timeout = limit_timeout(options_.connect_timeout);
+  const TimePoint deadline = loop_.get_time() + timeout;
+  ZS_CO_ASSIGN(auto stream, co_await connect_stream(loop_, address_, timeout, options_.tls, StreamPriority::kHigh));
   const Result<void> result = co_await authenticate_as_client(*stream, decoder, options_, deadline);
   if (result) co_return stream;
   co_return make_error(ErrorCode::kUnreachable, "handshake with address={}: {}", address_, result.error().message);
@@ -114,6 +121,8 @@ Task<Result<void>> ClientConnection::write_requests(Stream& stream) {
   uint64_t last_call_id = 0;
   while (true) {
     while (loop_.get_time() < next_write_time_) co_await write_requested_.wait_until(loop_, next_write_time_);
+    if (lane_ == RpcLane::kProbe && unsent_calls_.empty() && sent_calls_.empty() && unsent_receipt_id_ == 0)
+      co_return make_error(ErrorCode::kConnectionLost, "the connection is idle");
     const FrameTiming timing{.send_time = loop_.get_time(), .clock_epoch = clock_epoch_};
     if (unsent_calls_.empty() && unsent_receipt_id_ == 0) batch.add_frame({.type = FrameType::kPing, .timing = timing});
     const bool expects_answer = !unsent_calls_.empty() || unsent_receipt_id_ == 0;
@@ -145,12 +154,13 @@ Task<Result<void>> ClientConnection::write_batch(Stream& stream, BufferChain byt
 
 // It counts checks instead of reading the clock, so a pause of this process is not taken for the peer's silence.
 Task<Result<void>> ClientConnection::detect_silence() {
+  const Duration timeout = limit_timeout(options_.silence_timeout);
   for (int silent_check_count = 0; silent_check_count <= kChecksPerSilenceTimeout;) {
-    co_await loop_.sleep_for(options_.silence_timeout / kChecksPerSilenceTimeout);
+    co_await loop_.sleep_for(timeout / kChecksPerSilenceTimeout);
     const bool is_silent = !std::exchange(has_received_since_check_, false);
     silent_check_count = is_silent && (has_unanswered_frame_ || !sent_calls_.empty()) ? silent_check_count + 1 : 0;
   }
-  co_return make_error(ErrorCode::kTimeout, "peer was silent for {}s", to_seconds(options_.silence_timeout));
+  co_return make_error(ErrorCode::kTimeout, "peer was silent for {}s", to_seconds(timeout));
 }
 
 }  // namespace zonestore

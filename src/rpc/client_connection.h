@@ -9,13 +9,15 @@ namespace zonestore {
 // The calling side of one lane to one peer. It connects on demand, and again after a failure.
 class ClientConnection {
  public:
-  ClientConnection(EventLoop& loop, const TcpTransportOptions& options, CallTable& calls, std::string address);
+  ClientConnection(EventLoop& loop, const TcpTransportOptions& options, CallTable& calls, std::string address,
+                   RpcLane lane);
 
   // Errors: kUnreachable during the backoff after a failed attempt to connect, kOverloaded.
   Result<void> enqueue_call(RpcCall& call, RpcMessage&& request);
 
  private:
   static void fail_calls(IntrusiveList<RpcCall>& calls, const Error& error);
+  Duration limit_timeout(Duration timeout) const;
   void request_write(TimePoint time);
   Task<> run_sessions();
   Task<Result<std::unique_ptr<Stream>>> open_session(FrameDecoder& decoder);
@@ -29,6 +31,7 @@ class ClientConnection {
   const TcpTransportOptions& options_;
   CallTable& calls_;
   const std::string address_;
+  const RpcLane lane_;
   Semaphore queue_bytes_;
   Semaphore call_slots_;
   IntrusiveList<RpcCall> unsent_calls_;

@@ -12,8 +12,9 @@ namespace zonestore {
 // The limit on the header plus the payload of a request or a reply. A larger message fails with kTooLarge.
 inline constexpr size_t kMaxRpcMessageBytes = size_t{256} << 20;
 
-// Each lane to a peer has its own connection, so bulk transfers delay neither appends nor heartbeats.
-enum class RpcLane : uint8_t { kControl, kAppend, kBulk };
+// Each lane to a peer has its own connection, so bulk transfers delay neither appends nor heartbeats. The connection
+// of kProbe is closed when it is idle, and soon after a stall, so that TCP's backoff does not hide a link's repair.
+enum class RpcLane : uint8_t { kControl, kAppend, kBulk, kProbe };
 
 struct CallOptions {
   uint16_t method_id = 0;

@@ -12,7 +12,7 @@
 namespace zonestore {
 namespace {
 
-constexpr size_t kLaneCount = std::to_underlying(RpcLane::kBulk) + 1;
+constexpr size_t kLaneCount = std::to_underlying(RpcLane::kProbe) + 1;
 
 class TcpTransportImpl final : public TcpTransport {
  public:
@@ -82,7 +82,8 @@ class TcpTransportImpl final : public TcpTransport {
       if (const auto endpoint = peer.slot.get_endpoint()) return endpoint->send_request(make_frame(), endpoint_);
     }
     std::unique_ptr<ClientConnection>& connection = peer.connections[std::to_underlying(options.lane)];
-    if (!connection) connection = std::make_unique<ClientConnection>(loop_, options_, *calls_, peer.address);
+    if (!connection)
+      connection = std::make_unique<ClientConnection>(loop_, options_, *calls_, peer.address, options.lane);
     return connection->enqueue_call(call, std::move(request));
   }
 

@@ -30,6 +30,8 @@ class MemoryNetwork {
 
   // If set, selects the fault of each call to a destination that has none.
   std::function<Fault(const std::string& source, const std::string& destination, uint16_t method_id)> select_fault;
+  // If set, selects the links that drop each request with a payload, as an MTU black hole does.
+  std::function<bool(const std::string& source, const std::string& destination)> drops_large_requests;
 
  private:
   struct Node : RpcTransport {
@@ -56,6 +58,9 @@ class MemoryNetwork {
     const auto node = nodes_.find(destination);
     Fault fault = node == nodes_.end() ? Fault::kRefuse : node->second.fault;
     if (fault == Fault::kNone && select_fault) fault = select_fault(source, destination, options.method_id);
+    if (fault == Fault::kNone && !request.payload.empty() && drops_large_requests &&
+        drops_large_requests(source, destination))
+      fault = Fault::kDropRequest;
     const uint64_t call_id = calls_->add_call(call, node == nodes_.end() ? std::string_view() : node->first, options);
     if (fault == Fault::kRefuse) {
       scope_.start_task(refuse_call(call_id, destination));
