@@ -100,6 +100,21 @@ uint64_t estimate_required_bytes(const ClusterState& state, const ClusterSummary
   return required_bytes;
 }
 
+// Returns by how much the live bytes grow if the segments of `drained` are rewritten onto zones of the cluster's size.
+uint64_t estimate_rewrite_growth(const ClusterState& state, const ClusterSummary& summary, const NodeEntry& drained) {
+  const auto count_large_zones = [&](const NodeEntry& node) {
+    const TargetZones zones = count_writable_zones(node);
+    return zones.zone_capacity_bytes > summary.min_zone_capacity ? static_cast<double>(zones.zone_count) : 0;
+  };
+  double zone_count = 0;
+  for (const auto& [node_id, node] : state.nodes) zone_count += count_large_zones(node);
+  double uncounted_bytes = 0;
+  for (const auto& [range_id, range] : state.ranges)
+    uncounted_bytes += static_cast<double>(range.report.uncounted_bytes());
+  const double segment_share = kReplicaCount * count_large_zones(drained) / std::max(zone_count, 1.0);
+  return static_cast<uint64_t>(std::min(segment_share, 1.0) * uncounted_bytes);
+}
+
 // `record` is the target's record after the drain. `state` is unchanged on return.
 Result<void> check_drain(ClusterState& state, uint32_t target_id, pb::NodeRecord record) {
   // Only a drain clears the problem writes_discarded.
@@ -122,7 +137,8 @@ Result<void> check_drain(ClusterState& state, uint32_t target_id, pb::NodeRecord
     return make_refusal("fewer than three failure domains with a writable drive, which stops all writes");
   const bool keeps_capacity = get_target_state(state, target_id) == pb::TARGET_STATE_UP &&
                               usable_bytes >= get_usable_bytes(make_cluster_space(state, summary));
-  const uint64_t required_bytes = estimate_required_bytes(state, summary);
+  const uint64_t required_bytes =
+      estimate_required_bytes(state, summary) + estimate_rewrite_growth(state, summary, state.nodes.at(target_id));
   if (keeps_capacity || static_cast<double>(required_bytes) <= kFillCeiling * static_cast<double>(usable_bytes))
     return {};
   return make_refusal(

@@ -1,6 +1,8 @@
 #include "maintenance/output_key.h"
 
 #include <limits>
+#include <set>
+#include <string_view>
 
 #include "cluster/node_id.h"
 #include "format/redundancy_scheme.h"
@@ -115,6 +117,31 @@ uint64_t estimate_output_zone_capacity(const MaintenanceContext& context, const 
       smallest = std::min(smallest.value_or(UINT64_MAX), target->zone_capacity_bytes);
   }
   return std::max(smallest.value_or(0), context.targets.get_min_zone_capacity());
+}
+
+double estimate_rewritten_share(const MaintenanceContext& context, const pb::Segment& segment) {
+  std::set<std::string_view> kept_domains;
+  bool is_draining = false;
+  for (const pb::Replica& replica : segment.replicas()) {
+    const TargetInfo* target = context.view.find_target(replica.target_id());
+    if (get_copy_state(context.view, segment, replica) == ReplicaState::kDraining) {
+      is_draining = true;
+    } else if (target != nullptr) {
+      kept_domains.insert(target->failure_domain);
+    }
+  }
+  if (!is_draining) return 0;
+  double zone_count = 0;
+  double small_zone_count = 0;
+  for (const auto& [target_id, target] : context.view.get_targets()) {
+    if (!is_writable(target) || context.targets.has_undersized_zones(target) ||
+        kept_domains.contains(target.failure_domain))
+      continue;
+    zone_count += target.total_zone_count;
+    if (segment.capacity_bytes() > get_replica_capacity(target.zone_capacity_bytes, segment.block_size()))
+      small_zone_count += target.total_zone_count;
+  }
+  return zone_count == 0 ? 0 : small_zone_count / zone_count;
 }
 
 double sum_pressures(SpaceMonitor& space, std::span<const uint32_t> target_ids) {

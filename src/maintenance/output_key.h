@@ -49,6 +49,10 @@ std::optional<OutputKey> choose_rewrite_key(const MaintenanceContext& context, c
 // Returns the capacity of the smallest zone that the survivors of `victim` would get, or 0 if no target is writable.
 uint64_t estimate_output_zone_capacity(const MaintenanceContext& context, const pb::Segment& victim);
 
+// Returns the probability that a drain replaces a replica of `segment` on a target whose zones are too small for it,
+// which rewrites the whole segment into smaller ones. It visits every target if a replica is draining.
+double estimate_rewritten_share(const MaintenanceContext& context, const pb::Segment& segment);
+
 // Survivors avoid targets whose pressures sum to this much more than those of their current ones. Repeated moves would
 // otherwise undo what placement does to fill the targets evenly.
 inline constexpr double kMaxAddedPressure = 0.25;

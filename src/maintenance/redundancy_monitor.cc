@@ -1,5 +1,7 @@
 #include "maintenance/redundancy_monitor.h"
 
+#include <cmath>
+
 #include "base/log.h"
 #include "cluster/node_id.h"
 #include "protocol/backing_extents.h"
@@ -119,10 +121,11 @@ void RedundancyMonitor::count_live_bytes(const pb::Segment& segment, RedundancyS
   const uint64_t live_bytes = estimate_live_footprint(segment, usage);  // In each replica.
   // The cluster's capacity counts a larger zone only as one of the minimum capacity, so its contents count likewise.
   const uint64_t min_capacity = context_.targets.get_min_zone_capacity();
-  const double zone_ratio =
-      min_capacity == 0
-          ? 1
-          : static_cast<double>(min_capacity) / static_cast<double>(estimate_output_zone_capacity(context_, segment));
+  double zone_ratio = min_capacity == 0 ? 1
+                                        : static_cast<double>(min_capacity) /
+                                              static_cast<double>(estimate_output_zone_capacity(context_, segment));
+  // That ends with a rewrite, so the fill would otherwise rise throughout a drain onto smaller zones.
+  if (zone_ratio < 1) zone_ratio = std::lerp(zone_ratio, 1.0, estimate_rewritten_share(context_, segment));
   const auto counted_bytes = static_cast<uint64_t>(zone_ratio * static_cast<double>(live_bytes));
   for (const pb::Replica& replica : segment.replicas()) {
     const ReplicaState state = get_copy_state(context_.view, segment, replica);
@@ -131,6 +134,7 @@ void RedundancyMonitor::count_live_bytes(const pb::Segment& segment, RedundancyS
       continue;
     }
     scan.report.set_live_bytes(scan.report.live_bytes() + counted_bytes);
+    scan.report.set_uncounted_bytes(scan.report.uncounted_bytes() + (live_bytes - counted_bytes));
     scan.live_zones[replica.target_id()] +=
         static_cast<double>(live_bytes) / static_cast<double>(segment.capacity_bytes());
   }

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
@@ -119,27 +117,45 @@ TEST_F(FourTargetZoneGeometryTest, DrainsOntoSmallerZones) {
     ASSERT_THAT(locate_first_segment(name), testing::Not(testing::Contains(targets[1])));
 }
 
-class FiveTargetZoneGeometryTest : public ZoneGeometryTest {
+// The last three targets have the objects, and the first two are empty and have zones of half the size.
+class HalfSizeZoneGeometryTest : public ZoneGeometryTest {
  protected:
-  FiveTargetZoneGeometryTest() : ZoneGeometryTest(5) {
+  HalfSizeZoneGeometryTest() : ZoneGeometryTest(5) {}
+
+  void fill_large_zones(size_t count, std::array<uint32_t, 2> small_zone_counts) {
     destroy_target(*targets[0]);
     destroy_target(*targets[1]);
-    write_objects(600, kChunkSize);
-    for (Node* target : {targets[0], targets[1]})
-      replace_drive(*target, {.zone_count = 2 * kZoneCount, .zone_capacity_bytes = kZoneBytes / 2, .block_size = 512});
+    write_objects(count, kChunkSize);
+    for (size_t index = 0; index < small_zone_counts.size(); ++index)
+      replace_drive(
+          *targets[index],
+          {.zone_count = small_zone_counts.at(index), .zone_capacity_bytes = kZoneBytes / 2, .block_size = 512});
+  }
+};
+
+TEST_F(HalfSizeZoneGeometryTest, DrainIsRefusedIfTheRewrittenSegmentsDoNotFit) {
+  fill_large_zones(730, {200, 68});  // The data takes 138 MiB, and 147 MiB would remain usable.
+  const Result<void> result = run_task(cluster.get_admin_client().drain_node(targets[2]->process.get_name()));
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("so writes would get 507"));
+}
+
+class FiveTargetZoneGeometryTest : public HalfSizeZoneGeometryTest {
+ protected:
+  FiveTargetZoneGeometryTest() {
+    fill_large_zones(600, {2 * kZoneCount, 2 * kZoneCount});
     cluster.request_drain(*targets[2], /*is_draining=*/true);
   }
 };
 
-// An expected failure: journal/bugs/rewrites-fill-old-targets.md
-TEST_F(FiveTargetZoneGeometryTest, FillIsKnownToRiseDuringTheDrain) {
+TEST_F(FiveTargetZoneGeometryTest, FillDoesNotRiseDuringTheDrain) {
   double min_fill = 1;
   for (int count = 0; count < 300; ++count) {
     simulator.run_for(100ms);
     min_fill = std::min(min_fill, get_status().fill());
   }
   ASSERT_EQ(get_status().draining_segments(), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(min_fill, get_status().fill(), 0.1), "min_fill");
+  EXPECT_NEAR(min_fill, get_status().fill(), 0.1);
 }
 
 // The data fits only if few of the rewritten segments are on both remaining targets with large zones.
