@@ -234,6 +234,8 @@ void add_key_commands(CLI::App& app) {
   enable->add_option("access_key_id")->required();
   enable->add_flag("--derive-secret", options->derives_secret,
                    "For a key of `key add` that the drives lack, such as one of version 0.1.0");
+  enable->add_flag("--not-removed", options->is_confirmed_unremoved,
+                   "Confirm that the key was never removed, after a rebuild that has lost removals");
   add_admin_command(key, "remove", "Invalidate a key and the credentials derived from it",
                     [](NodeEnvironment environment, const Settings& settings, const CLI::App& command) {
                       return remove_access_key(environment, settings, get_text(command, "access_key_id"));

@@ -55,6 +55,12 @@ Task<Result<void>> synchronize_with_drives(NodeEnvironment environment, std::str
   const auto reply =
       co_await call_any_gateway(environment, kSynchronizeKeys, request, /*needs_writes=*/!request.needs_only_restore());
   if (!reply) co_return make_error(ErrorCode::kUnavailable, "{}: {}", consequence, reply.error().message);
+  if (reply->is_summarized()) {
+    log_warning(
+        "the cluster is full, so its drives have only a summary of the latest changes. Until objects are deleted or "
+        "targets added, a rebuild also invalidates the credentials that expire no later than a revoked one, and "
+        "forgets the keys that were added");
+  }
   co_return {};
 }
 
@@ -81,6 +87,14 @@ void warn_on_error(const Result<void>& result) {
 
 Task<> compare_with_drives(NodeEnvironment environment) {
   warn_on_error(co_await synchronize_with_drives(environment, "cannot compare etcd with the drives"));
+}
+
+std::string describe_revocation(const std::string& id) {
+  const std::optional<int64_t> expiration_unix_s = parse_revocation_expiration(id);
+  if (!expiration_unix_s) return id == kLostKeyRemovalsId ? "unknown-keys" : "key";
+  std::string description = parse_lost_revocations_id(id) ? "earlier-credentials expires=" : "credential expires=";
+  append_iso_time(description, *expiration_unix_s * 1000);
+  return description;
 }
 
 void print_credentials(bool as_json, const nlohmann::json& fields) {
@@ -128,11 +142,7 @@ Task<Result<void>> list_revocations(NodeEnvironment environment, const Settings&
   co_await compare_with_drives(environment);
   ZS_CO_ASSIGN(const std::vector<std::string> ids, co_await registry.list_revocations());
   for (const std::string& id : ids) {
-    if (parse_cutoff_id(id) != 0) continue;
-    const std::optional<int64_t> expiration_unix_s = parse_credential_expiration(id);
-    std::string description = expiration_unix_s ? "credential expires=" : "key";
-    if (expiration_unix_s) append_iso_time(description, *expiration_unix_s * 1000);
-    fmt::print("{} {}\n", id, description);
+    if (parse_cutoff_id(id) == 0) fmt::print("{} {}\n", id, describe_revocation(id));
   }
   co_return {};
 }
@@ -145,6 +155,14 @@ Task<Result<void>> enable_access_key(NodeEnvironment environment, const Settings
   ZS_CO_TRY(co_await synchronize_with_drives(
       environment, "the key stays disabled, because the revocations on the drives cannot be restored", request));
   ZS_CO_TRY(co_await registry.enable_key(access_key_id, options));
+  ZS_CO_ASSIGN(const std::vector<LostRevocations> lost_revocations, co_await registry.list_lost_revocations());
+  for (const LostRevocations& lost : lost_revocations) {
+    if (lost.expiration_unix_s < environment.runtime.get_unix_time_ms() / 1000) continue;
+    log_warning(
+        "etcd was lost with revocations that the full cluster could not record, so the credentials from before that "
+        "rebuild that expire by {} are invalid: issue them again",
+        format_amz_time(lost.expiration_unix_s));
+  }
   warn_on_error(co_await record_change_on_drives(environment));
   co_return {};
 }
@@ -177,8 +195,9 @@ Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings&
                          parent_id);
   const int64_t expiration =
       (environment.runtime.get_unix_time_ms() / 1000) + static_cast<int64_t>(request.lifetime_seconds);
-  ZS_CO_ASSIGN(const Credentials credentials, issue_credentials({parent->first, parent->second},
-                                                                {request.bucket, request.prefix, actions, expiration}));
+  CredentialScope scope{request.bucket, request.prefix, actions, expiration};
+  ZS_CO_ASSIGN(scope.revocation_generation, co_await registry.read_revocation_generation());
+  ZS_CO_ASSIGN(const Credentials credentials, issue_credentials({parent->first, parent->second}, scope));
   if (request.prefix.empty())
     log_warning("--prefix is empty, so the credential covers all of bucket={}", request.bucket);
   print_credentials(as_json, {{"access_key_id", credentials.access_key_id},

@@ -1,5 +1,7 @@
 #include "gateway/system_records.h"
 
+#include <absl/strings/escaping.h>
+
 #include "gateway/range_client.h"
 #include "protocol/keys.h"
 #include "protocol/list_entries.h"
@@ -87,6 +89,31 @@ Task<Result<void>> SystemRecords::remove_record(std::string name) {
   request.mutable_delete_object();
   ZS_CO_TRY(co_await ranges_.send_request(request));
   co_return {};
+}
+
+// A value is stored in base64 as the name of a bucket's definition, because the write of a definition needs no
+// admission, and has no effect unless its settings_version is higher than the stored one.
+Task<Result<RecordValue>> SystemRecords::read_value(std::string name) {
+  pb::RangeRequest request = make_request(name);
+  request.mutable_read();
+  const Result<pb::RangeResponse> response = co_await ranges_.send_request(request);
+  if (has_error(response, ErrorCode::kNoSuchKey)) co_return RecordValue();
+  ZS_CO_TRY(response);
+  pb::Bucket definition;
+  std::string bytes;
+  if (!definition.ParseFromString(response->object().attributes()) || !absl::Base64Unescape(definition.name(), &bytes))
+    co_return make_error(ErrorCode::kCorruption, "record={} on the drives is malformed", name);
+  co_return RecordValue{.version = definition.settings_version(), .bytes = std::move(bytes)};
+}
+
+Task<Result<void>> SystemRecords::replace_value(std::string name, uint64_t version, std::string bytes) {
+  pb::RangeRequest request = make_request(name);
+  request.mutable_record_bucket()->set_name(absl::Base64Escape(bytes));
+  request.mutable_record_bucket()->set_settings_version(version + 1);
+  ZS_CO_TRY(co_await ranges_.send_request(request));
+  ZS_CO_ASSIGN(const RecordValue stored, co_await read_value(name));
+  if (stored.bytes == bytes) co_return {};
+  co_return make_error(ErrorCode::kConflict, "record={} has version={}, expected {}", name, stored.version, version);
 }
 
 Task<Result<void>> SystemRecords::confirm_coordinator(CatalogDependency dependency) {

@@ -41,10 +41,6 @@ def full_cluster(start_cluster):
     return started
 
 
-class UnrecordedRevocationError(Exception):
-    """A revocation is only in etcd."""
-
-
 def make_token_header(credentials):
     return {"X-Amz-Security-Token": credentials["session_token"]} if "session_token" in credentials else {}
 
@@ -115,32 +111,51 @@ def test_changes_of_keys_on_a_full_cluster_survive_loss_of_etcd(full_cluster):
         cluster.run_command("key", "enable", removed_key["access_key_id"])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=UnrecordedRevocationError, reason="journal/bugs/full-cluster-refuses-revocations.md"
-)
 def test_full_cluster_records_any_number_of_revocations(full_cluster):
     cluster = full_cluster
     recorded, revoked = (cluster.issue_credentials(BUCKET, "vehicle/", "list") for _ in range(2))
+    scope = ["--bucket", BUCKET, "--prefix", "vehicle/", "--actions", "list"]
+    earlier, later = (
+        cluster.run_json_command("credential", "issue", *scope, "--expires-in", t) for t in ("20m", "30d")
+    )
+    removed_key = cluster.run_json_command("key", "add")
     store_revocations(cluster, 340)  # The limit is about 350 with zones of 1 MiB.
     cluster.run_command("credential", "revoke", recorded["access_key_id"])
     store_revocations(cluster, 5000)
-    try:
-        cluster.run_command("credential", "revoke", revoked["access_key_id"])
-        return
-    except AssertionError as error:
-        message = str(error)
-    assert re.search("would be lost with etcd.*a full cluster's limit is .*delete objects or add targets", message)
-    assert get_status_code(cluster, revoked) == 403
+    cluster.run_command("credential", "revoke", revoked["access_key_id"])
+    cluster.run_command("key", "remove", removed_key["access_key_id"])
+    wait_for_status_code(cluster, revoked, 403)
+    assert get_status_code(cluster, earlier) == 200
+
+    rebuild_and_enable_keys(cluster)
+    with pytest.raises(AssertionError, match="may have been removed"):
+        cluster.run_command("key", "enable", removed_key["access_key_id"])
+    cluster.run_command("key", "enable", cluster.credentials["access_key_id"], "--not-removed")
+    wait_for_status_code(cluster, later, 200)
+    for credentials in (recorded, revoked, earlier, removed_key):
+        assert get_status_code(cluster, credentials) == 403
+    assert (
+        get_status_code(cluster, cluster.run_json_command("credential", "issue", *scope, "--expires-in", "20m")) == 200
+    )
+
+
+def test_deletes_replace_the_summary_by_the_revocations(full_cluster):
+    cluster = full_cluster
+    valid, recorded, revoked = (cluster.issue_credentials(BUCKET, "vehicle/", "list") for _ in range(3))
+    store_revocations(cluster, 340)
+    cluster.run_command("credential", "revoke", recorded["access_key_id"])
+    store_revocations(cluster, 5000)
+    cluster.run_command("credential", "revoke", revoked["access_key_id"])
 
     client = create_client(cluster.endpoints[0], cluster.credentials)
     for key in list_keys(client, BUCKET):
         client.delete_object(Bucket=BUCKET, Key=key)
     raw_client = RawClient(cluster.endpoints[0], cluster.credentials)
     wait_until(lambda: raw_client.send_request("PUT", f"/{BUCKET}/new", body=bytes(1 << 20)).status == 200, "a PUT")
-    cluster.run_command("credential", "revoke", revoked["access_key_id"])
+    cluster.run_command("key", "list")  # It waits for a synchronization.
     rebuild_and_enable_keys(cluster, cluster.credentials)
     assert get_status_code(cluster, revoked) == 403
-    raise UnrecordedRevocationError(message)
+    assert get_status_code(cluster, valid) == 200
 
 
 def test_key_of_only_the_gateways_files_is_listed_and_removed(cluster, tmp_path):

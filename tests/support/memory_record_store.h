@@ -42,6 +42,17 @@ class MemoryRecordStore final : public RecordStore {
     co_return {};
   }
 
+  Task<Result<RecordValue>> read_value(std::string name) override { co_return values[name]; }
+
+  Task<Result<void>> replace_value(std::string name, uint64_t version, std::string bytes) override {
+    co_await runtime_.sleep_for(write_delay);
+    if (values[name].version == version) values[name] = {.version = version + 1, .bytes = bytes};
+    if (values[name].bytes == bytes) co_return {};
+    co_return make_error(ErrorCode::kConflict, "the record has another version");
+  }
+
+  ClusterVersion get_cluster_version() const override { return cluster_version; }
+
   Task<Result<void>> confirm_coordinator(CatalogDependency /*dependency*/) override {
     if (is_halted) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted");
     co_return {};
@@ -50,6 +61,8 @@ class MemoryRecordStore final : public RecordStore {
   bool is_owned_locally() const override { return true; }
 
   std::set<std::string> names;
+  std::map<std::string, RecordValue> values;
+  ClusterVersion cluster_version = kNewClusterVersion;
   std::map<std::string, int> list_counts;  // By prefix.
   Duration write_delay = 1ms;
   bool is_halted = false;

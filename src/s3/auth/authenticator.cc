@@ -191,10 +191,7 @@ Result<void> check_identity(const Identity& identity, std::string_view access_ke
   if (expiration_unix_s <= now_s) {
     return make_error(S3Error::kExpiredToken, "the credentials expired at {}", format_amz_time(expiration_unix_s));
   }
-  if (expiration_unix_s > keys.get_cutoff_unix_s()) return {};
-  return make_error(S3Error::kInvalidAccessKeyId,
-                    "the cluster has recorded that credentials valid until {} have expired",
-                    format_amz_time(expiration_unix_s));
+  return keys.check_cutoffs(*identity.scope);
 }
 
 }  // namespace

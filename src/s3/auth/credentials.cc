@@ -115,6 +115,7 @@ Result<Credentials> issue_credentials(const AccessKey& parent, const CredentialS
   token.set_bucket(scope.bucket);
   token.set_prefix(scope.prefix);
   token.set_actions(scope.actions);
+  token.set_revocation_generation(scope.revocation_generation);
   const std::string id = fmt::format("{}{:0{}X}{}", kScopedIdPrefix, scope.expiration_unix_s, kExpirationDigitCount,
                                      generate_random_hex(kScopedRandomSize));
   Credentials credentials{.access_key_id = append_check_digits(id),
@@ -148,7 +149,8 @@ std::optional<SessionToken> parse_session_token(std::string_view access_key_id, 
                       .scope = {.bucket = message.bucket(),
                                 .prefix = message.prefix(),
                                 .actions = message.actions(),
-                                .expiration_unix_s = *expiration_unix_s}};
+                                .expiration_unix_s = *expiration_unix_s,
+                                .revocation_generation = message.revocation_generation()}};
 }
 
 std::string derive_scoped_secret(std::string_view parent_secret, std::string_view access_key_id,

@@ -43,6 +43,7 @@ struct CredentialScope {
   std::string prefix;  // Ends in `/`, or is empty for the whole bucket.
   uint32_t actions = 0;
   int64_t expiration_unix_s = 0;
+  uint64_t revocation_generation = 0;  // See LostRevocations.
 };
 
 // Returns a key with a random id and secret.

@@ -1,8 +1,10 @@
 #include "s3/auth/key_cache.h"
 
+#include <algorithm>
 #include <mutex>
 
 #include "s3/s3_error.h"
+#include "s3/timestamp.h"
 
 namespace zonestore {
 namespace {
@@ -28,10 +30,31 @@ Result<void> KeyCache::check_loaded() const {
   return make_error(ErrorCode::kUnavailable, "{}{}{}", kNotLoadedMessage, load_error_.empty() ? "" : ": ", load_error_);
 }
 
+Result<void> KeyCache::check_cutoffs(const CredentialScope& scope) const {
+  if (scope.expiration_unix_s <= cutoff_unix_s_) {
+    return make_error(S3Error::kInvalidAccessKeyId,
+                      "the cluster has recorded that credentials valid until {} have expired",
+                      format_amz_time(scope.expiration_unix_s));
+  }
+  if (scope.expiration_unix_s > lost_expiration_unix_s_ || scope.revocation_generation >= lost_generation_) return {};
+  const std::shared_lock lock(mutex_);
+  for (const LostRevocations& lost : revocations_.get_lost_revocations()) {
+    if (scope.expiration_unix_s > lost.expiration_unix_s || scope.revocation_generation >= lost.generation) continue;
+    return make_error(S3Error::kInvalidAccessKeyId,
+                      "a rebuild has invalidated the earlier credentials that expire by {}; issue new ones",
+                      format_amz_time(lost.expiration_unix_s));
+  }
+  return {};
+}
+
 void KeyCache::add_revocations(std::vector<std::string> ids) {
   const std::scoped_lock lock(mutex_);
   for (std::string& id : ids) revocations_.add_revocation(std::move(id));
   cutoff_unix_s_ = revocations_.get_cutoff_unix_s();
+  for (const LostRevocations& lost : revocations_.get_lost_revocations()) {
+    lost_expiration_unix_s_ = std::max(lost_expiration_unix_s_.load(), lost.expiration_unix_s);
+    lost_generation_ = std::max(lost_generation_.load(), lost.generation);
+  }
   ++version_;
 }
 

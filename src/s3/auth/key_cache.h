@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "s3/auth/credentials.h"
 #include "s3/auth/revocation_set.h"
 
 namespace zonestore {
@@ -21,8 +22,6 @@ class KeyCache {
   uint64_t get_version() const { return version_; }
   // Until then revocations are unknown, so every request is refused.
   bool is_loaded() const { return is_loaded_; }
-  // See make_cutoff_id().
-  int64_t get_cutoff_unix_s() const { return cutoff_unix_s_; }
 
   // Returns the secret of the access key `parent_key_id`, which is `access_key_id` or has issued it.
   // A secret authorizes nothing unless check_loaded() succeeds.
@@ -30,6 +29,8 @@ class KeyCache {
   Result<std::string> find_secret(std::string_view access_key_id, std::string_view parent_key_id) const;
   // Errors: kUnavailable, whose message names nodes, so it is only for a request with a valid signature.
   Result<void> check_loaded() const;
+  // Errors: InvalidAccessKeyId if a cutoff or a LostRevocations covers the credentials with `scope`.
+  Result<void> check_cutoffs(const CredentialScope& scope) const;
 
   void add_revocations(std::vector<std::string> ids);
   // is_loaded() becomes `is_confirmed`.
@@ -44,6 +45,9 @@ class KeyCache {
   std::atomic<uint64_t> version_ = 1;
   std::atomic<bool> is_loaded_ = false;
   std::atomic<int64_t> cutoff_unix_s_ = 0;
+  // The maxima of all LostRevocations. Credentials beyond either need no lock.
+  std::atomic<int64_t> lost_expiration_unix_s_ = 0;
+  std::atomic<uint64_t> lost_generation_ = 0;
 };
 
 }  // namespace zonestore

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "s3/auth/revocation_set.h"
+#include "s3/auth/revocation_summary.h"
 
 namespace zonestore {
 namespace {
@@ -75,7 +76,8 @@ Task<Result<pb::SynchronizeKeysResponse>> KeyRecorder::request_synchronization(p
   pb::SynchronizeKeysResponse response;
   response.set_is_in_progress(round_count_ == initial_round_count);
   if (response.is_in_progress()) co_return response;
-  ZS_CO_TRY(last_result_);
+  ZS_CO_ASSIGN(const bool is_summarized, last_result_);
+  response.set_is_summarized(is_summarized);
   if (answered_request_count_ >= request_number) co_return response;
   co_return make_error(ErrorCode::kUnavailable, "the request has timed out behind an earlier synchronization");
 }
@@ -92,10 +94,11 @@ Task<> KeyRecorder::run_synchronizations() {
     const int64_t revision = (co_await registry_.poll_revision()).value_or(synchronized_revision);
     if (!is_requested && !is_pruning_due && revision == synchronized_revision) continue;
 
-    Result<void> result = co_await synchronize_records(is_pruning_due);
+    Result<bool> result = co_await synchronize_records(is_pruning_due);
     // Another thread has recorded concurrently.
     while (has_error(result, ErrorCode::kConflict)) result = co_await synchronize_records(false);
-    if (result) synchronized_revision = revision;
+    // A summary is replaced by the records as soon as there is space.
+    if (result) synchronized_revision = *result ? 0 : revision;
     if (is_pruning_due) pruning_time = runtime_.get_time() + kPruningInterval;
     if (!result && last_result_) log_warning("cannot copy revocations to the drives: {}", result.error().message);
     last_result_ = std::move(result);
@@ -105,8 +108,10 @@ Task<> KeyRecorder::run_synchronizations() {
   }
 }
 
-Task<Result<void>> KeyRecorder::synchronize_records(bool compares_all_revocations) {
+Task<Result<bool>> KeyRecorder::synchronize_records(bool compares_all_revocations) {
   const uint64_t request_count = request_count_;
+  RevocationSummary summary(registry_, records_);
+  ZS_CO_TRY(co_await summary.load_summary());
   ZS_CO_ASSIGN(const RecordedPosition recorded, co_await registry_.read_recorded_position());
   ZS_CO_ASSIGN(const KeyChangeLog log, co_await registry_.read_change_log());
   // Otherwise the write of the position could conceal that etcd was restored.
@@ -120,13 +125,20 @@ Task<Result<void>> KeyRecorder::synchronize_records(bool compares_all_revocation
   restored_request_count_ = request_count;
   answered_.notify_all();
 
-  ZS_CO_TRY(co_await add_records(std::move(work.unrecorded_ids), unrecorded_secrets));
+  ZS_CO_ASSIGN(const bool is_added, co_await add_records(work.unrecorded_ids, unrecorded_secrets));
+  if (!is_added) {
+    ZS_CO_TRY(co_await summary.store_summary(work.unrecorded_ids, log.position));
+    co_return true;
+  }
   // Both copies now have the cutoff.
   ZS_CO_TRY(co_await apply_to_records(&RecordStore::remove_record, std::move(work.replaced_drive_ids)));
   ZS_CO_TRY(co_await registry_.delete_replaced_revocations(std::move(work.replaced_stored_ids)));
-  if (recorded.position == log.position) co_return {};
-  ZS_CO_TRY(co_await registry_.store_recorded_position(recorded, log.position));
-  co_return co_await records_.confirm_coordinator(CatalogDependency::kAllChanges);
+  if (recorded.position != log.position) {
+    ZS_CO_TRY(co_await registry_.store_recorded_position(recorded, log.position));
+    ZS_CO_TRY(co_await records_.confirm_coordinator(CatalogDependency::kAllChanges));
+  }
+  ZS_CO_TRY(co_await summary.store_summary({}, log.position));
+  co_return false;
 }
 
 Task<Result<std::vector<std::string>>> KeyRecorder::restore_secrets() {
@@ -149,8 +161,8 @@ Task<Result<KeyRecorder::PendingWork>> KeyRecorder::restore_all_revocations() {
       std::max({stored_cutoff_unix_s, find_cutoff(drive_ids), find_last_expiration(stored_ids, max_cutoff_unix_s),
                 find_last_expiration(drive_ids, max_cutoff_unix_s)});
   if (cutoff_unix_s > stored_cutoff_unix_s) {
-    ZS_CO_TRY(co_await registry_.store_cutoff(cutoff_unix_s));
     const std::string id = make_cutoff_id(cutoff_unix_s);
+    ZS_CO_TRY(co_await registry_.store_revocation(id));
     stored_ids.insert(std::ranges::lower_bound(stored_ids, id), id);
   }
   co_await runtime_.yield();
@@ -162,19 +174,25 @@ Task<Result<KeyRecorder::PendingWork>> KeyRecorder::restore_all_revocations() {
   co_return work;
 }
 
-Task<Result<void>> KeyRecorder::add_records(std::vector<std::string> revoked_ids,
+Task<Result<bool>> KeyRecorder::add_records(std::vector<std::string> revoked_ids,
                                             std::vector<std::string> secret_records) {
   Result<void> result = co_await apply_to_records(&RecordStore::add_record, revoked_ids);
   for (const std::string& record : secret_records) {
     if (result) result = co_await records_.add_record(record);
   }
+  if (result) co_return true;
   // A full cluster answers kOverloaded while a target is in its restart grace period.
-  if (!has_error(result, ErrorCode::kNoSpace) && !has_error(result, ErrorCode::kOverloaded)) co_return result;
+  if (!has_error(result, ErrorCode::kNoSpace) && !has_error(result, ErrorCode::kOverloaded))
+    co_return std::unexpected(result.error());
   std::set<std::string> names(secret_records.begin(), secret_records.end());
   for (const std::string& id : revoked_ids) names.insert(kRevokedPrefix + id);
   const Result<void> reserve_result = co_await records_.add_records_to_reserve(std::move(names));
+  if (reserve_result) co_return true;
+  if (has_error(reserve_result, ErrorCode::kNoSpace) &&
+      is_feature_enabled(records_.get_cluster_version(), Feature::kUnrecordedRevocations))
+    co_return false;
   // The reserve's error would call an overloaded cluster full.
-  co_return reserve_result || has_error(result, ErrorCode::kNoSpace) ? reserve_result : result;
+  co_return std::unexpected(has_error(result, ErrorCode::kNoSpace) ? reserve_result.error() : result.error());
 }
 
 Task<Result<void>> KeyRecorder::apply_to_records(Task<Result<void>> (RecordStore::*operation)(std::string),

@@ -9,7 +9,8 @@
 namespace zonestore {
 
 // Succeeds without `is_in_progress` once etcd and the drives both hold every durable record that either held before the
-// call, and the loss of those from etcd would halt the cluster.
+// call, and the loss of those from etcd would halt the cluster. With `is_summarized`, the drives have only their
+// summary.
 inline constexpr RpcMethod<pb::SynchronizeKeysRequest, pb::SynchronizeKeysResponse> kSynchronizeKeys{401,
                                                                                                      RpcLane::kBulk};
 
@@ -35,11 +36,13 @@ class KeyRecorder {
   };
 
   Task<> run_synchronizations();
-  Task<Result<void>> synchronize_records(bool compares_all_revocations);
+  // Returns whether the drives have only a RevocationSummary of some records.
+  Task<Result<bool>> synchronize_records(bool compares_all_revocations);
   // These restore what etcd lacks, and return what remains to be done.
   Task<Result<std::vector<std::string>>> restore_secrets();
   Task<Result<PendingWork>> restore_all_revocations();
-  Task<Result<void>> add_records(std::vector<std::string> revoked_ids, std::vector<std::string> secret_records);
+  // Returns false if they exceed the limit of a full cluster, and the cluster version permits a summary.
+  Task<Result<bool>> add_records(std::vector<std::string> revoked_ids, std::vector<std::string> secret_records);
   Task<Result<void>> apply_to_records(Task<Result<void>> (RecordStore::*operation)(std::string),
                                       std::vector<std::string> revoked_ids);
 
@@ -52,7 +55,7 @@ class KeyRecorder {
   // The requests up to this number preceded a complete restore, whatever the result of the writes to the drives.
   uint64_t restored_request_count_ = 0;
   uint64_t round_count_ = 0;  // Of the synchronizations that have ended.
-  Result<void> last_result_;
+  Result<bool> last_result_ = false;
   Condition requested_;
   Condition answered_;
   TaskScope tasks_;

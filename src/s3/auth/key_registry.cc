@@ -1,7 +1,7 @@
 #include "s3/auth/key_registry.h"
 
+#include "cluster/cluster_record.h"
 #include "cluster/coordinator_keys.h"
-#include "s3/auth/revocation_set.h"
 #include "s3/text.h"
 
 namespace zonestore {
@@ -90,6 +90,12 @@ Task<Result<int64_t>> KeyRegistry::read_rebuild_revision() {
   co_return entry.revision;
 }
 
+Task<Result<uint64_t>> KeyRegistry::read_rebuild_id() {
+  ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator_.read_key(kClusterKey));
+  ZS_CO_ASSIGN(const pb::ClusterRecord cluster, decode_cluster_record(entry.value));
+  co_return cluster.rebuild_id();
+}
+
 Task<Result<bool>> KeyRegistry::is_revoked(std::string id) {
   ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await coordinator_.read_key(make_key(kRevokedPrefix, id)));
   co_return entry.revision != 0;
@@ -148,6 +154,23 @@ Task<Result<std::vector<std::string>>> KeyRegistry::list_revocations() {
   co_return ids;
 }
 
+Task<Result<std::vector<LostRevocations>>> KeyRegistry::list_lost_revocations() {
+  ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(make_key(kRevokedPrefix, kLostRevocationsPrefix)));
+  std::vector<LostRevocations> revocations;
+  for (const CoordinatorEntry& entry : entries) {
+    const auto lost = parse_lost_revocations_id(entry.key.substr(std::string_view(kRevokedPrefix).size()));
+    if (lost) revocations.push_back(*lost);
+  }
+  co_return revocations;
+}
+
+Task<Result<uint64_t>> KeyRegistry::read_revocation_generation() {
+  ZS_CO_ASSIGN(const std::vector<LostRevocations> revocations, co_await list_lost_revocations());
+  uint64_t generation = 0;
+  for (const LostRevocations& lost : revocations) generation = std::max(generation, lost.generation);
+  co_return generation;
+}
+
 Task<Result<AccessKey>> KeyRegistry::add_key() {
   AccessKey key = generate_access_key();
   key.secret_access_key = derive_stored_key_secret(cluster_secrets_.front(), key.access_key_id);
@@ -164,6 +187,14 @@ Task<Result<void>> KeyRegistry::enable_key(std::string access_key_id, EnableKeyO
     ZS_CO_ASSIGN(const bool is_removed, co_await is_revoked(access_key_id));
     if (is_removed)
       co_return make_error(ErrorCode::kInvalidArgument, "access_key_id={} was removed, which is final", access_key_id);
+    ZS_CO_ASSIGN(const bool may_be_removed, co_await is_revoked(kLostKeyRemovalsId));
+    if (may_be_removed && !options.is_confirmed_unremoved) {
+      co_return make_error(
+          ErrorCode::kInvalidArgument,
+          "access_key_id={} may have been removed: a rebuild has lost the removals of keys that a full "
+          "cluster could not record. Repeat `key remove` for those, and pass --not-removed for any other",
+          access_key_id);
+    }
     // A mistyped id, or the key of a stopped gateway's file, would otherwise get a second secret that nobody expects.
     if (is_added || is_configured(access_key_id) || options.derives_secret) co_return {};
     co_return make_error(ErrorCode::kNotFound,
@@ -256,8 +287,10 @@ Task<Result<void>> KeyRegistry::restore_revocations(std::vector<std::string> sor
   co_return co_await commit_in_batches({{last_key, "1"}, {kAccessRevisionKey, KeyChangeLog::kUnloggedChange}});
 }
 
-Task<Result<void>> KeyRegistry::store_cutoff(int64_t expiration_unix_s) {
-  return commit_change({}, make_cutoff_id(expiration_unix_s));
+Task<Result<void>> KeyRegistry::store_revocation(std::string id) {
+  ZS_CO_ASSIGN(const bool is_stored, co_await is_revoked(id));
+  if (is_stored) co_return {};
+  co_return co_await commit_change({}, std::move(id));
 }
 
 Task<Result<void>> KeyRegistry::delete_replaced_revocations(std::vector<std::string> ids) {
@@ -273,6 +306,12 @@ Task<Result<void>> KeyRegistry::store_recorded_position(RecordedPosition previou
   ZS_CO_TRY(co_await coordinator_.commit_transaction(
       {.comparisons = {{kRecordedPositionKey, previous.revision}, {kHaltKey, 0}},
        .writes = {{kRecordedPositionKey, std::to_string(position)}, {kCatalogRevisionKey, "1"}}}));
+  co_return {};
+}
+
+Task<Result<void>> KeyRegistry::advance_catalog_version() {
+  ZS_CO_TRY(co_await coordinator_.commit_transaction(
+      {.comparisons = {{kHaltKey, 0}}, .writes = {{kCatalogRevisionKey, "1"}}}));
   co_return {};
 }
 

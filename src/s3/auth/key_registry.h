@@ -9,6 +9,7 @@
 #include "s3/auth/credentials.h"
 #include "s3/auth/key_cache.h"
 #include "s3/auth/key_change_log.h"
+#include "s3/auth/revocation_set.h"
 
 namespace zonestore {
 
@@ -31,6 +32,8 @@ struct RecordedPosition {
 struct EnableKeyOptions {
   // Gives an id that is neither configured nor stored the secret that add_key() derives from the cluster secret.
   bool derives_secret = false;
+  // The operator confirms that the key was not removed, which the cluster cannot tell after kLostKeyRemovalsId.
+  bool is_confirmed_unremoved = false;
 };
 
 // Names the cause and the remedy for a member of KeySet::undecryptable_ids.
@@ -52,6 +55,8 @@ class KeyRegistry {
   Task<Result<int64_t>> poll_revision();
   Task<Result<KeyChangeLog>> read_change_log();
   Task<Result<int64_t>> read_rebuild_revision();
+  // Returns pb::ClusterRecord::rebuild_id, which unlike a revision differs between any two rebuilds.
+  Task<Result<uint64_t>> read_rebuild_id();
   // Returns the valid keys.
   Task<Result<KeySet>> read_keys();
   // Like read_keys(), but the result may include removed keys.
@@ -59,10 +64,14 @@ class KeyRegistry {
   // Both yield, in order, at least the ids of the revocations that exist throughout the call. See revocation_set.h.
   Task<Result<void>> visit_revocations(std::function<void(std::vector<std::string>)> visit_page);
   Task<Result<std::vector<std::string>>> list_revocations();
+  Task<Result<std::vector<LostRevocations>>> list_lost_revocations();
+  // Returns the CredentialScope::revocation_generation for new credentials.
+  Task<Result<uint64_t>> read_revocation_generation();
 
   Task<Result<AccessKey>> add_key();
   // Makes a configured or added key valid after a rebuild, with every derived credential that is not revoked.
-  // Errors: kInvalidArgument for a malformed id or a removed key; kNotFound for an unknown one.
+  // Errors: kInvalidArgument for a malformed id, or a key that was or may have been removed; kNotFound for an unknown
+  // one.
   Task<Result<void>> enable_key(std::string access_key_id, EnableKeyOptions options = {});
   // Invalidates a configured or added key, also a disabled one, and all credentials derived from it.
   // Errors: kNotFound; kInvalidArgument for the only valid key.
@@ -84,12 +93,15 @@ class KeyRegistry {
   // that the coordinator then has.
   Task<Result<std::set<std::string>>> merge_secret_records(std::set<std::string> records);
   Task<Result<void>> restore_revocations(std::vector<std::string> sorted_ids);
-  Task<Result<void>> store_cutoff(int64_t expiration_unix_s);
+  // It changes nothing if the revocation `id` exists.
+  Task<Result<void>> store_revocation(std::string id);
   Task<Result<void>> delete_replaced_revocations(std::vector<std::string> ids);
   Task<Result<RecordedPosition>> read_recorded_position();
   // Also advances the catalog version, by which nodes detect an etcd that is older than the drives.
   // Errors: kConflict if `previous` has changed or the cluster is halted.
   Task<Result<void>> store_recorded_position(RecordedPosition previous, uint64_t position);
+  // Errors: kConflict if the cluster is halted.
+  Task<Result<void>> advance_catalog_version();
 
  private:
   using Writes = std::vector<CoordinatorTransaction::Write>;

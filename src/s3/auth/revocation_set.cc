@@ -27,10 +27,30 @@ bool is_replaced_by_cutoff(std::string_view id, int64_t cutoff_unix_s) {
   return parse_credential_expiration(id).value_or(INT64_MAX) <= cutoff_unix_s;
 }
 
+std::string make_lost_revocations_id(const LostRevocations& lost) {
+  return fmt::format("{}{}/{}", kLostRevocationsPrefix, lost.generation, lost.expiration_unix_s);
+}
+
+std::optional<LostRevocations> parse_lost_revocations_id(std::string_view id) {
+  if (!id.starts_with(kLostRevocationsPrefix)) return std::nullopt;
+  id.remove_prefix(std::string_view(kLostRevocationsPrefix).size());
+  const std::optional<uint64_t> generation = parse_integer<uint64_t>(take_token(id, '/'));
+  const std::optional<int64_t> expiration_unix_s = parse_integer<int64_t>(id);
+  if (!generation || !expiration_unix_s) return std::nullopt;
+  return LostRevocations{.generation = *generation, .expiration_unix_s = *expiration_unix_s};
+}
+
+std::optional<int64_t> parse_revocation_expiration(std::string_view id) {
+  if (id.starts_with(kCutoffPrefix)) return parse_cutoff_id(id);
+  if (const std::optional<LostRevocations> lost = parse_lost_revocations_id(id)) return lost->expiration_unix_s;
+  return parse_credential_expiration(id);
+}
+
 void RevocationSet::add_revocation(std::string id) {
   const int64_t cutoff_unix_s = parse_cutoff_id(id);
   if (cutoff_unix_s == 0) {
-    ids_.insert(std::move(id));
+    const std::optional<LostRevocations> lost = parse_lost_revocations_id(id);
+    if (ids_.insert(std::move(id)).second && lost) lost_revocations_.push_back(*lost);
   } else if (cutoff_unix_s > cutoff_unix_s_) {
     cutoff_unix_s_ = cutoff_unix_s;
     std::erase_if(ids_, [&](const std::string& other) { return is_replaced_by_cutoff(other, cutoff_unix_s); });

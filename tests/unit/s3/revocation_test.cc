@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
+#include "cluster/cluster_record.h"
 #include "cluster/coordinator_keys.h"
 #include "s3/auth/key_recorder.h"
+#include "s3/auth/revocation_summary.h"
 #include "support/fake_s3_environment.h"
 
 namespace zonestore {
@@ -13,9 +15,9 @@ class RevocationTest : public testing::Test, public FakeS3Environment {
 
   Credentials issue_scoped(int64_t lifetime_s = 3600) {
     const int64_t expiration_unix_s = (runtime.get_unix_time_ms() / 1000) + lifetime_s;
-    return issue_credentials(root_key,
-                             {.bucket = "bucket", .actions = kActionRead, .expiration_unix_s = expiration_unix_s})
-        .value();
+    CredentialScope scope{.bucket = "bucket", .actions = kActionRead, .expiration_unix_s = expiration_unix_s};
+    scope.revocation_generation = runtime.run_task(registry.read_revocation_generation()).value();
+    return issue_credentials(root_key, scope).value();
   }
 
   Credentials revoke_new_credentials(int64_t lifetime_s = 3600) {
@@ -71,7 +73,8 @@ TEST_F(RevocationTest, BurstLongerThanTheChangeLogIsAppliedAndRecorded) {
 
 TEST_F(RevocationTest, SlowFailuresAreNotReportedAsProgress) {
   records.is_full = true;
-  records.write_delay = 6s;  // As in a range whose log is stalled.
+  records.cluster_version = {};  // The synchronization then fails.
+  records.write_delay = 6s;      // As in a range whose log is stalled.
   revoke_new_credentials();
   int progress_reply_count = 0;
   while (progress_reply_count < 40 && runtime.run_task(recorder_.request_synchronization())) ++progress_reply_count;
@@ -177,6 +180,7 @@ TEST_F(RevocationTest, FullClusterRestoresRevocationsAlthoughItCannotRecord) {
   const Credentials revoked = issue_scoped();
   records.names.insert(kRevokedPrefix + revoked.access_key_id);
   records.is_full = true;
+  records.cluster_version = {};
   write_unlogged_change(kRebuildKey);
   ASSERT_TRUE(runtime.run_task(registry.add_key()));
 
@@ -194,6 +198,122 @@ TEST_F(RevocationTest, ClusterThatRefusesWritesAsOverloadedRecordsRevocations) {
   const Credentials revoked = revoke_new_credentials();
   EXPECT_TRUE(runtime.run_task(recorder_.request_synchronization()));
   EXPECT_TRUE(records.names.contains(kRevokedPrefix + revoked.access_key_id));
+}
+
+// The cluster is full, and so is the share of its reserve for records.
+class RevocationSummaryTest : public RevocationTest {
+ protected:
+  RevocationSummaryTest() { records.is_full = true; }
+
+  // The gateway starts again, because its cache would remember the revocations.
+  void rebuild_etcd() {
+    coordinator.get_state() = {};
+    pb::ClusterRecord cluster;
+    raise_cluster_version(cluster, kNewClusterVersion);
+    cluster.set_rebuild_id(++rebuild_count_);
+    ASSERT_TRUE(
+        coordinator.get_state().commit_transaction({.writes = {{kClusterKey, encode_cluster_record(cluster)}}}));
+    write_unlogged_change(kRebuildKey);
+    synchronize_records();
+    service.reset();
+    loader_.reset();
+    loader_.emplace(runtime, registry, records, cache_.emplace());
+    service = S3Service::create(runtime, *cache_, objects, config);
+  }
+
+  void rebuild_and_enable_key() {
+    rebuild_etcd();
+    ASSERT_TRUE(runtime.run_task(registry.enable_key(kExampleKeyId)));
+    runtime.run_for(2s);
+  }
+
+  ~RevocationSummaryTest() override { service.reset(); }
+
+ private:
+  uint64_t rebuild_count_ = 0;
+  std::optional<KeyCache> cache_;
+  std::optional<KeyLoader> loader_;
+};
+
+TEST_F(RevocationSummaryTest, OnlyARebuildInvalidatesOtherCredentials) {
+  const Credentials earlier = issue_scoped(600);
+  const Credentials later = issue_scoped(7200);
+  const std::array revoked = {revoke_new_credentials(3600), revoke_new_credentials(1200)};
+  EXPECT_TRUE(runtime.run_task(recorder_.request_synchronization()).value().is_summarized());
+  runtime.run_for(5s);
+  EXPECT_TRUE(is_accepted(earlier));
+  // The repeated attempts to record write nothing.
+  EXPECT_EQ(records.values.begin()->second.version, 1);
+
+  rebuild_and_enable_key();
+  for (const Credentials& credentials : {revoked[0], revoked[1], earlier}) EXPECT_FALSE(is_accepted(credentials));
+  EXPECT_TRUE(is_accepted(later));
+  EXPECT_TRUE(is_accepted(issue_scoped(600)));
+}
+
+TEST_F(RevocationSummaryTest, RevocationsSurviveRepeatedRebuilds) {
+  const Credentials first = revoke_new_credentials(7200);
+  synchronize_records();
+  rebuild_and_enable_key();
+  const Credentials second = revoke_new_credentials(600);
+  synchronize_records();
+  for (const bool is_full : {true, true, false, false}) {
+    records.is_full = is_full;
+    rebuild_and_enable_key();
+    EXPECT_FALSE(is_accepted(first));
+    EXPECT_FALSE(is_accepted(second));
+    EXPECT_TRUE(is_accepted(issue_scoped(600)));
+  }
+}
+
+TEST_F(RevocationSummaryTest, RecordsReplaceTheSummaryOnceThereIsSpace) {
+  const Credentials earlier = issue_scoped(600);
+  const Credentials revoked = revoke_new_credentials();
+  synchronize_records();
+  records.is_full = false;
+  runtime.run_for(2s);
+  rebuild_and_enable_key();
+  EXPECT_FALSE(is_accepted(revoked));
+  EXPECT_TRUE(is_accepted(earlier));
+}
+
+TEST_F(RevocationSummaryTest, SlowSynchronizationKeepsTheSummaryOfALaterRevocation) {
+  revoke_new_credentials(600);
+  synchronize_records();
+  RevocationSummary slow_summary(registry, records);
+  ASSERT_TRUE(runtime.run_task(slow_summary.load_summary()));
+  const uint64_t position = runtime.run_task(registry.read_change_log()).value().position;
+  const Credentials revoked = revoke_new_credentials();
+  synchronize_records();
+  EXPECT_TRUE(has_error(runtime.run_task(slow_summary.store_summary({}, position)), ErrorCode::kConflict));
+  rebuild_and_enable_key();
+  EXPECT_FALSE(is_accepted(revoked));
+}
+
+TEST_F(RevocationSummaryTest, SummaryAdvancesTheCatalogVersion) {
+  const int64_t revision = coordinator.get_entry(kCatalogRevisionKey).revision;
+  revoke_new_credentials();
+  synchronize_records();
+  EXPECT_GT(coordinator.get_entry(kCatalogRevisionKey).revision, revision);
+}
+
+TEST_F(RevocationSummaryTest, LostRemovalMakesEnablingNeedAConfirmation) {
+  ASSERT_TRUE(runtime.run_task(registry.add_key()));
+  ASSERT_TRUE(runtime.run_task(registry.remove_key(kExampleKeyId)));
+  synchronize_records();
+  for (const bool is_full : {true, false, false}) {
+    records.is_full = is_full;
+    rebuild_etcd();
+    EXPECT_TRUE(has_error(runtime.run_task(registry.enable_key(kExampleKeyId)), ErrorCode::kInvalidArgument));
+  }
+  EXPECT_TRUE(runtime.run_task(registry.enable_key(kExampleKeyId, {.is_confirmed_unremoved = true})));
+}
+
+TEST_F(RevocationSummaryTest, ClusterBeforeItsFinalizationReportsTheFailure) {
+  records.cluster_version = {};
+  revoke_new_credentials();
+  EXPECT_TRUE(has_error(runtime.run_task(recorder_.request_synchronization()), ErrorCode::kNoSpace));
+  EXPECT_EQ(records.values.begin()->second.version, 0);
 }
 
 TEST_F(RevocationTest, PrunedCredentialsStayInvalidWhenTheClockGoesBack) {
