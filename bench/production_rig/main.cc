@@ -50,8 +50,8 @@ Result<void> run_command(const Arguments& arguments) {
   if (arguments.command == "gateway") return run_gateway(settings);
   const AgedDataset dataset(arguments.dataset);
   if (arguments.command == "target") {
-    return serve_drives(settings, [&](EventLoop& loop) {
-      return open_synthetic_drives(loop, settings.drive_paths.at(0), dataset, arguments.index);
+    return serve_drives(settings, [&](EventLoop& loop) -> Result<TargetDrives> {
+      return TargetDrives{.drives = open_synthetic_drives(loop, settings.drive_paths.at(0), dataset, arguments.index)};
     });
   }
   EventLoop loop;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cli/late_drives.h"
 #include "cli/settings.h"
 #include "controller/controller_config.h"
 #include "drive/zoned_drive.h"
@@ -15,7 +16,12 @@ Result<void> run_controller(Settings settings);
 // Like run_controller(), with other thresholds than the default ones.
 Result<void> run_controller_with_balancer(Settings settings, const BalancerConfig& balancer);
 
-using DriveFactory = std::function<Result<std::vector<std::unique_ptr<ZonedDrive>>>(EventLoop&)>;
+struct TargetDrives {
+  std::vector<std::unique_ptr<ZonedDrive>> drives;
+  std::vector<UnopenedDrive> unopened_drives;  // The target restarts when one of them becomes available.
+};
+
+using DriveFactory = std::function<Result<TargetDrives>(EventLoop&)>;
 // Like run_target(), with other drives than the configured ones.
 Result<void> serve_drives(Settings settings, const DriveFactory& create_drives);
 

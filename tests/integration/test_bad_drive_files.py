@@ -4,9 +4,11 @@ import contextlib
 import fcntl
 import os
 import signal
+import time
 from pathlib import Path
 
 from support import faults
+from support.operations import list_problem_codes
 from support.process import wait_until
 from support.s3 import KIB, create_client, read_object
 
@@ -84,3 +86,43 @@ def test_target_serves_its_other_drive_if_opening_one_hangs(start_cluster):
     faults.kill_nodes(cluster, ["target-0"])
     cluster.start_node("target-0")
     faults.wait_until_healthy(cluster)
+
+
+def unmount_first_disks(cluster, paths):
+    """Moves each of `paths` into a directory, and renames that. Returns the directories' configured paths."""
+    for name, path in paths.items():
+        path.with_name("unmounted").mkdir()
+        path.rename(path.with_name("unmounted") / "drive")
+        config_path = cluster.directory / "config" / f"{name}.toml"
+        config_path.write_text(config_path.read_text().replace(str(path), str(path.with_name("disk") / "drive")))
+    return [path.with_name("disk") for path in paths.values()]
+
+
+def test_disks_that_are_mounted_after_their_targets_have_started_are_opened(start_cluster):
+    cluster, s3, body, paths = start_with_object(start_cluster, drive_count=2)
+    for index in range(40):
+        s3.put_object(Bucket="fleet", Key=f"trip-{index}", Body=body)
+    with faults.crash_nodes(cluster, list(paths)):
+        directories = unmount_first_disks(cluster, paths)
+    wait_until(lambda: "drive_failed" in list_problem_codes(cluster), "the targets serve without those drives")
+    for directory in directories:
+        directory.with_name("unmounted").rename(directory)
+    faults.wait_until_healthy(cluster)
+    assert all(read_object(s3, "fleet", f"trip-{index}") == body for index in range(40))
+
+
+def test_drive_file_is_not_opened_before_its_copy_is_complete(start_cluster):
+    cluster, s3, body, paths = start_with_object(start_cluster, drive_count=2)
+    with faults.crash_nodes(cluster, ["target-0"]):
+        [directory] = unmount_first_disks(cluster, {"target-0": paths["target-0"]})
+    verify_only_first_drive_failed(cluster, s3, body)
+    content = (directory.with_name("unmounted") / "drive").read_bytes()
+    directory.mkdir()
+    time.sleep(1.5)
+    with (directory / "drive").open("xb", buffering=0) as file:
+        file.write(content[: len(content) // 2])
+        time.sleep(1.5)
+        assert os.fstat(file.fileno()).st_size == len(content) // 2  # Opening it would allocate the remainder.
+        file.write(content[len(content) // 2 :])
+    faults.wait_until_healthy(cluster)
+    assert read_object(s3, "fleet", "trip") == body
