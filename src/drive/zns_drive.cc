@@ -18,8 +18,6 @@ namespace zonestore {
 namespace {
 
 constexpr uint64_t kExclusiveUnitCount = UINT32_MAX;
-// Removes the Do Not Retry, More and Command Retry Delay bits.
-constexpr int kStatusCodeMask = 0x7FF;
 
 ErrorCode get_error_code(int status_code) {
   switch (status_code - (NVME_SCT_CMD_SPECIFIC << NVME_SCT_SHIFT)) {
@@ -42,8 +40,10 @@ ErrorCode get_error_code(int status_code) {
 // I/O. After a failed command the zone's state is read from the device.
 class ZnsDrive final : public ZonedDrive {
  public:
-  ZnsDrive(std::string path, ZnsNamespace device, std::unique_ptr<IoRing> ring, IoBufferPool buffer_pool)
-      : path_(std::move(path)),
+  ZnsDrive(Runtime& runtime, std::string path, ZnsNamespace device, std::unique_ptr<IoRing> ring,
+           IoBufferPool buffer_pool)
+      : runtime_(runtime),
+        path_(std::move(path)),
         device_(std::move(device)),
         table_(device_.geometry),
         buffer_pool_(std::move(buffer_pool)),
@@ -143,14 +143,22 @@ class ZnsDrive final : public ZonedDrive {
       entry.cmd_op = NVME_URING_CMD_IO;
       std::memcpy(reinterpret_cast<char*>(&entry) + offsetof(io_uring_sqe, cmd), &command, sizeof(command));
     };
-    const auto [status, result] = co_await ring_->execute_request(std::move(data), build_entry);
+    IoRing::Completion completion;
+    for (int attempt_count = 1;; ++attempt_count) {
+      completion = co_await ring_->execute_request(data, build_entry);
+      const auto delay = get_nvme_retry_delay(command.opcode, completion.result, attempt_count, device_.retry_delays);
+      if (!delay) break;
+      co_await runtime_.sleep_for(*delay);
+    }
+    const auto [status, result] = completion;
     if (status == 0) co_return result;
-    co_return make_error(status < 0 ? ErrorCode::kIoError : get_error_code(status & kStatusCodeMask),
+    co_return make_error(status < 0 ? ErrorCode::kIoError : get_error_code(status & kNvmeStatusCodeMask),
                          "NVMe opcode={:#x} on path={} lba={} length={} failed: {}", command.opcode, path_,
                          uint64_t{command.cdw11} << 32 | command.cdw10, command.data_len,
                          status < 0 ? describe_errno(-status) : fmt::format("status={:#x}", status));
   }
 
+  Runtime& runtime_;
   std::string path_;
   ZnsNamespace device_;
   ZoneTable table_;
@@ -168,7 +176,8 @@ Result<std::unique_ptr<ZonedDrive>> open_zns_drive(EventLoop& event_loop, const 
     return make_error(device.error().code, "cannot open ZNS drive path={}: {}", path.string(), device.error().message);
   ZS_ASSIGN(auto ring, IoRing::create(event_loop, IORING_SETUP_SQE128 | IORING_SETUP_CQE32, path.string()));
   ZS_ASSIGN(IoBufferPool buffer_pool, IoBufferPool::create(kDriveBufferPoolBytes));
-  return std::make_unique<ZnsDrive>(path.string(), *std::move(device), std::move(ring), std::move(buffer_pool));
+  return std::make_unique<ZnsDrive>(event_loop, path.string(), *std::move(device), std::move(ring),
+                                    std::move(buffer_pool));
 }
 
 }  // namespace zonestore

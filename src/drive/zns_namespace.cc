@@ -67,14 +67,20 @@ Result<void> execute_command(const ZnsNamespace& device, unsigned long request, 
                     status < 0 ? describe_errno() : fmt::format("status={:#x}", status));
 }
 
-Result<void> check_block_format(const ZnsNamespace& device) {
-  nvme_id_ns identity{};
+template <typename Identity>
+Result<Identity> read_identity(const ZnsNamespace& device, nvme_identify_cns type, uint32_t namespace_id) {
+  Identity identity{};
   ZS_TRY(execute_command(device, NVME_IOCTL_ADMIN_CMD,
                          {.opcode = nvme_admin_identify,
-                          .nsid = device.namespace_id,
+                          .nsid = namespace_id,
                           .addr = reinterpret_cast<uintptr_t>(&identity),
                           .data_len = sizeof(identity),
-                          .cdw10 = NVME_IDENTIFY_CNS_NS}));
+                          .cdw10 = type}));
+  return identity;
+}
+
+Result<void> check_block_format(const ZnsNamespace& device) {
+  ZS_ASSIGN(const auto identity, read_identity<nvme_id_ns>(device, NVME_IDENTIFY_CNS_NS, device.namespace_id));
   const int index = (identity.flbas & NVME_NS_FLBAS_LOWER_MASK) | (identity.flbas & NVME_NS_FLBAS_HIGHER_MASK) >> 1;
   if (identity.lbaf[index].ms == 0) return {};
   return make_error(ErrorCode::kInvalidArgument, "its blocks have metadata_size={}; use `nvme format` to select 0",
@@ -155,6 +161,8 @@ Result<ZnsNamespace> open_zns_namespace(const fs::path& path) {
   ZS_ASSIGN(device.block_device, open_device(path, O_RDONLY | O_EXCL));
   device.namespace_id = read_attribute<uint32_t>(sysfs_directory / "nsid");
   ZS_TRY(check_block_format(device));
+  ZS_ASSIGN(const auto controller, read_identity<nvme_id_ctrl>(device, NVME_IDENTIFY_CNS_CTRL, NVME_NSID_NONE));
+  device.retry_delays = {controller.crdt1, controller.crdt2, controller.crdt3};
   ZS_TRY(read_limits(device, sysfs_directory / "queue"));
   ZS_TRY(read_zones(device));
   ZS_TRY(validate_geometry(device.geometry));

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "drive/nvme_retry.h"
 #include "drive/zoned_drive.h"
 
 namespace zonestore {
@@ -43,6 +44,7 @@ struct ZnsNamespace {
   FileDescriptor generic_device;
   uint32_t namespace_id = 0;
   DriveGeometry geometry;
+  NvmeRetryDelays retry_delays{};
   uint64_t zone_stride_bytes = 0;  // NVMe's "zone size", which is at least the zone capacity.
   size_t max_transfer_bytes = 0;
   std::vector<ZoneInfo> initial_zones;
