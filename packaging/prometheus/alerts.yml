@@ -10,7 +10,10 @@ groups:
           summary: "Some objects cannot be read or written. Run `zonestore status`."
 
       - alert: ZoneStoreNoController
-        expr: absent(zonestore_cluster_health)
+        # absent() alone would miss one of several clusters. It remains for the case that no node is scraped.
+        expr: >-
+          (count by (job) (zonestore_events_total) unless count by (job) (zonestore_cluster_health))
+          or on () absent(zonestore_cluster_health)
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -99,6 +102,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A certificate of {{ $labels.instance }} expires within 14 days."
+
+      - alert: ZoneStoreEtcdCertificateExpiring
+        expr: min by (job, member) (zonestore_etcd_certificate_expiration_timestamp_seconds) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of the etcd member {{ $labels.member }} expires within 14 days."
 
       - alert: ZoneStoreControlPlaneAtRisk
         expr: max by (job, code) (zonestore_cluster_problems{code=~"controller_down|etcd_.*"}) > 0

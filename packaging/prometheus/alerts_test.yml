@@ -27,7 +27,24 @@ tests:
 
   - interval: 1m
     input_series:
-      - &controller {series: zonestore_cluster_health, values: 1x121}
+      - series: zonestore_cluster_health{job="z", state="ok"}
+        values: 1x60 stale
+      - series: zonestore_events_total{job="z"}
+        values: 0x121
+      - series: zonestore_cluster_health{job="other", state="ok"}
+        values: 1x121
+      - series: zonestore_events_total{job="other"}
+        values: 0x121
+    promql_expr_test:
+      - *no_alert
+      - expr: *firing
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="ZoneStoreNoController", severity="critical", job="z"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - &controller {series: 'zonestore_cluster_health{job="z"}', values: 1x121}
       - series: zonestore_cluster_problems{job="z", code="target_lost"}
         values: 0x55 1x65
     promql_expr_test:
@@ -178,6 +195,18 @@ tests:
         eval_time: 90m
         exp_samples:
           - {labels: '{alertname="ZoneStoreCertificateExpiring", severity="warning", job="z", instance="g"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - *controller
+      - series: zonestore_etcd_certificate_expiration_timestamp_seconds{job="z", instance="c", member="e:2379"}
+        values: 1214400+0x120
+    promql_expr_test:
+      - *no_alert
+      - expr: *firing
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="ZoneStoreEtcdCertificateExpiring", severity="warning", job="z", member="e:2379"}', value: 1}
 
   - interval: 1m
     input_series:

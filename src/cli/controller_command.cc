@@ -2,6 +2,7 @@
 #include "cli/cluster_connection.h"
 #include "cli/monitoring/cluster_metrics.h"
 #include "cli/monitoring/control_plane_monitor.h"
+#include "cli/monitoring/etcd_certificate_monitor.h"
 #include "cli/monitoring/key_monitor.h"
 #include "cli/monitoring/status_page.h"
 #include "cli/node_commands.h"
@@ -20,6 +21,7 @@ Result<void> run_controller_with_balancer(Settings settings, const BalancerConfi
   const NodeEnvironment environment = connection.get_environment();
   ControlPlaneMonitor monitor(loop, connection, settings);
   KeyMonitor key_monitor(environment);
+  const EtcdCertificateMonitor certificate_monitor(loop, settings.etcd_endpoints, connection.get_tls());
   ControllerNode node(environment,
                       {.name = settings.controller.name,
                        .restart_grace_period = settings.restart_grace_seconds.transform(

@@ -258,6 +258,12 @@ std::shared_ptr<SSL_CTX> copy_with_new_ticket_key(SSL_CTX* original) {
   return context;
 }
 
+std::optional<int64_t> find_expiration_unix_s(const X509* certificate) {
+  tm time{};
+  if (certificate == nullptr || ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time) != 1) return std::nullopt;
+  return timegm(&time);
+}
+
 }  // namespace
 
 Result<std::shared_ptr<TlsContext>> TlsContext::create(TlsOptions options) {
@@ -278,10 +284,7 @@ Result<void> TlsContext::reload_certificates() {
 
 std::optional<int64_t> TlsContext::get_expiration_unix_s() {
   const std::shared_ptr<SSL_CTX> context = get_context();
-  const X509* certificate = SSL_CTX_get0_certificate(context.get());
-  tm time{};
-  if (certificate == nullptr || ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time) != 1) return std::nullopt;
-  return timegm(&time);
+  return find_expiration_unix_s(SSL_CTX_get0_certificate(context.get()));
 }
 
 std::shared_ptr<SSL_CTX> TlsContext::get_context() {
@@ -318,6 +321,18 @@ Task<Result<std::unique_ptr<Stream>>> TlsContext::connect_session(std::unique_pt
   if (!is_ip_address(host)) SSL_set_tlsext_host_name(ssl, host.c_str());
   ZS_CO_TRY(co_await stream->perform_handshake(deadline));
   co_return stream;
+}
+
+Task<Result<int64_t>> TlsContext::read_peer_expiration_unix_s(std::unique_ptr<Stream> transport, std::string host,
+                                                              TimePoint deadline) {
+  ZS_CO_ASSIGN(const auto stream, co_await connect_session(std::move(transport), std::move(host), deadline));
+  const STACK_OF(X509)* chain = SSL_get0_verified_chain(static_cast<TlsStream&>(*stream).get_ssl());
+  int64_t expiration_unix_s = INT64_MAX;
+  for (int index = 0; index < sk_X509_num(chain); ++index)
+    expiration_unix_s =
+        std::min(expiration_unix_s, find_expiration_unix_s(sk_X509_value(chain, index)).value_or(INT64_MAX));
+  co_await stream->shutdown_write();
+  co_return expiration_unix_s;
 }
 
 }  // namespace zonestore

@@ -49,6 +49,9 @@ class TlsContext {
                                                        CpuThrottle* throttle = nullptr);
   Task<Result<std::unique_ptr<Stream>>> connect_session(std::unique_ptr<Stream> transport, std::string host,
                                                         TimePoint deadline);
+  // Performs a client's handshake, and returns the earliest expiration in the server's verified chain.
+  Task<Result<int64_t>> read_peer_expiration_unix_s(std::unique_ptr<Stream> transport, std::string host,
+                                                    TimePoint deadline);
 
  private:
   explicit TlsContext(TlsOptions options) : options_(std::move(options)) {}

@@ -1,6 +1,7 @@
 """TLS for S3, between nodes and to etcd."""
 
 import random
+import shutil
 import signal
 import ssl
 import time
@@ -65,6 +66,23 @@ def test_fleet_runs_with_every_connection_encrypted(start_cluster):
     assert requests.get(etcd_url, cert=(certificate_path, certificate_path.with_suffix(".key")), **options).ok
     with pytest.raises(requests.ConnectionError):
         requests.get(etcd_url, **options)
+
+
+def test_controller_exports_the_expiration_of_the_certificate_that_etcd_presents(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE, cluster_tls=True)
+    path = cluster.directory / "tls/cluster.crt"
+    config_path = cluster.directory / "config/controller-0.toml"
+    with crash_nodes(cluster, ["etcd-0", "controller-0"]):
+        # Only the controller keeps the certificate with ten years left.
+        own_path = shutil.copy(path, path.with_name("controller.crt"))
+        config_path.write_text(config_path.read_text().replace(str(path), str(own_path)))
+        renew_certificate(path)
+
+    def get_days(name):
+        return round((cluster.sum_metric("controller-0", f"{name}_expiration_timestamp_seconds") - time.time()) / 86400)
+
+    wait_until(lambda: get_days("zonestore_etcd_certificate") == 30, "the metric shows the certificate of etcd")
+    assert get_days("zonestore_certificate") == 3650
 
 
 @pytest.mark.parametrize(("certificate_name", "address_field"), [("s3", "endpoint"), ("cluster", "address")])

@@ -107,7 +107,8 @@ def test_each_alert_fires_on_its_fault_only():
     test_path = RULES_PATH.with_stem("alerts_test")
     assert "SUCCESS" in run_command("promtool", "check", "rules", RULES_PATH)
     assert "SUCCESS" in run_command("promtool", "test", "rules", test_path)
-    assert re.findall(r"ZoneStore\w+", RULES_PATH.read_text()) == re.findall(r"ZoneStore\w+", test_path.read_text())
+    alerts, tested_alerts = (set(re.findall(r"ZoneStore\w+", path.read_text())) for path in (RULES_PATH, test_path))
+    assert alerts == tested_alerts
 
 
 def test_alerts_and_documentation_name_existing_metrics():

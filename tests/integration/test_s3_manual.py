@@ -1,6 +1,7 @@
 """The procedures of the manual, as it gives them."""
 
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -11,7 +12,15 @@ import requests
 from support.operations import SMALL_SHAPE, connect_client
 from support.ports import reserve_port_block
 from support.process import BINARY, REPOSITORY_ROOT, run_command, run_daemon, wait_until
+from support.proxy import start_proxy
 from support.s3 import append_object, create_client, expect_error, list_keys, read_object
+
+
+def is_gateway_reached(proxy_url):
+    try:
+        return requests.get(f"{proxy_url}/_zonestore/ready", timeout=60).ok
+    except requests.ConnectionError:  # HAProxy closes the sessions of a server whose check fails.
+        return False
 
 
 def test_deployment_page_gives_an_encrypted_cluster(tmp_path):
@@ -54,6 +63,14 @@ def test_deployment_page_gives_an_encrypted_cluster(tmp_path):
         assert read_object(client, "trips", "trip") == b"footage"
         with pytest.raises(requests.ConnectionError):
             requests.get(re.search('"(https:.*?)"', text)[1] + "/version", verify=ca_file, timeout=60)
+
+        run_command(BINARY, "certificate", "create", "--dir", tmp_path / "other", "gateways")
+        endpoints = [client.meta.endpoint_url]
+        for proxy, (authority, is_trusted) in itertools.product(
+            ["haproxy", "nginx"], [("tls", True), ("other", False)]
+        ):
+            with start_proxy(proxy, tmp_path, endpoints, tmp_path / authority / "ca.crt") as (url, _):
+                assert is_gateway_reached(url) == is_trusted, proxy
 
 
 def test_conditional_move_loses_no_append(s3, bucket):

@@ -14,8 +14,11 @@ from support.process import REPOSITORY_ROOT, wait_until
 EXAMPLE_ADDRESS = "10.0.1.7:9000"
 
 
-def read_documented_blocks(language: str, addresses: list[str]) -> list[str]:
-    """Returns the page's code blocks without TLS. Each line with EXAMPLE_ADDRESS is repeated for all `addresses`."""
+def read_documented_blocks(language: str, addresses: list[str], ca_file: Path | None) -> list[str]:
+    """Returns the page's code blocks, with TLS only if there is a `ca_file`.
+
+    Each line with EXAMPLE_ADDRESS is repeated for all `addresses`.
+    """
 
     def repeat_line(match: re.Match[str]) -> str:
         return "\n".join(
@@ -24,13 +27,16 @@ def read_documented_blocks(language: str, addresses: list[str]) -> list[str]:
         )
 
     text = (REPOSITORY_ROOT / "docs/deployment.md").read_text()
-    text = re.sub(r" ssl ca-file \S+", "", text.replace("https://", "http://"))
+    if ca_file:
+        text = text.replace("/etc/zonestore/ca.crt", str(ca_file))
+    else:
+        text = re.sub(r" ssl ca-file \S+|proxy_ssl_.*", "", text.replace("https://", "http://"))
     text = re.sub(rf".*{re.escape(EXAMPLE_ADDRESS)}.*", repeat_line, text)
     return re.findall(rf"```{language}\n(.*?)```", text, re.DOTALL)
 
 
-def configure_nginx(directory: Path, port: int, addresses: list[str]) -> list[str]:
-    upstream_block, server_directives = read_documented_blocks("nginx", addresses)
+def configure_nginx(directory: Path, port: int, addresses: list[str], ca_file: Path | None = None) -> list[str]:
+    upstream_block, server_directives = read_documented_blocks("nginx", addresses, ca_file)
     modules = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
     temporary_paths = " ".join(f"{module}_temp_path {directory}/{module};" for module in modules)
     path = directory / "nginx.conf"
@@ -52,8 +58,8 @@ def configure_nginx(directory: Path, port: int, addresses: list[str]) -> list[st
     return ["nginx", "-e", "stderr", "-c", str(path)]
 
 
-def configure_haproxy(directory: Path, port: int, addresses: list[str]) -> list[str]:
-    [sections] = read_documented_blocks("haproxy", addresses)
+def configure_haproxy(directory: Path, port: int, addresses: list[str], ca_file: Path | None = None) -> list[str]:
+    [sections] = read_documented_blocks("haproxy", addresses, ca_file)
     path = directory / "haproxy.cfg"
     path.write_text(f"""{sections}
         global
@@ -66,11 +72,13 @@ def configure_haproxy(directory: Path, port: int, addresses: list[str]) -> list[
 
 
 @contextlib.contextmanager
-def start_proxy(name: str, directory: Path, endpoints: list[str]) -> Iterator[tuple[str, subprocess.Popen[bytes]]]:
+def start_proxy(
+    name: str, directory: Path, endpoints: list[str], ca_file: Path | None = None
+) -> Iterator[tuple[str, subprocess.Popen[bytes]]]:
     """Yields the URL and the process of the proxy `name`, which is "nginx" or "haproxy"."""
     configure_proxy = {"nginx": configure_nginx, "haproxy": configure_haproxy}[name]
     with reserve_port_block() as port:
-        command = configure_proxy(directory, port, [urlsplit(endpoint).netloc for endpoint in endpoints])
+        command = configure_proxy(directory, port, [urlsplit(endpoint).netloc for endpoint in endpoints], ca_file)
         with subprocess.Popen(command, env={"PATH": f"{os.environ['PATH']}:/usr/sbin"}) as process:
             try:
                 wait_until(lambda: is_listening(port), f"{name} listens on port {port}")
