@@ -324,13 +324,25 @@ No failure lost data or gave a wrong answer.
 | 110003708, 110004320 | A stale drive that writes needed was never erased | [Fixed](bugs/needed-stale-drive-never-erased.md) |
 | 110007747 | The owner crashed while its log held the last zone, and a drive was then rolled back | [Open](bugs/offline-zones-stop-deletes.md) |
 | 110019694, 110019798, 110029669 | etcd was lost again when three of six targets had recorded a rebuild, and the next rebuild asked for `--accept-old-drives` | Since d3ec1f0 the simulated operator passes it in that case |
-| 110020910, 110029845 | A rebuild did not refuse three missing disks. d3ec1f0 describes a check that counted drives which no longer served. I did not confirm that for these seeds | They pass after d3ec1f0, but with other schedules |
+| 110020910, 110029845 | The check was wrong: it demanded a refusal for three unmounted disks, of which one was blank | [Replayed](#the-rebuild-that-accepted-three-missing-disks): nothing was lost. Since d3ec1f0 the check unmounts only drives that served |
 | 140003423, at 1ca45ff | An offline zone destroyed an unused drive's only superblock, a second replica was damaged, and the third had restarted. Recovery waited for `declare-lost --drive`, as documented, and the status asked for it | The simulated operator read the status only after a wipe or rollback. It now does so after offline zones too, and the same schedule passes |
 | 151000320 with `--full`, at 4a65e11 | A superblock zone went offline during its drive's mount, so the drive failed. The final check counted that drive's zones as leaked | [Fixed](bugs/offline-zone-fails-the-mount.md) |
 | 911093, on a draft after f9b3e77 | The last replica of a segment had intact records and a torn footer, so a stale drive that writes needed was never erased | [Fixed](bugs/torn-footer-keeps-a-stale-drive.md) |
 
 At 0127d60, none of these failed: 6,000 seeds from 120,000,000, 1,000 with `--rebuilds` from 121,000,000, 1,000 with `--full` from 122,000,000, and
 2,000 with `--takeovers` from 123,000,000.
+
+### The rebuild that accepted three missing disks
+
+Seeds 110020910 and 110029845 passed after d3ec1f0, but with other schedules, so they might have hidden a loss. Both reproduce at 9785855, in 57 and 125 virtual seconds.
+
+In both, a disk was exchanged for an empty one just as the phase "fail over without writes" began, which fails every append. Its format therefore failed at the first zone header
+(drive 1 of target3, and drive 2 of target0). The previous drive had already failed or been foreign, and the controller had confirmed that no segment needed it, so the superblocks no longer listed it.
+The check then selected the blank disk as one of its three. A build that printed the media showed 0 written zones on it, and 1 to 5 on each of the other two.
+The rebuild named exactly those two targets as incomplete, which `--declare-lost` permits.
+
+To exclude a loss, that build kept the accepted rebuild and never returned the three disks. Both runs then passed the repair, the power loss, the read of every key and the check for leaks.
+So the rebuild was right at that commit, and there is nothing to fix. Today's check selects only drives that were healthy when etcd was lost, and demands a refusal for one, two or three of them.
 
 ## New seeds before the release of 0.3.0
 

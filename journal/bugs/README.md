@@ -59,7 +59,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [An empty last part could not be read](empty-last-part.md)
 - [An empty option value widened a command](empty-option-widens-command.md)
 - [After a loss of etcd, three empty targets formed a new cluster](empty-targets-form-a-cluster.md)
-- [`key enable` gave a configured key a second secret](enabled-key-gets-derived-secret.md)
+- [`key enable` gave a configured or unknown key a derived secret](enabled-key-gets-derived-secret.md)
 - [A process ended when epoll watches ran out](epoll-watches-end-process.md)
 - [Error documents lacked elements that clients read](errors-lack-elements.md)
 - [The S3 certificate gave write access to etcd](etcd-accepts-s3-certificate.md)
@@ -75,7 +75,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A foreign or unopened drive excused the only current replica](foreign-drive-excuses-a-replica.md)
 - [After the rebuild of a full cluster, only one key could be enabled](full-cluster-refuses-key-enable.md)
 - [A full cluster refused the lifecycle rule that would free it](full-cluster-refuses-lifecycle-rule.md)
-- [A full cluster could not record a revocation, so a rebuild undid it (partly open)](full-cluster-refuses-revocations.md)
+- [A full cluster could not record a revocation, so a rebuild undid it](full-cluster-refuses-revocations.md)
 - [At the connection limit, HAProxy aborted every transfer](full-gateway-fails-health-check.md)
 - [A gateway without etcd voted the healthy one unreachable](gateway-without-etcd-outvotes-the-other.md)
 - [The restart grace period excused the only current replica](grace-period-excuses-a-replica.md)
