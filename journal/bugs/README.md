@@ -49,6 +49,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Deletes waited for a merge that had no zone](deletes-wait-for-a-blocked-merge.md)
 - [Below the overflow floor, deletes wait for the index after a failover (partly open)](deletes-wait-for-the-index.md)
 - [Deletions of many trips stalled their owner](deletions-stall-the-owner.md)
+- [The documented deployment omitted five safeguards](deployment-omits-safeguards.md)
 - [A replaced controller stored a drain that its successor did not see](deposed-controller-admits-drain.md)
 - [A replaced controller assigned ranges, and the active one never noticed](deposed-controller-assigns-ranges.md)
 - [The remedy of `writes_discarded` was refused](discarded-writes-remedy-refused.md)
@@ -102,6 +103,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The only running controller resigned during a failover](last-controller-resigns.md)
 - [A PUT with a late body undid a later write](late-body-shortens-close-wait.md)
 - [A stalled CreateBucket undid a later DeleteBucket](late-bucket-change.md)
+- [A disk that was mounted after its target had started was never opened](late-disk-is-never-opened.md)
 - [A disk that was mounted late counted as replaced](late-mount-excuses-a-replica.md)
 - [An abandoned PUT or DELETE executed if its close directly followed it](late-mutation-behind-its-close.md)
 - [A rehearsal's copy was admitted after a rebuild](late-rehearsal-copy-is-admitted.md)
@@ -266,6 +268,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Bodies of tiny chunks stalled a gateway](tiny-chunks-stall-gateway.md)
 - [Tombstones keep an empty cluster full (open for buckets that still exist)](tombstones-keep-cluster-full.md)
 - [A torn footer kept a stale drive that writes needed](torn-footer-keeps-a-stale-drive.md)
+- [One transient NVMe status failed a ZNS drive](transient-nvme-status-fails-a-drive.md)
 - [Different trips had the same ETag, so `s3cmd sync` mixed up their bytes](trips-share-an-etag.md)
 - [Two clocks that were ahead, among 12, expired new objects](two-fast-clocks-expire-objects.md)
 - [A delete that permitted an erasure was dropped afterwards](undecided-delete-permits-an-erasure.md)
