@@ -53,7 +53,7 @@ std::string format_operation(const Operation& operation) {
 bool are_interchangeable(const Request& left, const Request& right) {
   const auto get_fields = [](const Request& request) {
     return std::tie(request.kind, request.writer_id, request.append_offset, request.is_final, request.tags,
-                    request.if_absent, request.if_match);
+                    request.if_absent, request.if_match, request.if_size);
   };
   return get_fields(left) == get_fields(right) &&
          std::ranges::equal(left.body, right.body, {}, &Buffer::view, &Buffer::view);
@@ -74,7 +74,8 @@ Outcome ObjectModel::execute_request(const Operation& operation) {
   if (!exists()) {
     if (request.kind == RequestKind::kDelete) return Outcome::kSucceeded;
     if (request.kind != RequestKind::kPut || request.if_match) return Outcome::kNotFound;
-  } else if (request.if_absent || (request.if_match && !has_identity(*request.if_match))) {
+  } else if (request.if_absent || !is_absent_or_equal(request.if_size, size_) ||
+             (request.if_match && !has_identity(*request.if_match))) {
     return Outcome::kPreconditionFailed;
   }
   if (request.kind == RequestKind::kPut || request.kind == RequestKind::kDelete) {

@@ -43,6 +43,7 @@ struct Request {
   Tags tags;
   bool if_absent = false;
   std::optional<ObjectIdentity> if_match;
+  std::optional<uint64_t> if_size;  // A trip that is deleted with it is not kept, so its chunks are dead at once.
   bool forbids_recreation = false;
 };
 

@@ -164,7 +164,9 @@ TEST_F(LargeDeletionTest, LogYieldsBetweenTheDeletionsOfOneRound) {
       ASSERT_EQ(run_task(client.execute_request(name, append)).outcome, Outcome::kSucceeded);
     }
     deletions.push_back(cluster.call_gateway<void>([&, name](GatewayThread thread) -> Task<Result<void>> {
-      ZS_CO_TRY(co_await thread.service.delete_object(name, {}));
+      pb::WriteConditions conditions;
+      conditions.set_if_size(kChunksPerTrip);  // Otherwise the trip is kept, and no chunk is dropped.
+      ZS_CO_TRY(co_await thread.service.delete_object(name, conditions));
       ++deletion_counts[thread.runtime.get_time()];
       co_return {};
     }));

@@ -64,8 +64,9 @@ TEST_F(LargeRangeTest, FailsOverRepairsAndReleasesProductionSegmentCount) {
   run_task(wait_for_redundancy(60s));
   EXPECT_EQ(run_task(read_all_objects(10s)).size(), kTripCount);
 
-  const Request deletion{.kind = RequestKind::kDelete};
   for (size_t index = 0; index < kTripCount; ++index) {
+    const Request deletion{.kind = RequestKind::kDelete,
+                           .if_size = (kChunksPerTrip + (index == 0 ? 1 : 0)) * kChunkSize};
     ASSERT_EQ(run_task(client.execute_request(get_trip_name(index), deletion)).outcome, Outcome::kSucceeded);
   }
   run_task(retry_until_success("release the segments", 60s, [&]() -> Task<Problem> {

@@ -347,7 +347,8 @@ class UndecidedDeleteTest : public StaleDriveTest {
     Node& owner = get_gateway(/*is_owner=*/true);
     set_links(witness, LinkState::kDropping);
     holders[1]->process.crash_process();
-    EXPECT_FALSE(run_task(client.execute_request(trip, {.kind = RequestKind::kDelete}, {&owner, 100ms})).is_definite());
+    const Request deletion{.kind = RequestKind::kDelete, .if_size = trip_size};
+    EXPECT_FALSE(run_task(client.execute_request(trip, deletion, {&owner, 100ms})).is_definite());
     owner.process.crash_process();
     fail_all_holders(holders);
     expect_erasure(*holders[2]);

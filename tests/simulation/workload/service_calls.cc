@@ -67,6 +67,7 @@ uint64_t parse_id(const pb::NameValue& pair) {
 pb::WriteConditions encode_conditions(const Request& request) {
   pb::WriteConditions conditions;
   if (request.if_absent) conditions.add_if_none_match("*");
+  if (request.if_size) conditions.set_if_size(*request.if_size);
   if (request.if_match) conditions.add_if_match(request.if_match->etag);
   return conditions;
 }
