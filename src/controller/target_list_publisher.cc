@@ -172,7 +172,7 @@ void TargetListPublisher::record_reply(uint32_t target_id, uint64_t boot_id, uin
                                        std::optional<ErrorCode> error_code) {
   const auto record_outcome = [&](Outcome outcome) { deliveries_[target_id] = {boot_id, version, outcome}; };
   if (!error_code) record_outcome(Outcome::kStored);
-  if (error_code == ErrorCode::kNotImplemented || error_code == ErrorCode::kNoSpace) record_outcome(Outcome::kUnable);
+  if (error_code == ErrorCode::kNoSpace) record_outcome(Outcome::kUnable);
   if (error_code == ErrorCode::kIoError) record_outcome(Outcome::kFailed);
 }
 

@@ -24,7 +24,7 @@ class TargetListPublisher {
   void record_heartbeat(const Member& member, const pb::HeartbeatRequest& request);
 
  private:
-  // kUnable: the target runs an earlier version, or has no zone for its superblock.
+  // kUnable: the target has no zone for its superblock.
   enum class Outcome : uint8_t { kStored, kUnable, kFailed };
 
   // The last completed request to a target.

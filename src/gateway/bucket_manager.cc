@@ -33,9 +33,6 @@ Result<void> make_change_result(const Result<void>& completion) {
                     completion.error().message);
 }
 
-// During an upgrade, an owner of version 0.2.0 neither admits definitions nor fences expirations.
-bool is_unknown_to_owner(const Error& error) { return error.code == ErrorCode::kNotImplemented; }
-
 }  // namespace
 
 Task<Result<void>> BucketManager::create_bucket(std::string name, pb::BucketSettings settings, const Caller* caller) {
@@ -169,9 +166,8 @@ Task<Result<void>> BucketManager::admit_definition(uint64_t bucket_id, size_t by
   pb::RangeRequest request;
   request.set_key(make_index_key(bucket_id, ""));
   request.set_admit_metadata(byte_count);
-  const Result<pb::RangeResponse> response = co_await ranges_.send_request(request);
-  if (response || is_unknown_to_owner(response.error())) co_return {};
-  co_return std::unexpected(response.error());
+  ZS_CO_TRY(co_await ranges_.send_request(request));
+  co_return {};
 }
 
 Task<Result<void>> BucketManager::check_failure_domains(uint64_t bucket_id) {
@@ -218,8 +214,7 @@ Task<Result<void>> BucketManager::fence_expirations(BucketCatalog::BucketPointer
     const pb::KeyInterval interval = route == nullptr ? remainder : intersect_intervals(remainder, route->interval);
     Semaphore::Permit slot = co_await slots.acquire();
     scope.spawn([&, interval, slot = std::move(slot)]() -> Task<> {
-      if (Result<void> sent = co_await send_to_ranges(interval, request); !sent && !is_unknown_to_owner(sent.error()))
-        result = std::move(sent);
+      if (Result<void> sent = co_await send_to_ranges(interval, request); !sent) result = std::move(sent);
     });
     if (interval.end() == remainder.end()) break;
     remainder.set_start(interval.end());

@@ -57,13 +57,11 @@ Task<Result<DeletedTrip>> find_deleted_trip(RangeClient& ranges, const pb::Bucke
     request.set_key(make_index_key(bucket_id, object_key));
     request.set_bucket_generation(UINT64_MAX);
     request.mutable_read()->set_reads_tombstone(true);
-    const Result<pb::RangeResponse> response = co_await ranges.send_request(request);
-    if (has_error(response, ErrorCode::kNoSuchKey)) continue;  // The owner runs version 0.2.0.
-    ZS_CO_TRY(response);
-    trip.may_be_forgotten |= !response->has_deleted_ms();
-    trip.deleted_ms = std::max(trip.deleted_ms, response->deleted_ms());
-    trip.append_stamp = std::max(trip.append_stamp, widen_append_stamp(response->deleted_append_stamp(),
-                                                                       (now_ms - response->deleted_ms()) * 1ms));
+    ZS_CO_ASSIGN(const pb::RangeResponse response, co_await ranges.send_request(request));
+    trip.may_be_forgotten |= !response.has_deleted_ms();
+    trip.deleted_ms = std::max(trip.deleted_ms, response.deleted_ms());
+    trip.append_stamp = std::max(
+        trip.append_stamp, widen_append_stamp(response.deleted_append_stamp(), (now_ms - response.deleted_ms()) * 1ms));
   }
   co_return trip;
 }

@@ -17,8 +17,7 @@ struct RequestStamp {
   Buffer encode() const;
   Result<void> decode(const Buffer& header);
 
-  uint64_t incarnation = 0;  // Of the sender.
-  // To version 0.2.0, the next three fields are one sequence.
+  uint64_t incarnation = 0;            // Of the sender.
   uint32_t sequence = 0;               // 0 unless it is a mutation that a client can observe.
   uint32_t extrapolation_us : 31 = 0;  // Of such a mutation: `owner_clock` exceeds the owner's latest reading by less.
   uint32_t may_be_abandoned : 1 = 0;   // See MutationGuard.

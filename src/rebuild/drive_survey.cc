@@ -50,12 +50,6 @@ Task<Result<DriveSurvey>> survey_drives(NodeEnvironment environment, uint64_t cl
     const pb::ClusterStatus::Node& node = survey.status.nodes(static_cast<int>(index));
     if (!is_running_target(node)) co_return {};
     auto reply = co_await call_rpc(environment.transport, node.address(), kDescribeDrives, {}, kRequestTimeout);
-    if (has_error(reply, ErrorCode::kNotImplemented)) {
-      co_return make_error(ErrorCode::kInvalidArgument,
-                           "target={} runs a version before 0.3.0. Install the current package on every target, "
-                           "restart those that lacked it, and repeat this command",
-                           node.name());
-    }
     if (!reply || !is_mounted(node, reply->message, cluster_id)) {
       co_return make_error(ErrorCode::kUnavailable, "target={} has not yet mounted its drives{}", node.name(),
                            reply ? "" : ": " + reply.error().message);

@@ -169,7 +169,6 @@ def encode_handshake_without_etcd_id(header):
     return prefix + struct.pack("<I", compute_crc32c(prefix)) + header
 
 
-@pytest.mark.xfail(strict=True, raises=LiveNodeReachedError, reason="journal/bugs/rehearsal-reaches-older-nodes.md")
 def test_rehearsal_sends_no_request_to_a_node_of_version_0_2_0(live, tmp_path):
     """A socket at the live controller's address performs the handshake of version 0.2.0."""
     secret = tomllib.loads((live.directory / "config/controller-0.toml").read_text())["cluster_secret"]

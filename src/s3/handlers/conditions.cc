@@ -126,7 +126,6 @@ Task<Result<void>> prepare_move(S3Request& request, ObjectName source, const pb:
   source.caller = &request;
   const Result<void> result =
       co_await request.objects.record_moved_size(std::move(source), std::move(conditions), fits_in_reserve(object));
-  if (has_error(result, ErrorCode::kNotImplemented)) co_return {};  // The owner still runs version 0.2.0.
   if (!has_error(result, ErrorCode::kPreconditionFailed)) co_return result;
   co_return make_error(ErrorCode::kObjectChanged, "the object changed while the move began to read it");
 }

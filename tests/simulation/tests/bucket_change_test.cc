@@ -80,20 +80,6 @@ TEST_F(BucketChangeTest, StalledDeletionDoesNotFollowALaterCreation) {
   EXPECT_EQ(send_bucket_request(RequestKind::kRead), Outcome::kSucceeded);
 }
 
-TEST_F(BucketChangeTest, ChangeSucceedsWhileAnOwnerRunsThePreviousVersion) {
-  std::set<int> refused_operations;
-  cluster.get_network().filter_request = [&](uint16_t method_id, const RpcMessage& message) -> Result<void> {
-    if (method_id != kExecuteRequest.id) return {};
-    ReceivedRequest received;
-    const pb::RangeRequest* request = received.decode_call(message).value().request;
-    if (request == nullptr || !(request->has_admit_metadata() || request->has_fence_expirations())) return {};
-    refused_operations.insert(request->operation_case());
-    return make_error(ErrorCode::kNotImplemented, "unknown range operation=0");
-  };
-  EXPECT_TRUE(run_task(update_rules(/*has_rule=*/true, &get_gateway(/*is_owner=*/false))));
-  EXPECT_EQ(refused_operations.size(), 2);
-}
-
 TEST_F(BucketChangeTest, DeletedRuleSparesLaterObjects) {
   // The pass over these lasts longer than the following requests.
   for (int index = 0; index < 2000; ++index) put_expiring_object(fmt::format("earlier-{}", index));

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "cluster/coordinator_keys.h"
+#include "protocol/target_methods.h"
 
 namespace zonestore {
 namespace {
@@ -29,6 +30,14 @@ FakeNode::FakeNode(NodeEnvironment environment, MembershipConfig config)
       registration_error = identity.error();
     }
   });
+}
+
+FakeTarget::FakeTarget(NodeEnvironment environment, MembershipConfig config)
+    : FakeNode(environment, std::move(config)) {
+  dispatcher_.register_handler(kStoreTargetList,
+                               [](pb::StoreTargetListRequest) -> Task<Result<pb::StoreTargetListResponse>> {
+                                 co_return pb::StoreTargetListResponse();
+                               });
 }
 
 FakeGateway::FakeGateway(NodeEnvironment environment, MembershipConfig config, const FakeWorkload& workload)

@@ -56,7 +56,7 @@ class FakeNode {
 
 class FakeTarget : public FakeNode {
  public:
-  using FakeNode::FakeNode;
+  FakeTarget(NodeEnvironment environment, MembershipConfig config);
 
   pb::NodeReport report;
 

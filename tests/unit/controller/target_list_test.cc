@@ -9,16 +9,6 @@ namespace {
 
 class TargetListTest : public ControllerFixture {
  protected:
-  // Without this, a FakeTarget answers as version 0.2.0 does.
-  void enable_storing() {
-    for (const auto& [name, target] : targets_) {
-      target->get_dispatcher().register_handler(
-          kStoreTargetList, [](pb::StoreTargetListRequest) -> Task<Result<pb::StoreTargetListResponse>> {
-            co_return pb::StoreTargetListResponse();
-          });
-    }
-  }
-
   void deliver_only_to(std::set<std::string> names) {
     network_.select_fault = [names = std::move(names)](const std::string&, const std::string& receiver,
                                                        uint16_t method_id) {
@@ -40,7 +30,6 @@ class TargetListTest : public ControllerFixture {
 
 TEST_F(TargetListTest, TargetJoinsOnceThreeDomainsListIt) {
   start_cluster({});
-  enable_storing();
   deliver_only_to({"target-0", "target-1"});
   start_target("added", "added");
   EXPECT_FALSE(wait_until_joined("added"));
@@ -51,7 +40,6 @@ TEST_F(TargetListTest, TargetJoinsOnceThreeDomainsListIt) {
 
 TEST_F(TargetListTest, ReplacementJoinsOnceTheLastSurvivorListsIt) {
   start_cluster({.target_count = 3});
-  enable_storing();
   kill_node("target-0");
   kill_node("target-1");
   start_target("added", "added");
@@ -60,7 +48,6 @@ TEST_F(TargetListTest, ReplacementJoinsOnceTheLastSurvivorListsIt) {
 
 TEST_F(TargetListTest, ControllerThatCannotDeliverTheListResigns) {
   start_cluster({.target_count = 3, .controller_count = 3});
-  enable_storing();
   network_.select_fault = [controller = get_active_controller()](const std::string& sender, const std::string& receiver,
                                                                  uint16_t) {
     return sender == controller && receiver == "target-0" ? Fault::kDropRequest : Fault::kNone;
@@ -72,7 +59,6 @@ TEST_F(TargetListTest, ControllerThatCannotDeliverTheListResigns) {
 
 TEST_F(TargetListTest, ReplacementJoinsWhileNoOtherNodeConnectsToARunningTarget) {
   start_cluster({.target_count = 3, .controller_count = 3});
-  enable_storing();
   network_.select_fault = [](const std::string& sender, const std::string& receiver, uint16_t) {
     return sender != receiver && receiver == "target-0" ? Fault::kDropRequest : Fault::kNone;
   };
@@ -94,12 +80,6 @@ TEST_F(TargetListTest, ReplacementJoinsWhileNoOtherNodeConnectsToARunningTarget)
   EXPECT_EQ(stored_version, read_list_record().list().version());
 }
 
-TEST_F(TargetListTest, TargetJoinsOthersOfAnEarlierVersion) {
-  start_cluster({});
-  start_target("added", "added");
-  EXPECT_TRUE(wait_until_joined("added"));
-}
-
 TEST_F(TargetListTest, FirstListOmitsATargetThatStartsWithTheController) {
   start_cluster({.gateway_count = 1});
   kill_node("gateway-0");
@@ -116,7 +96,6 @@ TEST_F(TargetListTest, FirstListOmitsATargetThatStartsWithTheController) {
 // A controller of 0.2.0 lets an unlisted target store replicas.
 TEST_F(TargetListTest, ReplicasOfAnUnlistedTargetAreLostOnceItsDrivesFail) {
   start_cluster({});
-  enable_storing();
   deliver_only_to({});
   start_target("added", "added");
   ASSERT_FALSE(wait_until_joined("added"));
@@ -129,7 +108,6 @@ TEST_F(TargetListTest, ReplicasOfAnUnlistedTargetAreLostOnceItsDrivesFail) {
 
 TEST_F(TargetListTest, TargetsThatStartTogetherShareVersions) {
   start_cluster({.target_count = 320});
-  enable_storing();
   for (int index = 320; index < 1000; ++index) {
     start_target(fmt::format("target-{}", index), fmt::format("rack-{}", index % 10));
     runtime_.run_for(2ms);
