@@ -143,6 +143,11 @@ void DurabilityChecker::parse_records(Zone& zone, std::string_view bytes) {
     if (record->envelope.has_flag(RecordEnvelope::kFooterPart)) break;
     const ChunkDigest chunk{record->envelope.fields.payload_crc32c, record->envelope.fields.payload_length};
     if (replica.chunks.insert(chunk).second) replicas_by_chunk_[chunk].push_back(&replica);
+    if (replica.header.has_coding() && record->has_intact_payload() &&
+        replica.row_indexes.insert(record->envelope.fields.record_number).second) {
+      if (auto violation = rows_.add_record(replica.header, *record))
+        cluster_.get_simulator().report_violation(*std::move(violation));
+    }
     bytes.remove_prefix(record->envelope.fields.get_record_size());
     if (record->envelope.has_flag(RecordEnvelope::kEndsAppend))
       bytes.remove_prefix(bytes.size() % replica.format.block_size);
@@ -168,7 +173,7 @@ size_t DurabilityChecker::count_domains_in_best_segment(const ChunkDigest& chunk
   size_t best_count = 0;
   for (const Replica* holder : replicas_by_chunk_[chunk]) {
     std::set<size_t> domains;
-    for (const Replica* replica : replicas_by_segment_[holder->header.segment_id()]) {
+    for (const Replica* replica : list_equal_replicas(*holder)) {
       if (replica->is_damaged || replica->chunks.contains(chunk)) domains.insert(replica->failure_domain);
     }
     best_count = std::max(best_count, domains.size());
@@ -194,22 +199,67 @@ void DurabilityChecker::check_reset(Drive& drive, ZoneId zone_id) {
                         replica->header.segment_id());
   if (checks_roots_ && list_root_replica_ids().contains(replica->header.replica_id()))
     report_reset("which a root lists");
-  for (const ChunkDigest& chunk : replica->chunks) {
+  // A member is needed for the chunks of the other members too.
+  std::set<ChunkDigest> chunks;
+  for (const Replica* sibling : replicas_by_segment_[replica->header.segment_id()]) {
+    if (sibling == replica || replica->header.has_coding())
+      chunks.insert(sibling->chunks.begin(), sibling->chunks.end());
+  }
+  const auto has_row = [](const Replica& member, uint32_t row_index) {
+    return !member.is_reset && (member.has_media_error || member.row_indexes.contains(row_index));
+  };
+  for (const ChunkDigest& chunk : chunks) {
     const auto write = acknowledged_chunks_.find(chunk);
     if (write == acknowledged_chunks_.end()) continue;
-    std::set<size_t> domains;
+    std::set<const Replica*> holders;
     for (const Replica* other : replicas_by_chunk_[chunk]) {
       if (other->is_reset) continue;
-      domains.insert(other->failure_domain);
-      for (const Replica* sibling : replicas_by_segment_[other->header.segment_id()]) {
-        if (sibling->is_damaged) domains.insert(sibling->failure_domain);
+      for (const Replica* sibling : list_equal_replicas(*other)) {
+        if (sibling == other || sibling->is_damaged) holders.insert(sibling);
       }
     }
-    if (domains.size() < kReplicaCount && history_.is_certainly_live(*write->second)) {
-      report_reset(
-          fmt::format("which leaves domain_count={} for {}", domains.size(), format_operation(*write->second)));
+    const Redundancy redundancy = measure_redundancy(chunk, holders, has_row);
+    if (!redundancy.is_sufficient() && history_.is_certainly_live(*write->second)) {
+      report_reset(fmt::format("which leaves domain_count={} for {}", redundancy.domain_count,
+                               format_operation(*write->second)));
     }
   }
+}
+
+// The requirement is the lowest among the segments that have a part of the chunk, because any may be the one in use.
+DurabilityChecker::Redundancy DurabilityChecker::measure_redundancy(const ChunkDigest& chunk,
+                                                                    const std::set<const Replica*>& holders,
+                                                                    const RowPredicate& has_row) const {
+  std::optional<size_t> required_count;
+  const auto add_requirement = [&](const pb::ReplicaHeader& header) {
+    const size_t count = header.has_coding() ? header.coding().parity_count() + 1 : kReplicaCount;
+    required_count = std::min(required_count.value_or(count), count);
+  };
+  std::set<size_t> domains;
+  for (const Replica* holder : holders) {
+    domains.insert(holder->failure_domain);
+    add_requirement(holder->header);
+  }
+  std::vector<RowHolders> rows;
+  for (const RowChecker::RowId row_id : rows_.list_rows(chunk)) {
+    RowHolders& row = rows.emplace_back();
+    for (const Replica* member : replicas_by_segment_.at(row_id.segment_id)) {
+      const uint32_t member_index = member->header.member_index();
+      row.data_count = member->header.coding().data_count();
+      if (!has_row(*member, row_id.row_index) || !(member->has_media_error || rows_.is_verified(row_id, member_index)))
+        continue;
+      row.members_and_domains.emplace(member_index, member->failure_domain);
+      add_requirement(member->header);
+    }
+  }
+  return {count_fatal_domains(std::move(domains), rows), required_count.value_or(kReplicaCount)};
+}
+
+std::vector<const DurabilityChecker::Replica*> DurabilityChecker::list_equal_replicas(const Replica& replica) const {
+  std::vector<const Replica*> replicas = replicas_by_segment_.at(replica.header.segment_id());
+  std::erase_if(replicas,
+                [&](const Replica* other) { return other->header.member_index() != replica.header.member_index(); });
+  return replicas;
 }
 
 std::set<uint64_t> DurabilityChecker::list_root_replica_ids() const {
@@ -225,50 +275,55 @@ std::set<uint64_t> DurabilityChecker::list_root_replica_ids() const {
   return replica_ids;
 }
 
-std::set<DurabilityChecker::ChunkDigest> DurabilityChecker::list_intact_chunks(const Drive& drive, ZoneId zone_id) {
+void DurabilityChecker::add_intact_records(const Drive& drive, ZoneId zone_id, Contents& contents) {
   const Replica* replica = drive.zones[zone_id].replica;
-  if (replica == nullptr || drive.media->get_zone_table().get_zone_info(zone_id).state == ZoneState::kOffline)
-    return {};
-  if (!replica->is_damaged) return replica->chunks;
-  const auto image = scan_zone_image(drive.media->read_durable_bytes(zone_id).view(), replica->format.block_size);
-  if (!image) return {};
-  std::set<ChunkDigest> chunks;
-  for (const auto& [number, entry] : image->summary.records) {
-    chunks.emplace(entry.fields.payload_crc32c, entry.fields.payload_length);
+  if (drive.media->get_zone_table().get_zone_info(zone_id).state == ZoneState::kOffline) return;
+  if (!replica->is_damaged) {
+    for (const ChunkDigest& chunk : replica->chunks) contents.chunk_holders[chunk].insert(replica);
+    for (const uint32_t row_index : replica->row_indexes) contents.rows.emplace(replica, row_index);
+    return;
   }
-  return chunks;
+  const auto image = scan_zone_image(drive.media->read_durable_bytes(zone_id).view(), replica->format.block_size);
+  if (!image) return;
+  for (const auto& [number, entry] : image->summary.records) {
+    contents.chunk_holders[{entry.fields.payload_crc32c, entry.fields.payload_length}].insert(replica);
+    if (replica->header.has_coding()) contents.rows.emplace(replica, number);
+  }
 }
 
-DurabilityChecker::ChunkDomains DurabilityChecker::list_intact_chunk_domains(
-    std::optional<SegmentId> segment_id) const {
-  ChunkDomains domains;
+DurabilityChecker::Contents DurabilityChecker::list_intact_contents(std::optional<SegmentId> segment_id) const {
+  Contents contents;
   for (const Drive& drive : drives_) {
     for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) {
       const Replica* replica = drive.zones[zone_id].replica;
-      if (replica == nullptr || (segment_id && replica->header.segment_id() != *segment_id)) continue;
-      for (const ChunkDigest& chunk : list_intact_chunks(drive, zone_id))
-        domains[chunk].insert(drive.node->failure_domain);
+      if (replica != nullptr && (!segment_id || replica->header.segment_id() == *segment_id))
+        add_intact_records(drive, zone_id, contents);
     }
   }
-  return domains;
+  return contents;
 }
 
-DurabilityChecker::ChunkDomains DurabilityChecker::list_chunk_domains(bool ignores_media_errors) const {
-  ChunkDomains domains = list_intact_chunk_domains(/*segment_id=*/std::nullopt);
+DurabilityChecker::Redundancy DurabilityChecker::measure_redundancy(const ChunkDigest& chunk,
+                                                                    Contents& contents) const {
+  return measure_redundancy(chunk, contents.chunk_holders[chunk], [&](const Replica& member, uint32_t row_index) {
+    return contents.rows.contains({&member, row_index});
+  });
+}
+
+std::optional<std::string> DurabilityChecker::find_live_chunk_without_redundancy(bool ignores_media_errors) const {
+  Contents contents = list_intact_contents(/*segment_id=*/std::nullopt);
   for (const auto& [replica_id, replica] : replicas_) {
     if (!ignores_media_errors || !replica.has_media_error) continue;
-    for (const Replica* sibling : replicas_by_segment_.at(replica.header.segment_id())) {
-      for (const ChunkDigest& chunk : sibling->chunks) domains[chunk].insert(replica.failure_domain);
+    for (const Replica* sibling : list_equal_replicas(replica)) {
+      for (const ChunkDigest& chunk : sibling->chunks) contents.chunk_holders[chunk].insert(&replica);
+      for (const uint32_t row_index : sibling->row_indexes) contents.rows.emplace(&replica, row_index);
     }
   }
-  return domains;
-}
-
-std::optional<std::string> DurabilityChecker::find_live_chunk_without_three_domains(ChunkDomains& domains) const {
   for (const auto& [chunk, write] : acknowledged_chunks_) {
-    if (domains[chunk].size() < kReplicaCount && history_.is_certainly_live(*write)) {
+    const Redundancy redundancy = measure_redundancy(chunk, contents);
+    if (!redundancy.is_sufficient() && history_.is_certainly_live(*write)) {
       return fmt::format("a chunk of segment_id={:x} is intact in domain_count={}: {}",
-                         replicas_by_chunk_.at(chunk).back()->header.segment_id(), domains[chunk].size(),
+                         replicas_by_chunk_.at(chunk).back()->header.segment_id(), redundancy.domain_count,
                          format_operation(*write));
     }
   }
@@ -276,14 +331,13 @@ std::optional<std::string> DurabilityChecker::find_live_chunk_without_three_doma
 }
 
 std::optional<std::string> DurabilityChecker::find_chunk_with_missing_copy() const {
-  ChunkDomains domains = list_chunk_domains(/*ignores_media_errors=*/true);
   // Roots from a snapshot do not list the newer segments.
-  return checks_roots_ ? find_live_chunk_without_three_domains(domains) : std::nullopt;
+  return checks_roots_ ? find_live_chunk_without_redundancy(/*ignores_media_errors=*/true) : std::nullopt;
 }
 
 std::optional<std::string> DurabilityChecker::find_under_replicated_chunk(bool includes_all_records) const {
-  ChunkDomains domains = list_chunk_domains(/*ignores_media_errors=*/false);
-  if (auto problem = find_live_chunk_without_three_domains(domains); problem || !includes_all_records) return problem;
+  auto problem = find_live_chunk_without_redundancy(/*ignores_media_errors=*/false);
+  if (problem || !includes_all_records) return problem;
   for (const uint64_t replica_id : list_root_replica_ids()) {
     if (const auto entry = replicas_.find(replica_id); entry != replicas_.end() && entry->second.is_damaged)
       return fmt::format("a root lists a damaged replica of segment_id={:x}", entry->second.header.segment_id());
@@ -293,15 +347,15 @@ std::optional<std::string> DurabilityChecker::find_under_replicated_chunk(bool i
         replicas, [](const Replica* replica) { return !replica->is_damaged && !replica->is_reset; });
     if (intact == replicas.end() || std::ranges::none_of(replicas, &Replica::is_damaged)) continue;
     // A duplicate in another segment, as from a hedged append, is not a replica.
-    domains = list_intact_chunk_domains(segment_id);
+    if ((*intact)->header.has_coding()) continue;  // Its only records are chunks.
+    Contents contents = list_intact_contents(segment_id);
     for (const ChunkDigest& chunk : (*intact)->chunks) {
       const auto copy_count = std::ranges::count_if(replicas, [&](const Replica* replica) {
         return !replica->header.is_repair_copy() && replica->chunks.contains(chunk);
       });
-      if (chunk.second > 0 && copy_count >= kReplicaCount && domains[chunk].size() < kReplicaCount) {
-        return fmt::format("a record of segment_id={:x} is intact in domain_count={}", segment_id,
-                           domains[chunk].size());
-      }
+      const size_t domain_count = measure_redundancy(chunk, contents).domain_count;
+      if (chunk.second > 0 && copy_count >= kReplicaCount && domain_count < kReplicaCount)
+        return fmt::format("a record of segment_id={:x} is intact in domain_count={}", segment_id, domain_count);
     }
   }
   return std::nullopt;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -9,6 +10,7 @@
 
 #include "format/record_envelope.h"
 #include "simulation/checks/history.h"
+#include "simulation/checks/row_checker.h"
 #include "simulation/cluster/simulated_cluster.h"
 
 namespace zonestore::simulation {
@@ -16,8 +18,10 @@ namespace zonestore::simulation {
 // Follows what is flushed on each drive by parsing the media, and believes no node. It reports a violation if:
 // - a write is acknowledged or read before each of its chunks is flushed in three failure domains of one segment;
 // - a reset leaves a chunk that is certainly live in fewer than three failure domains;
-// - a replica that has records is reset while a range root lists it.
-// A copy that a fault destroyed still counts for these checks.
+// - a replica that has records is reset while a range root lists it;
+// - RowChecker rejects a record of a coded segment.
+// A copy that a fault destroyed still counts for these checks. For a chunk in a coded segment, the domain count is the
+// smallest number of failure domains whose loss destroys it. It must exceed parity_count if no replica has the chunk.
 class DurabilityChecker {
  public:
   DurabilityChecker(SimulatedCluster& cluster, History& history);
@@ -43,20 +47,29 @@ class DurabilityChecker {
   void trace_segments() const;
 
  private:
-  using ChunkDigest = std::pair<uint32_t, uint32_t>;  // The CRC32C and the length of a payload.
-
-  using ChunkDomains = std::map<ChunkDigest, std::set<size_t>>;
-
   struct Replica {
     pb::ReplicaHeader header;
     ZoneFormat format;
     size_t failure_domain = 0;
     uint32_t target_id = 0;
     std::set<ChunkDigest> chunks;
+    std::set<uint32_t> row_indexes;  // Only in a member of a coded segment.
     bool is_damaged = false;
     bool has_media_error = false;  // Damage other than by a replacement of the drive.
     bool is_reset = false;
   };
+  // What is intact on the drives.
+  struct Contents {
+    std::map<ChunkDigest, std::set<const Replica*>> chunk_holders;
+    std::set<std::pair<const Replica*, uint32_t>> rows;
+  };
+  struct Redundancy {
+    bool is_sufficient() const { return domain_count >= required_count; }
+
+    size_t domain_count = 0;
+    size_t required_count = 0;
+  };
+  using RowPredicate = std::function<bool(const Replica&, uint32_t row_index)>;
   struct Zone {
     Replica* replica = nullptr;
     std::string partial_record;  // The end of the last parsed write, which a packed run continues.
@@ -79,18 +92,24 @@ class DurabilityChecker {
   void parse_records(Zone& zone, std::string_view bytes);
   size_t count_domains_in_best_segment(const ChunkDigest& chunk);
   void check_reset(Drive& drive, ZoneId zone_id);
+  // `holders` have the chunk whole.
+  Redundancy measure_redundancy(const ChunkDigest& chunk, const std::set<const Replica*>& holders,
+                                const RowPredicate& has_row) const;
+  // Returns the replicas of the segment that must have the same records, including `replica`.
+  std::vector<const Replica*> list_equal_replicas(const Replica& replica) const;
   std::set<uint64_t> list_root_replica_ids() const;
-  static std::set<ChunkDigest> list_intact_chunks(const Drive& drive, ZoneId zone_id);
+  static void add_intact_records(const Drive& drive, ZoneId zone_id, Contents& contents);
   // Without `segment_id`, it counts the copies in every segment.
-  ChunkDomains list_intact_chunk_domains(std::optional<SegmentId> segment_id) const;
-  ChunkDomains list_chunk_domains(bool ignores_media_errors) const;
-  std::optional<std::string> find_live_chunk_without_three_domains(ChunkDomains& domains) const;
+  Contents list_intact_contents(std::optional<SegmentId> segment_id) const;
+  Redundancy measure_redundancy(const ChunkDigest& chunk, Contents& contents) const;
+  std::optional<std::string> find_live_chunk_without_redundancy(bool ignores_media_errors) const;
 
   SimulatedCluster& cluster_;
   const History& history_;
   bool checks_roots_ = true;
   uint64_t replacement_count_ = 0;
   std::deque<Drive> drives_;
+  RowChecker rows_;
   std::map<uint64_t, Replica> replicas_;
   std::map<SegmentId, std::vector<const Replica*>> replicas_by_segment_;
   std::map<ChunkDigest, std::vector<const Replica*>> replicas_by_chunk_;
