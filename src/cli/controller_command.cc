@@ -7,6 +7,7 @@
 #include "cli/monitoring/status_page.h"
 #include "cli/node_commands.h"
 #include "cli/node_process.h"
+#include "cluster/cluster_record.h"
 #include "cluster/coordinator_keys.h"
 #include "controller/controller_node.h"
 
@@ -21,6 +22,8 @@ Result<void> run_controller_with_balancer(Settings settings, const BalancerConfi
   const NodeEnvironment environment = connection.get_environment();
   ControlPlaneMonitor monitor(loop, connection, settings);
   KeyMonitor key_monitor(environment);
+  TaskScope scope;
+  scope.spawn(refuse_outdated_peers(environment));
   const EtcdCertificateMonitor certificate_monitor(loop, settings.etcd_endpoints, connection.get_tls());
   ControllerNode node(environment,
                       {.name = settings.controller.name,

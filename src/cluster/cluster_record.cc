@@ -39,4 +39,14 @@ Task<Result<ClusterVersion>> read_cluster_version(Coordinator& coordinator) {
   co_return decode_cluster_version(cluster.cluster_version());
 }
 
+Task<> refuse_outdated_peers(NodeEnvironment environment) {
+  constexpr Duration kPollInterval = 250ms;
+  for (uint32_t number = 0; number < kMaxClusterVersion; co_await environment.runtime.sleep_for(kPollInterval)) {
+    const Result<CoordinatorEntry> entry = co_await environment.coordinator.poll_key(kClusterKey);
+    if (!entry) continue;
+    number = get_announced_version(decode_cluster_record(entry->value).value_or(pb::ClusterRecord())).number;
+    environment.transport.require_peer_version(number);
+  }
+}
+
 }  // namespace zonestore

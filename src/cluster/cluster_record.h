@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "cluster/coordinator.h"
+#include "cluster/node_environment.h"
 #include "protocol/cluster_version.h"
 #include "protocol/controller.pb.h"
 
@@ -21,5 +22,9 @@ Result<pb::ClusterRecord> decode_cluster_record(std::string_view value);
 
 // For commands, which receive no heartbeat replies. An etcd without a cluster has version 1.
 Task<Result<ClusterVersion>> read_cluster_version(Coordinator& coordinator);
+
+// Makes the transport refuse older peers once a finalization has begun, and then ends. It is for a standby controller,
+// which would otherwise reach a node that the active one refuses, and so make that one resign.
+Task<> refuse_outdated_peers(NodeEnvironment environment);
 
 }  // namespace zonestore
