@@ -2,10 +2,12 @@
 
 import hashlib
 import json
+import subprocess
 
 import pytest
 from support.faults import wait_until_healthy
 from support.operations import connect_client
+from support.process import BINARY
 from support.raw_http import RawClient
 from support.s3 import append_object, create_client, list_keys, read_object
 from support.stored_cluster import (
@@ -26,8 +28,14 @@ def migrate_etag(key, etag, size):
     return f'"{int(etag[1:17], 16) ^ name_hash:016x}{etag[17:]}'
 
 
+def run_cluster_up(cluster):
+    """Returns what it prints for the operator."""
+    command = [BINARY, "cluster", "up", "--dir", cluster.directory]
+    return subprocess.run(command, capture_output=True, text=True, timeout=300, check=True).stderr
+
+
 @pytest.mark.parametrize("archive_path", sorted(ARCHIVE_DIRECTORY.iterdir()), ids=lambda path: path.name)
-def test_stored_cluster_is_readable_and_writable(archive_path, tmp_path):
+def test_stored_cluster_is_readable_and_writable_before_and_after_finalization(archive_path, tmp_path):
     with open_stored_cluster(archive_path, tmp_path) as cluster:
         manifest = json.loads((tmp_path / "manifest.json").read_text())
         client = connect_client(cluster)
@@ -56,3 +64,17 @@ def test_stored_cluster_is_readable_and_writable(archive_path, tmp_path):
         [part] = client.list_parts(**upload)["Parts"]
         client.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]})
         assert read_object(client, BUCKET, UPLOAD_KEY) == b"staged part"
+
+        assert cluster.get_status()["cluster_version"] == 1
+        contents = {key: read_object(client, BUCKET, key) for key in list_keys(client, BUCKET)}
+        description = describe_bucket(client)
+        assert "zonestore upgrade finalize" in run_cluster_up(cluster)
+        cluster.run_command("upgrade", "finalize")
+        append_object(vehicle, BUCKET, OPEN_TRIP, len(contents[OPEN_TRIP]), b"finalized")
+        contents[OPEN_TRIP] += b"finalized"
+        description["objects"][OPEN_TRIP] = describe_bucket(client)["objects"][OPEN_TRIP]
+        cluster.stop()
+        assert "zonestore upgrade finalize" not in run_cluster_up(cluster)
+        assert cluster.get_status()["cluster_version"] == 2
+        assert {key: read_object(client, BUCKET, key) for key in list_keys(client, BUCKET)} == contents
+        assert describe_bucket(client) == description

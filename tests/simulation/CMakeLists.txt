@@ -25,6 +25,7 @@ math(EXPR new_seed_count "${sample_seed_count} / 10")
 add_test(NAME simulation_new_seeds COMMAND zonestore_simulator --new-seeds ${new_seed_count})
 add_test(NAME simulation_new_rebuild_seeds COMMAND zonestore_simulator --rebuilds --new-seeds ${new_seed_count})
 add_test(NAME simulation_new_full_seeds COMMAND zonestore_simulator --full --new-seeds ${new_seed_count})
+add_test(NAME simulation_new_upgrade_seeds COMMAND zonestore_simulator --upgrades --new-seeds ${new_seed_count})
 add_test(NAME simulation_planted_bugs_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted_bugs/run.py --check)
 add_test(NAME simulation_regressions
   COMMAND zonestore_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)

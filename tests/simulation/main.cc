@@ -43,13 +43,16 @@ void add_kind_flags(CLI::App& app, RunKind& kind) {
   app.add_flag("--takeovers", kind.runs_takeovers, "Run directed takeover schedules instead of random faults");
   app.add_flag("--rebuilds", kind.focus.loses_coordinator, "Lose and rebuild etcd in every run");
   app.add_flag("--full", kind.focus.fills_cluster, "Fill the cluster to 85% or more in every run");
+  app.add_flag("--upgrades", kind.focus.upgrades_cluster, "Start at cluster version 1, and finalize during the faults");
 }
 
 void add_options(CLI::App& app, Options& options) {
   CLI::Option_group& seeds = *app.add_option_group("Seeds");
   seeds.add_option("--seed", options.seeds, "One seed; may be repeated");
   seeds.add_option("--seeds", options.seed_range, "Consecutive seeds")->delimiter(':')->type_name("FIRST:COUNT");
-  seeds.add_option("--seed-file", options.seed_file, "Lines of the form SEED [--full] [--rebuilds] [--takeovers]")
+  seeds
+      .add_option("--seed-file", options.seed_file,
+                  "Lines of the form SEED [--full] [--rebuilds] [--takeovers] [--upgrades]")
       ->check(CLI::ExistingFile);
   seeds.add_option("--new-seeds", options.new_seed_count, "Seeds that change only with the simulated behavior")
       ->type_name("COUNT");

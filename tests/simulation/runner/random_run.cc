@@ -47,6 +47,7 @@ RunConfig draw_run_config(uint64_t seed, RunFocus focus) {
                    .restores_coordinator = random.draw_boolean(0.04)};
   if (focus.fills_cluster) config.fill_fraction = random.draw_value({0.85, 1.0});
   config.cluster = draw_cluster_config(random, /*has_minimal_capacity=*/config.fill_fraction > 0);
+  if (focus.upgrades_cluster) config.cluster.cluster_version = kMinClusterVersion;
   config.workload = draw_workload_config(random, config.fault_duration);
   // With about one key per block, the directories would be larger than the index.
   IndexOptions& index = config.cluster.gateway.range.index;
@@ -354,7 +355,21 @@ class RandomRun {
 
   void start_clients(TaskScope& scope) {
     scope.spawn(workload_.run_clients(config_.fault_duration));
+    if (config_.cluster.cluster_version < kMaxClusterVersion && !is_finalized_) scope.spawn(finalize_upgrade());
     scope.spawn(kept_workload_.run_administrator(config_.fault_duration));
+  }
+
+  // A command that fails may still have started the finalization. Otherwise the next round repeats it.
+  Task<> finalize_upgrade() {
+    co_await cluster_.get_client_process().sleep_for(Duration(random_.draw_integer(0, config_.fault_duration.count())));
+    is_finalized_ = (co_await cluster_.get_admin_client().finalize_upgrade()).has_value();
+  }
+
+  void check_cluster_version() {
+    for (const pb::RangeRoot& root : cluster_.read_roots()) {
+      if (is_finalized_ && root.cluster_version().number() != kMaxClusterVersion)
+        simulator_.report_violation(fmt::format("range={:016x} lacks the finalized cluster version", root.range_id()));
+    }
   }
 
   Task<> run_clients_and_recover(Condition& faults_stopped) {
@@ -403,6 +418,7 @@ class RandomRun {
     });
     co_await harness_.wait_for_redundancy(kMaintenanceTimeout);
     co_await harness_.wait_for_settled_replacements(kMaintenanceTimeout);
+    check_cluster_version();
   }
 
   // Shows that the checkpoints, and not only the gateways' memory, are complete and have three copies.
@@ -512,6 +528,7 @@ class RandomRun {
   RebuildCommand rebuild_{cluster_};
   CoordinatorStore::Snapshot coordinator_snapshot_;
   bool may_have_old_drives_ = false;
+  bool is_finalized_ = false;
 };
 
 }  // namespace

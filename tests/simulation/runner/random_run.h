@@ -19,6 +19,7 @@ struct RunResult {
 struct RunFocus {
   bool fills_cluster = false;
   bool loses_coordinator = false;
+  bool upgrades_cluster = false;  // No other run does that.
 };
 
 // Draws a cluster, a workload and a fault schedule from `seed`, runs them and applies every check.

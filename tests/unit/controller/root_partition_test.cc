@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/cluster_version.h"
 #include "protocol/keys.h"
 
 namespace zonestore {
@@ -35,6 +36,15 @@ TEST(RootPartitionTest, MergeConcatenatesManifestsAndTakesMaximumOfEachCounter) 
   EXPECT_EQ(merged.sequence(), 70);
   EXPECT_EQ(merged.checkpoint_lsn(), 900);
   EXPECT_EQ(merged.committed_lsn(), 900);
+}
+
+TEST(RootPartitionTest, MergeTakesTheLatestClusterVersion) {
+  std::vector parents = {make_root("", "c", 1, 1), make_root("c", "m", 1, 1), make_root("m", "", 1, 1)};
+  EXPECT_FALSE(derive_root(parents, make_interval("", ""), 1).has_cluster_version());
+  raise_cluster_version(parents[0], {.number = 2, .finalization_time_ms = 20});
+  raise_cluster_version(parents[1], {.number = 2, .finalization_time_ms = 10});
+  EXPECT_EQ(decode_cluster_version(derive_root(parents, make_interval("", ""), 1).cluster_version()),
+            ClusterVersion(2, 20));
 }
 
 TEST(RootPartitionTest, SplitNarrowsManifestsAndDropsThoseOutsideInterval) {
