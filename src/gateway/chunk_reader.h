@@ -36,7 +36,8 @@ class ChunkReader final : public ObjectReader {
   uint64_t get_start_offset() const override { return start_offset_; }
   uint64_t get_end_offset() const override { return end_offset_; }
   Task<Result<BufferChain>> read_next() override;
-  // Saves all remaining locations, and renews the lease on their segments. See ReadLeases.
+  // Saves all remaining locations, and renews the lease on their segments. See ReadLeases. From then on, a caller
+  // that stalls loses its read-ahead.
   void retain_version() override;
 
  private:
@@ -61,6 +62,8 @@ class ChunkReader final : public ObjectReader {
   Task<> save_pages(uint64_t offset);
   bool restore_page(uint64_t offset);
   Task<Result<pb::ChunkPage>> request_page(uint64_t offset);
+  void discard_batches();
+  void release_read_ahead();
   Task<Batch> read_next_batch();
   Task<> schedule_batches();
   Task<Result<void>> fetch_page(uint64_t offset);
@@ -74,7 +77,9 @@ class ChunkReader final : public ObjectReader {
   pb::ObjectInfo object_;
   uint64_t start_offset_ = 0;
   uint64_t end_offset_ = 0;
-  uint64_t position_ = 0;  // Of the next byte to return.
+  uint64_t position_ = 0;                 // Of the next byte to return.
+  uint64_t slow_start_offset_ = 0;        // The read-ahead grows with the bytes that were returned from here on.
+  std::optional<TimePoint> return_time_;  // While the caller handles the bytes that read_next() has returned.
 
   pb::ChunkPage page_;
   std::optional<uint64_t> refetch_position_;  // The last one at which a read failed.
