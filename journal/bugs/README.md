@@ -157,7 +157,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [`s5cmd mv` lost a key that contains a space](plus-in-copy-source.md)
 - [Behind nginx, one GET with large metadata took all gateways out of service](proxy-refuses-large-head.md)
 - [`test_proxies_avoid_gateway_that_reaches_no_controller_and_no_target` failed now and then](proxy-test-fails-on-abort.md)
-- [pyarrow's copy of a large trip times out (open)](pyarrow-copy-times-out.md)
+- [pyarrow's copy of a large trip timed out](pyarrow-copy-times-out.md)
 - [A range tried every thread of two partitioned gateways](range-tries-every-partitioned-thread.md)
 - [A failover assigned ranges to gateways that could not reach etcd](ranges-assigned-to-gateways-without-etcd.md)
 - [Ranges kept returning to a gateway whose link to etcd or the targets dropped large packets](ranges-return-to-stalling-gateway.md)

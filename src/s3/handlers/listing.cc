@@ -4,6 +4,7 @@
 
 #include "s3/body/checksum.h"
 #include "s3/handlers/handlers.h"
+#include "s3/handlers/keep_alive.h"
 #include "s3/limits.h"
 #include "s3/object_etag.h"
 #include "s3/timestamp.h"
@@ -14,9 +15,6 @@ namespace {
 constexpr size_t kTypicalEntrySize = 320;
 // A continuation token is the base64 encoding of this prefix and the last entry.
 constexpr std::string_view kTokenPrefix = "v1:";
-// pyarrow times out after 3 s below one byte per second, and the documented nginx after 5 s without a byte.
-constexpr Duration kKeepAliveInterval = 1s;
-constexpr size_t kKeepAliveSize = 16;
 
 // The parameters, the page and the XML elements that all four listings share.
 class Listing {
@@ -39,7 +37,7 @@ class Listing {
                      .delimiter = truncate(get_parameter("delimiter")),
                      .start_after = truncate(start_after),
                      .max_count = std::clamp(requested_count, 1U, kMaxPageEntryCount),
-                     .report_progress = [this] { return send_keep_alive(); }};
+                     .report_progress = [this] { return report_progress(); }};
   }
 
   Task<Result<void>> load_objects(std::string_view start_after) {
@@ -115,16 +113,14 @@ class Listing {
 
  private:
   // A page may follow any number of deleted trips, and s3cmd and s3fs take an empty truncated page for the last one.
-  // The root element's start tag is sent first, so the document of a failed listing is malformed.
-  Task<Result<void>> send_keep_alive() {
+  Task<Result<void>> report_progress() {
     const TimePoint now = request_.context.runtime.get_time();
     // So slow a step has waited for an owner. The next may fail, and clients retry a 503 more often than a close.
     if (now - std::exchange(step_time_, now) >= kKeepAliveInterval && request_.get_response_status() == 0)
       keep_alive_time_ = now;
     if (now < keep_alive_time_ + kKeepAliveInterval) co_return {};
     keep_alive_time_ = now;
-    xml.get_output().append(kKeepAliveSize, ' ');
-    co_return co_await request_.send_listing_part(std::exchange(xml.get_output(), {}));
+    co_return co_await send_keep_alive(request_, xml);
   }
 
   void append_key(std::string_view key) {

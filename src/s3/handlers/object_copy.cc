@@ -1,6 +1,8 @@
+#include "runtime/task_scope.h"
 #include "s3/body/checksum.h"
 #include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"
+#include "s3/handlers/keep_alive.h"
 #include "s3/handlers/object_metadata.h"
 #include "s3/limits.h"
 #include "s3/object_etag.h"
@@ -141,6 +143,19 @@ Result<std::optional<ByteRange>> parse_copy_range(const S3Request& request) {
   return make_error(S3Error::kInvalidArgument, "x-amz-copy-source-range={} is not bytes=FIRST-LAST", *header);
 }
 
+// `xml` is the response's document, to which the caller then adds the result.
+Task<Result<WriteResponse>> write_copy(S3Request& request, WriteRequest& write, CopyBody& body, XmlWriter& xml) {
+  TaskScope scope;
+  scope.spawn(send_keep_alives(request, xml));
+  co_return co_await request.objects.write_object(request.name, write, body);
+}
+
+ReadyOrTask<Result<void>> send_copy_result(S3Request& request, XmlWriter& xml) {
+  // send_listing() alone would do, but it can answer 503 for overload, which must mean that nothing was written.
+  if (request.get_response_status() == 0) return request.send_xml(xml.finish_document());
+  return request.send_listing(xml.finish_document());
+}
+
 }  // namespace
 
 Task<Result<void>> copy_object(S3Request& request) {
@@ -150,14 +165,14 @@ Task<Result<void>> copy_object(S3Request& request) {
   ZS_CO_ASSIGN(const auto reader, co_await open_copy_source(request, source_name, {}));
   ZS_CO_ASSIGN(WriteRequest write, make_copy_operation(request, source_name, reader->get_object()));
   CopyBody body(*reader, algorithm == pb::CHECKSUM_NONE ? reader->get_object().checksum().algorithm() : algorithm);
-  ZS_CO_ASSIGN(const auto& response, co_await request.objects.write_object(request.name, write, body));
-  const pb::ObjectInfo object = response.object.to_message(write.attributes);
   XmlWriter xml("CopyObjectResult");
+  ZS_CO_ASSIGN(const auto& response, co_await write_copy(request, write, body, xml));
+  const pb::ObjectInfo object = response.object.to_message(write.attributes);
   xml.add_time("LastModified", response.object.get_last_modified_s() * 1000);
   xml.add_text("ETag", quote_etag(format_client_etag(request.name.bucket, request.name.key, object)));
   add_object_checksum_elements(object, xml);
   add_expiration_header(request, object, request.common_headers);
-  co_return co_await request.send_xml(xml.finish_document());
+  co_return co_await send_copy_result(request, xml);
 }
 
 Task<Result<void>> upload_part_copy(S3Request& request) {
@@ -174,12 +189,12 @@ Task<Result<void>> upload_part_copy(S3Request& request) {
   write.includes_source_end = reader->get_end_offset() == reader->get_object().size();
   write.is_moved = is_part_of_move(request);
   CopyBody body(*reader, upload.checksum().algorithm());
-  ZS_CO_TRY(co_await request.objects.write_object(request.name, write, body));
   XmlWriter xml("CopyPartResult");
+  ZS_CO_TRY(co_await write_copy(request, write, body, xml));
   xml.add_time("LastModified", request.context.runtime.get_unix_time_ms());
   xml.add_text("ETag", quote_etag(encode_hex(body.get_digests().md5.view())));
   add_checksum_element(body.get_digests().checksum, xml);
-  co_return co_await request.send_xml(xml.finish_document());
+  co_return co_await send_copy_result(request, xml);
 }
 
 }  // namespace zonestore::s3_handlers
