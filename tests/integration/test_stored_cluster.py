@@ -78,3 +78,7 @@ def test_stored_cluster_is_readable_and_writable_before_and_after_finalization(a
         assert cluster.get_status()["cluster_version"] == 2
         assert {key: read_object(client, BUCKET, key) for key in list_keys(client, BUCKET)} == contents
         assert describe_bucket(client) == description
+        # Version 0.2.0 did not record a second change within an object's second, so its date proves nothing.
+        for key in manifest["bucket"]["objects"]:
+            date = client.head_object(Bucket=BUCKET, Key=key)["LastModified"]
+            client.head_object(Bucket=BUCKET, Key=key, IfModifiedSince=date)
