@@ -15,6 +15,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [etcd-rebuild.md](etcd-rebuild.md) | Reconstructing etcd from the zones |
 | | [target-list.md](target-list.md) | How the drives tell a rebuild which targets exist |
 | | [cluster-identity.md](cluster-identity.md) | Which drives belong to a cluster when etcd is empty |
+| | [cluster-version.md](cluster-version.md) | Rolling upgrades, finalization, and refusing a release that cannot be changed |
 | Storage | [zone-format.md](zone-format.md) | Torn writes, footers, superblocks and packed records |
 | | [zns-backend.md](zns-backend.md) | NVMe passthrough, and its test on QEMU |
 | | [drive-write-path.md](drive-write-path.md) | The cost of a write to a memory or file drive |
