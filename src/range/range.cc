@@ -162,6 +162,11 @@ Task<> Range::run() {
 
 // Rebuilds the state from the checkpoint and the tail, and starts the log after it.
 Task<Result<void>> Range::recover_state(TaskScope* scope) {
+  if (const uint32_t number = get_cluster_version().number; number > kMaxClusterVersion) {
+    co_return make_error(ErrorCode::kNotImplemented,
+                         "its root has cluster_version={}, expected at most {}; upgrade zonestore", number,
+                         kMaxClusterVersion);
+  }
   ZS_CO_ASSIGN(Recovery::Tail tail, co_await parts_->recovery.recover_tail(
                                         [this] { return parts_->checkpoint_store.load_checkpoint(get_root()); }));
   const StandbySupplier::Batch standbys = co_await parts_->supplier.allocate_batch();

@@ -153,5 +153,19 @@ TEST_F(UpgradeTest, DrivesRepeatAFinalizationThatEtcdHasLost) {
   EXPECT_EQ(read_enabled_version(), 2);
 }
 
+TEST_F(UpgradeTest, RangeOfALaterVersionIsNotRecovered) {
+  for (Node& node : cluster.get_nodes()) {
+    if (node.role != Role::kTarget) node.process.crash_process();
+  }
+  pb::RangeRoot root = cluster.read_roots().at(0);
+  raise_cluster_version(root, {.number = kMaxClusterVersion + 1});
+  ASSERT_TRUE(cluster.get_coordinator_store().commit_transaction(
+      {.writes = {{make_root_key(root.range_id()), root.SerializeAsString()}}}));
+  for (const Role role : {Role::kController, Role::kGateway}) start_nodes(cluster.get_nodes(role));
+  EXPECT_NE(append_chunk().outcome, Outcome::kSucceeded);
+  EXPECT_GT(cluster.read_roots().at(0).epoch(), root.epoch());
+  EXPECT_EQ(cluster.read_roots().at(0).sequence(), root.sequence());
+}
+
 }  // namespace
 }  // namespace zonestore::simulation
