@@ -33,7 +33,7 @@ Task<> KeptTripEvictor::run() {
 }
 
 int64_t KeptTripEvictor::get_eviction_time_ms() const {
-  if (context_.space.do_writes_need_kept_space()) return INT64_MAX - 1;
+  if (budget_.do_writes_need_space()) return INT64_MAX - 1;
   return std::max(local_eviction_time_ms_, context_.space.get_cluster_space().eviction_time_ms());
 }
 
@@ -86,7 +86,7 @@ void KeptTripEvictor::record_trips(const std::vector<KeptCohort>& trips) {
   // The controller's answer takes two heartbeats, in which a busy range may delete several times the budget.
   std::vector<KeptCohort> cohorts;
   append_kept_cohorts(cohorts_, cohorts);
-  local_eviction_time_ms_ = compute_eviction_time_ms(std::move(cohorts), context_.space.get_kept_trip_budget());
+  local_eviction_time_ms_ = compute_eviction_time_ms(std::move(cohorts), budget_.get_budget_bytes());
   if (trips.size() > kMaxTripCount)
     local_eviction_time_ms_ = std::max(local_eviction_time_ms_, trips[trips.size() - kRetainedTripCount].deleted_ms);
 }

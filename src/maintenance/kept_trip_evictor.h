@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "maintenance/kept_trip_budget.h"
 #include "maintenance/maintenance_context.h"
 #include "protocol/kept_objects.h"
 
@@ -11,7 +12,7 @@ namespace zonestore {
 // while writes need their space. LifecycleWorker drops those that have expired.
 class KeptTripEvictor {
  public:
-  explicit KeptTripEvictor(const MaintenanceContext& context) : context_(context) {}
+  KeptTripEvictor(const MaintenanceContext& context, KeptTripBudget& budget) : context_(context), budget_(budget) {}
 
   // Never ends.
   Task<> run();
@@ -27,6 +28,7 @@ class KeptTripEvictor {
   void record_trips(const std::vector<KeptCohort>& trips);
 
   const MaintenanceContext& context_;
+  KeptTripBudget& budget_;
   pb::KeptCohorts cohorts_;
   int64_t oldest_deleted_ms_ = INT64_MAX;
   int64_t local_eviction_time_ms_ = 0;  // By the limits that this range exceeds on its own.

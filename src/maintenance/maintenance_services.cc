@@ -30,6 +30,7 @@ void MaintenanceServices::fill_report(pb::NodeReport& report) const {
     report.set_topology_version(std::min(report.topology_version(), range->monitor_.get_last_scan().topology_version));
     add_gc_summary(*report.mutable_gc(), range->collector_.get_summary());
   }
+  report.mutable_gc()->set_deleted_trip_bytes(kept_trips_.get_deleted_bytes());
   if (throttle_.has_reported_no_space()) report.mutable_gc()->set_is_out_of_space(true);
   if (throttle_.has_recent_backlog()) report.mutable_gc()->set_has_space_backlog(true);
   if (throttle_.has_stalled_writes()) report.mutable_gc()->set_has_stalled_writes(true);
@@ -46,11 +47,6 @@ void MaintenanceServices::apply_directives(const pb::Directives& directives) {
       live_zones[target_id] += zone_count;
   }
   segments_.placement.set_live_zones(std::move(live_zones));
-}
-
-KeepPolicy MaintenanceServices::get_default_keep_policy() {
-  return {.day_length = config_.lifecycle.day_length,
-          .max_trip_size = space_.do_writes_need_kept_space() ? 0 : space_.get_kept_trip_budget() / kReplicaCount};
 }
 
 Result<RangeMaintenance*> MaintenanceServices::find_range(std::string_view key) const {

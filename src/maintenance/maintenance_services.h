@@ -4,6 +4,7 @@
 
 #include "cluster/node_environment.h"
 #include "lifecycle/lifecycle_rules.h"
+#include "maintenance/kept_trip_budget.h"
 #include "maintenance/maintenance_config.h"
 #include "maintenance/space_monitor.h"
 #include "maintenance/write_throttle.h"
@@ -30,7 +31,7 @@ class MaintenanceServices final : public WriteAdmission {
                                                      ReservedSpace& space) override {
     return throttle_.admit_write({key, size, is_staged, space, ranges_.size()});
   }
-  KeepPolicy get_default_keep_policy() override;
+  KeepPolicy get_default_keep_policy() override { return {config_.lifecycle.day_length, &kept_trips_}; }
   Result<void> admit_ranges(uint32_t added_count) { return space_.admit_ranges(added_count); }
   LifecycleRuleCache& get_lifecycle_rules() { return lifecycle_rules_; }
 
@@ -45,6 +46,7 @@ class MaintenanceServices final : public WriteAdmission {
   MaintenanceConfig config_;
   SpaceMonitor space_;
   WriteThrottle throttle_;
+  KeptTripBudget kept_trips_{environment_.runtime, space_};
   LifecycleRuleCache lifecycle_rules_;
   Condition evacuation_ended_;
   std::vector<RangeMaintenance*> ranges_;  // In construction order.

@@ -43,7 +43,7 @@ class RangeMaintenance {
   BackingCompactor compactor_;
   ReplicaMover mover_;
   LifecycleWorker lifecycle_;
-  KeptTripEvictor evictor_{context_};
+  KeptTripEvictor evictor_{context_, services_.kept_trips_};
   TaskScope scope_;
 };
 

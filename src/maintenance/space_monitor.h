@@ -53,10 +53,6 @@ class SpaceMonitor {
   bool must_postpone_repair();
   // True if GC is slow because of the fill, or will be once all data has three copies.
   bool lacks_capacity() const;
-  // True if writes wait for zones that GC can hardly free, so that kept trips must yield theirs.
-  bool do_writes_need_kept_space();
-  // The bytes that kept trips may take in the whole cluster. It is unlimited while the capacity is unknown.
-  uint64_t get_kept_trip_budget() const;
   // Errors: kNoSpace, if the free zones cannot supply the first segments and the reserve of that many more ranges.
   Result<void> admit_ranges(uint32_t added_count);
 

@@ -6,11 +6,18 @@
 
 namespace zonestore {
 
+class TripAdmission {
+ public:
+  virtual ~TripAdmission() = default;
+
+  // Returns whether there is space to keep a recent trip of `size` that is being deleted or replaced.
+  virtual bool admit_deleted_trip(uint64_t size) = 0;
+};
+
 // Which deleted or replaced versions of a key are kept, and for how long. The default keeps none.
 struct KeepPolicy {
   Duration day_length{};
-  // The largest recent trip that is worth keeping. A larger one would evict all others, and then itself.
-  uint64_t max_trip_size = 0;
+  TripAdmission* trip_admission = nullptr;
   int64_t bucket_duration_ms = 0;  // If not 0, every version is kept that long.
 };
 

@@ -37,7 +37,8 @@ std::optional<pb::KeepReason> choose_keep_reason(const KeepPolicy& policy, const
   if (policy.bucket_duration_ms > 0) return pb::KEEP_REASON_BUCKET_SETTING;
   if (call.request != nullptr && call.request->has_restore_kept()) return pb::KEEP_REASON_RESTORE;
   if (!is_recent_trip(object, policy.day_length, now_ms) || names_etag_or_size(call)) return std::nullopt;
-  if (policy.max_trip_size > 0 && object.size <= policy.max_trip_size) return pb::KEEP_REASON_RECENT_TRIP;
+  if (policy.trip_admission != nullptr && policy.trip_admission->admit_deleted_trip(object.size))
+    return pb::KEEP_REASON_RECENT_TRIP;
   ZS_PROBE("kept.no_space");
   return std::nullopt;
 }

@@ -38,7 +38,7 @@ class WriteAdmission {
   // Errors: kNoSpace (the cluster is full), kOverloaded (GC is behind), kUnavailable.
   virtual ReadyOrTask<Result<Semaphore::Permit>> admit_write(std::string_view key, WriteSize size, bool is_staged,
                                                              ReservedSpace& space) = 0;
-  // For a bucket without a setting. It depends on the free space.
+  // For a bucket without a setting.
   virtual KeepPolicy get_default_keep_policy() = 0;
 };
 

@@ -1,0 +1,47 @@
+#include "maintenance/kept_trip_budget.h"
+
+#include <cmath>
+
+#include "protocol/kept_objects.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kDeletionDecayTime = 10s;
+// If the deletions of kDeletionDecayTime exceed this many budgets, a trip is evicted within two seconds, before anyone
+// could restore it. If the cluster nevertheless stays above kMinChurnFill, it is refilled as fast, and the kept trips
+// only make GC copy more. A mistaken deletion of that size lowers the fill instead.
+constexpr uint64_t kMinChurnBudgetCount = 5;
+constexpr double kMinChurnFill = 0.8;
+
+}  // namespace
+
+bool KeptTripBudget::admit_deleted_trip(uint64_t size) {
+  // A larger trip would evict all others, and then itself.
+  if (size > get_budget_bytes() / kReplicaCount) return false;
+  deleted_bytes_ = get_deleted_bytes() + (kReplicaCount * size);
+  deletion_time_ = runtime_.get_time();
+  return !do_writes_need_space();
+}
+
+uint64_t KeptTripBudget::get_budget_bytes() const {
+  const pb::ClusterSpace& cluster = space_.get_cluster_space();
+  return cluster.capacity_bytes() == 0 ? UINT64_MAX : compute_kept_trip_budget(cluster);
+}
+
+bool KeptTripBudget::do_writes_need_space() {
+  const pb::GcSummary& gc = space_.get_cluster_space().gc();
+  if (space_.get_live_fraction() > kMinChurnFill && gc.deleted_trip_bytes() / kMinChurnBudgetCount > get_budget_bytes())
+    return true;
+  // With too few failure domains there is no headroom either, but no eviction would help.
+  const Headroom& headroom = space_.get_headroom();
+  if (!headroom.is_low() || headroom.domain_count < kReplicaCount) return false;
+  return space_.lacks_capacity() || gc.is_out_of_space() || gc.has_stalled_writes();
+}
+
+uint64_t KeptTripBudget::get_deleted_bytes() const {
+  const double decay = std::exp(-to_seconds(runtime_.get_time() - deletion_time_) / to_seconds(kDeletionDecayTime));
+  return static_cast<uint64_t>(decay * static_cast<double>(deleted_bytes_));
+}
+
+}  // namespace zonestore
