@@ -65,7 +65,7 @@ def test_status_page_follows_load_and_failures(start_cluster, browser):
         wait_for_text(browser, "operations", r"AppendObject [1-9][\d,.]* [\d,.]+ ms [\d,.]+ ms")
         wait_for_text(browser, "summary", r"[1-9][\d.]* zones reset/s")
         wait_for_text(browser, "ranges", r"serving gateway-\d")
-    assert len(re.findall(r"target-\d up domain-\d .* 2 healthy", get_text(browser, "targets"))) == 6
+    assert len(re.findall(r"target-\d up \d+\.\d+\.\d+ domain-\d .* 2 healthy", get_text(browser, "targets"))) == 6
     assert len(re.findall(r"gateway-\d up", get_text(browser, "gateways"))) == 3
 
     kill_nodes(cluster, ["target-4"])
@@ -85,7 +85,7 @@ def test_status_page_shows_markup_as_text(start_cluster, browser):
     flags += ["--listen=127.0.0.1:0", "--metrics-listen=127.0.0.1:0", f"--config={cluster.directory}/cluster.toml"]
     open_status_page(browser, cluster)
     with run_daemon(cluster.directory / "logs/added.log", BINARY, "target", *flags):
-        wait_for_text(browser, "targets", re.escape(f'{name} up <emclass="rack">a&b</em>'))
+        wait_for_text(browser, "targets", re.escape(name) + r" up [\d.]+ " + re.escape('<emclass="rack">a&b</em>'))
     wait_for_text(browser, "problems", re.escape(name))
     assert browser.find_elements("tag name", "em") == []
 
