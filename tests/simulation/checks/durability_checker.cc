@@ -101,6 +101,7 @@ void DurabilityChecker::parse_header(Drive& drive, ZoneId zone_id) {
   const auto [entry, is_new] =
       replicas_.try_emplace(replica_id, Replica{.header = header->replica(),
                                                 .format = format,
+                                                .node = drive.node,
                                                 .failure_domain = drive.node->failure_domain,
                                                 .target_id = compute_node_id(drive.node->process.get_name())});
   zone.replica = &entry->second;
@@ -218,7 +219,7 @@ void DurabilityChecker::check_reset(Drive& drive, ZoneId zone_id) {
         if (sibling == other || sibling->is_damaged) holders.insert(sibling);
       }
     }
-    const Redundancy redundancy = measure_redundancy(chunk, holders, has_row);
+    const Redundancy redundancy = measure_redundancy(chunk, holders, has_row, /*uses_current_domains=*/false);
     if (!redundancy.is_sufficient() && history_.is_certainly_live(*write->second)) {
       report_reset(fmt::format("which leaves domain_count={} for {}", redundancy.domain_count,
                                format_operation(*write->second)));
@@ -229,7 +230,11 @@ void DurabilityChecker::check_reset(Drive& drive, ZoneId zone_id) {
 // The requirement is the lowest among the segments that have a part of the chunk, because any may be the one in use.
 DurabilityChecker::Redundancy DurabilityChecker::measure_redundancy(const ChunkDigest& chunk,
                                                                     const std::set<const Replica*>& holders,
-                                                                    const RowPredicate& has_row) const {
+                                                                    const RowPredicate& has_row,
+                                                                    bool uses_current_domains) const {
+  const auto get_domain = [&](const Replica* replica) {
+    return uses_current_domains ? replica->node->failure_domain : replica->failure_domain;
+  };
   std::optional<size_t> required_count;
   const auto add_requirement = [&](const pb::ReplicaHeader& header) {
     const size_t count = header.has_coding() ? header.coding().parity_count() + 1 : kReplicaCount;
@@ -237,7 +242,7 @@ DurabilityChecker::Redundancy DurabilityChecker::measure_redundancy(const ChunkD
   };
   std::set<size_t> domains;
   for (const Replica* holder : holders) {
-    domains.insert(holder->failure_domain);
+    domains.insert(get_domain(holder));
     add_requirement(holder->header);
   }
   std::vector<RowHolders> rows;
@@ -248,7 +253,7 @@ DurabilityChecker::Redundancy DurabilityChecker::measure_redundancy(const ChunkD
       row.data_count = member->header.coding().data_count();
       if (!has_row(*member, row_id.row_index) || !(member->has_media_error || rows_.is_verified(row_id, member_index)))
         continue;
-      row.members_and_domains.emplace(member_index, member->failure_domain);
+      row.members_and_domains.emplace(member_index, get_domain(member));
       add_requirement(member->header);
     }
   }
@@ -305,9 +310,10 @@ DurabilityChecker::Contents DurabilityChecker::list_intact_contents(std::optiona
 
 DurabilityChecker::Redundancy DurabilityChecker::measure_redundancy(const ChunkDigest& chunk,
                                                                     Contents& contents) const {
-  return measure_redundancy(chunk, contents.chunk_holders[chunk], [&](const Replica& member, uint32_t row_index) {
+  const auto has_row = [&](const Replica& member, uint32_t row_index) {
     return contents.rows.contains({&member, row_index});
-  });
+  };
+  return measure_redundancy(chunk, contents.chunk_holders[chunk], has_row, /*uses_current_domains=*/true);
 }
 
 std::optional<std::string> DurabilityChecker::find_live_chunk_without_redundancy(bool ignores_media_errors) const {

@@ -50,7 +50,8 @@ class DurabilityChecker {
   struct Replica {
     pb::ReplicaHeader header;
     ZoneFormat format;
-    size_t failure_domain = 0;
+    const Node* node = nullptr;
+    size_t failure_domain = 0;  // When it was written. A test may move the node afterwards.
     uint32_t target_id = 0;
     std::set<ChunkDigest> chunks;
     std::set<uint32_t> row_indexes;  // Only in a member of a coded segment.
@@ -94,7 +95,7 @@ class DurabilityChecker {
   void check_reset(Drive& drive, ZoneId zone_id);
   // `holders` have the chunk whole.
   Redundancy measure_redundancy(const ChunkDigest& chunk, const std::set<const Replica*>& holders,
-                                const RowPredicate& has_row) const;
+                                const RowPredicate& has_row, bool uses_current_domains) const;
   // Returns the replicas of the segment that must have the same records, including `replica`.
   std::vector<const Replica*> list_equal_replicas(const Replica& replica) const;
   std::set<uint64_t> list_root_replica_ids() const;
