@@ -23,6 +23,7 @@ from botocore.exceptions import BotoCoreError, ClientError
 # Each append costs a round trip, so a backlog is sent in large ones. A lost connection repeats at most this much.
 MAX_APPEND_SIZE = 4 * 1024 * 1024
 MAX_ATTEMPT_COUNT = 20
+GENERATION_HEADER = "x-zonestore-generation"
 
 
 def compute_crc32(recording: BinaryIO, size: int) -> int:
@@ -59,6 +60,26 @@ def add_final_header(request: Any, **_: Any) -> None:
     request.headers["x-zonestore-final"] = "true"
 
 
+class GenerationCondition:
+    """Makes each append name the generation of the previous response.
+
+    An attempt that the network delays then cannot recreate the trip after its deletion, or extend the key's next trip.
+    """
+
+    def __init__(self, client: Any) -> None:
+        self.generation: str | None = None
+        client.meta.events.register("before-sign.s3.PutObject", self.add_header)
+        client.meta.events.register("after-call.s3.HeadObject", self.store_generation)
+        client.meta.events.register("after-call.s3.PutObject", self.store_generation)
+
+    def add_header(self, request: Any, **_: Any) -> None:
+        if self.generation is not None:  # A cluster reports none until its upgrade to 0.4.0 is finalized.
+            request.headers["x-zonestore-if-generation-match"] = self.generation
+
+    def store_generation(self, http_response: Any, **_: Any) -> None:
+        self.generation = http_response.headers.get(GENERATION_HEADER, self.generation)
+
+
 def append_bytes(client: Any, bucket: str, key: str, offset: int, body: bytes) -> int:
     """Returns the offset of the next append. Retries never duplicate an append."""
     attempt_count = 0
@@ -71,14 +92,20 @@ def append_bytes(client: Any, bucket: str, key: str, offset: int, body: bytes) -
             # A shorter append from before the reboot was stored late. Any other offset error means different content.
             if body and metadata["HTTPHeaders"].get("x-zonestore-offset-error") == "overlap":
                 return int(metadata["HTTPHeaders"]["x-amz-object-size"])
-            # No SDK retries 507, which ends when the cluster has freed space.
-            if metadata["HTTPStatusCode"] != HTTPStatus.INSUFFICIENT_STORAGE or attempt_count == MAX_ATTEMPT_COUNT:
+            # No SDK retries 507, which ends when the cluster has freed space. A first append gets 412 if such a shorter
+            # one has created the trip, and its next attempt then compares the bytes. A later one has lost its trip.
+            status = metadata["HTTPStatusCode"]
+            is_temporary = status == HTTPStatus.INSUFFICIENT_STORAGE or (
+                status == HTTPStatus.PRECONDITION_FAILED and offset == 0
+            )
+            if not is_temporary or attempt_count == MAX_ATTEMPT_COUNT:
                 raise
         time.sleep(random.uniform(0, min(0.25 * 2**attempt_count, 20)))
 
 
 def upload_recording(path: Path, bucket: str, key: str, is_complete: bool) -> int:
     client = boto3.client("s3", config=Config(retries={"mode": "standard", "total_max_attempts": MAX_ATTEMPT_COUNT}))
+    GenerationCondition(client)
     with path.open("rb") as recording:
         head = head_trip(client, bucket, key)
         while True:

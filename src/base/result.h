@@ -28,6 +28,7 @@ enum class ErrorCode : uint8_t {
   kNotOwner,
   kConflict,         // A compare-and-swap found another revision.
   kRecentlyChanged,  // See MutationGuard::may_be_abandoned().
+  kPossiblyLate,     // Its client must sign it again. See range/late_request_rule.h.
 
   // The request may have executed, or may execute later.
   kTimeout = 30,

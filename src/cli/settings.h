@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "gateway/chunk_cache.h"
+#include "gateway/request_timing.h"
 #include "http/server.h"
 #include "http/trusted_proxies.h"
 #include "s3/admission.h"
@@ -51,6 +52,7 @@ struct Settings {
   std::string virtual_host_domain;
   std::string access_log;
   TrustedProxies trusted_proxies;
+  uint64_t close_wait_ms = kDefaultCloseWait / 1ms;
   uint64_t lifecycle_day_seconds = 86400;
   uint64_t repair_rate = 0;
   uint64_t chunk_cache_size = kDefaultChunkCacheBytes;

@@ -9,7 +9,8 @@ namespace zonestore {
 namespace {
 
 // Both count every field that the functions below may write, without keys.
-constexpr size_t kMaxMemberBytes = (25 * kMaxWireFieldSize) + sizeof(Md5Digest) + sizeof(ChecksumValue);
+constexpr size_t kMaxMemberBytes =
+    (26 * kMaxWireFieldSize) + sizeof(Md5Digest) + sizeof(ChecksumValue) + sizeof(EncodedMark);
 constexpr size_t kMaxMoveBytes = 11 * kMaxWireFieldSize;
 
 void add_stream_id(WireWriter& writer, int field_number, StreamId id) {
@@ -63,6 +64,7 @@ void add_effects(WireWriter& writer, const LogRecord& record) {
   if (record.updated_object)
     writer.add_nested(pb::LogRecord::kUpdateObjectFieldNumber,
                       [&] { add_object_fields(writer, *record.updated_object); });
+  writer.add_bytes(pb::LogRecord::kMarkFieldNumber, record.mark.view());
   for (auto first = record.moves.begin(); first != record.moves.end();) {
     const auto end = std::find_if(first + 1, record.moves.end(),
                                   [&](const ChunkMove& move) { return !is_same_stream(*first, move); });
@@ -85,7 +87,7 @@ bool decode_chunk_id(std::string_view message, LiveChunk& chunk) {
 }  // namespace
 
 LogRecord LogRecord::extract_members(const pb::LogRecord& stored) {
-  LogRecord record{.key = stored.key(), .metadata_size = stored.ByteSizeLong()};
+  LogRecord record{.key = stored.key(), .mark = EncodedMark(stored.mark()), .metadata_size = stored.ByteSizeLong()};
   if (stored.has_chunk()) record.chunk = {to_stream_id(stored.chunk().id()), stored.chunk().offset()};
   if (stored.has_update_object()) record.updated_object = stored.update_object();
   for (const pb::ChunkMoves& moves : stored.moves()) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "format/record_limits.h"
+#include "protocol/key_mark.h"
 #include "protocol/log.pb.h"
 #include "protocol/object_fields.h"
 
@@ -38,10 +39,15 @@ struct LogRecord {
 
   const pb::LogRecord& get_message() const { return message ? *message : pb::LogRecord::default_instance(); }
   pb::LogRecord& get_or_create_message();
+  // Whether it creates, changes or deletes the object of `key`. `stored` has its other effects.
+  bool changes_object(const pb::LogRecord& stored) const {
+    return updated_object || stored.has_put_object() || stored.has_set_attributes() || stored.has_remove_object();
+  }
 
   std::string_view key;
   std::optional<ChunkId> chunk;
   std::optional<ObjectFields> updated_object;
+  EncodedMark mark;
   std::vector<ChunkMove> moves;
   std::unique_ptr<pb::LogRecord> message;  // All other effects.
   size_t metadata_size = 0;                // Of the stored record. Encoding and extraction set it.

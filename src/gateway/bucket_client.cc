@@ -33,7 +33,7 @@ Task<Result<Response>> BucketClient::send_to_bucket(std::string_view object_key,
     if constexpr (std::is_same_v<Request, WriteRequest>) {
       status = co_await send_guarded_write(*bucket, request, *response);
     } else {
-      status = co_await ranges_->send_call({request, *response}, caller_);
+      status = co_await send_call(*bucket, {request, *response});
     }
     if (!status) response = std::unexpected(std::move(status).error());
     // An object proves that its bucket is recorded, so reading one does not depend on the bucket's first range.
@@ -62,7 +62,14 @@ ReadyOrTask<Result<void>> BucketClient::try_send_write(std::string_view object_k
   if (!bucket_ || !catalog_->is_recorded(*bucket_) || depends_on_predecessors(*bucket_, request))
     return make_error(ErrorCode::kBucketClosed, "bucket {} is not known to be open", name_);
   set_index_key(request, *bucket_, object_key);
-  return ranges_->send_call({request, response}, caller_);
+  return send_call(*bucket_, {request, response});
+}
+
+Task<Result<void>> BucketClient::send_call(const pb::Bucket& bucket, RangeCall call) {
+  if (bucket.predecessor_removed_ms() != 0)
+    call.origin.bucket_created_s = static_cast<uint32_t>(bucket.created_ms() / 1000);
+  call.generation = generation_;
+  return ranges_->send_call(call, caller_);
 }
 
 bool BucketClient::depends_on_predecessors(const pb::Bucket& bucket, const WriteRequest& request) const {
@@ -75,7 +82,7 @@ Task<Result<void>> BucketClient::send_guarded_write(const pb::Bucket& bucket, Wr
   pb::WriteConditions conditions;
   if (!depends_on_predecessors(bucket, request) || !conditions.ParseFromString(request.conditions) ||
       !conditions.if_match().empty())
-    co_return co_await ranges_->send_call({request, response}, caller_);
+    co_return co_await send_call(bucket, {request, response});
   const int64_t now_ms = catalog_->get_min_unix_time_ms();
   ZS_CO_ASSIGN(const DeletedTrip trip,
                co_await find_deleted_trip(*ranges_, bucket, get_object_key(request.key), now_ms));
@@ -85,7 +92,7 @@ Task<Result<void>> BucketClient::send_guarded_write(const pb::Bucket& bucket, Wr
   conditions.set_predecessor_append_stamp(trip.append_stamp);
   WriteRequest guarded = request;
   guarded.conditions = conditions.SerializeAsString();
-  Result<void> status = co_await ranges_->send_call({guarded, response}, caller_);
+  Result<void> status = co_await send_call(bucket, {guarded, response});
   if (!recreation && has_error(status, ErrorCode::kNoSuchKey)) status = recreation;
   co_return status;
 }

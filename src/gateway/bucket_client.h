@@ -10,10 +10,12 @@ namespace zonestore {
 // bucket of the same name.
 class BucketClient {
  public:
-  BucketClient(BucketCatalog& catalog, RangeClient& ranges, std::string name, const Caller* caller)
+  BucketClient(BucketCatalog& catalog, RangeClient& ranges, std::string name, const Caller* caller,
+               uint64_t* generation = nullptr)
       : catalog_(&catalog),
         ranges_(&ranges),
         caller_(caller),
+        generation_(generation),
         name_(std::move(name)),
         bucket_(catalog.find_cached_bucket(name_)) {}
 
@@ -30,6 +32,7 @@ class BucketClient {
  private:
   template <typename Response, typename Request>
   Task<Result<Response>> send_to_bucket(std::string_view object_key, Request& request, bool is_read);
+  Task<Result<void>> send_call(const pb::Bucket& bucket, RangeCall call);
   bool depends_on_predecessors(const pb::Bucket& bucket, const WriteRequest& request) const;
   // Compares a first append with the deleted trips of the bucket's predecessors too.
   Task<Result<void>> send_guarded_write(const pb::Bucket& bucket, WriteRequest& request, WriteResponse& response);
@@ -37,6 +40,7 @@ class BucketClient {
   BucketCatalog* catalog_;
   RangeClient* ranges_;
   const Caller* caller_;
+  uint64_t* generation_;
   std::string name_;
   BucketCatalog::BucketPointer bucket_;
   bool is_bound_ = false;

@@ -36,6 +36,7 @@ Result<void> make_change_result(const Result<void>& completion) {
 }  // namespace
 
 Task<Result<void>> BucketManager::create_bucket(std::string name, pb::BucketSettings settings, const Caller* caller) {
+  co_await wait_for_close(caller);
   const auto check_caller = [&] { return incarnation_.check_caller(caller); };
   while (true) {
     const Result<BucketCatalog::BucketPointer> existing = co_await catalog_.load_bucket(name);
@@ -64,6 +65,7 @@ Task<Result<BucketCatalog::BucketPointer>> BucketManager::get_bucket(std::string
 
 Task<Result<void>> BucketManager::update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify,
                                                 const Caller* caller) {
+  co_await wait_for_close(caller);
   const auto check_caller = [&] { return incarnation_.check_caller(caller); };
   ZS_CO_ASSIGN(const auto current, co_await catalog_.load_bucket(name, /*is_hint=*/true));
   pb::BucketSettings settings = current->settings();
@@ -87,6 +89,7 @@ Task<Result<void>> BucketManager::update_bucket(std::string name, std::function<
 }
 
 Task<Result<void>> BucketManager::delete_bucket(std::string name, const Caller* caller) {
+  co_await wait_for_close(caller);
   const auto check_caller = [&] { return incarnation_.check_caller(caller); };
   const TimePoint deadline = environment_.runtime.get_time() + kRequestHoldTimeout;
   while (environment_.runtime.get_time() < deadline) {

@@ -49,7 +49,8 @@ uint32_t get_confirmed_unix_time_s(const Runtime& runtime) {
 Task<Result<WriteResponse>> GatewayService::write_object(const ObjectName& name, WriteRequest& write,
                                                          BodySource& body) {
   write.received_s = get_confirmed_unix_time_s(reads_.runtime);
-  return ObjectWriter(reads_, make_client(name.bucket, name.caller), name.key, write, body).write_object();
+  return ObjectWriter(reads_, make_client(name.bucket, name.caller, name.generation), name.key, write, body)
+      .write_object();
 }
 
 Task<Result<pb::ObjectInfo>> GatewayService::head_object(ObjectName name) {
@@ -64,7 +65,8 @@ Task<Result<std::unique_ptr<ObjectReader>>> GatewayService::open_object(ObjectNa
   read.set_start_offset(range.start_offset);
   read.set_end_offset(range.end_offset);
   read.set_suffix_length(range.suffix_length);
-  return ChunkReader::open_object(reads_, make_client(std::move(name.bucket)), std::move(name.key), std::move(read));
+  return ChunkReader::open_object(reads_, make_client(std::move(name.bucket), /*caller=*/nullptr, name.generation),
+                                  std::move(name.key), std::move(read));
 }
 
 Task<Result<std::vector<uint64_t>>> GatewayService::list_object_parts(ObjectName name, uint64_t version) {
@@ -185,7 +187,7 @@ std::optional<std::string> GatewayService::get_unready_reason() const {
 
 Task<Result<pb::RangeResponse>> GatewayService::send_request(ObjectName name, pb::RangeRequest request) {
   if (!request.has_read()) request.set_received_s(get_confirmed_unix_time_s(reads_.runtime));
-  BucketClient client = make_client(std::move(name.bucket), name.caller);
+  BucketClient client = make_client(std::move(name.bucket), name.caller, name.generation);
   co_return co_await client.send_request(name.key, request);
 }
 

@@ -60,8 +60,8 @@ class GatewayService final : public ObjectService {
   ClusterVersion get_cluster_version() const override { return view_.get_cluster_version(); }
 
  private:
-  BucketClient make_client(std::string bucket, const Caller* caller = nullptr) {
-    return {catalog_, ranges_, std::move(bucket), caller};
+  BucketClient make_client(std::string bucket, const Caller* caller = nullptr, uint64_t* generation = nullptr) {
+    return {catalog_, ranges_, std::move(bucket), caller, generation};
   }
   Task<Result<pb::RangeResponse>> send_request(ObjectName name, pb::RangeRequest request);
   Task<Result<void>> send_mutation(ObjectName name, pb::RangeRequest request);

@@ -53,6 +53,8 @@ struct ObjectName {
   std::string bucket;
   std::string key;                 // Not empty.
   const Caller* caller = nullptr;  // Who names the object. It outlives the call. Without it, a mutation is not fenced.
+  // If not null, it receives the key's generation from each answer of the owner. It also outlives an ObjectReader.
+  uint64_t* generation = nullptr;
 
   bool operator==(const ObjectName& other) const { return bucket == other.bucket && key == other.key; }
 };

@@ -28,7 +28,7 @@ Task<Result<WriteResponse>> ObjectWriter::write_object(this ObjectWriter self) {
   Result<WriteResponse> response;
   TaskScope refresh_scope;
   if (self.body_.get_size() > kMaxUnadmittedBodySize) response = co_await self.start_large_body(refresh_scope);
-  const auto can_continue = [&] { return response && !response->is_possible_retry && !response->is_possible_replay; };
+  const auto can_continue = [&] { return response && !response->is_possible_retry; };
   const auto store_value = [&](auto result, auto& destination) {
     if (result) {
       destination = *std::move(result);
@@ -130,13 +130,8 @@ Task<Result<WriteResponse>> ObjectWriter::send_piece(WriteRequest& request) {
 }
 
 Task<Result<WriteResponse>> ObjectWriter::resolve_outcome(Result<WriteResponse> response) {
-  if (response && !response->is_possible_replay && !write_.continues_body())
-    response = co_await resolve_possible_retry(*response);
-  if (response && response->is_possible_replay) {
-    co_await services_.runtime.sleep_for(kReplayRefusalDelay);
-    response = make_error(ErrorCode::kObjectChanged,
-                          "the request may be a delayed append to a deleted or replaced object; sign it again");
-  } else if (response && write_.continues_body()) {
+  if (response && !write_.continues_body()) response = co_await resolve_possible_retry(*response);
+  if (response && write_.continues_body()) {
     // The staged bytes are no longer available for comparison. The client's retry gets the definite answer.
     response =
         make_error(ErrorCode::kObjectChanged, "another append committed while the request body was being received");
@@ -223,7 +218,6 @@ Task<Result<WriteResponse>> ObjectWriter::close_object(WriteResponse retry) {
   conditions.add_if_match(format_etag(object));
   request.conditions = conditions.SerializeAsString();
   const Result<WriteResponse> response = co_await client_.send_request(key_, request);
-  if (response && response->is_possible_replay) co_return response;
   if (response ? response->is_possible_retry || response->object.version != object.version
                : has_error(response, ErrorCode::kPreconditionFailed) || has_error(response, ErrorCode::kNoSuchKey)) {
     co_return make_error(ErrorCode::kObjectChanged, "the object changed while the request body was being compared");

@@ -30,7 +30,8 @@ class RangeClient {
         host_id_(std::move(host_id)) {}
 
   // Follows the range to a new owner. A mutation is sent again only if it provably did not execute.
-  // Errors: kFenced (see Incarnation), kOverloaded (it queued too long for a working owner), and those of the request.
+  // Errors: kFenced (see Incarnation and late_request_rule.h), kOverloaded (it queued too long for a working owner),
+  // and those of the request.
   Task<Result<void>> send_call(RangeCall call, const Caller* caller);
   Task<Result<pb::RangeResponse>> send_request(const pb::RangeRequest& request);
   // Waits for a turn among the writes to the owner of `key`, unless that owner is failing. Errors: kOverloaded.
@@ -76,7 +77,7 @@ class RangeClient {
   // Errors: kOverloaded, only if `may_refuse`; kUnavailable if the key's owner changes or `deadline` passes.
   Task<Result<void>> wait_for_credit(Attempt& attempt, TimePoint deadline, absl::FunctionRef<bool()> may_refuse);
   Result<void> stamp_request(Attempt& attempt, const RangeCall& call);
-  void forward_call(const Attempt& attempt, const RangeCall& call, RpcCall& rpc) const;
+  void forward_call(const Attempt& attempt, const RangeCall& call, bool has_origin, RpcCall& rpc) const;
   // Returns whether the reply may still come.
   bool report_late_reply(Attempt& attempt);
   void record_reply(Attempt& attempt, const RangeCall& call, const Reply& reply);

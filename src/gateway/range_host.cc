@@ -17,8 +17,8 @@ Task<Result<void>> wait_until_recovered(std::shared_ptr<Range> range) {
   co_return {};
 }
 
-Result<RangeCall> decode_verified_call(RpcMessage message, ReceivedRequest& received) {
-  ZS_ASSIGN(const RangeCall call, received.decode_call(std::move(message)));
+Result<RangeCall> decode_verified_call(RpcMessage message, bool has_origin, ReceivedRequest& received) {
+  ZS_ASSIGN(const RangeCall call, received.decode_call(std::move(message), has_origin));
   if (call.write != nullptr) ZS_TRY(verify_chunk_checksums(*call.write));
   return call;
 }
@@ -37,10 +37,13 @@ RangeHost::RangeHost(SegmentServices& segments, Coordinator& coordinator, Member
 }
 
 void RangeHost::register_handlers(RpcDispatcher& dispatcher) {
-  dispatcher.register_handler(kExecuteRequest,
-                              [this](EncodedHeader header, BufferChain payload, RpcResponder responder) {
-                                receive_request({std::move(header.bytes), std::move(payload)}, std::move(responder));
-                              });
+  for (const bool has_origin : {false, true}) {
+    dispatcher.register_handler(has_origin ? kExecuteRequestWithOrigin : kExecuteRequest,
+                                [this, has_origin](EncodedHeader header, BufferChain payload, RpcResponder responder) {
+                                  receive_request({std::move(header.bytes), std::move(payload)}, has_origin,
+                                                  std::move(responder));
+                                });
+  }
   dispatcher.register_handler(kOpenRange, [this](pb::OpenRangeRequest request) -> Task<Result<pb::OpenRangeResponse>> {
     ZS_CO_TRY(open_range(request));
     co_return {};
@@ -64,10 +67,11 @@ void RangeHost::register_handlers(RpcDispatcher& dispatcher) {
                               });
 }
 
-void RangeHost::receive_request(RpcMessage message, RpcResponder responder) {
+void RangeHost::receive_request(RpcMessage message, bool has_origin, RpcResponder responder) {
   auto request = std::make_unique<ForwardedRequest>(*this, std::move(responder));
+  request->has_origin = has_origin;
   ReceivedRequest& received = request->received;
-  Result<RangeCall> call = decode_verified_call(std::move(message), received);
+  Result<RangeCall> call = decode_verified_call(std::move(message), has_origin, received);
   if (!call) {
     request->responder.send_reply(std::unexpected(std::move(call).error()));
     return;
@@ -81,12 +85,13 @@ void RangeHost::receive_request(RpcMessage message, RpcResponder responder) {
 void RangeHost::ForwardedRequest::send_reply() {
   const std::unique_ptr<ForwardedRequest> owned(this);
   ZS_CHECK(hosted.has_value());
-  Result<ResponseStamp> stamp = host.finish_request(*hosted);
-  if (stamp) {
-    responder.send_reply(RpcMessage{encode_forwarded_response(*stamp, hosted->operation.get_call()), {}});
-  } else {
-    responder.send_reply(std::unexpected(std::move(stamp).error()));
+  const RangeCall& call = hosted->operation.get_call();
+  if (Result<void>& status = hosted->operation.get_status();
+      !has_origin && has_error(status, ErrorCode::kPossiblyLate)) {
+    status = {};  // Without an origin, only an append is refused.
+    *call.write_response = {.is_possible_replay = true};
   }
+  responder.send_reply(encode_forwarded_response(host.finish_request(*hosted), call, has_origin));
 }
 
 void RangeHost::start_request(HostedRequest& request) {

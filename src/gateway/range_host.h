@@ -60,11 +60,12 @@ class RangeHost {
 
     RangeHost& host;
     RpcResponder responder;
+    bool has_origin = false;
     ReceivedRequest received;
     std::optional<HostedRequest> hosted;
   };
 
-  void receive_request(RpcMessage message, RpcResponder responder);
+  void receive_request(RpcMessage message, bool has_origin, RpcResponder responder);
   Task<> start_after_recovery(HostedRequest& request);
   Result<void> open_range(const pb::OpenRangeRequest& request);
   Task<> run_range(std::list<HostedRange>::iterator hosted);

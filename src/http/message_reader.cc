@@ -83,7 +83,6 @@ Result<Buffer> MessageReader::take_through(std::string_view delimiter, size_t ma
 void MessageReader::start_body(HttpMessageType type, const HttpHead& head) {
   stall_time_ = {};
   step_framing_bytes_ = 0;
-  if (type == HttpMessageType::kRequest) request_head_time_ = loop_.get_time();
   state_ = State::kComplete;
   if (type == HttpMessageType::kResponse && !can_have_body(head.status)) return;
   if (head.is_chunked) {
@@ -132,9 +131,6 @@ Task<Result<BufferChain>> MessageReader::wait_for_body() {
     if (body_status_) body_status_ = decode_input(body);
   }
   ZS_CO_TRY(body_status_);
-  // The client may have timed out while the body waited in buffers. Its close is then queued behind the last byte.
-  const Duration request_age = request_head_time_ ? loop_.get_time() - *request_head_time_ : Duration();
-  if (is_body_complete() && request_age >= kMinHarmfulDelay) co_await loop_.sleep_for(kCloseArrivalTimeout);
   co_return body;
 }
 

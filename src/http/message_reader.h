@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "http/head_parser.h"
@@ -8,11 +7,6 @@
 #include "runtime/stream.h"
 
 namespace zonestore {
-
-// A client may time out and continue elsewhere while its request is delayed for this long.
-inline constexpr Duration kMinHarmfulDelay = 500ms;
-// The close of a client that has timed out follows its delayed request by up to one round trip.
-inline constexpr Duration kCloseArrivalTimeout = 300ms;
 
 // Reads the HTTP messages of one connection. Between messages it holds only the bytes of pipelined ones.
 class MessageReader {
@@ -75,7 +69,6 @@ class MessageReader {
   bool is_read_unfinished_ = false;  // Stays set if the caller cancels a read, as it does to evict a slow sender.
   Duration stall_time_{};
   size_t progress_bytes_ = 0;
-  std::optional<TimePoint> request_head_time_;  // Absent for a response.
 };
 
 }  // namespace zonestore

@@ -159,6 +159,12 @@ class HttpServerImpl final : public HttpServer {
       connection.is_idle = true;
       connection.idle_start_time = context_.loop.get_time();
       if (context_.is_draining) co_return;
+      if (connection.info.id == 0 || reader.has_input()) {
+        connection.info = {.id = context_.loop.generate_random() | 1};
+      } else {
+        ++connection.info.request_number;
+        connection.info.previous_response_time = connection.idle_start_time;
+      }
       if (!reader.has_input() && !reader.add_input(co_await stream->read_some(get_deadline(idle_timeout)))) co_return;
       connection.is_idle = false;
       connection.request_arrival_time = stream->get_arrival_time();

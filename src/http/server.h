@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "http/backlog_probe.h"
@@ -10,6 +11,14 @@
 #include "runtime/tls.h"
 
 namespace zonestore {
+
+// The position of a request on its connection.
+struct HttpConnectionInfo {
+  // Random. A request that did not wait for the previous response counts as the first of a new connection.
+  uint64_t id = 0;
+  uint32_t request_number = 0;
+  std::optional<TimePoint> previous_response_time;
+};
 
 // One request and its response. The first read_body() sends "100 Continue" if the client expects it. A handler may
 // respond without reading the body: the server discards the rest, or closes once the client has seen the response.
@@ -30,11 +39,7 @@ class HttpExchange : public HttpBodyReader {
   // of the body, so that read_body() reports a truncation: a handler that reads a body must finish it before it
   // commits.
   virtual bool is_abandoned() const = 0;
-  // Returns whether the request may have spent so long in the network that its client has timed out. `apparent_age` is
-  // the time since the request's own timestamp, which is in whole seconds on the client's clock.
-  virtual bool detect_transit_delay(Duration apparent_age) = 0;
-  // After detect_transit_delay() has returned false: whether a client's clock that is ahead may hide such a delay.
-  virtual bool may_hide_transit_delay() const { return false; }
+  virtual HttpConnectionInfo get_connection() const { return {}; }
   // Exempts the connection from `evicts_unauthenticated_connections`.
   virtual void mark_authenticated() {}
   // Closes the connection when the handler returns, without sending or completing a response.

@@ -27,8 +27,7 @@ struct HttpConnectionState {
   std::string peer_address;
   TimePoint idle_start_time;
   TimePoint request_arrival_time;
-  Duration min_apparent_age{};  // Negative if the client's clock is ahead.
-  bool has_previous_request = false;
+  HttpConnectionInfo info;
   // Linked while the server may close the connection for a newer one.
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> eviction_hook;
 };
@@ -43,8 +42,7 @@ class ServerExchange final : public HttpExchange {
   bool is_backlogged() const override { return is_backlogged_; }
   TimePoint get_arrival_time() const override { return connection_.request_arrival_time; }
   bool is_abandoned() const override;
-  bool detect_transit_delay(Duration apparent_age) override;
-  bool may_hide_transit_delay() const override { return may_hide_transit_delay_; }
+  HttpConnectionInfo get_connection() const override { return connection_.info; }
   void mark_authenticated() override { connection_.eviction_hook.unlink(); }
   void abort_exchange() override { is_aborted_ = true; }
   ReadyOrTask<Result<BufferChain>> read_body() override;
@@ -77,7 +75,6 @@ class ServerExchange final : public HttpExchange {
   MessageReader& reader_;
   const HttpHead request_;
   const bool is_backlogged_ = context_.backlog_probe.observe_request();
-  bool may_hide_transit_delay_ = false;
   bool has_started_reading_ = false;
   bool is_continue_expected_ = false;
   bool keep_alive_ = false;

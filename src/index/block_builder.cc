@@ -100,16 +100,21 @@ bool BlockBuilder::intern_symbols(std::string_view suffix) {
 }
 
 void BlockBuilder::encode_entry(const Entry& entry, bool has_new_name) {
+  if (entry.has_mark()) {
+    entries_.push_back(kMarkPrefixHeader);
+    append_string(entries_, entry.value.mark);
+  }
   const size_t header_offset = entries_.size();
   entries_.push_back(0);
-  auto header = static_cast<uint8_t>(entry.value.type);
+  const bool is_mark = entry.value.type == ValueType::kMark;
+  uint8_t header = is_mark ? kMarkEntryHeader : static_cast<uint8_t>(entry.value.type);
   if (has_new_name) header |= encode_name(entry.key.name);
   if (entry.value.type == ValueType::kDeletion) {
     append_varint(entries_, entry.value.flags);
     if (entry.value.flags != 0) encode_times(entry.value);
   } else if (entry.key.position.kind == EntryKind::kObject) {
     header |= encode_object(entry.value);
-  } else {
+  } else if (!is_mark) {
     encode_stream_entry(entry);
   }
   entries_[header_offset] = static_cast<char>(header);

@@ -14,6 +14,9 @@ inline constexpr uint8_t kNewNameFlag = 0x08;
 inline constexpr uint8_t kNewLayoutFlag = 0x10;
 inline constexpr uint8_t kNewAttributesFlag = 0x20;
 inline constexpr uint8_t kNarrowSymbolsFlag = 0x40;
+// A deletion has neither a layout nor attributes, so its type with one of those flags has another meaning.
+inline constexpr uint8_t kMarkPrefixHeader = 0x03 | kNewAttributesFlag;  // The next entry's mark follows.
+inline constexpr uint8_t kMarkEntryHeader = 0x03 | kNewLayoutFlag;       // An entry of the mark section.
 
 // The header byte of a location. On its own, a location is the chunk that follows the previous entry.
 inline constexpr uint8_t kLocationFlag = 0x80;

@@ -101,7 +101,12 @@ bool BlockReader::seek_restart_point(size_t index) {
 }
 
 bool BlockReader::decode_entry() {
-  const uint8_t header = input_.read_byte();
+  uint8_t header = input_.read_byte();
+  entry_.value.mark = {};
+  if (header == kMarkPrefixHeader) {
+    entry_.value.mark = input_.read_string();
+    header = input_.read_byte();
+  }
   if ((header & kLocationFlag) != 0) {
     decode_location(header);
     return !has_failed();
@@ -109,7 +114,10 @@ bool BlockReader::decode_entry() {
   if ((header & kNewNameFlag) != 0) decode_name(header);
   entry_.key.position = {};
   entry_.value.type = static_cast<ValueType>(header & kValueTypeMask);
-  if (entry_.value.type == ValueType::kDeletion) {
+  if ((header & (kValueTypeMask | kNewLayoutFlag)) == kMarkEntryHeader) {
+    entry_.key.position.kind = EntryKind::kMark;
+    entry_.value.type = ValueType::kMark;
+  } else if (entry_.value.type == ValueType::kDeletion) {
     entry_.value.flags = input_.read_varint();
     if (entry_.value.flags != 0) decode_times();
   } else if (entry_.value.type < ValueType::kDeletion) {

@@ -1,5 +1,7 @@
 #include "index/entry.h"
 
+#include "protocol/key_mark.h"
+
 namespace zonestore::lsm {
 namespace {
 
@@ -27,6 +29,9 @@ void EntrySummary::add_entry(const Entry& entry) {
   } else if (entry.value.type == ValueType::kDeletion) {
     ++timed_deletion_count;
     latest_deletion_ms = std::max(latest_deletion_ms, entry.value.time_ms);
+  } else if (entry.value.type == ValueType::kMark) {
+    ++mark_count;
+    latest_mark_ms = std::max(latest_mark_ms, decode_mark_time_ms(entry.value.mark));
   }
 }
 
@@ -37,6 +42,8 @@ void EntrySummary::add_summary(const EntrySummary& other) {
   tombstone_count += other.tombstone_count;
   timed_deletion_count += other.timed_deletion_count;
   latest_deletion_ms = std::max(latest_deletion_ms, other.latest_deletion_ms);
+  mark_count += other.mark_count;
+  latest_mark_ms = std::max(latest_mark_ms, other.latest_mark_ms);
   max_version = std::max(max_version, other.max_version);
 }
 
@@ -52,7 +59,9 @@ void fold_object_values(EntryValue& newer, const EntryValue& older) {
     return;
   }
   const std::string_view attributes = newer.type == ValueType::kObjectAttributes ? newer.data : older.data;
+  const std::string_view mark = newer.mark;
   if (newer.type == ValueType::kObjectAttributes) newer = older;
+  newer.mark = mark;
   newer.data = attributes;
   newer.type = ValueType::kObject;
 }

@@ -9,12 +9,16 @@
 
 namespace zonestore::lsm {
 
-enum class EntryKind : uint8_t { kObject, kStreamTombstone, kLink, kChunk, kUpload };
+enum class EntryKind : uint8_t { kObject, kStreamTombstone, kLink, kChunk, kUpload, kMark };
 
-// Uploads are sorted and stored apart from all other entries, so that listing them reads no object.
-enum Section : uint8_t { kContentSection, kUploadSection, kSectionCount };
+// Each section is sorted and stored apart, so that a listing of uploads reads no object, and a listing of objects
+// reads no mark of a missing key.
+enum Section : uint8_t { kContentSection, kUploadSection, kMarkSection, kSectionCount };
 
-inline Section get_section(EntryKind kind) { return kind == EntryKind::kUpload ? kUploadSection : kContentSection; }
+inline Section get_section(EntryKind kind) {
+  if (kind == EntryKind::kMark) return kMarkSection;
+  return kind == EntryKind::kUpload ? kUploadSection : kContentSection;
+}
 
 // Orders the entries of one index key. The default value is the lowest, and is that of the object entry.
 struct Position {
@@ -37,7 +41,7 @@ inline bool is_same_sequence(const EntryKey& left, const EntryKey& right) {
   return left.position.id == right.position.id && left.position.kind == right.position.kind && left.name == right.name;
 }
 
-// The numeric values are stored. The first four belong to EntryKind::kObject.
+// The numeric values are stored, except kMark. The first four belong to EntryKind::kObject.
 enum class ValueType : uint8_t {
   kObject,
   kObjectFields,      // Partial: everything but the attributes.
@@ -47,6 +51,7 @@ enum class ValueType : uint8_t {
   kLink,
   kChunk,
   kUpload,
+  kMark,
 };
 
 // In the stored flags of an object or a deletion.
@@ -70,6 +75,7 @@ struct EntryValue {
   std::string_view md5;
   std::string_view checksum;
   std::string_view data;  // Object: the attributes. Upload: a serialized pb::UploadInfo.
+  std::string_view mark;  // Object, deletion, mark: an EncodedMark, or empty.
 
   bool is_partial() const { return type == ValueType::kObjectFields || type == ValueType::kObjectAttributes; }
 };
@@ -77,6 +83,10 @@ struct EntryValue {
 struct Entry {
   EntryKey key;
   EntryValue value;
+
+  bool has_mark() const {
+    return (key.position.kind == EntryKind::kObject || key.position.kind == EntryKind::kMark) && !value.mark.empty();
+  }
 
   // Returns the entry's position, with the offset of the last byte for a chunk or a link.
   Position get_last_position() const {
@@ -101,6 +111,8 @@ struct EntrySummary {
   uint64_t tombstone_count = 0;  // See is_tombstone().
   uint64_t timed_deletion_count = 0;
   int64_t latest_deletion_ms = 0;
+  uint64_t mark_count = 0;  // In the mark section.
+  int64_t latest_mark_ms = 0;
   uint64_t max_version = 0;  // Of the entries' positions.
 
   void add_entry(const Entry& entry);
@@ -110,7 +122,7 @@ struct EntrySummary {
 // True if the value only hides or amends older entries, and so has no effect in the oldest run.
 bool is_tombstone(const EntryValue& value);
 
-// Completes the partial value `newer` from the next older value of the same object.
+// Completes the partial value `newer` from the next older value of the same object. It keeps its own mark.
 void fold_object_values(EntryValue& newer, const EntryValue& older);
 
 // The result refers to `object` and `attributes`.

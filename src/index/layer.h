@@ -51,6 +51,8 @@ class Layer {
   virtual std::unique_ptr<Cursor> create_cursor(Section section, MissingBlocks& missing) const = 0;
   // False only if no content entry of `name` has a position with `min_version` or higher. Cheaper than a seek.
   virtual bool may_contain(std::string_view name, uint64_t min_version) const = 0;
+  // Whether the mark section has an entry.
+  virtual bool has_marks() const = 0;
   // Appends roughly `sample_count` evenly spaced keys.
   virtual void sample_keys(size_t sample_count, std::vector<KeySample>& samples) const = 0;
 };

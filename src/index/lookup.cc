@@ -27,6 +27,7 @@ std::optional<EntryValue> Lookup::find_value(const EntryKey& key) {
   std::optional<EntryValue> value;
   for (const auto& layer : layers_) {
     if (key.position.kind == EntryKind::kObject && !layer->may_contain(key.name, 0)) continue;
+    if (key.position.kind == EntryKind::kMark && !layer->has_marks()) continue;
     const auto cursor = layer->create_cursor(get_section(key.position.kind), missing_);
     cursor->seek_within_name(key);
     const Entry* entry = cursor->get_entry();

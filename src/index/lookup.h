@@ -22,7 +22,7 @@ class Lookup {
  public:
   Lookup(const LayerList& layers, MissingBlocks& missing) : layers_(layers), missing_(missing) {}
 
-  // Returns the newest value of an object or upload entry, folded.
+  // Returns the newest value of an object, upload or mark entry, folded.
   std::optional<EntryValue> find_value(const EntryKey& key);
   ChunkSearchResult find_chunk(const EntryKey& key);
   bool is_stream_dropped(std::string_view name, StreamId id);

@@ -95,7 +95,26 @@ void Memtable::put_value(const EntryKey& key, EntryValue value) {
   copy_string(value.md5, owned.md5);
   copy_string(value.checksum, owned.checksum);
   copy_string(value.data, owned.data);
+  copy_string(value.mark, owned.mark);
   owned.value = value;
+}
+
+void Memtable::set_object_mark(std::string_view name, std::string_view mark) {
+  OwnedValue& owned = *find_content_entries(name)->object;
+  copy_string(mark, owned.mark);
+  owned.value.mark = mark;
+}
+
+void Memtable::put_mark(std::string_view name, std::string_view mark) {
+  const Entry entry{.key = {.name = name, .position = {.kind = EntryKind::kMark}},
+                    .value = {.type = ValueType::kMark, .mark = mark}};
+  put_value(entry.key, entry.value);
+  mark_summary_.add_entry(entry);
+  if (sections_[kMarkSection].size() < mark_summary_.mark_count) {
+    --mark_summary_.mark_count;  // It has replaced an earlier one.
+  } else {
+    mark_summary_.byte_count += name.size() + mark.size() + kEncodedEntryBytes;
+  }
 }
 
 // A new value has `type`, so folding it changes nothing.

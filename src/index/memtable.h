@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
@@ -24,7 +25,13 @@ class Memtable final : public Layer {
   bool is_after_last_chunk(const EntryKey& key);
   const EntryValue* find_object_value(std::string_view name);
 
-  bool empty() const { return sections_[kContentSection].empty() && sections_[kUploadSection].empty(); }
+  // Requires: this memtable has the object entry of `name`.
+  void set_object_mark(std::string_view name, std::string_view mark);
+  void put_mark(std::string_view name, std::string_view mark);
+
+  bool empty() const { return std::ranges::all_of(sections_, &KeyMap::empty); }
+  // `byte_count` is an upper bound of the section's encoded size.
+  const EntrySummary& get_mark_summary() const { return mark_summary_; }
   uint64_t get_key_count() const { return sections_[kContentSection].size(); }
   uint64_t get_memory_bytes() const { return memory_bytes_; }
   // Frees about `entry_count` entries, so that a large memtable can be destroyed in short steps.
@@ -32,6 +39,7 @@ class Memtable final : public Layer {
 
   std::unique_ptr<Cursor> create_cursor(Section section, MissingBlocks& missing) const override;
   bool may_contain(std::string_view name, uint64_t min_version) const override;
+  bool has_marks() const override { return !sections_[kMarkSection].empty(); }
   void sample_keys(size_t sample_count, std::vector<KeySample>& samples) const override;
 
  private:
@@ -42,6 +50,7 @@ class Memtable final : public Layer {
     std::string md5;
     std::string checksum;
     std::string data;
+    std::string mark;
   };
 
   struct Slot {
@@ -70,6 +79,7 @@ class Memtable final : public Layer {
   boost::unordered_flat_map<std::string_view, KeyEntries*, KeyHash> content_by_name_;
   mutable KeyEntries* recent_entries_ = nullptr;  // In the content section. Consecutive calls usually name one key.
   uint64_t memory_bytes_ = 0;
+  EntrySummary mark_summary_;
 };
 
 }  // namespace zonestore::lsm

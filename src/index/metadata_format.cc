@@ -54,6 +54,8 @@ void encode_descriptor(const Block& block, pb::IndexBlockDescriptor& descriptor)
   descriptor.set_tombstone_count(summary.tombstone_count);
   descriptor.set_timed_deletion_count(summary.timed_deletion_count);
   descriptor.set_latest_deletion_ms(summary.latest_deletion_ms);
+  descriptor.set_mark_count(summary.mark_count);
+  descriptor.set_latest_mark_ms(summary.latest_mark_ms);
   descriptor.set_max_version(summary.max_version);
 }
 
@@ -69,6 +71,8 @@ BlockMetadata decode_descriptor(const pb::IndexBlockDescriptor& descriptor, uint
                       .tombstone_count = descriptor.tombstone_count(),
                       .timed_deletion_count = descriptor.timed_deletion_count(),
                       .latest_deletion_ms = descriptor.latest_deletion_ms(),
+                      .mark_count = descriptor.mark_count(),
+                      .latest_mark_ms = descriptor.latest_mark_ms(),
                       .max_version = descriptor.max_version()}};
 }
 
@@ -111,8 +115,9 @@ Result<void> decode_directory(std::string_view bytes, const std::shared_ptr<Bloc
   return {};
 }
 
-std::string encode_state(const RunList& runs) {
+std::string encode_state(const RunList& runs, int64_t range_mark_ms) {
   pb::IndexState state;
+  state.set_range_mark_ms(range_mark_ms);
   for (const auto& run : runs) {
     if (run->get_tables().empty()) continue;
     pb::IndexState::Run& stored_run = *state.add_runs();
@@ -123,6 +128,12 @@ std::string encode_state(const RunList& runs) {
     }
   }
   return encode_message(state);
+}
+
+Result<int64_t> decode_range_mark_ms(std::string_view state) {
+  pb::IndexState message;
+  ZS_TRY(decode_message(state, message));
+  return message.range_mark_ms();
 }
 
 Result<void> decode_state(std::string_view state, const pb::KeyInterval& interval,

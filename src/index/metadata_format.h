@@ -19,7 +19,8 @@ struct TableReference {
   Table table;
 };
 
-std::string encode_state(const RunList& runs);
+std::string encode_state(const RunList& runs, int64_t range_mark_ms);
+Result<int64_t> decode_range_mark_ms(std::string_view state);
 // Appends the tables of `state` that overlap `interval`, narrowed to it.
 Result<void> decode_state(std::string_view state, const pb::KeyInterval& interval,
                           const std::shared_ptr<BlockUsage>& usage, std::vector<TableReference>& references);

@@ -57,6 +57,13 @@ struct ObjectIndex::Implementation {
     return value;
   }
 
+  // Continues the lookup of find_object_value(). The result does not depend on when a merge discards a mark.
+  std::string_view find_missing_key_mark(std::string_view key) {
+    const std::optional<EntryValue> value =
+        lsm::Lookup(layers, missing).find_value(make_entry_key(key, {}, EntryKind::kMark));
+    return value && decode_mark_time_ms(value->mark) > runs.get_mark_cutoff_ms() ? value->mark : "";
+  }
+
   // `value` is an object or a deletion.
   void replace_object(std::string_view key, const EntryValue& value) {
     if (live.is_counted({.name = key})) {
@@ -138,6 +145,21 @@ void ObjectIndex::remove_recent_object(std::string_view key, int64_t modified_ms
                                         .flags = lsm::kHasModificationTime});
 }
 
+void ObjectIndex::set_entry_mark(std::string_view key, std::string_view mark) {
+  implementation_->memtable->set_object_mark(key, mark);
+}
+
+void ObjectIndex::put_missing_key_mark(std::string_view key, std::string_view mark) {
+  implementation_->memtable->put_mark(key, mark);
+}
+
+void ObjectIndex::limit_marks(uint64_t max_bytes) {
+  Implementation& state = *implementation_;
+  lsm::EntrySummary unstored = state.memtable->get_mark_summary();
+  for (const auto& memtable : state.frozen_memtables) unstored.add_summary(memtable->get_mark_summary());
+  state.runs.limit_marks(max_bytes, unstored);
+}
+
 void ObjectIndex::add_deleted_bucket(uint64_t bucket_id) { implementation_->runs.add_deleted_bucket(bucket_id); }
 
 bool ObjectIndex::is_bucket_deleted(uint64_t bucket_id) const {
@@ -201,11 +223,18 @@ Result<std::optional<pb::ObjectInfo>> ObjectIndex::find_object(std::string_view 
 
 Result<KeyState> ObjectIndex::find_key(std::string_view key) {
   const std::optional<EntryValue> value = implementation_->find_object_value(key);
-  auto state = implementation_->finish_lookup<KeyState>({});
-  if (value && value->type == ValueType::kObject) {
+  const bool has_object = value && value->type == ValueType::kObject;
+  const std::string_view later_mark = has_object ? "" : implementation_->find_missing_key_mark(key);
+  Result<KeyState> state = implementation_->finish_lookup<KeyState>({});
+  if (!state) return state;
+  if (value) state->mark = decode_mark(value->mark);
+  if (has_object) {
     state->object = lsm::get_object_fields(*value);
     state->attributes = value->data;
+    return state;
   }
+  state->range_mark_ms = implementation_->runs.get_range_mark_ms();
+  if (decode_mark_time_ms(later_mark) > state->mark.changed_ms) state->mark = decode_mark(later_mark);
   if (!value || value->type != ValueType::kDeletion) return state;
   if (value->flags == lsm::kHasModificationTime) {
     state->removed_modified_ms = value->time_ms + kRecentDeletionOffsetMs;
@@ -332,8 +361,8 @@ IndexStatistics ObjectIndex::get_statistics() const {
     statistics.object_count += memtable->get_key_count();
     statistics.memory_bytes += memtable->get_memory_bytes();
   }
-  const uint64_t entry_count =
-      summary.object_count + summary.chunk_count + summary.tombstone_count + summary.timed_deletion_count;
+  const uint64_t entry_count = summary.object_count + summary.chunk_count + summary.tombstone_count +
+                               summary.timed_deletion_count + summary.mark_count;
   statistics.deleted_trip_bytes =
       summary.byte_count / std::max<uint64_t>(entry_count, 1) * summary.timed_deletion_count;
   if (has_exact_usage()) statistics.object_count = state.live.get_object_count();

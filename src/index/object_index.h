@@ -11,6 +11,7 @@
 #include "base/buffer.h"
 #include "base/result.h"
 #include "format/record_limits.h"
+#include "protocol/key_mark.h"
 #include "protocol/object_fields.h"
 #include "protocol/segment.pb.h"
 #include "runtime/runtime.h"
@@ -50,6 +51,8 @@ struct KeyState {
   std::optional<int64_t> deleted_ms;
   uint64_t deleted_append_stamp = 0;
   std::optional<int64_t> removed_modified_ms;
+  KeyMark mark;               // It may have expired.
+  int64_t range_mark_ms = 0;  // Without an object: the key may have had a mark up to this time, which was discarded.
 };
 
 struct IndexCheckpoint {
@@ -112,6 +115,13 @@ class ObjectIndex {
   void remove_object(std::string_view key, std::optional<int64_t> deleted_ms, uint64_t append_stamp = 0);
   // find_key() reports `modified_ms` at least until its second has passed, or until the next put_object().
   void remove_recent_object(std::string_view key, int64_t modified_ms);
+  // Adds an EncodedMark to the entry that the previous call has written: an object, or a deletion with `deleted_ms`.
+  // The next change of that entry removes it, and so does a merge after kMarkLifetimeMs.
+  void set_entry_mark(std::string_view key, std::string_view mark);
+  // Stores the EncodedMark of a key that has no object, where no scan visits it.
+  void put_missing_key_mark(std::string_view key, std::string_view mark);
+  // If the marks of put_missing_key_mark() exceed `max_bytes`, replaces all of them by KeyState::range_mark_ms.
+  void limit_marks(uint64_t max_bytes);
   // Ends the retention of the bucket's deletion times. An IndexCheckpoint does not store that.
   void add_deleted_bucket(uint64_t bucket_id);
   bool is_bucket_deleted(uint64_t bucket_id) const;

@@ -17,6 +17,7 @@ class Run final : public Layer {
 
   std::unique_ptr<Cursor> create_cursor(Section section, MissingBlocks& missing) const override;
   bool may_contain(std::string_view name, uint64_t min_version) const override;
+  bool has_marks() const override { return summary_.mark_count > 0; }
   void sample_keys(size_t sample_count, std::vector<KeySample>& samples) const override;
 
  private:

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "index/metadata_format.h"
 #include "index/table_builder.h"
+#include "protocol/key_mark.h"
 #include "protocol/keys.h"
 #include "runtime/task_scope.h"
 
@@ -13,6 +14,9 @@ namespace {
 constexpr uint64_t kSizeRatio = 2;
 // All runs are merged when there is more than one dead entry for this many live entries.
 constexpr uint64_t kLiveEntriesPerDeadEntry = 4;
+// Such a merge rewrites the marks too, but a listing visits the dead entries until then. So marks postpone it less than
+// live entries do: 100,000 marks keep at most 6,250 dead entries.
+constexpr uint64_t kMarksPerLiveEntry = 4;
 constexpr size_t kBlocksPerRead = 16;
 constexpr size_t kConcurrentReads = 2;
 
@@ -63,10 +67,15 @@ IndexCheckpoint RunSet::create_checkpoint() const {
     for (const TablePointer& table : run->get_tables())
       segment_ids.insert(table->segment_ids.begin(), table->segment_ids.end());
   }
-  return {.state = encode_state(runs_), .segment_ids = {segment_ids.begin(), segment_ids.end()}};
+  return {.state = encode_state(runs_, range_mark_ms_), .segment_ids = {segment_ids.begin(), segment_ids.end()}};
 }
 
 Task<Result<void>> RunSet::open_runs(std::vector<IndexSource> sources) {
+  for (const IndexSource& source : sources) {
+    if (!has_overlap(source.interval, interval_)) continue;
+    ZS_CO_ASSIGN(const int64_t mark_ms, decode_range_mark_ms(source.state));
+    range_mark_ms_ = std::max(range_mark_ms_, mark_ms);
+  }
   ZS_CO_ASSIGN(runs_, co_await store_.open_runs(std::move(sources), interval_));
   notify_change();
   co_return {};
@@ -92,7 +101,8 @@ Task<Result<void>> RunSet::add_run(LayerList memtables) {
   MergeInput input{.layers = std::move(memtables),
                    .interval = interval_,
                    .includes_oldest_layer = runs_.empty(),
-                   .deleted_bucket_ids = &deleted_bucket_ids_};
+                   .deleted_bucket_ids = &deleted_bucket_ids_,
+                   .mark_cutoff_ms = get_mark_cutoff_ms()};
   TableList tables;
   while (tables.empty() || tables.back()->interval.end() != interval_.end()) {
     ZS_CO_ASSIGN(TablePointer table, co_await store_.write_table(co_await build_table(runtime_, input, options_)));
@@ -115,8 +125,9 @@ Task<Result<bool>> RunSet::rewrite_next_table(std::optional<uint64_t> live_count
   }
   if (mode == MergeMode::kNone) co_return has_relocated;
   if (jobs_.empty() && live_count &&
-      (mode == MergeMode::kAllRuns ? runs_.size() > 1 || count_entries(*live_count).dead_count > 0
-                                   : has_excess_garbage(*live_count))) {
+      (mode == MergeMode::kAllRuns
+           ? runs_.size() > 1 || count_entries(*live_count).dead_count > 0 || count_marks().dead_bytes > 0
+           : has_excess_garbage(*live_count))) {
     jobs_.push_back({.end_index = runs_.size(), .next_name = interval_.start()});
   }
   if (jobs_.empty()) schedule_size_merge(0);
@@ -148,7 +159,8 @@ Task<Result<void>> RunSet::merge_next_table(size_t max_table_bytes) {
   const MergeJob job = jobs_.back();
   MergeInput input{.interval = make_interval(job.next_name, interval_.end()),
                    .includes_oldest_layer = job.first_index == 0,
-                   .deleted_bucket_ids = &deleted_bucket_ids_};
+                   .deleted_bucket_ids = &deleted_bucket_ids_,
+                   .mark_cutoff_ms = get_mark_cutoff_ms()};
   for (size_t index = job.end_index; index > job.first_index; --index) input.layers.push_back(runs_[index - 1]);
   ZS_CO_ASSIGN(const TablePointer table,
                co_await store_.write_table(co_await build_table(runtime_, std::move(input), options)));
@@ -186,6 +198,30 @@ void RunSet::add_deleted_bucket(uint64_t bucket_id) {
   obsolete_deletion_counts_.clear();
 }
 
+void RunSet::limit_marks(uint64_t max_bytes, EntrySummary unstored) {
+  if (count_marks().retained_bytes + unstored.byte_count <= max_bytes) return;
+  ZS_PROBE("index.range_mark_raised");
+  range_mark_ms_ = std::max({range_mark_ms_, get_summary().latest_mark_ms, unstored.latest_mark_ms});
+}
+
+int64_t RunSet::get_mark_cutoff_ms() const {
+  return std::max(range_mark_ms_, runtime_.get_min_unix_time_ms() - kMarkLifetimeMs);
+}
+
+RunSet::MarkCounts RunSet::count_marks() const {
+  const int64_t cutoff_ms = get_mark_cutoff_ms();
+  MarkCounts counts;
+  for (const auto& run : runs_) {
+    if (!run->has_marks()) continue;
+    for (const TablePointer& table : run->get_tables()) {
+      const bool is_dead = table->summary.latest_mark_ms <= cutoff_ms;
+      (is_dead ? counts.entries.dead_count : counts.entries.retained_count) += table->summary.mark_count;
+      (is_dead ? counts.dead_bytes : counts.retained_bytes) += table->section_byte_counts[kMarkSection];
+    }
+  }
+  return counts;
+}
+
 void RunSet::notify_change() {
   obsolete_deletion_counts_.clear();
   on_change_();
@@ -220,7 +256,9 @@ RunSet::EntryCounts RunSet::count_entries(uint64_t live_count) const {
 
 bool RunSet::has_excess_garbage(uint64_t live_count) const {
   const auto [retained_count, dead_count] = count_entries(live_count);
-  return dead_count * kLiveEntriesPerDeadEntry > retained_count;
+  const EntryCounts marks = count_marks().entries;
+  return (dead_count + marks.dead_count) * kLiveEntriesPerDeadEntry >
+         retained_count + (marks.retained_count / kMarksPerLiveEntry);
 }
 
 uint64_t RunSet::count_unmerged_bytes() const {
@@ -229,13 +267,14 @@ uint64_t RunSet::count_unmerged_bytes() const {
 
 uint64_t RunSet::estimate_garbage_bytes(uint64_t live_count) const {
   const auto [retained_count, dead_count] = count_entries(live_count);
-  if (dead_count == 0) return 0;
-  // The counts omit the uploads, so their bytes must not raise the mean size of an entry.
+  const uint64_t mark_bytes = count_marks().dead_bytes;
+  if (dead_count == 0) return mark_bytes;
+  // The counts omit the uploads and marks, so their bytes must not raise the mean size of an entry.
   uint64_t byte_count = 0;
   for (const auto& run : runs_) {
-    for (const TablePointer& table : run->get_tables()) byte_count += table->content_byte_count;
+    for (const TablePointer& table : run->get_tables()) byte_count += table->section_byte_counts[kContentSection];
   }
-  return byte_count / (retained_count + dead_count) * dead_count;
+  return mark_bytes + (byte_count / (retained_count + dead_count) * dead_count);
 }
 
 }  // namespace zonestore::lsm

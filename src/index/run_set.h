@@ -36,6 +36,11 @@ class RunSet {
   void request_relocation(SegmentId segment_id) { relocated_segments_.insert(segment_id); }
   void cancel_relocations() { relocated_segments_.clear(); }
   void add_deleted_bucket(uint64_t bucket_id);
+  // See ObjectIndex::limit_marks(). `unstored` describes the mark sections of the memtables.
+  void limit_marks(uint64_t max_bytes, EntrySummary unstored);
+  int64_t get_range_mark_ms() const { return range_mark_ms_; }
+  // The marks of missing keys up to this time have expired, or the range's mark has replaced them.
+  int64_t get_mark_cutoff_ms() const;
   bool is_bucket_deleted(uint64_t bucket_id) const { return deleted_bucket_ids_.contains(bucket_id); }
 
  private:
@@ -51,12 +56,20 @@ class RunSet {
     uint64_t dead_count = 0;
   };
 
+  // Of the mark sections. A table's marks are dead once all of them precede the cutoff.
+  struct MarkCounts {
+    EntryCounts entries;
+    uint64_t retained_bytes = 0;
+    uint64_t dead_bytes = 0;
+  };
+
   Task<Result<bool>> relocate_blocks(SegmentId segment_id);
   Task<Result<void>> merge_next_table(size_t max_table_bytes);
   void schedule_size_merge(size_t min_index);
   void notify_change();
   const std::vector<uint64_t>& get_obsolete_deletion_counts() const;
   EntryCounts count_entries(uint64_t live_count) const;
+  MarkCounts count_marks() const;
   bool has_excess_garbage(uint64_t live_count) const;
 
   Runtime& runtime_;
@@ -69,6 +82,7 @@ class RunSet {
   std::vector<MergeJob> jobs_;
   std::set<SegmentId> relocated_segments_;
   std::set<uint64_t> deleted_bucket_ids_;
+  int64_t range_mark_ms_ = 0;
   // For each table of each run, the timed deletions in blocks of a deleted bucket. Empty after a change.
   mutable std::vector<uint64_t> obsolete_deletion_counts_;
 };

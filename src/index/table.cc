@@ -20,8 +20,10 @@ void Table::trim_blocks() {
       add_segments(*block->records);
     }
   }
-  content_byte_count = 0;
-  for (const auto& block : sections[kContentSection]) content_byte_count += block->metadata.summary.byte_count;
+  section_byte_counts = {};
+  for (size_t section = 0; section < kSectionCount; ++section) {
+    for (const auto& block : sections[section]) section_byte_counts[section] += block->metadata.summary.byte_count;
+  }
 }
 
 void append_narrowed_tables(const TableList& tables, const pb::KeyInterval& interval, TableList& output) {

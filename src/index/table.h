@@ -19,7 +19,7 @@ struct Table {
   std::array<BlockList, kSectionCount> sections;
   StoredRecordsPointer directory;
   EntrySummary summary;
-  uint64_t content_byte_count = 0;  // Without the uploads.
+  std::array<uint64_t, kSectionCount> section_byte_counts{};
   std::set<SegmentId> segment_ids;  // Of the blocks and the directory.
 };
 

@@ -4,6 +4,7 @@
 #include "index/block_builder.h"
 #include "index/lookup.h"
 #include "index/merging_cursor.h"
+#include "protocol/key_mark.h"
 #include "protocol/keys.h"
 
 namespace zonestore::lsm {
@@ -15,6 +16,11 @@ size_t get_merge_cost(const Entry& entry) {
   return entry.value.type == ValueType::kChunk ? 1 : 2 + ((entry.key.name.size() + entry.value.data.size()) / 128);
 }
 
+MergingCursor& select_lower_name(MergingCursor& left, MergingCursor& right) {
+  if (right.get_entry() == nullptr) return left;
+  return left.get_entry() == nullptr || right.get_entry()->key.name < left.get_entry()->key.name ? right : left;
+}
+
 class TableBuilder {
  public:
   TableBuilder(Runtime& runtime, MergeInput input, IndexOptions options)
@@ -22,20 +28,17 @@ class TableBuilder {
         input_(std::move(input)),
         options_(options),
         table_{.interval = input_.interval},
-        block_builders_{BlockBuilder(options.block_bytes), BlockBuilder(options.block_bytes)} {}
+        block_builders_(kSectionCount, BlockBuilder(options.block_bytes)) {}
 
-  // The sections advance together, so that the size of both decides where the table ends.
+  // The sections advance together, so that the size of all decides where the table ends.
   Task<> merge_sections() {
     MergingCursor content(input_.layers, kContentSection, missing_);
     MergingCursor uploads(input_.layers, kUploadSection, missing_);
-    content.seek_entry({.name = input_.interval.start()});
-    uploads.seek_entry({.name = input_.interval.start()});
+    MergingCursor marks(input_.layers, kMarkSection, missing_);
+    for (MergingCursor* cursor : {&content, &uploads, &marks}) cursor->seek_entry({.name = input_.interval.start()});
     size_t step_cost = 0;
     while (true) {
-      const bool is_upload =
-          uploads.get_entry() != nullptr &&
-          (content.get_entry() == nullptr || uploads.get_entry()->key.name < content.get_entry()->key.name);
-      MergingCursor& cursor = is_upload ? uploads : content;
+      MergingCursor& cursor = select_lower_name(content, select_lower_name(uploads, marks));
       const Entry* entry = cursor.get_entry();
       if (entry == nullptr || !is_before_end(entry->key.name, table_.interval.end())) break;
       if (final_name_ && entry->key.name != *final_name_) {
@@ -44,14 +47,18 @@ class TableBuilder {
         table_.interval.set_end(std::string(name.begin(), std::ranges::mismatch(name, *final_name_).in1 + 1));
         break;
       }
-      if (!is_obsolete(*entry)) add_entry(is_upload ? kUploadSection : kContentSection, *entry);
+      if (entry->has_mark() && has_expired_mark(*entry)) {
+        add_without_mark(*entry);
+      } else if (!is_obsolete(*entry)) {
+        add_entry(*entry);
+      }
       step_cost += get_merge_cost(*entry);
       cursor.move_next();
       if (step_cost < options_.entries_per_step) continue;
       step_cost = 0;
       co_await runtime_.wait_for_step();
     }
-    for (const Section section : {kContentSection, kUploadSection}) {
+    for (const Section section : {kContentSection, kUploadSection, kMarkSection}) {
       if (!block_builders_[section].empty()) finish_block(section);
     }
   }
@@ -63,7 +70,7 @@ class TableBuilder {
 
  private:
   bool is_deletion_expired(const Entry& entry) const {
-    return entry.value.time_ms < expiry_cutoff_ms_ ||
+    return entry.value.time_ms < now_ms_ - kDeletionRetentionMs ||
            (input_.deleted_bucket_ids != nullptr && entry.key.name.size() >= kBucketIdSize &&
             input_.deleted_bucket_ids->contains(get_bucket_id(entry.key.name)));
   }
@@ -77,13 +84,30 @@ class TableBuilder {
            Lookup(input_.layers, missing_).is_stream_dropped(entry.key.name, entry.key.position.id);
   }
 
-  void add_entry(Section section, const Entry& entry) {
+  bool has_expired_mark(const Entry& entry) const {
+    const int64_t time_ms = decode_mark_time_ms(entry.value.mark);
+    return entry.value.type == ValueType::kMark ? time_ms <= input_.mark_cutoff_ms
+                                                : !is_within_mark_lifetime(time_ms, now_ms_);
+  }
+
+  // The generation of a deleted trip depends on the time of its mark.
+  void add_without_mark(Entry entry) {
+    entry.value.mark = entry.value.type == ValueType::kDeletion ? keep_only_mark_time(entry.value.mark) : "";
+    if (entry.value.type != ValueType::kMark && !is_obsolete(entry)) add_entry(entry);
+  }
+
+  void add_entry(const Entry& entry) {
+    const Section section = get_section(entry.key.position.kind);
     block_builders_[section].add_entry(entry);
     if (block_builders_[section].is_full()) finish_block(section);
-    // The larger unfinished block is the one by which a table may exceed its size.
-    const auto& [content, uploads] = block_builders_;
-    const size_t unfinished_bytes =
-        uploads.empty() || content.empty() ? 0 : std::min(content.get_encoded_size(), uploads.get_encoded_size());
+    // The largest unfinished block is the one by which a table may exceed its size.
+    size_t unfinished_bytes = 0;
+    size_t largest_bytes = 0;
+    for (const BlockBuilder& builder : block_builders_) {
+      const size_t byte_count = builder.empty() ? 0 : builder.get_encoded_size();
+      unfinished_bytes += std::min(byte_count, largest_bytes);
+      largest_bytes = std::max(byte_count, largest_bytes);
+    }
     if (!final_name_ && table_.summary.byte_count + unfinished_bytes >= options_.table_bytes)
       final_name_ = entry.key.name;
   }
@@ -97,11 +121,11 @@ class TableBuilder {
   Runtime& runtime_;
   MergeInput input_;
   IndexOptions options_;
-  int64_t expiry_cutoff_ms_ = runtime_.get_min_unix_time_ms() - kDeletionRetentionMs;
+  int64_t now_ms_ = runtime_.get_min_unix_time_ms();
   MissingBlocks missing_;
   Table table_;
-  std::array<BlockBuilder, kSectionCount> block_builders_;
-  std::optional<std::string> final_name_;  // Set when the table is full. An index key never spans tables.
+  std::vector<BlockBuilder> block_builders_;  // By section.
+  std::optional<std::string> final_name_;     // Set when the table is full. An index key never spans tables.
 };
 
 }  // namespace

@@ -15,6 +15,7 @@ struct MergeInput {
   pb::KeyInterval interval;
   bool includes_oldest_layer = false;  // If so, tombstones have nothing left to hide and are omitted.
   const std::set<uint64_t>* deleted_bucket_ids = nullptr;  // Their deletion times count as expired.
+  int64_t mark_cutoff_ms = 0;                              // The mark section omits the marks up to this time.
 };
 
 // Merges the entries from the start of the interval into one table of about `options.table_bytes`, in short steps. The

@@ -1,7 +1,7 @@
 #include "protocol/forwarding.h"
 
 #include <bit>
-#include <cstring>
+#include <utility>
 
 namespace zonestore {
 namespace {
@@ -15,6 +15,13 @@ struct RequestPrefix {
   uint32_t address_size = 0;
   uint32_t key_size = 0;
   uint32_t attributes_size = 0;
+};
+
+// With an origin, it precedes a response. An error of the RPC itself could not carry the generation.
+struct ResponsePrefix {
+  uint64_t generation = 0;
+  uint64_t error_code = 0;  // If it is not 0, the error's message follows instead of the response.
+  uint64_t error_detail = 0;
 };
 
 template <typename Struct>
@@ -63,29 +70,39 @@ Result<void> RequestStamp::decode(const Buffer& header) {
   return make_decoding_error("request stamp", header);
 }
 
-Buffer encode_forwarded_request(const RequestStamp& stamp, std::string_view sender_address, const RangeCall& call) {
+Buffer encode_forwarded_request(const RequestStamp& stamp, std::string_view sender_address, const RangeCall& call,
+                                bool has_origin) {
+  const std::string_view origin = has_origin ? view_struct(call.origin) : "";
   RequestPrefix prefix{.stamp = stamp, .address_size = static_cast<uint32_t>(sender_address.size())};
   if (call.write == nullptr)
-    return concatenate_parts(view_struct(prefix), sender_address, std::string_view(call.request->SerializeAsString()));
+    return concatenate_parts(origin, view_struct(prefix), sender_address,
+                             std::string_view(call.request->SerializeAsString()));
   const WriteRequest& write = *call.write;
   prefix.is_write = 1;
   prefix.key_size = write.key.size();
   prefix.attributes_size = write.attributes.size();
-  return concatenate_parts(view_struct(prefix), sender_address, view_struct<WriteFields>(write),
+  return concatenate_parts(origin, view_struct(prefix), sender_address, view_struct<WriteFields>(write),
                            std::string_view(write.key), std::string_view(write.attributes),
                            std::string_view(write.conditions));
 }
 
-Result<RangeCall> ReceivedRequest::decode_call(RpcMessage message) {
+Result<RangeCall> ReceivedRequest::decode_call(RpcMessage message, bool has_origin) {
   std::string_view bytes = message.header.view();
+  RequestOrigin origin;
+  const auto complete_call = [&](RangeCall call) {
+    call.origin = origin;
+    call.generation = &generation_;
+    return call;
+  };
   RequestPrefix prefix;
-  if (!take_struct(bytes, prefix) || !take_string(bytes, prefix.address_size, sender_address))
+  if ((has_origin && !take_struct(bytes, origin)) || !take_struct(bytes, prefix) ||
+      !take_string(bytes, prefix.address_size, sender_address))
     return make_decoding_error("forwarded request", message.header);
   stamp = prefix.stamp;
   if (prefix.is_write == 0) {
     messages_ = std::make_unique<Messages>();
     if (!parse_message(bytes, messages_->request)) return make_decoding_error("range request", message.header);
-    return RangeCall(messages_->request, messages_->response);
+    return complete_call({messages_->request, messages_->response});
   }
   if (!take_struct<WriteFields>(bytes, write_) || write_.chunk_count > kMaxChunksPerRequest ||
       !take_string(bytes, prefix.key_size, write_.key) ||
@@ -94,25 +111,41 @@ Result<RangeCall> ReceivedRequest::decode_call(RpcMessage message) {
     return make_decoding_error("write request", message.header);
   }
   write_.payload = std::move(message.payload);
-  return RangeCall(write_, write_response_);
+  return complete_call({write_, write_response_});
 }
 
-Buffer encode_forwarded_response(const ResponseStamp& stamp, const RangeCall& call) {
-  if (call.write != nullptr) return concatenate_parts(view_struct(stamp), view_struct(*call.write_response));
-  Buffer bytes = Buffer::allocate(sizeof(stamp) + call.response->ByteSizeLong());
-  std::memcpy(bytes.mutable_data(), &stamp, sizeof(stamp));
-  call.response->SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(bytes.mutable_data() + sizeof(stamp)));
-  return bytes;
-}
-
-Result<ResponseStamp> decode_forwarded_response(const Buffer& header, const RangeCall& call) {
-  std::string_view bytes = header.view();
-  ResponseStamp stamp;
-  if (take_struct(bytes, stamp) &&
-      (call.write != nullptr ? take_struct(bytes, *call.write_response) : parse_message(bytes, *call.response))) {
-    return stamp;
+Result<RpcMessage> encode_forwarded_response(Result<ResponseStamp> outcome, const RangeCall& call, bool has_origin) {
+  ResponsePrefix prefix{.generation = *call.generation};
+  if (!outcome && has_origin && prefix.generation != 0) {
+    prefix.error_code = std::to_underlying(outcome.error().code);
+    prefix.error_detail = outcome.error().detail;
+    return RpcMessage{concatenate_parts(view_struct(prefix), std::string_view(outcome.error().message)), {}};
   }
-  return make_decoding_error("forwarded response", header);
+  ZS_ASSIGN(const ResponseStamp stamp, std::move(outcome));
+  const std::string_view head = has_origin ? view_struct(prefix) : "";
+  if (call.write != nullptr)
+    return RpcMessage{concatenate_parts(head, view_struct(stamp), view_struct(*call.write_response)), {}};
+  Buffer bytes = Buffer::allocate(head.size() + sizeof(stamp) + call.response->ByteSizeLong());
+  char* position = bytes.mutable_data();
+  for (const std::string_view part : {head, view_struct(stamp)}) position += part.copy(position, part.size());
+  call.response->SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(position));
+  return RpcMessage{std::move(bytes), {}};
+}
+
+Result<ResponseStamp> decode_forwarded_response(const Buffer& header, const RangeCall& call, bool has_origin) {
+  std::string_view bytes = header.view();
+  ResponsePrefix prefix;
+  if (has_origin && !take_struct(bytes, prefix)) return make_decoding_error("forwarded response", header);
+  call.report_generation(prefix.generation);
+  if (prefix.error_code != 0)
+    return std::unexpected(Error{static_cast<ErrorCode>(prefix.error_code), std::string(bytes), prefix.error_detail});
+  ResponseStamp stamp;
+  if (!take_struct(bytes, stamp) ||
+      !(call.write != nullptr ? take_struct(bytes, *call.write_response) : parse_message(bytes, *call.response))) {
+    return make_decoding_error("forwarded response", header);
+  }
+  if (call.write == nullptr || !call.write_response->is_possible_replay) return stamp;
+  return make_error(ErrorCode::kPossiblyLate, "the request may be a delayed append to a deleted or replaced object");
 }
 
 }  // namespace zonestore

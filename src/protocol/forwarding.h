@@ -40,17 +40,21 @@ struct EncodedHeader {
   Buffer bytes;
 };
 
+// In all of these, `has_origin` selects the layouts of kExecuteRequestWithOrigin instead of those of kExecuteRequest.
+
 // `sender_address` is needed only if the stamp has a sequence.
-Buffer encode_forwarded_request(const RequestStamp& stamp, std::string_view sender_address, const RangeCall& call);
-Buffer encode_forwarded_response(const ResponseStamp& stamp, const RangeCall& call);
-// Fills in the response of `call`.
-Result<ResponseStamp> decode_forwarded_response(const Buffer& header, const RangeCall& call);
+Buffer encode_forwarded_request(const RequestStamp& stamp, std::string_view sender_address, const RangeCall& call,
+                                bool has_origin);
+// `outcome` is that of `call`.
+Result<RpcMessage> encode_forwarded_response(Result<ResponseStamp> outcome, const RangeCall& call, bool has_origin);
+// Fills in the response and the generation of `call`.
+Result<ResponseStamp> decode_forwarded_response(const Buffer& header, const RangeCall& call, bool has_origin);
 
 // Holds a forwarded request and its response at the owner.
 class ReceivedRequest {
  public:
   // The result refers to this object. Call it once.
-  Result<RangeCall> decode_call(RpcMessage message);
+  Result<RangeCall> decode_call(RpcMessage message, bool has_origin);
 
   RequestStamp stamp;
   std::string sender_address;
@@ -63,11 +67,14 @@ class ReceivedRequest {
 
   WriteRequest write_;
   WriteResponse write_response_;
+  uint64_t generation_ = 0;
   std::unique_ptr<Messages> messages_;  // Null for a write.
 };
 
 // kNotOwner means that the request did not execute.
 inline constexpr RpcMethod<EncodedHeader, EncodedHeader> kExecuteRequest{200, RpcLane::kAppend, false};
+// Replaces it with Feature::kKeyMarks. The request adds a RequestOrigin, and the reply the key's generation.
+inline constexpr RpcMethod<EncodedHeader, EncodedHeader> kExecuteRequestWithOrigin{221, RpcLane::kAppend, false};
 // From an owner to the sender of a mutation. The stamp has the owner's current time. Errors: kFenced.
 inline constexpr RpcMethod<RequestStamp, EncodedHeader> kConfirmMutation{220, RpcLane::kControl};
 

@@ -7,6 +7,7 @@
 #include "base/buffer.h"
 #include "protocol/object_fields.h"
 #include "protocol/range.pb.h"
+#include "protocol/request_origin.h"
 
 namespace zonestore {
 
@@ -32,10 +33,10 @@ struct WriteFields {
   uint64_t bucket_generation = 0;
   uint64_t append_offset = 0;
   uint64_t multipart_id = 0;
-  uint64_t invocation_hash = 0;  // Of an append: identifies the SDK call across its attempts, or 0.
+  uint64_t invocation_hash = 0;  // Of an append: identifies its SDK call, or 0. Only cluster version 1 uses it.
   StreamId upload;
   uint64_t body_offset = 0;  // Of the payload. The bytes before it are staged in `upload`.
-  union {                    // Version 0.2.0 has the same layout, and leaves `transfer_ms` 0.
+  union {
     uint32_t part_number = 0;
     uint32_t transfer_ms;  // Unless the write is a part: how long the gateway took to receive its body.
   };
@@ -65,7 +66,7 @@ struct WriteResponse {
   StreamId upload;  // After kBeginBody.
   // The append's offset is below the size of `object`, and nothing was written. The caller compares the bytes.
   bool is_possible_retry = false;
-  bool is_possible_replay = false;    // Nothing was written. See range/replay_guard.h.
+  bool is_possible_replay = false;    // Stands for kPossiblyLate in the reply to kExecuteRequest.
   bool lacks_requested_hold = false;  // The append has changed nothing, so it has not set its legal hold either.
   std::array<char, 5> reserved{};
 };
@@ -85,12 +86,17 @@ struct RangeCall {
     return request != nullptr && (request->has_read() || request->has_list() || request->has_list_parts_of_upload() ||
                                   request->has_list_parts_of_version());
   }
+  void report_generation(uint64_t value) const {
+    if (generation != nullptr) *generation = value;
+  }
 
   // One pair is null.
   const WriteRequest* write = nullptr;
   WriteResponse* write_response = nullptr;
   const pb::RangeRequest* request = nullptr;
   pb::RangeResponse* response = nullptr;
+  RequestOrigin origin;
+  uint64_t* generation = nullptr;  // If not null, it receives that of the key after the call, also if the call fails.
 };
 
 }  // namespace zonestore

@@ -70,27 +70,29 @@ struct WireField {
   std::string_view bytes;  // Of any type but kVarint.
 };
 
+// Requires: `value` is 0. Returns false if `bytes` starts with no complete varint.
+inline bool take_varint(std::string_view& bytes, uint64_t& value) {
+  for (int shift = 0; shift < 64 && !bytes.empty(); shift += 7) {
+    const uint64_t byte = static_cast<uint8_t>(bytes.front());
+    bytes.remove_prefix(1);
+    value |= (byte & 0x7F) << shift;
+    if (byte < 0x80) return true;
+  }
+  return false;
+}
+
 // Passes each field of `message` to `visit`. Returns false if `visit` does, or if the message is malformed.
 template <typename Visitor>
 bool visit_wire_fields(std::string_view message, Visitor visit) {
-  const auto take_varint = [&](uint64_t& value) {
-    for (int shift = 0; shift < 64 && !message.empty(); shift += 7) {
-      const uint64_t byte = static_cast<uint8_t>(message.front());
-      message.remove_prefix(1);
-      value |= (byte & 0x7F) << shift;
-      if (byte < 0x80) return true;
-    }
-    return false;
-  };
   while (!message.empty()) {
     uint64_t tag = 0;
-    if (!take_varint(tag)) return false;
+    if (!take_varint(message, tag)) return false;
     WireField field{.number = tag >> 3};
     const auto type = static_cast<WireType>(tag & 7);
     uint64_t size = 0;
     if (type == WireType::kFixed64 || type == WireType::kFixed32) {
       size = type == WireType::kFixed64 ? sizeof(uint64_t) : sizeof(uint32_t);
-    } else if (type > WireType::kDelimited || !take_varint(type == WireType::kVarint ? field.varint : size)) {
+    } else if (type > WireType::kDelimited || !take_varint(message, type == WireType::kVarint ? field.varint : size)) {
       return false;
     }
     field.bytes = message.substr(0, size);

@@ -8,8 +8,9 @@ void CommittedState::apply_effects(const LogRecord& record, const pb::LogRecord*
   table_.add_record(location, record.metadata_size);
   if (record.chunk) index_.put_chunk(record.key, record.chunk->id, record.chunk->offset, location);
   if (record.updated_object) index_.update_object(record.key, *record.updated_object);
+  if (message != nullptr && !record.key.empty()) apply_object_effects(record.key, *message);
+  if (!record.mark.empty()) apply_mark(record, message != nullptr ? *message : pb::LogRecord::default_instance());
   if (message == nullptr) return;
-  if (!record.key.empty()) apply_object_effects(record.key, *message);
   for (const pb::Segment& segment : message->put_segments()) table_.put_segment(segment);
   for (const auto& [chunk, record_number] : record.moves) {
     index_.put_chunk(chunk.key, chunk.id, chunk.offset,
@@ -19,6 +20,15 @@ void CommittedState::apply_effects(const LogRecord& record, const pb::LogRecord*
   for (const SegmentId segment_id : message->released_segments()) table_.remove_segment(segment_id);
   if (message->has_closed_bucket()) close_bucket(message->closed_bucket());
   if (message->has_bucket_policy()) put_bucket_policy(message->bucket_policy());
+}
+
+// The tombstone of a trip stays for days anyway. Any other would slow listings if it stayed for its mark.
+void CommittedState::apply_mark(const LogRecord& record, const pb::LogRecord& message) {
+  if (record.changes_object(message) && (!message.has_remove_object() || message.remove_object() != 0)) {
+    index_.set_entry_mark(record.key, record.mark.view());
+  } else {
+    index_.put_missing_key_mark(record.key, record.mark.view());
+  }
 }
 
 void CommittedState::apply_object_effects(std::string_view key, const pb::LogRecord& record) {

@@ -66,6 +66,7 @@ class CommittedState {
 
  private:
   void apply_effects(const LogRecord& record, const pb::LogRecord* message, RecordLocation location);
+  void apply_mark(const LogRecord& record, const pb::LogRecord& message);
   void apply_object_effects(std::string_view key, const pb::LogRecord& record);
   void put_bucket_policy(const pb::BucketPolicy& policy);
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/key_mark.h"
 #include "protocol/keys.h"
 #include "runtime/sync.h"
 
@@ -15,6 +16,8 @@ struct PipelinedPut {
   uint64_t last_lsn = 0;
   uint64_t version = 0;
   int64_t modified_ms = 0;
+  Md5Digest md5;
+  KeyMark mark;
 };
 
 // FIFO locks by key. A mutation holds its key's lock from validation until commit, so it is validated against

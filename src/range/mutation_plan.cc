@@ -73,8 +73,7 @@ class MutationPlanner {
     if (has_held_trip_) append_stamp_ = current_ ? current_->append_stamp : state_.deleted_append_stamp;
     const int64_t changed_ms = current_ ? current_->modified_ms : state_.deleted_ms.value_or(0);
     widened_stamp_ = widen_append_stamp(append_stamp_, std::chrono::milliseconds(now_ms_ - changed_ms));
-    plan_.previous_change_ms = std::max(changed_ms, uncommitted_modified_ms_);
-    plan_.is_key_absent = !current_;
+    plan_.key_state = state_;
     if (uncommitted_version_ != 0) {
       state_.object.emplace().version = uncommitted_version_;
       state_.object->modified_ms = uncommitted_modified_ms_;
@@ -105,7 +104,11 @@ class MutationPlanner {
 
   // A key's dates never decrease, also if a clock does, so that a condition on a date sees every change.
   void set_modification_time(ObjectFields& object, const UploadStart& start = {}) const {
-    const int64_t previous_ms = std::max(get_previous_modified_ms(), start.previous_modified_ms);
+    int64_t previous_ms = std::max(get_previous_modified_ms(), start.previous_modified_ms);
+    // An object that was written and deleted during the upload may have had the date of its start.
+    if (const int64_t start_s = start.time_ms / 1000;
+        !current_ && start_s < now_ms_ / 1000 && state_.mark.replaced_s >= start_s)
+      previous_ms = std::max(previous_ms, state_.mark.replaced_s * int64_t{1000});
     object.modified_ms = std::max(now_ms_, previous_ms);
     const int64_t date_ms = is_feature_enabled(cluster_version_, Feature::kInitiationDates)
                                 ? std::clamp(start.time_ms, previous_ms, object.modified_ms)
@@ -224,7 +227,11 @@ class MutationPlanner {
 
   bool may_belong_to_earlier_trip(const WriteRequest& write) const {
     if (!current_) return matches_append_stamp(widened_stamp_, write);
-    return current_->replaces_trip && write.signed_s != 0 && write.signed_s < decode_attributes(state_).min_signed_s();
+    // An upload has not looked up the key's trips in a deleted bucket of the same name, whereas a first append has.
+    const uint32_t bucket_created_s = current_->md5.empty() ? 0 : call_.origin.bucket_created_s;
+    if (write.signed_s == 0 || (!current_->replaces_trip && write.signed_s >= bucket_created_s)) return false;
+    const uint32_t min_signed_s = decode_attributes(state_).min_signed_s();
+    return write.signed_s < (min_signed_s != 0 ? min_signed_s : bucket_created_s);
   }
 
   // Drops the chunks of the current version, or keeps the version for a restore. The last record stays the last.
@@ -445,7 +452,6 @@ class MutationPlanner {
     record.set_remove_object(has_held_trip_ ? std::max(now_ms_, current_->modified_ms) : 0);
     if (!has_held_trip_ && current_->modified_ms / 1000 >= min_now_ms_ / 1000)
       record.set_removed_modified_ms(current_->modified_ms);
-    // The tombstone keeps the fingerprint, which an owner of version 0.2.0 compares.
     record.set_removed_append_stamp(raise_signing_time(append_stamp_, get_min_signing_time(widened_stamp_)));
     remove_current_version();
     return {};

@@ -14,8 +14,7 @@ namespace zonestore {
 struct MutationPlan {
   boost::container::small_vector<LogWrite, 1> writes;
   bool matches_deleted_trip = false;  // The request may be a delayed copy of one of its appends.
-  int64_t previous_change_ms = 0;     // The date of the key's version or tombstone, or 0.
-  bool is_key_absent = false;
+  std::optional<KeyState> key_state;  // The committed one, if the request depends on it. It is set after an error too.
 };
 
 struct MutationContext {

@@ -49,7 +49,8 @@ class RangeOperation : public ListHook {
   Waiter waiter_{.callback = Callback::bind_method<&RangeOperation::run_callback>(*this)};
   uint64_t last_lsn_ = 0;  // Of the records that it has submitted.
   TimePoint start_time_;
-  Duration space_wait_{};  // For GC to free zones.
+  TimePoint previous_queue_time_;  // No earlier mutation of the key has joined its queue later.
+  Duration space_wait_{};          // For GC to free zones.
   Result<void> status_;
   // A refusal matters only if the request turns out to write: a retried append succeeds on a full cluster.
   Result<Semaphore::Permit> admission_;

@@ -1,20 +1,17 @@
 #pragma once
 
-#include <deque>
+#include <chrono>
 
 #include "protocol/range_call.h"
-#include "runtime/runtime.h"
 
 // Keeps a delayed copy of an append from recreating its trip after a deletion, and from extending the key's next
 // object.
 //
 // The object, and then its tombstone, has an append stamp: the latest signing time of the appends to the key's trips,
 // and a fingerprint of the latest first append's body. Signing times are compared only with each other, so the client's
-// clock may be wrong. A stamp of 0 matches nothing.
+// clock may be wrong. A stamp of 0 matches nothing. A request that matches is refused like a late one; see
+// late_request_rule.h.
 namespace zonestore {
-
-// A gateway answers a possible replay this late, so that the client's retry has a later signing time.
-inline constexpr Duration kReplayRefusalDelay = 1s;
 
 // Whether a gateway reports by `write` that it has found the bytes of a first append to be stored. No client can send
 // an append that is empty and not final.
@@ -33,23 +30,5 @@ uint64_t widen_append_stamp(uint64_t stamp, std::chrono::milliseconds age);
 bool matches_append_stamp(uint64_t stamp, const WriteFields& write);
 // Returns the earliest signing time of a new request from the client whose append has `stamp`.
 uint32_t get_min_signing_time(uint64_t stamp);
-
-// Recognizes a deliberate recreation by a client whose clock is behind that of the trip's writer: unlike the sender of
-// a delayed copy, it reacts to the refusal.
-class ReplayGuard {
- public:
-  // Returns true if `write` is a newly signed attempt of a call that was just refused. Otherwise records its refusal.
-  bool admit_attempt(const WriteFields& write, TimePoint now);
-
- private:
-  struct Refusal {
-    uint64_t invocation_hash = 0;
-    uint32_t signed_s = 0;
-    TimePoint arrival_time;  // Of the request's head.
-    TimePoint time;
-  };
-
-  std::deque<Refusal> refusals_;  // Oldest first.
-};
 
 }  // namespace zonestore

@@ -1,11 +1,11 @@
 #pragma once
 
 #include "range/checkpointer.h"
+#include "range/late_request_guard.h"
 #include "range/mutation_plan.h"
 #include "range/range_operation.h"
 #include "range/read_only_state.h"
 #include "range/rebuild_guard.h"
-#include "range/replay_guard.h"
 #include "range/write_admission.h"
 #include "segment/root_store.h"
 
@@ -52,10 +52,7 @@ class RequestExecutor {
   // Returns the key's last pipelined PUT if it has not committed, or else null.
   const PipelinedPut* find_uncommitted_put(const RangeOperation& operation) const;
   KeepPolicy get_keep_policy(const RangeCall& call) const;
-  // Also records the time of a change that the index does not date. Errors: kRecentlyChanged.
-  Result<void> check_recent_change(const RangeOperation& operation, const MutationPlan& plan);
-  // Removes the records of a refused replay, and those that a retry can do without.
-  void revise_write_plan(RangeOperation& operation, MutationPlan& plan);
+  LateRequestGuard::Request describe_request(const RangeOperation& operation) const;
   // Passes the read barrier, unless `status` is an error that says nothing about the range's objects.
   Task<> confirm_answer(RangeOperation& operation, Result<void> status);
   Result<void> check_expiration_fence(const RangeCall& call) const;
@@ -85,12 +82,10 @@ class RequestExecutor {
   const RebuildGuard& rebuild_guard_;
   const RootStore& root_store_;
   std::shared_ptr<ReadOnlyState> read_only_state_;
-  ReplayGuard replay_guard_;
+  LateRequestGuard late_requests_{runtime_};
   std::map<uint64_t, uint64_t> min_settings_versions_;  // Of expirations, by bucket id.
   // By a hash of the key: no mutation has joined its queue later, here or at an earlier owner.
   std::vector<TimePoint> queue_times_;
-  // By a hash of the key: the Unix time of the last deletion, or change of tags or the hold, by a client of this owner.
-  std::vector<int64_t> undated_change_times_ms_;
   Semaphore key_listing_lock_{1};
   Semaphore part_listing_lock_{1};
   TimePoint next_part_listing_time_;

@@ -114,6 +114,10 @@ std::optional<bool> is_restriction_applied(std::string_view name, const Operatio
     return is_operation(
         {"AppendObject", "PutObject", "CopyObject", "PostObject", "CompleteMultipartUpload", "DeleteObject"});
   }
+  if (name == kIfGenerationHeader) {
+    return is_operation({"AppendObject", "PutObject", "CopyObject", "PostObject", "CompleteMultipartUpload",
+                         "DeleteObject", "PutObjectTagging", "DeleteObjectTagging", "PutObjectLegalHold"});
+  }
   if (name == "x-amz-if-match-size" || name == "x-amz-if-match-last-modified-time")
     return is_operation({"DeleteObject"});
   if (name == "x-amz-copy-source-range") return is_operation({"UploadPartCopy"});
@@ -190,6 +194,8 @@ Result<void> validate_request(const S3Request& request, const Operation& operati
                                                                 "CreateMultipartUpload"})) {
       return make_error(S3Error::kInvalidRequest, "{} is not valid in {}", name, operation.name);
     }
+    if (name == kIfGenerationHeader)
+      ZS_TRY(check_feature_enabled(request.objects.get_cluster_version(), Feature::kKeyMarks));
     ZS_TRY(check_header_support(name, value));
   }
   if ((operation.method == "PUT" || operation.method == "DELETE") && operation.subresource.empty() &&

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "gateway/request_timing.h"
 #include "http/trusted_proxies.h"
 #include "s3/access_log.h"
 #include "s3/admission.h"
@@ -15,6 +16,7 @@ struct S3Config {
   // Null for no access log. The threads of a process share one.
   std::shared_ptr<AccessLog> access_log;
   TrustedProxies trusted_proxies;
+  Duration close_wait = kDefaultCloseWait;
   AdmissionLimits limits;
 };
 

@@ -195,8 +195,12 @@ def test_mutations_that_tcp_retransmits_after_their_close_are_refused(partitiona
         for connection in connections:
             connection.shutdown(socket.SHUT_WR)
         scenario.continue_elsewhere()
+        for key in "deleted", "deleted-trip":
+            scenario.s3.delete_object(Bucket=BUCKET, Key=key)
         time.sleep(INTERRUPTION_S - CLIENT_TIMEOUT_S)
-    assert [receive_status(connection) for connection in [waiting, *connections]] == [200, 503, 503, 503]
+    assert [receive_status(connection) for connection in [waiting, *connections]] == [503] * 4
+    waiting.sendall(format_request(scenario.client, "PUT", "kept", {}, b"new"))
+    assert receive_status(waiting) == 200
     scenario.check_objects()
 
 

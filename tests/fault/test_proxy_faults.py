@@ -74,6 +74,11 @@ def resume_proxy(process, connections):
             connection.recv(1)
 
 
+def delete_keys(s3, keys):
+    for key in keys:
+        s3.delete_object(Bucket=BUCKET, Key=str(key))
+
+
 def count_requests(cluster, operation):
     return cluster.sum_metric("gateway-0", "zonestore_s3_requests_total", operation=operation)
 
@@ -94,8 +99,13 @@ def test_abandoned_copy_does_not_execute(cluster, s3, tmp_path, proxy):
 
 @pytest.mark.parametrize("proxy", [None, *PROXIES])
 def test_abandoned_large_puts_do_not_execute(cluster, s3, tmp_path, proxy):
-    """The gateway reads nothing while a target is paused, so each close is queued behind its body."""
+    """The gateway reads nothing while a target is paused, so each close is queued behind its body.
+
+    No mutation can succeed during the pause, so the deletions that the PUTs would undo precede it.
+    """
     sizes = [size_kib * KIB for size_kib in (1200, 1500, 2000, 2500, 3000, 3500, 4000, 5000, 6000, 8000)]
+    delete_keys(s3, sizes)
+    s3.close()
     endpoint = cluster.endpoints[0]
     with run_proxy(proxy, tmp_path, [endpoint]) if proxy else contextlib.nullcontext(endpoint) as url:
         client = RawClient(url, cluster.credentials)
@@ -136,6 +146,7 @@ def test_paused_proxy_does_not_forward_abandoned_mutations(cluster, s3, tmp_path
             connection.shutdown(socket.SHUT_WR)  # The proxy sees the same as after a close.
         time.sleep(DELAY_AFTER_CLOSE_S)
         s3.put_object(Bucket=BUCKET, Key="kept", Body=b"new")
+        delete_keys(s3, ["late"])
         resume_proxy(process, connections)
     wait_until_requests_end(cluster, s3)
     assert list_keys(s3, BUCKET) == ["kept"]
@@ -153,13 +164,14 @@ def test_paused_proxy_does_not_forward_abandoned_appends(cluster, s3, tmp_path, 
             connection.sendall(client.format_head("PUT", f"/{BUCKET}/{size}", headers) + bytes(size))
             connection.shutdown(socket.SHUT_WR)
         time.sleep(DELAY_AFTER_CLOSE_S)
+        delete_keys(s3, connections)
         resume_proxy(process, connections.values())
     wait_until_requests_end(cluster, s3)
     assert list_keys(s3, BUCKET) == []
 
 
 @pytest.mark.parametrize(("proxy", "idle_s"), [(None, 1), ("haproxy", 0), ("nginx", 0)])
-def test_delayed_mutation_waits_for_its_close_after_any_earlier_request(cluster, tmp_path, proxy, idle_s):
+def test_delayed_mutation_is_refused_after_any_earlier_request(cluster, s3, tmp_path, proxy, idle_s):
     """A proxy's connection carries the requests of other clients, so it need not have been idle."""
     endpoint = cluster.endpoints[0]
     with run_proxy(proxy, tmp_path, [endpoint]) if proxy else contextlib.nullcontext(endpoint) as url:
@@ -171,21 +183,21 @@ def test_delayed_mutation_waits_for_its_close_after_any_earlier_request(cluster,
             for earlier_request in (delayed_head, client.format_head("HEAD", f"/{BUCKET}", {})):
                 connection.sendall(earlier_request)
                 assert read_response(connection, "HEAD").status == 200
+                s3.put_object(Bucket=BUCKET, Key="key", Body=b"new")
                 time.sleep(idle_s)
-                start_time = time.monotonic()
                 connection.sendall(delayed_delete)
-                assert read_response(connection).status == 204
-                assert time.monotonic() - start_time > MIN_CLOSE_WAIT_S
+                assert read_response(connection).status == 503
+    assert list_keys(s3, BUCKET) == ["key"]
 
 
-def test_late_body_waits_for_its_close(cluster):
+def test_late_body_does_not_replace_a_later_put(cluster, s3):
     client = RawClient(cluster.endpoints[0], cluster.credentials)
     with client.start_request("PUT", f"/{BUCKET}/key", {"Content-Length": "4"}) as connection:
         time.sleep(DELAY_AFTER_CLOSE_S)
-        start_time = time.monotonic()
+        s3.put_object(Bucket=BUCKET, Key="key", Body=b"new")
         connection.sendall(b"late")
-        assert read_response(connection).status == 200
-        assert time.monotonic() - start_time > MIN_CLOSE_WAIT_S
+        assert read_response(connection).status == 503
+    assert read_object(s3, BUCKET, "key") == b"new"
 
 
 @pytest.mark.parametrize("proxy", PROXIES)
@@ -247,11 +259,6 @@ def test_nginx_serves_after_every_gateway_has_failed(cluster, tmp_path):
         assert client.send_request("GET", "/").status != 502
 
 
-class LateMutationError(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=LateMutationError, reason="journal/bugs/late-mutation-behind-its-close.md")
 def test_request_whose_close_a_relay_withholds_does_not_execute(cluster, s3):
     """The test is the relay: it delivers a request late, and the client's close later still."""
     client = RawClient(cluster.endpoints[0], cluster.credentials)
@@ -261,8 +268,7 @@ def test_request_whose_close_a_relay_withholds_does_not_execute(cluster, s3):
     with client.open_connection() as connection:
         connection.sendall(request)
         read_response(connection)
-    if list_keys(s3, BUCKET) == []:
-        raise LateMutationError("the delayed DELETE removed the later object")
+    assert list_keys(s3, BUCKET) == ["kept"]
 
 
 TAGS = b"<Tagging><TagSet><Tag><Key>state</Key><Value>old</Value></Tag></TagSet></Tagging>"
@@ -307,6 +313,9 @@ def test_delay_that_a_fast_client_clock_hides_causes_a_wait_for_the_close(cluste
     method, query, headers, body = delayed_request
     for index, endpoint in enumerate(cluster.endpoints):
         client = RawClient(endpoint, cluster.credentials)
+        if headers == BODY_CONDITION:  # The client of the delayed request has read this ETag.
+            for key in f"open-{index}", f"closed-{index}":
+                measure_request_seconds(client, key, PUT_REQUEST)
         measure_request_seconds(client, f"open-{index}", later_request)
         assert measure_request_seconds(client, f"open-{index}", delayed_request) > MIN_CLOSE_WAIT_S
 
@@ -365,7 +374,6 @@ def test_appends_and_new_keys_do_not_wait_for_the_close(cluster):
         assert min(durations[1:]) < MIN_CLOSE_WAIT_S
 
 
-@pytest.mark.xfail(strict=True, raises=LateMutationError, reason="journal/bugs/busy-proxy-skips-close-wait.md")
 def test_put_waits_for_its_close_after_a_deletion_at_an_earlier_owner(cluster):
     client = RawClient(cluster.endpoints[0], cluster.credentials)
     keys = [str(index) for index in range(20)]
@@ -374,5 +382,4 @@ def test_put_waits_for_its_close_after_a_deletion_at_an_earlier_owner(cluster):
     kill_nodes(cluster, ["gateway-0", "gateway-1"])
     start_nodes(cluster, ["gateway-0", "gateway-1"])
     wait_until(lambda: client.send_request("PUT", f"/{BUCKET}/other").status == 200, "the range has a new owner")
-    if any(measure_request_seconds(client, key, PUT_REQUEST) < MIN_CLOSE_WAIT_S for key in keys):
-        raise LateMutationError("the PUT executed without a wait")
+    assert all(measure_request_seconds(client, key, PUT_REQUEST) >= MIN_CLOSE_WAIT_S for key in keys)

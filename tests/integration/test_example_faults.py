@@ -54,6 +54,27 @@ def test_uploader_fails_if_late_append_makes_trip_longer(s3, shared_cluster, buc
     assert "not a prefix of the recording" in result.stderr
 
 
+def test_uploader_does_not_extend_the_successor_of_its_trip(s3, shared_cluster, bucket, tmp_path):
+    recording = tmp_path / "recording"
+    recording.write_bytes(b"ab")
+    append_object(s3, bucket, KEY, 0, b"a")
+    result = run_interrupted_uploader(
+        shared_cluster, bucket, recording, b"PUT ", lambda: s3.put_object(Bucket=bucket, Key=KEY, Body=b"x")
+    )
+    assert result.returncode == 1
+    assert read_object(s3, bucket, KEY) == b"x"
+
+
+def test_uploader_continues_after_a_late_first_append(s3, shared_cluster, bucket, tmp_path):
+    recording = tmp_path / "recording"
+    recording.write_bytes(b"ab")
+    result = run_interrupted_uploader(
+        shared_cluster, bucket, recording, b"PUT ", lambda: append_object(s3, bucket, KEY, 0, b"a")
+    )
+    assert result.returncode == 0
+    assert read_object(s3, bucket, KEY) == b"ab"
+
+
 @pytest.mark.parametrize("method", [b"HEAD ", b"PUT "])
 def test_uploader_succeeds_if_another_run_uploads_new_bytes(s3, shared_cluster, bucket, tmp_path, method):
     def upload_grown_recording():

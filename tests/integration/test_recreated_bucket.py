@@ -64,11 +64,6 @@ def test_delayed_first_append_of_the_same_second_does_not_execute_in_a_recreated
     assert deliver_request(raw_client, delayed_append) == 503
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="200 == 503"),
-    reason="journal/bugs/delayed-append-in-recreated-bucket.md",
-)
 def test_delayed_append_does_not_extend_a_put_in_a_recreated_bucket(s3, raw_client, bucket, delayed_appends):
     s3.put_object(Bucket=bucket, Key="trip", Body=b"new")
     assert deliver_request(raw_client, delayed_appends[1]) == 503

@@ -89,7 +89,6 @@ class FakeExchange : public HttpExchange {
   TimePoint get_arrival_time() const override { return {}; }
   bool is_abandoned() const override { return false; }
   void abort_exchange() override { is_aborted = true; }
-  bool detect_transit_delay(Duration /*apparent_age*/) override { return false; }
   std::string_view get_peer_address() const override { return "127.0.0.1:1"; }
   ReadyOrTask<Result<BufferChain>> read_body() override { co_return std::exchange(unread_body_, {}); }
   ReadyOrTask<Result<void>> send_response(int /*status*/, HttpHeaders /*headers*/, BufferChain body) override {

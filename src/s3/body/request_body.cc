@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "protocol/range_methods.h"
+
 namespace zonestore {
 namespace {
 
-// A body of unknown size is buffered, so it has a lower limit.
+// An append or a document of unknown size is buffered, so it has a lower limit.
 constexpr uint64_t kMaxUnsizedBodySize = uint64_t{4} << 20;
 
 // A client that sends tiny packets or chunks must not pin one buffer per byte.
@@ -116,6 +118,11 @@ ReadyOrTask<Result<void>> RequestBody::open_body(Options options) {
       return parse_integer<uint64_t>(text);
     });
   }
+  if (!size && options.streams_unsized_body) {
+    max_streamed_size_ = options.max_size;
+    ZS_TRY(request_.ticket.reserve_body(options.max_size));
+    return read_ahead();
+  }
   if (!size) return buffer_unsized_body(std::min(options.max_size, kMaxUnsizedBodySize));
   size_ = *size;
   if (size_ > options.max_size) {
@@ -130,6 +137,20 @@ Task<Result<void>> RequestBody::buffer_unsized_body(uint64_t max_size) {
   size_ = pending_.size();
   if (size_ <= max_size) co_return {};
   co_return make_error(S3Error::kMissingContentLength, "a body of more than {} bytes needs Content-Length", max_size);
+}
+
+Task<Result<void>> RequestBody::read_ahead() {
+  ZS_CO_TRY(co_await receive_bytes(kMaxRequestPayloadSize + 1));
+  size_ = taken_size_ + pending_.size();
+  if (size_ <= max_streamed_size_) co_return {};
+  co_return make_error(S3Error::kEntityTooLarge, "the body exceeds the limit of {} bytes", max_streamed_size_);
+}
+
+Task<Result<BufferChain>> RequestBody::take_bytes_and_read_ahead(size_t length) {
+  ZS_CO_ASSIGN(BufferChain bytes, co_await take_bytes(length));
+  taken_size_ += length;
+  ZS_CO_TRY(co_await read_ahead());
+  co_return bytes;
 }
 
 ReadyOrTask<Result<void>> RequestBody::receive_bytes(uint64_t length) {
@@ -174,6 +195,7 @@ Result<void> RequestBody::add_received_bytes(Result<BufferChain> received) {
 }
 
 ReadyOrTask<Result<BufferChain>> RequestBody::read_bytes(size_t length) {
+  if (max_streamed_size_ != 0) return take_bytes_and_read_ahead(length);
   ReadyOrTask<Result<void>> receiving = receive_bytes(length);
   if (!receiving.await_ready()) return wait_and_take_bytes(std::move(receiving), length);
   ZS_TRY(receiving.await_resume());

@@ -18,6 +18,9 @@ class RequestBody final : public BodySource {
     uint64_t max_size = kMaxBodySize;
     S3Error size_error = S3Error::kEntityTooLarge;
     bool needs_md5 = false;
+    // If its size is undeclared, get_size() is a lower bound as BodySource describes, instead of the body being
+    // buffered.
+    bool streams_unsized_body = false;
     // The checksum headers of CompleteMultipartUpload describe the object, not the body.
     bool ignores_checksum = false;
     // The checksum to compute if the client sends none.
@@ -40,6 +43,8 @@ class RequestBody final : public BodySource {
   Result<void> parse_payload_hash();
   Result<void> parse_digest_headers(const Options& options);
   Task<Result<void>> buffer_unsized_body(uint64_t max_size);
+  Task<Result<void>> read_ahead();
+  Task<Result<BufferChain>> take_bytes_and_read_ahead(size_t length);
   // Reads until `pending_` has `length` bytes or the body ends.
   ReadyOrTask<Result<void>> receive_bytes(uint64_t length);
   Task<Result<void>> wait_for_bytes(ReadyOrTask<Result<BufferChain>> reading, uint64_t length);
@@ -53,6 +58,8 @@ class RequestBody final : public BodySource {
 
   S3Request& request_;
   uint64_t size_ = 0;
+  uint64_t max_streamed_size_ = 0;  // 0 unless a body of undeclared size is streamed.
+  uint64_t taken_size_ = 0;
   uint64_t received_size_ = 0;  // Before decoding.
   bool has_ended_ = false;
   BufferChain pending_;

@@ -1,6 +1,7 @@
 #include "s3/handlers/conditions.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "protocol/etag.h"
 #include "protocol/object_attributes.h"
@@ -133,10 +134,23 @@ Task<Result<void>> prepare_move(S3Request& request, ObjectName source, const pb:
 void add_write_conditions(const S3Request& request, pb::WriteConditions& conditions) {
   add_etags(request.name, request.find_header("if-match"), *conditions.mutable_if_match());
   add_etags(request.name, request.find_header("if-none-match"), *conditions.mutable_if_none_match());
+  const auto text = request.find_header(kIfGenerationHeader);
+  if (!text) return;
+  uint64_t generation = 0;  // No key has it, so a malformed value fails like an outdated one.
+  const bool is_valid = std::from_chars(text->begin(), text->end(), generation, 16).ptr == text->end();
+  conditions.set_if_generation(is_valid ? generation : 0);
+}
+
+bool names_other_generation(const S3Request& request) {
+  pb::WriteConditions conditions;
+  add_write_conditions(request, conditions);
+  return conditions.has_if_generation() && conditions.if_generation() != request.generation;
 }
 
 std::string serialize_write_conditions(const S3Request& request) {
-  if (!request.find_header("if-match") && !request.find_header("if-none-match")) return {};
+  if (!request.find_header("if-match") && !request.find_header("if-none-match") &&
+      !request.find_header(kIfGenerationHeader))
+    return {};
   pb::WriteConditions conditions;
   add_write_conditions(request, conditions);
   return conditions.SerializeAsString();

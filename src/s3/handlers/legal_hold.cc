@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "s3/body/request_body.h"
+#include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"
 
 namespace zonestore::s3_handlers {
@@ -15,7 +16,9 @@ Task<Result<void>> put_object_legal_hold(S3Request& request) {
   if (status != "ON" && status != "OFF") {
     co_return make_error(S3Error::kMalformedXML, "Status='{}' is not ON or OFF", status);
   }
-  ZS_CO_TRY(co_await request.objects.set_legal_hold(request.name, status == "ON", {}));
+  pb::WriteConditions conditions;
+  add_write_conditions(request, conditions);
+  ZS_CO_TRY(co_await request.objects.set_legal_hold(request.name, status == "ON", std::move(conditions)));
   log_info("legal hold set: status={} access_key_id={} bucket={} key={}", status, request.authentication.access_key_id,
            request.name.bucket, request.name.key);
   co_return co_await request.send_status(200);

@@ -129,7 +129,7 @@ Task<Result<void>> delete_objects(S3Request& request) {
   }
   // A refusal for overload must have no effect, so the response is charged before the first deletion.
   ZS_CO_TRY(request.ticket.reserve_body(std::max(text.size(), max_response_size)));
-  request.get_close_deadline();  // Starts the wait for the close, so that those of queued requests overlap.
+  request.get_timing();  // Starts the wait for the close, so that those of queued requests overlap.
   ZS_CO_ASSIGN(Semaphore::Permit batch_permit, co_await request.ticket.admit_batch());
   Semaphore concurrency(kMaxConcurrentDeletes);
   std::vector<Task<Result<void>>> deletes;

@@ -1,5 +1,3 @@
-#include <absl/strings/numbers.h>
-
 #include "base/crc.h"
 #include "s3/body/request_body.h"
 #include "s3/handlers/conditions.h"
@@ -7,6 +5,7 @@
 #include "s3/handlers/object_metadata.h"
 #include "s3/limits.h"
 #include "s3/object_etag.h"
+#include "s3/request_arrival.h"
 
 namespace zonestore::s3_handlers {
 namespace {
@@ -46,11 +45,7 @@ Result<void> parse_append_headers(const S3Request& request, WriteRequest& write)
   write.signed_s = static_cast<uint32_t>(request.authentication.signed_s);
   if (const auto invocation_id = request.find_header("amz-sdk-invocation-id"))
     write.invocation_hash = compute_crc(CrcAlgorithm::kCrc64Nvme, *invocation_id);
-  // The seconds for which a proxy has buffered the body. A false value affects only the client's own append.
-  if (const auto text = request.find_header("x-request-time")) {
-    if (double seconds = 0; absl::SimpleAtod(std::string(*text), &seconds) && seconds > 0)
-      write.transfer_ms = static_cast<uint32_t>(1000 * std::min<double>(seconds, kMaxPresignedLifetimeSeconds));
-  }
+  write.transfer_ms = static_cast<uint32_t>(get_buffering_time(request) / 1ms);
   return {};
 }
 
@@ -71,7 +66,7 @@ Task<Result<void>> put_object(S3Request& request) {
   WriteRequest write;
   ZS_CO_TRY(parse_object_write(request, write));
   RequestBody body(request);
-  ZS_CO_TRY(co_await body.open_body({.needs_md5 = true}));
+  ZS_CO_TRY(co_await body.open_body({.needs_md5 = true, .streams_unsized_body = true}));
   ZS_CO_ASSIGN(const auto& response, co_await request.objects.write_object(request.name, write, body));
   const pb::ObjectInfo object = response.object.to_message(write.attributes);
   HttpHeaders headers = request.make_headers();
@@ -94,7 +89,14 @@ Task<Result<void>> append_object(S3Request& request) {
   if (body.get_size() == 0 && !write.is_final)
     co_return make_error(S3Error::kInvalidArgument, "Request body cannot be empty in an append");
   const uint64_t end_offset = write.append_offset + body.get_size();
-  ZS_CO_ASSIGN(const auto& response, co_await request.objects.write_object(request.name, write, body));
+  const Result<WriteResponse> result = co_await request.objects.write_object(request.name, write, body);
+  // The owner has ignored the conditions of what might have been a retry.
+  if ((has_error(result, ErrorCode::kOffsetConflict) || has_error(result, ErrorCode::kOffsetOverlap)) &&
+      names_other_generation(request)) {
+    co_return make_error(S3Error::kPreconditionFailed, "the generation condition does not hold");
+  }
+  ZS_CO_TRY(result);
+  const WriteResponse& response = *result;
   if (response.lacks_requested_hold) ZS_CO_TRY(co_await hold_retried_trip(request, response.object.version));
   HttpHeaders headers = request.make_headers();
   headers.add_trusted_header("x-amz-object-size", std::to_string(end_offset));
@@ -108,7 +110,7 @@ Task<Result<void>> append_object(S3Request& request) {
 Task<Result<void>> upload_part(S3Request& request) {
   ZS_CO_ASSIGN(WriteRequest write, parse_part_target(request));
   ZS_CO_TRY(require_content_length(request));
-  RequestBody::Options options{.needs_md5 = true};
+  RequestBody::Options options{.needs_md5 = true, .streams_unsized_body = true};
   ZS_CO_ASSIGN(const Checksum checksum, parse_checksum_header(request));
   // A client may send only the whole object's checksum, which is verified from those of the parts.
   if (checksum.value.empty() && !request.find_header("x-amz-trailer")) {

@@ -1,5 +1,6 @@
 #include "s3/body/request_body.h"
 #include "s3/handlers/bucket_documents.h"
+#include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"
 #include "s3/handlers/object_metadata.h"
 
@@ -49,10 +50,12 @@ Task<Result<void>> put_object_tagging(S3Request& request) {
   // Any writer may keep the tag of a hold that already exists.
   const Result<void> permission = authorize_legal_hold(request, attributes);
   pb::WriteConditions conditions;
+  add_write_conditions(request, conditions);
   conditions.set_if_held(!permission);
   const Result<void> result =
       co_await request.objects.set_tags(request.name, std::move(attributes), std::move(conditions));
-  if (!permission && has_error(result, ErrorCode::kPreconditionFailed)) co_return permission;
+  if (!permission && has_error(result, ErrorCode::kPreconditionFailed) && !names_other_generation(request))
+    co_return permission;
   ZS_CO_TRY(result);
   co_return co_await request.send_status(200);
 }
@@ -64,7 +67,9 @@ Task<Result<void>> get_object_tagging(S3Request& request) {
 }
 
 Task<Result<void>> delete_object_tagging(S3Request& request) {
-  ZS_CO_TRY(co_await request.objects.set_tags(request.name, {}, {}));
+  pb::WriteConditions conditions;
+  add_write_conditions(request, conditions);
+  ZS_CO_TRY(co_await request.objects.set_tags(request.name, {}, std::move(conditions)));
   co_return co_await request.send_status(204);
 }
 

@@ -288,7 +288,7 @@ class DroppedMoveTest : public UnrecordedEpochTest {
 TEST_F(DroppedMoveTest, KeepsDestinationThatTheTableListsAsEmpty) {
   // These keys fill the first two copy batches of the destination.
   std::vector<std::string> first_keys;
-  while (first_keys.size() < 64) put_object(first_keys.emplace_back(fmt::format("{:01000}", first_keys.size())), 1000);
+  while (first_keys.size() < 64) put_object(first_keys.emplace_back(fmt::format("{:01000}", first_keys.size())), 900);
   put_survivor("second");
   // It keeps the log segment that receives the move.
   put_object("third", kChunkSize);

@@ -16,13 +16,36 @@ std::string get_listed_name(const ListQuery& query, const std::string& key) {
 // What a gateway's HTTP server would know of a request.
 struct SimulatedCaller final : Caller {
   TimePoint get_arrival_time() const override { return arrival_time; }
-  bool is_abandoned() const override { return is_closed; }
+  bool is_abandoned() const override {
+    return is_closed && (process == nullptr || process->get_time() >= min_close_time);
+  }
+  RequestTiming* get_timing() const override { return timing ? &*timing : nullptr; }
   uint64_t get_credential_hash() const override { return credential_hash; }
 
   TimePoint arrival_time;
   bool is_closed = false;
   uint64_t credential_hash = 0;
+  // These are set when a late request arrives.
+  const Process* process = nullptr;
+  TimePoint min_close_time;
+  mutable std::optional<RequestTiming> timing;
 };
+
+// `caller` learns of the request only when it arrives.
+Task<Result<Response>> deliver_late_call(SimulatedCluster& cluster, Node& gateway, LateDelivery delivery,
+                                         std::shared_ptr<SimulatedCaller> caller,
+                                         SimulatedCluster::GatewayCall<Response> call) {
+  co_await cluster.get_client_process().sleep_for(delivery.delay);
+  Process& process = gateway.process;
+  const TimePoint now = caller->arrival_time = process.get_time();
+  const int64_t signed_ms = process.get_unix_time_ms() - (delivery.hides_delay ? 0 : delivery.delay / 1ms);
+  caller->process = &process;
+  caller->min_close_time = now + delivery.close_delay;
+  caller->timing.emplace(
+      process, RequestTiming::Arrival{
+                   .signed_s = signed_ms / 1000, .head_time = now, .end_time = now, .close_wait = kDefaultCloseWait});
+  co_return co_await cluster.call_gateway<Response>(std::move(call), &gateway, /*timeout=*/30s);
+}
 
 }  // namespace
 
@@ -85,9 +108,16 @@ Task<Response> Client::record_call(ObjectName name, Request request, CallOptions
     return call(thread, {name.bucket, name.key, caller.get()});
   };
   const Duration gateway_timeout = options.timeout + (operation.request.kind == RequestKind::kRead ? 0s : 30s);
-  Result<Response> result =
-      co_await run_with_timeout(cluster_.get_client_process(), options.timeout,
-                                cluster_.call_gateway<Response>(serve_call, &gateway, gateway_timeout));
+  Task<Result<Response>> delivery =
+      options.late_delivery ? deliver_late_call(cluster_, gateway, *options.late_delivery, caller, serve_call)
+                            : cluster_.call_gateway<Response>(serve_call, &gateway, gateway_timeout);
+  Result<Response> result = make_error(ErrorCode::kTimeout, "the request is still in transit");
+  if (options.late_delivery && options.late_delivery->delay >= options.timeout) {
+    late_calls_.spawn([](Task<Result<Response>> task) -> Task<> { std::ignore = co_await task; }(std::move(delivery)));
+    co_await cluster_.get_client_process().sleep_for(options.timeout);
+  } else {
+    result = co_await run_with_timeout(cluster_.get_client_process(), options.timeout, std::move(delivery));
+  }
   caller->is_closed = true;
   Response response = result ? *std::move(result) : interpret_error(operation, std::move(result).error());
   history_.complete_operation(operation, response.outcome, response.observation);

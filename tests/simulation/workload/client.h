@@ -9,6 +9,13 @@
 
 namespace zonestore::simulation {
 
+// The network delays a request, whose client may meanwhile time out.
+struct LateDelivery {
+  Duration delay{};
+  Duration close_delay{};    // From the request's arrival to that of its client's close, at least.
+  bool hides_delay = false;  // The client's clock is ahead by the delay.
+};
+
 struct CallOptions {
   Node* gateway = nullptr;    // Null picks one at random.
   Duration timeout = 15s;     // The client then disconnects, which cancels only a read.
@@ -16,6 +23,7 @@ struct CallOptions {
   bool has_bad_digest = false;
   bool retains_version = false;  // A GET calls ObjectReader::retain_version().
   uint64_t credential_hash = 0;
+  std::optional<LateDelivery> late_delivery{};
 };
 
 struct Response {
@@ -70,6 +78,7 @@ class Client {
   SimulatedCluster& cluster_;
   History& history_;
   uint64_t next_id_ = 1;
+  TaskScope late_calls_;  // Their clients have timed out.
 };
 
 }  // namespace zonestore::simulation

@@ -107,7 +107,15 @@ Task<> Workload::run_action(Action action, ObjectName name) {
 }
 
 Task<> Workload::send_request(ObjectName name, Request request) {
-  store_observation(name, co_await client_.execute_request(name, std::move(request), draw_call_options()));
+  CallOptions options = draw_call_options();
+  // The late requests to a recreated bucket are not protected from a clock that hides their delay.
+  if (request.kind != RequestKind::kRead && name.bucket == kMainBucket && random_.draw_boolean(0.05)) {
+    options.timeout = random_.draw_duration(300ms, 1500ms);
+    options.late_delivery = {.delay = random_.draw_duration(100ms, 5s),
+                             .close_delay = random_.draw_duration(1ms, 200ms),
+                             .hides_delay = random_.draw_boolean()};
+  }
+  store_observation(name, co_await client_.execute_request(name, std::move(request), options));
 }
 
 Task<> Workload::append_with_retries(ObjectName name) {

@@ -94,35 +94,26 @@ TEST(DeleteObjectsTest, ExcessIsRefusedAsWholeRequests) {
 
 // Like RangeClient for a key that has changed recently.
 struct CloseAwaitingService : EmptyObjectService {
-  explicit CloseAwaitingService(Runtime& service_runtime) : runtime(service_runtime) {}
-
   Task<Result<void>> delete_object(ObjectName name, pb::WriteConditions /*conditions*/) override {
-    co_await runtime.sleep_until(name.caller->get_close_deadline());
+    co_await wait_for_close(name.caller);
     co_return {};
   }
-
-  Runtime& runtime;
-};
-
-struct ProxiedExchange : FakeExchange {
-  using FakeExchange::FakeExchange;
-  bool may_hide_transit_delay() const override { return true; }
 };
 
 TEST(DeleteObjectsTest, QueuedRequestsAwaitTheirClosesConcurrently) {
   FakeS3Environment environment;
-  CloseAwaitingService objects(environment.runtime);
+  CloseAwaitingService objects;
   environment.service = S3Service::create(environment.runtime, environment.keys, objects, environment.config);
   const FakeRequest request = environment.sign_request(
       {.method = "POST", .target = "/bucket?delete", .body = "<Delete><Object><Key>key</Key></Object></Delete>"},
       environment.root_credentials);
   const TimePoint start_time = environment.runtime.get_time();
-  std::deque<ProxiedExchange> exchanges;
+  std::deque<FakeExchange> exchanges;
   TaskScope scope;
   while (exchanges.size() < 200) scope.spawn(environment.service->handle_request(exchanges.emplace_back(request)));
   environment.runtime.run_task(scope.join_tasks());
 
-  EXPECT_EQ((environment.runtime.get_time() - start_time) / kCloseArrivalTimeout, 1);
+  EXPECT_EQ((environment.runtime.get_time() - start_time) / environment.config.close_wait, 1);
   EXPECT_THAT(exchanges.back().response_body, testing::HasSubstr("<DeleteResult"));
 }
 

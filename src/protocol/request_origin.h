@@ -1,0 +1,27 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+namespace zonestore {
+
+// What the gateway that holds a client knows about when that client sent a mutation. See range/late_request_rule.h.
+// Durations end when the gateway sends the request to the owner. The struct is sent as it is in memory.
+struct RequestOrigin {
+  static constexpr uint32_t kUnknownAge = UINT32_MAX;
+
+  uint64_t connection_id = 0;   // Of the client's own connection, or 0.
+  uint32_t request_number = 0;  // It increases on that connection.
+  uint32_t signed_s = 0;        // By the client's clock. 0 if the signature says nothing about the request's age.
+  uint32_t head_age_ms = 0;
+  uint32_t end_age_ms = 0;  // Of the last byte.
+  // Of the previous response on a direct connection. The client has sent the request after it.
+  uint32_t response_age_ms = kUnknownAge;
+  uint32_t bucket_created_s = 0;  // 0 unless a deleted bucket had the same name.
+  bool is_presigned = false;
+  bool is_prompt = false;        // It followed that response so soon that its client cannot have timed out.
+  bool appears_delayed = false;  // Its signature is not current, or its body was slow.
+  std::array<char, 5> reserved{};
+};
+
+}  // namespace zonestore

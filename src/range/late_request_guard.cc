@@ -1,0 +1,248 @@
+#include "range/late_request_guard.h"
+
+#include "base/probe.h"
+#include "protocol/etag.h"
+#include "protocol/object_attributes.h"
+#include "range/key_generation.h"
+#include "range/replay_guard.h"
+
+namespace zonestore {
+namespace {
+
+using Request = LateRequestGuard::Request;
+
+// A mark whose owner has a clock that is far ahead would delay its key, or its range, for that long.
+constexpr int64_t kMaxClockLeadMs = 60'000;
+
+enum class Change : uint8_t {
+  kNone,
+  kBookkeeping,  // No client can observe it.
+  kAppend,       // To an existing object.
+  kAttributes,
+  kCreation,  // It may replace an object.
+  kDeletion,
+  kDeletionOfMissingKey,
+};
+
+// Returns the index of the last record that changes the object.
+std::optional<size_t> find_object_record(const MutationPlan& plan) {
+  for (size_t index = plan.writes.size(); index > 0; --index) {
+    const LogRecord& record = plan.writes[index - 1].record;
+    if (record.changes_object(record.get_message())) return index - 1;
+  }
+  return std::nullopt;
+}
+
+bool is_expiration(const RangeCall& call) {
+  return call.request != nullptr && call.request->has_expiration_settings_version();
+}
+
+Change classify_change(const RangeCall& call, const MutationPlan& plan) {
+  const std::string& key = call.get_key();
+  if (!plan.key_state || get_bucket_id(key) == kCatalogBucketId || get_object_key(key).empty()) return Change::kNone;
+  const std::optional<size_t> index = find_object_record(plan);
+  if (!index) {
+    const bool is_deletion = call.request != nullptr && call.request->has_delete_object() && !is_expiration(call);
+    return is_deletion ? Change::kDeletionOfMissingKey : Change::kNone;
+  }
+  const pb::LogRecord& message = plan.writes[*index].record.get_message();
+  if (message.has_put_object()) return Change::kCreation;
+  if (message.has_remove_object()) return Change::kDeletion;
+  if (call.write == nullptr) return call.request->has_record_moved_size() ? Change::kBookkeeping : Change::kAttributes;
+  return is_retry_confirmation(*call.write) ? Change::kBookkeeping : Change::kAppend;
+}
+
+bool has_marks(const Request& request) { return is_feature_enabled(request.cluster_version, Feature::kKeyMarks); }
+
+// `storage` holds those of a write. The planner has refused malformed ones.
+const pb::WriteConditions& get_conditions(const RangeCall& call, std::optional<pb::WriteConditions>& storage) {
+  if (call.write != nullptr) {
+    const bool is_parsed = !call.write->conditions.empty() && storage.emplace().ParseFromString(call.write->conditions);
+    return is_parsed ? *storage : pb::WriteConditions::default_instance();
+  }
+  if (call.request->has_delete_object()) return call.request->delete_object();
+  if (call.request->has_complete_multipart()) return call.request->complete_multipart().conditions();
+  return call.request->attribute_conditions();
+}
+
+// Whether the object may already hold the append, which then succeeds whatever its conditions.
+bool may_be_retried_append(const RangeCall& call, const MutationPlan& plan, const Result<void>& status) {
+  return status && call.write != nullptr && call.write->is_append &&
+         (call.write_response->is_possible_retry || plan.writes.empty());
+}
+
+// Whether the client has seen the result of the last change, which it names in a condition.
+bool names_last_change(const pb::WriteConditions& conditions, const KeyState& state, const KeyMark& mark) {
+  if (conditions.has_if_generation() && (!state.object || mark.assigns_generation)) return true;
+  return mark.assigns_etag && state.object && !conditions.if_match().empty() &&
+         std::ranges::count(conditions.if_match(), format_etag(*state.object)) > 0;
+}
+
+bool follows_queued_mutations(const Request& request) {
+  const uint32_t age_ms = request.call.origin.response_age_ms;
+  if (age_ms == RequestOrigin::kUnknownAge || request.sender == nullptr) return false;
+  const std::optional<TimePoint> send_time = request.sender->get_send_time();
+  return send_time && *send_time - (age_ms * 1ms) > request.previous_queue_time;
+}
+
+KeyMark make_substitute_mark(int64_t time_ms) {
+  const auto time_s = static_cast<uint32_t>(time_ms / 1000);
+  return {.changed_ms = time_ms, .replaced_s = time_s, .unknown_etag_s = time_s};
+}
+
+// Returns the origin with durations that end at `now`.
+RequestOrigin get_aged_origin(const Request& request, TimePoint now) {
+  RequestOrigin origin = request.call.origin;
+  const auto queue_ms = static_cast<uint32_t>((now - request.arrival_time) / 1ms);
+  origin.head_age_ms += queue_ms;
+  origin.end_age_ms += queue_ms;
+  return origin;
+}
+
+}  // namespace
+
+int64_t LateRequestGuard::get_time_ms() const {
+  const int64_t reference_ms = runtime_.reference_time.get_upper_bound_ms(0, runtime_.get_time());
+  const int64_t time_ms = runtime_.get_max_unix_time_ms();
+  return reference_ms == 0 ? time_ms : std::min(time_ms, reference_ms + kMaxClockLeadMs);
+}
+
+LateRequestGuard::LastChange LateRequestGuard::find_last_change(const Request& request, const KeyState& state) const {
+  if (!has_marks(request)) return {.mark = make_substitute_mark(get_time_ms()), .causes_wait = true};
+  const int64_t now_ms = runtime_.get_min_unix_time_ms();
+  const KeyMark& own_mark = request.uncommitted_put != nullptr ? request.uncommitted_put->mark : state.mark;
+  const KeyMark mark = own_mark.changed_ms > state.range_mark_ms ? own_mark : make_substitute_mark(state.range_mark_ms);
+  if (is_within_mark_lifetime(mark.changed_ms, now_ms))
+    return {.mark = mark, .causes_wait = true, .causes_refusal = true};
+  // Until its finalization, the range has stored no marks.
+  if (const int64_t time_ms = request.cluster_version.finalization_time_ms; is_within_mark_lifetime(time_ms, now_ms))
+    return {.mark = make_substitute_mark(time_ms), .causes_wait = true};
+  // The key may have changed in a deleted bucket of the same name. If that delayed every request, no key would be new.
+  const RequestOrigin& origin = request.call.origin;
+  if (const int64_t time_ms = origin.bucket_created_s * int64_t{1000}; is_within_mark_lifetime(time_ms, now_ms)) {
+    return {.mark = make_substitute_mark(time_ms),
+            .causes_wait = origin.appears_delayed,
+            .causes_refusal = true,
+            .is_in_queue_times = false};
+  }
+  // A presigned request may be older than any mark.
+  return {.mark = {.changed_ms = mark.changed_ms},
+          .causes_wait = origin.is_presigned && (state.object || state.deleted_ms)};
+}
+
+Result<void> LateRequestGuard::check_plan(const Request& request, MutationPlan& plan, Result<void> status) {
+  if (!plan.key_state || has_error(status, ErrorCode::kUnavailable)) return status;
+  const RangeCall& call = request.call;
+  std::optional<pb::WriteConditions> storage;
+  const pb::WriteConditions& conditions = get_conditions(call, storage);
+  if (has_marks(request)) {
+    const uint64_t generation = compute_generation(call.get_key(), *plan.key_state);
+    call.report_generation(generation);
+    // The client of a completed upload recognizes its retry by kNoSuchUpload.
+    if (conditions.has_if_generation() && conditions.if_generation() != generation &&
+        !has_error(status, ErrorCode::kNoSuchUpload)) {
+      if (may_be_retried_append(call, plan, status)) return {};
+      return make_error(ErrorCode::kPreconditionFailed, "the generation condition does not hold");
+    }
+  } else if (conditions.has_if_generation()) {
+    // The gateway has learned of the finalization before this range, and repeats the request.
+    return make_error(ErrorCode::kNotOwner, "the range has not yet learned of the upgrade's finalization");
+  }
+  ZS_TRY(std::move(status));
+  // A late PUT must not create the key that its client has deleted to be sure.
+  if (has_marks(request) && classify_change(call, plan) == Change::kDeletionOfMissingKey)
+    plan.writes.emplace_back().record.key = call.get_key();
+  return check_order(request, plan, conditions);
+}
+
+Result<void> LateRequestGuard::check_order(const Request& request, const MutationPlan& plan,
+                                           const pb::WriteConditions& conditions) {
+  const RangeCall& call = request.call;
+  const Change change = classify_change(call, plan);
+  if (change == Change::kNone || change == Change::kBookkeeping || change == Change::kDeletionOfMissingKey) return {};
+  const KeyState& state = *plan.key_state;
+  const LastChange last = find_last_change(request, state);
+  const bool is_proven = call.origin.is_prompt || follows_on_connection(call.origin, last.mark) ||
+                         names_last_change(conditions, state, last.mark) ||
+                         (last.is_in_queue_times && follows_queued_mutations(request));
+  const bool may_undo =
+      change != Change::kAppend || (has_legal_hold(call.write->attributes) && !has_legal_hold(state.attributes));
+  // An append that names a generation is meant for that object. Another may be meant for one that was replaced.
+  const bool may_join_successor =
+      !conditions.has_if_generation() && last.mark.replaced_s != 0 && call.origin.appears_delayed;
+
+  const bool needs_retry =
+      (plan.matches_deleted_trip && !conditions.has_if_generation()) ||
+      (may_undo && !is_proven && last.causes_refusal &&
+       !has_timely_signature(get_aged_origin(request, runtime_.get_time()), last.mark, get_time_ms()));
+  if (needs_retry && !admit_retry(request)) {
+    ZS_PROBE("write.late_request_refused");
+    return make_error(ErrorCode::kPossiblyLate, "the request may have been sent before a change of its key");
+  }
+  // What looks like a retry may be a second attempt that was delayed as much as the first.
+  const bool needs_wait = needs_retry || (!is_proven && last.causes_wait && (may_undo || may_join_successor));
+  if (!needs_wait || request.sender == nullptr || !request.sender->may_be_abandoned()) return {};
+  ZS_PROBE("write.close_awaited");
+  return make_error(ErrorCode::kRecentlyChanged, "the key may have changed after the client gave up");
+}
+
+bool LateRequestGuard::admit_retry(const Request& request) {
+  const RangeCall& call = request.call;
+  const TimePoint time = request.arrival_time;
+  uint64_t call_hash = KeyHash()(call.get_key());
+  if (const RequestOrigin& origin = call.origin; origin.signed_s != 0) {
+    return refusals_.admit_retry(
+        call_hash, {origin.signed_s, time - (origin.head_age_ms * 1ms), time - (origin.end_age_ms * 1ms), time});
+  }
+  // At cluster version 1 a request has no origin, and an append has these fields instead.
+  if (call.write == nullptr || call.write->invocation_hash == 0) return false;
+  call_hash ^= call.write->invocation_hash;
+  return refusals_.admit_retry(call_hash, {call.write->signed_s, time - (call.write->transfer_ms * 1ms), time, time});
+}
+
+KeyMark LateRequestGuard::add_mark(const Request& request, MutationPlan& plan) {
+  const RangeCall& call = request.call;
+  const Change change = classify_change(call, plan);
+  if (change == Change::kNone || !has_marks(request)) return {};
+  const KeyState& state = *plan.key_state;
+  // Lifecycle rules delete millions of old objects, and no late request can undo that.
+  if (is_expiration(call) && !is_within_mark_lifetime(state.mark.changed_ms, runtime_.get_min_unix_time_ms()))
+    return {};
+  LogRecord& record = plan.writes[find_object_record(plan).value_or(0)].record;
+  if (change == Change::kBookkeeping) {
+    if (state.mark.changed_ms != 0) record.mark = encode_mark(state.mark);
+    return state.mark;
+  }
+
+  const KeyMark previous = find_last_change(request, state).mark;
+  KeyMark mark = advance_mark(previous, get_aged_origin(request, runtime_.get_time()), get_time_ms());
+  mark.epoch = request.epoch;
+  if (previous.epoch != mark.epoch) mark.unknown_etag_s = mark.replaced_s;
+  mark.assigns_generation = change != Change::kAppend && change != Change::kAttributes;
+  if (mark.assigns_generation) record_replacement(request, state, mark);
+  if (change == Change::kCreation) {
+    const pb::ObjectInfo& object = record.get_message().put_object();
+    // A restore gives an object its earlier ETag. That of an append names a new version.
+    const bool is_upload = call.write != nullptr || call.request->has_complete_multipart();
+    mark.assigns_etag = is_upload && (object.is_appended() ||
+                                      (mark.unknown_etag_s == 0 && !etags_.may_contain(call.get_key(), object.md5())));
+    call.report_generation(compute_object_generation(call.get_key(), object.version(), object.attributes()));
+  } else if (change == Change::kAppend) {
+    mark.assigns_etag = call.write_response->object.size > state.object->size;
+  } else if (change != Change::kAttributes) {
+    call.report_generation(compute_missing_generation(call.get_key(), mark.changed_ms));
+  }
+  record.mark = encode_mark(mark);
+  return mark;
+}
+
+// An appended object keeps the MD5 of its first upload, so this also covers the ETag that it had before its appends.
+void LateRequestGuard::record_replacement(const Request& request, const KeyState& state, KeyMark& mark) {
+  const PipelinedPut* put = request.uncommitted_put;
+  if (put == nullptr && !state.object) return;
+  mark.replaced_s = static_cast<uint32_t>(mark.changed_ms / 1000);
+  const Md5Digest& md5 = put != nullptr ? put->md5 : state.object->md5;
+  if (!md5.empty()) etags_.add_md5(request.call.get_key(), md5.view(), runtime_.get_time());
+}
+
+}  // namespace zonestore

@@ -1,0 +1,51 @@
+"""Uploads like those of `ffmpeg -method PUT`: presigned, chunked, and closed without reading the response."""
+
+import random
+import socket
+from urllib.parse import urlsplit
+
+import pytest
+from support.process import wait_until
+from support.raw_http import read_response
+from support.s3 import KIB, MIB, list_keys, read_object
+
+CHUNK_SIZE = 32 * KIB
+
+
+def start_upload(s3, bucket, content, is_complete=True):
+    url = urlsplit(s3.generate_presigned_url("put_object", {"Bucket": bucket, "Key": "video"}))
+    chunks = [content[offset : offset + CHUNK_SIZE] for offset in range(0, len(content), CHUNK_SIZE)]
+    body = b"".join(b"%x\r\n%b\r\n" % (len(chunk), chunk) for chunk in chunks + [b""] * is_complete)
+    head = f"PUT {url.path}?{url.query} HTTP/1.1\r\nHost: {url.netloc}\r\nTransfer-Encoding: chunked\r\n\r\n"
+    connection = socket.create_connection((url.hostname, url.port), timeout=60)
+    connection.sendall(head.encode() + body)
+    return connection
+
+
+def upload_and_half_close(s3, bucket, content, is_complete=True):
+    with start_upload(s3, bucket, content, is_complete) as connection:
+        connection.shutdown(socket.SHUT_WR)  # The gateway sees the same as after a close.
+        return read_response(connection).status
+
+
+@pytest.mark.parametrize("size", [0, 137_616, 1152 * KIB, 1152 * KIB + 1, 9 * MIB])
+def test_complete_upload_of_a_new_key_is_stored_after_its_close(s3, bucket, size):
+    content = random.randbytes(size)
+    start_upload(s3, bucket, content).close()
+    wait_until(lambda: list_keys(s3, bucket), "the upload is stored", timeout_s=10)
+    assert read_object(s3, bucket, "video") == content
+
+
+@pytest.mark.parametrize("size", [KIB, 9 * MIB])
+def test_truncated_upload_is_not_stored(s3, bucket, size):
+    assert upload_and_half_close(s3, bucket, bytes(size), is_complete=False) == 400
+    assert list_keys(s3, bucket) == []
+
+
+def test_closed_upload_undoes_nothing(s3, bucket):
+    s3.put_object(Bucket=bucket, Key="video", Body=b"later")
+    assert upload_and_half_close(s3, bucket, b"late") == 503
+    assert read_object(s3, bucket, "video") == b"later"
+    s3.delete_object(Bucket=bucket, Key="video")
+    assert upload_and_half_close(s3, bucket, b"late") == 503
+    assert list_keys(s3, bucket) == []
