@@ -43,6 +43,7 @@ Result<ClusterConnection> ClusterConnection::create(EventLoop& loop, const Setti
                        .advertised_host = node.advertise_host,
                        .cluster_secret = settings.cluster_secret,
                        .previous_cluster_secret = settings.previous_cluster_secret,
+                       .rehearsal = settings.rehearsal,
                        .tls = encrypts_rpcs ? connection.tls_ : nullptr,
                        .etcd_identity = etcd_identity,
                        .cluster_versions = std::make_shared<VersionInterval>(kMinClusterVersion, kMaxClusterVersion),

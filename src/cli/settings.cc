@@ -35,6 +35,16 @@ auto assign_secret(std::string& field) {
   };
 }
 
+auto assign_identifier(std::string& field) {
+  return [&field](const Values& values) -> Result<void> {
+    constexpr size_t kMaxLength = 64;
+    field = values.back();
+    const auto is_allowed = [](char byte) { return absl::ascii_isalnum(byte) || byte == '-' || byte == '_'; };
+    if (!field.empty() && field.size() <= kMaxLength && std::ranges::all_of(field, is_allowed)) return {};
+    return make_error(ErrorCode::kInvalidArgument, "expected 1 to {} letters, digits, '-' or '_'", kMaxLength);
+  };
+}
+
 auto assign_list(Values& field) {
   return [&field](const Values& values) -> Result<void> {
     const auto is_invalid = [&](const std::string& value) {
@@ -140,6 +150,8 @@ std::vector<SettingDefinition> define_settings(Settings& settings) {
       {"", "etcd_endpoints", "The client URL of each etcd member", assign_urls(settings.etcd_endpoints), Kind::kList},
       {"", "cluster_secret", "", assign_secret(settings.cluster_secret), Kind::kSecret},
       {"", "previous_cluster_secret", "", assign_secret(settings.previous_cluster_secret), Kind::kSecret},
+      {"", "rehearsal", "Names a rehearsal on copies of the drives, and isolates it from the live cluster",
+       assign_identifier(settings.rehearsal)},
       {"", "access_key_id", "", assign_text(settings.access_key_id), Kind::kSecret},
       {"", "secret_access_key", "", assign_text(settings.secret_access_key), Kind::kSecret},
       {"", "cluster_certificate_file", "Enables TLS between nodes, and is presented to etcd",

@@ -36,6 +36,7 @@ struct Settings {
   std::vector<std::string> etcd_endpoints = {"http://127.0.0.1:2379"};
   std::string cluster_secret;
   std::string previous_cluster_secret;
+  std::string rehearsal;
   std::string access_key_id;
   std::string secret_access_key;
   std::string cluster_certificate_file;

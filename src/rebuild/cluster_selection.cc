@@ -88,6 +88,25 @@ Result<uint64_t> find_cluster_id(const DriveSurvey& survey) {
                     fmt::join(descriptions, "; "));
 }
 
+Result<void> check_rehearsed_drives(const DriveSurvey& survey) {
+  std::set<std::string> target_names;
+  std::set<std::string> rehearsals;
+  for (const pb::ClusterStatus::Node& node : survey.status.nodes()) {
+    const auto description = survey.descriptions.find(node.node_id());
+    if (description == survey.descriptions.end()) continue;
+    for (const std::string& rehearsal : description->second.refused_rehearsals()) {
+      target_names.insert(node.name());
+      rehearsals.insert(rehearsal);
+    }
+  }
+  if (target_names.empty()) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "drives of {} are copies that have served in rehearsal={}; the targets' logs name them. Restart those "
+      "targets with the originals, or without those drives, and repeat this command",
+      fmt::join(target_names, ", "), fmt::join(rehearsals, ","));
+}
+
 // A drive stores the id of a rebuild before it accepts a record. The number of drives with that id proves nothing,
 // because a rehearsal leaves it on a copy of each.
 Result<void> check_rebuild_ids(const DriveSurvey& survey, const ZoneInventory& inventory) {

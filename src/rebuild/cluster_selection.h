@@ -16,8 +16,11 @@ inline constexpr uint64_t kEpochMargin = uint64_t{1} << 20;
 // Errors: kInvalidArgument unless the drives name exactly one cluster.
 Result<uint64_t> find_cluster_id(const DriveSurvey& survey);
 
+// Errors: kInvalidArgument if a target has refused a drive because it has served in a declared rehearsal.
+Result<void> check_rehearsed_drives(const DriveSurvey& survey);
+
 // Errors: kInvalidArgument if records would take precedence that were written after a rebuild that any drive
-// lacks. A rehearsal on copies of the drives is such a rebuild.
+// lacks. An undeclared rehearsal on copies of the drives is such a rebuild.
 Result<void> check_rebuild_ids(const DriveSurvey& survey, const ZoneInventory& inventory);
 
 // Errors: kInvalidArgument if targets in three failure domains have missed a change of the pb::TargetList, as copies of

@@ -47,6 +47,7 @@ class RebuildAttempt {
     ZS_CO_ASSIGN(old_roots_, co_await environment_.coordinator.read_prefix(kRootKeyPrefix));
     ZS_CO_TRY(co_await read_zones());
     ZS_PROBE("rebuild.zones_read");
+    finalize_rehearsal();
     ZS_CO_TRY(co_await commit_writes({.writes = {{kRebuildKey, std::to_string(find_catalog_version(ranges_))},
                                                  {kCatalogRevisionKey, "1"},
                                                  {kAccessRevisionKey, "1"}}}));
@@ -176,6 +177,7 @@ class RebuildAttempt {
       const TimePoint now = environment_.runtime.get_time();
       if (!survey && (now >= mount_deadline || has_error(survey, ErrorCode::kInvalidArgument)))
         co_return std::unexpected(survey.error());
+      if (survey) ZS_CO_TRY(check_rehearsed_drives(*survey));
       if (survey && (has_all_targets(*survey) || now >= target_deadline_)) {
         survey_ = *std::move(survey);
         for (const auto& [node, drive] : list_surveyed_drives(survey_))
@@ -262,6 +264,17 @@ class RebuildAttempt {
                      : "A target that has not registered counts as a domain of its own, so start lost ones with empty "
                        "drives and their previous name and failure_domain. Pass --ignore-missing-targets only if they "
                        "will never return");
+  }
+
+  // The drives record a rehearsal only at a cluster version whose nodes all refuse such drives. No node of an earlier
+  // release can be in a rehearsal, so the copy of a cluster that is not yet finalized can be finalized at once.
+  void finalize_rehearsal() {
+    const auto is_rehearsing = [](const auto& target) { return !target.second.rehearsal().empty(); };
+    if (is_feature_enabled(cluster_version_, Feature::kRehearsals) ||
+        std::ranges::none_of(survey_.descriptions, is_rehearsing))
+      return;
+    cluster_version_ = {.number = get_required_version(Feature::kRehearsals),
+                        .finalization_time_ms = environment_.runtime.get_unix_time_ms()};
   }
 
   Task<Result<void>> replace_buckets() {

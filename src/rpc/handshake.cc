@@ -24,9 +24,10 @@ std::string generate_nonce() {
   return nonce;
 }
 
-// `role` prevents a peer from reflecting a proof.
-std::string compute_proof(std::string_view secret, std::string_view role, std::string_view nonces) {
-  const std::string input = fmt::format("zonestore-rpc-{}{}", role, nonces);
+// `role` prevents a peer from reflecting a proof. A rehearsal's proof is wrong for a live node of any release.
+std::string compute_proof(const TcpTransportOptions& options, std::string_view secret, std::string_view role,
+                          std::string_view nonces) {
+  const std::string input = fmt::format("zonestore-rpc-{}{}{}", role, nonces, options.rehearsal);
   std::string proof(kProofBytes, '\0');
   ZS_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
                 reinterpret_cast<const uint8_t*>(input.data()), input.size(), reinterpret_cast<uint8_t*>(proof.data()),
@@ -42,15 +43,16 @@ Secrets list_secrets(const TcpTransportOptions& options) {
 }
 
 // Returns the secret with which one of the concatenated `proofs` was computed.
-Result<std::string_view> find_proven_secret(std::string_view proofs, const Secrets& secrets, std::string_view role,
-                                            std::string_view nonces) {
-  for (const std::string_view secret : secrets) {
-    const std::string expected = compute_proof(secret, role, nonces);
+Result<std::string_view> find_proven_secret(std::string_view proofs, const TcpTransportOptions& options,
+                                            std::string_view role, std::string_view nonces) {
+  for (const std::string_view secret : list_secrets(options)) {
+    const std::string expected = compute_proof(options, secret, role, nonces);
     for (size_t offset = 0; offset + kProofBytes <= proofs.size(); offset += kProofBytes) {
       if (CRYPTO_memcmp(&proofs[offset], expected.data(), kProofBytes) == 0) return secret;
     }
   }
-  return make_error(ErrorCode::kPermissionDenied, "authentication failed: the cluster secrets differ");
+  return make_error(ErrorCode::kPermissionDenied,
+                    "authentication failed: the cluster secrets differ, or the setting `rehearsal` does");
 }
 
 Task<Result<void>> send_frame(Stream& stream, Frame frame) {
@@ -125,10 +127,11 @@ Task<Result<void>> authenticate_as_client(Stream& stream, FrameDecoder& decoder,
   const std::string nonces = challenge.bytes + client_nonce;
   const uint64_t etcd_id = get_etcd_id(options);
   std::string response = client_nonce;
-  for (const std::string_view secret : list_secrets(options)) response += compute_proof(secret, "client", nonces);
+  for (const std::string_view secret : list_secrets(options))
+    response += compute_proof(options, secret, "client", nonces);
   ZS_CO_TRY(co_await send_message(stream, options, std::move(response), etcd_id));
   ZS_CO_ASSIGN(const auto proof, co_await receive_message(stream, decoder, kProofBytes, deadline));
-  ZS_CO_TRY(find_proven_secret(proof.bytes, list_secrets(options), "server", nonces));
+  ZS_CO_TRY(find_proven_secret(proof.bytes, options, "server", nonces));
   ZS_CO_TRY(check_versions(options, proof, /*is_server=*/false));
   co_return check_etcd_ids(options, etcd_id, proof.etcd_id);
 }
@@ -141,11 +144,11 @@ Task<Result<void>> authenticate_as_server(Stream& stream, FrameDecoder& decoder,
   ZS_CO_ASSIGN(const auto response,
                co_await receive_message(stream, decoder, kNonceBytes + (kSecretCount * kProofBytes), deadline));
   const std::string nonces = server_nonce + response.bytes.substr(0, kNonceBytes);
-  auto secret = find_proven_secret(response.bytes.substr(kNonceBytes), list_secrets(options), "client", nonces);
+  auto secret = find_proven_secret(response.bytes.substr(kNonceBytes), options, "client", nonces);
   if (const Result<void> checked = check_versions(options, response, /*is_server=*/true); secret && !checked)
     secret = std::unexpected(checked.error());
   if (secret) {
-    ZS_CO_TRY(co_await send_message(stream, options, compute_proof(*secret, "server", nonces), etcd_id));
+    ZS_CO_TRY(co_await send_message(stream, options, compute_proof(options, *secret, "server", nonces), etcd_id));
     co_return check_etcd_ids(options, etcd_id, response.etcd_id);
   }
   ZS_CO_TRY(co_await send_frame(stream, make_reply_frame(0, std::unexpected(secret.error()))));

@@ -26,6 +26,8 @@ struct TcpTransportOptions {
   std::string cluster_secret;
   // Optional. While the secret is being changed, it suffices that both ends share one of the two.
   std::string previous_cluster_secret;
+  // Both ends must have the same one. It is empty outside a rehearsal, which has the live cluster's secret.
+  std::string rehearsal;
   // If set, encrypts connections in both directions. Every node must agree.
   std::shared_ptr<TlsContext> tls;
   // If set, connections to and from peers that use another etcd fail.

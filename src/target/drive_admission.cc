@@ -377,6 +377,10 @@ class DriveMounter::Admission {
     }
     update_target_list(membership, record_.target_list);
     candidate.store->get_superblock_log().request_cluster_version(record_.announced_version);
+    if (const std::string& rehearsal = context_.config.rehearsal;
+        !rehearsal.empty() && is_feature_enabled(record_.announced_version, Feature::kRehearsals) &&
+        !absl::c_linear_search(membership.rehearsals(), rehearsal))
+      membership.add_rehearsals(rehearsal);
     if (superblock.unidentified_loss() != pb::REPLICA_LOSS_NONE &&
         !absl::c_linear_search(superblock.boot_ids_after_loss(), context_.boot_id)) {
       auto& boot_ids = *superblock.mutable_boot_ids_after_loss();
@@ -424,7 +428,7 @@ class DriveMounter::Admission {
   size_t attached_drive_count_;
   AdmissionRecord record_;
   std::vector<DriveCandidate> candidates_;
-  DriveClassifier classifier_{context_.config.name, node_, candidates_, record_};
+  DriveClassifier classifier_{context_.config, node_, candidates_, record_};
   std::map<uint64_t, uint64_t> target_drives_;  // The next DriveMembership::target_drives: generations by drive id.
   uint64_t list_generation_ = 0;                // Of the newest superblock that has such a list.
   bool is_halted_ = false;
@@ -453,6 +457,12 @@ pb::DescribeDrivesResponse DriveMounter::describe_drives() const {
     }
   }
   description.mutable_expected_drive_ids()->Add(expected_ids.begin(), expected_ids.end());
+  description.set_rehearsal(context_.config.rehearsal);
+  for (const auto& store : stores_) {
+    const pb::Superblock& superblock = store->get_superblock_log().get_superblock();
+    if (is_rehearsed_copy(superblock, context_.config.rehearsal))
+      description.add_refused_rehearsals(*superblock.membership().rehearsals().rbegin());
+  }
   description.set_lacks_drives(!state_.absent_drive_ids.empty());
   description.set_has_complete_drive_list(state_.has_complete_drive_list);
   return description;

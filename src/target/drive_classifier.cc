@@ -31,6 +31,12 @@ uint64_t get_last_rebuild_id(const pb::Superblock& superblock) {
   return rebuild_ids.empty() ? 0 : *rebuild_ids.rbegin();
 }
 
+bool is_rehearsed_copy(const pb::Superblock& superblock, const std::string& own_rehearsal) {
+  const auto& names = superblock.membership().rehearsals();
+  if (names.empty() || *names.rbegin() == own_rehearsal) return false;
+  return own_rehearsal.empty() || absl::c_linear_search(names, own_rehearsal);
+}
+
 bool DriveClassifier::has_own_name(const DriveCandidate& candidate) const {
   return candidate.store->get_superblock_log().get_identity().target_name() == target_name_ &&
          !candidate.inventory.has_foreign_content;
@@ -52,7 +58,8 @@ DriveClassification DriveClassifier::classify_drive(const DriveCandidate& candid
   }
   if (inventory.has_foreign_content) return DriveClassification::kForeign;
   if (!inventory.identity) return DriveClassification::kEmpty;
-  if (!has_own_name(candidate) || is_duplicate(candidate)) return DriveClassification::kForeign;
+  if (!has_own_name(candidate) || is_rehearsed_copy(inventory.superblock, rehearsal_) || is_duplicate(candidate))
+    return DriveClassification::kForeign;
   if (record_.cluster_id == 0) return DriveClassification::kWaiting;
 
   const auto listed = record_.find_listed_drive(inventory.identity->drive_id());
@@ -119,6 +126,7 @@ void DriveClassifier::list_stale_drive(const DriveCandidate& candidate) {
 bool DriveClassifier::is_duplicate(const DriveCandidate& candidate) const {
   return std::ranges::any_of(candidates_, [&](const DriveCandidate& other) {
     return other.store->get_drive_id() == candidate.store->get_drive_id() &&
+           !is_rehearsed_copy(other.inventory.superblock, rehearsal_) &&
            std::pair(other.inventory.superblock.write_count(), &candidate) >
                std::pair(candidate.inventory.superblock.write_count(), &other);
   });
@@ -135,6 +143,9 @@ void DriveClassifier::apply_classification(DriveCandidate& candidate, DriveClass
           "drive={} is refused: it belongs to target={} of cluster_id={:016x}, and may hold needed data; if that "
           "was this target's name, set it as name in [target], or omit name",
           store.get_name(), identity.target_name(), candidate.get_cluster_id());
+    } else if (is_rehearsed_copy(candidate.inventory.superblock, rehearsal_)) {
+      log_error("drive={} is refused: it is a copy that has served in rehearsal={}; attach the original",
+                store.get_name(), *candidate.inventory.superblock.membership().rehearsals().rbegin());
     } else if (is_of_cluster(candidate) && has_omitted_log(candidate)) {
       log_error(
           "drive={} is refused: the last rebuild of etcd omitted this target. Unless the target had been removed, "

@@ -7,6 +7,7 @@
 #include "cluster/membership.h"
 #include "target/admission_record.h"
 #include "target/drive_store.h"
+#include "target/target_config.h"
 
 namespace zonestore {
 
@@ -48,12 +49,19 @@ struct DriveCandidate {
 // Returns 0 if the drive has had no rebuild.
 uint64_t get_last_rebuild_id(const pb::Superblock& superblock);
 
+// Whether the drive is a copy that has served in a rehearsal of the cluster whose setting is `own_rehearsal`.
+bool is_rehearsed_copy(const pb::Superblock& superblock, const std::string& own_rehearsal);
+
 // Compares a target's drives with etcd, and writes to neither. See "Drive identity" in docs/on-disk-format.md.
 class DriveClassifier {
  public:
-  DriveClassifier(const std::string& target_name, const NodeIdentity& node,
-                  const std::vector<DriveCandidate>& candidates, AdmissionRecord& record)
-      : target_name_(target_name), node_(node), candidates_(candidates), record_(record) {}
+  DriveClassifier(const TargetConfig& config, const NodeIdentity& node, const std::vector<DriveCandidate>& candidates,
+                  AdmissionRecord& record)
+      : target_name_(config.name),
+        rehearsal_(config.rehearsal),
+        node_(node),
+        candidates_(candidates),
+        record_(record) {}
 
   bool has_own_name(const DriveCandidate& candidate) const;
   bool is_of_cluster(const DriveCandidate& candidate) const;
@@ -75,6 +83,7 @@ class DriveClassifier {
   void list_stale_drive(const DriveCandidate& candidate);
 
   const std::string& target_name_;
+  const std::string& rehearsal_;
   const NodeIdentity& node_;
   const std::vector<DriveCandidate>& candidates_;
   AdmissionRecord& record_;

@@ -11,6 +11,7 @@ namespace zonestore {
 struct TargetConfig {
   std::string name;  // Unique in the cluster and stable across restarts. Drives are bound to it.
   std::string failure_domain;
+  std::string rehearsal;  // Empty unless the drives are copies. See DriveMembership.rehearsals.
 
   // A written replica that receives no record for this long is sealed, which frees its active zone slot.
   Duration idle_seal_timeout = 10min;

@@ -24,6 +24,7 @@ FRAME_PREFIX = struct.Struct("<BBHQQIIIII")  # As in rpc/frame.h, without the fi
 PROTOCOL_VERSION = 2
 HANDSHAKE_FRAME_TYPE = 1
 NONCE_SIZE = 32
+REHEARSAL_SETTING = 'rehearsal = "drill"\n'
 
 
 class LiveNodeReachedError(Exception):
@@ -45,11 +46,13 @@ def restore_etcd(cluster, snapshot_path, advertised_peer_address):
         yield
 
 
-def copy_cluster(cluster, directory, base_port):
-    """Returns a stopped copy with the same names and secret, on other ports."""
+def copy_cluster(cluster, directory, base_port, *, is_declared=False):
+    """Returns a stopped copy with the same names and secret, on other ports. `is_declared` adds REHEARSAL_SETTING."""
     run_command("cp", "--archive", cluster.directory, directory)
     for path in [directory / "cluster.json", *directory.rglob("*.toml")]:
         text = re.sub(r'"pid": \d+', '"pid": 0', path.read_text().replace(str(cluster.directory), str(directory)))
+        if is_declared and path.suffix == ".toml":
+            text = REHEARSAL_SETTING + text
         offset = base_port - cluster.base_port
         path.write_text(re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda port, offset=offset: str(int(port[0]) + offset), text))
     return Cluster(directory, base_port)
@@ -123,17 +126,15 @@ def add_learner(cluster):
     run_command(*command, "--learner", f"--peer-urls=http://127.0.0.1:{cluster.base_port + 190}")
 
 
-FORCED_COPY_FAILURE = pytest.mark.xfail(
-    strict=True, raises=LiveNodeReachedError, reason="journal/bugs/forced-etcd-copy-reaches-live-nodes.md"
-)
-
-
-@pytest.mark.parametrize("has_several_members", [False, pytest.param(True, marks=FORCED_COPY_FAILURE)])
+@pytest.mark.parametrize("has_several_members", [False, True])
 def test_copy_by_force_new_cluster_is_isolated(live, tmp_path, has_several_members):
-    """The copy keeps the name and the advertised URL of a member of the live etcd, which has several."""
+    """The copy keeps the name and the advertised URL of a member of the live etcd, which has several.
+
+    With several members of its own it also has the live etcd's id, and only the setting distinguishes it.
+    """
     with reserve_port_block() as base_port, contextlib.ExitStack() as stack:
         with crash_nodes(live, ["etcd-0"]):
-            rehearsal = copy_cluster(live, tmp_path / "rehearsal", base_port)
+            rehearsal = copy_cluster(live, tmp_path / "rehearsal", base_port, is_declared=has_several_members)
         stack.callback(rehearsal.delete_data)
         with crash_nodes(live, ["controller-0"]):
             add_learner(live)
@@ -149,8 +150,25 @@ def test_copy_by_force_new_cluster_is_isolated(live, tmp_path, has_several_membe
         # The rehearsal runs no controller.
         command = [BINARY, "status", "--json", "--dir", rehearsal.directory]
         output = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False).stdout
-        if "another etcd" not in output and json.loads(output)["controller_name"] == "controller-0":
-            raise LiveNodeReachedError
+        assert ("`rehearsal`" if has_several_members else "another etcd") in output
+        assert json.loads(output)["controller_name"] != "controller-0"
+
+
+def test_rebuild_refuses_the_drives_of_a_declared_rehearsal(live, tmp_path):
+    with reserve_port_block() as base_port, contextlib.ExitStack() as stack:
+        rehearsal = copy_cluster(live, tmp_path / "rehearsal", base_port, is_declared=True)
+        stack.callback(rehearsal.delete_data)
+        rehearsal.start(empty_etcd=True)
+        rehearsal.run_command("rebuild")
+        rehearsal.run_command("key", "enable", live.credentials["access_key_id"])
+        wait_until_healthy(rehearsal)
+        rehearsal.stop()
+        # The copies are now attached to a cluster with the live configuration.
+        for path in rehearsal.directory.rglob("*.toml"):
+            path.write_text(path.read_text().replace(REHEARSAL_SETTING, ""))
+        rehearsal.start(empty_etcd=True)
+        with pytest.raises(AssertionError, match="are copies that have served in rehearsal=drill"):
+            rehearsal.run_command("rebuild", "--ignore-missing-targets", "--accept-old-drives")
 
 
 def compute_crc32c(data):

@@ -63,6 +63,7 @@ toml::table make_common_table(const Settings& settings) {
                     {"cluster_secret", settings.cluster_secret},
                     {"access_key_id", settings.access_key_id},
                     {"secret_access_key", settings.secret_access_key}};
+  if (!settings.rehearsal.empty()) table.insert("rehearsal", settings.rehearsal);
   if (!settings.cluster_certificate_file.empty()) {
     table.insert("cluster_certificate_file", settings.cluster_certificate_file);
     table.insert("cluster_private_key_file", settings.cluster_private_key_file);

@@ -91,6 +91,7 @@ void SimulatedCluster::add_target(const ClusterConfig& config, size_t index) {
   node.process.set_program([this, &node, node_config = config.target]() mutable {
     node_config.name = node.process.get_name();
     node_config.failure_domain = fmt::format("rack{}", node.failure_domain);
+    node_config.rehearsal = node.rehearsal;
     std::vector<std::unique_ptr<ZonedDrive>> drives;
     drives.reserve(node.drives.size());
     for (SimulatedMedia& media : node.drives) {

@@ -47,6 +47,7 @@ struct Node {
   size_t failure_domain = 0;
   size_t attached_drive_count = SIZE_MAX;  // The next process opens at most this many of `drives`.
   uint64_t index_memory_bytes = 0;         // GatewayConfig::index_memory_bytes of the next process.
+  std::string rehearsal;                   // TargetConfig::rehearsal of the next process.
 
   // Parts of the running program.
   std::vector<GatewayNode*> gateway_threads;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "cluster/coordinator_keys.h"
 #include "simulation/tests/rebuild_fixture.h"
 
 namespace zonestore::simulation {
@@ -12,8 +13,9 @@ using Images = std::map<Node*, SimulatedMedia::Snapshot>;
 
 class CopiedDrivesTest : public RebuildTest {
  protected:
-  explicit CopiedDrivesTest(size_t target_count = 6)
-      : RebuildTest({.target_count = target_count, .failure_domain_count = target_count, .drive_count = 1}) {
+  explicit CopiedDrivesTest(uint32_t cluster_version = kMaxClusterVersion)
+      : RebuildTest(
+            {.cluster_version = cluster_version, .target_count = 6, .failure_domain_count = 6, .drive_count = 1}) {
     options.target_timeout = 5s;
     append_chunks(3);
   }
@@ -41,17 +43,25 @@ class CopiedDrivesTest : public RebuildTest {
   }
 
   // Rebuilds copies of all drives, and returns those of `nodes`. The original cluster then accepts more appends.
-  Images rehearse_rebuild(std::span<Node* const> nodes) {
+  // With an empty `name`, the rehearsal is not declared.
+  Images rehearse_rebuild(std::span<Node* const> nodes, const std::string& name = "") {
+    const std::string own_name = targets.front()->rehearsal;
+    set_rehearsal(name);
     const CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
     const Images originals = restart_cluster(copy_drives(targets));
     expect_rebuild();
     simulator.run_for(5s);
     expect_complete_trip();
     Images rehearsed = copy_drives(nodes);
+    set_rehearsal(own_name);
     restart_cluster(originals, snapshot);
     expect_complete_trip();
     append_chunks(3);
     return rehearsed;
+  }
+
+  void set_rehearsal(const std::string& name) {
+    for (Node* target : targets) target->rehearsal = name;
   }
 
   void expect_rebuild_from(const Images& originals) {
@@ -86,16 +96,47 @@ TEST_F(CopiedDrivesTest, RebuildRefusesARehearsalWhileOneOriginalIsAttached) {
   expect_rebuild_from(originals);
 }
 
-// Expected failures: journal/bugs/rebuild-believes-copied-drives.md
+// The parameter is the version of the live cluster.
+class DeclaredRehearsalTest : public CopiedDrivesTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  DeclaredRehearsalTest() : CopiedDrivesTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(ClusterVersion, DeclaredRehearsalTest,
+                         testing::Values(kMinClusterVersion, kMaxClusterVersion));
+
+TEST_P(DeclaredRehearsalTest, RebuildRefusesARehearsalWithoutAnyOriginal) {
+  const Images originals = restart_cluster(rehearse_rebuild(targets, "drill"));
+  options.ignores_missing_targets = options.accepts_old_drives = true;
+  ASSERT_THAT(get_rebuild_error(), HasSubstr("have served in rehearsal=drill"));
+  expect_rebuild_from(originals);
+}
+
+TEST_F(CopiedDrivesTest, RehearsedDriveDoesNotHaltTheLiveCluster) {
+  const Images copy = rehearse_rebuild(std::span(targets).first(1), "drill");
+  const Images original = restart_cluster(copy, cluster.get_coordinator_store().get_snapshot());
+  EXPECT_EQ(targets[0]->get_reported_state(targets[0]->drives[0]), pb::DRIVE_STATE_FOREIGN);
+  EXPECT_EQ(read_value(kHaltKey), "");
+  restart_cluster(original, cluster.get_coordinator_store().get_snapshot());
+  append_chunks(3);
+  expect_complete_trip();
+}
+
+// The originals are lost, so the operator keeps a rehearsal in service, with its setting.
+TEST_F(CopiedDrivesTest, RehearsalThatStaysInServiceRefusesOnlyItsOwnRehearsals) {
+  set_rehearsal("kept");
+  expect_rebuild_from(copy_drives(targets));
+  simulator.run_for(5s);
+  const Images originals = restart_cluster(rehearse_rebuild(targets, "drill"));
+  ASSERT_THAT(get_rebuild_error(), HasSubstr("have served in rehearsal=drill"));
+  expect_rebuild_from(originals);
+}
+
+// Expected failure: journal/bugs/rebuild-believes-copied-drives.md
 TEST_F(CopiedDrivesTest, RebuildAcceptsOldCopiesOfAllDrives) {
   const Images copies = copy_drives(targets);
   append_chunks(3);
   restart_cluster(copies);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_rebuild_error(), "") << "no refusal", "no refusal");
-}
-
-TEST_F(CopiedDrivesTest, RebuildAcceptsARehearsalWithoutAnyOriginal) {
-  restart_cluster(rehearse_rebuild(targets));
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_rebuild_error(), "") << "no refusal", "no refusal");
 }
 

@@ -235,6 +235,20 @@ TEST_F(TransportTest, RejectsEmptyAndWrongSecret) {
   EXPECT_EQ(request_count, 0);
 }
 
+TEST_F(TransportTest, RejectsPeerOfAnotherRehearsal) {
+  options.rehearsal = "first";
+  start_server();
+  const auto send_in_rehearsal = [&](std::string rehearsal) {
+    client.reset();
+    options.rehearsal = std::move(rehearsal);
+    return send_request("");
+  };
+  for (const char* rehearsal : {"", "second"})
+    EXPECT_THAT(await_error(send_in_rehearsal(rehearsal)).message, testing::HasSubstr("`rehearsal`"));
+  await_value(send_in_rehearsal("first"));
+  EXPECT_EQ(request_count, 1);
+}
+
 TEST_F(TransportTest, RejectsPeerThatUsesAnotherEtcd) {
   constexpr uint64_t kEtcdId = 100;
   const auto server_identity = options.etcd_identity = std::make_shared<EtcdIdentity>();
