@@ -1,4 +1,4 @@
-# A rehearsal on a copy of etcd by `--force-new-cluster` reaches the live nodes (open)
+# A rehearsal on a copy of etcd by `--force-new-cluster` reached the live nodes
 
 **Found by** an independent tester (a model) of [the handshake's etcd id](rehearsal-halts-live-cluster.md).
 
@@ -7,7 +7,7 @@ live appends by 7 to 20 s, and its gateway registered in the live cluster. None 
 
 **Cause.** The option keeps etcd's cluster id, which is all that the handshake compares if both sides have several members.
 
-**Attempts.** These were worked out, and not built. Each can make a live cluster refuse its own nodes, or does not work.
+**Attempts to infer a rehearsal.** These were worked out, and not built. Each can make a live cluster refuse its own nodes, or does not work.
 
 | Option | Why it fails |
 | --- | --- |
@@ -16,6 +16,17 @@ live appends by 7 to 20 s, and its gateway registered in the live cluster. None 
 | Require a common name or URL | The copy looks exactly like a live etcd whose members have all moved to new hosts. Nodes that still have the old `etcd_endpoints` could not read the new list, and would refuse the restarted ones throughout the rolling restart |
 | Store a nonce in etcd | The copy has it too |
 
-**Mitigation.** The runbook forbids the option, which [can also corrupt etcd](forced-etcd-members-diverge.md). `etcdctl snapshot restore` with other peer URLs gives another cluster id.
+**Fix (0.4.0).** No inference can work, because the copy equals a live etcd that has moved. So the operator declares the rehearsal, with the setting `rehearsal = "NAME"`.
+The name is part of the input of both proofs of the handshake. A live node of any release therefore rejects the rehearsal's as it rejects a wrong secret, in both directions,
+and needs no change. Without the setting the proofs are those of 0.3.0. The name is also [stored on the drives](rebuild-believes-copied-drives.md#declared-rehearsals).
 
-**Test.** `test_copy_by_force_new_cluster_is_isolated` is an expected failure if the copy has several members.
+| Rejected option | Reason |
+| --- | --- |
+| Another `cluster_secret` for the rehearsal | It isolates the nodes too, but the stored keys then cannot be decrypted, and nothing marks the drives |
+| A field in the handshake | Earlier releases would ignore it |
+| Remove the comparison of etcd ids | It still stops most rehearsals whose operator forgets the setting |
+
+**Limits.** The setting cannot protect a live etcd whose endpoints the rehearsal is configured with, and a forced copy without the setting still reaches the live nodes.
+The runbook names both, and still forbids the option, which [can also corrupt etcd](forced-etcd-members-diverge.md).
+
+**Tests.** `TransportTest.RejectsPeerOfAnotherRehearsal`, and `test_copy_by_force_new_cluster_is_isolated`. Its case with several members was the expected failure, and now has the setting.

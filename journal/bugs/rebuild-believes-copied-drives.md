@@ -25,9 +25,25 @@ real rebuild can have higher ones too.
 **Cost.** If a target misses a real rebuild and first returns for the next one, that needs `--accept-old-drives`. So do targets in three domains that
 have missed the last change of the list, because they were down or etcd was lost at that moment. Unrepaired lost zones in three domains look like old copies.
 
-**Open.** Suppose that no attached drive was written after the copies were made, except by a rehearsal. The drives are then byte for byte those of a
+**What no check can detect.** Suppose that no attached drive was written after the copies were made, except by an undeclared rehearsal. The drives are then byte for byte those of a
 cluster that lost etcd at that time, or that really had that rebuild. A rebuild must succeed for such a cluster, and has no other input, so no check can exist.
 Between these cases, newer drives may hold no checkpoint that lists the copies' replicas. A zone header does not name the other replicas, so
 that is refused only if a log has a gap, or the list of targets has changed.
 
-**Tests.** `ExpansionTest.RebuildRefusesCopiesFromBeforeIt` and `CopiedDrivesTest`. Those named `RebuildAccepts...` are the expected failures.
+**Tests.** `ExpansionTest.RebuildRefusesCopiesFromBeforeIt` and `CopiedDrivesTest`. `RebuildAcceptsOldCopiesOfAllDrives` shows the limit.
+
+## Declared rehearsals
+
+Since 0.4.0 a target with the [setting `rehearsal`](forced-etcd-copy-reaches-live-nodes.md) stores its name in each superblock, in the write that stores the rebuild's id, and so before any record.
+A target without it treats such a drive as foreign, and a rebuild refuses whatever its options. Such a drive also no longer halts a live cluster, which took it for proof of a restored etcd.
+
+- The drives keep a list of names, and not a flag. If the originals are lost, the operator can keep a rehearsal in service with its setting. It can then be rehearsed under another name, and refuses those copies.
+- No option removes the mark. It would be the flag that an operator passes during an outage, and keeping the setting serves the same need.
+- The mark needs cluster version 2, because 0.3.0 would ignore it. Refusing the rehearsal of a cluster at version 1, or leaving it unmarked, would fail just when rehearsals are likely: during an upgrade.
+  So a rehearsal's rebuild finalizes the copy. All its nodes know the setting, and 0.3.0 then refuses its drives too.
+- A live target that gets the setting by mistake cannot register, so it marks nothing.
+
+A rehearsal that is abandoned before its rebuild ends leaves plain old copies.
+
+**Tests.** `DeclaredRehearsalTest` at both cluster versions, which replaces the expected failure `RebuildAcceptsARehearsalWithoutAnyOriginal`; `RehearsedDriveDoesNotHaltTheLiveCluster`,
+`RehearsalThatStaysInServiceRefusesOnlyItsOwnRehearsals` and `test_rebuild_refuses_the_drives_of_a_declared_rehearsal`.

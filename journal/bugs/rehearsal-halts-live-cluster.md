@@ -24,8 +24,8 @@ that run through a real restore still reach each other and halt.
 **Cost.** One request to etcd per thread at its start. A process that has never reached etcd accepts no connection. When etcd is restored with another id,
 a running node refuses new processes for about 250 ms. A change between one member and several [caused a regression](etcd-growth-leaves-outdated-ids.md), which is fixed.
 
-**Limits.** Versions before 0.3.0 send no id, and are accepted so that a rolling upgrade works: a rehearsal [still reaches such live nodes](rehearsal-reaches-older-nodes.md). Two etcd clusters with
-the same names, token and advertised URLs, such as two single members that both advertise `localhost`, cannot be told apart. Nor can
-a [copy by `--force-new-cluster`](forced-etcd-copy-reaches-live-nodes.md) with several members.
+**Limits.** In 0.3.0, a rehearsal [still reached live nodes of earlier versions](rehearsal-reaches-older-nodes.md), which send no id. Two etcd clusters with
+the same names, token and advertised URLs, such as two single members that both advertise `localhost`, have the same id. So has
+a copy by `--force-new-cluster` with several members. Since 0.4.0 a [setting](forced-etcd-copy-reaches-live-nodes.md) separates those.
 
 **Tests.** `test_rehearsal.py`, of which three tests failed before the fix, and `TransportTest.RejectsPeerThatUsesAnotherEtcd`.
