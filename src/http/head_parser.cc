@@ -29,6 +29,7 @@ class HeadParser {
         return make_error(ErrorCode::kInvalidArgument, "malformed HTTP head: invalid header name='{}'", name);
       head_.headers.push_back({.name = name, .value = value});
     }
+    if (type == HttpMessageType::kRequest) ZS_TRY(check_request_headers());
     if (has_unknown_coding_)
       return make_error(ErrorCode::kNotImplemented, "the only supported Transfer-Encoding is chunked");
     const bool ends_with_connection = can_have_body(head_.status) && !head_.content_length && !head_.is_chunked;
@@ -37,6 +38,15 @@ class HeadParser {
   }
 
  private:
+  // RFC 9112, sections 3.2 and 6.3. A proxy may find another host, or another end of the body, in such a request.
+  Result<void> check_request_headers() const {
+    if (host_count_ > 1 || (host_count_ == 0 && !head_.is_http_1_0))
+      return make_error(ErrorCode::kInvalidArgument, "a request needs one Host header, but has {}", host_count_);
+    if (has_unknown_coding_ && !head_.is_chunked)
+      return make_error(ErrorCode::kInvalidArgument, "the last Transfer-Encoding of a request must be chunked");
+    return {};
+  }
+
   bool skip_prefix(std::string_view prefix) {
     if (!text_.starts_with(prefix)) return false;
     text_.remove_prefix(prefix.size());
@@ -86,6 +96,7 @@ class HeadParser {
   }
 
   bool interpret_header(std::string_view name, std::string_view value) {
+    if (name == "host") ++host_count_;
     if (name == "content-length") return parse_content_length(value);
     if (name == "transfer-encoding") return parse_transfer_encoding(value);
     return (name != "connection" && name != "proxy-connection") || parse_connection_options(value);
@@ -102,10 +113,11 @@ class HeadParser {
     return true;
   }
 
-  bool parse_transfer_encoding(std::string_view coding) {
+  bool parse_transfer_encoding(std::string_view codings) {
     if (head_.is_chunked || head_.content_length) return false;
-    head_.is_chunked = equals_ignoring_case(coding, "chunked");
-    has_unknown_coding_ |= !head_.is_chunked && !equals_ignoring_case(coding, "identity");
+    const size_t last_start = codings.rfind(',') + 1;  // 0 without a comma.
+    head_.is_chunked = equals_ignoring_case(trim_whitespace(codings.substr(last_start)), "chunked");
+    has_unknown_coding_ |= !head_.is_chunked || last_start > 0;
     return true;
   }
 
@@ -122,6 +134,7 @@ class HeadParser {
   HttpHead& head_;
   std::string_view text_;  // The part that is not parsed yet.
   bool has_unknown_coding_ = false;
+  int host_count_ = 0;
 };
 
 }  // namespace

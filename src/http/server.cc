@@ -185,12 +185,15 @@ class HttpServerImpl final : public HttpServer {
   // Returns whether another request may follow.
   Task<bool> serve_request(Connection& connection, MessageReader& reader) {
     auto head = co_await reader.read_head(HttpMessageType::kRequest, get_deadline(context_.options.header_timeout));
+    // The refusal of a HEAD has no body either.
+    const std::string_view refused_method = head && head->method == "HEAD" ? "HEAD" : "";
     if (!connection.is_admitted && head && context_.options.is_probe && context_.options.is_probe(*head)) {
       head->keep_alive = false;
     } else if (!connection.is_admitted && !(head && try_admit_connection(connection))) {
       head = make_error(ErrorCode::kOverloaded, "server is at max_connections={}", context_.options.max_connections);
     }
-    ServerExchange exchange(context_, connection, reader, head ? std::move(*head) : HttpHead{.keep_alive = false});
+    ServerExchange exchange(context_, connection, reader,
+                            head ? std::move(*head) : HttpHead{.method = refused_method, .keep_alive = false});
     if (head) {
       co_await handler_(exchange);
     } else if (!co_await exchange.send_error(get_error_status(head.error().code), head.error().message)) {

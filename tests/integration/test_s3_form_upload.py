@@ -164,7 +164,8 @@ def test_truncated_file_is_not_stored(s3, bucket, size, missing_size, code):
     body = encode_form(form["fields"], bytes(size))
     body = body[: body.rindex(0)]
     url = urlsplit(form["url"])
-    head = f"POST {url.path} HTTP/1.1\r\nContent-Type: {CONTENT_TYPE}\r\nContent-Length: {len(body) + missing_size}"
+    head = f"POST {url.path} HTTP/1.1\r\nHost: {url.netloc}\r\nContent-Type: {CONTENT_TYPE}\r\n"
+    head += f"Content-Length: {len(body) + missing_size}"
     with socket.create_connection((url.hostname, url.port), timeout=60) as connection:
         connection.sendall(f"{head}\r\n\r\n".encode() + body)
         connection.shutdown(socket.SHUT_WR)

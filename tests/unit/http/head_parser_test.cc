@@ -36,13 +36,14 @@ std::optional<ParsedHead> parse_with_beast(std::string_view text) {
   ParsedHead head{.is_chunked = parser.chunked(), .keep_alive = parser.keep_alive()};
   if (const auto length = parser.content_length()) head.content_length = *length;
   if constexpr (kIsRequest) {
+    const size_t host_count = parser.get().count(http::field::host);
+    if (host_count > 1 || (host_count == 0 && parser.get().version() == 11)) return std::nullopt;
     head.start_line = std::string(parser.get().method_string()) + ' ' + std::string(parser.get().target());
   } else {
     head.start_line = std::to_string(parser.get().result_int());
   }
   for (const auto& field : parser.get()) {
-    if (field.name() == http::field::transfer_encoding && !equals_ignoring_case(field.value(), "chunked") &&
-        !equals_ignoring_case(field.value(), "identity")) {
+    if (field.name() == http::field::transfer_encoding && !equals_ignoring_case(field.value(), "chunked")) {
       return std::nullopt;
     }
     head.headers.emplace(absl::AsciiStrToLower(std::string(field.name_string())), field.value());
@@ -85,7 +86,7 @@ TEST(HeadParserTest, AgreesWithBeastOnMutatedRequests) {
   for (uint64_t seed = 0; seed < 50'000; ++seed) {
     std::mt19937_64 random(seed);
     const std::string text =
-        generate_head(seed % 2 == 0 ? "PUT /bucket/long-key?a=b HTTP/1.1" : "GET / HTTP/1.0", random);
+        generate_head(seed % 2 == 0 ? "PUT /bucket/long-key?a=b HTTP/1.1\r\nHost: a" : "GET / HTTP/1.0", random);
     const std::optional<ParsedHead> expected = parse_with_beast<true>(text);
     ASSERT_EQ(parse_head(HttpMessageType::kRequest, text), expected) << testing::PrintToString(text);
     valid_count += expected ? 1 : 0;

@@ -21,7 +21,7 @@ class HttpServerFairnessTest : public HttpTestFixture {
       std::ignore = co_await exchange.send_response(204, {}, {});
     }));
     std::string text;
-    for (int index = 0; index < requests_per_connection; ++index) text += "HEAD / HTTP/1.1\r\n\r\n";
+    for (int index = 0; index < requests_per_connection; ++index) text += "HEAD / HTTP/1.1\r\nHost: a\r\n\r\n";
     std::vector<std::unique_ptr<Stream>> streams;
     streams.reserve(connection_count);
     for (int index = 0; index < connection_count; ++index) streams.push_back(open_stream(server->get_address()));
@@ -52,7 +52,7 @@ TEST_F(HttpServerFairnessTest, BodiesOfTinyChunksAlternateWithBackgroundWork) {
     co_await unblocked.wait();
     while (const size_t size = require_value(co_await exchange.read_body()).size()) decoded_count += size;
   }));
-  std::string text = "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  std::string text = "PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n";
   for (size_t index = 0; index < kChunkCount; ++index) text += kChunk;
   std::vector<std::unique_ptr<Stream>> streams(kConnectionCount);
   for (auto& stream : streams) {
@@ -77,7 +77,7 @@ TEST_F(HttpServerFairnessTest, BodiesOfTinyChunksAlternateWithBackgroundWork) {
 
 TEST_F(HttpServerFairnessTest, EmptyLinesCountAgainstTheHeadLimit) {
   const auto stream = open_stream(start_server());
-  write_text(*stream, std::string(options.max_header_bytes + 1, '\n') + "GET / HTTP/1.1\r\n\r\n");
+  write_text(*stream, std::string(options.max_header_bytes + 1, '\n') + "GET / HTTP/1.1\r\nHost: a\r\n\r\n");
   EXPECT_THAT(read_text(*stream, "\n"), StartsWith("HTTP/1.1 431"));
 }
 
@@ -87,13 +87,13 @@ TEST_F(HttpServerFairnessTest, NewConnectionEvictsTheOldestSilentOrStalledOne) {
   const auto silent = open_stream(start_server());
   wait_until([&] { return server->get_connection_count() == 1; });
   const auto stalled = open_stream(server->get_address());
-  write_text(*stalled, "GET /block HTTP/1.1\r\n\r\n");
+  write_text(*stalled, "GET /block HTTP/1.1\r\nHost: a\r\n\r\n");
   wait_until([&] { return unblocked.has_waiters(); });
 
   std::vector<std::unique_ptr<Stream>> probes;
   for (Stream* evicted : {silent.get(), stalled.get()}) {
     Stream& probe = *probes.emplace_back(open_stream(server->get_address()));
-    write_text(probe, "GET / HTTP/1.1\r\n\r\n");
+    write_text(probe, "GET / HTTP/1.1\r\nHost: a\r\n\r\n");
     ASSERT_THAT(read_text(probe, "\n"), StartsWith("HTTP/1.1 200"));
     EXPECT_EQ(read_text(*evicted), "");
   }
