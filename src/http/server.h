@@ -40,7 +40,7 @@ class HttpExchange : public HttpBodyReader {
   // commits.
   virtual bool is_abandoned() const = 0;
   virtual HttpConnectionInfo get_connection() const { return {}; }
-  // Exempts the connection from `evicts_unauthenticated_connections`.
+  // Exempts the connection from `evicts_unauthenticated_connections`, and selects `authenticated_write_timeout`.
   virtual void mark_authenticated() {}
   // Closes the connection when the handler returns, without sending or completing a response.
   virtual void abort_exchange() {}
@@ -84,6 +84,9 @@ struct HttpServerOptions {
   Duration header_timeout = 10s;
   // The longest total wait for each 4 KiB of a request body, and for the client to accept more of a response.
   Duration stall_timeout = 30s;
+  // It replaces `stall_timeout` for the response to an authenticated request, whose handler bounds its memory. A proxy
+  // accepts nothing until its own client has read over 1 MiB, so a slow reader behind it looks stalled for minutes.
+  Duration authenticated_write_timeout = 10min;
   BacklogLimits backlog_limits;
 };
 

@@ -43,7 +43,10 @@ class ServerExchange final : public HttpExchange {
   TimePoint get_arrival_time() const override { return connection_.request_arrival_time; }
   bool is_abandoned() const override;
   HttpConnectionInfo get_connection() const override { return connection_.info; }
-  void mark_authenticated() override { connection_.eviction_hook.unlink(); }
+  void mark_authenticated() override {
+    connection_.eviction_hook.unlink();
+    write_timeout_ = context_.options.authenticated_write_timeout;
+  }
   void abort_exchange() override { is_aborted_ = true; }
   ReadyOrTask<Result<BufferChain>> read_body() override;
   ReadyOrTask<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) override;
@@ -72,6 +75,7 @@ class ServerExchange final : public HttpExchange {
   HttpServerContext& context_;
   HttpConnectionState& connection_;
   Stream& stream_ = *connection_.stream;
+  Duration write_timeout_ = context_.options.stall_timeout;
   MessageReader& reader_;
   const HttpHead request_;
   const bool is_backlogged_ = context_.backlog_probe.observe_request();

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import random
 import signal
 import socket
 import struct
@@ -16,6 +17,7 @@ from support.proxy import run_proxy
 from support.raw_http import RawClient
 from support.s3 import KIB, MIB, create_client, expect_error, read_object
 
+SLOW_READ_DURATION_S = 65
 SINGLE_ATTEMPT = {"retries": {"total_max_attempts": 1}, "read_timeout": 20}
 
 
@@ -106,31 +108,31 @@ def test_access_log_names_client_of_aborted_download(s3, shared_cluster, raw_cli
     assert int(record["sent_bytes"]) < 32 * MIB
 
 
-class DisconnectedReaderError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=DisconnectedReaderError, reason="journal/bugs/slow-reader-behind-proxy.md")
-def test_steady_slow_readers_stay_connected_behind_proxies(start_cluster, tmp_path):
+def test_slow_readers_stay_connected_behind_proxies(start_cluster, tmp_path):
+    """A proxy's buffers hide these reads from the gateway for longer than its 30 s for other stalls."""
     cluster = start_cluster(**SMALL_SHAPE | {"gateways": 1})
     client = connect_client(cluster)
     client.create_bucket(Bucket="trips")
-    client.put_object(Bucket="trips", Key="trip", Body=bytes(32 * MIB))
+    content = random.randbytes(32 * MIB)
+    client.put_object(Bucket="trips", Key="trip", Body=content)
     with contextlib.ExitStack() as stack:
-        connections = []
+        responses = []
         for proxy in ("haproxy", "nginx"):
             raw_client = RawClient(
                 stack.enter_context(run_proxy(proxy, tmp_path, cluster.endpoints)), cluster.credentials
             )
-            connections += [stack.enter_context(raw_client.start_request("GET", "/trips/trip", {})) for _ in range(2)]
-        # The buffers hide a disconnection from the readers for minutes, so the log is checked.
-        deadline = time.monotonic() + 150
+            for _ in range(2):
+                connection = stack.enter_context(raw_client.start_request("GET", "/trips/trip", {}))
+                responses.append(stack.enter_context(http.client.HTTPResponse(connection)))
+                responses[-1].begin()
+        offset = 0
+        deadline = time.monotonic() + SLOW_READ_DURATION_S
         while time.monotonic() < deadline:
-            if "peer accepted no bytes for 30s" in (cluster.directory / "logs/gateway-0.log").read_text():
-                raise DisconnectedReaderError
-            for connection in connections:
-                assert connection.recv(KIB)
+            for response in responses:
+                assert response.read(KIB) == content[offset : offset + KIB]
+            offset += KIB
             time.sleep(0.125)
+        assert [response.read() == content[offset:] for response in responses] == [True] * len(responses)
 
 
 def test_access_log_believes_only_trusted_proxies(start_cluster, tmp_path):

@@ -8,6 +8,7 @@ namespace zonestore::s3_handlers {
 
 Task<Result<void>> send_keep_alive(S3Request& request, XmlWriter& xml) {
   constexpr size_t kWhitespaceSize = 16;
+  request.generation = 0;  // The response's head precedes the commit, which changes it.
   xml.get_output().append(kWhitespaceSize, ' ');
   return request.send_listing_part(std::exchange(xml.get_output(), {}));
 }
