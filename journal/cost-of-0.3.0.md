@@ -14,7 +14,7 @@ alternated, and every answer was verified. The execution counts for the optimize
 | Write amplification | 2.08, 2.23, 2.15 | 3.13, 2.31, 2.24 |
 
 The rate is 6% short. The likely cause is the [wait for a client's close](bugs/busy-proxy-skips-close-wait.md): the job deletes objects that are seconds old, and its generator holds back appends while
-its deletes are pending. That was not isolated. In `scripts/run`, the p99 of deletes is 319 ms. Before that wait, cab260d took 951, 909 and 895 µs, with a p99 of 5.6 to 6.3 ms.
+its deletes are pending. That guess was wrong: every append was sent, and the generator [counted the last DELETE as running time](bugs/generator-rate-includes-last-request.md). In `scripts/run`, the p99 of deletes is 319 ms. Before that wait, cab260d took 951, 909 and 895 µs, with a p99 of 5.6 to 6.3 ms.
 
 The medians differ by 37% in CPU. The query is the likely cause of most of it, but these runs do not isolate it: 4226bb6, which has none, took 742, 711 and 709 µs against 770, 719 and 674.
 Near the peak, where more writes share a query, it alone cost 11%. The peak rate at 85% full was not measured again.

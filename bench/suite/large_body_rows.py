@@ -1,6 +1,6 @@
 """Rows that measure multipart uploads and copies of large objects.
 
-The client signs its own requests, because boto3 is slower than the servers. Sockets release Python's global lock.
+The client signs its own requests, so that it computes no checksum while it is timed. Sockets release the GIL.
 """
 
 import base64
