@@ -26,7 +26,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Clocks that were ahead made valid credentials invalid](cluster-clock-invalidates-credentials.md)
 - [A part from another object disabled the check of a self-copy](concatenation-loses-append.md)
 - [Concurrent removals of holds used up a full cluster's reserve](concurrent-removals-block-deletes.md)
-- [A controller whose link dropped large packets completed no failover (partly open)](controller-behind-mtu-black-hole.md)
+- [A controller whose link dropped large packets completed no failover](controller-behind-mtu-black-hole.md)
 - [A controller that could not do its work kept its term](controller-keeps-term-without-nodes.md)
 - [A controller that reached only the targets and etcd kept its term](controller-reaches-only-targets.md)
 - [A controller without gateways or a third failure domain kept long terms](controller-without-required-nodes-keeps-term.md)
@@ -255,7 +255,8 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [rclone's age filters deleted or skipped a trip that had just grown](stale-mtime-in-metadata.md)
 - [An earlier outage delayed the resignation of a partitioned controller](stale-resignation-count.md)
 - [With one of three failure domains down, one mutation stopped its range's reads](stalled-write-stops-reads.md)
-- [Repeated stalls of other nodes make the controller resign (open)](stalls-look-like-mtu-faults.md)
+- [A controller that stalled repeatedly kept its term](stalling-controller-keeps-term.md)
+- [Repeated stalls of other nodes made the controller resign](stalls-look-like-mtu-faults.md)
 - [A standby controller that runs through a rebuild cannot take over](standby-outlasts-rebuild.md)
 - [A range stayed unassigned although an excluded gateway had the memory for it](starved-gateway-excluded-from-failover.md)
 - [A gateway that is starved of CPU made writes wait over 10 s](starved-gateway-keeps-ranges.md)

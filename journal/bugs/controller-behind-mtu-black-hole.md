@@ -1,4 +1,4 @@
-# A controller whose link dropped large packets completed no failover (partly open)
+# A controller whose link dropped large packets completed no failover
 
 **Found** by applying [a gateway's fault](owner-behind-mtu-black-hole.md) to the other roles. The second case was found by reading the code.
 
@@ -33,7 +33,12 @@ That also ended the tester's case in which two of the three sampled targets had 
 
 **Tests.** `test_failover_while_controller_link_drops_large_packets`, and in `ResignationTest`: `ControllerWhoseLinkDropsLargePacketsResigns`, `ControllerThatCannotLoadTheClusterResigns` and `ControllerKeepsItsTermIfNoStandbyDeliversMoreLargePackets`.
 
-## What remains
+## What remained in 0.3.0
 
 If a second controller has the fault and wins the next term, it resigns only after its load has timed out, which takes 5 s. With a paused owner, the tester's four reruns then waited 6.1, 6.1, 7.3 and 10.7 s.
 A shorter timeout would also end the slow load of a large cluster, so it was not tried. `SecondControllerWhoseLoadTimesOutResignsInTime` is the expected failure.
+
+## Fixed in 0.4.0
+
+With the [failure detector of 0.4.0](../link-failure-detector.md), a standby takes over only if its own large probes succeed, and a load that has taken 2 s counts as a failed link to etcd.
+The load itself has no timeout. `SecondControllerWhoseLoadTimesOutResignsInTime` passes.

@@ -19,10 +19,15 @@ In the opposite case, the crash of eight of nine gateways made three controllers
 
 A takeover that the standbys start was considered, because it would also depose a controller of an old version. It was not built: a standby cannot tell from its own view whether it would do better. So an old controller still has to be stopped.
 
-**Open.** If no standby reaches the targets either, or none runs, the controller still declares targets down that the gateways reach. An attempt had one gateway probe them too, and kept those up. Its scenario passed, but `DeterminismTest` failed, probably because the reply was a protobuf map, and `ControlPlaneTest` counted a fifth failover, which was not diagnosed. It was withdrawn. `LastControllerDeclaresNoTargetDownThatGatewaysReach` is the expected failure.
+**Open in 0.3.0.** If no standby reaches the targets either, or none runs, the controller still declares targets down that the gateways reach. An attempt had one gateway probe them too, and kept those up. Its scenario passed, but `DeterminismTest` failed, probably because the reply was a protobuf map, and `ControlPlaneTest` counted a fifth failover, which was not diagnosed. It was withdrawn. `LastControllerDeclaresNoTargetDownThatGatewaysReach` is the expected failure.
 
 After the crash of eight of nine gateways the term no longer changes. On a machine with a load of 40 to 60, the longest waits were 5.9 s and 14.0 s, and 7.6 s with the withdrawn attempt. See [the likely cause](repeated-wait-for-crashed-gateways.md).
 
 **Cost.** While no gateway or target runs, the controllers change terms about every 2 s. While a node is silent, each controller sends up to eight probes per round of 250 ms or more.
 
 **Tests.** `ResignationTest`, and the `Controller*` scenarios of `PartialPartitionTest`.
+
+## Fixed in 0.4.0
+
+With the [failure detector of 0.4.0](../link-failure-detector.md), a silent target stays up while gateways reach it, and `LastControllerDeclaresNoTargetDownThatGatewaysReach` passes.
+The takeover by a standby has replaced every resignation: the active controller stores its failed links in etcd, so a standby can tell whether it would do better.

@@ -37,10 +37,15 @@ A new controller has to detect the loss again. The rule does not apply where hea
 
 **Tests.** `PacketLossTest`.
 
-## What remains
+## What remained in 0.3.0
 
 If the loss spares the gateway's link to the controller, its heartbeats are on time, and it keeps its vote. One such run had 39 failovers and a wait of 12.3 s. `PacketLossKnownIssueTest` is the expected failure.
 
 Suspending the vote of any gateway that has recently missed a target was rejected without building it: one failed link to a target would then prevent the failover of an unreachable owner.
 
 An independent tester (a model) also moved 20% loss from one gateway to the other. The recovered one was readmitted after 5 to 6 s, and 2 of 6 rounds had waits of 10.4 and 11.4 s. No fix was tried, and that case has no test of its own.
+
+## Fixed in 0.4.0
+
+The [failure detector of 0.4.0](../link-failure-detector.md) has no votes. The gateway with the higher loss to the witnesses is excluded, whatever its link to the controller does, and the other returns if the loss moves.
+The tests are `PacketLossTest` and `LossyGatewayTest`.

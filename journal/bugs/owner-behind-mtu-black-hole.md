@@ -27,7 +27,7 @@ The existing vote then moves the ranges, the status has `gateway_unreachable`, a
 
 **Tests.** `test_owner_whose_link_drops_large_packets` and `LargePacketMonitorTest`.
 
-## What remains
+## What remained in 0.3.0
 
 A run of 200 s with pauses and slow, lossy and black-holed links had 83,109 requests and no wrong answer. It showed the first case, and [a false vote when the fault ends](repaired-gateway-votes-out-owner.md).
 
@@ -36,3 +36,8 @@ A run of 200 s with pauses and slow, lossy and black-holed links had 83,109 requ
 - A faulty gateway that owns no range stays ready, and clients must retry its large requests on another gateway.
 - A slow or lossy link that delivers one echo in four is not reported. Before the fix, the tester saw waits of 11 to 16 s at 0.1 to 1 MB/s and at 40% loss, under a heavier load than the table's.
   In the run above, no such fault lasted 10 s.
+
+## Fixed in 0.4.0
+
+The [failure detector of 0.4.0](../link-failure-detector.md) replaces `LargePacketMonitor` and the vote. Each faulty gateway fails its own probes to the witnesses, so the healthy one needs no majority,
+and a faulty one without a range is excluded too. `test_failover_while_links_of_most_gateways_drop_large_packets` passes.

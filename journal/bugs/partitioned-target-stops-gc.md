@@ -37,10 +37,15 @@ No target is excluded unless those that are then not up are in at most two failu
 
 **Tests.** `TargetPartitionTest`.
 
-## What remains
+## What remained in 0.3.0
 
 - If the targets are split in halves, or too many others are down, no target is excluded, and GC is as slow as before. `TwoHalvesStopGc` is expected to fail. GC would have to choose its copies by link.
 - The data of nine targets at 84% fills eight to 95%, so writes end once most of it is rewritten. A target that sends heartbeats is never `lost`, so they wait and get 503 instead of a prompt 507.
   `WritesWaitIfTheOtherTargetsAreFull` is expected to fail. Declaring it lost would not provide space, and was not tried.
 - By reading: a target that accepts connections but can open none gets no votes, and is only named in the status. Of more than 16 partitioned targets, only some are probed.
   If all links fail at once, the first two suspects may be excluded until the others have been probed.
+
+## Fixed in 0.4.0
+
+With the [failure detector of 0.4.0](../link-failure-detector.md), a target whose link to a peer has failed fetches through a gateway, and no target is excluded for such links. That keeps their capacity, and needs no majority.
+`GcContinuesWithTwoHalves` and `WritesContinueIfTheOtherTargetsAreFull` are the former expected failures. A target of version 0.3.0 does not relay.

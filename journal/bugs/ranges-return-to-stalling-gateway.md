@@ -25,10 +25,16 @@ The machine's load average was 40 to 90. The last two columns differ only by cha
 
 **Tests.** `FailoverTest.AvoidsGatewaysWhoseRangesStall` and `test_gateway_whose_link_to_etcd_drops_large_packets`.
 
-## What remains
+## What remained in 0.3.0
 
 A gateway that loses large packets only to the targets is not reported, and stays ready. Its ranges stall for 7 s, and so does each range that it gets after the preference has ended.
 Clients that also retry on that gateway waited over 10 s. `FailoverKnownIssueTest` is the expected failure.
 
 Reporting a target that answers no echo as unresponsive was rejected without building it: a backlog of reads also delays echoes, and such reports cause votes against targets and failovers after 1 s.
 The check of etcd has a small reply, so it misses a fault of only that direction.
+
+## Fixed in 0.4.0
+
+The [failure detector of 0.4.0](../link-failure-detector.md) probes each suspected target with large messages on their own connection, and keeps the gateway excluded until its probes succeed.
+The tests are `LinkFailureTest.OwnerThatLosesLargeMessagesToTargetsIsExcludedUntilTheRepair` and `FailoverTest.NoRangeReturnsToGatewayThatStillStalls`.
+The latter used to stall a gateway without any fault of its links, which nothing could tell from a gateway that has recovered. It now drops the large messages too.

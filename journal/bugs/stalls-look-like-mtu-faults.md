@@ -1,4 +1,4 @@
-# Repeated stalls of other nodes make the controller resign (open)
+# Repeated stalls of other nodes made the controller resign
 
 **Found by** an independent tester (a model) of the [check for large packets](controller-behind-mtu-black-hole.md), which causes it.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The check compares two successive requests, so a stall that ends between them looks like a lost large packet. The failure's duration keeps growing while the next round waits.
 
-**Not fixed.** Requiring more completed rounds would delay the resignation after a real fault, which already takes half of the 10 s. It was not tried. The check stays, because without it that fault stops all failovers.
+**Not fixed in 0.3.0.** Requiring more completed rounds would delay the resignation after a real fault, which already takes half of the 10 s. It was not tried. The check stays, because without it that fault stops all failovers.
 
 **Test.** `ResignationTest.ControllerKeepsItsTermDuringStallsOfEtcd` is the expected failure.
+
+## Fixed in 0.4.0
+
+The [failure detector of 0.4.0](../link-failure-detector.md) has one size of probe, and a stalled node fails it for the standbys too. `ControllerKeepsItsTermDuringStallsOfEtcd` passes.

@@ -78,15 +78,17 @@ class ClusterView {
   virtual const std::string& get_halt_reason() const = 0;
   // Returns whether the node was removed, or another process has taken its name. The map is then no longer updated.
   virtual bool is_removed() const { return false; }
-  // See IsolationMonitor.
+  // See Readiness.
   virtual bool is_isolated() const { return false; }
 
   // Notified after each change of the topology, the routes, the cluster version or the halt reason.
   virtual Condition& get_change_condition() = 0;
   // Asks for a newer map now. Calls are coalesced and rate-limited.
   virtual void request_refresh() = 0;
-  // Tells the controller that a request to the gateway thread or target at `address` failed or is overdue.
+  // Says that a request to the gateway thread or target at `address` failed or is overdue. LinkMonitor then probes it.
   virtual void report_unresponsive_peer(const std::string& address) = 0;
+  // For a target whose link to `address` has failed, returns a gateway that serves kRelayCall. Otherwise it is empty.
+  virtual std::string find_relay(const std::string& /*address*/) { return ""; }
 
   const TargetInfo* find_target(uint32_t target_id) const {
     const auto target = get_targets().find(target_id);

@@ -22,6 +22,7 @@ constexpr Duration kRequestedTestDuration = 500ms;
 constexpr Duration kMaxTimerLateness = 100ms;
 constexpr size_t kRequiredFailureCount = 3;
 constexpr size_t kMaxSuspectCount = 32;
+constexpr size_t kFullRateLinkCount = 8;
 constexpr size_t kProbeBytes = 10'000;  // Exceeds a jumbo frame, and fits in TCP's initial window.
 
 ProbeTiming get_timing(const std::string& address) {
@@ -37,17 +38,23 @@ bool is_answer(const Result<pb::ProbeNodeResponse>& reply) {
 }  // namespace
 
 void LinkMonitor::test_link(const std::string& address, Duration duration) {
-  const auto [entry, is_new] = links_.try_emplace(address);
-  Link& link = entry->second;
-  link.request_time = environment_.runtime.get_time();
+  Link& link = request_probe(address);
   link.test_end_time = std::max(link.test_end_time, link.request_time + duration);
-  if (!is_new) return;
-  link.report.set_address(address);
-  scope_.spawn(monitor_link(address));
 }
 
 void LinkMonitor::suspect_link(const std::string& address) {
-  if (!address.empty() && (links_.size() < kMaxSuspectCount || links_.contains(address))) test_link(address);
+  if (!address.empty() && (links_.size() < kMaxSuspectCount || links_.contains(address))) request_probe(address);
+}
+
+LinkMonitor::Link& LinkMonitor::request_probe(const std::string& address) {
+  const auto [entry, is_new] = links_.try_emplace(address);
+  Link& link = entry->second;
+  link.request_time = environment_.runtime.get_time();
+  if (is_new) {
+    link.report.set_address(address);
+    scope_.spawn(monitor_link(address));
+  }
+  return link;
 }
 
 pb::TestLinksResponse LinkMonitor::test_links(const pb::TestLinksRequest& request) {
@@ -76,6 +83,7 @@ Task<> LinkMonitor::monitor_link(std::string address) {
   Runtime& runtime = environment_.runtime;
   Link& link = links_.at(address);
   TaskScope probes;
+  size_t round_count = 0;
   for (TimePoint probe_time = TimePoint::min();;) {
     const TimePoint now = runtime.get_time();
     const bool is_in_doubt = (link.failures.any() || !probes.empty()) && now < link.request_time + kLinkLifetime;
@@ -86,7 +94,10 @@ Task<> LinkMonitor::monitor_link(std::string address) {
     } else if (is_due) {
       break;
     }
-    const TimePoint wake_time = now + get_timing(address).interval;
+    // If many links are in doubt, this thread's own may be overloaded, and probes would add to that.
+    const bool is_urgent = now < link.test_end_time + kLinkLifetime || ++round_count < kRequiredFailureCount;
+    const size_t slowdown = is_urgent ? 1 : 1 + ((std::min(links_.size(), kMaxSuspectCount) - 1) / kFullRateLinkCount);
+    const TimePoint wake_time = now + get_timing(address).interval * static_cast<int>(slowdown);
     co_await runtime.sleep_until(wake_time);
     if (runtime.get_time() > wake_time + kMaxTimerLateness) stall_time_ = runtime.get_time();
   }

@@ -37,7 +37,7 @@ class LinkMonitor {
 
   // Probes the link at least once, continuously for `duration`, and for as long as it has a recent failure.
   void test_link(const std::string& address, Duration duration = {});
-  // The same after a late or failed request. It is ignored while many links are being probed.
+  // The same after a late or failed request. While many links are being probed, it is slower or ignored.
   void suspect_link(const std::string& address);
   // Serves kTestLinks.
   pb::TestLinksResponse test_links(const pb::TestLinksRequest& request);
@@ -51,12 +51,13 @@ class LinkMonitor {
 
   struct Link {
     TimePoint request_time;
-    TimePoint test_end_time;
+    TimePoint test_end_time = TimePoint::min();
     TimePoint sample_time = TimePoint::min();  // The latest start of a probe that has ended.
     std::bitset<kWindowSize> failures;
     pb::LinkReport report;
   };
 
+  Link& request_probe(const std::string& address);
   Task<> monitor_link(std::string address);
   Task<> probe_link(Link& link);
   Task<Result<pb::ProbeNodeResponse>> send_probe(std::string address, Duration timeout);

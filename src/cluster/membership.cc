@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "cluster/call_relay.h"
 #include "cluster/coordinator_keys.h"
 #include "cluster/jitter.h"
 #include "cluster/node_id.h"
@@ -17,6 +18,7 @@ constexpr Duration kMinHeartbeatInterval = 5ms;
 constexpr Duration kMinReportInterval = 150ms;
 // Spreads the reports of a failure that every gateway observes. It adds to the failover time.
 constexpr Duration kMaxUrgentHeartbeatDelay = 200ms;
+constexpr Duration kMinLinkReportInterval = 1s;  // Between the early heartbeats that report failed links.
 constexpr Duration kCoordinatorCheckInterval = 1s;
 constexpr Duration kWarningInterval = 10s;
 constexpr std::chrono::milliseconds kMaxClockSkew = 5min;
@@ -28,41 +30,54 @@ Membership::Membership(NodeEnvironment environment, MembershipConfig config)
     : environment_(environment),
       config_(std::move(config)),
       locator_(environment),
-      peer_monitor_(environment, [this] { schedule_early_heartbeat(kMaxUrgentHeartbeatDelay); }),
-      isolation_monitor_(environment, map_, config_.role, compute_node_id(config_.name)),
-      large_packet_monitor_(
-          environment, [this] { return isolation_monitor_.sample_targets(); },
-          [this] { schedule_early_heartbeat(kMaxUrgentHeartbeatDelay); }),
+      links_(environment,
+             {.on_failure = [this] { schedule_early_heartbeat(kMaxUrgentHeartbeatDelay, kMinLinkReportInterval); },
+              .on_reply = [this](const pb::ProbeNodeResponse& reply) { readiness_.record_probe_response(reply); }}),
+      readiness_(environment, map_, links_, config_.role, compute_node_id(config_.name)),
       map_relay_(environment.transport) {
   environment_.runtime.reference_time.require_reading();
 }
 
 void Membership::register_handlers(RpcDispatcher& dispatcher) {
-  dispatcher.register_handler(kProbeNode, [this](pb::ProbeNodeRequest request) -> Task<Result<pb::ProbeNodeResponse>> {
-    if (!request.controller_address().empty() && request.term() >= controller_term_) {
-      controller_term_ = request.term();
-      locator_.set_active_controller(request.controller_address());
-      request_report();
-    }
-    pb::ProbeNodeResponse response;
-    response.set_boot_id(config_.boot_id);
-    response.set_calls_controller(identity_.node_id == 0 || !scope_.empty());
-    response.set_unix_time_ms(environment_.runtime.get_unix_time_ms());
-    isolation_monitor_.fill_probe_response(response);
-    co_return response;
+  dispatcher.register_handler(kProbeNode, [this](const pb::ProbeNodeRequest& request, BufferChain payload) {
+    return Result<WithPayload<pb::ProbeNodeResponse>>({answer_probe(request), std::move(payload)});
   });
-  dispatcher.register_handler(kProbePeers, [this](pb::ProbePeersRequest request) {
-    return probe_peers(environment_.transport, std::move(request));
+  dispatcher.register_handler(kTestLinks, [this](const pb::TestLinksRequest& request) {
+    return Result<pb::TestLinksResponse>(links_.test_links(request));
   });
-  dispatcher.register_handler(
-      kEchoPayload, [](const pb::ProbeNodeRequest&, BufferChain payload) -> Result<WithPayload<pb::ProbeNodeResponse>> {
-        return WithPayload<pb::ProbeNodeResponse>{{}, std::move(payload)};
-      });
+  dispatcher.register_handler(kRelayCall, [this](pb::RelayCallRequest request, BufferChain payload) {
+    return relay_call(environment_.transport, *this, std::move(request), std::move(payload));
+  });
   dispatcher.register_handler(kUpdateMap, [this](pb::UpdateMapRequest request) -> Task<Result<pb::UpdateMapResponse>> {
     if (request.cluster_id() == identity_.cluster_id) handle_map_update(request);
     map_relay_.forward_update(std::move(request));
     co_return {};
   });
+}
+
+pb::ProbeNodeResponse Membership::answer_probe(const pb::ProbeNodeRequest& request) {
+  if (!request.controller_address().empty() && request.term() >= controller_term_) {
+    controller_term_ = request.term();
+    locator_.set_active_controller(request.controller_address());
+    request_report();
+  }
+  pb::ProbeNodeResponse response;
+  response.set_boot_id(config_.boot_id);
+  response.set_calls_controller(identity_.node_id == 0 || !scope_.empty());
+  response.set_unix_time_ms(environment_.runtime.get_unix_time_ms());
+  readiness_.fill_probe_response(response);
+  if (!request.return_address().empty()) {
+    links_.test_link(request.return_address());
+    const pb::LinkReport link = links_.get_report(request.return_address());
+    response.set_misses_prober(link.probe_count() > 0 && !link.has_answered());
+  }
+  return response;
+}
+
+std::string Membership::find_relay(const std::string& address) {
+  if (!links_.get_report(address).is_failed()) return "";
+  links_.suspect_link(address);
+  return relay_address_;
 }
 
 Task<Result<NodeIdentity>> Membership::register_node() {
@@ -123,11 +138,13 @@ void Membership::request_heartbeat() {
   heartbeat_requested_.notify_all();
 }
 
-void Membership::schedule_early_heartbeat(Duration max_delay) {
-  if (!early_heartbeat_scope_.empty()) return;
+void Membership::schedule_early_heartbeat(Duration max_delay, Duration min_interval) {
   const Duration delay = draw_jitter(environment_.runtime, std::min(max_delay, interval_extension_));
-  const TimePoint send_time =
-      std::max(environment_.runtime.get_time() + delay, last_early_heartbeat_time_ + interval_extension_);
+  const TimePoint send_time = std::max(environment_.runtime.get_time() + delay,
+                                       last_early_heartbeat_time_ + std::min(min_interval, interval_extension_));
+  if (!early_heartbeat_scope_.empty() && early_heartbeat_time_ <= send_time + max_delay) return;
+  early_heartbeat_time_ = send_time;
+  early_heartbeat_scope_.cancel_tasks();
   early_heartbeat_scope_.spawn([this, send_time]() -> Task<> {
     co_await environment_.runtime.sleep_until(send_time);
     last_early_heartbeat_time_ = send_time;
@@ -146,10 +163,10 @@ void Membership::handle_map_update(const pb::UpdateMapRequest& request) {
                              std::ranges::any_of(list.entries(), [&](const pb::MapEntry& entry) {
                                return entry.target().target_id() == identity_.node_id;
                              });
-  if (is_new_term || has_own_entry || is_departing_) schedule_early_heartbeat(interval_extension_);
+  if (is_new_term || has_own_entry || is_departing_) schedule_early_heartbeat(interval_extension_, interval_extension_);
   if (map_.has_gap_before(request.map())) {
     ZS_PROBE("membership.map_update_missed");
-    schedule_early_heartbeat(kMaxUrgentHeartbeatDelay);
+    schedule_early_heartbeat(kMaxUrgentHeartbeatDelay, interval_extension_);
   }
   if (map_.apply_delta(request.map())) changed_.notify_all();
 }
@@ -187,13 +204,11 @@ Task<> Membership::send_heartbeats() {
   }
 }
 
-// A gateway that cannot write a root cannot take over a range. One failure may be due to a pause of this process.
+// A gateway that cannot write a root cannot take over a range.
 Task<> Membership::monitor_coordinator() {
-  bool has_failed = false;
   while (true) {
-    co_await environment_.runtime.sleep_for(has_failed ? kMinReportInterval : kCoordinatorCheckInterval);
-    const bool is_failure = !co_await does_coordinator_answer_large_request(environment_);
-    lacks_coordinator_ = std::exchange(has_failed, is_failure) && is_failure;
+    links_.test_link(kCoordinatorAddress);
+    co_await environment_.runtime.sleep_for(kCoordinatorCheckInterval);
   }
 }
 
@@ -210,22 +225,20 @@ pb::HeartbeatRequest Membership::make_heartbeat() {
   request.set_incarnation(incarnation_);
   request.set_unix_time_ms(environment_.runtime.get_unix_time_ms());
   request.set_is_departing(is_departing_);
-  request.set_lacks_coordinator(lacks_coordinator_);
+  request.set_lacks_coordinator(is_failing(links_.get_report(kCoordinatorAddress)));
   request.set_coordinator_revision(coordinator_revision_);
   request.set_round_trip_us(std::min(std::exchange(round_trip_time_, {}), kHeartbeatTimeout) / 1us);
   *request.mutable_map_version() = map_.get_version();
   if (target_list_result_.version() != 0)
     *request.mutable_target_list_result() = std::exchange(target_list_result_, {});
-  for (const auto& address : peer_monitor_.get_unresponsive_addresses()) request.add_unresponsive_addresses(address);
-  for (const auto& address : large_packet_monitor_.get_unresponsive_addresses())
-    request.add_unresponsive_addresses(address);
+  for (std::string& address : links_.list_failing_addresses()) request.add_unresponsive_addresses(std::move(address));
   if (last_heartbeat_time_ >= next_report_time_) {
     next_report_time_ = last_heartbeat_time_ + kMinReportInterval;
     *request.mutable_report() = make_report_();
     *request.mutable_software() = get_software_version();
     if (config_.role == pb::NODE_ROLE_GATEWAY)
       request.mutable_report()->set_stored_cluster_version(cluster_version_.number);
-    for (const auto& address : request.report().late_owner_addresses()) large_packet_monitor_.suspect_peer(address);
+    for (const auto& address : request.report().late_owner_addresses()) links_.suspect_link(address);
     request.set_is_report_current(!request.report().has_topology_version() ||
                                   request.report().topology_version() == map_.get_topology_version());
   }
@@ -244,14 +257,9 @@ void Membership::apply_response(const pb::HeartbeatResponse& response) {
   record_versions(response.cluster_version(), response.announced_version());
   if (map_.apply_delta(response.map()) || halt_reason_ != response.halt_reason()) changed_.notify_all();
   halt_reason_ = response.halt_reason();
-  for (const std::string& address : response.suspect_addresses()) {
-    peer_monitor_.suspect_peer(address);
-    // A target's bulk lane may have a backlog of reads, so a late echo is no evidence against it.
-    const auto has_address = [&](const auto& entry) { return entry.second.address == address; };
-    if (config_.role == pb::NODE_ROLE_GATEWAY && std::ranges::none_of(map_.get_targets(), has_address))
-      large_packet_monitor_.suspect_peer(address);
-  }
-  isolation_monitor_.record_response(response);
+  for (const std::string& address : response.suspect_addresses()) links_.suspect_link(address);
+  relay_address_ = response.relay_address();
+  readiness_.record_response(response);
   if (response.has_target_list() && target_list_scope_.empty())
     target_list_scope_.spawn(store_target_list(response.target_list(), response.map().version().map_id()));
 

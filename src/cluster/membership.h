@@ -7,11 +7,10 @@
 #include "cluster/cluster_map.h"
 #include "cluster/cluster_view.h"
 #include "cluster/controller_locator.h"
-#include "cluster/isolation_monitor.h"
-#include "cluster/large_packet_monitor.h"
+#include "cluster/link_monitor.h"
 #include "cluster/map_relay.h"
 #include "cluster/node_environment.h"
-#include "cluster/peer_monitor.h"
+#include "cluster/readiness.h"
 #include "protocol/controller_methods.h"
 
 namespace zonestore {
@@ -45,7 +44,7 @@ class Membership final : public ClusterView {
 
   Membership(NodeEnvironment environment, MembershipConfig config);
 
-  // Serves kUpdateMap and kProbeNode. A node that answers no probe never counts as up.
+  // Serves kUpdateMap, kProbeNode, kTestLinks and kRelayCall. A node that answers no probe never counts as up.
   void register_handlers(RpcDispatcher& dispatcher);
 
   // Retries until a controller answers. Registering a new boot_id ends the membership of the name's previous run.
@@ -80,14 +79,15 @@ class Membership final : public ClusterView {
   ClusterVersion get_cluster_version() const override { return cluster_version_; }
   const std::string& get_halt_reason() const override { return halt_reason_; }
   bool is_removed() const override { return is_removed_; }
-  bool is_isolated() const override { return isolation_monitor_.is_isolated(); }
+  bool is_isolated() const override { return readiness_.is_isolated(); }
   Condition& get_change_condition() override { return changed_; }
   // The controller broadcasts each change of the map, so there is nothing to request.
-  void request_refresh() override { isolation_monitor_.record_late_request(); }
+  void request_refresh() override { readiness_.record_late_request(); }
   void report_unresponsive_peer(const std::string& address) override {
-    peer_monitor_.suspect_peer(address);
-    isolation_monitor_.record_late_request();
+    links_.suspect_link(address);
+    readiness_.record_late_request();
   }
+  std::string find_relay(const std::string& address) override;
 
  private:
   Task<> supervise_heartbeats();
@@ -95,7 +95,8 @@ class Membership final : public ClusterView {
   Task<> monitor_coordinator();
   void request_heartbeat();
   // For events that many nodes observe at once. In a large cluster it delays the heartbeat and limits its rate.
-  void schedule_early_heartbeat(Duration max_delay);
+  void schedule_early_heartbeat(Duration max_delay, Duration min_interval);
+  pb::ProbeNodeResponse answer_probe(const pb::ProbeNodeRequest& request);
   void handle_map_update(const pb::UpdateMapRequest& request);
   pb::HeartbeatRequest make_heartbeat();
   void apply_response(const pb::HeartbeatResponse& response);
@@ -116,6 +117,7 @@ class Membership final : public ClusterView {
   ClusterVersion cluster_version_;
   ClusterVersion announced_version_;
   std::string halt_reason_;
+  std::string relay_address_;
   uint64_t controller_term_ = 0;
   int64_t coordinator_revision_ = 0;
 
@@ -127,21 +129,20 @@ class Membership final : public ClusterView {
   Duration round_trip_time_{};
   TimePoint last_heartbeat_time_;
   TimePoint last_early_heartbeat_time_;
+  TimePoint early_heartbeat_time_;  // Of the scheduled one.
   TimePoint next_report_time_;
   TimePoint next_warning_time_;
   bool is_heartbeat_requested_ = false;
   bool is_departing_ = false;
   bool is_removed_ = false;
-  bool lacks_coordinator_ = false;
   bool may_exit_ = false;
   Condition heartbeat_requested_;
   Condition response_received_;
   Condition changed_;
 
   ControllerLocator locator_;
-  PeerMonitor peer_monitor_;
-  IsolationMonitor isolation_monitor_;
-  LargePacketMonitor large_packet_monitor_;
+  LinkMonitor links_;
+  Readiness readiness_;
   MapRelay map_relay_;
   TaskScope early_heartbeat_scope_;
   TaskScope target_list_scope_;

@@ -10,6 +10,7 @@
 #include "controller/cluster_status.h"
 #include "controller/drive_replacement_tracker.h"
 #include "controller/fill_balance.h"
+#include "controller/starvation_detector.h"
 #include "controller/target_map.h"
 
 namespace zonestore {
@@ -18,8 +19,6 @@ namespace {
 constexpr Duration kMaxPlannedChangeDuration = 3s;  // A longer one degrades the health.
 constexpr Duration kPollInterval = 500ms;
 constexpr size_t kMaxImmediateDeltaSize = 64;  // In map entries.
-constexpr uint32_t kMaxResignationDoublings = 10;
-constexpr Duration kStableConnectionTime = 5s;  // It ends a series of resignations.
 // After an outage of etcd itself, the gateways need this long to notice that it has ended.
 constexpr Duration kCoordinatorRecoveryTime = 4s;
 // The watermarks of drives that a target no longer reports are kept up to this count, in case the drives return.
@@ -53,10 +52,8 @@ Task<Result<std::string>> ActiveController::read_halt_reason() {
   co_return halt.value.empty() && state_.cluster_id == 0 ? std::string(kNoClusterReason) : halt.value;
 }
 
-Task<uint32_t> ActiveController::manage_cluster() {
+Task<> ActiveController::manage_cluster() {
   scope_.spawn(poll_coordinator());
-  scope_.spawn(connectivity_.check_links());
-  scope_.spawn(connectivity_.check_large_packets());
   scope_.spawn(record_usage());
   scope_.spawn(registry_.persist_watermarks());
   scope_.spawn(registry_.persist_loss_states());
@@ -70,8 +67,7 @@ Task<uint32_t> ActiveController::manage_cluster() {
   for (const pb::NodeRole role : {pb::NODE_ROLE_GATEWAY, pb::NODE_ROLE_TARGET}) {
     scope_.spawn(broadcaster_.broadcast_changes(role));
   }
-  std::optional<uint32_t> resignation_count;
-  for (; !resignation_count; resignation_count = decide_resignation()) {
+  while (!was_halt_cleared_) {
     publish_targets(state_);
     assigner_.assign_ranges();
     co_await state_.assignment_needed.wait_until(runtime, tick_time + kTickInterval);
@@ -81,43 +77,13 @@ Task<uint32_t> ActiveController::manage_cluster() {
     state_.uptime += elapsed;
     if (election_.get_continuity_id() == 0) coordinator_outage_time_ = state_.uptime;
     detector_.check_members(elapsed);
+    detect_starved_threads(state_, elapsed);
+    if (has_standby_) election_.set_sampled_addresses(link_sampler_.sample_addresses(state_, election_.get_links()));
     publish_targets(state_);
     assigner_.assign_ranges();
     co_await runtime.wait_for_step();  // Each of these steps visits every member or range.
     update_summary();
   }
-  ZS_PROBE("controller.resigned");
-  co_return *resignation_count;
-}
-
-std::optional<uint32_t> ActiveController::decide_resignation() {
-  if (was_halt_cleared_) return 0;
-  Duration disconnected_time = connectivity_.are_failures_confirmed() ? Duration() : detector_.get_isolation_time();
-  if (state_.link_failure_time)
-    disconnected_time = std::max(disconnected_time, state_.uptime - *state_.link_failure_time);
-  disconnected_time =
-      std::max({disconnected_time, connectivity_.get_node_loss_duration(), connectivity_.get_echo_failure_duration()});
-  if (disconnected_time > Duration()) disconnection_time_ = state_.uptime;
-  if (state_.uptime - disconnection_time_ >= kStableConnectionTime) election_.clear_resignation_count();
-  election_.set_seeks_standby(disconnected_time > Duration() || detector_.get_silence_time() > Duration() ||
-                              connectivity_.has_silent_standby());
-  if (!connectivity_.has_running_standby()) return std::nullopt;
-  // A controller that hears no node has no work that a resignation would interrupt, so this timeout never doubles.
-  if (detector_.get_silence_time() >= detector_.get_isolation_timeout()) return 0;
-  const uint32_t resignation_count = election_.get_record().resignation_count();
-  // No other controller may be better connected. The doubling then lets terms become long. One that misses required
-  // nodes cannot repair anything, so its terms only suffice for a failover.
-  const int factor =
-      1 << std::min(resignation_count, connectivity_.misses_required_nodes() ? 1 : kMaxResignationDoublings);
-  if (disconnected_time < factor * detector_.get_isolation_timeout()) return std::nullopt;
-  if (state_.link_failure_time) {
-    log_warning("this controller is not connected to nodes that another one reaches");
-  } else if (connectivity_.get_echo_failure_duration() > Duration()) {
-    log_warning("this controller loses large messages to targets or etcd: check the MTU of its links");
-  } else {
-    log_warning("this controller hears too few gateways or targets");
-  }
-  return resignation_count + 1;
 }
 
 void ActiveController::end_term() {
@@ -134,7 +100,7 @@ Task<> ActiveController::poll_coordinator() {
       if (!was_halt_cleared_) state_.halt_reason = *halt_reason;
     }
     if (const auto controllers = co_await coordinator.read_prefix(kControllerKeyPrefix)) {
-      connectivity_.set_controllers(*controllers);
+      has_standby_ = controllers->size() > 1;
     }
     co_await state_.environment.runtime.sleep_for(kPollInterval);
   }
@@ -160,6 +126,7 @@ void ActiveController::update_summary() {
 }
 
 Task<Result<pb::RegisterNodeResponse>> ActiveController::register_node(pb::RegisterNodeRequest request) {
+  link_sampler_.record_registration();
   ZS_CO_TRY(upgrade_.check_software(request.name(), request.software()));
   ZS_CO_ASSIGN(pb::RegisterNodeResponse response, co_await registry_.register_node(request));
   // A finalization may have started before the registration was stored.
@@ -184,8 +151,7 @@ Task<Result<pb::ClusterStatus>> ActiveController::get_status(pb::GetClusterStatu
                                        last_replicated_->failover_count == state_.failover_count &&
                                        state_.map.has_current_topology(last_replicated_->map_version);
   pb::ClusterStatus status = make_cluster_status(state_, election_.get_renewal_error(), was_recently_replicated);
-  connectivity_.add_problems(status);
-  detector_.get_target_link_check().add_problems(state_, status);
+  detector_.add_problems(status);
   upgrade_.fill_status(status);
   co_return status;
 }
@@ -198,6 +164,8 @@ Task<Result<pb::HeartbeatResponse>> ActiveController::handle_heartbeat(pb::Heart
       member->heartbeat_sequence = request.sequence();
       member->unix_time_ms = request.unix_time_ms();
       detector_.record_heartbeat(*member, request);
+      link_sampler_.record_heartbeat(request);
+      record_thread_delay(state_, *member, request);
       target_list_publisher_.record_heartbeat(*member, request);
       upgrade_.record_heartbeat(*member, request);
       if (request.thread_index() == 0) {
@@ -275,9 +243,7 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
   response.set_coordinator_revision(election_.get_highest_revision());
   response.set_interval_ms((state_.get_base_interval(member.role) + member.interval_extension) / 1ms);
   response.set_interval_extension_ms(member.interval_extension / 1ms);
-  for (std::string& address : detector_.list_suspect_addresses(member))
-    response.add_suspect_addresses(std::move(address));
-  detector_.get_isolation_detector().fill_response(member, response);
+  detector_.fill_response(member, response);
   target_list_publisher_.fill_response(member, response);
   return response;
 }

@@ -2,7 +2,6 @@
 
 #include "controller/balancer.h"
 #include "controller/cluster_summary.h"
-#include "controller/connectivity_check.h"
 #include "controller/election.h"
 #include "controller/failure_detector.h"
 #include "controller/map_broadcaster.h"
@@ -21,8 +20,8 @@ class ActiveController {
 
   // If etcd has no cluster, the controller registers nodes, and otherwise behaves as in a halt.
   Task<Result<void>> load_cluster();
-  // Resumes if this controller should resign, with the next value of LeaderRecord.resignation_count.
-  Task<uint32_t> manage_cluster();
+  // Resumes when a halt has ended, which needs a new term.
+  Task<> manage_cluster();
   // Cancels background work. Handlers that are still running then return kNotOwner.
   void end_term();
 
@@ -44,8 +43,6 @@ class ActiveController {
   Task<Result<std::string>> read_halt_reason();
   Task<> poll_coordinator();
   Task<> record_usage();
-  // Returns the next value of LeaderRecord.resignation_count if this controller should resign.
-  std::optional<uint32_t> decide_resignation();
   void update_summary();
   Member* find_sender(const pb::HeartbeatRequest& request);
   void record_report(Member& member, const pb::HeartbeatRequest& request);
@@ -58,8 +55,8 @@ class ActiveController {
   ClusterSummary summary_;
   std::optional<ReplicatedState> last_replicated_;
   pb::ClusterSpace space_;
-  Duration disconnection_time_{};       // The last uptime at which a link of this controller was in doubt.
   Duration coordinator_outage_time_{};  // The last uptime at which its own renewals failed.
+  bool has_standby_ = false;
   bool was_halt_cleared_ = false;
   bool has_ended_ = false;
 
@@ -67,7 +64,7 @@ class ActiveController {
   UpgradeManager upgrade_{state_, election_.make_term_comparison()};
   TargetListPublisher target_list_publisher_{state_, election_, registry_};
   StaleDrivePolicy stale_drive_policy_{state_};
-  ConnectivityCheck connectivity_{state_};
+  LinkSampler link_sampler_;
   FailureDetector detector_{state_, scope_};
   RangeAssigner assigner_{state_, election_, scope_};
   Balancer balancer_{state_, assigner_};

@@ -195,13 +195,13 @@ Duration ClusterState::get_interval_extension(pb::NodeRole role) const {
   return std::chrono::round<Duration>(get_base_interval(role) * (heartbeat_interval_factor - 1));
 }
 
-bool ClusterState::is_silent(const Member& member, Duration extension) const {
-  return !member.heartbeat_time ||
-         uptime - *member.heartbeat_time > get_base_interval(member.role) + extension + kTickInterval * 3 / 2;
+bool ClusterState::is_overdue(const Member& member, Duration tolerance) const {
+  const Duration interval = get_base_interval(member.role) + member.interval_extension;
+  return !member.heartbeat_time || uptime - *member.heartbeat_time > interval + kTickInterval * 3 / 2 + tolerance;
 }
 
-bool ClusterState::is_overdue(const Member& member) const {
-  return is_silent(member, member.peer_suspicion_time > member.heartbeat_time ? Duration() : member.interval_extension);
+bool ClusterState::is_responsive(const Member& member) const {
+  return member.liveness == Liveness::kUp && !is_overdue(member, /*tolerance=*/400ms);
 }
 
 size_t ClusterState::count_overdue_nodes() const {
@@ -215,7 +215,7 @@ size_t ClusterState::count_overdue_nodes() const {
 bool ClusterState::has_unreachable_target(const Member& member) const {
   return std::ranges::any_of(member.unresponsive_addresses, [&](const std::string& address) {
     const Member* peer = find_member(address);
-    return peer != nullptr && peer->role == pb::NODE_ROLE_TARGET && !peer->is_partitioned && !is_overdue(*peer);
+    return peer != nullptr && peer->role == pb::NODE_ROLE_TARGET && !peer->is_excluded && !is_overdue(*peer);
   });
 }
 

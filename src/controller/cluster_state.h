@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <compare>
 #include <map>
@@ -18,6 +17,7 @@
 namespace zonestore {
 
 inline constexpr Duration kTickInterval = 100ms;
+inline constexpr size_t kMaxOverdueNodeCount = 24;  // With more, the controller counts as congested.
 
 struct MemberId {
   auto operator<=>(const MemberId&) const = default;
@@ -47,25 +47,22 @@ struct Member {
   // Its delay is far above that of the median gateway thread. Heartbeats wait in the same queues as requests, whether
   // the processor or the link is the limit.
   bool is_slow = false;
-  // Since when peers have reported it as unresponsive.
-  std::optional<Duration> peer_suspicion_time;
-  size_t reporter_count = 0;   // The other nodes that have done so since its last heartbeat.
-  Duration resumption_time{};  // Of the last heartbeat that was overdue.
+  bool is_reported = false;   // A peer has reported it as unresponsive since its last heartbeat.
+  size_t reporter_count = 0;  // The nodes that still do.
   Duration down_duration{};
   Duration next_probe_time{};
   std::optional<Duration> failed_probe_time;  // The start of the last probe, if it failed.
   bool is_probing = false;
-  bool is_partitioned = false;   // It sends heartbeats, but most gateways cannot reach it.
-  bool has_failed_call = false;  // An assignment did not reach it, and ConnectivityCheck has not yet cleared that.
-  bool is_reached_by_standby = false;  // It answers the probes of another controller, and not those of this one.
-  bool lacks_coordinator = false;      // Its gateway cannot reach etcd, although this controller can.
+  bool is_mounting = false;        // Its last probe found a target that mounts its drives, and so sends no heartbeat.
+  bool is_excluded = false;        // It runs, but the links of its node fail. See select_exclusions().
+  bool has_failed_call = false;    // A call of this controller did not reach it. See LinkSampler.
+  bool lacks_coordinator = false;  // Its gateway cannot reach etcd, although this controller can.
 
   double load_penalty = 0;         // Added to the load of a slow gateway thread, as a multiple of the mean load.
   bool is_starved = false;         // It loses its ranges, and gets none. See detect_starved_threads().
   Duration starvation_evidence{};  // The time for which it was slow and delayed requests, less the other time.
   Duration starvation_time{};      // When is_starved was last set.
   Duration exclusion_duration{};
-  std::array<Duration, 3> recent_resumption_times{};  // The last values of resumption_time, newest first.
   // After it has lost a stalled range, other gateways are preferred as owners until this time.
   Duration avoidance_end_time{};
   Duration avoidance_duration{};
@@ -177,13 +174,13 @@ struct ClusterState {
   Duration get_base_interval(pb::NodeRole role) const;
   // Returns what a member adds to the base interval between heartbeats.
   Duration get_interval_extension(pb::NodeRole role) const;
-  // Returns whether the last heartbeat is clearly older than the base interval plus `extension`.
-  bool is_silent(const Member& member, Duration extension) const;
-  // The interval extension does not apply to a member that has sent no heartbeat since its peer_suspicion_time.
-  bool is_overdue(const Member& member) const;
+  // Returns whether the last heartbeat is clearly older than its interval plus `tolerance`.
+  bool is_overdue(const Member& member, Duration tolerance = {}) const;
+  // Returns whether `member` is up, and no later than one or two retransmissions would explain.
+  bool is_responsive(const Member& member) const;
   // Counts the nodes with a member that is overdue and not down.
   size_t count_overdue_nodes() const;
-  // Returns whether `member` cannot reach a target that sends heartbeats and that most gateways reach.
+  // Returns whether `member` cannot reach a target that sends heartbeats and that is not excluded.
   bool has_unreachable_target(const Member& member) const;
 
   NodeEnvironment environment;
@@ -196,8 +193,7 @@ struct ClusterState {
   double heartbeat_interval_factor = 1;
   // So many members are overdue, or recently were, that the controller's own processor or link may be the cause.
   bool is_congested = false;
-  // Since when a standby has reached nodes that this controller does not hear or cannot call.
-  std::optional<Duration> link_failure_time;
+  Duration congestion_end_time{};
 
   uint64_t term = 0;
   uint64_t cluster_id = 0;

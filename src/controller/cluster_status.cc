@@ -260,7 +260,7 @@ class StatusBuilder {
          ++id.thread_index) {
       const Member* member = find_value(state_.members, id);
       if (member == nullptr || member->liveness != Liveness::kUp || member->is_departing) return "down";
-      if (member->is_partitioned) return "unreachable";
+      if (member->is_excluded) return "unreachable";
     }
     return "";
   }

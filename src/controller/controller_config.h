@@ -45,8 +45,9 @@ struct ControllerConfig {
   // changed for election_timeout, or sooner if the active one refuses connections.
   Duration renewal_interval = 300ms;
   Duration election_timeout = 2s;
-  // How long a controller that hears fewer than half of the nodes distrusts itself, before it resigns.
-  Duration isolation_timeout = 2s;
+  // The least failure timeout while the controller's own links may be at fault: it hears fewer than half of the nodes,
+  // or witnesses reach the silent one. A better connected standby takes over sooner.
+  Duration isolation_timeout = 3s;
 
   // Both intervals grow by one factor if the members would otherwise send more heartbeats per second than this. A
   // heartbeat costs the controller three packets.

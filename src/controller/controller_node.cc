@@ -1,7 +1,6 @@
 #include "controller/controller_node.h"
 
 #include "base/log.h"
-#include "cluster/large_packet_monitor.h"
 #include "controller/active_controller.h"
 #include "protocol/controller_methods.h"
 
@@ -18,13 +17,9 @@ ControllerNode::ControllerNode(NodeEnvironment environment, ControllerConfig con
   forward_method(kGetClusterStatus, &ActiveController::get_status);
   forward_method(kAdministerNode, &ActiveController::administer_node);
   forward_method(kFinalizeUpgrade, &ActiveController::finalize_upgrade);
-  dispatcher_.register_handler(kProbeNode, [](pb::ProbeNodeRequest) -> Task<Result<pb::ProbeNodeResponse>> {
-    co_return pb::ProbeNodeResponse();
+  dispatcher_.register_handler(kProbeNode, [](const pb::ProbeNodeRequest&, BufferChain payload) {
+    return Result<WithPayload<pb::ProbeNodeResponse>>({{}, std::move(payload)});
   });
-  dispatcher_.register_handler(kProbePeers, [this](pb::ProbePeersRequest request) {
-    return probe_peers(environment_.transport, std::move(request));
-  });
-  dispatcher_.register_handler(kEchoPeers, std::bind_front(echo_peers, std::ref(environment_.transport)));
   scope_.spawn(run_terms());
 }
 
@@ -53,7 +48,6 @@ Task<> ControllerNode::run_terms() {
 }
 
 Task<> ControllerNode::run_term() {
-  std::optional<uint32_t> resignation_count;
   Condition ended;
   TaskScope scope;
   scope.spawn([&]() -> Task<> {
@@ -61,37 +55,26 @@ Task<> ControllerNode::run_term() {
     ended.notify_all();
   });
   scope.spawn([&]() -> Task<> {
-    if (co_await activate_controller()) {
-      resignation_count = co_await active_->manage_cluster();
-    } else {
-      resignation_count = election_->get_record().resignation_count();
-    }
+    co_await activate_controller();
+    co_await active_->manage_cluster();
     ended.notify_all();
   });
   co_await ended.wait();
   scope.cancel_tasks();
   if (active_) std::exchange(active_, nullptr)->end_term();
-  log_warning("controller={} {}", config_.name, resignation_count ? "resigns" : "was replaced");
-  if (resignation_count) co_await election_->resign_term(*resignation_count);
+  log_warning("controller={} ends term={}", config_.name, election_->get_record().term());
 }
 
-Task<bool> ControllerNode::activate_controller() {
-  uint64_t continuity_id = election_->get_continuity_id();
-  TimePoint start_time = environment_.runtime.get_time();
+Task<> ControllerNode::activate_controller() {
   while (true) {
     auto controller = std::make_shared<ActiveController>(environment_, config_, *election_);
     const Result<void> loaded = co_await controller->load_cluster();
     if (loaded) {
       active_ = std::move(controller);
-      co_return true;
+      election_->record_load();
+      co_return;
     }
     log_warning("cannot load the cluster from etcd: {}", loaded.error().message);
-    // If the renewals fail too, etcd is down, or the term ends by election_timeout.
-    if (continuity_id == 0 || continuity_id != election_->get_continuity_id()) {
-      continuity_id = election_->get_continuity_id();
-      start_time = environment_.runtime.get_time();
-    }
-    if (environment_.runtime.get_time() - start_time >= config_.isolation_timeout) co_return false;
     co_await environment_.runtime.sleep_for(config_.renewal_interval);
   }
 }

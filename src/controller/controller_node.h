@@ -32,8 +32,7 @@ class ControllerNode {
                       Task<Result<Response>> (ActiveController::*handler)(Request));
   Task<> run_terms();
   Task<> run_term();
-  // Returns false if loading the cluster has failed for isolation_timeout, although every renewal succeeded.
-  Task<bool> activate_controller();
+  Task<> activate_controller();
 
   NodeEnvironment environment_;
   ControllerConfig config_;

@@ -1,5 +1,7 @@
 #include "controller/election.h"
 
+#include <absl/strings/str_join.h>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
@@ -28,29 +30,40 @@ Task<> Election::win_election() {
     }
     observe_revision(entry->revision);
     const bool is_unchanged = std::exchange(record_revision_, entry->revision) == entry->revision;
-    unchanged_time = is_unchanged ? unchanged_time + config_.renewal_interval : Duration();
     if (!record_.ParseFromString(entry->value)) record_.Clear();
-    if (record_.seeks_standby() && !is_unchanged)
-      std::ignore = co_await environment_.coordinator.commit_transaction(registration);
-    if (!co_await has_term_ended(record_, unchanged_time)) continue;
+    if (is_unchanged) {
+      unchanged_time += config_.renewal_interval;
+    } else {
+      // A controller that stalls repeatedly renews its term between the stalls, but it misses probes too.
+      const bool is_stalling = links_.get_report(record_.address()).is_failed();
+      unchanged_time = is_stalling ? std::max(unchanged_time - config_.renewal_interval, Duration()) : Duration();
+      if (record_.seeks_standby()) std::ignore = co_await environment_.coordinator.commit_transaction(registration);
+    }
+    const bool is_better_connected = !is_unchanged && takeover_.is_better_connected(record_);
+    if (!is_better_connected && !co_await has_term_ended(record_, unchanged_time)) continue;
+    if (is_better_connected) {
+      ZS_PROBE("controller.takeover");
+      log_warning("taking over from the controller at address={}, whose links fail to: {}", record_.address(),
+                  absl::StrJoin(record_.links().failed_addresses(), ", "));
+    }
+    record_.clear_links();
     record_.clear_seeks_standby();
     record_.set_address(address);
     record_.set_term(record_.term() + 1);
     if (co_await write_record(/*starts_term=*/true)) break;
   }
-  has_resigned_ = false;
+  load_deadline_ = environment_.runtime.get_time() + config_.election_timeout;
+  sampled_addresses_.clear();
   renewal_error_.clear();
   ZS_PROBE("controller.elected");
 }
 
 Task<bool> Election::has_term_ended(pb::LeaderRecord leader, Duration unchanged_time) {
-  if (unchanged_time >= config_.election_timeout) co_return true;
-  // Otherwise two controllers that cannot work might alternate, and never leave a term to the third.
-  const bool has_resigned_previous_term = resigned_term_ != 0 && leader.term() == resigned_term_ + 1;
-  if (!leader.address().empty() && leader.address() != environment_.transport.get_address()) has_resigned_ = false;
-  if (has_resigned_previous_term && unchanged_time < 2 * config_.renewal_interval) co_return false;
-  if (leader.address().empty() || leader.address() == environment_.transport.get_address()) co_return !has_resigned_;
+  if (unchanged_time >= config_.election_timeout || leader.address().empty() ||
+      leader.address() == environment_.transport.get_address())
+    co_return true;
   if (unchanged_time < 2 * config_.renewal_interval) co_return false;
+  links_.test_link(leader.address());
   co_return has_error(
       co_await call_rpc(environment_.transport, leader.address(), kProbeNode, {}, config_.renewal_interval / 4),
       ErrorCode::kUnreachable);
@@ -59,6 +72,8 @@ Task<bool> Election::has_term_ended(pb::LeaderRecord leader, Duration unchanged_
 Task<> Election::renew_term() {
   while (true) {
     co_await environment_.runtime.sleep_for(config_.renewal_interval);
+    const bool is_load_overdue = load_deadline_ && environment_.runtime.get_time() >= *load_deadline_;
+    takeover_.store_links(record_, sampled_addresses_, is_load_overdue);
     const Result<void> renewal = co_await write_record();
     if (!has_error(renewal, ErrorCode::kConflict)) {
       renewal_error_ = renewal ? "" : renewal.error().message;
@@ -71,15 +86,6 @@ Task<> Election::renew_term() {
     if (!is_own_term(*entry) || entry->revision == record_revision_) co_return;
     record_revision_ = entry->revision;
   }
-}
-
-Task<> Election::resign_term(uint32_t resignation_count) {
-  has_resigned_ = true;
-  resigned_term_ = record_.term();
-  record_.clear_address();
-  record_.clear_seeks_standby();
-  record_.set_resignation_count(resignation_count);
-  std::ignore = co_await write_record();  // After an error, the term ends by election_timeout.
 }
 
 CoordinatorTransaction::Comparison Election::make_term_comparison() const { return {kTermKey, term_revision_}; }

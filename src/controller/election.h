@@ -2,6 +2,7 @@
 
 #include "cluster/node_environment.h"
 #include "controller/controller_config.h"
+#include "controller/takeover.h"
 #include "protocol/controller.pb.h"
 
 namespace zonestore {
@@ -16,11 +17,10 @@ class Election {
   Task<> win_election();
   // Renews the term, and resumes when another controller has started one.
   Task<> renew_term();
-  // Lets the other controllers start a term before this one may.
-  Task<> resign_term(uint32_t resignation_count);
-  // The next renewal stores these changes.
-  void set_seeks_standby(bool seeks_standby) { record_.set_seeks_standby(seeks_standby); }
-  void clear_resignation_count() { record_.clear_resignation_count(); }
+  // A standby takes over if this call is late, or if it reaches more of the sampled members. See Takeover.
+  void record_load() { load_deadline_.reset(); }
+  void set_sampled_addresses(std::vector<std::string> addresses) { sampled_addresses_ = std::move(addresses); }
+  const LinkMonitor& get_links() const { return links_; }
 
   const pb::LeaderRecord& get_record() const { return record_; }
   // Holds until another term starts.
@@ -52,11 +52,13 @@ class Election {
   int64_t record_revision_ = 0;
   int64_t term_revision_ = 0;
   int64_t highest_revision_ = 0;
-  bool has_resigned_ = false;
-  uint64_t resigned_term_ = 0;
+  std::optional<TimePoint> load_deadline_;
+  std::vector<std::string> sampled_addresses_;
   uint64_t continuity_id_ = 0;
   TimePoint continuity_deadline_ = TimePoint::min();
   std::string renewal_error_;
+  LinkMonitor links_{environment_, {.tests_both_directions = true}};
+  Takeover takeover_{environment_.runtime, links_};
 };
 
 }  // namespace zonestore

@@ -3,17 +3,15 @@
 #include <string>
 #include <vector>
 
-#include "controller/cluster_state.h"
-#include "controller/isolation_detector.h"
-#include "controller/target_link_check.h"
-#include "runtime/task_scope.h"
+#include "controller/cross_check.h"
 
 namespace zonestore {
 
-// Decides which members are up, and sets the heartbeat interval. A member is down when it refuses a connection, when
-// it sends no heartbeat for its failure timeout, or sooner when neither a peer nor the controller can probe it. While
-// the controller is congested, peers must confirm each of these. A member is up when it both sends heartbeats and
-// answers a probe.
+// Decides which members are down, and which nodes are excluded although they run.
+//
+// A member is down when it refuses a connection, or sends no heartbeat for its failure timeout. The witnesses of the
+// CrossCheck can object to that, and while the controller is congested they must confirm it. A member is up when it
+// both sends heartbeats and answers a probe. Among the nodes that are up, select_exclusions() decides.
 class FailureDetector {
  public:
   // Probes run in `scope`.
@@ -22,35 +20,28 @@ class FailureDetector {
   void record_heartbeat(Member& member, const pb::HeartbeatRequest& request);
   // Called once per tick, with the growth of ClusterState::uptime.
   void check_members(Duration elapsed);
-
-  // Returns the members that `witness` should probe.
-  std::vector<std::string> list_suspect_addresses(const Member& witness) const;
-  const IsolationDetector& get_isolation_detector() const { return isolation_detector_; }
-  const TargetLinkCheck& get_target_link_check() const { return target_link_check_; }
-  // How long the controller has heard fewer than half of the nodes.
-  Duration get_isolation_time() const { return isolation_time_; }
-  // How long it has heard no node.
-  Duration get_silence_time() const { return silence_time_; }
-  Duration get_isolation_timeout() const;
+  void fill_response(const Member& member, pb::HeartbeatResponse& response) const;
+  // Reports the failed links. The status has the down and excluded nodes already.
+  void add_problems(pb::ClusterStatus& status) const;
 
  private:
-  // A token bucket. Each probe causes a heartbeat, so without a limit they would keep a controller overloaded.
-  class ProbeBudget {
-   public:
-    bool try_consume(Duration uptime);
-
-   private:
-    Duration refill_time_{};  // When the bucket is full again.
+  struct Exclusion {
+    uint64_t boot_id = 0;
+    bool is_active = false;
+    Duration fault_time{};
+    Duration hold_duration{};  // For how long its links must work before it is included again.
   };
 
-  void update_heartbeat_interval();
-  Duration compute_staggered_extension(const Member& member) const;
   bool hears_most_nodes() const;
-  void count_reporters();
+  // Returns whether only the link between `member` and this controller seems to have failed.
+  bool is_running_unheard(const Member& member) const;
   bool has_timed_out(const Member& member) const;
-  std::set<uint32_t> find_isolated_gateways() const;
-  void detect_partitioned_members();
+  LinkGraph make_link_graph() const;
+  void update_exclusions();
+  void update_gateway_lists();
   void probe_overdue_members();
+  // Does nothing if fewer than `reserved_count` tokens would remain.
+  void start_limited_probe(Member& member, int reserved_count);
   void start_probe(Member& member, bool requests_heartbeat);
   Task<> probe_member(MemberId id, uint64_t boot_id, std::string address, pb::ProbeNodeRequest request);
   void revoke_incarnation(const Member& member);
@@ -58,15 +49,15 @@ class FailureDetector {
 
   ClusterState& state_;
   TaskScope& scope_;
-  std::vector<std::string> suspect_addresses_;  // Members that send heartbeats although a peer cannot reach them.
-  Duration isolation_time_{};
-  Duration silence_time_{};
-  Duration congestion_end_time_{};
-  bool suspects_itself_ = false;  // If so, it declares no member down.
-  IsolationDetector isolation_detector_;
-  TargetLinkCheck target_link_check_;
-  ProbeBudget suspected_gateway_budget_;
-  ProbeBudget general_budget_;
+  ReportedLinks reported_links_;
+  CrossCheck cross_check_{state_, reported_links_, scope_};
+  std::map<uint32_t, Exclusion> exclusions_;  // The current and the recent ones.
+  std::set<uint32_t> down_gateway_ids_;
+  std::vector<std::string> relay_addresses_;
+  bool hears_most_nodes_ = false;
+  // When the token bucket of the probes is full again. Each probe causes a heartbeat, so without a limit they would
+  // keep a controller overloaded.
+  Duration refill_time_{};
 };
 
 }  // namespace zonestore

@@ -47,7 +47,7 @@ std::set<uint32_t> find_stalling_gateways(const ClusterState& state) {
 }  // namespace
 
 bool can_own_ranges(const ClusterState& state, const Member& member) {
-  return member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_partitioned &&
+  return member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_excluded &&
          !member.is_starved && !member.is_departing && !state.nodes.at(member.id.node_id).record.is_draining();
 }
 
@@ -66,7 +66,7 @@ LoadModel::LoadModel(const ClusterState& state, bool includes_impaired) : state_
   const std::set<uint32_t> stalling_ids = find_stalling_gateways(state);
   std::set<uint32_t> impaired_ids;  // Only the threads that have used a link notice its failure.
   for (const auto& [id, member] : state.members) {
-    if (member.liveness == Liveness::kUp && (member.is_partitioned || state.has_unreachable_target(member)))
+    if (member.liveness == Liveness::kUp && (member.is_excluded || state.has_unreachable_target(member)))
       impaired_ids.insert(id.node_id);
   }
   std::map<int, std::vector<MemberId>> classes;
@@ -77,7 +77,7 @@ LoadModel::LoadModel(const ClusterState& state, bool includes_impaired) : state_
       classes[2].push_back(id);
     } else if (can_own_ranges(state, member)) {
       classes[stalling_ids.contains(id.node_id) ? 1 : 0].push_back(id);
-    } else if (member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_partitioned &&
+    } else if (member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_excluded &&
                !member.is_starved && !member.is_departing) {
       classes[state.is_overdue(member) ? kOverdueClass + 1 : 3].push_back(id);
     }

@@ -27,7 +27,7 @@ pb::UpdateMapRequest MapBroadcaster::make_update(const pb::MapVersion& base_vers
     if (member.role == role && is_running) recipients.push_back(&member);
   }
   std::ranges::sort(recipients, {}, [&](const Member* member) {
-    return std::pair(member->peer_suspicion_time || state_.is_overdue(*member), member->id);
+    return std::pair(member->is_reported || member->is_excluded || state_.is_overdue(*member), member->id);
   });
   pb::UpdateMapRequest update;
   update.set_cluster_id(state_.cluster_id);

@@ -50,7 +50,7 @@ ThreadCounts count_threads(const ClusterState& state) {
   for (const auto& [id, member] : state.members) {
     if (member.role != pb::NODE_ROLE_GATEWAY) continue;
     ++thread_count;
-    if (member.liveness != Liveness::kUp || member.is_departing || member.is_partitioned || member.is_starved ||
+    if (member.liveness != Liveness::kUp || member.is_departing || member.is_excluded || member.is_starved ||
         state.is_overdue(member))
       ++absent_count;
   }

@@ -117,7 +117,7 @@ RangeAssigner::Failure RangeAssigner::detect_failure(const RangeEntry& range) co
   if (!range.root.has_owner()) return awaits_change ? Failure::kNone : Failure::kNoOwner;
   const Member* owner = state_.find_owner(range);
   if (owner == nullptr && awaits_restarted_thread(state_, range)) return Failure::kNone;
-  if (owner == nullptr || owner->liveness == Liveness::kDown || owner->is_partitioned || owner->is_starved)
+  if (owner == nullptr || owner->liveness == Liveness::kDown || owner->is_excluded || owner->is_starved)
     return Failure::kOwnerFailed;
 
   const bool is_stopped = range.has_report() && range.report.state() == pb::RANGE_STATE_STOPPED;

@@ -1,6 +1,7 @@
 #include "controller/starvation_detector.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/log.h"
 #include "base/probe.h"
@@ -17,28 +18,22 @@ constexpr Duration kMaxExclusionDuration = 16min;
 constexpr double kMinBusyLoad = 1000;
 // Threads without spare capacity replace a starved one only if they are this many times as numerous.
 constexpr size_t kBusyThreadsPerStarvedThread = 10;
-constexpr Duration kPacketLossWindow = 5s;
+constexpr double kSampleWeight = 0.2;
+constexpr double kSlowDelayRatio = 3;
+constexpr double kSlowDelayExcessUs = 5000;
 
-// Marks a gateway's threads as slow if half of them have repeatedly had overdue heartbeats within kPacketLossWindow:
-// retransmissions raise the mean delay only at times. Returns those gateways that also have a failed link to a peer.
-std::set<uint32_t> mark_lossy_gateways(ClusterState& state) {
-  std::map<uint32_t, int> late_thread_counts;
-  for (auto& [id, member] : state.members) {
-    auto& times = member.recent_resumption_times;
-    if (times.front() != member.resumption_time) times = {member.resumption_time, times[0], times[1]};
-    const Duration time = member.is_starved ? times.front() : times.back();
-    if (member.role == pb::NODE_ROLE_GATEWAY && time > Duration() && state.uptime - time < kPacketLossWindow)
-      ++late_thread_counts[id.node_id];
+void mark_slow_threads(ClusterState& state) {
+  std::vector<double> delays_us;
+  for (const auto& [id, member] : state.members) {
+    if (member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_excluded &&
+        !member.is_starved)
+      delays_us.push_back(member.get_delay_us());
   }
-  std::set<uint32_t> lossy_ids;
-  for (const auto& [node_id, late_count] : late_thread_counts) {
-    if (state.is_congested || 2 * late_count < state.nodes.at(node_id).record.addresses_size()) continue;
-    for (Member* thread : state.list_members(node_id)) {
-      thread->is_slow = true;
-      if (thread->peer_suspicion_time || state.has_unreachable_target(*thread)) lossy_ids.insert(node_id);
-    }
-  }
-  return lossy_ids;
+  if (delays_us.empty()) return;
+  const auto median = delays_us.begin() + ((std::ssize(delays_us) - 1) / 2);
+  std::ranges::nth_element(delays_us, median);
+  for (auto& [id, member] : state.members)
+    member.is_slow = member.get_delay_us() > (kSlowDelayRatio * *median) + kSlowDelayExcessUs;
 }
 
 // Only the balancer can relieve a busy thread: its range would saturate the next owner too.
@@ -62,8 +57,27 @@ void exclude_thread(ClusterState& state, Member& member) {
 
 }  // namespace
 
+void record_thread_delay(const ClusterState& state, Member& member, const pb::HeartbeatRequest& request) {
+  // A thread that runs only in bursts may have short round trips.
+  const TimePoint now = state.environment.runtime.get_time();
+  const Duration lateness =
+      std::clamp(now - member.heartbeat_due_time.value_or(now), Duration(), state.config.gateway_failure_timeout);
+  // A single pause is no evidence of that, and would dominate the mean for seconds.
+  const Duration repeated_lateness = std::min(lateness, std::exchange(member.last_lateness, lateness));
+  member.lateness_us = std::lerp(member.lateness_us, static_cast<double>(repeated_lateness / 1us), kSampleWeight);
+  member.heartbeat_due_time = now + state.get_base_interval(member.role) + member.interval_extension;
+  if (const double round_trip_us = request.round_trip_us(); round_trip_us > 0) {
+    if (member.round_trip_us == 0) member.round_trip_us = round_trip_us;
+    member.round_trip_us *= std::pow(round_trip_us / member.round_trip_us, kSampleWeight);
+  }
+  if (!request.has_report()) return;
+  const pb::NodeReport& report = request.report();
+  member.utilization = report.utilization();
+  member.late_owner_addresses.assign(report.late_owner_addresses().begin(), report.late_owner_addresses().end());
+}
+
 void detect_starved_threads(ClusterState& state, Duration elapsed) {
-  const std::set<uint32_t> lossy_ids = mark_lossy_gateways(state);
+  mark_slow_threads(state);
   size_t available_count = 0;
   size_t spare_count = 0;
   std::set<std::string_view> late_addresses;
@@ -82,8 +96,6 @@ void detect_starved_threads(ClusterState& state, Duration elapsed) {
       const Duration duration = member.is_slow ? kMaxExclusionDuration : member.exclusion_duration;
       member.is_starved = state.uptime - member.starvation_time < duration && starved_count < available_count;
       if (member.is_starved) ++starved_count;
-    } else if (lossy_ids.contains(id.node_id)) {
-      candidates.push_back(&member);
     } else if (member.is_slow && late_addresses.contains(member.address)) {
       member.starvation_evidence = std::min(member.starvation_evidence + elapsed, state.config.starvation_timeout);
       if (member.starvation_evidence == state.config.starvation_timeout) candidates.push_back(&member);

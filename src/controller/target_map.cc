@@ -88,7 +88,7 @@ pb::TargetState get_target_state(const ClusterState& state, uint32_t target_id) 
   if (is_target_joining(state, target_id))
     return has_only_unusable_drives(state, target_id) ? pb::TARGET_STATE_LOST : pb::TARGET_STATE_DOWN;
   if (member.report_count == 0) return pb::TARGET_STATE_UNKNOWN;
-  return member.is_departing || member.is_partitioned ? pb::TARGET_STATE_DOWN : pb::TARGET_STATE_UP;
+  return member.is_departing || member.is_excluded ? pb::TARGET_STATE_DOWN : pb::TARGET_STATE_UP;
 }
 
 bool is_target_reporting(const ClusterState& state, uint32_t target_id) {

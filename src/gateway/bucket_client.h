@@ -28,6 +28,7 @@ class BucketClient {
   void bind_to_bucket() { is_bound_ = true; }
   // See RangeClient::admit_body().
   Task<Result<void>> admit_body(std::string_view object_key);
+  bool is_isolated() const { return ranges_->is_isolated(); }
 
  private:
   template <typename Response, typename Request>

@@ -123,7 +123,7 @@ Task<Result<WriteResponse>> ObjectWriter::send_piece(WriteRequest& request) {
     const bool is_repeatable =
         has_error(response, ErrorCode::kOverloaded) || has_error(response, ErrorCode::kUnavailable) ||
         (!response && response.error().is_outcome_unknown() && request.step == WriteStep::kStageBody);
-    if (!is_repeatable || runtime.get_time() >= deadline) co_return response;
+    if (!is_repeatable || client_.is_isolated() || runtime.get_time() >= deadline) co_return response;
     ZS_PROBE("write.piece_repeated");
     co_await runtime.sleep_for(kPieceRetryDelay);
   }

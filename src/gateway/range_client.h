@@ -41,6 +41,8 @@ class RangeClient {
 
   // Returns the owners whose credits have delayed a request since the last call.
   std::set<std::string> take_backlogged_addresses() { return std::exchange(backlogged_addresses_, {}); }
+  // If so, the client should retry on another gateway.
+  bool is_isolated() const { return view_.is_isolated(); }
   // See NodeReport.late_owner_addresses.
   std::set<std::string> take_late_owner_addresses() { return std::exchange(late_owner_addresses_, {}); }
 

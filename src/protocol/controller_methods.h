@@ -22,8 +22,7 @@ inline constexpr RpcMethod<pb::ProbeNodeRequest, pb::ProbeNodeResponse> kProbeLi
 inline constexpr RpcMethod<pb::TestLinksRequest, pb::TestLinksResponse> kTestLinks{320};
 inline constexpr RpcMethod<pb::RelayCallRequest, pb::RelayCallResponse> kRelayCall{321, RpcLane::kBulk, false};
 inline constexpr RpcMethod<pb::UpdateMapRequest, pb::UpdateMapResponse> kUpdateMap{305};
-// Served by every gateway thread, target and controller.
-inline constexpr RpcMethod<pb::ProbePeersRequest, pb::ProbePeersResponse> kProbePeers{306};
+// Version 0.3.0 also calls the methods 306 to 308, and tolerates kNotImplemented.
 
 // The Error::detail of a refused kAdministerNode that lacks only the reports of ranges that are changing their owner.
 inline constexpr uint64_t kAwaitsReportsDetail = 1;

@@ -306,11 +306,9 @@ Task<> TargetMonitor::probe_target(uint32_t target_id) {
     // While the view has the target down, is_suspected() is true without probes.
     const TargetInfo* target = view_.find_target(target_id);
     if (target == nullptr || !target->is_up) break;
-    const std::string address = target->address;
-    const TimePoint start_time = runtime_.get_time();
+    view_.report_unresponsive_peer(target->address);
     const auto reply = co_await call_target(target_id, kAllocateZone, make_probe_request(target_id), kProbeTimeout);
     if (reply && !is_slow(target_id)) break;
-    if (get_last_reply_time(target_id) < start_time) view_.report_unresponsive_peer(address);
   }
   states_[target_id].is_suspected = false;
   states_[target_id].is_slow = false;

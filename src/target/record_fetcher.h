@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/call_relay.h"
 #include "cluster/cluster_view.h"
 #include "protocol/backing_extents.h"
 #include "protocol/target_methods.h"
@@ -81,7 +82,8 @@ class RecordFetcher {
   Task<Result<WithPayload<Response>>> call_target(uint32_t target_id, RpcMethod<Request, Response> method,
                                                   Request request) {
     ZS_CO_ASSIGN(std::string address, resolve_address(target_id));
-    auto reply = co_await call_rpc(transport_, address, method, request, kPeerTimeout);
+    auto reply =
+        co_await call_or_relay(transport_, view_, target_id, address, method, std::move(request), kPeerTimeout);
     const bool is_link_failure = has_error(reply, ErrorCode::kTimeout) || has_error(reply, ErrorCode::kUnreachable);
     if (is_link_failure && is_responsive(target_id)) view_.report_unresponsive_peer(address);
     if (!reply) mark_unresponsive(target_id);

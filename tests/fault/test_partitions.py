@@ -71,15 +71,10 @@ def test_owner_whose_link_drops_large_packets(cluster, one_way):
         assert [node["name"] for node in cluster.get_status()["nodes"] if node["state"] == "unreachable"] == [owner]
 
 
-class MissingFailoverError(AssertionError):
-    pass
-
-
 def wait_for_failover(client):
     deadline = time.monotonic() + 10
     while not try_put_object(client):
-        if time.monotonic() > deadline:
-            raise MissingFailoverError("no PUT succeeded within timeout_s=10")
+        assert time.monotonic() <= deadline, "no PUT succeeded within timeout_s=10"
 
 
 @pytest.mark.parametrize("coordinators", [3])
@@ -93,7 +88,6 @@ def test_failover_while_controller_link_drops_large_packets(cluster, peer_role):
         wait_for_failover(client)
 
 
-@pytest.mark.xfail(strict=True, raises=MissingFailoverError, reason="journal/bugs/owner-behind-mtu-black-hole.md")
 def test_failover_while_links_of_most_gateways_drop_large_packets(cluster):
     _, client = create_forwarding_client(cluster)
     gateways = list_names(cluster, "gateway")

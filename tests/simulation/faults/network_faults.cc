@@ -2,7 +2,8 @@
 
 namespace zonestore::simulation {
 
-// Separates one node or a random group from all others, from one role, or from a random subset.
+// Separates one node or a random group from all others, from one role, or from a random subset. The links
+// fail completely, drop large messages, or lose packets.
 void FaultInjector::partition_network() {
   const Node& victim = draw_victim();
   const double near_probability = random_.draw_value({0.0, 0.0, 0.3});
@@ -20,16 +21,26 @@ void FaultInjector::partition_network() {
   }
   if (random_.draw_boolean()) std::swap(near_side, far_side);
   const bool is_symmetric = random_.draw_boolean(0.6);
-  const auto set_links = [=, &network = cluster_.get_network()](LinkState state) {
+  const auto set_links = [=, &network = cluster_.get_network()](LinkState state, LinkDefects defects) {
+    const auto set_link = [&](const Process& source, const Process& destination) {
+      network.set_link_state(source, destination, state);
+      network.set_link_defects(source, destination, defects);
+    };
     for (const Process* near : near_side) {
       for (const Process* far : far_side) {
-        network.set_link_state(*near, *far, state);
-        if (is_symmetric) network.set_link_state(*far, *near, state);
+        set_link(*near, *far);
+        if (is_symmetric) set_link(*far, *near);
       }
     }
   };
-  set_links(random_.draw_value({LinkState::kDropping, LinkState::kBuffering, LinkState::kRefusing}));
-  schedule_undo([set_links] { set_links(LinkState::kConnected); });
+  if (random_.draw_boolean(0.75)) {
+    set_links(random_.draw_value({LinkState::kDropping, LinkState::kBuffering, LinkState::kRefusing}), {});
+  } else if (random_.draw_boolean()) {
+    set_links(LinkState::kConnected, {.max_message_bytes = 1400});
+  } else {
+    set_links(LinkState::kConnected, {.packet_loss_probability = random_.draw_value({0.05, 0.2, 0.4})});
+  }
+  schedule_undo([set_links] { set_links(LinkState::kConnected, {}); });
 }
 
 void FaultInjector::degrade_network() {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/runner/test_harness.h"
+#include "simulation/tests/scenario_seed.h"
 #include "simulation/workload/workload.h"
 
 namespace zonestore::simulation {
@@ -24,7 +25,7 @@ ClusterConfig make_config() {
 // 1,000 nodes, whose controllers pass kControllerPacketRate each.
 class ControlPlaneTest : public testing::Test, public TestHarness {
  protected:
-  ControlPlaneTest() : TestHarness(7, make_config()) {
+  ControlPlaneTest() : TestHarness(7, make_config(), get_scenario_trace_level()) {
     limit_controllers(kControllerPacketRate);
     wait_until_healthy(40s);
     RecordProperty("startup_ms", static_cast<int>(simulator.get_time() / 1ms));

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "cluster/node_id.h"
 #include "simulation/tests/scenario_fixture.h"
 
@@ -62,7 +60,6 @@ TEST_F(PartialPartitionTest, ControllerWithoutLinksToSomeTargetsResignsAndDeclar
   EXPECT_EQ(fetch_status().health(), "ok");
 }
 
-// An expected failure: see journal/bugs/controller-keeps-term-without-nodes.md.
 TEST_F(PartialPartitionTest, LastControllerDeclaresNoTargetDownThatGatewaysReach) {
   for (Node* node : cluster.get_nodes(Role::kController)) {
     if (node != controller) node->process.crash_process();
@@ -70,7 +67,8 @@ TEST_F(PartialPartitionTest, LastControllerDeclaresNoTargetDownThatGatewaysReach
   partition_node(*controller, std::span(cluster.get_nodes(Role::kTarget)).first(4));
   simulator.run_for(10s);
   const std::vector<std::string> codes = list_problem_codes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(codes, testing::Not(Contains("target_down"))), "target_down");
+  EXPECT_THAT(codes, testing::Not(Contains("target_down")));
+  EXPECT_THAT(codes, Contains("controller_unreachable"));
 }
 
 TEST_F(PartialPartitionTest, ControllerWithoutLinksToGatewaysResigns) {

@@ -1,12 +1,9 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/tests/high_fill_fixture.h"
 
 namespace zonestore::simulation {
 namespace {
 
 using testing::Contains;
-using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Property;
 
@@ -63,13 +60,16 @@ class TargetPartitionTest : public HighFillTest {
   void TearDown() override { EXPECT_EQ(simulator.get_violation().value_or(""), ""); }
 };
 
-TEST_F(TargetPartitionTest, GcContinuesWithoutThePartitionedTarget) {
+TEST_F(TargetPartitionTest, GcContinuesWithOnePartitionedTarget) {
   set_link_states(/*target_count=*/1, LinkState::kDropping);
   overwrite_until_fetch_fails();
   run_task(overwrite_objects(25s, kPutInterval));
   EXPECT_LE(to_seconds(longest_wait), to_seconds(kMaxWait));
   EXPECT_EQ(no_space_count, 0);
-  EXPECT_THAT(list_unreachable_names(), ElementsAre(cluster.get_nodes(Role::kTarget).front()->process.get_name()));
+  EXPECT_THAT(list_unreachable_names(), IsEmpty());
+  const std::string& name = cluster.get_nodes(Role::kTarget).front()->process.get_name();
+  EXPECT_THAT(get_status().problems(),
+              Contains(Property(&pb::ClusterStatus::Problem::description, testing::HasSubstr(name + " to "))));
 
   set_link_states(/*target_count=*/1, LinkState::kConnected);
   run_task(overwrite_objects(5s, kPutInterval));
@@ -92,33 +92,30 @@ TEST_F(TargetPartitionTest, AllTargetsStayUpIfNoLinkWorks) {
   expect_only_status_problem();
 }
 
-TEST_F(TargetPartitionTest, PartitionedTargetReturnsIfTwoOthersFail) {
+TEST_F(TargetPartitionTest, PartitionedTargetStaysUpIfTwoOthersFail) {
   set_link_states(/*target_count=*/1, LinkState::kDropping);
   overwrite_until_fetch_fails();
   run_task(overwrite_objects(3s, kPutInterval));
-  EXPECT_EQ(list_unreachable_names().size(), 1);
   for (const size_t index : {1, 2}) cluster.cut_power(*cluster.get_nodes(Role::kTarget).at(index));
   run_task(overwrite_objects(5s, 500ms));
   expect_only_status_problem();
 }
 
-// An expected failure: journal/bugs/partitioned-target-stops-gc.md
-TEST_F(TargetPartitionTest, TwoHalvesStopGc) {
+TEST_F(TargetPartitionTest, GcContinuesWithTwoHalves) {
   set_link_states(kTargetCount / 2, LinkState::kDropping);
   overwrite_until_fetch_fails();
   run_task(overwrite_objects(30s, kPutInterval));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(longest_wait <= kMaxWait && no_space_count == 0), "longest_wait");
+  EXPECT_LE(to_seconds(longest_wait), to_seconds(kMaxWait));
+  EXPECT_EQ(no_space_count, 0);
 }
 
-// An expected failure, as above. A partitioned target is never lost, so writes do not get 507.
-TEST_F(TargetPartitionTest, WritesWaitIfTheOtherTargetsAreFull) {
+TEST_F(TargetPartitionTest, WritesContinueIfTheOtherTargetsAreFull) {
   set_link_states(/*target_count=*/1, LinkState::kDropping);
   overwrite_until_fetch_fails();
   run_task(overwrite_objects(3s, kPutInterval));
-  EXPECT_EQ(list_unreachable_names().size(), 1);
   run_task(fill_cluster(0.78));
   run_task(overwrite_objects(15s, kPutInterval));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_seconds(longest_wait), to_seconds(kMaxWait)), "longest_wait");
+  EXPECT_LE(to_seconds(longest_wait), to_seconds(kMaxWait));
 }
 
 }  // namespace

@@ -149,13 +149,15 @@ class FiveTargetZoneGeometryTest : public HalfSizeZoneGeometryTest {
 };
 
 TEST_F(FiveTargetZoneGeometryTest, FillDoesNotRiseDuringTheDrain) {
+  simulator.run_for(300ms);  // Each owner reports the drain with its next heartbeat.
+  ASSERT_GT(get_status().draining_segments(), 0);
   double min_fill = 1;
   for (int count = 0; count < 300; ++count) {
     simulator.run_for(100ms);
     min_fill = std::min(min_fill, get_status().fill());
   }
   ASSERT_EQ(get_status().draining_segments(), 0);
-  EXPECT_NEAR(min_fill, get_status().fill(), 0.1);
+  EXPECT_NEAR(min_fill, get_status().fill(), 0.02);
 }
 
 // The data fits only if few of the rewritten segments are on both remaining targets with large zones.

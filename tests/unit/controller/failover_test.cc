@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "base/probe.h"
 #include "unit/controller/controller_fixture.h"
 
@@ -116,17 +114,19 @@ TEST_F(FailoverTest, AvoidsGatewaysWhoseRangesStall) {
   EXPECT_TRUE(wait_until(are_both_owners, 2min));
 }
 
-using FailoverKnownIssueTest = FailoverTest;
-
-// Expected failure: journal/bugs/ranges-return-to-stalling-gateway.md
-TEST_F(FailoverKnownIssueTest, NoRangeReturnsToGatewayThatStillStalls) {
+TEST_F(FailoverTest, NoRangeReturnsToGatewayThatStillStalls) {
   start_cluster({.range_count = 3});
   for (int index = 0; index < 100; ++index) workload_.keys[make_key(index)].request_rate = 50;
   runtime_.run_for(10s);
-  gateways_["gateway-1:0"]->stall_start_time = runtime_.get_time();
+  network_.drops_large_requests = [](const std::string& source, const std::string& destination) {
+    return source == "gateway-1:0" && destination.starts_with("target");
+  };
+  FakeGateway& gateway = *gateways_["gateway-1:0"];
+  gateway.stall_start_time = runtime_.get_time();
+  gateway.get_membership().report_unresponsive_peer("target-0");
   ASSERT_TRUE(wait_until([&] { return count_ranges("gateway-1") == 0; }, 10s));
-  const bool has_returned = wait_until([&] { return count_ranges("gateway-1") > 0; }, 2min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_returned), "has_returned");
+  EXPECT_FALSE(wait_until([&] { return count_ranges("gateway-1") > 0; }, 2min));
+  EXPECT_EQ(get_node_state("gateway-1"), "unreachable");
 }
 
 TEST_F(FailoverTest, DoublesStallTimeoutAndReportsReason) {

@@ -1,9 +1,6 @@
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 
 #include "cluster/coordinator_keys.h"
-#include "cluster/large_packet_monitor.h"
 #include "unit/controller/controller_fixture.h"
 
 namespace zonestore {
@@ -40,11 +37,10 @@ class ResignationTest : public ControllerFixture {
     };
   }
 
-  void drop_echoes(std::set<std::string> addresses) {
-    network_.select_fault = [addresses = std::move(addresses)](const std::string& source,
-                                                               const std::string& destination, uint16_t method_id) {
-      const bool is_affected = addresses.contains(source) || addresses.contains(destination);
-      return method_id == kEchoPayload.id && is_affected ? Fault::kDropRequest : Fault::kNone;
+  void drop_large_requests(std::set<std::string> addresses) {
+    network_.drops_large_requests = [addresses = std::move(addresses)](const std::string& source,
+                                                                       const std::string& destination) {
+      return addresses.contains(source) || addresses.contains(destination);
     };
   }
 
@@ -95,7 +91,7 @@ TEST_F(ResignationTest, ControllerThatCannotOpenConnectionsResigns) {
 TEST_F(ResignationTest, ControllerWhoseLinkDropsLargePacketsResigns) {
   start_cluster({.controller_count = 3});
   const std::string controller = get_active_controller();
-  drop_echoes({controller});
+  drop_large_requests({controller});
   runtime_.run_for(6s);
   EXPECT_NE(get_active_controller(), controller);
   EXPECT_EQ(get_status().health(), "ok");
@@ -106,7 +102,7 @@ TEST_F(ResignationTest, ControllerKeepsItsTermIfNoStandbyDeliversMoreLargePacket
   const int64_t term_revision = get_term_revision();
   for (const std::set<std::string>& addresses : std::vector<std::set<std::string>>{
            {"target-0"}, {"target-0", "target-1"}, {"controller-0", "controller-1", "controller-2"}}) {
-    drop_echoes(addresses);
+    drop_large_requests(addresses);
     runtime_.run_for(30s);
   }
   EXPECT_EQ(get_term_revision(), term_revision);
@@ -145,8 +141,7 @@ TEST_F(ResignationTest, ControllerThatCannotLoadTheClusterResigns) {
   EXPECT_TRUE(wait_until([&] { return get_active_controller() == "controller-0"; }, 5s));
 }
 
-// An expected failure: see journal/bugs/controller-behind-mtu-black-hole.md. The first controller's resignation may
-// have taken 6 of the promised 10 s.
+// The first controller's replacement may have taken 6 of the promised 10 s.
 TEST_F(ResignationTest, SecondControllerWhoseLoadTimesOutResignsInTime) {
   start_cluster({});
   kill_node("controller-0");
@@ -156,10 +151,7 @@ TEST_F(ResignationTest, SecondControllerWhoseLoadTimesOutResignsInTime) {
   const ControllerNode faulty({runtime_, network_.get_transport("faulty"), coordinator}, config_);
   ASSERT_TRUE(wait_until([&] { return get_term_revision() != term_revision; }, 5s));
   start_controller("controller-0");
-  const auto has_resigned = [&] { return get_active_controller() == "controller-0"; };
-  const bool has_resigned_in_time = wait_until(has_resigned, 4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_resigned_in_time), "has_resigned_in_time");
-  EXPECT_TRUE(wait_until(has_resigned, 4s));
+  EXPECT_TRUE(wait_until([&] { return get_active_controller() == "controller-0"; }, 4s));
 }
 
 // Each poll takes the next of `poll_delays`, if there is one.
@@ -190,7 +182,6 @@ class StallingCoordinator : public Coordinator {
   Runtime& runtime_;
 };
 
-// An expected failure: see journal/bugs/stalls-look-like-mtu-faults.md.
 TEST_F(ResignationTest, ControllerKeepsItsTermDuringStallsOfEtcd) {
   start_cluster({});
   kill_node("controller-0");
@@ -204,7 +195,7 @@ TEST_F(ResignationTest, ControllerKeepsItsTermDuringStallsOfEtcd) {
   ASSERT_EQ(get_term_revision(), term_revision);
   coordinator.poll_delays = {1700ms, 0ms, 1700ms, 200ms};
   runtime_.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_term_revision(), term_revision), "term_revision");
+  EXPECT_EQ(get_term_revision(), term_revision);
 }
 
 TEST_F(ResignationTest, ControllerThatNoGatewayCanCallResigns) {

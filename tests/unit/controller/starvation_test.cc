@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/controller/controller_fixture.h"
 
 namespace zonestore {
@@ -101,90 +99,6 @@ TEST_F(StarvationWithOneSpareGatewayTest, ExcludedGatewayGetsARangeThatFitsNowhe
   end_starvation();
   kill_node("gateway-0");
   EXPECT_TRUE(wait_until([&] { return count_ranges("gateway-1") + count_ranges("gateway-2") == 3; }, 2s));
-}
-
-// gateway-1 is the one with packet loss.
-class PacketLossTest : public ControllerFixture {
- protected:
-  PacketLossTest() { start_cluster({.gateway_count = 2, .range_count = 4}); }
-
-  // One heartbeat per second waits for a retransmission.
-  void delay_heartbeats(const std::string& address) {
-    scope_.spawn([this, address]() -> Task<> {
-      while (true) {
-        send_delays_[address] = 300ms;
-        co_await runtime_.sleep_for(200ms);
-        send_delays_[address] = {};
-        co_await runtime_.sleep_for(800ms);
-      }
-    });
-  }
-
-  // Fails the probes from gateway-1 to `address` for 1 s. Returns whether gateway-0 is voted out meanwhile.
-  bool fail_probes(const std::string& address) {
-    partition_nodes("gateway-1", address);
-    gateways_["gateway-1:0"]->get_membership().report_unresponsive_peer(address);
-    const bool is_voted_out = wait_until([&] { return get_node_state("gateway-0") == "unreachable"; }, 1s);
-    network_.select_fault = nullptr;
-    return is_voted_out;
-  }
-
-  TaskScope scope_;
-};
-
-TEST_F(PacketLossTest, GatewayLosesItsRangesAndItsVote) {
-  delay_heartbeats("gateway-1:0");
-  runtime_.run_for(5s);
-  ASSERT_FALSE(fail_probes("target-0"));
-  for (int round = 0; round < 60; ++round) {
-    ASSERT_FALSE(fail_probes("gateway-0:0"));
-    ASSERT_FALSE(has_route_to("gateway-1"));
-  }
-}
-
-TEST_F(PacketLossTest, ExcludedGatewayTakesOverAtOnce) {
-  delay_heartbeats("gateway-1:0");
-  runtime_.run_for(5s);
-  fail_probes("target-0");
-  ASSERT_TRUE(wait_until([&] { return !has_route_to("gateway-1"); }, 1s));
-  partition_nodes("gateway-0");
-  EXPECT_TRUE(wait_until([&] { return count_ranges("gateway-1") > 0; }, 2s));
-}
-
-TEST_F(PacketLossTest, RecoveredGatewayReplacesAStarvedOneBeforeItsExclusionEnds) {
-  delay_heartbeats("gateway-1:0");
-  runtime_.run_for(5s);
-  fail_probes("target-0");
-  ASSERT_TRUE(wait_until([&] { return !has_route_to("gateway-1"); }, 1s));
-  scope_.cancel_tasks();
-  send_delays_["gateway-1:0"] = {};
-  delay_heartbeats("gateway-0:0");
-  workload_.late_owner_addresses = {"gateway-0:0"};
-  EXPECT_TRUE(wait_until([&] { return !has_route_to("gateway-0"); }, 10s));
-}
-
-TEST_F(PacketLossTest, LateHeartbeatsAloneDoNotSuspendTheVote) {
-  delay_heartbeats("gateway-1:0");
-  runtime_.run_for(30s);
-  EXPECT_EQ(get_status().failover_count(), 0);
-  EXPECT_TRUE(fail_probes("gateway-0:0"));
-}
-
-TEST_F(PacketLossTest, NoGatewayIsExcludedIfAllHeartbeatsAreLate) {
-  for (const char* address : {"gateway-0:0", "gateway-1:0"}) delay_heartbeats(address);
-  runtime_.run_for(5s);
-  fail_probes("target-0");
-  EXPECT_THAT(get_problem_codes(), testing::Not(testing::Contains("gateway_starved")));
-}
-
-using PacketLossKnownIssueTest = PacketLossTest;
-
-// Expected failure: journal/bugs/lossy-gateway-votes-out-peers.md
-TEST_F(PacketLossKnownIssueTest, GatewayWithAnIntactLinkToTheControllerDoesNotVoteOutItsPeer) {
-  for (const char* address : {"target-0", "target-1", "target-2"}) ASSERT_FALSE(fail_probes(address));
-  runtime_.run_for(2s);
-  const bool is_voted_out = fail_probes("gateway-0:0");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_voted_out), "is_voted_out");
 }
 
 }  // namespace
