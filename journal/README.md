@@ -65,7 +65,8 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [stale-reads-and-replays.md](stale-reads-and-replays.md) | Stale etcd reads, and delayed copies of a first append |
 | | [figures-of-0.1.0.md](figures-of-0.1.0.md) | Throughput, peers, waits under faults, index costs and large clusters in that version |
 | | [cost-of-0.3.0.md](cost-of-0.3.0.md) | What the fixes of that version cost the main job |
-| Tools | [load-generator.md](load-generator.md) | Verified load and history checking |
+| Tools | [load-generator.md](load-generator.md) | Verified load, history checking, a phase's duration and backlogs |
+| | [benchmark-rows.md](benchmark-rows.md) | Rows for links, defaults, large bodies and backlogs, and their figures for 0.3.0 |
 | | [safe-defaults.md](safe-defaults.md) | Revocations, changing the cluster secret, HAProxy and host resources |
 | | [operations.md](operations.md) | Build time, the status page, etcd restarts and operator errors |
 | | [operator-errors.md](operator-errors.md) | Misspelled failure domains, unmounted disks and changed hostnames |

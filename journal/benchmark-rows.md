@@ -57,3 +57,4 @@ Servers of 0.3.0 (8633cd7), on an idle virtual machine with 32 AMD EPYC cores. E
 
 With `--drive-mib 128` on six targets, `link-limited-owner` had eight gateways on 3,072 zones of 1 MiB. 0.3.0 answered 507 for 30 s at a live fraction of 0.839. The generator deletes only
 after acknowledged appends, so it could not continue. It happened in one of two runs on that shape, and was not diagnosed.
+It resembles the limit of [targets with few zones](bugs/few-zones-refuse-writes.md).

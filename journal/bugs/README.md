@@ -79,6 +79,8 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A full cluster could not record a revocation, so a rebuild undid it](full-cluster-refuses-revocations.md)
 - [At the connection limit, HAProxy aborted every transfer](full-gateway-fails-health-check.md)
 - [A gateway without etcd voted the healthy one unreachable](gateway-without-etcd-outvotes-the-other.md)
+- [`bench fleet` exceeded `--fill` with large backlogs](generator-exceeds-fill.md)
+- [The generator counted a phase's last slow request as running time](generator-rate-includes-last-request.md)
 - [The restart grace period excused the only current replica](grace-period-excuses-a-replica.md)
 - [A cluster that an earlier version had halted could not be rebuilt](halted-old-cluster-refuses-rebuild.md)
 - [Behind HAProxy, an abandoned copy replaced a later PUT](haproxy-hides-client-close.md)
