@@ -5,6 +5,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 
 - [Added drives were withheld after earlier losses](added-drives-are-withheld.md)
 - [Targets that were added to a degraded cluster counted as missing in a rebuild](added-targets-count-as-incomplete.md)
+- [The HTTP server accepted requests that RFC 9112 forbids](ambiguous-requests-accepted.md)
 - [An append with a hold could exceed the record limit](append-with-hold-exceeds-record.md)
 - [The AWS CLI reported a refused change of metadata as a success](aws-cli-ignores-412.md)
 - [After two targets were destroyed, writes waited over 10 s for their 507](backlog-before-507.md)
@@ -163,10 +164,10 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A range tried every thread of two partitioned gateways](range-tries-every-partitioned-thread.md)
 - [A failover assigned ranges to gateways that could not reach etcd](ranges-assigned-to-gateways-without-etcd.md)
 - [Ranges kept returning to a gateway whose link to etcd or the targets dropped large packets](ranges-return-to-stalling-gateway.md)
-- [rclone's defaults cannot download a large, growing trip (open)](rclone-refuses-growing-trip.md)
+- [rclone's defaults cannot download a large, growing trip (a limit)](rclone-refuses-growing-trip.md)
 - [The example reader failed when one gateway died](reader-fails-on-gateway-loss.md)
 - [Reads at a partitioned owner prevented its failover](reads-block-a-failover.md)
-- [Without etcd's majority, one stopped target of three stops all reads (open)](reads-need-etcd-or-three-replicas.md)
+- [Without etcd's majority, one stopped target of three stops all reads (a limit)](reads-need-etcd-or-three-replicas.md)
 - [A rebuild adopted another cluster's drive, and erased the real data](rebuild-adopts-foreign-drive.md)
 - [A rebuild adopted a drive from a rehearsal](rebuild-adopts-rehearsal-drive.md)
 - [A rebuild believed copies of drives in three failure domains (partly open)](rebuild-believes-copied-drives.md)
@@ -183,7 +184,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A rebuild could select a discarded checkpoint that had one copy](rebuild-selects-discarded-checkpoint.md)
 - [A rebuild selected a checkpoint whose index blocks another range had released](rebuild-selects-released-checkpoint.md)
 - [A rebuild undid a change of bucket settings that a client had seen](rebuild-undoes-observed-settings.md)
-- [A rebuild with an outdated `--targets` erased acknowledged writes (partly open)](rebuild-with-outdated-count.md)
+- [A rebuild with an outdated `--targets` erased acknowledged writes (a limit)](rebuild-with-outdated-count.md)
 - [A rebuild whose drives had no list of targets believed too low a count](rebuild-without-a-list-believes-the-count.md)
 - [A recreated bucket forgot its deleted trips (one refusal remains open)](recreated-bucket-forgets-trips.md)
 - [A first append that got 400 delayed the key's next trip](refused-append-blocks-next-trip.md)
@@ -232,8 +233,8 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [An undetected rollback permitted the erasure of the last copy](rollback-counts-as-a-release.md)
 - [The runbook promised `writes_discarded` for every loss](runbook-overstates-writes-discarded.md)
 - [After a listing, s3fs omitted later appends](s3fs-reads-listed-size.md)
-- [`s5cmd cat` truncates its output and exits with 0 (open)](s5cmd-cat-truncates.md)
-- [`s5cmd sync --delete` empties its destination if the listing fails (open)](s5cmd-sync-empties-mirror.md)
+- [`s5cmd cat` truncates its output and exits with 0 (a limit)](s5cmd-cat-truncates.md)
+- [`s5cmd sync --delete` empties its destination if the listing fails (a limit)](s5cmd-sync-empties-mirror.md)
 - [Many parts of open uploads made a range fail over every 5 s](scans-of-many-parts.md)
 - [A multipart self-copy discarded tags that preceded its first part](self-copy-discards-early-tags.md)
 - [A multipart self-copy truncated a concurrent PUT](self-copy-truncates-put.md)
@@ -244,7 +245,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A download that a shutdown aborted was missing from the access log](shutdown-omits-download-from-access-log.md)
 - [A shutdown omitted the keys of DeleteObjects from the access log](shutdown-omits-keys-from-access-log.md)
 - [A steadily arriving body expired as idle](slow-body-expires.md)
-- [A steady, slow reader is disconnected behind a proxy (open)](slow-reader-behind-proxy.md)
+- [A steady, slow reader was disconnected behind a proxy](slow-reader-behind-proxy.md)
 - [A slow first append could not recreate a deleted trip](slow-recreation-is-refused.md)
 - [Over TLS, a sender above the minimum rate timed out](slow-tls-sender-times-out.md)
 - [A rebuild from a snapshot counted unmounted targets as complete](snapshot-rebuild-counts-empty-targets.md)

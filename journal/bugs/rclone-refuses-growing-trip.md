@@ -1,4 +1,4 @@
-# rclone's defaults cannot download a large, growing trip (open)
+# rclone's defaults cannot download a large, growing trip (a limit)
 
 **Found by** an independent tester (a model) of the S3 clients. `rclone copyto` 1.73.3 of a trip of 300 MiB with an append every 2 s ended
 all three attempts with "corrupted on transfer: sizes differ", and exited with 1.

@@ -1,4 +1,4 @@
-# Without etcd's majority, one stopped target of three stops all reads (open)
+# Without etcd's majority, one stopped target of three stops all reads (a limit)
 
 **Found by** an independent tester (a model) of etcd's identity.
 

@@ -1,4 +1,4 @@
-# A rebuild with an outdated `--targets` erased acknowledged writes (partly open)
+# A rebuild with an outdated `--targets` erased acknowledged writes (a limit)
 
 **Found by** an independent tester (a model) of the operator's tools. Scenarios that were written for the second fix found the variants.
 

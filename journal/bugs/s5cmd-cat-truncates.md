@@ -1,4 +1,4 @@
-# `s5cmd cat` truncates its output and exits with 0 (open)
+# `s5cmd cat` truncates its output and exits with 0 (a limit)
 
 **Found by** an independent tester (a model) of the S3 clients. When the gateway was killed and restarted, 5 of 5 runs wrote 1.8 to 5.6 MB of 300 MiB.
 

@@ -1,4 +1,4 @@
-# `s5cmd sync --delete` empties its destination if the listing fails (open)
+# `s5cmd sync --delete` empties its destination if the listing fails (a limit)
 
 **Found by** an independent tester (a model) of plain use.
 
