@@ -2,6 +2,7 @@
 
 import base64
 import dataclasses
+import hashlib
 import signal
 import threading
 import time
@@ -27,7 +28,9 @@ from support.previous_release import (
     run_previous_cluster,
 )
 from support.process import BINARY, run_command, run_failing_command, wait_until
-from support.s3 import read_object
+from support.raw_http import RawClient
+from support.s3 import append_object, create_client, list_keys, read_object
+from support.stored_cluster import BUCKET, OPEN_TRIP, SHAPE, describe_bucket, populate_cluster
 
 from audit.checker import check_history
 from audit.history import Request, load_history
@@ -208,6 +211,39 @@ def upgraded_cluster(tmp_path):
         cluster.start()
         connect_client(cluster).put_object(Bucket="trips", Key="trip", Body=b"samples")
         yield cluster
+
+
+def test_new_commands_and_headers_need_the_finalization(upgraded_cluster):
+    cluster = upgraded_cluster
+    raw_client = RawClient(cluster.endpoints[0], cluster.credentials)
+    condition = {"x-zonestore-if-generation-match": "0000000000000001"}
+    commands = [("deleted", "list", "trips"), ("bucket", "set", "trips", "--keep-deleted=1h")]
+    assert raw_client.send_request("DELETE", "/trips/trip", condition).status == 501
+    assert "x-zonestore-generation" not in raw_client.send_request("HEAD", "/trips/trip").headers
+    for command in commands:
+        assert "zonestore upgrade finalize" in run_refused_command(BINARY, cluster, *command)
+
+    cluster.run_command("upgrade", "finalize")
+    assert raw_client.send_request("DELETE", "/trips/trip", condition).status == 412
+    assert "x-zonestore-generation" in raw_client.send_request("HEAD", "/trips/trip").headers
+    for command in commands:
+        cluster.run_command(*command)
+
+
+def test_previous_release_reads_all_that_was_stored_before_the_finalization(tmp_path):
+    with run_previous_cluster(tmp_path, **SHAPE) as cluster:
+        cluster.stop()
+        cluster.start()
+        manifest = populate_cluster(cluster)
+        cluster.stop()
+        run_cluster_command(PREVIOUS_BINARY, cluster, "cluster", "up")
+        client = connect_client(cluster)
+        contents = {key: read_object(client, BUCKET, key) for key in list_keys(client, BUCKET)}
+        assert {key: hashlib.sha256(body).hexdigest() for key, body in contents.items()} == manifest["digests"]
+        assert describe_bucket(client) == manifest["bucket"]
+        vehicle = create_client(cluster.endpoints[0], manifest["vehicle_credentials"])
+        append_object(vehicle, BUCKET, OPEN_TRIP, len(contents[OPEN_TRIP]), b"resumed")
+        wait_until_healthy(cluster)
 
 
 def test_rebuild_does_not_finalize_an_upgrade(upgraded_cluster):
