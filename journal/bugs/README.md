@@ -72,7 +72,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Writes got 507 at a fill of 35% if objects had much metadata](fill-ignores-metadata.md)
 - [The first list of targets includes a spare target, which blocks a rebuild](first-list-includes-spare-target.md)
 - [Targets that stopped just after `init` counted as incomplete in a rebuild](first-targets-count-as-incomplete.md)
-- [A rehearsal on a copy of etcd by `--force-new-cluster` reaches the live nodes (open)](forced-etcd-copy-reaches-live-nodes.md)
+- [A rehearsal on a copy of etcd by `--force-new-cluster` reached the live nodes](forced-etcd-copy-reaches-live-nodes.md)
 - [After `--force-new-cluster`, etcd's members can differ, and the status named a remedy that failed](forced-etcd-members-diverge.md)
 - [A foreign or unopened drive excused the only current replica](foreign-drive-excuses-a-replica.md)
 - [After the rebuild of a full cluster, only one key could be enabled](full-cluster-refuses-key-enable.md)
@@ -193,7 +193,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A refused DeleteBucket stopped requests in a later outage](refused-deletion-leaves-ranges-closed.md)
 - [A refused rebuild listed a spare target, and every later rebuild was refused](refused-rebuild-lists-spare-target.md)
 - [A rebuild that is rehearsed from a snapshot halts the live cluster, and can delete its objects](rehearsal-halts-live-cluster.md)
-- [A rehearsal from a snapshot reaches live nodes of version 0.2.0 (open)](rehearsal-reaches-older-nodes.md)
+- [A rehearsal from a snapshot reached live nodes of version 0.2.0](rehearsal-reaches-older-nodes.md)
 - [SIGHUP and check-config accepted an expired or wrongly signed certificate](reload-accepts-invalid-certificate.md)
 - [`remove` reported success for a target that had a controller's name](remove-ignores-shared-name.md)
 - [`remove` refused a target that the status had shown as drained](remove-refuses-drained-target.md)
