@@ -64,6 +64,8 @@ def describe_objects(client):
         for name in list(headers):
             if name.startswith(("date", "last-modified", "x-amz-checksum-", "x-amz-request-id", "x-zonestore-owner")):
                 del headers[name]
+        for name in ("x-zonestore-generation", "x-zonestore-version-etag"):
+            headers.pop(name, None)  # They name the stored version, and a restore creates a new one.
         if key == "parts" or "-" in headers["etag"]:
             del headers["etag"]
         tags = client.get_object_tagging(Bucket=BUCKET, Key=key)["TagSet"]
