@@ -4,7 +4,7 @@
 
 Release 0.3.0 had no notion of a peer's version. Callers inferred it from `kNotImplemented` or `kNoSuchKey`, and writers always used their
 newest format. A range can fail over to any gateway, and an old one ignores unknown fields of `LogRecord` and `Segment`. So it would drop a kept
-object, or read coded data as plain data. No test had ever run two binaries together. 0.4.0 adds six formats and messages, so this came first.
+object, or read coded data as plain data. No test had ever run two binaries together. 0.4.0 adds several formats and messages, so this came first.
 
 ## The design
 
@@ -59,12 +59,17 @@ gateway does not exit when its handshake fails: it stays unready, and logs the r
 `tests/fixtures/stored_clusters/0.3.0.tar.xz` was written a few commits before the release. The four source files that changed afterwards
 change no stored byte, only a check and the rebuild's choice of manifests, so no second archive was added.
 
+Two changes of 0.4.0 need no gate. The failure detector's new methods are only questions, and both releases tolerate `kNotImplemented`; a gate would have left an
+unfinalized cluster without any cross-check. And 0.4.0 no longer stores a filter of earlier uploads, whose absence 0.3.0 reads as "unknown", the safe value.
+
 ## Measurements
 
 | What | Result |
 | --- | --- |
 | The audit of an upgrade with 2 gateways, 4 targets and 3 controllers: half of the nodes, owners' crashes in both directions, a downgrade, the rest, finalization, old nodes, a rebuild | 29 s, no violation |
 | `zonestore_simulator --upgrades`: 150 seeds, 300 with `--rebuilds`, 150 with `--full` | No failure |
+| The 17 tests of `tests/fault/test_partitions.py`, through a wrapper that selects each node's binary: old controllers and new nodes; new controllers and half of the nodes; new controllers and old nodes | 17, 17 and 16 pass. The failure is an MTU fault among 0.3.0 gateways, which 0.3.0 fails too |
+| Six mutations of the finalization and the rebuild, such as no second check of a registration | Each fails its scenario in `upgrade_test.cc` |
 
 ## Limits
 

@@ -16,6 +16,7 @@ from support.faults import (
     find_busiest_gateway,
     kill_nodes,
     list_names,
+    pause_nodes,
     wait_until_healthy,
     wait_until_ranges_leave,
 )
@@ -64,6 +65,14 @@ def move_ranges_to(cluster, gateway, binaries):
         wait_until_ranges_leave(cluster, owner)
         run_cluster_command(binaries[owner], cluster, "cluster", "start", owner)
         wait_until_healthy(cluster)
+
+
+def pause_owner(cluster):
+    """Unlike a crash, it refuses no connection, so nodes of both releases must agree on the failure."""
+    owner = find_busiest_gateway(cluster)
+    with pause_nodes(cluster, [owner]):
+        wait_until_ranges_leave(cluster, owner)
+    wait_until_healthy(cluster)
 
 
 def list_releases(cluster):
@@ -124,6 +133,7 @@ def upgrade_with_a_downgrade(cluster):
     install_binary(cluster, first_half, BINARY)
     for gateway in (old_gateway, new_gateway, old_gateway):
         move_ranges_to(cluster, gateway, binaries)
+    pause_owner(cluster)
 
     install_binary(cluster, controllers[1:], BINARY)
     cluster.signal_node(controllers[0], signal.SIGTERM)
@@ -133,6 +143,7 @@ def upgrade_with_a_downgrade(cluster):
     all_names = controllers + targets + gateways
     expected = {name: release if name in upgraded_names else PREVIOUS_RELEASE for name in all_names}
     wait_until(lambda: list_releases(cluster) == expected, f"the status shows the versions {expected}")
+    pause_owner(cluster)
     refusal = run_refused_command(BINARY, cluster, "upgrade", "finalize")
     assert [name for name in all_names if name in refusal] == [name for name in all_names if name not in upgraded_names]
 
