@@ -20,7 +20,6 @@ enum class Feature : uint8_t {
   kInitiationDates,
   kUnrecordedRevocations,
   kRehearsals,
-  kLinkReports,
   kCodedSegments,
 };
 
@@ -31,7 +30,6 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kInitiationDates:
     case Feature::kUnrecordedRevocations:
     case Feature::kRehearsals:
-    case Feature::kLinkReports:
     case Feature::kCodedSegments:
       return 2;
   }
