@@ -114,7 +114,9 @@ void BlockBuilder::encode_entry(const Entry& entry, bool has_new_name) {
     if (entry.value.flags != 0) encode_times(entry.value);
   } else if (entry.key.position.kind == EntryKind::kObject) {
     header |= encode_object(entry.value);
-  } else if (!is_mark) {
+  } else if (is_mark) {
+    append_varint(entries_, entry.key.position.offset);
+  } else {
     encode_stream_entry(entry);
   }
   entries_[header_offset] = static_cast<char>(header);

@@ -115,7 +115,7 @@ bool BlockReader::decode_entry() {
   entry_.key.position = {};
   entry_.value.type = static_cast<ValueType>(header & kValueTypeMask);
   if ((header & (kValueTypeMask | kNewLayoutFlag)) == kMarkEntryHeader) {
-    entry_.key.position.kind = EntryKind::kMark;
+    entry_.key.position = {.kind = EntryKind::kMark, .offset = input_.read_varint()};
     entry_.value.type = ValueType::kMark;
   } else if (entry_.value.type == ValueType::kDeletion) {
     entry_.value.flags = input_.read_varint();

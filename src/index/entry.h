@@ -24,7 +24,7 @@ inline Section get_section(EntryKind kind) {
 struct Position {
   StreamId id;
   EntryKind kind = EntryKind::kObject;
-  uint64_t offset = 0;
+  uint64_t offset = 0;  // Of a mark: 0, or the hash of a former MD5.
 
   auto operator<=>(const Position&) const = default;
 };

@@ -105,16 +105,12 @@ void Memtable::set_object_mark(std::string_view name, std::string_view mark) {
   owned.value.mark = mark;
 }
 
-void Memtable::put_mark(std::string_view name, std::string_view mark) {
-  const Entry entry{.key = {.name = name, .position = {.kind = EntryKind::kMark}},
-                    .value = {.type = ValueType::kMark, .mark = mark}};
-  put_value(entry.key, entry.value);
-  mark_summary_.add_entry(entry);
-  if (sections_[kMarkSection].size() < mark_summary_.mark_count) {
-    --mark_summary_.mark_count;  // It has replaced an earlier one.
-  } else {
-    mark_summary_.byte_count += name.size() + mark.size() + kEncodedEntryBytes;
-  }
+void Memtable::put_mark(const EntryKey& key, std::string_view mark) {
+  const SlotMap& slots = get_or_create_entries(key).slots;
+  if (slots.empty()) mark_summary_.byte_count += key.name.size();
+  if (!slots.contains(key.position)) mark_summary_.byte_count += mark.size() + (2 * kEncodedEntryBytes);
+  mark_summary_.latest_mark_ms = std::max(mark_summary_.latest_mark_ms, decode_mark_time_ms(mark));
+  put_value(key, {.type = ValueType::kMark, .mark = mark});
 }
 
 // A new value has `type`, so folding it changes nothing.

@@ -27,10 +27,10 @@ class Memtable final : public Layer {
 
   // Requires: this memtable has the object entry of `name`.
   void set_object_mark(std::string_view name, std::string_view mark);
-  void put_mark(std::string_view name, std::string_view mark);
+  void put_mark(const EntryKey& key, std::string_view mark);
 
   bool empty() const { return std::ranges::all_of(sections_, &KeyMap::empty); }
-  // `byte_count` is an upper bound of the section's encoded size.
+  // Has only `latest_mark_ms`, and in `byte_count` an upper bound of the section's encoded size.
   const EntrySummary& get_mark_summary() const { return mark_summary_; }
   uint64_t get_key_count() const { return sections_[kContentSection].size(); }
   uint64_t get_memory_bytes() const { return memory_bytes_; }

@@ -57,10 +57,10 @@ struct ObjectIndex::Implementation {
     return value;
   }
 
-  // Continues the lookup of find_object_value(). The result does not depend on when a merge discards a mark.
-  std::string_view find_missing_key_mark(std::string_view key) {
+  // Continues the current lookup. The result does not depend on when a merge discards a mark.
+  std::string_view find_mark_entry(std::string_view key, uint32_t md5_hash) {
     const std::optional<EntryValue> value =
-        lsm::Lookup(layers, missing).find_value(make_entry_key(key, {}, EntryKind::kMark));
+        lsm::Lookup(layers, missing).find_value(make_entry_key(key, {}, EntryKind::kMark, md5_hash));
     return value && decode_mark_time_ms(value->mark) > runs.get_mark_cutoff_ms() ? value->mark : "";
   }
 
@@ -150,7 +150,11 @@ void ObjectIndex::set_entry_mark(std::string_view key, std::string_view mark) {
 }
 
 void ObjectIndex::put_missing_key_mark(std::string_view key, std::string_view mark) {
-  implementation_->memtable->put_mark(key, mark);
+  implementation_->memtable->put_mark(make_entry_key(key, {}, EntryKind::kMark), mark);
+}
+
+void ObjectIndex::put_former_md5(std::string_view key, uint32_t hash, std::string_view mark) {
+  implementation_->memtable->put_mark(make_entry_key(key, {}, EntryKind::kMark, hash), keep_only_mark_time(mark));
 }
 
 void ObjectIndex::limit_marks(uint64_t max_bytes) {
@@ -224,7 +228,7 @@ Result<std::optional<pb::ObjectInfo>> ObjectIndex::find_object(std::string_view 
 Result<KeyState> ObjectIndex::find_key(std::string_view key) {
   const std::optional<EntryValue> value = implementation_->find_object_value(key);
   const bool has_object = value && value->type == ValueType::kObject;
-  const std::string_view later_mark = has_object ? "" : implementation_->find_missing_key_mark(key);
+  const std::string_view later_mark = has_object ? "" : implementation_->find_mark_entry(key, /*md5_hash=*/0);
   Result<KeyState> state = implementation_->finish_lookup<KeyState>({});
   if (!state) return state;
   if (value) state->mark = decode_mark(value->mark);
@@ -243,6 +247,13 @@ Result<KeyState> ObjectIndex::find_key(std::string_view key) {
     state->deleted_append_stamp = value->append_stamp;
   }
   return state;
+}
+
+Result<bool> ObjectIndex::may_have_former_md5(std::string_view key, uint32_t hash) {
+  Implementation& state = *implementation_;
+  if (is_within_mark_lifetime(state.runs.get_range_mark_ms(), state.runtime.get_min_unix_time_ms())) return true;
+  state.missing = {};
+  return state.finish_lookup<bool>(!state.find_mark_entry(key, hash).empty());
 }
 
 Result<int64_t> ObjectIndex::estimate_modified_ms(std::string_view key, uint64_t version) {

@@ -120,7 +120,9 @@ class ObjectIndex {
   void set_entry_mark(std::string_view key, std::string_view mark);
   // Stores the EncodedMark of a key that has no object, where no scan visits it.
   void put_missing_key_mark(std::string_view key, std::string_view mark);
-  // If the marks of put_missing_key_mark() exceed `max_bytes`, replaces all of them by KeyState::range_mark_ms.
+  // Stores `hash`, which is not 0, beside those marks, and for as long as it would store `mark`.
+  void put_former_md5(std::string_view key, uint32_t hash, std::string_view mark);
+  // If the entries of these two calls exceed `max_bytes`, replaces all of them by KeyState::range_mark_ms.
   void limit_marks(uint64_t max_bytes);
   // Ends the retention of the bucket's deletion times. An IndexCheckpoint does not store that.
   void add_deleted_bucket(uint64_t bucket_id);
@@ -145,6 +147,8 @@ class ObjectIndex {
   Task<Result<void>> load_missing_blocks();
   Result<std::optional<pb::ObjectInfo>> find_object(std::string_view key);
   Result<KeyState> find_key(std::string_view key);
+  // Whether put_former_md5() has stored `hash` within kMarkLifetimeMs, or limit_marks() may have discarded it.
+  Result<bool> may_have_former_md5(std::string_view key, uint32_t hash);
   // Returns the modification time of the key's object, or INT64_MAX if there is none. Once `version` has been found
   // final, its time may be returned without a search, even after its deletion.
   Result<int64_t> estimate_modified_ms(std::string_view key, uint64_t version);

@@ -13,7 +13,7 @@ using WireFormat = google::protobuf::internal::WireFormatLite;
 
 constexpr uint64_t kAssignsEtag = 1;
 constexpr uint64_t kAssignsGeneration = 2;
-constexpr size_t kFieldCount = 10;
+constexpr size_t kFieldCount = 11;
 
 // The other times are usually within seconds of the change, so they take one byte. 0 stays 0.
 uint64_t encode_time(uint32_t time_s, int64_t changed_ms) {
@@ -42,11 +42,12 @@ EncodedMark encode_mark(const KeyMark& mark) {
       encode_time(mark.max_signed_s, mark.changed_ms),
       WireFormat::ZigZagEncode32(mark.clock_offset_ms),
       encode_time(mark.replaced_s, mark.changed_ms),
-      mark.replaced_s == 0 ? 0 : mark.epoch,
-      encode_time(mark.unknown_etag_s, mark.changed_ms)};
+      encode_time(mark.md5_entry_s, mark.changed_ms),
+      encode_time(mark.md5_filter_s, mark.changed_ms),
+      mark.md5_filter};
   size_t field_count = kFieldCount;
   while (field_count > 1 && fields[field_count - 1] == 0) --field_count;
-  // Two fields of 10 bytes, seven of 5 and the flags fit in EncodedMark.
+  // Two fields of 10 bytes, eight of 5 and the flags fit in EncodedMark.
   std::array<char, sizeof(EncodedMark)> bytes{};
   WireWriter writer(bytes.data());
   for (size_t index = 0; index < field_count; ++index) writer.write_varint(fields[index]);
@@ -64,8 +65,9 @@ KeyMark decode_mark(std::string_view bytes) {
   mark.max_signed_s = decode_time(take_field(bytes), mark.changed_ms);
   mark.clock_offset_ms = WireFormat::ZigZagDecode32(static_cast<uint32_t>(take_field(bytes)));
   mark.replaced_s = decode_time(take_field(bytes), mark.changed_ms);
-  mark.epoch = take_field(bytes);
-  mark.unknown_etag_s = decode_time(take_field(bytes), mark.changed_ms);
+  mark.md5_entry_s = decode_time(take_field(bytes), mark.changed_ms);
+  mark.md5_filter_s = decode_time(take_field(bytes), mark.changed_ms);
+  mark.md5_filter = take_field(bytes);
   return mark;
 }
 

@@ -21,14 +21,15 @@ struct KeyMark {
 
   int64_t changed_ms = 0;  // Each change of the key increases it.
   uint64_t connection_id = 0;
-  uint64_t epoch = 0;               // Of the owner that made the change. Stored only with `replaced_s`.
-  uint32_t request_number = 0;      // On the writer's connection.
-  uint32_t signed_s = 0;            // By the writer's clock.
-  uint32_t max_signed_s = 0;        // Of this writer and the earlier ones.
-  int32_t clock_offset_ms = 0;      // `signed_s` minus the arrival time of the writer's request.
-  uint32_t replaced_s = 0;          // When an object of the key was last replaced or deleted.
-  uint32_t unknown_etag_s = 0;      // Until then the key may have had ETags that the owner of `epoch` has not seen.
-  bool assigns_etag = false;        // The change gave the key an ETag that it has not had within kMarkLifetimeMs.
+  uint32_t request_number = 0;  // On the writer's connection.
+  uint32_t signed_s = 0;        // By the writer's clock.
+  uint32_t max_signed_s = 0;    // Of this writer and the earlier ones.
+  int32_t clock_offset_ms = 0;  // `signed_s` minus the arrival time of the writer's request.
+  uint32_t replaced_s = 0;      // When an object of the key was last replaced or deleted.
+  uint32_t md5_entry_s = 0;     // When a request with If-Match last did that. See range/etag_history.h.
+  uint32_t md5_filter_s = 0;    // When `md5_filter` last grew.
+  uint64_t md5_filter = 0;
+  bool assigns_etag = false;        // The change was an upload, or an append of at least one byte.
   bool assigns_generation = false;  // The change created, replaced or deleted the object.
 };
 

@@ -24,6 +24,7 @@ void CommittedState::apply_effects(const LogRecord& record, const pb::LogRecord*
 
 // The tombstone of a trip stays for days anyway. Any other would slow listings if it stayed for its mark.
 void CommittedState::apply_mark(const LogRecord& record, const pb::LogRecord& message) {
+  if (message.former_md5_hash() != 0) index_.put_former_md5(record.key, message.former_md5_hash(), record.mark.view());
   if (record.changes_object(message) && (!message.has_remove_object() || message.remove_object() != 0)) {
     index_.set_entry_mark(record.key, record.mark.view());
   } else {

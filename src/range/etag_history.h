@@ -1,49 +1,17 @@
+// Which MD5s a key has had within kMarkLifetimeMs. A request that names such an ETag may have seen its earlier object.
+//
+// A key that gets conditional writes has an index entry for each MD5. Any other has only a Bloom filter of 64 bits in
+// its mark, so that plain overwrites add no entries. About 20 of those fill it, and a false positive costs one wait.
 #pragma once
 
-#include <algorithm>
-#include <array>
-#include <cstdint>
-#include <string_view>
-#include <utility>
-#include <vector>
-
-#include "protocol/key_mark.h"
-#include "protocol/keys.h"
-#include "runtime/runtime.h"
+#include "format/log_record.h"
+#include "index/object_index.h"
 
 namespace zonestore {
 
-// The MD5s of the objects that one owner has replaced or deleted within at least kMarkLifetimeMs, in two Bloom filters.
-// A false positive costs one wait for a close. They reach 1% at about 180 replacements per second.
-class EtagHistory {
- public:
-  void add_md5(std::string_view key, std::string_view md5, TimePoint now) {
-    if (newer_.empty() || now - rotation_time_ >= kMarkLifetimeMs * 1ms) {
-      older_ = std::exchange(newer_, std::vector<bool>(kBitCount));
-      rotation_time_ = now;
-    }
-    for (const size_t index : get_bit_indexes(key, md5)) newer_[index] = true;
-  }
-
-  bool may_contain(std::string_view key, std::string_view md5) const {
-    const auto indexes = get_bit_indexes(key, md5);
-    const auto has_all_bits = [&](const std::vector<bool>& bits) {
-      return !bits.empty() && std::ranges::all_of(indexes, [&](size_t index) { return bits[index]; });
-    };
-    return has_all_bits(newer_) || has_all_bits(older_);
-  }
-
- private:
-  static constexpr size_t kBitCount = size_t{1} << 22;
-
-  static std::array<size_t, 4> get_bit_indexes(std::string_view key, std::string_view md5) {
-    const auto [low, high] = XXH3_128bits_withSeed(md5.data(), md5.size(), KeyHash()(key));
-    return {low % kBitCount, (low >> 32) % kBitCount, high % kBitCount, (high >> 32) % kBitCount};
-  }
-
-  std::vector<bool> newer_;  // Empty until the first replacement.
-  std::vector<bool> older_;
-  TimePoint rotation_time_;
-};
+// Remembers the `md5` of the object that `record` replaces or deletes. `mark` is that of this change.
+void record_former_md5(std::string_view md5, bool names_etag, KeyMark& mark, LogRecord& record);
+// It is a lookup of the index.
+Result<bool> may_be_former_md5(ObjectIndex& index, std::string_view key, const KeyMark& mark, std::string_view md5);
 
 }  // namespace zonestore

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "protocol/etag.h"
 #include "protocol/object_attributes.h"
+#include "range/etag_history.h"
 #include "range/key_generation.h"
 #include "range/replay_guard.h"
 
@@ -72,10 +73,16 @@ bool may_be_retried_append(const RangeCall& call, const MutationPlan& plan, cons
 }
 
 // Whether the client has seen the result of the last change, which it names in a condition.
-bool names_last_change(const pb::WriteConditions& conditions, const KeyState& state, const KeyMark& mark) {
+Result<bool> names_last_change(const Request& request, const pb::WriteConditions& conditions, const KeyState& state,
+                               const KeyMark& mark) {
   if (conditions.has_if_generation() && (!state.object || mark.assigns_generation)) return true;
-  return mark.assigns_etag && state.object && !conditions.if_match().empty() &&
-         std::ranges::count(conditions.if_match(), format_etag(*state.object)) > 0;
+  if (!mark.assigns_etag || !state.object || conditions.if_match().empty() ||
+      std::ranges::count(conditions.if_match(), format_etag(*state.object)) == 0)
+    return false;
+  if (state.object->is_appended) return true;  // Its ETag has its version and size.
+  ZS_ASSIGN(const bool is_former,
+            may_be_former_md5(request.index, request.call.get_key(), mark, state.object->md5.view()));
+  return !is_former;
 }
 
 bool follows_queued_mutations(const Request& request) {
@@ -87,7 +94,18 @@ bool follows_queued_mutations(const Request& request) {
 
 KeyMark make_substitute_mark(int64_t time_ms) {
   const auto time_s = static_cast<uint32_t>(time_ms / 1000);
-  return {.changed_ms = time_ms, .replaced_s = time_s, .unknown_etag_s = time_s};
+  return {.changed_ms = time_ms, .replaced_s = time_s, .md5_filter_s = time_s, .md5_filter = UINT64_MAX};
+}
+
+// An appended object keeps the MD5 of its first upload, so this also covers the ETag that it had before its appends.
+void record_replacement(const Request& request, const KeyState& state, KeyMark& mark, LogRecord& record) {
+  const PipelinedPut* put = request.uncommitted_put;
+  if (put == nullptr && !state.object) return;
+  mark.replaced_s = static_cast<uint32_t>(mark.changed_ms / 1000);
+  const Md5Digest& md5 = put != nullptr ? put->md5 : state.object->md5;
+  std::optional<pb::WriteConditions> storage;
+  if (!md5.empty())
+    record_former_md5(md5.view(), !get_conditions(request.call, storage).if_match().empty(), mark, record);
 }
 
 // Returns the origin with durations that end at `now`.
@@ -162,9 +180,11 @@ Result<void> LateRequestGuard::check_order(const Request& request, const Mutatio
   if (change == Change::kNone || change == Change::kBookkeeping || change == Change::kDeletionOfMissingKey) return {};
   const KeyState& state = *plan.key_state;
   const LastChange last = find_last_change(request, state);
-  const bool is_proven = call.origin.is_prompt || follows_on_connection(call.origin, last.mark) ||
-                         names_last_change(conditions, state, last.mark) ||
-                         (last.is_in_queue_times && follows_queued_mutations(request));
+  bool is_proven = call.origin.is_prompt || follows_on_connection(call.origin, last.mark) ||
+                   (last.is_in_queue_times && follows_queued_mutations(request));
+  if (!is_proven) {
+    ZS_ASSIGN(is_proven, names_last_change(request, conditions, state, last.mark));
+  }
   const bool may_undo =
       change != Change::kAppend || (has_legal_hold(call.write->attributes) && !has_legal_hold(state.attributes));
   // An append that names a generation is meant for that object. Another may be meant for one that was replaced.
@@ -216,16 +236,11 @@ KeyMark LateRequestGuard::add_mark(const Request& request, MutationPlan& plan) {
 
   const KeyMark previous = find_last_change(request, state).mark;
   KeyMark mark = advance_mark(previous, get_aged_origin(request, runtime_.get_time()), get_time_ms());
-  mark.epoch = request.epoch;
-  if (previous.epoch != mark.epoch) mark.unknown_etag_s = mark.replaced_s;
   mark.assigns_generation = change != Change::kAppend && change != Change::kAttributes;
-  if (mark.assigns_generation) record_replacement(request, state, mark);
+  if (mark.assigns_generation) record_replacement(request, state, mark, record);
   if (change == Change::kCreation) {
     const pb::ObjectInfo& object = record.get_message().put_object();
-    // A restore gives an object its earlier ETag. That of an append names a new version.
-    const bool is_upload = call.write != nullptr || call.request->has_complete_multipart();
-    mark.assigns_etag = is_upload && (object.is_appended() ||
-                                      (mark.unknown_etag_s == 0 && !etags_.may_contain(call.get_key(), object.md5())));
+    mark.assigns_etag = call.write != nullptr || call.request->has_complete_multipart();  // Not so a restore.
     call.report_generation(compute_object_generation(call.get_key(), object.version(), object.attributes()));
   } else if (change == Change::kAppend) {
     mark.assigns_etag = call.write_response->object.size > state.object->size;
@@ -234,15 +249,6 @@ KeyMark LateRequestGuard::add_mark(const Request& request, MutationPlan& plan) {
   }
   record.mark = encode_mark(mark);
   return mark;
-}
-
-// An appended object keeps the MD5 of its first upload, so this also covers the ETag that it had before its appends.
-void LateRequestGuard::record_replacement(const Request& request, const KeyState& state, KeyMark& mark) {
-  const PipelinedPut* put = request.uncommitted_put;
-  if (put == nullptr && !state.object) return;
-  mark.replaced_s = static_cast<uint32_t>(mark.changed_ms / 1000);
-  const Md5Digest& md5 = put != nullptr ? put->md5 : state.object->md5;
-  if (!md5.empty()) etags_.add_md5(request.call.get_key(), md5.view(), runtime_.get_time());
 }
 
 }  // namespace zonestore

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "range/etag_history.h"
 #include "range/key_locks.h"
 #include "range/late_request_rule.h"
 #include "range/mutation_guard.h"
@@ -15,19 +14,20 @@ class LateRequestGuard {
   // One mutation that holds the lock of its key.
   struct Request {
     const RangeCall& call;
+    ObjectIndex& index;
     const MutationGuard* sender = nullptr;
     TimePoint arrival_time;
     TimePoint previous_queue_time;                  // No other mutation of the key has joined its queue later.
     const PipelinedPut* uncommitted_put = nullptr;  // It is not yet part of the plan's key state.
     ClusterVersion cluster_version;
-    uint64_t epoch = 0;
   };
 
   explicit LateRequestGuard(Runtime& runtime) : runtime_(runtime) {}
 
   // `status` is the result of plan_mutation(). Sets the generation that the call reports if it has no effect. Adds
   // the record that a DELETE of a missing key needs for its mark.
-  // Errors: those of `status`; kPreconditionFailed; kPossiblyLate; kRecentlyChanged if it must wait for the close.
+  // Errors: those of `status` and of a lookup; kPreconditionFailed; kPossiblyLate; kRecentlyChanged if it must wait for
+  // the close.
   Result<void> check_plan(const Request& request, MutationPlan& plan, Result<void> status);
   // Call it immediately before the plan's records are submitted. Returns the key's new mark, and sets its new
   // generation.
@@ -46,11 +46,9 @@ class LateRequestGuard {
   LastChange find_last_change(const Request& request, const KeyState& state) const;
   Result<void> check_order(const Request& request, const MutationPlan& plan, const pb::WriteConditions& conditions);
   bool admit_retry(const Request& request);
-  void record_replacement(const Request& request, const KeyState& state, KeyMark& mark);
 
   Runtime& runtime_;
   RefusalLog refusals_;
-  EtagHistory etags_;
 };
 
 }  // namespace zonestore

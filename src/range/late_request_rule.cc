@@ -59,7 +59,9 @@ KeyMark advance_mark(const KeyMark& previous, const RequestOrigin& origin, int64
                .signed_s = origin.signed_s,
                .max_signed_s = std::max(previous.max_signed_s, origin.signed_s),
                .replaced_s = keep_recent(previous.replaced_s),
-               .unknown_etag_s = keep_recent(previous.unknown_etag_s)};
+               .md5_entry_s = keep_recent(previous.md5_entry_s),
+               .md5_filter_s = keep_recent(previous.md5_filter_s)};
+  if (mark.md5_filter_s != 0) mark.md5_filter = previous.md5_filter;
   if (origin.signed_s != 0) {
     mark.clock_offset_ms = static_cast<int32_t>(
         std::clamp<int64_t>(get_clock_offset_ms(origin, origin.head_age_ms, now_ms), INT32_MIN, INT32_MAX));

@@ -42,6 +42,12 @@ def expect_waits(cluster, expected_count):
     assert count_waits(cluster) - start_count == expected_count
 
 
+def restart_gateways(cluster, client):
+    kill_nodes(cluster, list_names(cluster, "gateway"))
+    start_nodes(cluster, list_names(cluster, "gateway"))
+    wait_until(lambda: client.send_request("PUT", f"/{BUCKET}/other").status == 200, "the range has a new owner")
+
+
 def format_request(client, method, key, headers=None, body=b""):
     return client.format_head(method, f"/{BUCKET}/{key}", (headers or {}) | {"Content-Length": str(len(body))}) + body
 
@@ -107,14 +113,22 @@ def test_connection_of_an_untrusted_proxy_is_no_proof(start_cluster, tmp_path):
             s3.put_object(Bucket=BUCKET, Key="key")
 
 
-def test_etag_that_the_key_has_had_before_is_no_proof(start_cluster):
+def test_only_a_fresh_etag_is_a_proof_after_a_failover(start_cluster):
     cluster = prepare_cluster(start_cluster(**SHAPE))
     s3, client = connect_client(cluster), RawClient(cluster.endpoints[0], cluster.credentials)
-    for body in b"first", b"second", b"first":
-        s3.put_object(Bucket=BUCKET, Key="key", Body=body)
+
+    def replace_object(old_body, new_body):
+        condition = {"If-Match": hashlib.md5(old_body).hexdigest()}
+        assert client.send_request("PUT", f"/{BUCKET}/key", condition, new_body).status == 200
+
+    s3.put_object(Bucket=BUCKET, Key="key", Body=b"first")
+    replace_object(b"first", b"second")
+    restart_gateways(cluster, client)
+    with expect_waits(cluster, 0):
+        replace_object(b"second", b"third")
+        replace_object(b"third", b"first")
     with expect_waits(cluster, 1):
-        condition = {"If-Match": hashlib.md5(b"first").hexdigest()}
-        assert client.send_request("DELETE", f"/{BUCKET}/key", condition).status == 204
+        replace_object(b"first", b"fourth")
 
 
 def test_marks_refuse_late_requests_after_a_failover_without_any_wait_for_the_close(start_cluster):
@@ -136,9 +150,7 @@ def test_marks_refuse_late_requests_after_a_failover_without_any_wait_for_the_cl
     tags = [{"Key": "state", "Value": "new"}]
     s3.put_object_tagging(Bucket=BUCKET, Key="tagged", Tagging={"TagSet": tags})
     append_object(s3, BUCKET, "appended", 3, b"new")
-    kill_nodes(cluster, list_names(cluster, "gateway"))
-    start_nodes(cluster, list_names(cluster, "gateway"))
-    wait_until(lambda: client.send_request("PUT", f"/{BUCKET}/other").status == 200, "the range has a new owner")
+    restart_gateways(cluster, client)
 
     with ThreadPoolExecutor(len(late_requests)) as executor, expect_waits(cluster, len(late_requests)):
         assert set(executor.map(lambda request: deliver_request(client, request), late_requests)) == {503}

@@ -48,7 +48,6 @@ struct Owner {
     runtime.run_task(state->get_index().load_all_blocks()).value();
     guard.emplace(runtime);
     queue_time = runtime.get_time();
-    ++epoch;
   }
 
   void fail_over() {
@@ -76,11 +75,11 @@ struct Owner {
     sender.send_time = runtime.get_time();
     sender.has_awaited_close = delivery.has_awaited_close;
     const LateRequestGuard::Request request{.call = call,
+                                            .index = state->get_index(),
                                             .sender = &sender,
                                             .arrival_time = runtime.get_time(),
                                             .previous_queue_time = queue_time,
-                                            .cluster_version = cluster_version,
-                                            .epoch = epoch};
+                                            .cluster_version = cluster_version};
     MutationPlan plan;
     Result<void> status = plan_mutation({state->get_index(), next_lsn, runtime.get_unix_time_ms()}, call, plan);
     status = guard->check_plan(request, plan, std::move(status));
@@ -160,7 +159,6 @@ struct Owner {
   ClusterVersion cluster_version = kNewClusterVersion;
   std::string key = make_index_key(1, "key");
   uint64_t next_lsn = 1;
-  uint64_t epoch = 0;
   uint64_t generation = 0;
   TimePoint queue_time;
 };
@@ -280,17 +278,22 @@ TEST_F(LateRequestGuardTest, EtagIsAProofOnlyIfTheLastChangeAssignedItForTheFirs
   EXPECT_EQ(delete_object(name_etag()), kWaits);
 }
 
-TEST_F(LateRequestGuardTest, NewOwnerKnowsTheEtagsOfAKeyAfterTheMarkLifetime) {
-  ASSERT_EQ(put_object("a"), kExecuted);
-  ASSERT_EQ(put_object("b", name_etag()), kExecuted);
-  fail_over();
-  EXPECT_EQ(put_object("a", name_etag()), kExecuted);
-  for (int minute = 0; minute <= 30; ++minute) {
-    ASSERT_EQ(delete_object(name_etag()), kWaits);
-    runtime.run_for(1min);
-    ASSERT_EQ(put_object(std::to_string(minute), kAfterWait), kExecuted);
+TEST_F(LateRequestGuardTest, FormerEtagsSurviveAFailoverForTheMarkLifetime) {
+  ASSERT_EQ(put_object("plain"), kExecuted);
+  ASSERT_EQ(put_object("0", kAfterWait), kExecuted);
+  for (int number = 1; number < 1000; ++number) {
+    if (number % 100 == 0) fail_over();
+    ASSERT_EQ(put_object(std::to_string(number), number % 2 == 0 ? kAfterWait : name_etag()), kExecuted);
   }
-  EXPECT_EQ(delete_object(name_etag()), kExecuted);
+  for (const char* content : {"plain", "0", "1", "998"}) {
+    ASSERT_EQ(put_object(content, kAfterWait), kExecuted);
+    EXPECT_EQ(delete_object(name_etag()), kWaits) << content;
+  }
+  runtime.run_for(31min);
+  ASSERT_EQ(put_object("1"), kExecuted);
+  EXPECT_EQ(put_object("2", name_etag()), kExecuted);
+  state->get_index().limit_marks(0);
+  EXPECT_EQ(delete_object(name_etag()), kWaits);
 }
 
 TEST_F(LateRequestGuardTest, GenerationIsAProofUnlessAnAppendFollowedIt) {
@@ -363,13 +366,14 @@ TEST_F(LateRequestGuardTest, UnmarkedKeysWaitUntilTheMarkLifetimeAfterTheFinaliz
 TEST(KeyMarkTest, EncodingKeepsExtremeValues) {
   const KeyMark mark{.changed_ms = INT64_MAX,
                      .connection_id = kConnectionIdMask,
-                     .epoch = UINT64_MAX,
                      .request_number = UINT32_MAX,
                      .signed_s = 1,
                      .max_signed_s = UINT32_MAX,
                      .clock_offset_ms = INT32_MIN,
                      .replaced_s = 1U << 31,
-                     .unknown_etag_s = 7,
+                     .md5_entry_s = 7,
+                     .md5_filter_s = 3U << 30,
+                     .md5_filter = UINT64_MAX,
                      .assigns_etag = true};
   const EncodedMark bytes = encode_mark(mark);
   EXPECT_EQ(decode_mark(bytes.view()), mark);
