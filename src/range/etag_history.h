@@ -1,7 +1,7 @@
 // Which MD5s a key has had within kMarkLifetimeMs. A request that names such an ETag may have seen its earlier object.
 //
 // A key that gets conditional writes has an index entry for each MD5. Any other has only a Bloom filter of 64 bits in
-// its mark, so that plain overwrites add no entries. About 20 of those fill it, and a false positive costs one wait.
+// its mark, so that plain overwrites add no entries. About 30 of those fill it, and a false positive costs one wait.
 #pragma once
 
 #include "format/log_record.h"
