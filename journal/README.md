@@ -59,6 +59,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [stalls-under-faults.md](stalls-under-faults.md) | GC and write admission during faults, even filling, few large zones, and hedges |
 | | [wait-tails-and-false-failovers.md](wait-tails-and-false-failovers.md) | Rare long waits with two failed targets, saturated links, and staggered heartbeats |
 | | [late-mutations.md](late-mutations.md) | Fencing the requests that a paused or isolated gateway still holds |
+| | [key-marks.md](key-marks.md) | Which requests may be late, which wait for their close, and generations |
 | | [production-shape.md](production-shape.md) | What failed with 48 gateways and 320 targets, and on 1,000 machines |
 | | [runs-on-machines.md](runs-on-machines.md) | Faults at 85% fill on up to 420 machines, and two regressions |
 | | [production-geometry.md](production-geometry.md) | The rig with synthetic drives; lookups, restarts and stalls with 94,000 large zones |

@@ -50,6 +50,8 @@ A [later fix](bugs/busy-proxy-skips-close-wait.md) stopped trusting a connection
 
 ## What no gateway can see
 
+Since 0.4.0, the [key's mark](key-marks.md) decides which requests wait.
+
 [Later work](bugs/late-mutation-behind-its-close.md) removed the rule of 0.3 s for half-closes, and both cases below.
 
 A request that a proxy holds, and then sends on a new connection, arrives like a new one from a client whose clock is behind. So does the end of a large body whose client timed out

@@ -39,7 +39,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A date matched the object of a recreated bucket](date-matches-recreated-bucket.md)
 - [A damaged dead record keeps a stale drive (open)](dead-record-keeps-a-stale-drive.md)
 - [`rebuild --declare-lost` refused one lost failure domain](declare-lost-refuses-one-domain.md)
-- [A deleted trip's delayed appends executed in a recreated bucket (partly open)](delayed-append-in-recreated-bucket.md)
+- [A deleted trip's delayed appends executed in a recreated bucket](delayed-append-in-recreated-bucket.md)
 - [A delayed append joined the key's next trip](delayed-append-joins-next-trip.md)
 - [A delayed first append recreated a deleted trip](delayed-first-append.md)
 - [DeleteObjects answered 404 after it had deleted objects](delete-objects-404-with-effect.md)
@@ -69,6 +69,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A failed allocation ended a process without a message](failed-allocation-has-no-message.md)
 - [Reads stopped after a failover with two usable failure domains (partly open)](failover-needs-three-domains.md)
 - [Targets with few zones refuse writes below 85% (partly open)](few-zones-refuse-writes.md)
+- [A complete upload by ffmpeg was discarded](ffmpeg-upload-is-discarded.md)
 - [Writes got 507 at a fill of 35% if objects had much metadata](fill-ignores-metadata.md)
 - [The first list of targets includes a spare target, which blocks a rebuild](first-list-includes-spare-target.md)
 - [Targets that stopped just after `init` counted as incomplete in a rebuild](first-targets-count-as-incomplete.md)

@@ -10,7 +10,7 @@
 
 **Cost.** A mutation that is presigned, or whose client's or gateway's clock is wrong, now waits 0.3 s whenever it comes through a proxy or on a connection that was idle for 0.5 s.
 
-**Test.** `test_delayed_mutation_waits_for_its_close_after_any_earlier_request`.
+**Test.** `test_delayed_mutation_is_refused_after_any_earlier_request`.
 
 ## A client's clock that is ahead
 
@@ -36,10 +36,11 @@ A DeleteObjects waits once. The slots take 128 KiB for each range. These are the
 | 124 of a new key | 4.5, 3.9, 4.0 | 2.2, 2.6, 2.2 |
 | 36 overwrites | 5.1, 3.4, 4.7 | 303.1, 303.5, 302.8 |
 
-**What remains.** A range's new owner starts with empty slots. If that happens during the hidden delay, the request can still recreate a deleted object that was no trip, or undo a change of tags or the hold. It cannot replace later bytes.
+**A new owner** started with empty slots. If that happened during the hidden delay, the request could still recreate a deleted object that was no trip, or undo a change of tags or the hold.
+In 0.4.0 a [mark in the log and the index](../key-marks.md) replaces the slots, and most of these waits.
 
 **Tests.** `test_delay_that_a_fast_client_clock_hides_causes_a_wait_for_the_close` used to demand the wait for a DELETE of a missing key, which undoes nothing. It now demands it after a change, and also the refusal after a close.
-`test_appends_and_new_keys_do_not_wait_for_the_close` limits the cost. `test_put_waits_for_its_close_after_a_deletion_at_an_earlier_owner` is the expected failure.
+`test_appends_and_new_keys_do_not_wait_for_the_close` limits the cost. `test_put_waits_for_its_close_after_a_deletion_at_an_earlier_owner` and the simulator's `KeyMarkTest` cover failovers, splits and rebuilds.
 
 ## Buckets and first appends
 

@@ -26,3 +26,6 @@ An abandoned DELETE undid a later close or change of metadata, which keep the ET
 Each attempt gets its 412 within a second. A direct, busy connection does not wait.
 
 **Test.** `test_wait_for_the_close_does_not_starve_conditional_writers`.
+
+**Since 0.4.0** the [key's mark](../key-marks.md) says whether the last change assigned the ETag, and the index has the key's former ones. Both breaks of the first attempt then wait, and other conditional writes do not:
+four writers make over 300 updates per second. The tests are `test_mutations_that_cannot_be_late_do_not_wait_behind_a_proxy` and `test_only_a_fresh_etag_is_a_proof_after_a_failover`.

@@ -1,4 +1,4 @@
-# A deleted trip's delayed appends executed in a recreated bucket (partly open)
+# A deleted trip's delayed appends executed in a recreated bucket
 
 **Found by** an independent tester (a model) of the fixes to buckets.
 
@@ -13,7 +13,8 @@ Another independent tester (a model) found that the stamp was not widened with i
 
 **Cost.** For that day, each first append needs the cluster's first range, and one read for each predecessor.
 
-**What remains.** If a PUT, copy or multipart upload begins the key's next object, and its size equals a delayed append's offset, that append extends it. Covering that
-would put the same lookup, and so the first range, into every upload to the bucket for a day. Where DeleteBucket has freed the tombstones, no stamp is left.
+**After a PUT.** In 0.3.0, if a PUT, copy or multipart upload began the key's next object, and its size equalled a delayed append's offset, that append extended it. The same lookup would have put
+the first range into every upload for a day. But the rejected option needs none, and costs a slow clock only one retry, which lowers the object's `min_signed_s`. So since 0.4.0 the gateway sends the creation time of a bucket
+that has a predecessor, and an append to an uploaded object is refused once if it was signed earlier. Other mutations take that time as their [key's mark](../key-marks.md).
 
-**Tests.** `test_delayed_appends_do_not_execute_in_a_recreated_bucket` and `test_delayed_first_append_of_the_same_second_does_not_execute_in_a_recreated_bucket`. `test_delayed_append_does_not_extend_a_put_in_a_recreated_bucket` is the expected failure.
+**Tests.** `test_delayed_appends_do_not_execute_in_a_recreated_bucket` and `test_delayed_first_append_of_the_same_second_does_not_execute_in_a_recreated_bucket`. `test_delayed_append_does_not_extend_a_put_in_a_recreated_bucket` covers the PUT.

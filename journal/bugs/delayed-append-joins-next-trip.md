@@ -29,3 +29,5 @@ now gets the next second instead. During an upgrade, a retry at an offset above 
 **Tests.** `test_delayed_append_does_not_change_the_next_object`, `test_clock_that_is_set_back_costs_one_retried_append` and
 `MutationPlanTest.OtherBytesRecreateATripOnlyWhileTheSecondOfTheirSignatureMayLast`. `test_delayed_copies_do_not_recreate_the_trip` demanded 200 for other bytes of
 the stamp's second, 3 s after the deletion, which is this bug. It now expects 503, and 200 for a later second.
+
+Since 0.4.0 an append that names its trip's [generation](../../docs/s3-api.md#generations) cannot extend another: `test_uploader_does_not_extend_the_successor_of_its_trip`.

@@ -22,8 +22,10 @@ a listing to skip. An append-only credential may still reuse the key after a day
 **What remains.** These need a relay that also [withholds the client's close](late-mutation-behind-its-close.md):
 
 - Two attempts of one SDK call, signed within 5 s and delayed equally, are the same input as a slow clock's deliberate recreation and its retry.
-  `test_two_equally_delayed_attempts_do_not_recreate_the_trip` is the expected failure. The only other answer to that input was built: to refuse every retry. That test
-  passed, and four others failed. An SDK could not recreate a trip, and a vehicle whose clock was set back could not append to its reused key, until the clock had caught up.
+  The only other answer to that input was built: to refuse every retry. Then
+  four tests failed. An SDK could not recreate a trip, and a vehicle whose clock was set back could not append to its reused key, until the clock had caught up.
   That is worse, as it needs no faulty relay, so it was removed.
+  Since 0.4.0 a client can name the key's [generation](../../docs/s3-api.md#generations), as the example uploader does, and then both attempts get 412.
+  The test is `test_two_equally_delayed_attempts_do_not_recreate_the_trip`. A retry is now recognized without an invocation id, which the AWS CLI never sent.
 - A first append with other bytes that was signed in the same second as the key's latest append, if the deletion follows that append
   within 1 s, and the delayed append follows the deletion within 1 s. [A later fix](delayed-append-joins-next-trip.md) refuses the others.

@@ -10,4 +10,4 @@
 
 **Cost.** An upload that takes over 0.5 s takes 0.3 s longer.
 
-**Test.** `test_late_body_waits_for_its_close`.
+**Test.** `test_late_body_does_not_replace_a_later_put`.

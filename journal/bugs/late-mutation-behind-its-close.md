@@ -33,12 +33,15 @@ or wrongly dated mutation on a new connection waits 0.3 s.
 `tests/fault/test_proxy_faults.py`. `test_paused_owner_executes_only_mutations_whose_clients_wait` demanded that a half-closed PUT execute,
 which cannot be told from an abandoned one. It now expects 503 for that PUT, and 200 for one whose connection stays open.
 
-## What remains
+## A withheld close
 
 A relay can deliver a request late and withhold its close. The gateway then receives the same bytes at the same times as from a waiting client
-whose clock is behind by the delay, or that uses a presigned URL. Those must succeed, so no rule at the gateway refuses the one and accepts the other.
-The [signing times per key](delayed-first-append.md) that protect first appends do not carry over: a key's PUTs come from clients with
+whose clock is behind by the delay, or that uses a presigned URL. Those must succeed, so no rule at the gateway refuses the one and accepts the other at their first attempt.
+The [signing times per key](delayed-first-append.md) that protect first appends seemed not to carry over: a key's PUTs come from clients with
 different clocks, so a client that does not sign again would be locked out, and every deleted key would need a tombstone.
-`test_request_whose_close_a_relay_withholds_does_not_execute` is the expected failure.
+
+That was a wrong guess. A refusal need not lock anyone out, because only a live client retries, and those tombstones need only 30 minutes. Version 0.4.0 stores a [mark for each key](../key-marks.md), and refuses such a request once.
+The tests are `test_request_whose_close_a_relay_withholds_does_not_execute`, `tests/fault/test_key_marks.py` and the simulator's `KeyMarkTest`. A late request that undoes nothing may now execute, so the tests
+above delete their keys first. What no server can recognize is a [limit](../../docs/promises.md#unknown-outcomes).
 
 An owner whose clock stopped needed [another fix](suspended-owner-executes-late-mutation.md).
