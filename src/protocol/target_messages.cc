@@ -46,9 +46,11 @@ class FieldDecoder {
   explicit FieldDecoder(Buffer bytes) : bytes_(std::move(bytes)), remaining_(bytes_.view()) {}
 
   Result<void> load_fields(std::string_view message_name, auto&... fields) {
-    if ((load_field(fields) && ...) && remaining_.empty()) return {};
+    if (load_first_fields(fields...) && remaining_.empty()) return {};
     return make_error(ErrorCode::kCorruption, "malformed {} of size={}", message_name, bytes_.size());
   }
+  bool load_first_fields(auto&... fields) { return (load_field(fields) && ...); }
+  bool is_at_end() const { return remaining_.empty(); }
 
  private:
   bool load_bytes(void* destination, size_t size) {
@@ -175,16 +177,47 @@ Result<void> ReadExtentsResponse::decode(Buffer bytes) {
                     presences.size(), records.size());
 }
 
+CopyRecordsRequest::Source CopyRecordsRequest::add_segment(pb::Segment segment) {
+  if (!segment.has_coding()) return add_source(segment.replicas());
+  coded_segments.push_back(std::move(segment));
+  return {static_cast<uint32_t>(coded_segments.size() - 1), Source::kCoded};
+}
+
 Buffer CopyRecordsRequest::encode() const {
-  return encode_fields(destination, root_sequence, first_record_number, freed_percent, source_replicas, records);
+  const auto encode_with = [&](const auto&... last_fields) {
+    return encode_fields(destination, root_sequence, first_record_number, freed_percent, source_replicas, records,
+                         last_fields...);
+  };
+  if (coded_segments.empty()) return encode_with();
+  std::vector<uint32_t> segment_sizes;
+  std::string segment_bytes;
+  for (const pb::Segment& segment : coded_segments) {
+    segment_sizes.push_back(segment.ByteSizeLong());
+    segment.AppendToString(&segment_bytes);
+  }
+  return encode_with(segment_sizes, segment_bytes);
 }
 
 Result<void> CopyRecordsRequest::decode(Buffer bytes) {
-  ZS_TRY(FieldDecoder(std::move(bytes))
-             .load_fields("CopyRecordsRequest", destination, root_sequence, first_record_number, freed_percent,
-                          source_replicas, records));
+  FieldDecoder decoder(std::move(bytes));
+  if (!decoder.load_first_fields(destination, root_sequence, first_record_number, freed_percent, source_replicas,
+                                 records))
+    return make_error(ErrorCode::kCorruption, "malformed CopyRecordsRequest");
+  std::vector<uint32_t> segment_sizes;
+  std::vector<char> segment_bytes;
+  if (!decoder.is_at_end()) ZS_TRY(decoder.load_fields("CopyRecordsRequest", segment_sizes, segment_bytes));
+  coded_segments.clear();
+  for (std::span remaining(segment_bytes); const uint32_t size : segment_sizes) {
+    if (size > remaining.size() ||
+        !coded_segments.emplace_back().ParseFromArray(remaining.data(), static_cast<int>(size)))
+      return make_error(ErrorCode::kCorruption, "CopyRecordsRequest has a malformed segment of size={}", size);
+    remaining = remaining.subspan(size);
+  }
   for (const auto& [source, record_number] : records) {
-    if (uint64_t{source.first_index} + source.replica_count <= source_replicas.size()) continue;
+    if (source.is_coded() ? source.first_index < coded_segments.size()
+                          : uint64_t{source.first_index} + source.replica_count <= source_replicas.size()) {
+      continue;
+    }
     return make_error(ErrorCode::kInvalidArgument,
                       "source with first_index={} and replica_count={} exceeds {} replicas", source.first_index,
                       source.replica_count, source_replicas.size());

@@ -131,8 +131,12 @@ struct ReadExtentsResponse {
 // one and otherwise from a peer, verifying checksums and trying the other replicas for a damaged or missing record.
 // Only record_number changes. The reply means that every record is durable.
 struct CopyRecordsRequest {
-  // The elements of `source_replicas` that belong to one segment.
+  // The elements of `source_replicas` that belong to one segment, or else one element of `coded_segments`.
   struct Source {
+    static constexpr uint32_t kCoded = UINT32_MAX;  // As replica_count.
+
+    bool is_coded() const { return replica_count == kCoded; }
+
     uint32_t first_index = 0;
     uint32_t replica_count = 0;
   };
@@ -147,7 +151,10 @@ struct CopyRecordsRequest {
     source_replicas.insert(source_replicas.end(), replicas.begin(), replicas.end());
     return {first_index, static_cast<uint32_t>(source_replicas.size() - first_index)};
   }
+  Source add_segment(pb::Segment segment);
+  // Empty for a coded source.
   std::span<const ReplicaName> get_replicas(Source source) const {
+    if (source.is_coded()) return {};
     return std::span(source_replicas).subspan(source.first_index, source.replica_count);
   }
   Buffer encode() const;
@@ -160,6 +167,9 @@ struct CopyRecordsRequest {
   uint32_t freed_percent = 0;
   std::vector<ReplicaName> source_replicas;
   std::vector<Record> records;  // Element i becomes first_record_number + i.
+  // Their ids, codings and replicas. A record that its data member does not supply is decoded from the others.
+  // Unless there are none, they are encoded as a list of their sizes, and a list of their serialized bytes.
+  std::vector<pb::Segment> coded_segments;
 };
 
 }  // namespace zonestore

@@ -27,6 +27,8 @@ inline std::unexpected<Error> make_record_missing_error(ErrorCode code, std::str
 // The limits of one ReadExtents. A larger request fails with kTooLarge.
 inline constexpr uint64_t kMaxReadRecordCount = 65536;
 inline constexpr uint64_t kMaxReadExtentsBytes = uint64_t{64} << 20;
+// The same for one ReconstructRecords.
+inline constexpr size_t kMaxReconstructedRecordCount = 1024;
 
 // Method ids: 100 to 199 for targets, 200 to 299 for gateways, 300 to 399 for controllers.
 inline constexpr RpcMethod<pb::AllocateZoneRequest, pb::AllocateZoneResponse> kAllocateZone{100, RpcLane::kAppend};
@@ -50,5 +52,8 @@ inline constexpr RpcMethod<pb::StoreTargetListRequest, pb::StoreTargetListRespon
                                                                                                      RpcLane::kControl};
 inline constexpr RpcMethod<pb::ChargeCopyBatchRequest, pb::ChargeCopyBatchResponse> kChargeCopyBatch{120,
                                                                                                      RpcLane::kBulk};
+// These two need Feature::kCodedSegments. The first is kCopyRecords for a request with coded_segments.
+inline constexpr RpcMethod<CopyRecordsRequest, SpaceResponse> kCopyCodedRecords{121, RpcLane::kAppend};
+inline constexpr RpcMethod<pb::ReconstructRecordsRequest, ReadExtentsResponse> kReconstructRecords{122, RpcLane::kBulk};
 
 }  // namespace zonestore

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "target/coded_batch.h"
 
 namespace zonestore {
 namespace {
@@ -30,12 +31,17 @@ Result<void> check_priority(pb::CopyPriority priority) {
 
 void CopyService::register_handlers(RpcDispatcher& dispatcher) {
   dispatcher.register_handler(kCopyRecords, std::bind_front(&CopyService::copy_records, this));
+  dispatcher.register_handler(kCopyCodedRecords, std::bind_front(&CopyService::copy_records, this));
   dispatcher.register_handler(kCopyReplica, std::bind_front(&CopyService::copy_replica, this));
   dispatcher.register_handler(kChargeCopyBatch, std::bind_front(&CopyService::charge_copy_batch, this));
 }
 
 Task<Result<SpaceResponse>> CopyService::copy_records(const CopyRecordsRequest& request) {
   ZS_CO_ASSIGN(const auto destination, directory_.find_writable_replica(request.destination, request.root_sequence));
+  for (const pb::Segment& segment : request.coded_segments) ZS_CO_TRY(check_members(segment));
+  for (const auto& [source, record_number] : request.records) {
+    if (source.is_coded()) ZS_CO_TRY(locate_coded_record(request.coded_segments[source.first_index], record_number));
+  }
   destination.replica->last_append_time = context_.runtime.get_time();
   CopyJob job = make_job(destination);
   job.item_count = request.records.size();
@@ -45,6 +51,11 @@ Task<Result<SpaceResponse>> CopyService::copy_records(const CopyRecordsRequest& 
     CopyItem item{.destination_record_number = static_cast<uint32_t>(request.first_record_number + index)};
     for (const ReplicaName& replica : request.get_replicas(source)) item.sources.push_back({replica, record_number});
     return item;
+  };
+  job.find_coded_record = [&](size_t index) -> std::optional<CodedRecord> {
+    const auto& [source, record_number] = request.records[index];
+    if (!source.is_coded()) return std::nullopt;
+    return locate_coded_record(request.coded_segments[source.first_index], record_number).value();
   };
   ZS_CO_TRY(co_await run_job(job));
   co_return SpaceResponse{directory_.get_space()};
@@ -61,22 +72,21 @@ Task<Result<pb::CopyReplicaResponse>> CopyService::copy_replica(pb::CopyReplicaR
     co_return reject("was not allocated by this boot");
   }
   StoredReplica& replica = *destination.replica;
-  if (replica.header.has_coding()) co_return reject("is a member of a coded segment");
   const Semaphore::Permit permit = co_await replica.copy_mutex.acquire();
   if (!replica.is_copy_complete) {
     if (replica.is_sealed) co_return reject("is sealed");
-    if (replica_copy_count_ >= kCopiesPerBatch.at(request.priority()) * get_batch_concurrency()) {
+    const int copy_count = request.has_freed_percent() ? 0 : 1;
+    if (copy_count > 0 && replica_copy_count_ >= kCopiesPerBatch.at(request.priority()) * get_batch_concurrency()) {
       co_return make_error(ErrorCode::kOverloaded, "target={} has replica_copy_count={}", context_.config.name,
                            replica_copy_count_);
     }
-    ++replica_copy_count_;
-    const absl::Cleanup end_copy = [this] { --replica_copy_count_; };
+    replica_copy_count_ += copy_count;
+    const absl::Cleanup end_copy = [&] { replica_copy_count_ -= copy_count; };
     CopyJob job = make_job(destination);
-    job.priority = request.priority();
-    ZS_CO_ASSIGN(const RepairPlan plan, co_await RepairPlan::create(context_.runtime, job.fetcher, request));
-    job.item_count = plan.get_item_count();
-    job.make_item = [&](size_t index) { return plan.make_item(index); };
-    ZS_CO_TRY(co_await run_job(job));
+    if (!request.has_freed_percent()) job.priority = request.priority();
+    job.freed_percent = request.freed_percent();
+    Task<Result<void>> copy = replica.header.has_coding() ? copy_rows(job, request) : copy_union(job, request);
+    ZS_CO_TRY(co_await copy);
     ZS_PROBE("target.replica_copied");
     replica.is_copy_complete = true;
     destination.drive->seal_replica(destination.replica);
@@ -84,7 +94,28 @@ Task<Result<pb::CopyReplicaResponse>> CopyService::copy_replica(pb::CopyReplicaR
   if (replica.is_removed) co_return reject("was reset");
   pb::CopyReplicaResponse response;
   *response.mutable_space() = directory_.get_space();
+  response.mutable_member_digests()->Add(replica.copied_digests.begin(), replica.copied_digests.end());
   co_return response;
+}
+
+Task<Result<void>> CopyService::copy_union(CopyJob& job, const pb::CopyReplicaRequest& request) {
+  ZS_CO_ASSIGN(const RepairPlan plan, co_await RepairPlan::create(context_.runtime, job.fetcher.get_peers(), request));
+  job.item_count = plan.get_item_count();
+  job.make_item = [&](size_t index) { return plan.make_item(index); };
+  co_return co_await run_job(job);
+}
+
+Task<Result<void>> CopyService::copy_rows(CopyJob& job, const pb::CopyReplicaRequest& request) {
+  StoredReplica& destination = *job.destination.replica;
+  ZS_CO_ASSIGN(MemberPlan plan, MemberPlan::create(destination.header, request));
+  job.item_count = plan.get_item_count();
+  job.make_item = [](size_t index) { return CopyItem{.destination_record_number = static_cast<uint32_t>(index)}; };
+  job.find_coded_record = [&](size_t index) { return plan.get_record(index); };
+  job.member_plan = &plan;
+  ZS_CO_TRY(co_await run_job(job));
+  ZS_CO_ASSIGN(destination.copied_digests, plan.verify_digests());
+  ZS_PROBE("target.member_written");
+  co_return {};
 }
 
 Task<Result<pb::ChargeCopyBatchResponse>> CopyService::charge_copy_batch(pb::ChargeCopyBatchRequest request) {
@@ -127,11 +158,15 @@ void CopyService::add_worker(CopyJob& job) {
 Task<Result<void>> CopyService::copy_batches(CopyJob& job, int worker_index) {
   const auto& [drive, replica] = job.destination;
   CopyBatch batch{.worker_index = worker_index};
+  CodedBatch coded(context_, job.fetcher, batch, get_write_kind(replica->header));
   size_t batch_record_count = kMinPackedRunLength;
   while (job.status && job.next_index < job.item_count) {
     batch.reserve(batch_record_count);
-    while (batch.items.size() < batch_record_count && job.next_index < job.item_count)
-      batch.items.push_back(job.make_item(job.next_index++));
+    for (; batch.items.size() < batch_record_count && job.next_index < job.item_count; ++job.next_index) {
+      batch.items.push_back(job.make_item(job.next_index));
+      if (const auto record = job.find_coded_record ? job.find_coded_record(job.next_index) : std::nullopt)
+        coded.set_last_item(*record);
+    }
     Semaphore::Permit permit = drive->get_copy_batch_slots().try_acquire();
     if (!permit) permit = co_await drive->get_copy_batch_slots().acquire();
     co_await wait_for_turn();
@@ -141,21 +176,26 @@ Task<Result<void>> CopyService::copy_batches(CopyJob& job, int worker_index) {
     Result<void> written;
     do {
       const TimePoint read_time = context_.runtime.get_time();
-      ReadyOrTask<Result<void>> fetch = job.fetcher.fetch_records(batch);
+      ReadyOrTask<Result<void>> fetch = coded.fetch_records();
       if (!fetch.is_ready()) {
         add_worker(job);
         fetch = await_fetch(std::move(fetch), permit);
       }
       ZS_CO_TRY(co_await fetch);
       write_time = context_.runtime.get_time();
-      if (const CopyItem& item = batch.items.front(); job.priority && item.record)
-        pauses.spawn(charge_source(job, item.sources.back().replica.target_id, *job.priority, write_time - read_time));
+      if (job.priority) {
+        for (const uint32_t target_id : coded.list_source_targets())
+          pauses.spawn(charge_source(job, target_id, *job.priority, write_time - read_time));
+      }
       written = co_await drive->append_records(replica, batch.records);
     } while (has_error(written, ErrorCode::kCorruption) && co_await job.fetcher.reject_corrupt_records(batch));
     ZS_CO_TRY(std::move(written));
+    if (job.member_plan != nullptr)
+      ZS_CO_TRY(co_await job.member_plan->finish_batch(job.fetcher.get_peers(), batch.records, coded.get_rows()));
     const uint64_t size = get_run_size(batch.records, /*block_size=*/1) + 1;
     batch_record_count = std::clamp(kBatchBytes * batch.items.size() / size, kMinPackedRunLength, kMaxBatchRecordCount);
     batch.clear();
+    coded.clear();
     permit.reset();
     const TimePoint now = context_.runtime.get_time();
     if (job.priority) {
@@ -185,7 +225,7 @@ Task<> CopyService::charge_source(CopyJob& job, uint32_t target_id, pb::CopyPrio
   pb::ChargeCopyBatchRequest request;
   request.set_priority(priority);
   request.set_duration_us(read_duration / 1us);
-  const auto reply = co_await job.fetcher.call_target(target_id, kChargeCopyBatch, request);
+  const auto reply = co_await job.fetcher.get_peers().call_target(target_id, kChargeCopyBatch, request);
   if (reply) co_await context_.runtime.sleep_for(reply->message.pause_us() * 1us);
 }
 

@@ -4,11 +4,12 @@
 #include <optional>
 
 #include "target/copy_pacer.h"
+#include "target/member_plan.h"
 #include "target/repair_plan.h"
 
 namespace zonestore {
 
-// The handlers of CopyRecords (GC) and CopyReplica (repair).
+// The handlers of CopyRecords (GC) and CopyReplica (repair, and the parity of a new coded segment).
 class CopyService {
  public:
   CopyService(TargetContext& context, ReplicaDirectory& directory, RpcTransport& transport, ClusterView& view)
@@ -24,8 +25,10 @@ class CopyService {
     RecordFetcher fetcher;
     size_t item_count = 0;
     std::function<CopyItem(size_t)> make_item;
-    std::optional<pb::CopyPriority> priority;  // Of a CopyReplica.
-    uint32_t freed_percent = 0;                // Of a CopyRecords.
+    std::function<std::optional<CodedRecord>(size_t)> find_coded_record;  // May be empty.
+    MemberPlan* member_plan = nullptr;                                    // If a CopyReplica writes a member.
+    std::optional<pb::CopyPriority> priority;                             // Of a repair.
+    uint32_t freed_percent = 0;                                           // Of GC.
     size_t next_index = 0;
     Result<void> status;
     int worker_count = 0;
@@ -34,6 +37,8 @@ class CopyService {
 
   Task<Result<SpaceResponse>> copy_records(const CopyRecordsRequest& request);
   Task<Result<pb::CopyReplicaResponse>> copy_replica(pb::CopyReplicaRequest request);
+  Task<Result<void>> copy_union(CopyJob& job, const pb::CopyReplicaRequest& request);
+  Task<Result<void>> copy_rows(CopyJob& job, const pb::CopyReplicaRequest& request);
   Task<Result<pb::ChargeCopyBatchResponse>> charge_copy_batch(pb::ChargeCopyBatchRequest request);
 
   CopyJob make_job(const ReplicaDirectory::Entry& destination);

@@ -20,9 +20,10 @@ struct StoredReplica {
   std::shared_ptr<ReplicaZone> zone;  // Null until the first record.
   bool is_sealed = false;
   bool is_removed = false;
-  bool is_copy_complete = false;  // CopyReplica has succeeded.
-  bool has_reservation = false;   // Until its first record takes the zone, or it is sealed.
-  bool is_standby = false;        // It is unsealed, and has never had a reservation.
+  bool is_copy_complete = false;         // CopyReplica has succeeded.
+  bool has_reservation = false;          // Until its first record takes the zone, or it is sealed.
+  bool is_standby = false;               // It is unsealed, and has never had a reservation.
+  std::vector<uint64_t> copied_digests;  // What that CopyReplica has answered.
   TimePoint last_append_time;
   uint64_t scrub_id = 0;  // The position of ScrubReplica.
   uint32_t scrubbed_record_limit = 0;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/log.h"
 #include "base/probe.h"
 
 namespace zonestore {
@@ -53,7 +52,7 @@ void RecordFetcher::select_source(CopyItem& item, int worker_index) const {
     // The last key spreads copies over equally good peers, and keeps a batch's records of one segment on one of them.
     const uint64_t multiplier = worker_index % 2 == 0 ? context_.boot_id : -context_.boot_id;
     source = std::ranges::min_element(item.sources, {}, [&](const CopySource& peer) {
-      return std::pair(!is_responsive(peer.replica.target_id), peer.replica.replica_id * multiplier);
+      return std::pair(!peers_.is_responsive(peer.replica.target_id), peer.replica.replica_id * multiplier);
     });
   }
   std::swap(*source, item.sources.back());
@@ -90,23 +89,11 @@ bool RecordFetcher::end_attempt(CopyBatch& batch) const {
   return std::ranges::any_of(batch.items, &CopyItem::needs_fetch);
 }
 
-Result<std::string> RecordFetcher::resolve_address(uint32_t target_id) {
-  if (target_id == context_.target_id) return transport_.get_address();
-  if (const TargetInfo* target = view_.find_target(target_id)) return target->address;
-  view_.request_refresh();
-  return make_error(ErrorCode::kUnreachable, "target_id={} is not in the cluster map", target_id);
-}
-
-bool RecordFetcher::is_responsive(uint32_t target_id) const {
-  const TargetInfo* target = view_.find_target(target_id);
-  return target != nullptr && target->is_up && !failed_target_ids_.contains(target_id);
-}
-
 Task<> RecordFetcher::fetch_from_peer(CopyBatch& batch, uint32_t target_id, std::vector<CopyItem*> items) {
   ReadExtentsRequest request{.is_background = true, .includes_metadata = true};
   for (const CopyItem* item : items)
     request.add_record(item->sources.back().replica, item->sources.back().record_number);
-  auto reply = co_await call_target(target_id, kReadExtents, std::move(request));
+  auto reply = co_await peers_.call_target(target_id, kReadExtents, std::move(request));
   std::vector<ZoneRecord> records;
   if (!reply || !parse_records(reply->message.records, reply->payload, records) || records.size() != items.size())
     co_return;
@@ -120,25 +107,14 @@ Task<> RecordFetcher::fetch_from_peer(CopyBatch& batch, uint32_t target_id, std:
 Task<bool> RecordFetcher::reject_corrupt_records(CopyBatch& batch) {
   bool has_rejected = false;
   for (CopyItem& item : batch.items) {
-    if (!item.record || item.record->has_intact_payload()) continue;
+    if (!item.record || item.sources.empty() || item.record->has_intact_payload()) continue;
     ZS_PROBE("target.copy_source_corrupt");
-    co_await report_corruption(item.sources.back());
+    co_await peers_.report_corruption(item.sources.back().replica, item.sources.back().record_number);
     item.record.reset();
     item.sources.pop_back();
     has_rejected = true;
   }
   co_return has_rejected;
-}
-
-Task<> RecordFetcher::report_corruption(CopySource source) {
-  const ReplicaName& replica = source.replica;
-  if (failed_target_ids_.contains(replica.target_id)) co_return;
-  pb::VerifyRecordRequest request;
-  request.mutable_replica()->set_replica_id(replica.replica_id);
-  request.mutable_replica()->set_drive_id(replica.drive_id);
-  request.set_record_number(source.record_number);
-  const auto reply = co_await call_target(replica.target_id, kVerifyRecord, std::move(request));
-  if (!reply) log_debug("cannot report damage of replica_id={:016x}: {}", replica.replica_id, reply.error().message);
 }
 
 }  // namespace zonestore

@@ -3,15 +3,13 @@
 #include <boost/container/small_vector.hpp>
 #include <map>
 #include <optional>
-#include <set>
 #include <span>
-#include <string>
 #include <vector>
 
-#include "cluster/call_relay.h"
 #include "cluster/cluster_view.h"
 #include "protocol/backing_extents.h"
 #include "protocol/target_methods.h"
+#include "target/peer_caller.h"
 #include "target/replica_directory.h"
 
 namespace zonestore {
@@ -32,7 +30,7 @@ struct CopySource {
 struct CopyItem {
   bool needs_fetch() const { return !record && !sources.empty(); }
 
-  // The copies that may exist. Each failed attempt removes one, so the last one supplied `record`.
+  // The copies that may exist. Each failed attempt removes one, so the last one, if any, supplied `record`.
   boost::container::small_vector<CopySource, kReplicaCount> sources;
   uint32_t destination_record_number = 0;
   MissingRecordAction if_missing = MissingRecordAction::kFail;
@@ -68,7 +66,7 @@ class RecordFetcher {
  public:
   RecordFetcher(TargetContext& context, ReplicaDirectory& directory, RpcTransport& transport, ClusterView& view,
                 WriteKind kind)
-      : context_(context), directory_(directory), transport_(transport), view_(view), kind_(kind) {}
+      : context_(context), directory_(directory), peers_(context, transport, view), kind_(kind) {}
 
   // Tries the sources of each record, a local one first, until one supplies it. Sends one request per target and round.
   // Sets `batch.records`. Errors: kUnavailable, if no source supplies a record that is required.
@@ -77,43 +75,21 @@ class RecordFetcher {
   // Returns whether there was any.
   Task<bool> reject_corrupt_records(CopyBatch& batch);
 
-  // Sends `request` to a target, which may be this one.
-  template <typename Request, typename Response>
-  Task<Result<WithPayload<Response>>> call_target(uint32_t target_id, RpcMethod<Request, Response> method,
-                                                  Request request) {
-    ZS_CO_ASSIGN(std::string address, resolve_address(target_id));
-    auto reply =
-        co_await call_or_relay(transport_, view_, target_id, address, method, std::move(request), kPeerTimeout);
-    const bool is_link_failure = has_error(reply, ErrorCode::kTimeout) || has_error(reply, ErrorCode::kUnreachable);
-    if (is_link_failure && is_responsive(target_id)) view_.report_unresponsive_peer(address);
-    if (!reply) mark_unresponsive(target_id);
-    co_return reply;
-  }
-
-  const ClusterView& get_view() const { return view_; }
-  bool is_responsive(uint32_t target_id) const;
-  // Makes the target the last choice among sources.
-  void mark_unresponsive(uint32_t target_id) { failed_target_ids_.insert(target_id); }
+  PeerCaller& get_peers() { return peers_; }
 
  private:
   using ItemsByTarget = std::map<uint32_t, std::vector<CopyItem*>>;
 
-  static constexpr Duration kPeerTimeout = 3s;
-
-  Result<std::string> resolve_address(uint32_t target_id);
-  bool is_local(const CopySource& source) const { return source.replica.target_id == context_.target_id; }
+  bool is_local(const CopySource& source) const { return peers_.is_local(source.replica.target_id); }
   void select_source(CopyItem& item, int worker_index) const;
   Task<Result<void>> await_attempt(CopyBatch& batch, ReadyOrTask<Result<void>> local_reads, ItemsByTarget remote_items);
   bool end_attempt(CopyBatch& batch) const;
   Task<> fetch_from_peer(CopyBatch& batch, uint32_t target_id, std::vector<CopyItem*> items);
-  Task<> report_corruption(CopySource source);
 
   TargetContext& context_;
   ReplicaDirectory& directory_;
-  RpcTransport& transport_;
-  ClusterView& view_;
+  PeerCaller peers_;
   WriteKind kind_;
-  std::set<uint32_t> failed_target_ids_;
 };
 
 }  // namespace zonestore

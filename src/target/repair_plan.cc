@@ -21,7 +21,7 @@ bool has_gap(const std::vector<uint32_t>& record_numbers) {
 
 }  // namespace
 
-Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fetcher,
+Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, PeerCaller& peers,
                                             const pb::CopyReplicaRequest& request) {
   // The members of a coded segment have other records under the same numbers, each with a valid CRC.
   if (!request.member_digests().empty() ||
@@ -36,10 +36,10 @@ Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fet
   Condition source_ended;
   TaskScope scope;
   for (Source& source : plan.sources_) {
-    const bool is_responsive = fetcher.is_responsive(source.replica->target_id());
+    const bool is_responsive = peers.is_responsive(source.replica->target_id());
     if (is_responsive) ++responsive_pending_count;
     scope.spawn([&, is_responsive]() -> Task<> {
-      co_await read_source(fetcher, source, request.backing_extents(), request.record_limit());
+      co_await read_source(peers, source, request.backing_extents(), request.record_limit());
       --pending_count;
       if (is_responsive) --responsive_pending_count;
       source_ended.notify_all();
@@ -55,15 +55,15 @@ Task<Result<RepairPlan>> RepairPlan::create(Runtime& runtime, RecordFetcher& fet
   const bool excuses_replaced_drive = std::ranges::count_if(plan.sources_, has_replied) >= kReplicaCount - 1;
   for (Source& source : plan.sources_) {
     if (source.state != Source::State::kUnreachable) continue;
-    fetcher.mark_unresponsive(source.replica->target_id());
-    if (fetcher.get_view().is_declared_lost(*source.replica) || (source.is_drive_replaced && excuses_replaced_drive))
+    peers.mark_unresponsive(source.replica->target_id());
+    if (peers.get_view().is_declared_lost(*source.replica) || (source.is_drive_replaced && excuses_replaced_drive))
       source.state = Source::State::kDriveGone;
   }
   ZS_CO_TRY(plan.merge_sources());
   co_return plan;
 }
 
-Task<> RepairPlan::read_source(RecordFetcher& fetcher, Source& source, const BackingExtents& extents,
+Task<> RepairPlan::read_source(PeerCaller& peers, Source& source, const BackingExtents& extents,
                                uint32_t record_limit) {
   if (is_deferred(*source.replica)) {
     for (const pb::BackingExtent& extent : extents) {
@@ -79,7 +79,7 @@ Task<> RepairPlan::read_source(RecordFetcher& fetcher, Source& source, const Bac
   request.set_max_record_count(kRecordsPerStep);
   Source::State state = Source::State::kComplete;
   for (bool has_next_page = true; has_next_page;) {
-    const auto reply = co_await fetcher.call_target(source.replica->target_id(), kReadSummary, request);
+    const auto reply = co_await peers.call_target(source.replica->target_id(), kReadSummary, request);
     if (!reply) {
       const uint64_t detail = reply.error().detail;
       if (detail == kDriveGoneDetail || detail == kDriveFailedDetail) source.state = Source::State::kDriveGone;

@@ -11,8 +11,7 @@ class RepairPlan {
  public:
   // Seals the sources and reads their summaries. Fails with kUnavailable if the union may lack a committed record that
   // an unreachable source holds, and with kCorruption if it ends below record_limit. `request` must outlive the plan.
-  static Task<Result<RepairPlan>> create(Runtime& runtime, RecordFetcher& fetcher,
-                                         const pb::CopyReplicaRequest& request);
+  static Task<Result<RepairPlan>> create(Runtime& runtime, PeerCaller& peers, const pb::CopyReplicaRequest& request);
 
   size_t get_item_count() const { return record_numbers_.size(); }
   CopyItem make_item(size_t index) const;
@@ -27,8 +26,7 @@ class RepairPlan {
     std::vector<uint32_t> record_numbers;  // Ascending.
   };
 
-  static Task<> read_source(RecordFetcher& fetcher, Source& source, const BackingExtents& extents,
-                            uint32_t record_limit);
+  static Task<> read_source(PeerCaller& peers, Source& source, const BackingExtents& extents, uint32_t record_limit);
   bool has_source(Source::State state) const;
   Result<void> merge_sources();
 
