@@ -22,6 +22,15 @@ pb::RecordHeader make_record_header(const RecordFields& fields, std::string_view
   return header;
 }
 
+RecordFields get_record_fields(const pb::RecordHeader& header) {
+  return {.lsn = header.lsn(),
+          .content_tag = header.content_tag(),
+          .record_number = header.record_number(),
+          .metadata_length = static_cast<uint32_t>(header.metadata().size()),
+          .payload_length = header.payload_length(),
+          .payload_crc32c = header.payload_crc32c()};
+}
+
 std::optional<RecordEnvelope> decode_envelope(std::string_view bytes, uint64_t envelope_key) {
   const std::optional<RecordEnvelope> envelope = load_struct<RecordEnvelope>(bytes);
   if (!envelope || envelope->magic != kEnvelopeMagic || envelope->fields.get_record_size() > kMaxRecordSize ||

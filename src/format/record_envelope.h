@@ -16,6 +16,7 @@ inline constexpr std::array<char, 3> kEnvelopeMagic{'\xd7', 'Z', 'R'};
 inline constexpr uint64_t kSuperblockReplicaId = 0;
 
 pb::RecordHeader make_record_header(const RecordFields& fields, std::string_view metadata);
+RecordFields get_record_fields(const pb::RecordHeader& header);
 
 struct RecordEnvelope {
   static constexpr uint8_t kEndsAppend = 1;  // Padding follows the record, up to the next block.

@@ -6,6 +6,8 @@
 #include <set>
 #include <vector>
 
+#include "maintenance/coded_writer.h"
+#include "maintenance/conversion_pool.h"
 #include "maintenance/maintenance_context.h"
 #include "maintenance/segment_releaser.h"
 #include "maintenance/shared_segments.h"
@@ -48,6 +50,7 @@ class GarbageCollector {
     size_t output_count = 0;
     double utilization = 0;
     size_t requested_count = 0;  // The first victims, whose survivors are copied even if that frees no space.
+    bool is_conversion = false;  // It has no key, and is only worth copying into a coded segment.
   };
   // Victims may form a group if they have the same key. A victim that must be evacuated alone adds its segment id.
   using CandidateMap = std::map<std::pair<OutputKey, std::optional<SegmentId>>, std::vector<Victim>>;
@@ -68,10 +71,14 @@ class GarbageCollector {
   std::pair<CandidateMap::iterator, GroupPlan> find_best_group();
   Group take_group(CandidateMap::iterator entry, const GroupPlan& plan);
   Group take_requested_group();
+  Group take_conversion_group();
+  std::optional<CodingPolicy> get_coding_policy() const;
   Group make_rewrite_group(pb::Segment segment, const OutputKey& key);
   Task<> collect_segments(Group group);
   Task<Result<void>> evacuate_victims(const Group& group);
   Task<Result<void>> evacuate_chunks(const Group& group);
+  size_t count_replicated_outputs(const Group& group) const;
+  Task<Result<void>> write_coded_segment(CodingPolicy policy, std::vector<ListedVictim> victims);
   Task<Result<void>> remove_backing_extents(pb::Segment segment, SegmentId backing_id);
   void measure_layout(const pb::Segment& victim, std::span<const Survivor> survivors);
 
@@ -85,13 +92,16 @@ class GarbageCollector {
   pb::GcSummary summary_;
   double garbage_bytes_ = 0;
   CandidateMap candidates_;  // In descending order of score.
+  ConversionPool conversions_;
+  TimePoint next_coding_time_;  // GC writes replicas until then.
+  bool can_code_ = false;       // At the start of the last scan.
   std::deque<SegmentId> requested_ids_;
   std::set<SegmentId> active_ids_;
   std::multiset<OutputKey> running_keys_;  // One per evacuation.
   double victim_debt_ = 0;                 // The next group starts when it has fallen to 0.
   TimePoint debt_time_;
-  std::set<SegmentId> failed_ids_;              // Evacuated alone, so that an unreadable victim does not block others.
-  std::set<SegmentId> oversized_ids_;           // Their survivors did not fit in a borrowed output.
+  std::set<SegmentId> failed_ids_;     // Evacuated alone, so that an unreadable or uncodable one blocks no other.
+  std::set<SegmentId> oversized_ids_;  // Their survivors did not fit in a borrowed output.
   std::map<SegmentId, TimePoint> retry_times_;  // Victims that are not chosen again before a time.
   uint64_t evicted_tail_garbage_ = 0;           // The dead records in the log's tail when it was last evicted.
   TimePoint next_eviction_time_;

@@ -18,6 +18,19 @@ bool has_known_domain(const ClusterView& view, uint32_t target_id) {
   return target != nullptr && !is_unknown_node_name(target->name);
 }
 
+// Returns the three targets of a coded segment that best take replicas of its survivors. They are in distinct domains.
+TargetTriple choose_member_targets(const MaintenanceContext& context, const pb::Segment& segment) {
+  std::vector<std::tuple<bool, double, uint32_t>> ranks;
+  for (const pb::Replica& member : segment.replicas())
+    ranks.emplace_back(is_collectable(context, member), context.space.count_spare_zones(member.target_id()),
+                       member.target_id());
+  std::ranges::sort(ranks, std::greater());
+  TargetTriple triple{};
+  for (int index = 0; index < kReplicaCount; ++index) triple.at(index) = std::get<2>(ranks.at(index));
+  std::ranges::sort(triple);
+  return triple;
+}
+
 }  // namespace
 
 ReplicaState get_copy_state(const ClusterView& view, const pb::Segment& segment, const pb::Replica& replica) {
@@ -50,6 +63,7 @@ std::optional<uint32_t> find_absent_target(const MaintenanceContext& context, co
 }
 
 OutputKey make_output_key(const MaintenanceContext& context, const pb::Segment& victim) {
+  if (RedundancyScheme(victim).is_coded()) return {.target_ids = choose_member_targets(context, victim)};
   OutputKey key{get_target_triple(victim), find_absent_target(context, victim)};
   // A survivor segment that ends at kMaxBackingExtentBytes must have emptied more than one victim.
   if (key.deferred_target_id && victim.ByteSizeLong() + (victim.record_limit() / CHAR_BIT) > kMaxBackingExtentBytes / 3)

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "format/redundancy_scheme.h"
+#include "maintenance/copy_requests.h"
 #include "protocol/backing_extents.h"
 
 namespace zonestore {
@@ -42,10 +43,8 @@ Task<Result<void>> ReplicaCopier::replace_replica(pb::Segment segment, Replaceme
   request.set_record_limit(segment.record_limit());
   *request.mutable_member_digests() = segment.member_digests();
   request.set_priority(replacement.priority);
-  // Probes detect a failed destination, so this only ends the wait for a lost reply. It allows for 500 KB/s.
-  const Duration timeout = 10s + (segment.capacity_bytes() * 2us);
-  const auto reply =
-      co_await context_.targets.call_responsive_target(request.destination(), kCopyReplica, request, timeout);
+  const auto reply = co_await context_.targets.call_responsive_target(request.destination(), kCopyReplica, request,
+                                                                      get_replica_copy_timeout(segment));
   if (!reply) {
     releaser_.reset_replicas({&request.destination(), 1});
     if (!has_error(reply, ErrorCode::kOverloaded)) {

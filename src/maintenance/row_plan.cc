@@ -33,7 +33,7 @@ size_t count_fitting_survivors(std::span<const Survivor> survivors, uint64_t max
   size_t count = 0;
   for (const Survivor& survivor : survivors) {
     const uint64_t footprint = survivor.get_footprint(block_size);
-    if (footprint > max_bytes || survivor.metadata_size > kMaxCodedMetadataSize) break;
+    if (footprint > max_bytes || !can_be_coded(survivor)) break;
     max_bytes -= footprint;
     ++count;
   }
@@ -69,6 +69,8 @@ Task<RowPlan> arrange_rows(Runtime& runtime, std::span<const SortedSurvivor> sor
 }
 
 }  // namespace
+
+bool can_be_coded(const Survivor& survivor) { return survivor.metadata_size <= kMaxCodedMetadataSize; }
 
 Task<RowPlan> plan_rows(Runtime& runtime, std::span<const Survivor> survivors, MemberGeometry geometry) {
   survivors = survivors.first(std::min(survivors.size(), kMaxCodedRecordCount));

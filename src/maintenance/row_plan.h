@@ -13,6 +13,8 @@ namespace zonestore {
 // Bounds the memory of an evacuation into one coded segment.
 inline constexpr size_t kMaxCodedRecordCount = 450'000;
 
+bool can_be_coded(const Survivor& survivor);
+
 struct MemberGeometry {
   uint32_t data_count = 0;
   uint64_t capacity_bytes = 0;  // Of each member, for the sum of get_packed_footprint() over its records.
@@ -32,8 +34,8 @@ struct RowPlan {
   uint64_t parity_bytes = 0;    // What a parity member needs. No data member needs more.
 };
 
-// Plans about the longest prefix of `survivors` whose parity fits. It ends before a survivor with more than
-// kMaxCodedMetadataSize, and may be empty.
+// Plans about the longest prefix of `survivors` whose parity fits. It ends before a survivor that cannot be
+// coded, and may be empty.
 //
 // A parity record is as long as the longest record of its row, so a row takes survivors of one size class: their
 // lengths have the same four most significant bits. Within a class, each member gets one run in the order of key and

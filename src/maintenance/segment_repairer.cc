@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/probe.h"
+#include "format/redundancy_scheme.h"
 #include "maintenance/backing_compactor.h"
 
 namespace zonestore {
@@ -86,7 +87,18 @@ Task<> SegmentRepairer::repair_segment(QueueEntry entry) {
   if (segment == nullptr) co_return;
   const ReplacementPlan plan = monitor_.plan_segment(*segment);
   const std::optional<Replacement> replacement = choose_replacement(*segment, plan);
-  if (!replacement) co_return;
+  if (!replacement) {
+    // A coded segment may span every remaining failure domain. Its live records then need a narrower scheme.
+    const auto has_free_domain = [&](int index) {
+      return copier_.choose_destination(*segment, index, [](const TargetInfo&) { return 1; }).has_value();
+    };
+    if (RedundancyScheme(*segment).is_coded() && !plan.replaced_indexes.empty() &&
+        std::ranges::none_of(plan.replaced_indexes, has_free_domain)) {
+      ZS_PROBE("repair.no_free_domain");
+      collector_.request_evacuation(segment_id);
+    }
+    co_return;
+  }
 
   const auto size = static_cast<double>(segment->capacity_bytes());
   const Duration admission_delay = ReplicaCopier::get_admission_delay(*segment);

@@ -1,9 +1,11 @@
 #include "maintenance/survivor_list.h"
 
-#include <boost/container/flat_set.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
+#include "format/record_envelope.h"
 #include "protocol/backing_extents.h"
 #include "runtime/steps.h"
+#include "segment/member_summaries.h"
 
 namespace zonestore {
 namespace {
@@ -16,6 +18,7 @@ constexpr uint32_t kRecordsPerPage = 512;  // The pages of all victims of a grou
 // for a group of victims share a message.
 std::vector<const pb::Replica*> list_summary_sources(const MaintenanceContext& context, const pb::Segment& segment) {
   std::vector<const pb::Replica*> replicas;
+  if (RedundancyScheme(segment).is_coded()) return replicas;  // A member's summary has rows, not record numbers.
   for (const pb::Replica& replica : segment.replicas()) {
     if (!is_deferred(replica)) replicas.push_back(&replica);
   }
@@ -33,14 +36,17 @@ Task<Result<SurvivorList>> list_survivors(const MaintenanceContext& context, con
     co_return make_error(ErrorCode::kUnavailable, "the index is still loading");
   const SegmentId segment_id = segment.segment_id();
   std::vector<Survivor> survivors;
-  boost::container::flat_set<uint32_t> record_numbers;
+  boost::unordered_flat_set<uint32_t> record_numbers;
+  size_t listed_count = 0;  // Of those below the record limit.
   const auto is_complete = [&] {
     return survivors.size() >= context.range.get_index().get_segment_usage(segment_id).record_count;
   };
   const auto add_survivors = [&](const pb::ReadSummaryResponse& page) -> Task<Result<void>> {
     if (std::cmp_greater(page.records_size(), kLookupsPerStep)) co_await context.runtime.wait_for_step();
     for (const pb::RecordHeader& record : page.records()) {
-      if (!record_numbers.insert(record.record_number()).second || record.payload_length() == 0) continue;
+      if (!record_numbers.insert(record.record_number()).second) continue;
+      if (record.record_number() < segment.record_limit()) ++listed_count;
+      if (record.payload_length() == 0) continue;
       ZS_CO_ASSIGN(std::optional<LiveChunk> chunk, context.range.find_live_chunk(segment_id, record));
       if (chunk && !survivors.empty() && chunk->key == survivors.back().chunk.key) {
         survivors.push_back({*std::move(chunk), record.metadata().size(), survivors.back().modified_ms});
@@ -49,10 +55,17 @@ Task<Result<SurvivorList>> list_survivors(const MaintenanceContext& context, con
                      context.range.get_index().estimate_modified_ms(chunk->key, chunk->id.version));
         survivors.push_back({*std::move(chunk), record.metadata().size(), modified_ms});
       }
+      if (chunk) survivors.back().content_hash = hash_record_content(get_record_fields(record), record.metadata());
       if (record_numbers.size() % kLookupsPerStep == 0) co_await context.runtime.wait_for_step();
     }
     co_return {};
   };
+  if (RedundancyScheme(segment).is_coded() && !is_complete()) {
+    for (MemberSummaryReader reader(context.targets, segment); reader.has_next_page();) {
+      ZS_CO_ASSIGN(const pb::ReadSummaryResponse page, co_await reader.read_next_page(kRecordsPerPage));
+      ZS_CO_TRY(co_await add_survivors(page));
+    }
+  }
   for (const pb::Replica* replica : list_summary_sources(context, segment)) {
     if (is_complete()) break;
     pb::ReadSummaryRequest request;
@@ -69,7 +82,6 @@ Task<Result<SurvivorList>> list_survivors(const MaintenanceContext& context, con
     co_return make_error(ErrorCode::kUnavailable, "no summary lists a live chunk");
   if (survivors.size() > kLookupsPerStep) co_await context.runtime.wait_for_step();
   co_await sort_in_steps(context.runtime, std::span(survivors));
-  const size_t listed_count = record_numbers.index_of(record_numbers.lower_bound(segment.record_limit()));
   co_return SurvivorList{std::move(survivors), listed_count == segment.record_limit()};
 }
 

@@ -9,7 +9,8 @@ namespace zonestore {
 struct Survivor {
   LiveChunk chunk;
   size_t metadata_size = 0;
-  int64_t modified_ms = 0;  // Of its object.
+  int64_t modified_ms = 0;    // Of its object.
+  uint64_t content_hash = 0;  // See hash_record_content().
 
   // Objects that were last modified at about the same time tend to be deleted at about the same time.
   bool operator<(const Survivor& other) const {

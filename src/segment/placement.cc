@@ -158,6 +158,38 @@ Result<TargetTriple> Placement::choose_targets(PlacementState& state, const Plac
   return triple;
 }
 
+Result<TargetIds> Placement::choose_members(const PlacementHint& hint) {
+  const uint32_t member_count = hint.coding.value().data_count() + hint.coding.value().parity_count();
+  const auto get_weight = [&](const TargetInfo& target) {
+    return std::ranges::count(hint.avoided_targets, target.target_id) > 0 ? 0
+                                                                          : get_member_weight(target, hint.zone_class);
+  };
+  TargetIds target_ids;
+  while (target_ids.size() < member_count) {
+    const std::optional<uint32_t> target_id = choose_replacement(target_ids, get_weight);
+    if (!target_id) {
+      return make_error(ErrorCode::kNoSpace, "domain_count={} with a free zone is below member_count={}",
+                        target_ids.size(), member_count);
+    }
+    target_ids.push_back(*target_id);
+    // Emptier targets are drawn first, and would otherwise get the data members, which serve all reads.
+    std::swap(target_ids.back(), target_ids[runtime_.generate_random() % target_ids.size()]);
+  }
+  return target_ids;
+}
+
+size_t Placement::count_member_domains(pb::ZoneClass zone_class) const {
+  std::set<std::string_view> domains;
+  for (const auto& [target_id, target] : view_.get_targets()) {
+    if (is_usable(target) && get_member_weight(target, zone_class) > 0) domains.insert(target.failure_domain);
+  }
+  return domains.size();
+}
+
+double Placement::get_member_weight(const TargetInfo& target, pb::ZoneClass zone_class) const {
+  return targets_.has_zone(target.target_id, zone_class) ? targets_.get_usable_zone_count(target) : 0;
+}
+
 std::optional<uint32_t> Placement::choose_replacement(std::span<const uint32_t> kept_target_ids,
                                                       WeightFunction get_weight) {
   std::vector<std::string_view> kept_domains;

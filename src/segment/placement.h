@@ -63,6 +63,8 @@ struct PlacementHint {
   std::optional<uint32_t> deferred_target_id;
   // If false, a preferred target that is full or avoided causes kNoSpace.
   bool allows_substitutes = true;
+  // Asks for the members of a coded segment. Only the zone class and the avoided targets then apply, strictly.
+  std::optional<pb::Coding> coding;
 };
 
 // What Placement remembers about one range.
@@ -88,6 +90,12 @@ class Placement {
 
   // Errors: kUnavailable if fewer than three failure domains are usable.
   Result<TargetTriple> choose_targets(PlacementState& state, const PlacementHint& hint = {});
+
+  // Draws a target for each member of `hint.coding`, in proportion to its free zones. The order is that of the member
+  // indexes. Errors: kNoSpace.
+  Result<TargetIds> choose_members(const PlacementHint& hint);
+  // The most members that choose_members() can place.
+  size_t count_member_domains(pb::ZoneClass zone_class) const;
 
   using WeightFunction = absl::FunctionRef<double(const TargetInfo&)>;
   // Draws a target outside the failure domains of `kept_target_ids`, in proportion to its weight. Returns nothing if
@@ -124,6 +132,7 @@ class Placement {
   bool is_usable(const TargetInfo& target) const {
     return is_writable(target) && !targets_.is_suspected(target.target_id);
   }
+  double get_member_weight(const TargetInfo& target, pb::ZoneClass zone_class) const;
   void refresh_members();
   const std::vector<TargetTriple>& get_layer(uint64_t layer_seed);
   Candidates list_candidates(PlacementState& state);

@@ -29,7 +29,13 @@ constexpr Duration kBackgroundHedgeDelay = 500ms;
 constexpr Duration kReadTimeout = 5s;
 constexpr Duration kSearchTimeout = 1s;
 constexpr uint64_t kMaxRequestBytes = uint64_t{2} << 20;
-constexpr size_t kMaxRequestRecordCount = 1024;
+constexpr size_t kMaxRequestRecordCount = kMaxReconstructedRecordCount;
+// A reconstruction reads data_count times its size. If it replaced every slow read, it would cause the overload that it
+// reacts to. So one in this many bytes of coded reads may be hedged early, and the rest only after the longer delay.
+constexpr uint64_t kReadBytesPerHedgedByte = 10;
+constexpr Duration kUnbudgetedHedgeDelay = 1s;
+// A reconstruction's target may itself wait for a silent member before it asks another.
+constexpr int kReconstructionDelayFactor = 3;
 // A target that has more of a batch saves requests, which is worth this many times those bytes in load.
 constexpr int64_t kCoverageWeight = 8;
 constexpr int kMaxReplicaCount = 32;  // The width of RecordState::tried_replicas.
@@ -89,6 +95,8 @@ class RecordReader::BatchRead {
     TimePoint start_time;
     boost::container::small_vector<Item, 16> items;
     uint64_t byte_count = 0;
+    std::optional<uint32_t> decoded_segment_index;  // Set in a ReconstructRecords.
+    uint64_t coded_byte_count = 0;                  // That data members supply.
     bool has_probed_alternatives = false;
     bool is_hedged = false;
     bool is_finished = false;
@@ -97,7 +105,12 @@ class RecordReader::BatchRead {
 
   // The state of one target in a send_requests() call.
   struct TargetPlan {
-    Request* open_request = nullptr;
+    Request*& get_open_request(const RecordSource& source) {
+      return source.needs_decoding ? open_reconstruction : open_read;
+    }
+
+    Request* open_read = nullptr;
+    Request* open_reconstruction = nullptr;
     int64_t available_bytes = 0;  // Of the records that it has and that no request includes yet.
     uint64_t* bytes_in_flight = nullptr;
     bool is_suspected = false;
@@ -119,7 +132,7 @@ class RecordReader::BatchRead {
     const RecordRead& record = batch_.records[record_index];
     const pb::Segment& segment = batch_.segments[record.segment_index];
     for (int index = 0; index < segment.replicas_size(); ++index) {
-      if (find_source({record_index, index}))
+      if (const auto source = find_source({record_index, index}); source && !source->needs_decoding)
         get_plan(segment.replicas(index).target_id(), plans).available_bytes += sign * record.length;
     }
   }
@@ -127,9 +140,7 @@ class RecordReader::BatchRead {
   std::optional<RecordSource> find_source(Item item) const {
     const RecordRead& record = batch_.records[item.record_index];
     const pb::Segment& segment = batch_.segments[record.segment_index];
-    const auto source =
-        RedundancyScheme(segment).find_source(segment.replicas(item.replica_index), record.record_number);
-    return source && !source->needs_decoding ? source : std::nullopt;
+    return RedundancyScheme(segment).find_source(segment.replicas(item.replica_index), record.record_number);
   }
   // Requires: choose_replica() has returned `item`.
   RecordSource get_copy(Item item) const { return find_source(item).value_or(RecordSource()); }
@@ -164,11 +175,19 @@ class RecordReader::BatchRead {
       ++state.pending_count;
       const uint32_t target_id = get_replica(*item).target_id();
       TargetPlan& plan = get_plan(target_id, plans);
-      Request*& request = plan.open_request;
-      if (request == nullptr) request = &requests_.emplace_back(this, target_id, reader_.runtime_.get_time());
+      const RecordSource source = get_copy(*item);
+      const RecordRead& record = batch_.records[record_index];
+      const auto decoded_segment_index = source.needs_decoding ? std::optional(record.segment_index) : std::nullopt;
+      Request*& request = plan.get_open_request(source);
+      if (request == nullptr || request->decoded_segment_index != decoded_segment_index) {
+        request = &requests_.emplace_back(this, target_id, reader_.runtime_.get_time());
+        request->decoded_segment_index = decoded_segment_index;
+      }
+      if (batch_.segments[record.segment_index].has_coding() && !source.needs_decoding)
+        request->coded_byte_count += record.length;
       request->items.push_back(*item);
-      request->byte_count += batch_.records[record_index].length;
-      *plan.bytes_in_flight += batch_.records[record_index].length;
+      request->byte_count += record.length;
+      *plan.bytes_in_flight += record.length;
       if (request->byte_count >= kMaxRequestBytes || request->items.size() == kMaxRequestRecordCount) {
         request = nullptr;
       }
@@ -177,22 +196,25 @@ class RecordReader::BatchRead {
     return {};
   }
 
-  // Returns the untried replica that is most likely to reply, and among those the one that needs the fewest
-  // requests and adds the least to the load.
+  // Returns the untried replica that is most likely to reply, and among those the one that needs no decoding
+  // and the fewest requests, and adds the least to the load.
   std::optional<Item> choose_replica(uint32_t record_index, TargetPlans& plans) {
     const int replica_count =
         std::min(batch_.segments[batch_.records[record_index].segment_index].replicas_size(), kMaxReplicaCount);
     std::optional<Item> best;
-    std::tuple<bool, bool, bool, bool, int64_t> best_cost;
+    std::tuple<bool, bool, bool, bool, bool, int64_t> best_cost;
     for (int step = 0; step < replica_count; ++step) {
       const Item item{record_index, (replica_rotation_ + step) % replica_count};
       if ((states_[record_index].tried_replicas & (1U << item.replica_index)) != 0) continue;
       const std::optional<RecordSource> source = find_source(item);
       if (!source) continue;
       const pb::Replica& replica = *source->replica;
-      const TargetPlan& plan = get_plan(replica.target_id(), plans);
-      const std::tuple cost{reader_.view_.get_replica_state(replica) == ReplicaState::kLost, plan.is_suspected,
-                            plan.has_unanswered_probe, plan.open_request == nullptr,
+      TargetPlan& plan = get_plan(replica.target_id(), plans);
+      const std::tuple cost{reader_.view_.get_replica_state(replica) == ReplicaState::kLost,
+                            plan.is_suspected,
+                            plan.has_unanswered_probe,
+                            source->needs_decoding,
+                            plan.get_open_request(*source) == nullptr,
                             static_cast<int64_t>(*plan.bytes_in_flight) - (kCoverageWeight * plan.available_bytes)};
       if (!best || cost < best_cost) {
         best = item;
@@ -211,9 +233,13 @@ class RecordReader::BatchRead {
     TimePoint next_time = now + kReadTimeout;
     for (Request& request : requests_) {
       if (request.is_finished || request.is_hedged) continue;
+      const int delay_factor = request.decoded_segment_index ? kReconstructionDelayFactor : 1;
       const TimePoint silence_time =
-          std::max(request.start_time, reader_.targets_.get_last_reply_time(request.target_id)) + silence_timeout;
-      const TimePoint hedge_time = std::min(silence_time, request.start_time + hedge_delay);
+          std::max(request.start_time, reader_.targets_.get_last_reply_time(request.target_id)) +
+          (delay_factor * silence_timeout);
+      const bool has_budget = request.coded_byte_count <= reader_.hedge_budget_bytes_;
+      const TimePoint hedge_time = std::min(
+          silence_time, request.start_time + (delay_factor * hedge_delay) + (has_budget ? 0s : kUnbudgetedHedgeDelay));
       if (hedge_time > now) {
         const TimePoint probe_time = silence_time - (silence_timeout / 2);
         if (probe_time <= now) probe_alternatives(request, now - (silence_timeout / 4));
@@ -222,6 +248,7 @@ class RecordReader::BatchRead {
       }
       ZS_PROBE("reader.hedged");
       if (silence_time <= now) reader_.targets_.suspect_target(request.target_id);
+      if (silence_time > now && has_budget) reader_.hedge_budget_bytes_ -= request.coded_byte_count;
       request.is_hedged = true;
       for (const Item item : request.items) unsent_indexes_.push_back(item.record_index);
     }
@@ -240,20 +267,35 @@ class RecordReader::BatchRead {
   }
 
   void start_request(Request& request) const {
+    request.call.set_callback(Callback::bind_method<&Request::handle_reply>(request));
+    if (request.decoded_segment_index) {
+      start_reconstruction(request, batch_.segments[*request.decoded_segment_index]);
+      return;
+    }
+    reader_.hedge_budget_bytes_ = std::min(
+        reader_.hedge_budget_bytes_ + (request.coded_byte_count / kReadBytesPerHedgedByte), kMaxHedgeBudgetBytes);
     ReadExtentsRequest message{.is_background = batch_.is_background};
     message.extents.reserve(request.items.size());
     for (const Item item : request.items) {
       const RecordSource copy = get_copy(item);
       message.add_record(*copy.replica, copy.record_number);
     }
-    request.call.set_callback(Callback::bind_method<&Request::handle_reply>(request));
     reader_.targets_.start_call(request.call, request.target_id, kReadExtents, message, kReadTimeout);
+  }
+
+  void start_reconstruction(Request& request, const pb::Segment& segment) const {
+    ZS_PROBE("reader.reconstruction_requested");
+    pb::ReconstructRecordsRequest message;
+    copy_read_fields(segment, *message.mutable_segment());
+    for (const Item item : request.items) message.add_record_numbers(batch_.records[item.record_index].record_number);
+    message.set_is_background(batch_.is_background);
+    reader_.targets_.start_call(request.call, request.target_id, kReconstructRecords, message, kReadTimeout);
   }
 
   void handle_reply(Request& request) {
     auto reply = request.call.take_reply();
     finish_request(request);
-    if (reply && !batch_.is_background) {
+    if (reply && !batch_.is_background && !request.decoded_segment_index) {
       reader_.mean_latency_ += (reader_.runtime_.get_time() - request.start_time - reader_.mean_latency_) / 32;
     }
     const Result<void> outcome =
@@ -350,9 +392,19 @@ class RecordReader::BatchRead {
     }
     if (--pending_search_counts_[segment_index] > 0 && segment.replicas_size() == listed_count) co_return;
     for (uint32_t index = 0; index < batch_.records.size(); ++index) {
-      if (batch_.records[index].segment_index == segment_index) unsent_indexes_.push_back(index);
+      if (batch_.records[index].segment_index != segment_index) continue;
+      unsent_indexes_.push_back(index);
+      if (segment.replicas_size() > listed_count) allow_further_reconstructions(index, listed_count);
     }
     progress_.notify_all();
+  }
+
+  // A parity member that lacked inputs may succeed with the members that the search has found.
+  void allow_further_reconstructions(uint32_t record_index, int replica_count) {
+    for (int index = 0; index < std::min(replica_count, kMaxReplicaCount); ++index) {
+      if (const auto source = find_source({record_index, index}); source && source->needs_decoding)
+        states_[record_index].tried_replicas &= ~(1U << index);
+    }
   }
 
   std::unexpected<Error> make_read_error(uint32_t record_index) const {

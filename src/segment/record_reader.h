@@ -37,7 +37,8 @@ class RecordReader {
       : runtime_(runtime), view_(view), targets_(targets) {}
 
   // Returns the payloads of `batch.records`, in order, as slices of the receive buffers. Each is verified against its
-  // CRC, length and content tag. A replica that fails or is slow is replaced by another. The caller bounds the size.
+  // CRC, length and content tag. A replica that fails or is slow is replaced by another. For a data member of a coded
+  // segment, that is a reconstruction at a parity member. The caller bounds the size.
   //
   // Errors, once every replica of a record has failed: kNotFound if all lack it (GC may have moved it), kCorruption if
   // all replied and none had it intact, and otherwise kUnavailable.
@@ -46,11 +47,14 @@ class RecordReader {
  private:
   class BatchRead;
 
+  static constexpr uint64_t kMaxHedgeBudgetBytes = uint64_t{16} << 20;
+
   Runtime& runtime_;
   ClusterView& view_;
   TargetMonitor& targets_;
   std::unordered_map<uint32_t, uint64_t> bytes_in_flight_;  // By target id.
   Duration mean_latency_{};                                 // A moving average over foreground requests.
+  uint64_t hedge_budget_bytes_ = kMaxHedgeBudgetBytes;      // For reconstructions that replace a slow data member.
 };
 
 }  // namespace zonestore

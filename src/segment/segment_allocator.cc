@@ -22,7 +22,7 @@ void add_replica(pb::Segment& segment, const pb::AllocateZoneResponse::Allocatio
 
 }  // namespace
 
-// The allocation of one segment id on one triple.
+// The allocation of one segment id on one set of targets.
 struct SegmentAllocator::Attempt {
   AllocatedSegment allocated;
   std::map<uint32_t, pb::Replica> pending_replicas;  // By target id. Their drives are not yet known.
@@ -59,11 +59,12 @@ Task<Result<AllocatedSegment>> SegmentAllocator::place_segment(pb::SegmentKind k
     bool has_viable_attempt = false;
     for (Attempt& attempt : attempts) {
       const size_t replica_count = attempt.allocated.segment.replicas_size();
-      if (replica_count == kReplicaCount) {
+      const size_t full_count = RedundancyScheme(attempt.allocated.segment).get_replica_count();
+      if (replica_count == full_count) {
         discard_attempts(&attempt);
         co_return std::move(attempt.allocated);
       }
-      has_viable_attempt |= replica_count + attempt.pending_replicas.size() == kReplicaCount;
+      has_viable_attempt |= replica_count + attempt.pending_replicas.size() == full_count;
       for (const auto& [target_id, error] : std::exchange(attempt.errors, {})) {
         ZS_PROBE("allocator.target_failed");
         is_full |= error.code == ErrorCode::kNoSpace && services_.targets.lacks_zones(hint.zone_class);
@@ -81,14 +82,14 @@ Task<Result<AllocatedSegment>> SegmentAllocator::place_segment(pb::SegmentKind k
           services_.targets.suspect_target(target_id);
       }
       hedge_time = runtime.get_time() + services_.targets.get_hedge_delay();
-      const Result<TargetTriple> triple = services_.placement.choose_targets(placement_state_, hint);
-      if (!triple) {
-        cause = triple.error().message;
-        is_full = triple.error().code == ErrorCode::kNoSpace;
+      const Result<TargetIds> target_ids = choose_targets(hint);
+      if (!target_ids) {
+        cause = target_ids.error().message;
+        is_full = target_ids.error().code == ErrorCode::kNoSpace;
         // If only suspicions are in the way, a probe may clear them before the deadline.
         if (is_full || services_.placement.count_writable_domains() < kReplicaCount) break;
       } else if (attempts.size() < kMaxAttemptCount) {
-        start_attempt(attempts.emplace_back(), kind, *triple, hint, is_standby, progress);
+        start_attempt(attempts.emplace_back(), kind, *target_ids, hint, is_standby, progress);
       }
     }
     co_await progress.wait_until(runtime, hedge_time);
@@ -135,7 +136,13 @@ void SegmentAllocator::discard_replica(const pb::Replica& replica) {
   services_.targets.notify_target(replica.target_id(), kResetZone, request);
 }
 
-void SegmentAllocator::start_attempt(Attempt& attempt, pb::SegmentKind kind, const TargetTriple& triple,
+Result<TargetIds> SegmentAllocator::choose_targets(const PlacementHint& hint) {
+  if (hint.coding) return services_.placement.choose_members(hint);
+  ZS_ASSIGN(const TargetTriple triple, services_.placement.choose_targets(placement_state_, hint));
+  return TargetIds(triple.begin(), triple.end());
+}
+
+void SegmentAllocator::start_attempt(Attempt& attempt, pb::SegmentKind kind, const TargetIds& target_ids,
                                      const PlacementHint& hint, bool is_standby, Condition& progress) {
   pb::Segment& segment = attempt.allocated.segment;
   segment.set_segment_id(next_segment_id_++);
@@ -144,10 +151,12 @@ void SegmentAllocator::start_attempt(Attempt& attempt, pb::SegmentKind kind, con
   *segment.mutable_interval() = interval_;
   segment.set_data_time_ms(services_.runtime.get_unix_time_ms());
   attempt.allocated.pin = pin_segment(segment.segment_id());
-  for (const uint32_t target_id : triple) {
+  if (hint.coding) *segment.mutable_coding() = *hint.coding;
+  for (uint32_t member_index = 0; const uint32_t target_id : target_ids) {
     pb::AllocateZoneRequest request = make_request(segment, target_id, hint.zone_class);
+    if (hint.coding) request.mutable_headers(0)->set_member_index(member_index++);
     request.set_is_standby(is_standby);
-    const bool is_deferred = target_id == hint.deferred_target_id;
+    const bool is_deferred = !hint.coding && target_id == hint.deferred_target_id;
     pb::Replica& replica = is_deferred ? *segment.add_replicas() : attempt.pending_replicas[target_id];
     replica.set_replica_id(request.headers(0).replica_id());
     replica.set_target_id(target_id);

@@ -28,8 +28,8 @@ class SegmentAllocator {
  public:
   SegmentAllocator(SegmentServices& services, uint64_t range_id, uint64_t epoch, pb::KeyInterval interval);
 
-  // Reserves zones of `hint.zone_class` on three targets, or on none. The segment is pinned from before its first
-  // AllocateZone request. If a target is silent for the hedge delay, another triple is tried concurrently.
+  // Reserves zones of `hint.zone_class` for all its replicas, or for none. The segment is pinned from before its first
+  // AllocateZone request. If a target is silent for the hedge delay, other targets are tried concurrently.
   // Errors: kNoSpace, if the class is exhausted; kUnavailable, whose message names the cause.
   Task<Result<AllocatedSegment>> allocate_segment(pb::SegmentKind kind, PlacementHint hint = {}) {
     return place_segment(kind, std::move(hint), /*is_standby=*/false);
@@ -64,7 +64,8 @@ class SegmentAllocator {
   using Allocation = pb::AllocateZoneResponse::Allocation;
 
   Task<Result<AllocatedSegment>> place_segment(pb::SegmentKind kind, PlacementHint hint, bool is_standby);
-  void start_attempt(Attempt& attempt, pb::SegmentKind kind, const TargetTriple& triple, const PlacementHint& hint,
+  Result<TargetIds> choose_targets(const PlacementHint& hint);
+  void start_attempt(Attempt& attempt, pb::SegmentKind kind, const TargetIds& target_ids, const PlacementHint& hint,
                      bool is_standby, Condition& progress);
   pb::AllocateZoneRequest make_request(const pb::Segment& segment, uint32_t target_id, pb::ZoneClass zone_class) const;
   Task<Result<Allocation>> allocate_replica(pb::AllocateZoneRequest request);

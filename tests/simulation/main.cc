@@ -44,6 +44,7 @@ void add_kind_flags(CLI::App& app, RunKind& kind) {
   app.add_flag("--rebuilds", kind.focus.loses_coordinator, "Lose and rebuild etcd in every run");
   app.add_flag("--full", kind.focus.fills_cluster, "Fill the cluster to 85% or more in every run");
   app.add_flag("--upgrades", kind.focus.upgrades_cluster, "Start at cluster version 1, and finalize during the faults");
+  app.add_flag("--coded", kind.focus.codes_segments, "Convert closed segments to a code of 2+2, 4+2 or 3+3");
 }
 
 void add_options(CLI::App& app, Options& options) {
@@ -52,7 +53,7 @@ void add_options(CLI::App& app, Options& options) {
   seeds.add_option("--seeds", options.seed_range, "Consecutive seeds")->delimiter(':')->type_name("FIRST:COUNT");
   seeds
       .add_option("--seed-file", options.seed_file,
-                  "Lines of the form SEED [--full] [--rebuilds] [--takeovers] [--upgrades]")
+                  "Lines of the form SEED [--full] [--rebuilds] [--takeovers] [--upgrades] [--coded]")
       ->check(CLI::ExistingFile);
   seeds.add_option("--new-seeds", options.new_seed_count, "Seeds that change only with the simulated behavior")
       ->type_name("COUNT");

@@ -38,6 +38,19 @@ struct RunConfig {
   Duration keep_duration{};  // Of the main bucket.
 };
 
+// The cluster has up to two more failure domains than the code has members, and enough data for several conversions.
+void enable_coding(Random& random, RunConfig& config) {
+  ClusterConfig& cluster = config.cluster;
+  const CodingPolicy policy = random.draw_value<CodingPolicy>({{2, 2}, {4, 2}, {3, 3}});
+  cluster.gateway.maintenance.coding_policy = policy;
+  cluster.failure_domain_count =
+      std::max<size_t>(5, policy.data_count + policy.parity_count + random.draw_integer(0, 2));
+  cluster.target_count = cluster.failure_domain_count + random.draw_value({0, 0, 2});
+  cluster.geometry.zone_capacity_bytes = 256 << 10;
+  cluster.geometry.zone_count = 2 + (random.draw_integer(48, 96) / cluster.drive_count);
+  config.fill_fraction = random.draw_value({0.05, 0.1, 0.2});
+}
+
 RunConfig draw_run_config(uint64_t seed, RunFocus focus) {
   Random random(~seed);
   RunConfig config{.faults = draw_fault_config(random),
@@ -48,6 +61,7 @@ RunConfig draw_run_config(uint64_t seed, RunFocus focus) {
   if (focus.fills_cluster) config.fill_fraction = random.draw_value({0.85, 1.0});
   config.cluster = draw_cluster_config(random, /*has_minimal_capacity=*/config.fill_fraction > 0);
   if (focus.upgrades_cluster) config.cluster.cluster_version = kMinClusterVersion;
+  if (focus.codes_segments) enable_coding(random, config);
   config.workload = draw_workload_config(random, config.fault_duration);
   // With about one key per block, the directories would be larger than the index.
   IndexOptions& index = config.cluster.gateway.range.index;

@@ -19,7 +19,9 @@ struct RunResult {
 struct RunFocus {
   bool fills_cluster = false;
   bool loses_coordinator = false;
-  bool upgrades_cluster = false;  // No other run does that.
+  // No other run does these.
+  bool upgrades_cluster = false;
+  bool codes_segments = false;
 };
 
 // Draws a cluster, a workload and a fault schedule from `seed`, runs them and applies every check.

@@ -1,0 +1,226 @@
+#include "maintenance/coded_writer.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/metrics.h"
+#include "base/probe.h"
+#include "format/row_codec.h"
+#include "format/zone_footer.h"
+#include "maintenance/copy_requests.h"
+#include "protocol/cluster_version.h"
+#include "segment/member_summaries.h"
+
+namespace zonestore {
+namespace {
+
+constexpr size_t kRecordsPerStep = 4096;
+constexpr size_t kMovesPerCommit = 512;
+// Rows of unequal records leave up to this part of the data members empty. See plan_rows().
+constexpr double kPaddingFraction = 0.05;
+
+// Each request to a member may end with a partly filled block.
+uint64_t get_reserved_bytes(uint64_t capacity_bytes, uint32_t block_size) {
+  return ((capacity_bytes / kMaxCopyBatchBytes) + 1) * block_size;
+}
+
+}  // namespace
+
+std::optional<CodingPolicy> get_usable_coding_policy(const MaintenanceContext& context) {
+  CodingPolicy policy = context.config.coding_policy;
+  if (policy.data_count == 0 || !is_feature_enabled(context.range.get_cluster_version(), Feature::kCodedSegments))
+    return std::nullopt;
+  const size_t domain_count = context.placement.count_member_domains(pb::ZONE_CLASS_OVERFLOW);
+  if (domain_count < size_t{2} * policy.parity_count || context.targets.get_min_zone_capacity() == 0)
+    return std::nullopt;
+  policy.data_count = std::min<uint32_t>(policy.data_count, domain_count - policy.parity_count);
+  return policy;
+}
+
+std::optional<CodingPolicy> fit_coding_policy(const MaintenanceContext& context, CodingPolicy policy,
+                                              std::span<const ListedVictim> victims) {
+  double zone_count = 0;
+  size_t record_count = 0;
+  for (const auto& [victim, survivors] : victims) {
+    const auto capacity_bytes =
+        static_cast<double>(get_replica_capacity(context.targets.get_min_zone_capacity(), victim.block_size()));
+    for (const Survivor& survivor : survivors) {
+      if (!can_be_coded(survivor)) record_count = kMaxCodedRecordCount;
+      if (record_count++ >= kMaxCodedRecordCount) break;
+      zone_count += static_cast<double>(survivor.get_footprint(victim.block_size())) / capacity_bytes;
+    }
+  }
+  const auto needed_count = static_cast<uint32_t>(std::ceil(zone_count * (1 + kPaddingFraction)));
+  policy.data_count = std::clamp(needed_count, policy.parity_count, policy.data_count);
+  const bool saves_zones = policy.data_count + policy.parity_count <= kReplicaCount * std::ceil(zone_count);
+  return saves_zones ? std::optional(policy) : std::nullopt;
+}
+
+CodedWriter::CodedWriter(const MaintenanceContext& context, const SegmentReleaser& releaser,
+                         std::vector<ListedVictim> victims)
+    : context_(context), releaser_(releaser) {
+  for (ListedVictim& victim : victims) {
+    std::ranges::move(victim.survivors, std::back_inserter(survivors_));
+    victims_[victim.segment.segment_id()] = std::move(victim.segment);
+  }
+}
+
+Task<Result<void>> CodedWriter::write_segment(CodingPolicy policy, std::map<SegmentId, SegmentLayout>& layouts) {
+  uint32_t block_size = 0;
+  for (const auto& [segment_id, victim] : victims_) block_size = std::max(block_size, victim.block_size());
+  const uint64_t capacity_bytes = get_replica_capacity(context_.targets.get_min_zone_capacity(), block_size);
+  plan_ = co_await plan_rows(
+      context_.runtime, survivors_,
+      {policy.data_count, capacity_bytes - get_reserved_bytes(capacity_bytes, block_size), block_size});
+  if (plan_.row_count == 0)
+    co_return make_error(ErrorCode::kTooLarge, "no row fits in capacity_bytes={}", capacity_bytes);
+
+  PlacementHint hint{.zone_class = pb::ZONE_CLASS_OVERFLOW, .coding = pb::Coding()};
+  hint.coding->set_data_count(policy.data_count);
+  hint.coding->set_parity_count(policy.parity_count);
+  hint.coding->set_row_count(plan_.row_count);
+  ZS_CO_TRY(check_coding(*hint.coding));
+  // The pin lasts until the last move has committed. Before that, the segment may have no reference.
+  ZS_CO_ASSIGN(const AllocatedSegment output,
+               co_await context_.range.get_allocator().allocate_segment(pb::SEGMENT_KIND_SURVIVOR, hint));
+  segment_ = output.segment;
+  std::ranges::sort(*segment_.mutable_replicas(), {}, &pb::Replica::member_index);
+
+  if (const Result<void> written = co_await write_members(block_size); !written) {
+    ZS_PROBE("coding.output_discarded");
+    releaser_.reset_replicas(std::vector(segment_.replicas().begin(), segment_.replicas().end()));
+    co_return written;
+  }
+  layouts[segment_.segment_id()] = compute_layout();
+  // A commit that fails may still be applied, so no member is reset from here on.
+  co_return co_await commit_moves();
+}
+
+// The digests follow from the plan alone. The members must match them, whatever their targets have copied.
+Task<> CodedWriter::describe_records() {
+  std::vector<MemberDigest> digests(segment_.coding().data_count());
+  double time_sum_ms = 0;
+  for (uint32_t record_number = 0; const auto& [survivor_index, is_repeat] : plan_.records) {
+    const Survivor& survivor = survivors_[survivor_index];
+    const uint32_t member_index = record_number / plan_.row_count;
+    digests[member_index].add_record(compute_record_checksum(segment_.segment_id(), member_index,
+                                                             record_number % plan_.row_count, survivor.content_hash));
+    if (!is_repeat) {
+      segment_.set_chunk_metadata_bytes(segment_.chunk_metadata_bytes() + survivor.metadata_size);
+      time_sum_ms += static_cast<double>(victims_.at(survivor.chunk.location.segment_id).data_time_ms());
+    }
+    if (++record_number % kRecordsPerStep == 0) co_await context_.runtime.wait_for_step();
+  }
+  for (const MemberDigest& digest : digests) segment_.add_member_digests(digest.value);
+  segment_.set_record_limit(plan_.records.size());
+  segment_.set_chunk_count(plan_.survivor_count);
+  segment_.set_data_time_ms(static_cast<int64_t>(time_sum_ms / static_cast<double>(plan_.survivor_count)));
+}
+
+// The segment counts as full. Its padding would otherwise look like garbage, and a new segment would have the same.
+SegmentLayout CodedWriter::compute_layout() const {
+  uint64_t used_bytes = 0;
+  uint64_t payload_bytes = 0;
+  for (const Survivor& survivor : std::span(survivors_).first(plan_.survivor_count)) {
+    used_bytes += survivor.get_footprint(segment_.block_size());
+    payload_bytes += survivor.chunk.location.length;
+  }
+  return {.record_overhead_bytes = static_cast<double>(used_bytes - payload_bytes) / segment_.chunk_count(),
+          .full_bytes = used_bytes};
+}
+
+uint32_t CodedWriter::get_freed_percent() const {
+  const TargetIds target_ids = RedundancyScheme(segment_).list_target_ids();
+  uint64_t victim_zone_count = 0;
+  for (const auto& [segment_id, victim] : victims_) victim_zone_count += victim.replicas_size();
+  return compute_freed_percent(context_.space, target_ids, segment_, victim_zone_count, target_ids.size());
+}
+
+Task<Result<void>> CodedWriter::write_members(uint32_t planned_block_size) {
+  const uint64_t needed_bytes = plan_.parity_bytes + get_reserved_bytes(plan_.parity_bytes, planned_block_size);
+  if (segment_.block_size() > planned_block_size || segment_.capacity_bytes() < needed_bytes) {
+    co_return make_error(ErrorCode::kZoneFull,
+                         "the rows need {} bytes with block_size={}, and the zones have {} with {}", needed_bytes,
+                         planned_block_size, segment_.capacity_bytes(), segment_.block_size());
+  }
+  co_await describe_records();
+  std::vector<Task<Result<void>>> copies;
+  for (int index = 0; index < RedundancyScheme(segment_).get_data_count(); ++index)
+    copies.push_back(write_data_member(segment_.replicas(index)));
+  for (const Result<void>& copied : co_await when_all(std::move(copies))) ZS_CO_TRY(copied);
+  ZS_PROBE("coding.data_written");
+  ZS_CO_TRY(co_await write_parity_members());
+  ZS_PROBE("coding.parity_written");
+  context_.range.get_allocator().seal_segment(segment_);
+  // The first data member may have been written minutes ago.
+  ZS_CO_TRY(co_await check_new_members(context_.targets, segment_));
+  if (count_healthy_replicas(context_.view, segment_) < RedundancyScheme(segment_).get_full_copy_count())
+    co_return make_error(ErrorCode::kUnavailable, "a member of segment_id={:016x} is not healthy",
+                         segment_.segment_id());
+  co_return {};
+}
+
+Task<Result<void>> CodedWriter::write_data_member(pb::Replica member) {
+  for (uint32_t row_index = 0; row_index < plan_.row_count && !has_failed_member_;) {
+    CopyRecordsRequest request{.destination = member,
+                               .root_sequence = context_.range.get_allocator().get_root_sequence(),
+                               .first_record_number = row_index,
+                               .freed_percent = get_freed_percent()};
+    std::map<SegmentId, CopyRecordsRequest::Source> sources;
+    uint64_t batch_bytes = 0;
+    for (; row_index < plan_.row_count && batch_bytes < kMaxCopyBatchBytes; ++row_index) {
+      const Survivor& survivor = survivors_[get_record(member.member_index(), row_index).survivor_index];
+      const RecordLocation& location = survivor.chunk.location;
+      const auto [source, is_new] = sources.try_emplace(location.segment_id);
+      if (is_new) source->second = add_copy_source(request, context_.targets, victims_.at(location.segment_id));
+      request.records.push_back({source->second, location.record_number});
+      batch_bytes += survivor.get_footprint(segment_.block_size());
+    }
+    get_copy_counter(/*is_local=*/false).Increment(static_cast<double>(batch_bytes));
+    const auto reply = co_await send_copy_request(context_.targets, member, request);
+    has_failed_member_ |= !reply;
+    ZS_CO_TRY(reply);
+  }
+  co_return {};
+}
+
+Task<Result<void>> CodedWriter::write_parity_members() {
+  const int data_count = RedundancyScheme(segment_).get_data_count();
+  const auto first_parity = segment_.replicas().begin() + data_count;
+  pb::CopyReplicaRequest request;
+  request.mutable_sources()->Add(segment_.replicas().begin(), first_parity);
+  *request.mutable_destination() = *first_parity;
+  request.mutable_additional_destinations()->Add(first_parity + 1, segment_.replicas().end());
+  *request.mutable_member_digests() = segment_.member_digests();
+  request.set_freed_percent(get_freed_percent());
+  ZS_CO_ASSIGN(const auto reply, co_await context_.targets.call_responsive_target(
+                                     request.destination(), kCopyReplica, request, get_replica_copy_timeout(segment_)));
+  if (data_count + reply.message.member_digests_size() != segment_.replicas_size()) {
+    co_return make_error(ErrorCode::kCorruption, "CopyReplica returned digest_count={}, expected {}",
+                         reply.message.member_digests_size(), segment_.coding().parity_count());
+  }
+  segment_.mutable_member_digests()->MergeFrom(reply.message.member_digests());
+  get_copy_counter(/*is_local=*/false)
+      .Increment(static_cast<double>(plan_.parity_bytes * segment_.coding().parity_count()));
+  co_return {};
+}
+
+Task<Result<void>> CodedWriter::commit_moves() {
+  ZS_PROBE("coding.members_checked");
+  for (uint32_t record_number = 0; record_number < plan_.records.size();) {
+    const uint32_t first_record_number = record_number;
+    std::vector<LiveChunk> chunks;
+    while (record_number < plan_.records.size() && chunks.size() < kMovesPerCommit) {
+      const auto [survivor_index, is_repeat] = plan_.records[record_number++];
+      if (is_repeat) break;
+      chunks.push_back(std::move(survivors_[survivor_index].chunk));
+    }
+    if (chunks.empty()) continue;
+    ZS_CO_TRY(co_await context_.range.commit_moves(segment_, first_record_number, std::move(chunks)));
+    ZS_PROBE("coding.moves_committed");
+  }
+  ZS_PROBE("coding.segment_written");
+  co_return {};
+}
+
+}  // namespace zonestore
