@@ -3,12 +3,14 @@
 import datetime
 import json
 import os
+import signal
 import subprocess
 import time
 
 import pytest
 from support.full_cluster import FILLER_BODY, SHAPE, fill_cluster_completely
 from support.operations import connect_client
+from support.previous_release import PREVIOUS_BINARY, run_previous_cluster
 from support.process import BINARY, wait_until
 from support.raw_http import RawClient
 from support.s3 import KIB, append_object, expect_error, list_keys, read_object
@@ -59,6 +61,22 @@ def test_restored_open_trip_accepts_the_next_append(shared_cluster, s3, bucket):
     shared_cluster.run_command("deleted", "restore", bucket, "trip")
     append_object(s3, bucket, "trip", 1, b"b")
     assert read_object(s3, bucket, "trip") == b"ab"
+
+
+def test_restore_and_the_next_deletion_each_change_the_generation(shared_cluster, s3, raw_client, bucket):
+    append_object(s3, bucket, "trip", 0, b"a")
+    generations = []
+
+    def record_generation():
+        generations.append(raw_client.send_request("HEAD", f"/{bucket}/trip").headers["x-zonestore-generation"])
+
+    record_generation()
+    for _ in range(2):
+        s3.delete_object(Bucket=bucket, Key="trip")
+        record_generation()
+        shared_cluster.run_command("deleted", "restore", bucket, "trip")
+        record_generation()
+    assert len(set(generations)) == 5
 
 
 def test_default_keeps_only_trips_whose_deletion_names_no_etag_or_size(shared_cluster, s3, raw_client, bucket):
@@ -200,3 +218,46 @@ def test_full_cluster_keeps_a_buckets_objects_until_their_purge(start_cluster):
     cluster.run_command("deleted", "purge", "trips", "--prefix", "")
     wait_until(lambda: client.send_request("PUT", "/trips/new", body=FILLER_BODY).status == 200, "a PUT succeeds")
     assert read_object(s3, "trips", "filler-0") == FILLER_BODY
+
+
+def test_kept_objects_and_the_setting_survive_a_crash_and_a_rebuild(start_cluster):
+    cluster = start_cluster(**SHAPE)
+    s3 = connect_client(cluster)
+    s3.create_bucket(Bucket="trips")
+    cluster.run_command("bucket", "set", "trips", "--keep-deleted", "1d")
+    for key in ("before", "after"):
+        s3.put_object(Bucket="trips", Key=key, Body=key.encode(), Metadata={"vin": "7"})
+    s3.delete_object(Bucket="trips", Key="before")
+    cluster.signal_node(cluster.list_nodes("gateway")[0]["name"], signal.SIGKILL)
+    cluster.start(empty_etcd=True)
+    cluster.run_command("rebuild")
+    cluster.run_command("key", "enable", cluster.credentials["access_key_id"])
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    wait_until(lambda: client.send_request("DELETE", "/trips/after").status == 204, "the key is valid again")
+    for key in ("before", "after"):
+        cluster.run_command("deleted", "restore", "trips", key)
+        restored = s3.get_object(Bucket="trips", Key=key)
+        assert (restored["Body"].read(), restored["Metadata"]) == (key.encode(), {"vin": "7"})
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} has not been built")
+def test_moves_are_refused_as_before_until_the_upgrade_is_finalized(tmp_path):
+    move_headers = {"User-Agent": "aws-cli/2 md/command#s3.mv"}
+    with run_previous_cluster(tmp_path, **SHAPE) as cluster:
+        cluster.stop()
+        cluster.start()
+        s3 = connect_client(cluster)
+        client = RawClient(cluster.endpoints[0], cluster.credentials)
+        s3.create_bucket(Bucket="trips")
+        s3.put_object(Bucket="trips", Key="moved", Body=b"a")
+        assert client.send_request("GET", "/trips/moved", move_headers).status == 200
+        client.send_request("PUT", "/trips/moved", {OFFSET: "1", FINAL: "true"}, b"b")
+        assert client.send_request("DELETE", "/trips/moved", move_headers).error == (400, "InvalidArgument")
+        append_object(s3, "trips", "dropped", 0, b"a")
+        s3.delete_object(Bucket="trips", Key="dropped")
+        for arguments in (("deleted", "list", "trips"), ("bucket", "set", "trips", "--keep-deleted", "1d")):
+            assert "upgrade finalize" in get_refusal(cluster, *arguments)
+
+        cluster.run_command("upgrade", "finalize")
+        assert client.send_request("DELETE", "/trips/moved", move_headers).status == 204
+        assert list_deleted(cluster, "trips") == [("moved", 2)]
