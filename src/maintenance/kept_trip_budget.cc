@@ -21,7 +21,9 @@ bool KeptTripBudget::admit_deleted_trip(uint64_t size) {
   if (size > get_budget_bytes() / kReplicaCount) return false;
   deleted_bytes_ = get_deleted_bytes() + (kReplicaCount * size);
   deletion_time_ = runtime_.get_time();
-  return !do_writes_need_space();
+  if (do_writes_need_space()) return false;
+  ++admitted_count_;
+  return true;
 }
 
 uint64_t KeptTripBudget::get_budget_bytes() const {

@@ -18,10 +18,12 @@ class KeptTripBudget final : public TripAdmission {
   bool do_writes_need_space();
   // This thread's part of GcSummary.deleted_trip_bytes.
   uint64_t get_deleted_bytes() const;
+  uint64_t get_admitted_count() const { return admitted_count_; }
 
  private:
   Runtime& runtime_;
   SpaceMonitor& space_;
+  uint64_t admitted_count_ = 0;
   uint64_t deleted_bytes_ = 0;  // As of `deletion_time_`.
   TimePoint deletion_time_ = runtime_.get_time();
 };

@@ -1,6 +1,7 @@
 #include "maintenance/kept_trip_evictor.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/metrics.h"
 #include "base/probe.h"
@@ -13,7 +14,9 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr size_t kEntriesPerStep = 128;
-constexpr Duration kIntervalPerStep = 20ms;  // So scans without an eviction take a few percent of the thread.
+constexpr Duration kIntervalPerStep = 20ms;  // So scans for new trips take a few percent of the thread.
+// Other scans only notice purges and expirations, and trips that committed long after their admission.
+constexpr Duration kIdleIntervalPerStep = 500ms;
 // The index is in memory, and 1% of production's capacity could hold 10^11 tiny trips.
 constexpr size_t kMaxTripCount = 250'000;
 constexpr size_t kRetainedTripCount = kMaxTripCount - (kMaxTripCount / 16);
@@ -23,12 +26,19 @@ constexpr size_t kRetainedTripCount = kMaxTripCount - (kMaxTripCount / 16);
 Task<> KeptTripEvictor::run() {
   Runtime& runtime = context_.runtime;
   TimePoint scan_time = runtime.get_time();
+  int64_t step_count = 0;
+  std::array<uint64_t, 2> admitted_counts{};  // Before the last two scans, because a trip commits after its admission.
   while (true) {
     co_await runtime.sleep_for(kPollInterval);
     if (!context_.range.get_index().has_exact_usage()) continue;
-    if (runtime.get_time() < scan_time && oldest_deleted_ms_ > get_eviction_time_ms()) continue;
-    const Result<int64_t> step_count = co_await scan_trips();
-    scan_time = runtime.get_time() + (step_count.value_or(1) * kIntervalPerStep);
+    const bool has_new_trips = admitted_counts[0] != budget_.get_admitted_count();
+    const Duration interval = step_count * (has_new_trips ? kIntervalPerStep : kIdleIntervalPerStep);
+    const bool is_urgent =
+        oldest_deleted_ms_ <= get_eviction_time_ms() || (has_new_trips && budget_.do_writes_need_space());
+    if (runtime.get_time() < scan_time + interval && !is_urgent) continue;
+    admitted_counts = {admitted_counts[1], budget_.get_admitted_count()};
+    step_count = (co_await scan_trips()).value_or(1);
+    scan_time = runtime.get_time();
   }
 }
 
