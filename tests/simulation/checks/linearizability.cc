@@ -132,23 +132,27 @@ class Checker {
   void enqueue_successors(const Configuration& configuration, Duration now) {
     for (const Operation* pending : pending_operations_) {
       if (configuration.linearized.contains(pending)) continue;
-      Configuration next = configuration;
-      next.linearized.insert(pending);
-      if (!next.model.apply_operation(*pending)) continue;
-      for (size_t index = 0; index < unknown_operations_.size() && !is_read_only(*pending); ++index) {
-        if (unknown_operations_[index].deadline < pending->invocation_time) next.consumed.set(index);
+      for (size_t variant = 0; variant < configuration.model.count_variants(*pending); ++variant) {
+        Configuration next = configuration;
+        next.linearized.insert(pending);
+        if (!next.model.apply_operation(*pending, variant)) continue;
+        for (size_t index = 0; index < unknown_operations_.size() && !is_read_only(*pending); ++index) {
+          if (unknown_operations_[index].deadline < pending->invocation_time) next.consumed.set(index);
+        }
+        enqueue_configuration(std::move(next));
       }
-      enqueue_configuration(std::move(next));
     }
     for (size_t index = 0; index < unknown_operations_.size(); ++index) {
       const auto& [operation, predecessor_index, deadline] = unknown_operations_[index];
       if (configuration.consumed[index] || (predecessor_index && !configuration.consumed[*predecessor_index])) continue;
-      ObjectModel model = configuration.model;
-      model.apply_operation(*operation);
-      if (model == configuration.model) continue;
-      Configuration next{std::move(model), configuration.linearized, configuration.consumed};
-      next.consumed.set(index);
-      enqueue_configuration(std::move(next));
+      for (size_t variant = 0; variant < configuration.model.count_variants(*operation); ++variant) {
+        ObjectModel model = configuration.model;
+        model.apply_operation(*operation, variant);
+        if (model == configuration.model) continue;
+        Configuration next{std::move(model), configuration.linearized, configuration.consumed};
+        next.consumed.set(index);
+        enqueue_configuration(std::move(next));
+      }
     }
     if (min_expiry_age_ && configuration.model.can_expire(now - *min_expiry_age_)) {
       Configuration next = configuration;
@@ -206,9 +210,9 @@ std::optional<std::string> find_linearizability_violation(const KeyHistory& hist
                                                           std::optional<Duration> max_late_effect) {
   std::vector<Event> events;
   size_t unknown_count = 0;
-  std::set<uint64_t> restored_writer_ids;
+  DeletedVersions deleted_versions;
   for (const Operation& operation : history) {
-    if (operation.request.kind == RequestKind::kRestore) restored_writer_ids.insert(operation.request.writer_id);
+    if (operation.request.kind == RequestKind::kRestore) deleted_versions.try_emplace(operation.request.writer_id);
     const bool is_unknown = operation.outcome == Outcome::kUnknown;
     if (operation.outcome == Outcome::kNoEffect || (is_unknown && operation.request.kind == RequestKind::kRead))
       continue;
@@ -221,7 +225,7 @@ std::optional<std::string> find_linearizability_violation(const KeyHistory& hist
   }
   std::ranges::sort(events, {}, &Event::index);
   while (true) {
-    Checker checker(ObjectModel(&restored_writer_ids), unknown_count, min_expiry_age, max_late_effect);
+    Checker checker(ObjectModel(&deleted_versions), unknown_count, min_expiry_age, max_late_effect);
     const std::span<Event> all_events(events);
     const auto failed = scan_events(all_events, checker);
     if (failed == all_events.end()) return std::nullopt;

@@ -59,10 +59,11 @@ bool are_interchangeable(const Request& left, const Request& right) {
          std::ranges::equal(left.body, right.body, {}, &Buffer::view, &Buffer::view);
 }
 
-bool ObjectModel::apply_operation(const Operation& operation) {
+bool ObjectModel::apply_operation(const Operation& operation, size_t variant_index) {
   // Any request may find that its bucket, and therefore its key, does not exist.
   if (operation.outcome == Outcome::kNotFound && operation.observation.is_bucket_missing) return !exists();
-  const Outcome expected = execute_request(operation);
+  const Outcome expected = operation.request.kind == RequestKind::kRestore ? execute_restore(operation, variant_index)
+                                                                           : execute_request(operation);
   return operation.outcome == Outcome::kUnknown ||
          (operation.outcome == expected && matches_observation(operation.observation));
 }
@@ -70,7 +71,6 @@ bool ObjectModel::apply_operation(const Operation& operation) {
 Outcome ObjectModel::execute_request(const Operation& operation) {
   const Request& request = operation.request;
   if (request.kind == RequestKind::kAppend) return execute_append(operation);
-  if (request.kind == RequestKind::kRestore) return execute_restore(operation);
   if (!exists()) {
     if (request.kind == RequestKind::kDelete) return Outcome::kSucceeded;
     if (request.kind != RequestKind::kPut || request.if_match) return Outcome::kNotFound;
@@ -103,27 +103,32 @@ Outcome ObjectModel::execute_append(const Operation& operation) {
 }
 
 // Any version may have been evicted, or may never have been kept. KeptWorkload checks that.
-Outcome ObjectModel::execute_restore(const Operation& operation) {
+Outcome ObjectModel::execute_restore(const Operation& operation, size_t variant_index) {
   const Request& request = operation.request;
   if (exists() && writes_.front()->request.writer_id == request.writer_id) return Outcome::kSucceeded;
-  if (operation.outcome == Outcome::kNotFound || !deleted_versions_.contains(request.writer_id))
-    return Outcome::kNotFound;
+  const std::set<DeletedVersion>& variants = deleted_versions_->at(request.writer_id);
+  if (operation.outcome == Outcome::kNotFound || variants.empty()) return Outcome::kNotFound;
   if (exists() && request.if_absent) return Outcome::kPreconditionFailed;
   if (is_held_) return Outcome::kHeld;
-  const DeletedVersion restored = std::move(deleted_versions_.extract(request.writer_id).mapped());
+  const DeletedVersion& restored = *std::next(variants.begin(), static_cast<ptrdiff_t>(variant_index));
+  if (restored.size != request.if_size) return Outcome::kNotFound;
   remove_object();
-  for (const Operation* write : restored.writes) size_ += write->request.body.size();
-  std::tie(version_, tags_, is_final_, writes_) =
-      std::tie(restored.version, restored.tags, restored.is_final, restored.writes);
+  std::tie(size_, tags_, is_final_, writes_) =
+      std::tie(restored.size, restored.tags, restored.is_final, restored.writes);
   return Outcome::kSucceeded;
 }
 
+size_t ObjectModel::count_variants(const Operation& operation) const {
+  if (operation.request.kind != RequestKind::kRestore) return 1;
+  return std::max<size_t>(1, deleted_versions_->at(operation.request.writer_id).size());
+}
+
 void ObjectModel::remove_object() {
-  ObjectModel absent(restored_writer_ids_);
-  absent.deleted_versions_ = std::move(deleted_versions_);
-  if (exists() && restored_writer_ids_ != nullptr && restored_writer_ids_->contains(writes_.front()->request.writer_id))
-    absent.deleted_versions_[writes_.front()->request.writer_id] = {version_, tags_, is_final_, writes_};
-  *this = std::move(absent);
+  if (exists() && deleted_versions_ != nullptr) {
+    const auto entry = deleted_versions_->find(writes_.front()->request.writer_id);
+    if (entry != deleted_versions_->end()) entry->second.insert({size_, tags_, is_final_, writes_});
+  }
+  *this = ObjectModel(deleted_versions_);
 }
 
 bool ObjectModel::has_identity(const ObjectIdentity& identity) const {

@@ -33,7 +33,7 @@ struct ObjectIdentity {
 enum class RequestKind : uint8_t { kRead, kPut, kAppend, kDelete, kSetTags, kLiftHold, kRestore };
 
 // A request for one key. GET, HEAD and each key that a LIST covers are kRead; a multipart completion is kPut.
-// kRestore has the `writer_id` of the version that it restores.
+// kRestore has the `writer_id` of the version that it restores, and its listed size in `if_size`.
 struct Request {
   RequestKind kind = RequestKind::kRead;
   uint64_t writer_id = 0;  // Unique to a request that may create a version, and stored in that version's attributes.
@@ -86,17 +86,29 @@ std::string format_operation(const Operation& operation);
 // Returns whether the requests have the same effect in every state.
 bool are_interchangeable(const Request& left, const Request& right);
 
+struct DeletedVersion {
+  auto operator<=>(const DeletedVersion&) const = default;
+
+  uint64_t size = 0;
+  Tags tags;
+  bool is_final = false;
+  std::vector<const Operation*> writes;
+};
+
+// By writer_id: every state in which any model of the key has deleted that version. It has entries only for the
+// versions that are restored. If each model had its own, their product over all versions would be the number of states.
+using DeletedVersions = std::map<uint64_t, std::set<DeletedVersion>>;
+
 // The sequential specification of one key. It refers to the operations that were applied to it.
 class ObjectModel {
  public:
-  // Only the versions of `restored_writer_ids` are remembered after their deletion, because each further one would
-  // multiply the states that the checker must tell apart.
-  explicit ObjectModel(const std::set<uint64_t>* restored_writer_ids = nullptr)
-      : restored_writer_ids_(restored_writer_ids) {}
+  explicit ObjectModel(DeletedVersions* deleted_versions = nullptr) : deleted_versions_(deleted_versions) {}
 
   void remove_object();
+  // A restore has one variant for each state in which its version may have been deleted.
+  size_t count_variants(const Operation& operation) const;
   // Returns false, and leaves the model unspecified, if the operation's response is impossible in this state.
-  bool apply_operation(const Operation& operation);
+  bool apply_operation(const Operation& operation, size_t variant_index = 0);
   // Returns whether a lifecycle rule may delete the object if it was last written at or before `cutoff_time`.
   bool can_expire(Duration cutoff_time) const;
   std::string format_state() const;
@@ -104,19 +116,10 @@ class ObjectModel {
   auto operator<=>(const ObjectModel&) const = default;
 
  private:
-  struct DeletedVersion {
-    auto operator<=>(const DeletedVersion&) const = default;
-
-    uint64_t version = 0;
-    Tags tags;
-    bool is_final = false;
-    std::vector<const Operation*> writes;
-  };
-
   bool exists() const { return !writes_.empty(); }
   Outcome execute_request(const Operation& operation);
   Outcome execute_append(const Operation& operation);
-  Outcome execute_restore(const Operation& operation);
+  Outcome execute_restore(const Operation& operation, size_t variant_index);
   bool has_identity(const ObjectIdentity& identity) const;
   void add_write(const Operation& operation);
   bool matches_observation(const Observation& observation);
@@ -128,8 +131,7 @@ class ObjectModel {
   bool is_held_ = false;
   bool is_final_ = false;
   std::vector<const Operation*> writes_;  // Their bodies, concatenated, are the content.
-  const std::set<uint64_t>* restored_writer_ids_;
-  std::map<uint64_t, DeletedVersion> deleted_versions_;  // By writer_id.
+  DeletedVersions* deleted_versions_;
 };
 
 }  // namespace zonestore::simulation

@@ -166,7 +166,8 @@ TEST_F(SingleRangeKeptObjectTest, ListingsContinueAmongTheVersionsOfOneKey) {
 class SplitKeptObjectTest : public KeptObjectTest {
  protected:
   SplitKeptObjectTest()
-      : KeptObjectTest({.controller{.balancer{.split_index_bytes = 4 << 10, .merge_index_bytes = 0, .min_segments_per_range = 16}}}) {}
+      : KeptObjectTest({.controller{
+            .balancer{.split_index_bytes = 4 << 10, .merge_index_bytes = 0, .min_segments_per_range = 16}}}) {}
 
   // Returns keys in all ranges.
   std::vector<std::string> create_trips_in_several_ranges(uint64_t size) {

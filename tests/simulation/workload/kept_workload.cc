@@ -137,7 +137,8 @@ Task<Response> KeptWorkload::restore_object(pb::KeptObjectSummary object, bool r
       {bucket_, object.key()},
       {.kind = RequestKind::kRestore,
        .writer_id = find_writer_id(object).value_or(UINT64_MAX),
-       .if_absent = !replaces_object},
+       .if_absent = !replaces_object,
+       .if_size = object.size()},
       {}, [=](GatewayThread thread, const ObjectName& name) { return serve_restore(thread, request, name.caller); });
 }
 
