@@ -57,7 +57,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The AWS CLI 2.36 could not download a growing trip](download-exceeds-its-checksum.md)
 - [A drain of a half-empty cluster made every write fail](drain-exceeds-capacity.md)
 - [The documented drain stopped a cluster of three drives](drain-stops-writes.md)
-- [An unfinished move blocks later moves of a grown object (open)](earlier-move-blocks-later-ones.md)
+- [An unfinished move blocks later moves of a grown object](earlier-move-blocks-later-ones.md)
 - [An empty last part could not be read](empty-last-part.md)
 - [An empty option value widened a command](empty-option-widens-command.md)
 - [After a loss of etcd, three empty targets formed a new cluster](empty-targets-form-a-cluster.md)

@@ -11,7 +11,7 @@ the ETag that the CLI sends with each range must match exactly. The first attemp
 
 **Cost.** `aws s3 mv` also refuses an open trip that is idle. Close it, or use the conditional move of [the manual](../../docs/s3-api.md#append). An idle time cannot decide this, as a vehicle may resume at any time.
 
-**No fix for other clients.** These two histories consist of the same requests:
+**Other clients cannot be refused.** These two histories consist of the same requests:
 
 1. A move: copy, an append by the vehicle, DELETE.
 2. A snapshot, an append by the vehicle, and an intended DELETE.
@@ -29,4 +29,8 @@ repeats a HEAD. Each move used one connection, but a proxy shares connections, a
 
 An object without an append since its upload or self-copy needed [a second fix](move-loses-closing-append.md).
 
-**Tests.** `test_aws_cli_moves_a_trip_only_once_it_is_closed`. `test_unconditional_copy_and_delete_keep_an_append_in_between` is expected to fail.
+**Fix for all clients, in 0.4.0.** The argument above proves that the DELETE must succeed, and was wrongly taken to prove that it must destroy the bytes. An unconditional DELETE or overwrite of a
+recent trip now [keeps it for a day](../recoverable-deletes.md), and `zonestore deleted restore` returns it with every acknowledged append. That also covers s3fs's append mode.
+The move's copy still lacks those appends, and someone must notice that in time.
+
+**Tests.** `test_aws_cli_moves_a_trip_only_once_it_is_closed`, `test_unconditional_copy_and_delete_keep_an_append_in_between` and `test_deleted_objects.py`.

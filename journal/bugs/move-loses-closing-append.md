@@ -46,3 +46,8 @@ that was acknowledged after space had returned.
 **Cost.** On a full cluster, the move of a smaller, unclosed object to a file gets 507. `cp` and `rm` work.
 
 **Test.** `test_move_keeps_an_append_that_follows_the_return_of_space`.
+
+## Since 0.4.0
+
+The recorded size is used only until an upgrade is finalized. After that the move's DELETE succeeds and [keeps the trip](../recoverable-deletes.md), and the tests above restore it.
+`test_moves_are_refused_as_before_until_the_upgrade_is_finalized` covers the earlier rule.
