@@ -393,9 +393,10 @@ class RandomRun {
     co_await recover_cluster(scope);
   }
 
-  // A clock that is ahead postpones an expiration.
+  // An owner whose clock is ahead dates a deletion in the future, which postpones the expiration by as much.
   bool do_kept_objects_expire() const {
-    return config_.keep_duration != kPermanentKeepDuration && !config_.faults.has_type("wall_clock_jump");
+    return config_.keep_duration != kPermanentKeepDuration && !config_.faults.has_type("wall_clock_jump") &&
+           !config_.faults.has_type("clock_jump");
   }
 
   // `scope` holds the clients that are still running.
