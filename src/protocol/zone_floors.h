@@ -19,6 +19,12 @@ inline constexpr uint32_t kMinTargetZoneCount = 16;
 // On a large target, the allowance for zones that go offline, and as much again for GC's groups and resent payloads.
 inline constexpr double kMarginFraction = 0.0015;
 
+// Whether an object of `object_size` may add `added_bytes` to the index without admission. If all objects of a full
+// cluster do so, they take half of the margin.
+constexpr bool is_within_margin(uint64_t added_bytes, uint64_t object_size) {
+  return static_cast<double>(added_bytes) <= kMarginFraction / 2 * static_cast<double>(object_size);
+}
+
 struct TargetShape {
   uint32_t zone_count = 0;
   uint32_t drive_count = 1;

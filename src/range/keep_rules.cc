@@ -6,6 +6,7 @@
 #include "protocol/kept_objects.h"
 #include "protocol/keys.h"
 #include "protocol/list_entries.h"
+#include "protocol/zone_floors.h"
 #include "range/object_queries.h"
 #include "range/write_rules.h"
 
@@ -60,6 +61,25 @@ std::optional<pb::UploadInfo> make_kept_entry(const KeepPolicy& policy, const Ra
   entry.set_expires_ms(now_ms + (policy.bucket_duration_ms > 0 ? policy.bucket_duration_ms : policy.day_length / 1ms));
   state.object->fill_message(state.attributes, *entry.mutable_kept_object());
   return entry;
+}
+
+Result<void> check_unkept_move(const KeepPolicy& policy, const pb::WriteConditions& conditions,
+                               const ObjectFields& object, int64_t now_ms) {
+  if (!conditions.if_not_open_trip() || names_etag_or_size(conditions) || !object.is_appended || object.md5.empty() ||
+      !is_recent_trip(object, policy.day_length, now_ms))
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the object may have grown to size={} since the move read it, and there is no space to keep it; "
+                    "copy it, and then delete it",
+                    object.size);
+}
+
+uint64_t estimate_kept_entry_bytes(ObjectIndex& index, const std::string& key) {
+  constexpr uint64_t kFixedFieldBytes = 96;
+  const Result<KeyState> state = index.find_key(key);
+  if (!state) return key.size() + kFixedFieldBytes;
+  const uint64_t byte_count = key.size() + kFixedFieldBytes + state->attributes.size();
+  return state->object && !is_within_margin(byte_count, state->object->size) ? byte_count : 0;
 }
 
 Result<pb::UploadInfo> find_restored_entry(ObjectIndex& index, const std::string& key,

@@ -454,7 +454,8 @@ class MutationPlanner {
       record.set_removed_modified_ms(current_->modified_ms);
     record.set_removed_append_stamp(raise_signing_time(append_stamp_, get_min_signing_time(widened_stamp_)));
     remove_current_version();
-    return {};
+    if (record.has_put_upload() || !is_feature_enabled(context_.cluster_version, Feature::kKeptObjects)) return {};
+    return check_unkept_move(context_.keep_policy, conditions, *current_, now_ms_);
   }
 
   // The object gets its version back, because that is part of the index key and the content tag of each chunk.

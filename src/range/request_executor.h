@@ -51,6 +51,7 @@ class RequestExecutor {
   Task<Result<void>> wait_for_key_and_confirmation(RangeOperation& operation);
   // Returns the key's last pipelined PUT if it has not committed, or else null.
   const PipelinedPut* find_uncommitted_put(const RangeOperation& operation) const;
+  uint64_t estimate_added_bytes(const pb::RangeRequest& request);
   KeepPolicy get_keep_policy(const RangeCall& call) const;
   LateRequestGuard::Request describe_request(const RangeOperation& operation) const;
   // Passes the read barrier, unless `status` is an error that says nothing about the range's objects.

@@ -6,9 +6,10 @@ import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support.full_cluster import FILLER_BODY, SHAPE, fill_cluster_completely
+from support.full_cluster import FILLER_BODY, SHAPE, connect_without_retries, fill_cluster_completely
 from support.operations import connect_client
 from support.previous_release import PREVIOUS_BINARY, run_previous_cluster
 from support.process import BINARY, wait_until
@@ -17,6 +18,7 @@ from support.s3 import KIB, append_object, expect_error, list_keys, read_object
 
 OFFSET = "x-amz-write-offset-bytes"
 FINAL = "x-zonestore-final"
+MOVE_HEADERS = {"User-Agent": "aws-cli/2 md/command#s3.mv"}
 
 
 def list_deleted(cluster, bucket, *options):
@@ -141,6 +143,20 @@ def test_kept_object_expires(shared_cluster, s3, bucket):
     s3.delete_bucket(Bucket=bucket)
 
 
+@pytest.mark.parametrize("begins_with_put", [False, True])
+def test_move_that_may_lose_a_closing_append_needs_space_to_keep_it(
+    shared_cluster, raw_client, bucket, begins_with_put
+):
+    path = f"/{bucket}/trip"
+    size = shared_cluster.get_status()["capacity_bytes"] // 299
+    raw_client.send_request("PUT", path, {} if begins_with_put else {OFFSET: "0"}, bytes(size))
+    assert raw_client.send_request("GET", path, MOVE_HEADERS).status == (200 if begins_with_put else 400)
+    raw_client.send_request("PUT", path, {OFFSET: str(size), FINAL: "true"}, b"a")
+    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).status == (400 if begins_with_put else 204)
+    assert raw_client.send_request("DELETE", path).status == 204
+    assert list_deleted(shared_cluster, bucket) == []
+
+
 def test_keys_stay_text_and_a_purge_affects_only_its_key(shared_cluster, s3, bucket):
     keys = sorted(["a", "a/b", 'a "b"\n\x1b[2J\x9b', "--json", "ü +%2F&<>", "k" * 1024])
     for key in keys:
@@ -207,13 +223,22 @@ def test_full_cluster_keeps_a_buckets_objects_until_their_purge(start_cluster):
     s3 = connect_client(cluster)
     s3.create_bucket(Bucket="trips")
     cluster.run_command("bucket", "set", "trips", "--keep-deleted", "1d")
+    small_keys = [f"small-{index}" for index in range(4000)]
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(lambda key: s3.put_object(Bucket="trips", Key=key, Metadata={"a": "x" * 1900}), small_keys))
     fill_cluster_completely(cluster, "trips")
-    keys = list_keys(s3, "trips")
-    for key in keys:
-        s3.delete_object(Bucket="trips", Key=key)
+    # Each would add its metadata to the index, and together they would use up the reserve.
+    client_without_retries = connect_without_retries(cluster)
+    with expect_error(507, "InsufficientStorage"):
+        for key in small_keys:
+            client_without_retries.delete_object(Bucket="trips", Key=key)
+    keys = [
+        entry["Key"] for entry in s3.list_objects_v2(Bucket="trips")["Contents"] if entry["Size"] == len(FILLER_BODY)
+    ]
+    s3.delete_objects(Bucket="trips", Delete={"Objects": [{"Key": key} for key in keys]})
     client = RawClient(cluster.endpoints[0], cluster.credentials)
     assert client.send_request("PUT", "/trips/new", body=16 * FILLER_BODY).status == 507
-    assert [key for key, _ in list_deleted(cluster, "trips")] == keys
+    assert [key for key, _ in list_deleted(cluster, "trips", "--prefix", "filler")] == keys
     cluster.run_command("deleted", "restore", "trips", "filler-0")
     cluster.run_command("deleted", "purge", "trips", "--prefix", "")
     wait_until(lambda: client.send_request("PUT", "/trips/new", body=FILLER_BODY).status == 200, "a PUT succeeds")
@@ -242,7 +267,6 @@ def test_kept_objects_and_the_setting_survive_a_crash_and_a_rebuild(start_cluste
 
 @pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} has not been built")
 def test_moves_are_refused_as_before_until_the_upgrade_is_finalized(tmp_path):
-    move_headers = {"User-Agent": "aws-cli/2 md/command#s3.mv"}
     with run_previous_cluster(tmp_path, **SHAPE) as cluster:
         cluster.stop()
         cluster.start()
@@ -250,14 +274,14 @@ def test_moves_are_refused_as_before_until_the_upgrade_is_finalized(tmp_path):
         client = RawClient(cluster.endpoints[0], cluster.credentials)
         s3.create_bucket(Bucket="trips")
         s3.put_object(Bucket="trips", Key="moved", Body=b"a")
-        assert client.send_request("GET", "/trips/moved", move_headers).status == 200
+        assert client.send_request("GET", "/trips/moved", MOVE_HEADERS).status == 200
         client.send_request("PUT", "/trips/moved", {OFFSET: "1", FINAL: "true"}, b"b")
-        assert client.send_request("DELETE", "/trips/moved", move_headers).error == (400, "InvalidArgument")
+        assert client.send_request("DELETE", "/trips/moved", MOVE_HEADERS).error == (400, "InvalidArgument")
         append_object(s3, "trips", "dropped", 0, b"a")
         s3.delete_object(Bucket="trips", Key="dropped")
         for arguments in (("deleted", "list", "trips"), ("bucket", "set", "trips", "--keep-deleted", "1d")):
             assert "upgrade finalize" in get_refusal(cluster, *arguments)
 
         cluster.run_command("upgrade", "finalize")
-        assert client.send_request("DELETE", "/trips/moved", move_headers).status == 204
+        assert client.send_request("DELETE", "/trips/moved", MOVE_HEADERS).status == 204
         assert list_deleted(cluster, "trips") == [("moved", 2)]

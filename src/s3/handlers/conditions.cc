@@ -53,8 +53,7 @@ void add_etags(const ObjectName& name, std::optional<std::string_view> list,
 // That field also makes the index store attributes again that several objects have shared.
 bool fits_in_reserve(const pb::ObjectInfo& object) {
   constexpr size_t kMaxFieldBytes = 16;
-  return static_cast<double>(object.attributes().size() + kMaxFieldBytes) <=
-         kMarginFraction / 2 * static_cast<double>(object.size());
+  return is_within_margin(object.attributes().size() + kMaxFieldBytes, object.size());
 }
 
 }  // namespace
