@@ -47,6 +47,10 @@ hot key without yielding. Purges and evictions name that LSN too, so a late one 
 
 The expiration is fixed at the deletion. Otherwise `7s` for `7d` would destroy a week of kept objects. `purge --prefix` frees them deliberately.
 
+**It could stop a full cluster for good.** Deletions need no admission, because they shrink the index. A kept entry enlarges it: objects share equal attributes, and entries do not. On a full cluster of 64 MiB per target,
+deleting 2,989 objects with 1.9 KB of metadata used up the reserve, and then not even a purge could commit. Such a deletion now needs admission, like a tag, unless its entry is at most 0.075% of the object.
+Admission for all of them was simpler, but a full cluster could then delete no trip of that bucket in order to purge it.
+
 ## The budget
 
 The limit of 1% is for the cluster, and the oldest trips go first.
@@ -88,10 +92,14 @@ Such a trip helps nobody. So none is kept while the cluster is over 80% full *an
 
 Independently, all trips are evicted when the free zones are low and GC has under 3% to collect, which precedes every 507.
 
-## `aws s3 mv` before finalization
+## `aws s3 mv`
 
 The recorded size was to be deleted. But a cluster at version 1 can keep nothing, and a move may read through a new gateway and delete through an old one at an old owner. Without the record, that loses a closing append which
 0.3.0 protects. The alternative was to refuse every `aws s3 mv` of an unclosed object until finalization. So `moved_size` is recorded and checked at version 1 only, and can go when that version does.
+
+An independent tester (a model) showed that version 2 then lost a closing append which 0.3.0 protected, whenever there was no space to keep the trip. Always recording the size would bring back its log record, its 507 and the wrong 400.
+Instead, a move's DELETE that keeps nothing is refused if the trip began as an upload and was closed within a day. No other object can have grown since a move read it, because reading an open trip is refused.
+That also refuses such a trip that was closed before the move began; 0.3.0 did not.
 
 ## The checker
 
