@@ -50,6 +50,7 @@ The expiration is fixed at the deletion. Otherwise `7s` for `7d` would destroy a
 **It could stop a full cluster for good.** Deletions need no admission, because they shrink the index. A kept entry enlarges it: objects share equal attributes, and entries do not. On a full cluster of 64 MiB per target,
 deleting 2,989 objects with 1.9 KB of metadata used up the reserve, and then not even a purge could commit. Such a deletion now needs admission, like a tag, unless its entry is at most 0.075% of the object.
 Admission for all of them was simpler, but a full cluster could then delete no trip of that bucket in order to purge it.
+No rule avoids every refusal, because each kept object needs some bytes. So the simulated operator answers that 507 as the manual says, with `0s`, and the deletion must still succeed within 10 s.
 
 ## The budget
 

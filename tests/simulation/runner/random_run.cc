@@ -137,8 +137,12 @@ class RandomRun {
   }
 
   Task<> delete_object(ObjectName name) {
-    co_await harness_.retry_until_definite("delete an object", kFailoverTimeout, [&] {
-      return client_.execute_request(name, {.kind = RequestKind::kDelete});
+    co_await harness_.retry_until_definite("delete an object", kFailoverTimeout, [&]() -> Task<Response> {
+      const Response response = co_await client_.execute_request(name, {.kind = RequestKind::kDelete});
+      // Only a bucket that keeps every object may refuse a deletion for space. This is the manual's remedy.
+      if (response.has_error(ErrorCode::kNoSpace) && kept_workload_.get_keep_duration() > 0s)
+        co_await kept_workload_.set_keep_duration(0s);
+      co_return response;
     });
   }
 

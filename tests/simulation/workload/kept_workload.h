@@ -21,6 +21,7 @@ class KeptWorkload {
 
   KeptWorkload(TestHarness& harness, std::string bucket) : harness_(harness), bucket_(std::move(bucket)) {}
 
+  Duration get_keep_duration() const { return keep_duration_; }
   Task<> set_keep_duration(Duration duration);
   // Restores or purges a random object a few times per second.
   Task<> run_administrator(Duration duration);
