@@ -140,8 +140,8 @@ class RandomRun {
     co_await harness_.retry_until_definite("delete an object", kFailoverTimeout, [&]() -> Task<Response> {
       const Response response = co_await client_.execute_request(name, {.kind = RequestKind::kDelete});
       // Only a bucket that keeps every object may refuse a deletion for space. This is the manual's remedy.
-      if (response.has_error(ErrorCode::kNoSpace) && kept_workload_.get_keep_duration() > 0s)
-        co_await kept_workload_.set_keep_duration(0s);
+      const bool lacks_space = response.has_error(ErrorCode::kNoSpace) || response.has_error(ErrorCode::kOverloaded);
+      if (lacks_space && kept_workload_.get_keep_duration() > 0s) co_await kept_workload_.set_keep_duration(0s);
       co_return response;
     });
   }
