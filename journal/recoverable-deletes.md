@@ -50,7 +50,7 @@ The expiration is fixed at the deletion. Otherwise `7s` for `7d` would destroy a
 **It could stop a full cluster for good.** Deletions need no admission, because they shrink the index. A kept entry enlarges it: objects share equal attributes, and entries do not. On a full cluster of 64 MiB per target,
 deleting 2,989 objects with 1.9 KB of metadata used up the reserve, and then not even a purge could commit. Such a deletion now needs admission, like a tag, unless its entry is at most 0.075% of the object.
 Admission for all of them was simpler, but a full cluster could then delete no trip of that bucket in order to purge it.
-No rule avoids every refusal, because each kept object needs some bytes. So the simulated operator answers that 507 as the manual says, with `0s`, and the deletion must still succeed within 10 s.
+No rule avoids every refusal, because each kept object needs some bytes. So the simulated operator answers that 503 or 507 as the manual says, with `0s`, and the deletion must still succeed within 10 s.
 
 ## The budget
 
@@ -95,12 +95,14 @@ Independently, all trips are evicted when the free zones are low and GC has unde
 
 ## `aws s3 mv`
 
-The recorded size was to be deleted. But a cluster at version 1 can keep nothing, and a move may read through a new gateway and delete through an old one at an old owner. Without the record, that loses a closing append which
-0.3.0 protects. The alternative was to refuse every `aws s3 mv` of an unclosed object until finalization. So `moved_size` is recorded and checked at version 1 only, and can go when that version does.
+The recorded size (`moved_size`) was to be deleted. It stayed, after three attempts:
 
-An independent tester (a model) showed that version 2 then lost a closing append which 0.3.0 protected, whenever there was no space to keep the trip. Always recording the size would bring back its log record, its 507 and the wrong 400.
-Instead, a move's DELETE that keeps nothing is refused if the trip began as an upload and was closed within a day. No other object can have grown since a move read it, because reading an open trip is refused.
-That also refuses such a trip that was closed before the move began; 0.3.0 did not.
+| Rule | Result |
+| --- | --- |
+| Never record it | A cluster at version 1 can keep nothing, so an upgrade would lose a closing append that 0.3.0 protects |
+| Record and check it only at version 1 | An independent tester (a model) lost that append at version 2, with a trip that was too large to keep |
+| No record: refuse a move's DELETE that keeps nothing, if the trip began as an upload and was closed within a day | Safe, but it also refuses such a trip that was closed before the move began, which 0.3.0 moves |
+| Always record it, and check it only if the DELETE keeps nothing | Chosen. It refuses only what 0.3.0 refuses, and the wrong 400 after a dry run remains only for a trip that cannot be kept |
 
 ## The checker
 

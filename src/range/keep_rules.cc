@@ -63,17 +63,6 @@ std::optional<pb::UploadInfo> make_kept_entry(const KeepPolicy& policy, const Ra
   return entry;
 }
 
-Result<void> check_unkept_move(const KeepPolicy& policy, const pb::WriteConditions& conditions,
-                               const ObjectFields& object, int64_t now_ms) {
-  if (!conditions.if_not_open_trip() || names_etag_or_size(conditions) || !object.is_appended || object.md5.empty() ||
-      !is_recent_trip(object, policy.day_length, now_ms))
-    return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the object may have grown to size={} since the move read it, and there is no space to keep it; "
-                    "copy it, and then delete it",
-                    object.size);
-}
-
 uint64_t estimate_kept_entry_bytes(ObjectIndex& index, const std::string& key) {
   constexpr uint64_t kFixedFieldBytes = 96;
   const Result<KeyState> state = index.find_key(key);

@@ -14,11 +14,6 @@ namespace zonestore {
 std::optional<pb::UploadInfo> make_kept_entry(const KeepPolicy& policy, const RangeCall& call, const KeyState& state,
                                               uint64_t lsn, int64_t now_ms);
 
-// For a deletion that does not keep `object`. Errors: kInvalidArgument if it ends a move that may have read the object
-// before its closing append. A move cannot read an open trip, so only an object that began as an upload is at risk.
-Result<void> check_unkept_move(const KeepPolicy& policy, const pb::WriteConditions& conditions,
-                               const ObjectFields& object, int64_t now_ms);
-
 // Returns about how many bytes the index gains if the object of `key` is deleted and kept, or 0 if the reserve of a
 // full cluster could hold that for all of its objects.
 uint64_t estimate_kept_entry_bytes(ObjectIndex& index, const std::string& key);

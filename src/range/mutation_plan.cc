@@ -445,8 +445,6 @@ class MutationPlanner {
   Result<void> plan_delete(const pb::WriteConditions& conditions) {
     if (!current_) return {};
     ZS_TRY(check_conditions(conditions, state_));
-    if (!is_feature_enabled(context_.cluster_version, Feature::kKeptObjects))
-      ZS_TRY(check_moved_size(conditions, state_));
     ZS_TRY(check_no_legal_hold(state_));
     pb::LogRecord& record = get_last_message();
     record.set_remove_object(has_held_trip_ ? std::max(now_ms_, current_->modified_ms) : 0);
@@ -454,8 +452,7 @@ class MutationPlanner {
       record.set_removed_modified_ms(current_->modified_ms);
     record.set_removed_append_stamp(raise_signing_time(append_stamp_, get_min_signing_time(widened_stamp_)));
     remove_current_version();
-    if (record.has_put_upload() || !is_feature_enabled(context_.cluster_version, Feature::kKeptObjects)) return {};
-    return check_unkept_move(context_.keep_policy, conditions, *current_, now_ms_);
+    return record.has_put_upload() ? Result<void>() : check_moved_size(conditions, state_);
   }
 
   // The object gets its version back, because that is part of the index key and the content tag of each chunk.

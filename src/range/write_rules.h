@@ -21,7 +21,7 @@ uint64_t compute_tag_fingerprint(std::string_view attributes);
 // Errors: kPreconditionFailed; kNoSuchKey if `if_match` is set and there is no object; those of check_movable().
 Result<void> check_conditions(const pb::WriteConditions& conditions, const KeyState& state);
 
-// Protects a move's closing append at cluster version 1, which cannot keep the deleted trip.
+// For a deletion that does not keep the object.
 // Errors: kInvalidArgument if the deletion is part of a move, and the object has grown since the move read it.
 Result<void> check_moved_size(const pb::WriteConditions& conditions, const KeyState& state);
 

@@ -143,16 +143,15 @@ def test_kept_object_expires(shared_cluster, s3, bucket):
     s3.delete_bucket(Bucket=bucket)
 
 
-@pytest.mark.parametrize("begins_with_put", [False, True])
-def test_move_that_may_lose_a_closing_append_needs_space_to_keep_it(
-    shared_cluster, raw_client, bucket, begins_with_put
-):
+@pytest.mark.parametrize("grows_during_move", [False, True])
+def test_move_of_a_grown_trip_needs_space_to_keep_it(shared_cluster, raw_client, bucket, grows_during_move):
     path = f"/{bucket}/trip"
     size = shared_cluster.get_status()["capacity_bytes"] // 299
-    raw_client.send_request("PUT", path, {} if begins_with_put else {OFFSET: "0"}, bytes(size))
-    assert raw_client.send_request("GET", path, MOVE_HEADERS).status == (200 if begins_with_put else 400)
-    raw_client.send_request("PUT", path, {OFFSET: str(size), FINAL: "true"}, b"a")
-    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).status == (400 if begins_with_put else 204)
+    raw_client.send_request("PUT", path, body=bytes(size))
+    requests = [("GET", path, MOVE_HEADERS), ("PUT", path, {OFFSET: str(size), FINAL: "true"}, b"a")]
+    for request in requests if grows_during_move else reversed(requests):
+        assert raw_client.send_request(*request).status == 200
+    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).status == (400 if grows_during_move else 204)
     assert raw_client.send_request("DELETE", path).status == 204
     assert list_deleted(shared_cluster, bucket) == []
 

@@ -116,7 +116,6 @@ bool matches_if_range(std::string_view validator, const ObjectName& name, const 
 
 Task<Result<void>> prepare_move(S3Request& request, ObjectName source, const pb::ObjectInfo& object) {
   ZS_CO_TRY(check_movable(object));
-  if (is_feature_enabled(request.objects.get_cluster_version(), Feature::kKeptObjects)) co_return {};
   ZS_CO_ASSIGN(const pb::ObjectAttributes attributes, decode_object_attributes(object));
   const bool is_protected = attributes.has_moved_size() || object.is_final();
   if (is_protected || !request.authorize_access(kActionDelete, source.bucket, source.key)) co_return {};

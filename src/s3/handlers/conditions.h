@@ -29,8 +29,8 @@ Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const Ob
 bool matches_if_range(std::string_view validator, const ObjectName& name, const pb::ObjectInfo& object,
                       const ClusterVersion& cluster_version);
 
-// Refuses `aws s3 mv` of an open trip. At cluster version 1, which cannot keep a deleted trip, it also makes the move's
-// deletion fail if `source` grows beyond `object`, which the request reads.
+// Refuses `aws s3 mv` of an open trip. If `source` grows beyond `object`, which the request reads, the move's deletion
+// then keeps it or fails.
 // Errors: those of check_movable(); kObjectChanged; kNoSpace.
 Task<Result<void>> prepare_move(S3Request& request, ObjectName source, const pb::ObjectInfo& object);
 
