@@ -61,7 +61,7 @@ def deliver_request(client, request):
 @pytest.mark.parametrize("proxy", PROXIES)
 def test_mutations_that_cannot_be_late_do_not_wait_behind_a_proxy(start_cluster, tmp_path, proxy):
     cluster = prepare_cluster(start_cluster(**SHAPE), trusted_proxies=["127.0.0.1"])
-    with run_proxy(proxy, tmp_path, cluster.endpoints) as url, expect_waits(cluster, 0):
+    with run_proxy(proxy, tmp_path, cluster.endpoints) as url, expect_waits(cluster, 1):
         s3 = create_client(url, cluster.credentials)
         for offset_s in (0, -300, 300):
             with use_signing_clock(lambda offset_s=offset_s: time.time() + offset_s):
@@ -86,6 +86,7 @@ def test_mutations_that_cannot_be_late_do_not_wait_behind_a_proxy(start_cluster,
             statuses = list(executor.map(increment_counter, range(80)))
         assert set(statuses) <= {200, 412}
         assert int(read_object(s3, BUCKET, "counter")) == statuses.count(200) >= 20
+        s3.put_object(Bucket=BUCKET, Key="counter")  # Only this one waits.
 
 
 @pytest.mark.parametrize("proxy", PROXIES)

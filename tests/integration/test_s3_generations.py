@@ -27,6 +27,7 @@ def send(request, shared_cluster, bucket):
 
 
 def get_result(response):
+    assert GENERATION in response.headers
     return response.status, response.headers[GENERATION]
 
 
