@@ -49,7 +49,7 @@ A part or an abort waits if it appears delayed, as before, because a mark descri
 **A recreated bucket** gives its keys its creation time as their mark, but only requests that appear delayed wait for it. Otherwise no key would be new for 30 minutes
 in a test suite that reuses a bucket's name. That is as safe as 0.3.0.
 
-**The upgrade** keeps none of the old tables. Until a range has stored marks for 30 minutes, a key without one counts as just changed, so new keys wait too behind a proxy.
+**The upgrade.** Until a range has stored marks for 30 minutes, 0.3.0's rule applies to a key without one, in [one small class](../src/range/unmarked_changes.h).
 Before the finalization a gateway also waits for every request that appears delayed, which an owner of 0.3.0 expects.
 
 ## Where marks are stored
@@ -80,6 +80,19 @@ a test failed once under load, probably for that reason. After a forced failover
 
 Now a key with conditional writes stores each former MD5 as an entry of the marks' section, and makes 370 after the same failover. Entries for every overwrite would use up the section's limit
 for clients that never send a condition, so other keys have a filter of 64 bits in their mark. If over 30 plain overwrites precede the first conditional one, most conditional writes of that key wait for 30 minutes.
+
+## What a tester found
+
+An independent tester (a model) ran every pair of a late request and a later mutation, with four clocks, against both versions. Six findings were worse than in 0.3.0:
+
+| Finding | Fix |
+| --- | --- |
+| A client uploaded a trip again after its DELETE had timed out. The appends were deduplicated and left the mark as it was, so the late DELETE kept its proof and removed them | A repeated append writes a mark, unless the log is stalled or the cluster is full |
+| A late first append extended a later empty PUT | It waits like an append after a replacement |
+| I had dropped 0.3.0's memory of a connection's fast clock as redundant. It is, except for appends, parts and recreated buckets | Restored |
+| During the upgrade every unmarked key counted as just changed, so each new key took 302 ms behind a proxy, for as long as nobody finalized | 0.3.0's slots returned for that period |
+| A wrong clock that retried less often than every 5 s was refused for up to 30 minutes | The third attempt with the same offset passes. Passing the second would admit two attempts that a relay delays equally |
+| In the 30 minutes after the finalization, its substitute mark hid that of a recreated bucket | The substitutes combine |
 
 ## Results
 

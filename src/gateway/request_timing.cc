@@ -24,7 +24,8 @@ bool is_prompt(const RequestTiming::Arrival& arrival) {
 
 bool has_current_signature(const Runtime& runtime, const RequestTiming::Arrival& arrival) {
   const Duration head_unix_time = (runtime.get_unix_time_ms() * 1ms) - (runtime.get_time() - arrival.head_time);
-  return !arrival.is_presigned && std::chrono::abs(head_unix_time - (arrival.signed_s * 1s)) < kMaxCurrentSignatureAge;
+  const Duration age = head_unix_time - (arrival.signed_s * 1s);
+  return !arrival.is_presigned && age > -kMaxCurrentSignatureAge && age + arrival.clock_lead < kMaxCurrentSignatureAge;
 }
 
 void count_wait(const char* reason) {

@@ -22,6 +22,7 @@ class RequestTiming {
     Duration buffering_time{};  // For which a proxy had the head before `head_time`.
     // On the client's own connection, if the request arrived after it.
     std::optional<TimePoint> previous_response_time;
+    Duration clock_lead{};  // Of the client's clock, as the requests of that connection have shown.
     uint64_t connection_id = 0;
     uint32_t request_number = 0;
     Duration close_wait{};  // How long the close of a client that has given up may trail its request.

@@ -18,6 +18,7 @@ struct HttpConnectionInfo {
   uint64_t id = 0;
   uint32_t request_number = 0;
   std::optional<TimePoint> previous_response_time;
+  Duration client_clock_lead{};  // The largest argument of HttpExchange::record_clock_lead(), or 0.
 };
 
 // One request and its response. The first read_body() sends "100 Continue" if the client expects it. A handler may
@@ -40,6 +41,8 @@ class HttpExchange : public HttpBodyReader {
   // commits.
   virtual bool is_abandoned() const = 0;
   virtual HttpConnectionInfo get_connection() const { return {}; }
+  // Reports that the client's clock is ahead of the server's by at least `lead`.
+  virtual void record_clock_lead(Duration /*lead*/) {}
   // Exempts the connection from `evicts_unauthenticated_connections`, and selects `authenticated_write_timeout`.
   virtual void mark_authenticated() {}
   // Closes the connection when the handler returns, without sending or completing a response.

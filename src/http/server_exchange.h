@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "http/message_reader.h"
 #include "http/server.h"
 
@@ -43,6 +45,9 @@ class ServerExchange final : public HttpExchange {
   TimePoint get_arrival_time() const override { return connection_.request_arrival_time; }
   bool is_abandoned() const override;
   HttpConnectionInfo get_connection() const override { return connection_.info; }
+  void record_clock_lead(Duration lead) override {
+    connection_.info.client_clock_lead = std::max(connection_.info.client_clock_lead, lead);
+  }
   void mark_authenticated() override {
     connection_.eviction_hook.unlink();
     write_timeout_ = context_.options.authenticated_write_timeout;

@@ -5,7 +5,6 @@
 #include "protocol/object_attributes.h"
 #include "range/etag_history.h"
 #include "range/key_generation.h"
-#include "range/replay_guard.h"
 
 namespace zonestore {
 namespace {
@@ -19,6 +18,7 @@ enum class Change : uint8_t {
   kNone,
   kBookkeeping,  // No client can observe it.
   kAppend,       // To an existing object.
+  kRepeatedAppend,
   kAttributes,
   kCreation,  // It may replace an object.
   kDeletion,
@@ -50,7 +50,23 @@ Change classify_change(const RangeCall& call, const MutationPlan& plan) {
   if (message.has_put_object()) return Change::kCreation;
   if (message.has_remove_object()) return Change::kDeletion;
   if (call.write == nullptr) return call.request->has_record_moved_size() ? Change::kBookkeeping : Change::kAttributes;
-  return is_retry_confirmation(*call.write) ? Change::kBookkeeping : Change::kAppend;
+  return call.write_response->is_possible_retry ? Change::kRepeatedAppend : Change::kAppend;
+}
+
+// Neither a late PUT nor a late DELETE may follow a success that happened to change nothing: a DELETE of a missing key,
+// or the upload of a trip whose bytes are already stored.
+void add_record_for_mark(const RangeCall& call, MutationPlan& plan) {
+  const bool is_repeated_append = call.write != nullptr && call.write_response->is_possible_retry;
+  if (!plan.writes.empty() || !(is_repeated_append || classify_change(call, plan) == Change::kDeletionOfMissingKey))
+    return;
+  LogRecord& record = plan.writes.emplace_back().record;
+  record.key = call.get_key();
+  record.updated_object = plan.key_state->object;
+}
+
+bool is_undated(const RangeCall& call, Change change) {
+  return !is_expiration(call) &&
+         (change == Change::kDeletion || change == Change::kDeletionOfMissingKey || change == Change::kAttributes);
 }
 
 bool has_marks(const Request& request) { return is_feature_enabled(request.cluster_version, Feature::kKeyMarks); }
@@ -126,26 +142,32 @@ int64_t LateRequestGuard::get_time_ms() const {
 }
 
 LateRequestGuard::LastChange LateRequestGuard::find_last_change(const Request& request, const KeyState& state) const {
-  if (!has_marks(request)) return {.mark = make_substitute_mark(get_time_ms()), .causes_wait = true};
   const int64_t now_ms = runtime_.get_min_unix_time_ms();
   const KeyMark& own_mark = request.uncommitted_put != nullptr ? request.uncommitted_put->mark : state.mark;
-  const KeyMark mark = own_mark.changed_ms > state.range_mark_ms ? own_mark : make_substitute_mark(state.range_mark_ms);
-  if (is_within_mark_lifetime(mark.changed_ms, now_ms))
-    return {.mark = mark, .causes_wait = true, .causes_refusal = true};
-  // Until its finalization, the range has stored no marks.
-  if (const int64_t time_ms = request.cluster_version.finalization_time_ms; is_within_mark_lifetime(time_ms, now_ms))
-    return {.mark = make_substitute_mark(time_ms), .causes_wait = true};
-  // The key may have changed in a deleted bucket of the same name. If that delayed every request, no key would be new.
+  if (own_mark.changed_ms > state.range_mark_ms && is_within_mark_lifetime(own_mark.changed_ms, now_ms))
+    return {.mark = own_mark, .causes_wait = true, .causes_refusal = true};
+
   const RequestOrigin& origin = request.call.origin;
-  if (const int64_t time_ms = origin.bucket_created_s * int64_t{1000}; is_within_mark_lifetime(time_ms, now_ms)) {
-    return {.mark = make_substitute_mark(time_ms),
-            .causes_wait = origin.appears_delayed,
-            .causes_refusal = true,
-            .is_in_queue_times = false};
-  }
   // A presigned request may be older than any mark.
-  return {.mark = {.changed_ms = mark.changed_ms},
-          .causes_wait = origin.is_presigned && (state.object || state.deleted_ms)};
+  LastChange last{.mark = {.changed_ms = std::max(own_mark.changed_ms, state.range_mark_ms)},
+                  .causes_wait = origin.is_presigned && (state.object || state.deleted_ms)};
+  const auto substitute_mark = [&](int64_t time_ms) {
+    if (!is_within_mark_lifetime(time_ms, now_ms)) return false;
+    last.mark = make_substitute_mark(std::max(time_ms, last.mark.changed_ms));
+    return true;
+  };
+  if (substitute_mark(state.range_mark_ms)) last.causes_wait = last.causes_refusal = true;
+  if (substitute_mark(has_marks(request) ? request.cluster_version.finalization_time_ms : get_time_ms())) {
+    last.causes_wait |= origin.appears_delayed || request.uncommitted_put != nullptr ||
+                        unmarked_changes_.may_have_changed_recently(request.call.get_key(), state, now_ms);
+  }
+  // The key may have changed in a deleted bucket of the same name. If that delayed every request, no key would be new.
+  if (substitute_mark(origin.bucket_created_s * int64_t{1000})) {
+    last.causes_wait |= origin.appears_delayed;
+    last.causes_refusal = true;
+    last.is_in_queue_times = false;
+  }
+  return last;
 }
 
 Result<void> LateRequestGuard::check_plan(const Request& request, MutationPlan& plan, Result<void> status) {
@@ -154,6 +176,7 @@ Result<void> LateRequestGuard::check_plan(const Request& request, MutationPlan& 
   std::optional<pb::WriteConditions> storage;
   const pb::WriteConditions& conditions = get_conditions(call, storage);
   if (has_marks(request)) {
+    if (status) add_record_for_mark(call, plan);
     const uint64_t generation = compute_generation(call.get_key(), *plan.key_state);
     call.report_generation(generation);
     // The client of a completed upload recognizes its retry by kNoSuchUpload.
@@ -167,17 +190,19 @@ Result<void> LateRequestGuard::check_plan(const Request& request, MutationPlan& 
     return make_error(ErrorCode::kNotOwner, "the range has not yet learned of the upgrade's finalization");
   }
   ZS_TRY(std::move(status));
-  // A late PUT must not create the key that its client has deleted to be sure.
-  if (has_marks(request) && classify_change(call, plan) == Change::kDeletionOfMissingKey)
-    plan.writes.emplace_back().record.key = call.get_key();
-  return check_order(request, plan, conditions);
+  ZS_TRY(check_order(request, plan, conditions));
+  if (!has_marks(request) && is_undated(call, classify_change(call, plan)))
+    unmarked_changes_.record_undated_change(call.get_key(), runtime_.get_max_unix_time_ms());
+  return {};
 }
 
 Result<void> LateRequestGuard::check_order(const Request& request, const MutationPlan& plan,
                                            const pb::WriteConditions& conditions) {
   const RangeCall& call = request.call;
   const Change change = classify_change(call, plan);
-  if (change == Change::kNone || change == Change::kBookkeeping || change == Change::kDeletionOfMissingKey) return {};
+  if (change == Change::kNone || change == Change::kBookkeeping || change == Change::kDeletionOfMissingKey ||
+      change == Change::kRepeatedAppend)
+    return {};
   const KeyState& state = *plan.key_state;
   const LastChange last = find_last_change(request, state);
   bool is_proven = call.origin.is_prompt || follows_on_connection(call.origin, last.mark) ||
@@ -187,15 +212,17 @@ Result<void> LateRequestGuard::check_order(const Request& request, const Mutatio
   }
   const bool may_undo =
       change != Change::kAppend || (has_legal_hold(call.write->attributes) && !has_legal_hold(state.attributes));
-  // An append that names a generation is meant for that object. Another may be meant for one that was replaced.
-  const bool may_join_successor =
-      !conditions.has_if_generation() && last.mark.replaced_s != 0 && call.origin.appears_delayed;
+  // An append that names a generation is meant for that object. Another may be meant for one that was replaced,
+  // or have been sent to create the key before an empty PUT did.
+  const bool may_join_successor = !may_undo && !conditions.has_if_generation() &&
+                                  (last.mark.replaced_s != 0 || call.write->append_offset == 0) &&
+                                  call.origin.appears_delayed;
 
   const bool needs_retry =
       (plan.matches_deleted_trip && !conditions.has_if_generation()) ||
       (may_undo && !is_proven && last.causes_refusal &&
        !has_timely_signature(get_aged_origin(request, runtime_.get_time()), last.mark, get_time_ms()));
-  if (needs_retry && !admit_retry(request)) {
+  if (needs_retry && !admit_retry(request, /*may_be_slow=*/!plan.matches_deleted_trip)) {
     ZS_PROBE("write.late_request_refused");
     return make_error(ErrorCode::kPossiblyLate, "the request may have been sent before a change of its key");
   }
@@ -206,18 +233,20 @@ Result<void> LateRequestGuard::check_order(const Request& request, const Mutatio
   return make_error(ErrorCode::kRecentlyChanged, "the key may have changed after the client gave up");
 }
 
-bool LateRequestGuard::admit_retry(const Request& request) {
+bool LateRequestGuard::admit_retry(const Request& request, bool may_be_slow) {
   const RangeCall& call = request.call;
   const TimePoint time = request.arrival_time;
   uint64_t call_hash = KeyHash()(call.get_key());
   if (const RequestOrigin& origin = call.origin; origin.signed_s != 0) {
     return refusals_.admit_retry(
-        call_hash, {origin.signed_s, time - (origin.head_age_ms * 1ms), time - (origin.end_age_ms * 1ms), time});
+        call_hash, {origin.signed_s, time - (origin.head_age_ms * 1ms), time - (origin.end_age_ms * 1ms), time},
+        may_be_slow);
   }
   // At cluster version 1 a request has no origin, and an append has these fields instead.
   if (call.write == nullptr || call.write->invocation_hash == 0) return false;
   call_hash ^= call.write->invocation_hash;
-  return refusals_.admit_retry(call_hash, {call.write->signed_s, time - (call.write->transfer_ms * 1ms), time, time});
+  return refusals_.admit_retry(call_hash, {call.write->signed_s, time - (call.write->transfer_ms * 1ms), time, time},
+                               may_be_slow);
 }
 
 KeyMark LateRequestGuard::add_mark(const Request& request, MutationPlan& plan) {
@@ -236,7 +265,8 @@ KeyMark LateRequestGuard::add_mark(const Request& request, MutationPlan& plan) {
 
   const KeyMark previous = find_last_change(request, state).mark;
   KeyMark mark = advance_mark(previous, get_aged_origin(request, runtime_.get_time()), get_time_ms());
-  mark.assigns_generation = change != Change::kAppend && change != Change::kAttributes;
+  mark.assigns_generation =
+      change == Change::kCreation || change == Change::kDeletion || change == Change::kDeletionOfMissingKey;
   if (mark.assigns_generation) record_replacement(request, state, mark, record);
   if (change == Change::kCreation) {
     const pb::ObjectInfo& object = record.get_message().put_object();
@@ -244,7 +274,7 @@ KeyMark LateRequestGuard::add_mark(const Request& request, MutationPlan& plan) {
     call.report_generation(compute_object_generation(call.get_key(), object.version(), object.attributes()));
   } else if (change == Change::kAppend) {
     mark.assigns_etag = call.write_response->object.size > state.object->size;
-  } else if (change != Change::kAttributes) {
+  } else if (mark.assigns_generation) {
     call.report_generation(compute_missing_generation(call.get_key(), mark.changed_ms));
   }
   record.mark = encode_mark(mark);

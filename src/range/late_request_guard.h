@@ -4,6 +4,7 @@
 #include "range/late_request_rule.h"
 #include "range/mutation_guard.h"
 #include "range/mutation_plan.h"
+#include "range/unmarked_changes.h"
 
 namespace zonestore {
 
@@ -25,7 +26,7 @@ class LateRequestGuard {
   explicit LateRequestGuard(Runtime& runtime) : runtime_(runtime) {}
 
   // `status` is the result of plan_mutation(). Sets the generation that the call reports if it has no effect. Adds
-  // the record that a DELETE of a missing key needs for its mark.
+  // the record that a DELETE of a missing key, or a repeated append, needs for its mark.
   // Errors: those of `status` and of a lookup; kPreconditionFailed; kPossiblyLate; kRecentlyChanged if it must wait for
   // the close.
   Result<void> check_plan(const Request& request, MutationPlan& plan, Result<void> status);
@@ -45,10 +46,11 @@ class LateRequestGuard {
   int64_t get_time_ms() const;
   LastChange find_last_change(const Request& request, const KeyState& state) const;
   Result<void> check_order(const Request& request, const MutationPlan& plan, const pb::WriteConditions& conditions);
-  bool admit_retry(const Request& request);
+  bool admit_retry(const Request& request, bool may_be_slow);
 
   Runtime& runtime_;
   RefusalLog refusals_;
+  UnmarkedChanges unmarked_changes_;
 };
 
 }  // namespace zonestore

@@ -21,10 +21,10 @@ int64_t get_clock_offset_ms(const RequestOrigin& origin, uint32_t age_ms, int64_
   return (origin.signed_s * int64_t{1000}) - (now_ms - age_ms);
 }
 
-bool is_retry(const RefusalLog::Attempt& attempt, const RefusalLog::Attempt& refused) {
+bool is_retry(const RefusalLog::Attempt& attempt, const RefusalLog::Attempt& refused, Duration max_interval) {
   const Duration signed_interval = (int64_t{attempt.signed_s} - refused.signed_s) * 1s;
   return signed_interval > 0s && attempt.head_time - refused.end_time >= kMinRetryInterval &&
-         attempt.head_time - refused.time <= kMaxRetryInterval &&
+         attempt.head_time - refused.time <= max_interval &&
          std::chrono::abs(attempt.head_time - refused.head_time - signed_interval) <= kMaxClockDisagreement;
 }
 
@@ -69,8 +69,14 @@ KeyMark advance_mark(const KeyMark& previous, const RequestOrigin& origin, int64
   return mark;
 }
 
-bool RefusalLog::admit_retry(uint64_t call_hash, const Attempt& attempt) {
-  const auto is_repeated = [&](const Attempt& refused) { return is_retry(attempt, refused); };
+bool RefusalLog::admit_retry(uint64_t call_hash, const Attempt& attempt, bool may_be_slow) {
+  uint32_t first_signed_s = 0;
+  const auto is_repeated = [&](const Attempt& refused) {
+    if (is_retry(attempt, refused, kMaxRetryInterval)) return true;
+    if (!may_be_slow || !is_retry(attempt, refused, kMarkLifetimeMs * 1ms)) return false;
+    if (first_signed_s == 0) first_signed_s = refused.signed_s;
+    return refused.signed_s != first_signed_s;
+  };
   for (const RefusalMap* map : {&refusals_, &older_refusals_}) {
     const auto entry = map->find(call_hash);
     if (entry != map->end() && std::ranges::any_of(entry->second, is_repeated)) return true;

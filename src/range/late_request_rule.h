@@ -37,8 +37,9 @@ class RefusalLog {
   };
 
   // Returns true if `attempt` is a newly signed repetition of a request that was just refused. Otherwise records its
-  // refusal. `call_hash` is equal for the attempts of one call.
-  bool admit_retry(uint64_t call_hash, const Attempt& attempt);
+  // refusal. `call_hash` is equal for the attempts of one call. With `may_be_slow`, a third attempt passes after any
+  // pause, so that a wrong clock does not lock out a script that retries once a minute.
+  bool admit_retry(uint64_t call_hash, const Attempt& attempt, bool may_be_slow);
 
  private:
   using RefusalMap = boost::unordered_flat_map<uint64_t, std::vector<Attempt>>;

@@ -65,6 +65,7 @@ RequestTiming::Arrival describe_arrival(const S3Request& request) {
   } else {
     const HttpConnectionInfo connection = exchange.get_connection();
     arrival.previous_response_time = connection.previous_response_time;
+    arrival.clock_lead = connection.client_clock_lead;
     arrival.connection_id = connection.id;
     arrival.request_number = connection.request_number;
   }

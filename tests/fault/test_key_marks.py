@@ -189,3 +189,17 @@ def test_late_part_does_not_replace_a_later_one(start_cluster):
         assert read_response(connection).status == 503
     parts = connect_client(cluster).list_parts(Bucket=BUCKET, Key="key", UploadId=upload_id)["Parts"]
     assert [part["ETag"] for part in parts] == [etag]
+
+
+def test_fast_clock_hides_no_delay_on_a_connection_that_has_shown_it(start_cluster):
+    cluster = prepare_cluster(start_cluster(**SHAPE))
+    s3, client = connect_client(cluster), RawClient(cluster.endpoints[0], cluster.credentials)
+    with client.open_connection() as connection:
+        with use_signing_clock(lambda: time.time() + 3):
+            connection.sendall(format_request(client, "PUT", "key", body=b"old"))
+            assert read_response(connection).status == 200
+        time.sleep(1)
+        s3.put_object(Bucket=BUCKET, Key="key", Body=b"new")
+        with expect_waits(cluster, 1):  # Its current signature is 3 s old by that clock.
+            connection.sendall(format_request(client, "PUT", "key", {"x-amz-write-offset-bytes": "3"}, b"late"))
+            assert read_response(connection).status == 200

@@ -107,13 +107,15 @@ struct Owner {
   Verdict put_object(std::string_view content, const Delivery& delivery = {}) {
     WriteRequest write;
     write.digests.md5 = Md5Digest(content);
+    write.payload = Buffer::copy_from(content);
+    write.chunk_count = content.empty() ? 0 : 1;
     return send_write(std::move(write), delivery);
   }
 
-  Verdict append_byte(const Delivery& delivery = {}) {
+  Verdict append_byte(const Delivery& delivery = {}, std::optional<uint64_t> offset = {}) {
     WriteRequest write;
     write.is_append = true;
-    write.append_offset = find_key().object.value_or(ObjectFields()).size;
+    write.append_offset = offset.value_or(find_key().object.value_or(ObjectFields()).size);
     write.signed_s = make_origin(delivery).signed_s;
     write.payload = Buffer::copy_from("a");
     write.chunk_count = 1;
@@ -245,6 +247,26 @@ TEST_F(LateRequestGuardTest, WrongClockPassesAtItsRetryAndThenNeedsNone) {
   EXPECT_EQ(put_object("third", slow), kExecuted);
 }
 
+TEST_F(LateRequestGuardTest, WrongClockThatRetriesSlowlyPassesAtItsThirdAttempt) {
+  ASSERT_EQ(put_object("first"), kExecuted);
+  for (const Verdict expected : {kRefused, kRefused, kWaits}) {
+    EXPECT_EQ(delete_object({.clock_offset = 5s}), expected);
+    runtime.run_for(1min);
+  }
+}
+
+TEST_F(LateRequestGuardTest, RepeatedAppendCountsAsAChange) {
+  ASSERT_EQ(append_byte({.connection_id = 1}), kExecuted);
+  ASSERT_EQ(append_byte({.connection_id = 1}), kExecuted);
+  ASSERT_EQ(append_byte({.connection_id = 2}, /*offset=*/1), kExecuted);
+  fail_over();
+  EXPECT_EQ(delete_object({.connection_id = 1}), kWaits);
+  EXPECT_EQ(delete_object(name_etag()), kWaits);
+  runtime.run_for(1h);
+  ASSERT_EQ(append_byte({}, /*offset=*/0), kExecuted);
+  EXPECT_EQ(delete_object({.delay = 5s}), kRefused);
+}
+
 TEST_F(LateRequestGuardTest, OnlyALaterRequestOfTheWritersConnectionIsProven) {
   ASSERT_EQ(put_object("first", {.connection_id = 7, .request_number = 5}), kExecuted);
   fail_over();
@@ -316,8 +338,9 @@ TEST_F(LateRequestGuardTest, GenerationIsAProofUnlessAnAppendFollowedIt) {
   EXPECT_EQ(append_byte(deleted), kExecuted);
 }
 
-TEST_F(LateRequestGuardTest, AppendThatAppearsDelayedWaitsAfterAReplacement) {
-  ASSERT_EQ(put_object("first"), kExecuted);
+TEST_F(LateRequestGuardTest, AppendThatAppearsDelayedWaitsAfterAReplacementOrAnEmptyPut) {
+  ASSERT_EQ(put_object(""), kExecuted);
+  EXPECT_EQ(append_byte({.delay = 5s}), kWaits);
   ASSERT_EQ(put_object("second", kAfterWait), kExecuted);
   EXPECT_EQ(append_byte({.delay = 5s}), kWaits);
   EXPECT_EQ(append_byte(), kExecuted);
@@ -339,6 +362,7 @@ TEST_F(LateRequestGuardTest, RangeMarkProtectsAKeyWhoseMarkWasDiscarded) {
 
 TEST_F(LateRequestGuardTest, RecreatedBucketRefusesEarlierRequestsAndDelaysNoTimelyOne) {
   const auto created_s = static_cast<uint32_t>(runtime.get_unix_time_ms() / 1000);
+  cluster_version.finalization_time_ms = runtime.get_unix_time_ms();
   runtime.run_for(2s);
   EXPECT_EQ(put_object("late", {.delay = 5s, .bucket_created_s = created_s}), kRefused);
   EXPECT_EQ(put_object("late", {.is_presigned = true, .response_age = 1s, .bucket_created_s = created_s}), kWaits);
@@ -347,20 +371,27 @@ TEST_F(LateRequestGuardTest, RecreatedBucketRefusesEarlierRequestsAndDelaysNoTim
   EXPECT_EQ(append_byte({.bucket_created_s = created_s}), kExecuted);
 }
 
-TEST_F(LateRequestGuardTest, UnmarkedKeysWaitUntilTheMarkLifetimeAfterTheFinalization) {
+TEST_F(LateRequestGuardTest, ChangesBeforeTheFinalizationCauseWaitsWithoutMarks) {
   cluster_version = {};
-  EXPECT_EQ(put_object("first"), kWaits);
-  ASSERT_EQ(put_object("first", kAfterWait), kExecuted);
+  EXPECT_EQ(put_object("first"), kExecuted);
   EXPECT_EQ(append_byte(), kExecuted);
-  ASSERT_EQ(delete_object(kAfterWait), kExecuted);
+  EXPECT_EQ(delete_object(), kWaits);
+  key += "+";
+  ASSERT_EQ(delete_object(), kExecuted);
+  EXPECT_EQ(put_object("late"), kWaits);
   EXPECT_EQ(find_key().mark.changed_ms, 0);
   EXPECT_EQ(generation, 0);
 
   cluster_version = {.number = kMaxClusterVersion, .finalization_time_ms = runtime.get_unix_time_ms()};
-  runtime.run_for(29min);
+  runtime.run_for(14min);
   EXPECT_EQ(put_object("late"), kWaits);
-  runtime.run_for(2min);
+  key += "+";
   EXPECT_EQ(put_object("new"), kExecuted);
+  key += "+";
+  runtime.run_for(15min);
+  EXPECT_EQ(put_object("late", {.delay = 5s}), kWaits);
+  runtime.run_for(2min);
+  EXPECT_EQ(put_object("new", {.delay = 5s}), kExecuted);
 }
 
 TEST(KeyMarkTest, EncodingKeepsExtremeValues) {
