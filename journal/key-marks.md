@@ -94,6 +94,9 @@ An independent tester (a model) ran every pair of a late request and a later mut
 | A wrong clock that retried less often than every 5 s was refused for up to 30 minutes | The third attempt with the same offset passes. Passing the second would admit two attempts that a relay delays equally |
 | In the 30 minutes after the finalization, its substitute mark hid that of a recreated bucket | The substitutes combine |
 
+The simulator delays 5% of its PUTs, DELETEs and changes of tags by up to 5 s. One seed then reported a leaked zone: a late PUT had created an untouched key after the run's last read. That is allowed,
+so the workload now ends only once its late requests have arrived.
+
 ## Results
 
 Through the documented HAProxy with `trusted_proxies` set: boto3, 4 KiB, two gateways and three memory targets on four shared cores. Medians of 9 requests, in three alternating runs.

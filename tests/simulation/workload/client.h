@@ -45,6 +45,8 @@ class Client {
   Client(SimulatedCluster& cluster, History& history) : cluster_(cluster), history_(history) {}
 
   uint64_t allocate_id() { return next_id_++; }
+  // Until then a late request may still create a key that nobody has touched.
+  Task<> wait_for_late_calls() { co_await late_calls_.join_tasks(); }
 
   // PUT, APPEND, DELETE, a change of tags, or HEAD.
   Task<Response> execute_request(ObjectName name, Request request, CallOptions options = {});

@@ -59,6 +59,7 @@ Task<> Workload::run_clients(Duration duration) {
   TaskScope scope;
   for (size_t index = 0; index < config_.client_count; ++index) scope.spawn(run_client(process_.get_time() + duration));
   co_await scope.join_tasks();
+  co_await client_.wait_for_late_calls();
 }
 
 Task<> Workload::run_client(TimePoint deadline) {
