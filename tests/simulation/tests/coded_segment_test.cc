@@ -10,12 +10,12 @@ using testing::Not;
 
 constexpr CodingPolicy kPolicy{.data_count = 4, .parity_count = 2};
 
-ClusterConfig make_config(uint32_t cluster_version, double gc_free_fraction) {
-  ClusterConfig config{.cluster_version = cluster_version, .target_count = 9, .failure_domain_count = 9};
+ClusterConfig make_config(const std::function<void(ClusterConfig&)>& change) {
+  ClusterConfig config{.target_count = 9, .failure_domain_count = 9};
   config.gateway.maintenance.coding_policy = kPolicy;
-  config.gateway.maintenance.gc_free_fraction = gc_free_fraction;
   config.gateway.range.max_tail_age = 2s;
   config.controller.restart_grace_period = 5s;
+  change(config);
   return config;
 }
 
@@ -30,8 +30,8 @@ class CodedSegmentTest : public RebuildTest {
   };
   using Members = std::map<uint32_t, Member>;  // By member index.
 
-  explicit CodedSegmentTest(uint32_t cluster_version = kMaxClusterVersion, double gc_free_fraction = 0.008)
-      : RebuildTest(make_config(cluster_version, gc_free_fraction)) {
+  explicit CodedSegmentTest(const std::function<void(ClusterConfig&)>& change_config = [](ClusterConfig&) {})
+      : RebuildTest(make_config(change_config)) {
     simulator.check_probe = [this, check = simulator.check_probe](Process& process, std::string_view name) {
       ++probe_counts[std::string(name)];
       if (check) check(process, name);
@@ -153,6 +153,7 @@ TEST_F(CodedSegmentTest, MembersAreVerifiedAfterARestartWithoutBeingCopied) {
   run_task(wait_for_redundancy(30s));
   simulator.run_for(30s);
   EXPECT_EQ(probe_counts["target.member_written"], 0);
+  EXPECT_EQ(run_task(cluster.get_admin_client().get_status()).value().unverified_segments(), 0);
 }
 
 TEST_F(CodedSegmentTest, CheckerReportsTheResetOfAParityMember) {
@@ -228,7 +229,8 @@ INSTANTIATE_TEST_SUITE_P(Steps, InterruptedConversionTest,
 
 class CodedVictimTest : public CodedSegmentTest {
  protected:
-  CodedVictimTest() : CodedSegmentTest(kMaxClusterVersion, /*gc_free_fraction=*/8) {}
+  CodedVictimTest()
+      : CodedSegmentTest([](ClusterConfig& config) { config.gateway.maintenance.gc_free_fraction = 8; }) {}
 };
 
 // All objects have one length, so only the index and the content tags can tell a wrong row from the right one.
@@ -247,9 +249,37 @@ TEST_F(CodedVictimTest, GcMovesTheSurvivorsOfAMemberThatIsDown) {
   EXPECT_EQ(run_task(read_all_objects(10s)).size(), kChunkCount / 3);
 }
 
+// A member takes several paced requests, has offset pages, and has a summary of several pages.
+class LargeCodedSegmentTest : public CodedSegmentTest {
+ protected:
+  LargeCodedSegmentTest()
+      : CodedSegmentTest([](ClusterConfig& config) {
+          config.geometry = {.zone_count = 24, .zone_capacity_bytes = 9 << 20, .block_size = 4096};
+          config.gateway.maintenance.coding_policy = {.data_count = 2, .parity_count = 2};
+        }) {}
+};
+
+TEST_F(LargeCodedSegmentTest, FillsItsZonesWithRecordsOfAllSizesAndRepairsTwoMembers) {
+  for (int index = 0; index < 2500; ++index)
+    put_object(fmt::format("key-{}", index), simulator.get_random().draw_log_uniform(100, kMaxRecordPayloadSize));
+  simulator.run_for(20s);
+  const auto segments = list_coded_segments();
+  ASSERT_THAT(segments, Not(IsEmpty()));
+  const Members& members = segments.begin()->second;
+  for (const auto& [index, member] : members)
+    EXPECT_GT(member.target->drives.front().get_zone_table().get_written_bytes(member.zone_id), 8'000'000) << index;
+
+  for (const uint32_t index : {0, 2}) destroy_target(*members.at(index).target);
+  simulator.run_for(30s);
+  EXPECT_EQ(durability.find_under_replicated_chunk(), std::nullopt);
+  EXPECT_EQ(probe_counts["coding.output_discarded"] + probe_counts["repair.failed"], 0);
+  EXPECT_EQ(run_task(read_all_objects(10s)).size(), 2500);
+}
+
 class UnfinalizedCodingTest : public CodedSegmentTest {
  protected:
-  UnfinalizedCodingTest() : CodedSegmentTest(kMinClusterVersion) {}
+  UnfinalizedCodingTest()
+      : CodedSegmentTest([](ClusterConfig& config) { config.cluster_version = kMinClusterVersion; }) {}
 };
 
 TEST_F(UnfinalizedCodingTest, WritesNoCodedSegment) {
