@@ -41,7 +41,7 @@ size_t get_max_size(std::span<const std::string_view> cells) {
 }
 
 // ISA-L takes its inputs as mutable, and does not change them.
-uint8_t* to_bytes(const char* data) { return reinterpret_cast<uint8_t*>(const_cast<char*>(data)); }
+uint8_t* to_bytes(std::span<const char> bytes) { return reinterpret_cast<uint8_t*>(const_cast<char*>(bytes.data())); }
 
 bool equals_with_padding(std::string_view padded, std::string_view original) {
   return padded.starts_with(original) && padded.find_first_not_of('\0', original.size()) == std::string_view::npos;
@@ -203,12 +203,12 @@ std::vector<Buffer> RowCodec::compute_cells(const Cells& cells, MemberSet inputs
   boost::container::static_vector<uint8_t*, kMaxMemberCount> destinations;
   size_t common_length = length;
   for (const int index : input_indexes) {
-    sources.push_back(to_bytes(cells[index].data()));
+    sources.push_back(to_bytes(cells[index]));
     common_length = std::min(common_length, cells[index].size());
   }
   for (const int index : list_members(outputs)) {
     results[index] = Buffer::allocate(length);
-    destinations.push_back(to_bytes(results[index].data()));
+    destinations.push_back(to_bytes(results[index].view()));
   }
   if (common_length > 0) {
     ec_encode_data(static_cast<int>(common_length), data_count_, output_count, tables, sources.data(),

@@ -48,14 +48,17 @@ Task<Result<SurvivorList>> list_survivors(const MaintenanceContext& context, con
       if (record.record_number() < segment.record_limit()) ++listed_count;
       if (record.payload_length() == 0) continue;
       ZS_CO_ASSIGN(std::optional<LiveChunk> chunk, context.range.find_live_chunk(segment_id, record));
-      if (chunk && !survivors.empty() && chunk->key == survivors.back().chunk.key) {
-        survivors.push_back({*std::move(chunk), record.metadata().size(), survivors.back().modified_ms});
-      } else if (chunk) {
-        ZS_CO_ASSIGN(const int64_t modified_ms,
-                     context.range.get_index().estimate_modified_ms(chunk->key, chunk->id.version));
-        survivors.push_back({*std::move(chunk), record.metadata().size(), modified_ms});
+      if (chunk) {
+        Survivor survivor{*std::move(chunk), record.metadata().size(), /*modified_ms=*/0,
+                          hash_record_content(get_record_fields(record), record.metadata())};
+        if (!survivors.empty() && survivor.chunk.key == survivors.back().chunk.key) {
+          survivor.modified_ms = survivors.back().modified_ms;
+        } else {
+          ZS_CO_ASSIGN(survivor.modified_ms,
+                       context.range.get_index().estimate_modified_ms(survivor.chunk.key, survivor.chunk.id.version));
+        }
+        survivors.push_back(std::move(survivor));
       }
-      if (chunk) survivors.back().content_hash = hash_record_content(get_record_fields(record), record.metadata());
       if (record_numbers.size() % kLookupsPerStep == 0) co_await context.runtime.wait_for_step();
     }
     co_return {};
