@@ -248,6 +248,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A steadily arriving body expired as idle](slow-body-expires.md)
 - [A steady, slow reader was disconnected behind a proxy](slow-reader-behind-proxy.md)
 - [A slow first append could not recreate a deleted trip](slow-recreation-is-refused.md)
+- [Two slow targets caused 507 at 85% full](slow-targets-cause-507.md)
 - [Over TLS, a sender above the minimum rate timed out](slow-tls-sender-times-out.md)
 - [A rebuild from a snapshot counted unmounted targets as complete](snapshot-rebuild-counts-empty-targets.md)
 - [`rebuild --halt` left no id on the drives](snapshot-rebuild-leaves-no-id.md)

@@ -47,7 +47,7 @@ class SpaceMonitor {
   void set_cluster_space(pb::ClusterSpace space);
   const pb::ClusterSpace& get_cluster_space() const { return cluster_space_; }
   double get_live_fraction() const;
-  // True if waiting for GC is pointless: only deletes or more drives can provide space.
+  // True if waiting for GC and for moves is pointless: only deletes or more drives can provide space.
   bool is_cluster_full() const;
   // True if the third copies wait: because they would leave GC too few free zones, or while writes wait for those.
   bool must_postpone_repair();
@@ -90,6 +90,8 @@ class SpaceMonitor {
   };
 
   double get_garbage_fraction() const;
+  // Returns the free zones above the collect watermarks that some segment could use, relative to the capacity.
+  double compute_surplus_fraction() const;
   TargetSpace get_target_space(uint32_t target_id);
   TargetSpace compute_target_space(const TargetInfo& target, const Watermarks& watermarks, double free_zone_count,
                                    double sample_weight);
@@ -97,7 +99,8 @@ class SpaceMonitor {
   SegmentServices& services_;
   const MaintenanceConfig& config_;
   pb::ClusterSpace cluster_space_;
-  bool can_collect_ = true;
+  double surplus_fraction_ = 0;
+  bool can_free_zones_ = true;  // By GC, or by moves of replicas.
   boost::unordered_flat_map<uint32_t, TargetHistory> histories_;
   std::array<std::optional<Duration>, 4> evacuation_durations_;
   size_t evacuation_count_ = 0;

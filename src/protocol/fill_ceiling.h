@@ -27,9 +27,9 @@ inline bool lacks_repair_space(const pb::ClusterSpace& space) {
   return !is_repair_small(space) && exceeds_fill_ceiling(space);
 }
 
-// A write needs three targets, so one empty target relieves a full cluster only through moves of replicas.
+// A write needs three targets, so one or two empty targets relieve the others only through moves of replicas.
 inline bool are_moves_urgent(const pb::ClusterSpace& space) {
-  return exceeds_fill_ceiling(space) || space.gc().is_out_of_space();
+  return exceeds_fill_ceiling(space) || space.gc().is_out_of_space() || space.gc().has_space_backlog();
 }
 
 }  // namespace zonestore

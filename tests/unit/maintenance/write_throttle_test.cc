@@ -240,8 +240,8 @@ TEST_F(WriteThrottleTest, ExhaustionWithGarbageIsOverloadNotNoSpace) {
 }
 
 TEST_F(WriteThrottleTest, FullClusterRefusesPromptlyAndResumes) {
-  set_live_percent(100);
   set_zones_above_reserve(0);
+  set_live_percent(100);
   EXPECT_TRUE(has_error(admit_write(), ErrorCode::kNoSpace));
   const TimePoint start_time = runtime.get_time();
   EXPECT_TRUE(has_error(admit_write(), ErrorCode::kNoSpace));
@@ -259,6 +259,21 @@ TEST_F(WriteThrottleTest, LongBacklogIsNoSpaceOnlyIfGarbageIsScarce) {
   EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded));
   runtime.run_for(20s);
   EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded));
+}
+
+// Two slow targets hold all free space, and the others have no garbage.
+TEST_F(WriteThrottleTest, FreeZonesOnTwoTargetsAreNoSpaceOnlyIfNoMoveCanUseThem) {
+  set_zones_above_reserve(0);
+  set_zones_above_reserve(kZoneCount / 3, /*target_count=*/2);
+  pb::ClusterSpace cluster = space.get_cluster_space();
+  cluster.mutable_gc()->set_reclaimable_bytes(0);
+  for (int count = 0; count < 10; ++count) {
+    space.set_cluster_space(cluster);
+    EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded)) << "count=" << count;
+  }
+  cluster.set_unplaceable_bytes(cluster.capacity_bytes() / 9);
+  space.set_cluster_space(cluster);
+  EXPECT_TRUE(has_error(admit_write(), ErrorCode::kNoSpace));
 }
 
 TEST_F(WriteThrottleTest, ProvisionalTotalsNeverMeanFull) {
