@@ -25,6 +25,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The wait for a client's close starved conditional writers](close-wait-starves-writers.md)
 - [Append-only credentials recreated a trip that had only been closed](closed-upload-has-no-tombstone.md)
 - [Clocks that were ahead made valid credentials invalid](cluster-clock-invalidates-credentials.md)
+- [The controllers' compaction aborted their own load of the roots](compaction-aborts-root-load.md)
 - [A part from another object disabled the check of a self-copy](concatenation-loses-append.md)
 - [Concurrent removals of holds used up a full cluster's reserve](concurrent-removals-block-deletes.md)
 - [A controller whose link dropped large packets completed no failover](controller-behind-mtu-black-hole.md)
@@ -66,6 +67,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Error documents lacked elements that clients read](errors-lack-elements.md)
 - [The S3 certificate gave write access to etcd](etcd-accepts-s3-certificate.md)
 - [After etcd grows from one member, reads fail during a later outage of etcd](etcd-growth-leaves-outdated-ids.md)
+- [With etcd 3.6, a learner failed calls](etcd-learner-fails-calls.md)
 - [A failed allocation ended a process without a message](failed-allocation-has-no-message.md)
 - [Reads stopped after a failover with two usable failure domains (partly open)](failover-needs-three-domains.md)
 - [Targets with few zones refuse writes below 85% (partly open)](few-zones-refuse-writes.md)
@@ -246,6 +248,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A download that a shutdown aborted was missing from the access log](shutdown-omits-download-from-access-log.md)
 - [A shutdown omitted the keys of DeleteObjects from the access log](shutdown-omits-keys-from-access-log.md)
 - [A steadily arriving body expired as idle](slow-body-expires.md)
+- [An etcd leader with a slow disk stopped all failovers](slow-etcd-leader-stops-failover.md)
 - [A steady, slow reader was disconnected behind a proxy](slow-reader-behind-proxy.md)
 - [A slow first append could not recreate a deleted trip](slow-recreation-is-refused.md)
 - [Two slow targets caused 507 at 85% full](slow-targets-cause-507.md)
@@ -284,6 +287,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [With two failure domains, a restarted gateway refused preflights](unlogged-change-disables-cors.md)
 - [The health was `ok` while a replaced etcd member was still a learner](unpromoted-learner-is-healthy.md)
 - [A full cluster answered 503 for minutes, with health `ok`](unreclaimable-garbage-prevents-507.md)
+- [The manual admitted etcd versions that lose writes](unsuitable-etcd-versions.md)
 - [During an upgrade, a self-copy in parts got a false 412](upgrade-fails-self-copy-silently.md)
 - [A rolling upgrade refused changes of buckets](upgrade-refuses-bucket-changes.md)
 - [The example uploader misjudged whether the trip equals the recording](uploader-misjudges-trip.md)

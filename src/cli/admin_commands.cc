@@ -3,10 +3,10 @@
 #include <absl/strings/numbers.h>
 
 #include "cli/gateway_call.h"
-#include "cli/monitoring/control_plane_monitor.h"
 #include "cli/status_output.h"
 #include "cluster/admin_client.h"
 #include "cluster/coordinator_keys.h"
+#include "controller/control_plane/control_plane_monitor.h"
 #include "protocol/range_methods.h"
 
 namespace zonestore {

@@ -33,9 +33,9 @@ Result<ClusterConnection> ClusterConnection::create(EventLoop& loop, const Setti
     ZS_ASSIGN(connection.tls_, TlsContext::create(make_cluster_tls_options(settings, node)));
   }
   const auto etcd_identity = std::make_shared<EtcdIdentity>();
-  ZS_ASSIGN(connection.coordinator_,
-            EtcdCoordinator::create(
-                loop, {.endpoints = settings.etcd_endpoints, .tls = connection.tls_, .identity = etcd_identity}));
+  ZS_ASSIGN(
+      connection.coordinator_,
+      EtcdCoordinator::create(loop, {.endpoints = settings.etcd_endpoints, .tls = connection.tls_}, etcd_identity));
   const bool is_node = !node.listen.empty();  // Only nodes block SIGPIPE.
   ZS_ASSIGN(connection.transport_,
             TcpTransport::create(

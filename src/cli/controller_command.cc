@@ -1,7 +1,6 @@
 #include "cli/admin_commands.h"
 #include "cli/cluster_connection.h"
 #include "cli/monitoring/cluster_metrics.h"
-#include "cli/monitoring/control_plane_monitor.h"
 #include "cli/monitoring/etcd_certificate_monitor.h"
 #include "cli/monitoring/key_monitor.h"
 #include "cli/monitoring/status_page.h"
@@ -9,6 +8,7 @@
 #include "cli/node_process.h"
 #include "cluster/cluster_record.h"
 #include "cluster/coordinator_keys.h"
+#include "controller/control_plane/control_plane_monitor.h"
 #include "controller/controller_node.h"
 
 namespace zonestore {
@@ -20,7 +20,9 @@ Result<void> run_controller_with_balancer(Settings settings, const BalancerConfi
   EventLoop loop;
   ZS_ASSIGN(const ClusterConnection connection, ClusterConnection::create(loop, settings, settings.controller));
   const NodeEnvironment environment = connection.get_environment();
-  ControlPlaneMonitor monitor(loop, connection, settings);
+  ZS_ASSIGN(auto etcd_client,
+            EtcdClient::create(loop, {.endpoints = settings.etcd_endpoints, .tls = connection.get_tls()}));
+  ControlPlaneMonitor monitor(loop, environment, std::move(etcd_client));
   KeyMonitor key_monitor(environment);
   TaskScope scope;
   scope.spawn(refuse_outdated_peers(environment));

@@ -17,8 +17,7 @@ EtcdPageRequest make_page_request(int64_t min_store_revision) {
 
 Task<Result<std::vector<CoordinatorEntry>>> EtcdBucketCache::read_buckets() {
   if (entries_.empty()) {
-    ZS_CO_ASSIGN(EtcdPage page,
-                 co_await coordinator_.read_page(kBucketKeyPrefix, get_prefix_end(kBucketKeyPrefix), /*revision=*/0));
+    ZS_CO_ASSIGN(EtcdPage page, co_await coordinator_.read_page(kBucketKeyPrefix, get_prefix_end(kBucketKeyPrefix)));
     if (!page.has_more) co_return std::move(page.entries);
   }
   const Semaphore::Permit lock = co_await lock_.acquire();
@@ -32,7 +31,7 @@ Task<Result<std::vector<CoordinatorEntry>>> EtcdBucketCache::read_buckets() {
 Task<Result<void>> EtcdBucketCache::update_entries() {
   ZS_CO_ASSIGN(const CoordinatorEntry change, co_await coordinator_.read_key(kCatalogRevisionKey));
   ZS_CO_ASSIGN(const CoordinatorEntry rebuild, co_await coordinator_.read_key(kRebuildKey));
-  ZS_CO_ASSIGN(const EtcdPage halt, co_await coordinator_.read_page(kHaltKey, "", /*revision=*/0));
+  ZS_CO_ASSIGN(const EtcdPage halt, co_await coordinator_.read_page(kHaltKey, ""));
   // A restored or new etcd uses revisions again.
   if (rebuild.revision != catalog_revision_.rebuild_revision || change.revision < catalog_revision_.change_revision ||
       halt.store_revision < complete_revision_) {

@@ -1,6 +1,7 @@
 """The status reports failed controllers and etcd members, and a full etcd."""
 
 import base64
+import time
 
 import pytest
 import requests
@@ -69,3 +70,24 @@ def test_remedy_for_full_etcd_restores_service(start_cluster, monkeypatch):
         run_command(*command.split(), f"--endpoints={url}")
     wait_until_healthy(cluster)
     connect_client(cluster).create_bucket(Bucket="trips")
+
+
+def test_nearly_full_etcd_keeps_its_recent_history(start_cluster, monkeypatch):
+    """A controller that takes over reads all pages of the roots at one revision."""
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(32 * MIB))
+    cluster = start_cluster(**SMALL_SHAPE)
+    url = cluster.get_node("etcd-0")["client_url"]
+
+    def call_etcd(path, **request):
+        response = requests.post(f"{url}/v3/{path}", json=request, timeout=60)
+        assert response.ok, response.text
+        return response.json()
+
+    keys = (base64.b64encode(b"filler-%d" % index).decode() for index in range(1000))
+    while int(call_etcd("maintenance/status")["dbSize"]) < 26 * MIB:
+        call_etcd("kv/put", key=next(keys), value=base64.b64encode(bytes(MIB // 16)).decode())
+        time.sleep(0.01)  # etcd updates dbSize every 100 ms.
+    wait_until(lambda: "etcd_full" in list_problem_codes(cluster), "the controller reports the size")
+    revision = call_etcd("maintenance/status")["header"]["revision"]
+    time.sleep(4)
+    assert int(call_etcd("kv/range", key=next(keys), revision=revision)["header"]["revision"]) > int(revision)

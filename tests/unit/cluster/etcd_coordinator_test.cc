@@ -78,7 +78,7 @@ class EtcdCoordinatorTest : public LoopbackTest {
 
   std::string directory_ = fmt::format("{}zonestore-etcd-{}", testing::TempDir(), loop.generate_random());
   std::vector<pid_t> pids_;
-  EtcdOptions options_;
+  EtcdClientOptions options_;
   std::unique_ptr<EtcdCoordinator> etcd_;
 };
 
@@ -223,6 +223,13 @@ TEST_F(EtcdCoordinatorTest, OrdersReadsInTheRaftLogWithoutANewRevision) {
   EXPECT_EQ(await_value(etcd_->read_prefix("/")).size(), 1);
   EXPECT_EQ(await_value(etcd_->commit_transaction({.comparisons = {{"/key", revision}}})), revision);
   EXPECT_EQ(read_raft_index(), raft_index + 3);
+
+  // Only the first page of a prefix needs a commit.
+  CoordinatorTransaction transaction;
+  for (int index = 0; index < 100; ++index) transaction.writes.push_back({fmt::format("/a/{}", index), "value"});
+  await_value(etcd_->commit_transaction(transaction));
+  EXPECT_EQ(await_value(etcd_->read_prefix("/a/")).size(), 100);
+  EXPECT_EQ(read_raft_index(), raft_index + 5);
 }
 
 TEST_F(EtcdCoordinatorTest, ReadsAboveTheSpaceQuota) {
@@ -281,8 +288,7 @@ class EtcdIdentityTest : public EtcdCoordinatorTest {
 
   Node start_node() {
     Node node;
-    node.coordinator =
-        require_value(EtcdCoordinator::create(loop, {.endpoints = options_.endpoints, .identity = node.identity}));
+    node.coordinator = require_value(EtcdCoordinator::create(loop, {.endpoints = options_.endpoints}, node.identity));
     await_value(node.coordinator->read_key("/key"));
     node.transport = require_value(TcpTransport::create(loop, {.listen_address = "127.0.0.1:0",
                                                                .cluster_secret = "secret",
