@@ -109,6 +109,7 @@ The recorded size (`moved_size`) was to be deleted. It stayed, after three attem
 The simulator's model must know what a version contained when it was deleted. At first each configuration of the linearizability search remembered that for the versions that are restored later.
 Operations with unknown outcomes give each version several possible states, and the search kept their product: about one seed in 400 never ended. The states are now in one table for all configurations, and a restore tries each that has the listed size.
 That forgets which state belongs to which order, so it can miss a restore that returns an earlier deletion of the same version and size. It cannot report a false violation.
+One of those seeds then passed at its own commit, but still took 15 s of CPU time.
 
 Two seeds reported leaked zones. An owner whose clock had jumped 400 s ahead had dated a deletion in the future, which postponed its expiration by as much. Runs with such a fault now purge before the check.
 

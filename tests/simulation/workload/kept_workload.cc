@@ -103,8 +103,8 @@ Task<Result<KeptWorkload::KeptObjects>> KeptWorkload::list_objects() {
 Task<KeptWorkload::KeptObjects> KeptWorkload::list_objects_with_retries() {
   KeptObjects objects;
   co_await harness_.retry_until_success("list the kept objects", kTimeout, [&]() -> Task<TestHarness::Problem> {
-    Result<KeptObjects> result = co_await list_objects();
-    if (result) objects = *std::move(result);
+    const Result<KeptObjects> result = co_await list_objects();
+    if (result) objects = *result;
     const bool is_absent = has_error(result, ErrorCode::kNotImplemented) || has_error(result, ErrorCode::kNoSuchBucket);
     co_return result || is_absent ? TestHarness::Problem() : result.error().message;
   });
