@@ -23,6 +23,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [drive-write-path.md](drive-write-path.md) | The cost of a write to a memory or file drive |
 | | [target-batches.md](target-batches.md) | Fixed-layout messages, the fused CRC and copy, and the limit of file drives |
 | | [index-layout.md](index-layout.md) | Index bytes and time per object |
+| | [erasure-coding.md](erasure-coding.md) | Coded segments, which are unfinished: the options, how replica counting would lose their data, and what remains |
 | | [placement.md](placement.md) | Bounded against random target triples |
 | | [garbage-collection.md](garbage-collection.md) | Write amplification and admission at 85% fill |
 | | [gc-pacing.md](gc-pacing.md) | Whole outputs, and the rates of GC and writes |

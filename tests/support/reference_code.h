@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-// The Reed-Solomon code of docs/on-disk-format.md, one byte at a time. It shares no arithmetic with ISA-L or RowCodec.
+// The Reed-Solomon code of format/row_codec.h, one byte at a time. It shares no arithmetic with ISA-L or RowCodec.
 namespace zonestore::reference_code {
 
 constexpr uint8_t multiply_bitwise(uint8_t left, uint8_t right) {
