@@ -39,7 +39,7 @@ in 0.3.0 all did. Each of the 171 is under 2.5 s late, or has a clock that hides
 | Proof | Why it has this form |
 | --- | --- |
 | It names the generation or ETag that the change assigned | Tags, a closing and appends keep one or both, and an MD5 can return. So the mark says what its change assigned |
-| It came on the connection that made the change, with no lower request number | nginx keeps a client's connection after its own 504, so an earlier request of that connection can be late. HTTP/2 gets no id |
+| It came on the connection that made the change, with a higher request number | nginx keeps a client's connection after its own 504, so an earlier request of that connection can be late. HTTP/2 gets no id |
 | A response on its direct connection followed the change | It reuses the owner's times of the keys' queues, which a failover resets. On a busy range their collisions defeat it |
 | Its direct connection was idle for under 0.5 s | This is 0.3.0's exemption, and a bound of the delay instead of a proof. Without it, contended overwrites on busy connections would have begun to wait |
 
@@ -87,7 +87,7 @@ An independent tester (a model) ran every pair of a late request and a later mut
 
 | Finding | Fix |
 | --- | --- |
-| A client uploaded a trip again after its DELETE had timed out. The appends were deduplicated and left the mark as it was, so the late DELETE kept its proof and removed them | A repeated append writes a mark, unless the log is stalled or the cluster is full |
+| A client uploaded a trip again after its DELETE had timed out. The appends were deduplicated and left the mark as it was, so the late DELETE kept its proof and removed them | A repeated append writes a mark, unless the log is stalled or the cluster is full. At first that mark then proved the same request, which went on to restore a lifted hold |
 | A late first append extended a later empty PUT | It waits like an append after a replacement |
 | I had dropped 0.3.0's memory of a connection's fast clock as redundant. It is, except for appends, parts and recreated buckets | Restored |
 | During the upgrade every unmarked key counted as just changed, so each new key took 302 ms behind a proxy, for as long as nobody finalized | 0.3.0's slots returned for that period |

@@ -265,6 +265,11 @@ KeyMark LateRequestGuard::add_mark(const Request& request, MutationPlan& plan) {
 
   const KeyMark previous = find_last_change(request, state).mark;
   KeyMark mark = advance_mark(previous, get_aged_origin(request, runtime_.get_time()), get_time_ms());
+  // Nothing has checked its signature, which therefore shows no clock.
+  if (change == Change::kRepeatedAppend) {
+    mark.signed_s = 0;
+    mark.clock_offset_ms = 0;
+  }
   mark.assigns_generation =
       change == Change::kCreation || change == Change::kDeletion || change == Change::kDeletionOfMissingKey;
   if (mark.assigns_generation) record_replacement(request, state, mark, record);

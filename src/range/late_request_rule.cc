@@ -31,9 +31,10 @@ bool is_retry(const RefusalLog::Attempt& attempt, const RefusalLog::Attempt& ref
 }  // namespace
 
 // A proxy may answer 504 and keep the client's connection, so an earlier request of that connection can be late.
+// So can the request that made the change: a repeated append goes on to set its hold.
 bool follows_on_connection(const RequestOrigin& origin, const KeyMark& mark) {
   return mark.connection_id != 0 && (origin.connection_id & kConnectionIdMask) == mark.connection_id &&
-         origin.request_number >= mark.request_number;
+         origin.request_number > mark.request_number;
 }
 
 bool has_timely_signature(const RequestOrigin& origin, const KeyMark& mark, int64_t now_ms) {

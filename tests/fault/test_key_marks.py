@@ -203,3 +203,15 @@ def test_fast_clock_hides_no_delay_on_a_connection_that_has_shown_it(start_clust
         with expect_waits(cluster, 1):  # Its current signature is 3 s old by that clock.
             connection.sendall(format_request(client, "PUT", "key", {"x-amz-write-offset-bytes": "3"}, b"late"))
             assert read_response(connection).status == 200
+
+
+def test_late_copy_of_an_append_does_not_restore_its_lifted_hold(start_cluster):
+    cluster = prepare_cluster(start_cluster(**SHAPE))
+    s3, client = connect_client(cluster), RawClient(cluster.endpoints[0], cluster.credentials)
+    headers = {"x-amz-write-offset-bytes": "0", "x-amz-object-lock-legal-hold": "ON"}
+    request = format_request(client, "PUT", "trip", headers, b"incident")
+    assert deliver_request(client, request) == 200
+    time.sleep(2)
+    s3.put_object_legal_hold(Bucket=BUCKET, Key="trip", LegalHold={"Status": "OFF"})
+    assert deliver_request(client, request) == 503
+    assert s3.get_object_legal_hold(Bucket=BUCKET, Key="trip")["LegalHold"]["Status"] == "OFF"

@@ -260,7 +260,7 @@ TEST_F(LateRequestGuardTest, RepeatedAppendCountsAsAChange) {
   ASSERT_EQ(append_byte({.connection_id = 1}), kExecuted);
   ASSERT_EQ(append_byte({.connection_id = 2}, /*offset=*/1), kExecuted);
   fail_over();
-  EXPECT_EQ(delete_object({.connection_id = 1}), kWaits);
+  EXPECT_EQ(delete_object({.connection_id = 1, .request_number = 1}), kWaits);
   EXPECT_EQ(delete_object(name_etag()), kWaits);
   runtime.run_for(1h);
   ASSERT_EQ(append_byte({}, /*offset=*/0), kExecuted);
@@ -271,7 +271,7 @@ TEST_F(LateRequestGuardTest, OnlyALaterRequestOfTheWritersConnectionIsProven) {
   ASSERT_EQ(put_object("first", {.connection_id = 7, .request_number = 5}), kExecuted);
   fail_over();
   EXPECT_EQ(delete_object({.connection_id = 8, .request_number = 6}), kWaits);
-  EXPECT_EQ(delete_object({.connection_id = 7, .request_number = 4}), kWaits);
+  EXPECT_EQ(delete_object({.connection_id = 7, .request_number = 5}), kWaits);
   EXPECT_EQ(delete_object({.clock_offset = -60s, .connection_id = 7, .request_number = 6}), kExecuted);
 }
 
