@@ -344,25 +344,35 @@ def test_first_append_waits_for_its_close_after_the_deletion_of_a_trip(cluster):
     expect_refusal_after_close(client, method, f"/{BUCKET}/trip", headers, body)
 
 
-def test_wait_for_the_close_does_not_starve_conditional_writers(cluster):
+@pytest.mark.parametrize("has_waits", [True, False])
+def test_wait_for_the_close_does_not_starve_conditional_writers(cluster, s3, has_waits):
+    """Each writer gets up to 50 attempts. Without waits, one writer makes 50 updates while the others sleep once."""
     client = RawClient(cluster.endpoints[0], cluster.credentials)
     measure_request_seconds(client, "counter", DELETE_REQUEST)
     measure_request_seconds(client, "counter", PUT_REQUEST)
-    winners = []
+    for _ in range(200 if has_waits else 0):  # After many plain overwrites, the owner knows of no ETag that it is new.
+        s3.put_object(Bucket=BUCKET, Key="counter", Body=random.randbytes(16))
+    winners, losers = [], []
+
+    def has_attempts_left():
+        return len(winners) < 50 if has_waits else max(map(losers.count, range(4))) < 50
 
     def update_counter(writer):
-        while len(winners) < 50 and len(set(winners[3:])) < 2:
+        while has_attempts_left() and len(set(winners[3:])) < 2:
             headers = {"If-Match": client.send_request("HEAD", f"/{BUCKET}/counter").headers["ETag"]}
             status = client.send_request("PUT", f"/{BUCKET}/counter", headers, random.randbytes(16)).status
             if status == 200:
                 winners.append(writer)
             else:
                 assert status == 412
+                losers.append(writer)
                 time.sleep(0.05)
 
     with ThreadPoolExecutor(4) as executor:
         list(executor.map(update_counter, range(4)))
     assert len(set(winners[3:])) >= 2  # The writers start at the same time.
+    if has_waits:
+        assert cluster.sum_metric("gateway-0", "zonestore_gateway_late_request_waits_total") >= len(winners)
 
 
 def test_appends_and_new_keys_do_not_wait_for_the_close(cluster):
