@@ -52,6 +52,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [planted-bugs.md](planted-bugs.md) | Whether the simulator detects known bugs |
 | | [fault-tests.md](fault-tests.md) | Faults on real processes |
 | | [fault-test-review.md](fault-test-review.md) | Which changes made a fault test less strict |
+| | [independent-check-0.4.0.md](independent-check-0.4.0.md) | Histories, upgrades and late requests on real clusters, compared with 0.3.0 |
 | | [request-leads.md](request-leads.md), [storage-leads.md](storage-leads.md) | Suspected bugs, what was run, and why they hold |
 | | [independent-check.md](independent-check.md) | An audit of the promises on separate machines |
 | | [deferred-replicas.md](deferred-replicas.md) | GC without a down or slow target, and fair admission |
