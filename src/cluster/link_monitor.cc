@@ -11,10 +11,12 @@ struct ProbeTiming {
   Duration timeout;
 };
 
-// Probes overlap, so their failed share is that of the time in which the connection is stalled. The timeout allows
-// one retransmission by TCP. See journal/link-failure-detector.md.
+// Probes overlap, so their failed share is that of the time in which the connection is stalled.
+// See journal/link-failure-detector.md.
 constexpr ProbeTiming kPeerTiming{200ms, 300ms};
 constexpr ProbeTiming kCoordinatorTiming{500ms, 1500ms};  // Suffices to pass over one silent etcd member.
+// TCP retransmits after at least 200 ms. One probe in eight needs that at 5% loss, at which writes wait for seconds.
+constexpr Duration kMaxExcessRoundTrip = 180ms;
 // An overloaded peer is suspected continuously, and its healthy link is then probed at this interval.
 constexpr Duration kHealthyLinkInterval = 600ms;
 constexpr Duration kLinkLifetime = 5s;
@@ -116,19 +118,24 @@ Task<> LinkMonitor::probe_link(Link& link) {
                                 std::max(Duration(), start_time + timeout - environment_.runtime.get_time()));
   if (const TimePoint now = environment_.runtime.get_time(); now > start_time + timeout + kMaxTimerLateness)
     stall_time_ = now;
-  const bool has_answered = is_answer(reply);
+  const Duration round_trip = environment_.runtime.get_time() - start_time;
+  const bool is_late = is_answer(reply) && report.address() != kCoordinatorAddress &&
+                       round_trip > link.min_round_trip.value_or(Duration()) + kMaxExcessRoundTrip;
+  if (is_answer(reply)) link.min_round_trip = std::min(round_trip, link.min_round_trip.value_or(round_trip));
+  const bool has_answered = is_answer(reply) && !is_late;
   // A thread that did not run may have sent the probe late, or not have read its reply.
-  if (has_error(reply, ErrorCode::kTimeout) && stall_time_ > start_time) co_return;
+  if ((is_late || has_error(reply, ErrorCode::kTimeout)) && stall_time_ > start_time) co_return;
 
   const bool was_failing = is_failing(report);
   link.failures <<= 1;
   link.failures[0] = !has_answered;
   report.set_probe_count(std::min<uint32_t>(report.probe_count() + 1, kWindowSize));
   report.set_failure_count(link.failures.count());
-  report.set_is_failed(link.failures.count() >= (report.is_failed() ? 1 : kRequiredFailureCount) ||
-                       has_error(reply, ErrorCode::kUnreachable));
-  if (start_time >= link.sample_time) report.set_has_answered(has_answered);
-  link.sample_time = std::max(link.sample_time, start_time);
+  if (!has_answered) link.series_failure_count += has_error(reply, ErrorCode::kUnreachable) ? kRequiredFailureCount : 1;
+  if (link.failures.none()) link.series_failure_count = 0;
+  report.set_is_failed(link.series_failure_count >= kRequiredFailureCount);
+  // A retransmission releases the next probe too, so one answer does not show a recovery.
+  report.set_has_answered(!link.failures[0] && !link.failures[1]);
   if (reply) {
     report.set_peer_misses_owners(reply->misses_owners());
     options_.on_reply(*reply);

@@ -3,6 +3,7 @@
 #include <bitset>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,9 +22,10 @@ inline bool is_failing(const pb::LinkReport& link) { return link.is_failed() && 
 // The evidence that one thread has about its links. It only measures: the controller decides which end is at fault.
 //
 // A probe carries 10,000 bytes each way, so it fails in an MTU black hole too. It has its own connection and needs only
-// the peer's event loop, so a backlog of requests does not delay it. Any reply is an answer, also an error. A link has
-// failed once three of its last eight probes had no answer, or at once if it refuses the connection. It has recovered
-// after eight consecutive answers. A link is forgotten when it is healthy, or when nobody has asked about it for 5 s.
+// the peer's event loop, so a backlog of requests does not delay it. Any reply is an answer, also an error, unless it
+// is much slower than the link's fastest one. A link has failed after three probes without an answer, or at once if it
+// refuses the connection. Eight consecutive answers reset that count, and the link has then recovered. A link is
+// forgotten when it is healthy, or when nobody has asked about it for 5 s.
 class LinkMonitor {
  public:
   struct Options {
@@ -52,8 +54,9 @@ class LinkMonitor {
   struct Link {
     TimePoint request_time;
     TimePoint test_end_time = TimePoint::min();
-    TimePoint sample_time = TimePoint::min();  // The latest start of a probe that has ended.
+    std::optional<Duration> min_round_trip;
     std::bitset<kWindowSize> failures;
+    size_t series_failure_count = 0;  // Since `failures` was last empty.
     pb::LinkReport report;
   };
 

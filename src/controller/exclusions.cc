@@ -13,41 +13,73 @@ namespace {
 constexpr double kMinSignificantLoss = 0.25;
 // Keeps the two ends of a lossy link from exchanging their roles. One more failed link outweighs it.
 constexpr double kPreviousExclusionBonus = 0.08;
+// A faulty node exceeds twice the background loss by this much: in the mean of its links, or on one failed link.
+constexpr double kMinMeanExcess = 0.1;
+constexpr double kMinLinkExcess = 0.5;
 
 enum class Fault : uint8_t { kNone, kMissedTarget, kDisconnectedGateway, kUnreachableTarget };
 
 struct Diagnosis {
   Fault fault = Fault::kNone;
   double mean_loss = 0;
+  double highest_loss = 0;  // Of its failed links.
 };
+
+// Returns the mean loss of the best gateway on its links to targets, or that of the best target. Links without any
+// answer are failed ones, not lossy ones, and do not count.
+double compute_background_loss(const LinkGraph& graph, bool is_target, const std::set<uint32_t>& disregarded_ids) {
+  std::map<uint32_t, std::pair<double, int>> totals_and_counts;
+  for (const GraphLink& link : graph.links) {
+    const bool is_first_target = graph.nodes.at(link.first_id).is_target;
+    if (link.loss == 1 || is_first_target == graph.nodes.at(link.second_id).is_target ||
+        disregarded_ids.contains(link.first_id) || disregarded_ids.contains(link.second_id))
+      continue;
+    auto& [total, count] = totals_and_counts[is_first_target == is_target ? link.first_id : link.second_id];
+    total += link.loss;
+    ++count;
+  }
+  double lowest = totals_and_counts.empty() ? 0 : 1;
+  for (const auto& [total, count] : totals_and_counts | std::views::values) lowest = std::min(lowest, total / count);
+  return lowest;
+}
 
 Diagnosis diagnose_node(const LinkGraph& graph, uint32_t node_id, const std::set<uint32_t>& disregarded_ids) {
   const GraphNode& node = graph.nodes.at(node_id);
   // A gateway's links to one failure domain count once.
   std::map<std::pair<std::string_view, uint32_t>, bool> missed_peers;
+  std::set<std::string_view> lossy_domains;  // Eight probes of one link hardly show 5% loss.
   bool has_failed_link = false;
   double total_loss = node.lacks_coordinator ? 1 : 0;
   double link_count = node.is_target ? 0 : 1;
+  double highest_loss = 0;
   bool misses_gateway = false;
   for (const GraphLink& link : graph.links) {
     const uint32_t peer_id = link.first_id == node_id ? link.second_id : link.first_id;
     if ((link.first_id != node_id && link.second_id != node_id) || disregarded_ids.contains(peer_id)) continue;
     total_loss += link.loss;
     ++link_count;
+    if (link.is_failed) highest_loss = std::max(highest_loss, link.loss);
     const GraphNode& peer = graph.nodes.at(peer_id);
     if (!node.is_target && !peer.is_target) {
       misses_gateway |= link.is_failed;
     } else {
       has_failed_link |= link.is_failed;
+      if (peer.is_target && link.loss > 0) lossy_domains.insert(peer.failure_domain);
       missed_peers[{peer.failure_domain, peer.is_target ? 0 : peer_id}] |=
           link.is_failed || link.loss >= kMinSignificantLoss;
     }
   }
   const auto missed_count = static_cast<size_t>(std::ranges::count(missed_peers | std::views::values, true));
-  const bool misses_many = has_failed_link && (missed_count >= kReplicaCount || 2 * missed_count > missed_peers.size());
+  const bool misses_many = has_failed_link && (std::max(missed_count, lossy_domains.size()) >= kReplicaCount ||
+                                               2 * missed_count > missed_peers.size());
   if (!misses_gateway && !misses_many) return {};
+  // One gateway's result says nothing about a target while that of another is pending.
+  const auto is_gateway = [&](const auto& entry) {
+    return !entry.second.is_target && !disregarded_ids.contains(entry.first);
+  };
+  if (node.is_target && missed_count == 1 && std::ranges::count_if(graph.nodes, is_gateway) > 1) return {};
   const Fault target_fault = missed_count == missed_peers.size() ? Fault::kUnreachableTarget : Fault::kMissedTarget;
-  return {node.is_target ? target_fault : Fault::kDisconnectedGateway, total_loss / link_count};
+  return {node.is_target ? target_fault : Fault::kDisconnectedGateway, total_loss / link_count, highest_loss};
 }
 
 bool is_dispensable(const LinkGraph& graph, uint32_t node_id, const std::set<uint32_t>& excluded_ids) {
@@ -72,11 +104,16 @@ std::vector<uint32_t> find_faulty_nodes(const LinkGraph& graph) {
   std::set<uint32_t> faulty_ids;
   while (true) {
     std::optional<std::tuple<Fault, double, bool, uint32_t>> highest;
+    const double gateway_loss = compute_background_loss(graph, /*is_target=*/false, faulty_ids);
+    const double target_loss = compute_background_loss(graph, /*is_target=*/true, faulty_ids);
     for (const uint32_t node_id : suspect_ids) {
       const GraphNode& node = graph.nodes.at(node_id);
-      const auto [fault, mean_loss] = diagnose_node(graph, node_id, faulty_ids);
-      if (fault == Fault::kNone || (!node.is_target && !is_dispensable(graph, node_id, faulty_ids))) continue;
+      const auto [fault, mean_loss, highest_loss] = diagnose_node(graph, node_id, faulty_ids);
       const double score = mean_loss + (node.was_excluded ? kPreviousExclusionBonus : 0);
+      const double excess = std::max(score - kMinMeanExcess, highest_loss - kMinLinkExcess);
+      if (fault == Fault::kNone || excess <= 2 * (node.is_target ? target_loss : gateway_loss) ||
+          (!node.is_target && !is_dispensable(graph, node_id, faulty_ids)))
+        continue;
       highest = std::max(highest, std::optional(std::tuple(fault, score, !node.owns_ranges, node_id)));
     }
     if (!highest) break;

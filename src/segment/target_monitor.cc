@@ -15,6 +15,7 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kFirstProbeDelay = 20ms;
+constexpr size_t kMaxEagerlyReportedCount = 8;
 constexpr Duration kMaxProbeDelay = 250ms;
 constexpr Duration kMaxExpectedProbeLatency = 20ms;
 constexpr Duration kProbeTimeout = 1s;
@@ -39,6 +40,7 @@ pb::AllocateZoneRequest make_probe_request(uint32_t target_id) {
 void TargetMonitor::suspect_target(uint32_t target_id) {
   if (std::exchange(states_[target_id].is_suspected, true)) return;
   ZS_PROBE("target_monitor.target_suspected");
+  ++suspected_count_;
   scope_.spawn(probe_target(target_id));
 }
 
@@ -306,10 +308,15 @@ Task<> TargetMonitor::probe_target(uint32_t target_id) {
     // While the view has the target down, is_suspected() is true without probes.
     const TargetInfo* target = view_.find_target(target_id);
     if (target == nullptr || !target->is_up) break;
-    view_.report_unresponsive_peer(target->address);
+    const std::string address = target->address;
+    const TimePoint start_time = runtime_.get_time();
+    // A lossy link passes this small request too. But if many targets are late, large probes would add to an overload.
+    if (suspected_count_ <= kMaxEagerlyReportedCount) view_.report_unresponsive_peer(address);
     const auto reply = co_await call_target(target_id, kAllocateZone, make_probe_request(target_id), kProbeTimeout);
     if (reply && !is_slow(target_id)) break;
+    if (get_last_reply_time(target_id) < start_time) view_.report_unresponsive_peer(address);
   }
+  --suspected_count_;
   states_[target_id].is_suspected = false;
   states_[target_id].is_slow = false;
 }

@@ -218,6 +218,7 @@ class TargetMonitor {
   uint64_t zone_capacity_bytes_ = UINT64_MAX;
   uint64_t min_zone_capacity_ = 0;
   double free_fraction_ = 1;
+  size_t suspected_count_ = 0;
   TaskScope scope_;
 };
 

@@ -59,10 +59,10 @@ TEST_F(LinkMonitorTest, ReportsLinkWhileItDropsLargeMessages) {
   EXPECT_EQ(report_count_, 1);
   EXPECT_THAT(monitor_.list_failing_addresses(), testing::ElementsAre("peer"));
   drop_large_requests(false);
-  runtime_.run_for(400ms);
+  runtime_.run_for(700ms);
   EXPECT_THAT(monitor_.list_failing_addresses(), testing::IsEmpty());
   EXPECT_TRUE(monitor_.get_report("peer").is_failed());
-  runtime_.run_for(1500ms);
+  runtime_.run_for(1200ms);
   EXPECT_FALSE(monitor_.get_report("peer").is_failed());
 }
 
@@ -75,7 +75,14 @@ TEST_F(LinkMonitorTest, RefusedConnectionIsReportedAtOnceAndForgottenLater) {
   EXPECT_THAT(monitor_.list_failing_addresses(), testing::IsEmpty());
 }
 
-TEST_F(LinkMonitorTest, DoesNotReportSlowPeerOrBriefStall) {
+TEST_F(LinkMonitorTest, ProbeThatNeedsARetransmissionFails) {
+  suspect_peer(1s);
+  network_.set_extra_delay("peer", 205ms);
+  suspect_peer(2s);
+  EXPECT_EQ(report_count_, 1);
+}
+
+TEST_F(LinkMonitorTest, DoesNotReportDistantPeerOrBriefStall) {
   network_.set_extra_delay("peer", 250ms);
   suspect_peer(30s);
   for (int count = 0; count < 10; ++count) {

@@ -127,6 +127,8 @@ TEST(ExclusionsTest, OneFailedLinkToATargetExcludesNobody) {
   LinkGraph graph = make_graph(2, 4);
   fail_links(graph, 0, {2});
   EXPECT_THAT(select_exclusions(graph).faulty_ids, IsEmpty());
+  std::erase_if(graph.links, [](const GraphLink& link) { return link.first_id == 1; });  // It has no results yet.
+  EXPECT_THAT(select_exclusions(graph).faulty_ids, IsEmpty());
 }
 
 TEST(ExclusionsTest, FailureDomainIsExcludedAlthoughItOutnumbersTheGateways) {
@@ -145,6 +147,15 @@ TEST(ExclusionsTest, LossyTargetStaysIfWritesNeedIt) {
     EXPECT_THAT(select_exclusions(graph).faulty_ids, ElementsAre(2));
     EXPECT_EQ(select_exclusions(graph).excluded_ids.contains(2), target_count > 3);
   }
+}
+
+TEST(ExclusionsTest, LossOnEveryLinkExcludesOnlyANodeThatIsFarWorse) {
+  LinkGraph graph = make_graph(3, 4);
+  for (GraphLink& link : graph.links) link = {link.first_id, link.second_id, /*loss=*/0.25, /*is_failed=*/true};
+  fail_links(graph, 0, {1, 3}, /*loss=*/0.625);
+  EXPECT_THAT(select_exclusions(graph).faulty_ids, IsEmpty());
+  fail_links(graph, 0, {1, 2, 3, 4, 5, 6});
+  EXPECT_THAT(select_exclusions(graph).faulty_ids, ElementsAre(0));
 }
 
 TEST(ExclusionsTest, HeldGatewayReturnsIfTheOtherOneIsFaulty) {
