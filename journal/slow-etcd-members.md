@@ -16,7 +16,7 @@ When a call takes 250 ms, the client sends one linearizable read to every member
 That leaves a follower that answers just within the timeout.
 
 **The controllers** (`EtcdSupervisor`) send the same read to each member twice per second. If three of the last five took over 250 ms at every follower,
-they ask the leader to transfer its leadership to the next member of `etcd_endpoints`. All controllers do so, because a slow etcd can prevent their election. Only the leader accepts the
+they ask the leader to transfer its leadership to the follower that has committed most. All controllers do so, because a slow etcd can prevent their election. Only the leader accepts the
 request, so the later ones fail. The interval between a controller's requests doubles from 2 s to 10 minutes, because in an overload the next leader is no faster.
 A probe counts only if `/version` was prompt just before it. Otherwise a controller with a bad link would move a healthy leader.
 
@@ -34,7 +34,8 @@ proposals meanwhile, and gives up after one election timeout.
 | etcd's histogram of sync durations | It shows a slow disk, but neither packet loss nor a starved CPU. Not built |
 | Probing with a commit | It would add 12 to 18 commits/s to the 21 of an idle cluster. Not built |
 | The status as the check of the controller's own link | Built first. The status waits for the member's disk, so the slow member's probes never counted, and it was never reported |
-| Repeating a failed transfer after 250 ms, at alternating followers | Built; no gain (last row below) |
+| Repeating a failed transfer after 250 ms, at alternating followers | Built; no gain in the longest wait |
+| Always the next member of `etcd_endpoints` as the successor | Built first. In a run that waited 12 s, every request named one follower and timed out, while etcd still committed |
 
 ## Measurements
 
@@ -47,11 +48,17 @@ The fault tests' load, three members, and a machine that was busy with other wor
 | 15% loss each way | 0.4 s | 0.3 s |
 | It sends no packet over 1,400 bytes | Until the fault ends | 0.4 s |
 
-| A leader with 30% loss each way, 12 runs | Median | The three longest |
-| --- | --- | --- |
-| Before | 5.5 s | 9.1, 10.2, 11.7 s |
-| Chosen | 3.6 s | 6.1, 6.1, 12.0 s |
-| Faster repetition of the transfer | 2.9 s | 4.7, 5.2, 11.3 s |
+| The leader's loss, each way | Version | Runs | Median | The three longest |
+| --- | --- | --- | --- | --- |
+| 30% | Before | 12 | 5.5 s | 9.1, 10.2, 11.7 s |
+| 30% | The next member as successor | 12 | 3.6 s | 6.1, 6.1, 12.0 s |
+| 30% | Faster repetition of the transfer | 12 | 2.9 s | 4.7, 5.2, 11.3 s |
+| 30% | Chosen | 24 | 2.5 s | 9.6, 9.6, 10.3 s |
+| 20% | The next member as successor | 12 | 1.6 s | 3.2, 6.6, 12.2 s |
+| 20% | Chosen | 24 | 0.9 s | 3.2, 4.0, 7.1 s |
+
+These runs are too few to rank the longest waits. With the next member as successor, a leader that missed 30% of the packets sent to it caused waits of up to 3.1 s,
+and one that missed all large ones 4.2 to 7.4 s (12 runs each).
 
 The transfer needs the same TCP streams as a commit. While they wait for a retransmission, it fails, and etcd has no request that makes a leader step down without it.
 So heavy loss and an MTU black hole at the leader [remain](bugs/slow-etcd-leader-stops-failover.md#what-remains).

@@ -15,7 +15,7 @@ succeeded in 0.9 to 2.2 s. Without a killed owner, writes stopped once their pre
 
 A transfer needs a follower that has the leader's whole log. If the leader's heartbeats arrive but its entries do not, neither etcd nor a client can replace it:
 
-- With 30% loss each way, one of 12 runs waited 12 s.
+- With 30% loss each way, one of 24 runs waited 10.3 s. With 20%, the longest was 7.1 s, but 12.2 s with an earlier choice of the successor.
 - If the leader's packets above 1,400 bytes are dropped, nothing commits until the fault ends. `net.ipv4.tcp_mtu_probing=1` did not help in the test's network namespace.
 
 Stopping that member ends both. No test is kept for them, because the first is random and the second cannot pass without a change in etcd.

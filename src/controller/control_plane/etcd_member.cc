@@ -56,12 +56,15 @@ bool is_voting(const EtcdMember& member) {
 
 EtcdStatus parse_etcd_status(const std::string& response_body) {
   const Json response = Json::parse(response_body, nullptr, /*allow_exceptions=*/false);
+  uint64_t commit_index = 0;
+  if (!absl::SimpleAtoi(get_string(response, "/raftIndex"), &commit_index)) commit_index = 0;
   return {.cluster_id = parse_etcd_cluster_id(response_body),
           .member_id = get_string(response, "/header/member_id"),
           .leader_id = get_string(response, "/leader"),
           .raft_term = get_string(response, "/raftTerm"),
           .revision = get_string(response, "/header/revision"),
           .version = get_string(response, "/version"),
+          .commit_index = commit_index,
           .is_learner = get_field(response, "/isLearner") == Json(true),
           .is_full = response_body.contains("NOSPACE")};
 }
@@ -77,9 +80,10 @@ std::optional<EtcdLeaderTransfer> plan_etcd_leader_transfer(std::span<const Etcd
       if (is_voting(members[index]) && status.leader_id == leader.member_id && status.member_id != leader.member_id)
         follower_indexes.push_back(index);
     }
-    if (!follower_indexes.empty() &&
-        std::ranges::all_of(follower_indexes, [&](size_t index) { return members[index].is_slow(); }))
-      return EtcdLeaderTransfer{leader_index, follower_indexes.front()};
+    const auto is_slow = [&](size_t index) { return members[index].is_slow(); };
+    if (follower_indexes.empty() || !std::ranges::all_of(follower_indexes, is_slow)) continue;
+    const auto get_commit_index = [&](size_t index) { return members[index].status.commit_index; };
+    return EtcdLeaderTransfer{leader_index, std::ranges::max(follower_indexes, {}, get_commit_index)};
   }
   return std::nullopt;
 }

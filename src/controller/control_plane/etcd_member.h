@@ -9,7 +9,7 @@
 
 namespace zonestore {
 
-// A member's answer to kEtcdStatusPath. Ids and numbers stay decimal strings, as in etcd's JSON.
+// A member's answer to kEtcdStatusPath. Ids and revisions stay decimal strings, as in etcd's JSON.
 struct EtcdStatus {
   std::string cluster_id;
   std::string member_id;
@@ -17,6 +17,7 @@ struct EtcdStatus {
   std::string raft_term;
   std::string revision;
   std::string version;
+  uint64_t commit_index = 0;
   bool is_learner = false;
   bool is_full = false;  // It has the alarm NOSPACE.
 };
@@ -43,8 +44,8 @@ struct EtcdLeaderTransfer {
 };
 
 // etcd keeps a leader whose heartbeats arrive within the election timeout, however slowly it commits. Returns a
-// transfer if every follower that could lead is slow. All controllers select the same successor, and repeated
-// transfers visit every member.
+// transfer if every follower that could lead is slow. A transfer completes only once the successor has the whole log,
+// so it selects the follower that has committed most, and among equals the next one in `members`.
 std::optional<EtcdLeaderTransfer> plan_etcd_leader_transfer(std::span<const EtcdMember> members);
 
 // Returns the most serious problem of `members[member_index]`.

@@ -41,6 +41,13 @@ TEST_F(EtcdMemberTest, RepeatedTransfersVisitEveryMember) {
   }
 }
 
+TEST_F(EtcdMemberTest, SuccessorHasCommittedMost) {
+  make_slow({1, 2});
+  members_[1].status.commit_index = parse_etcd_status(R"({"raftIndex":"99"})").commit_index;
+  members_[2].status.commit_index = parse_etcd_status(R"({"raftIndex":"100"})").commit_index;
+  EXPECT_EQ(plan_etcd_leader_transfer(members_), (EtcdLeaderTransfer{0, 2}));
+}
+
 TEST_F(EtcdMemberTest, ReplacesALeaderWhoseOwnStatusIsLate) {
   make_slow({1, 2});
   members_[0].error = "timeout";
