@@ -15,6 +15,6 @@ A failover's replay precedes the count of the usage, so it visits no chunks. `fi
 **Rejected without a run.** Subtracting in the background would make dropped chunks look live to GC, which relies on that count when it moves them.
 Pacing deletions before the log needs their number of chunks, which an object does not store.
 
-**What remains.** The range's other mutations still wait behind the deletions, about 1 ms per trip. One object is [still dropped in one event](large-object-stalls-the-owner.md).
+**What remains.** The range's other mutations still wait behind the deletions, about 1 ms per trip. One large object is [dropped in steps](large-object-stalls-the-owner.md).
 
 **Test.** `LargeDeletionTest.LogYieldsBetweenTheDeletionsOfOneRound`. With a yield after every dropped chunk, 960 random simulations passed.

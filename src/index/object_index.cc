@@ -7,6 +7,7 @@
 #include "index/memtable.h"
 #include "index/run_set.h"
 #include "index/table_builder.h"
+#include "runtime/task_scope.h"
 
 namespace zonestore {
 
@@ -74,6 +75,13 @@ struct ObjectIndex::Implementation {
     memtable->put_value({.name = key}, value);
   }
 
+  Task<> complete_pending_drops() {
+    while (live.has_pending_drops()) {
+      co_await runtime.wait_for_step();
+      live.advance_pending_drop(options.entries_per_step);
+    }
+  }
+
   Runtime& runtime;
   IndexOptions options;
   lsm::TableStore store;
@@ -94,6 +102,7 @@ struct ObjectIndex::Implementation {
   // LiveCounter::get_entry_count() at the latest freeze, and at the freeze of the newest run.
   std::optional<uint64_t> frozen_live_count;
   std::optional<uint64_t> stored_live_count;
+  TaskScope drop_scope;
 };
 
 ObjectIndex::ObjectIndex(Runtime& runtime, BlockStore& store, pb::KeyInterval interval, IndexOptions options)
@@ -107,13 +116,15 @@ Task<Result<void>> ObjectIndex::open_runs(std::vector<IndexSource> sources) {
 
 Task<Result<void>> ObjectIndex::load_all_blocks() {
   Implementation& state = *implementation_;
-  if (has_exact_usage()) co_return {};
-  ZS_CO_TRY(co_await state.runs.load_all_blocks());
-  state.missing = {};
+  if (!has_exact_usage()) {
+    ZS_CO_TRY(co_await state.runs.load_all_blocks());
+    state.missing = {};
+  }
   while (!has_exact_usage()) {
     state.live.advance_scan(state.layers, state.options.entries_per_step);
     if (!has_exact_usage()) co_await state.runtime.wait_for_step();
   }
+  co_await state.drop_scope.join_tasks();
   co_return {};
 }
 
@@ -205,9 +216,16 @@ void ObjectIndex::remove_upload(std::string_view key, StreamId id) {
 }
 
 void ObjectIndex::drop_stream(std::string_view key, StreamId id) {
+  Implementation& state = *implementation_;
   const EntryKey tombstone = make_entry_key(key, id, EntryKind::kStreamTombstone);
-  implementation_->live.remove_stream(implementation_->layers, tombstone);
-  implementation_->memtable->put_value(tombstone, {.type = ValueType::kStreamTombstone});
+  state.live.remove_stream(state.layers, 1 + state.frozen_memtables.size(), tombstone, state.options.chunks_per_drop);
+  state.memtable->put_value(tombstone, {.type = ValueType::kStreamTombstone});
+  if (state.live.has_pending_drops() && state.drop_scope.empty())
+    state.drop_scope.spawn(state.complete_pending_drops());
+}
+
+bool ObjectIndex::is_drop_pending(std::string_view key, StreamId id) const {
+  return implementation_->live.is_drop_pending(key, id);
 }
 
 uint64_t ObjectIndex::get_live_chunk_count() const { return implementation_->live.get_chunk_count(); }

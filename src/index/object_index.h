@@ -90,6 +90,7 @@ struct IndexOptions {
   size_t block_bytes = 65'280;           // A block ends at this size, so it usually fits a 64 KiB allocation.
   size_t table_bytes = size_t{8} << 20;  // A merge replaces its inputs in units of this size.
   size_t entries_per_step = 512;         // Background work yields after this many entries.
+  size_t chunks_per_drop = 131'072;      // drop_stream() leaves the further chunks to background work.
 };
 
 // The committed objects, uploads and chunk locations of one range: an in-memory LSM tree whose runs have the same bytes
@@ -101,7 +102,8 @@ class ObjectIndex {
 
   // Reads only the block directories of the runs. `sources` are disjoint and ordered; a new range has none.
   Task<Result<void>> open_runs(std::vector<IndexSource> sources);
-  // Loads every block, then counts the usage of each segment, in short steps. After an error, call it again.
+  // Loads every block, then counts the usage of each segment, in short steps, and waits for pending drops.
+  // After an error, call it again.
   Task<Result<void>> load_all_blocks();
 
   // Mutations need no block, so that replay never waits. The caller has validated them.
@@ -136,8 +138,10 @@ class ObjectIndex {
   // Removes the upload entry and keeps its chunks.
   void remove_upload(std::string_view key, StreamId id);
   // Removes the stream's chunks, links and upload entry; for stream 0, those of every stream of the version. Nothing is
-  // added to a dropped stream afterwards.
+  // added to a dropped stream afterwards. Lookups see that at once. The drop of a very large stream then stays pending,
+  // while background steps subtract its chunks from the usage.
   void drop_stream(std::string_view key, StreamId id);
+  bool is_drop_pending(std::string_view key, StreamId id) const;
   // The chunks that get_segment_usage() counts so far. drop_stream() takes time for each one that it removes.
   uint64_t get_live_chunk_count() const;
 
@@ -186,11 +190,13 @@ class ObjectIndex {
   void request_block_relocation(SegmentId segment_id);
   void cancel_block_relocations();
 
-  // True once load_all_blocks() has succeeded. From then on get_segment_usage() is exact.
+  // True once load_all_blocks() has succeeded. From then on get_segment_usage() is exact, except that a pending
+  // drop still counts some chunks and index blocks.
   bool has_exact_usage() const;
   // Counts live chunks, and the blocks of current runs and of runs being written.
   SegmentUsage get_segment_usage(SegmentId segment_id) const;
-  // Whether the index locates a chunk there, without a search. Requires: has_exact_usage().
+  // Whether the index locates a chunk there, without a search. It may also be true for a chunk of a pending drop.
+  // Requires: has_exact_usage().
   bool is_chunk_live(RecordLocation location) const;
   IndexStatistics get_statistics() const;
   // Returns a key, above the interval's start, that divides the index's memory about evenly.

@@ -39,7 +39,7 @@ Result<std::vector<LogWrite>> plan_chunk_moves(ObjectIndex& index, std::span<con
   size_t record_bytes = 0;
   for (size_t chunk_index = 0; chunk_index < chunks.size(); ++chunk_index) {
     LiveChunk& chunk = chunks[chunk_index];
-    if (!index.is_chunk_live(chunk.location) ||
+    if (!index.is_chunk_live(chunk.location) || index.is_drop_pending(chunk.key, chunk.id) ||
         std::ranges::any_of(pending_drops, [&](const auto* record) { return drops_chunk(*record, chunk); })) {
       ZS_PROBE("gc.chunk_changed_during_copy");
       continue;

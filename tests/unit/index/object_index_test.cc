@@ -1,6 +1,5 @@
 #include "index/object_index.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "index/encoding.h"
@@ -101,10 +100,9 @@ TEST_F(ObjectIndexTest, SplitAtMedianKeyHalvesMemory) {
   EXPECT_LT(index->get_statistics().memory_bytes, parent_bytes * 6 / 10);
 }
 
-// Expected failure: journal/bugs/large-object-stalls-the-owner.md
-TEST_F(ObjectIndexTest, DropOfOneObjectVisitsAllItsChunksWithoutYielding) {
+TEST_F(ObjectIndexTest, DropOfALargeObjectContinuesInSteps) {
   constexpr uint32_t kChunkCount = 300'000;
-  constexpr uint64_t kMaxChunksPerEvent = 131'072;  // RangeConfig::dropped_chunks_per_yield.
+  constexpr uint64_t kMaxChunksPerEvent = 131'072;  // IndexOptions::chunks_per_drop.
   const std::string key = make_key(0);
   for (uint32_t offset = 0; offset < kChunkCount; ++offset)
     index->put_chunk(key, {1, 0}, offset, {kDataSegmentId, offset, 1});
@@ -112,7 +110,15 @@ TEST_F(ObjectIndexTest, DropOfOneObjectVisitsAllItsChunksWithoutYielding) {
   ASSERT_EQ(index->get_live_chunk_count(), kChunkCount);
   index->drop_stream(key, {1, 0});
   const uint64_t visited_chunk_count = kChunkCount - index->get_live_chunk_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(visited_chunk_count, kMaxChunksPerEvent), "visited_chunk_count");
+  EXPECT_LE(visited_chunk_count, kMaxChunksPerEvent);
+  EXPECT_TRUE(index->is_drop_pending(key, {1, 7}));
+  EXPECT_FALSE(index->is_drop_pending(key, {2, 0}));
+  EXPECT_EQ(index->find_chunk(key, {1, 0}, kChunkCount - 1).value(), std::nullopt);
+
+  compact_index();
+  load_all_blocks().value();
+  EXPECT_FALSE(index->is_drop_pending(key, {1, 0}));
+  EXPECT_EQ(index->get_segment_usage(kDataSegmentId).record_count, 0);
 }
 
 TEST_F(ObjectIndexTest, MedianKeyNeedsTwoKeys) {

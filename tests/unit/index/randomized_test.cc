@@ -56,7 +56,10 @@ class RandomizedIndexTest : public testing::TestWithParam<uint64_t> {
       schedule_background_work(range);
       if (draw_below(4) == 0) co_await verify_key(*range.index, entry.first, entry.second);
       if (draw_below(30) == 0) co_await verify_scans(range, model_, make_interval(draw_key(), draw_key()));
-      if (draw_below(30) == 0) verify_usage(range, model_);
+      if (draw_below(30) == 0 && range.index->has_exact_usage()) {
+        std::ignore = co_await range.index->load_all_blocks();  // It waits for pending drops.
+        verify_usage(range, model_);
+      }
       if (draw_below(150) == 0) co_await repartition_ranges();
       co_await runtime_.sleep_for(1ms * (draw_below(2) * draw_below(10)));
     }
@@ -83,7 +86,8 @@ class RandomizedIndexTest : public testing::TestWithParam<uint64_t> {
   Task<std::unique_ptr<Range>> open_range(pb::KeyInterval interval, std::vector<IndexSource> sources) {
     const IndexOptions options{.block_bytes = 128U << draw_below(6),
                                .table_bytes = 1024U << draw_below(5),
-                               .entries_per_step = 1 + draw_below(40)};
+                               .entries_per_step = 1 + draw_below(40),
+                               .chunks_per_drop = GetParam() % 2 == 0 ? SIZE_MAX : GetParam() % 3};
     auto range = std::make_unique<Range>();
     range->interval = interval;
     range->index = std::make_unique<ObjectIndex>(runtime_, store_, interval, options);
@@ -228,7 +232,6 @@ class RandomizedIndexTest : public testing::TestWithParam<uint64_t> {
   }
 
   void verify_usage(const Range& range, const IndexModel& model) {
-    if (!range.index->has_exact_usage()) return;
     for (auto& [segment_id, usage] : expected_usage_) usage = {};
     uint64_t object_count = 0;
     for (const auto& [key, expected] : model) {
